@@ -6,12 +6,13 @@
  *
  * In the commit's place there may be a new branch at an old commit that has the file, or the upload
  * of the object, where until then those bytes were only inline. Or the branch has both the inline file
- * and the object, and a commit deletes the object. That is one step here, as it is after the switch. */
+ * and the object, and a commit deletes the object. That is one step after the switch, and three before it. */
 bool is_on_branch, is_purged, is_acknowledged;
 bool is_object = true, has_begun;
 bool is_noted;            /* a branch is on its way to the legacy hub; no timer ends that here */
+bool is_sent;             /* likewise the commit that deletes the object */
 bool is_used;             /* the branch has the object as a large file */
-byte commits;             /* the version of the record that every commit rewrites */
+byte commits;             /* the version of the record that such a commit rewrites */
 byte added;               /* the version of the record that the commit rewrites */
 
 active proctype commit() {
@@ -23,6 +24,22 @@ active proctype commit() {
        if :: is_purged -> goto done :: else fi;
        is_used = false;
 #ifndef BUG_DELETION_UNNOTED
+       commits++
+#endif
+     }
+  :: /* The legacy hub makes that commit. */
+     atomic { !has_begun -> is_used = true; is_on_branch = true };
+     atomic {
+       is_sent = true;
+#ifndef BUG_DELETION_NOTED_LATE
+       commits++
+#endif
+     };
+     atomic { if :: is_purged -> goto done :: else -> is_used = false fi };
+     /* Its gateway is told, or else its note expires. */
+     atomic {
+       is_sent = false;
+#ifndef BUG_DELETION_ENDS_UNNOTED
        commits++
 #endif
      }
@@ -77,6 +94,9 @@ search:
   !is_noted;
 #endif
   atomic { if :: is_on_branch && !is_used -> goto done :: else -> is_beside_object = is_on_branch fi };
+#ifndef BUG_DELETION_UNAWAITED
+  !is_beside_object || !is_sent;
+#endif
 #ifdef BUG_SEARCH_BEFORE_VERSION
   seen = added;
 #endif

@@ -7,14 +7,19 @@ The purge got a 200 in place of a 409, and took it. A moment earlier it would ri
 
 **Cause.** Only new inline files and new branches made a purge search again. A commit that deleted or overwrote a large file did not.
 
-**Fix.** Every commit rewrites one record before it is acknowledged. A purge whose search has passed a branch only because that has the large file too is made on condition of that record
-(`hub/src/twins.rs`, `models/twins.pml`). No other purge depends on it.
+**Fix.** A purge whose search has passed a branch only because that has the large file too is made on condition of records that such a commit rewrites (`hub/src/twins.rs`, `models/twins.pml`).
+After the switch there is one, which every commit rewrites.
 
-**What remains.** Before the switch, the legacy hub makes a commit before the gateway can rewrite that record. A purge that searched before the commit, and ends between those two, counts as the earlier one.
-That explains every answer but that of a reader in the same gap. Nor is the record rewritten if the hub's answer is lost. As with [any commit on its way](resent_commit_misses_purge.md), the gateway cannot tell afterwards
-which came first, and to bring the file back could undo a rightful purge. To have a purge wait for such commits has not been tried: that wait must end, so it would only narrow the gap.
+Before it, the legacy hub makes a commit before the gateway can record that, and at first a purge that ended between those two still took the file. So a forwarded commit is now noted before it is sent,
+and rewrites [the records of its paths](commits_starve_a_twins_purge.md) both then and when it has landed. The purge waits for the notes that name its large file, and searches again (`migration/src/under_way.rs`).
+If a commit's answer is lost or its gateway dies, the purge searches again once the note has expired.
 
-**Test.** `a_purge_finds_a_twin_whose_large_file_goes_after_its_search`. `known-issues/lost/purge_misses_twin_by_deletion.py` shows what remains, and is expected to fail.
+**What remains.** A note expires after ten seconds, since its gateway may be dead. A commit that lands later still, between a purge's last search and its end, and is not recorded by then, counts as the later one.
+That explains every answer but that of a reader in the same gap. Nothing can call back a request to the legacy hub, so only a purge that waited for ever would be safe.
 
-**Cost.** A commit writes one more record, in a transaction that it made anyway. The purge of bytes that a branch has in both forms gets a 503 if commits to its repository leave it no gap in which to search
-for two minutes. It is free of that once both files have been deleted from the branch. Not measured.
+**Test.** `a_purge_finds_a_twin_whose_large_file_goes_after_its_search`, `a_purge_finds_a_twin_whose_large_file_goes_in_a_commit_that_is_not_yet_acknowledged` and
+`a_purge_waits_for_a_commit_that_is_on_its_way_to_a_twins_large_file`. `known-issues/lost/purge_misses_stalled_deletion.py` shows what remains, and is expected to fail.
+
+**Cost.** After the switch, a commit writes one more record, in a transaction that it made anyway. Before it, each attempt at a commit makes one more transaction, or two if it is refused, and writes up to 256 more records, twice.
+There is a new table, `commit-under-way`, in which the note of a commit without an answer stays until such a purge or the repository's deletion. A search before the switch reads 256 more keys.
+The purge of bytes that a branch has in both forms gets a 503 if such commits leave it no gap in which to search for two minutes. It is free of that once both files have been deleted from the branch. Not measured.

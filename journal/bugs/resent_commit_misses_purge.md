@@ -20,8 +20,8 @@ in which the commit lands first, and which the gateway cannot tell from this cas
 - *Answer with a 503.* Nothing false is acknowledged, but the commit stands without its file all the same. A commit that truly came first gets that 503 too, with no fault anywhere,
   and a client that sends it again undoes the purge.
 
-**Not tried.** A purge could wait for commits on their way, [as it does for branches](purge_misses_new_twin.md), at the price of two writes for each commit. That wait must end, since a gateway
-may be dead, so it would only narrow the gap. To close it, the purge would have to record where every branch stood, from a hub whose reads may be stale.
+**Not tried.** Every purge could wait for commits on their way, [as that of a twin does](purge_misses_twin_by_deletion.md). That wait must end, since a gateway may be dead, so it would only narrow the gap,
+and the script, which holds its commit until the purge has ended, would still fail. To close it, the purge would have to record where every branch stood, from a hub whose reads may be stale.
 
 A commit also used to miss a purge that came [while it was held](held_commit_misses_purge.md).
 

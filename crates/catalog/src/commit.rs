@@ -71,7 +71,8 @@ pub struct Proposal {
 /// its version.
 ///
 /// There is one for each size, so that a stream of other files does not hold a purge up, and one
-/// that stands for all sizes. A last one is for [every commit](Self::key_of_commits).
+/// that stands for all sizes. Another is for [every commit that is made here](Self::key_of_commits), and
+/// the rest are for [the paths of forwarded ones](crate::PathGroups).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct InlineAdded;
 
@@ -88,8 +89,8 @@ impl InlineAdded {
         size.map_or(repository.key(), |size| repository.key().with(size.to_be_bytes()))
     }
 
-    /// Where the record is that every commit rewrites, since it may delete or replace a large file, and
-    /// so leave an inline one alone. Only a purge that has found the two together depends on it.
+    /// Where the record is that every commit here rewrites, since it may delete or replace a large file,
+    /// and so leave an inline one alone. Only a purge that has found the two together depends on it.
     pub fn key_of_commits(repository: RepositoryId) -> Key<Self> {
         repository.key().with([0])
     }

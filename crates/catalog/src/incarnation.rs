@@ -9,11 +9,11 @@ use crate::paths::{IndexedFromStart, LastAdded, LastForwarded};
 use crate::pushed::Pushed;
 use crate::tree::{Node, is_half_full};
 use crate::{
-    Acknowledged, AppliedAnew, BranchQueue, Catalog, Commit, Conventions, DroppedCommit,
-    EarlyPurge, ExpectedReturn, FewestDigits, ForwardedCommit, ImportedRef, InlineAdded,
-    LateCommit, Pending, PinnedCommit, PointerLength, ReadBack, Ref, RefChange, RefsWritten,
-    RepositoryName, RepositoryRecord, Result, RevivedRef, SentCommit, Spoiled, TagMessage,
-    TagObject,
+    Acknowledged, AppliedAnew, BranchQueue, Catalog, Commit, CommitUnderWay, Conventions,
+    DroppedCommit, EarlyPurge, ExpectedReturn, FewestDigits, ForwardedCommit, ImportedRef,
+    InlineAdded, LateCommit, Pending, PinnedCommit, PointerLength, ReadBack, Ref, RefChange,
+    RefsWritten, RepositoryName, RepositoryRecord, Result, RevivedRef, SentCommit, Spoiled,
+    TagMessage, TagObject,
 };
 
 /// Leads from an id back to its name, which never changes.
@@ -82,6 +82,7 @@ impl Catalog {
         self.metadata.delete_all(id.key::<DroppedCommit>()).await?;
         self.metadata.delete_all(id.key::<RevivedRef>()).await?;
         self.metadata.delete_all(id.key::<SentCommit>()).await?;
+        self.metadata.delete_all(id.key::<CommitUnderWay>()).await?;
         self.metadata.delete_all(id.key::<BranchQueue>()).await?;
         self.metadata.delete_all(id.key::<RefChange>()).await?;
         self.metadata.delete_all(id.key::<EarlyPurge>()).await?;

@@ -9,6 +9,7 @@
 //! mutable in one call. The catalog knows nothing of who is asking, and never reads an object.
 
 mod alias;
+mod changed_paths;
 mod check;
 mod commit;
 mod copied_refs;
@@ -47,6 +48,7 @@ use tessera_runtime::Turns;
 use tessera_store::{RepositoryId, Store};
 
 pub use alias::{Alias, AliasState, Case, StoredAliases};
+pub use changed_paths::{CommitUnderWay, PathGroups};
 pub use check::Flaw;
 pub use commit::{Change, InlineAdded, Proposal};
 pub use copied_refs::CopiedRefs;

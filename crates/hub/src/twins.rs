@@ -8,14 +8,16 @@
 //! can do that, so it then looks for tombstones. One of the two always sees the other.
 //! A new branch rewrites that record too. A forwarded one does so before it is sent, and a search waits
 //! for it to land. And a file that was no object, and so needed no search, is purged only if it still is none.
-//! A purge that has passed a twin because its branch has the object too searches again after any commit.
+//! A purge that has passed a twin because its branch has the object too searches again after any commit
+//! that may have taken that away. A forwarded one is recorded by its paths before it is sent and after it
+//! has landed, and in between the purge waits for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tessera_accounts::Caller;
-use tessera_catalog::{Error as CatalogError, InlineAdded, Repository, Twin, Twins};
+use tessera_catalog::{Error as CatalogError, InlineAdded, PathGroups, Repository, Twin, Twins};
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Version};
 use tessera_store::{Purged, Queue, Root};
@@ -35,8 +37,8 @@ pub(crate) type Sizes = BTreeMap<Sha256, u64>;
 pub(crate) struct WithoutTwins {
     pub(crate) objects: Sizes,
     versions: BTreeMap<Option<u64>, Option<Version>>,
-    /// The fence against every commit, if a branch has one of them both inline and as a large file.
-    commits: Option<(Key<InlineAdded>, Option<Version>)>,
+    /// The fences against commits, if a branch has one of them both inline and as a large file.
+    commits: Vec<(Key<InlineAdded>, Option<Version>)>,
 }
 
 /// What becomes of a purge that meets a twin.
@@ -117,8 +119,10 @@ impl Hub {
     ) -> Result<()> {
         let (began, mut queue) = (Instant::now(), Queue::default());
         while !left.objects.is_empty() {
+            // An object takes as much of the transaction as four fences do.
+            let room = Purged::AT_ONCE - left.commits.len() / 4;
             let (batch, sizes): (Vec<Sha256>, BTreeSet<u64>) =
-                left.objects.iter().take(Purged::AT_ONCE).unzip();
+                left.objects.iter().take(room).unzip();
             let fences = sizes.into_iter().map(Some).chain([None]);
             let fences = fences.map(|it| (InlineAdded::key(repository.id, it), left.versions[&it]));
             let fences = fences.chain(left.commits.clone());
@@ -169,16 +173,22 @@ impl Hub {
         on_twin: OnTwin,
     ) -> Result<WithoutTwins> {
         if objects.is_empty() {
-            return Ok(WithoutTwins { objects, versions: BTreeMap::new(), commits: None });
+            return Ok(WithoutTwins { objects, versions: BTreeMap::new(), commits: Vec::new() });
         }
         let sizes = BTreeSet::from_iter(objects.values().copied().map(Some).chain([None]));
-        let commits = InlineAdded::key_of_commits(repository.id);
+        let forwarding = self.forwarding_for(Some(repository))?;
+        let fences_of = |paths: &PathGroups| {
+            let made_here = InlineAdded::key_of_commits(repository.id);
+            Vec::from_iter(paths.keys(repository.id).chain([made_here]))
+        };
+        // Only the search shows which paths matter.
+        let commits = fences_of(&forwarding.map(|_| PathGroups::all()).unwrap_or_default());
         let fences = sizes.iter().map(|it| InlineAdded::key(repository.id, *it));
-        let fences = Vec::from_iter(fences.chain([commits.clone()]));
+        let fences = Vec::from_iter(commits.iter().cloned().chain(fences));
         let read =
             || async { self.store.metadata().get_many(&fences).await.map_err(CatalogError::from) };
         let mut versions = hold(read).await?.into_iter().map(|found| Some(found?.version));
-        let commits = (commits, versions.next_back().flatten());
+        let mut commits = Vec::from_iter(commits.into_iter().zip(&mut versions));
         let versions = sizes.into_iter().zip(versions).collect();
         // The twin of an object that has been purged already is gone too.
         let hashes = Vec::from_iter(objects.keys().copied());
@@ -186,15 +196,21 @@ impl Hub {
         let live = objects.clone().into_iter().zip(purged).filter(|(_, purged)| !purged);
         let mut live: Sizes = live.map(|(object, _)| object).collect();
         // A branch that is noted any later changes one of those versions.
-        if let Some(forwarding) = self.forwarding_for(Some(repository))? {
+        if let Some(forwarding) = forwarding {
             hold(|| forwarding.migration.await_noted_writes(&repository.name)).await?;
         }
         while !live.is_empty() {
             let Twin { sha256, branch, path } =
                 match self.find_twins(caller, repository, &live).await? {
                     Twins::None => break,
-                    Twins::BesideObjects => {
-                        return Ok(WithoutTwins { objects, versions, commits: Some(commits) });
+                    Twins::BesideObjects(paths) => {
+                        // Their ends change those versions, so the search is then made again.
+                        if let Some(Forwarding { migration, .. }) = forwarding {
+                            hold(|| migration.await_commits_to(repository.id, &paths)).await?;
+                        }
+                        let needed = fences_of(&paths);
+                        commits.retain(|(key, _)| needed.contains(key));
+                        return Ok(WithoutTwins { objects, versions, commits });
                     }
                     Twins::Alone(twin) => twin,
                 };
@@ -204,7 +220,7 @@ impl Hub {
             live.remove(&sha256);
             objects.remove(&sha256);
         }
-        Ok(WithoutTwins { objects, versions, commits: None })
+        Ok(WithoutTwins { objects, versions, commits: Vec::new() })
     }
 
     /// Searches the heads of all branches, on whichever side has authority.

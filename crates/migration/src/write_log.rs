@@ -11,16 +11,17 @@
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{
-    Acknowledged, CommitId, EarlyPurge, ForwardedCommit, InlineAdded, RefChange, RefName,
-    Repository, SentCommit,
+    Acknowledged, CommitId, CommitUnderWay, EarlyPurge, ForwardedCommit, InlineAdded, PathGroups,
+    RefChange, RefName, Repository, SentCommit,
 };
 use tessera_legacy::{Change, Write};
 use tessera_metadata::{Key, Record, Transaction, Version};
-use tessera_runtime::{fault, random};
+use tessera_runtime::{Timestamp, fault, random};
 use tessera_store::RepositoryId;
 
 use crate::forward::patiently;
 use crate::set_aside::Deletion;
+use crate::under_way::LIFETIME;
 use crate::{Migration, Result};
 
 /// Rewritten whenever the record of a deletion under one name is withdrawn.
@@ -50,6 +51,8 @@ pub(crate) struct LogEntry {
     sent: Option<(Key<SentCommit>, SentCommit)>,
     /// The sizes of the inline files that it carries, if it is a commit.
     inline_sizes: Vec<u64>,
+    /// Set for a commit: its note, and the paths that it names.
+    under_way: Option<(Key<CommitUnderWay>, PathGroups)>,
 }
 
 impl Migration {
@@ -65,6 +68,7 @@ impl Migration {
             withdrawals: None,
             sent: None,
             inline_sizes: Vec::new(),
+            under_way: None,
         };
         if matches!(write, Write::Delete | Write::DeleteRef(_)) {
             let key = self.by_name(&to.name);
@@ -81,6 +85,16 @@ impl Migration {
                     Change::Inline { content, .. } => Some(content.len() as u64),
                     _ => None,
                 }));
+                let mut paths = PathGroups::default();
+                for change in &new.changes {
+                    paths.add(match change {
+                        Change::Large { path, .. }
+                        | Change::Inline { path, .. }
+                        | Change::DeleteFile { path } => path,
+                        Change::DeleteFolder { path } => path.trim_end_matches('/'),
+                    });
+                }
+                entry.under_way = Some((to.id.key().with(random::<u64>().to_be_bytes()), paths));
                 (RefName::Branch(new.branch.clone()), None)
             }
             Write::CreateRef { name, revision } => {
@@ -110,12 +124,15 @@ impl Migration {
         Ok(entry)
     }
 
-    /// Records a commit before it is sent, if that is needed.
+    /// Records a commit before it is sent.
     pub(crate) async fn note_commit(&self, entry: &LogEntry) -> Result<()> {
-        let Some((key, sent)) = &entry.sent else { return Ok(()) };
+        let Some((key, paths)) = &entry.under_way else { return Ok(()) };
         let mut transaction = Transaction::new(key.partition());
         self.store.require_alive(&mut transaction, entry.repository);
-        transaction.put(key, sent);
+        entry.sent.iter().for_each(|(key, sent)| transaction.put(key, sent));
+        let until = Timestamp::now() + LIFETIME;
+        transaction.put(key, &CommitUnderWay { until, paths: paths.clone() });
+        paths.note(&mut transaction, entry.repository);
         let _deleted_if_it_conflicts = self.metadata.commit(transaction).await?;
         Ok(())
     }
@@ -169,6 +186,7 @@ impl LogEntry {
         self.change.iter().for_each(|(key, _)| transaction.delete(key));
         self.deletion.iter().for_each(|(key, _)| transaction.delete(key));
         self.sent.iter().for_each(|(key, _)| transaction.delete(key));
+        self.under_way.iter().for_each(|(key, _)| transaction.delete(key));
         self.withdrawals.iter().for_each(|(key, _)| transaction.put(key, &Withdrawals));
         transaction
     }
@@ -194,8 +212,11 @@ impl LogEntry {
         InlineAdded::note(&mut transaction, self.repository, self.inline_sizes.iter().copied());
         if let Some(made) = made {
             transaction.put(&ForwardedCommit::key(self.repository, made), &ForwardedCommit);
-            transaction.put(&InlineAdded::key_of_commits(self.repository), &InlineAdded);
             self.sent.iter().for_each(|(key, _)| transaction.delete(key));
+        }
+        if let Some((key, paths)) = &self.under_way {
+            transaction.delete(key);
+            paths.note(&mut transaction, self.repository);
         }
         if let (Some((name, ended)), None | Some((_, true)), Some(commit)) =
             (&self.reference, &self.change, made.or(self.commit))
@@ -254,6 +275,7 @@ mod tests {
             withdrawals: Some((Key::new(partition), None)),
             sent: None,
             inline_sizes: Vec::new(),
+            under_way: None,
         };
         let mut attempt = Transaction::new(partition);
         entry.before_sending(&mut attempt);

@@ -4,11 +4,12 @@
 //! file only by git's id, so its SHA-256 is learnt by reading it. That is done once for each file,
 //! and only in a repository that has a purge.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tessera_catalog::{
-    BlobId, CommitId, DEFAULT_BRANCH, Error as CatalogError, RefName, Repository, Twin, Twins,
+    BlobId, CommitId, DEFAULT_BRANCH, Error as CatalogError, PathGroups, RefName, Repository, Twin,
+    Twins,
 };
 use tessera_chunking::Sha256;
 use tessera_legacy::{self as legacy, Folder, fits_a_url};
@@ -96,30 +97,31 @@ impl There<'_> {
         let sizes = BTreeSet::from_iter(objects.values().copied());
         let (default, refs) =
             futures::try_join!(self.revision(DEFAULT_BRANCH), self.clone().refs())?;
-        let mut found = Twins::None;
+        let mut relied_on = None::<PathGroups>;
         for (name, head) in refs {
             let RefName::Branch(_) = name else { continue };
             let theirs = legacy::Repository { commit: Some(head), ..default.clone() };
-            let (mut large, mut inline) = (BTreeSet::new(), Vec::new());
-            for (path, file) in self.listing(&theirs, Folder::EVERYTHING).await?.iter() {
+            let (mut large, mut inline) = (BTreeMap::new(), Vec::new());
+            let listing = self.listing(&theirs, Folder::EVERYTHING).await?;
+            for (path, file) in listing.iter() {
                 let Some(file) = file else { continue };
-                large.extend(file.sha256);
+                large.extend(file.sha256.map(|sha256| (sha256, path)));
                 if file.sha256.is_none() && sizes.contains(&file.size) && fits_a_url(path) {
                     inline.push((path.clone(), file.blob));
                 }
             }
             let hashes = self.hub.inline_hashes(&self.repository, head, inline.clone()).await?;
             let is_a_twin =
-                |sha256: &Sha256| objects.contains_key(sha256) && !large.contains(sha256);
+                |sha256: &Sha256| objects.contains_key(sha256) && !large.contains_key(sha256);
             if let Some(at) = hashes.iter().position(is_a_twin) {
                 let (sha256, (path, _)) = (hashes[at], inline.swap_remove(at));
                 return Ok(Twins::Alone(Twin { sha256, branch: name, path }));
             }
-            if hashes.iter().any(|sha256| objects.contains_key(sha256)) {
-                found = Twins::BesideObjects;
+            for sha256 in hashes.iter().filter(|sha256| objects.contains_key(sha256)) {
+                relied_on.get_or_insert_default().add_with_folders(large[sha256]);
             }
         }
-        Ok(found)
+        Ok(relied_on.map_or(Twins::None, Twins::BesideObjects))
     }
 }
 

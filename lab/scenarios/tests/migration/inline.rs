@@ -374,17 +374,91 @@ async fn a_purge_finds_a_twin_whose_large_file_goes_after_its_search() -> Result
 }
 
 #[tokio::test]
-async fn a_purge_waits_for_a_branch_that_is_on_its_way() -> Result<()> {
+async fn a_purge_finds_a_twin_whose_large_file_goes_in_a_commit_that_is_not_yet_acknowledged()
+-> Result<()> {
     let world = World::start().await?;
     let (model, gates) = (world.old_model(ID).await?, &world.gateway.gates);
+    for (number, edit) in
+        [Edit::Delete("a/b/old"), Edit::DeleteFolder("a"), Edit::Inline("a/b/old", b"x")]
+            .into_iter()
+            .enumerate()
+    {
+        let (text, edits) = (format!("twin {number}"), [edit]);
+        write_note(&model, &text).await?;
+        let object =
+            model.push(Protocol::WholeFile, "main", "a/b/old", text.as_bytes()).await?.pointer;
+        let (searched, landed) =
+            (gates.close("purge-before-tombstones")?, gates.close("write-after-forward")?);
+        let mut commit = Box::pin(model.commit("main", &edits));
+        let land = async {
+            tokio::select! {
+                made = &mut commit => bail!("the commit was not held: {made:?}"),
+                reached = landed.reached() => reached,
+            }
+        };
+        assert_eq!(status(overtake(searched, model.purge(&object.sha256), land).await?.0), 409);
+        landed.open();
+        commit.await?;
+        ensure_file(&model, "main", NOTE, text.as_bytes()).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_twins_purge_is_not_held_up_by_commits_to_other_paths() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let model = world.old_model(ID).await?;
+    write_note(&model, "twin").await?;
+    let object = model.push(Protocol::WholeFile, "main", "old", &b"twin"[..]).await?.pointer;
+    let searched = world.gateway.gates.close("purge-before-tombstones")?;
+    let commit = async {
+        model.commit("main", &[Edit::Inline("other", b"x"), Edit::Delete(WEIGHTS)]).await?;
+        // Another search would have to list the new head.
+        Ok(liar.tell(Lie::refuse(|_, path| path.contains("/tree/"), 400, "Refused")))
+    };
+    let (purged, refusing) = overtake(searched, model.purge(&object.sha256), commit).await?;
+    refusing.end();
+    purged?;
+    ensure!(model.resolve("main", NOTE).await.is_err());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_purge_waits_for_a_commit_that_is_on_its_way_to_a_twins_large_file() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    write_note(&model, "twin").await?;
+    let object = model.push(Protocol::WholeFile, "main", "old", &b"twin"[..]).await?.pointer;
+    let delete = model.commit("main", &[Edit::Delete("old")]);
+    assert_eq!(purge_while_on_its_way(&world, &object.sha256, "main", delete).await?, 409);
+    ensure_file(&model, "main", NOTE, b"twin").await
+}
+
+#[tokio::test]
+async fn a_purge_waits_for_a_branch_that_is_on_its_way() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
     let old = write_note(&model, "twin").await?;
     let object = model.push(Protocol::WholeFile, "main", NOTE, &b"twin"[..]).await?.pointer;
     write_note(&model, "newer").await?;
+    let create = model.create_branch("restored", &old);
+    assert_eq!(purge_while_on_its_way(&world, &object.sha256, "restored", create).await?, 409);
+    ensure_file(&model, "restored", NOTE, b"twin").await
+}
+
+/// Returns the status of a purge that begins while `write` is on its way to leave a twin on `branch`.
+async fn purge_while_on_its_way<T>(
+    world: &World,
+    sha256: &str,
+    branch: &str,
+    write: impl Future<Output = lab_driver::Result<T>>,
+) -> Result<u16> {
+    let (model, gates) = (world.model(ID), &world.gateway.gates);
     let (sending, landed) =
         (gates.close("write-before-forward")?, gates.close("write-after-forward")?);
     let (waiting, searched) =
         (gates.close("noted-write-before-wait")?, gates.close("purge-before-tombstones")?);
-    // The branch lands once the purge has got as far as it can, and is recorded only after the purge.
+    // The write lands once the purge has got as far as it can, and is recorded only after the purge.
     let purge = async {
         sending.reached().await?;
         let land = async {
@@ -394,18 +468,16 @@ async fn a_purge_waits_for_a_branch_that_is_on_its_way() -> Result<()> {
             }
             sending.open();
             landed.reached().await?;
-            ensure_file(&model, "restored", NOTE, b"twin").await?;
+            ensure_file(&model, branch, NOTE, b"twin").await?;
             drop((waiting, searched));
             anyhow::Ok(())
         };
-        let purge = async { Ok(status(model.purge(&object.sha256).await)) };
+        let purge = async { Ok(status(model.purge(sha256).await)) };
         let (answer, ()) = tokio::try_join!(purge, land)?;
         landed.open();
         anyhow::Ok(answer)
     };
-    let create = async { Ok(model.create_branch("restored", &old).await?) };
-    assert_eq!(tokio::try_join!(purge, create)?.0, 409);
-    ensure_file(&model, "restored", NOTE, b"twin").await
+    Ok(tokio::try_join!(purge, async { Ok(write.await?) })?.0)
 }
 
 #[tokio::test]
