@@ -1,13 +1,13 @@
-# A commit that straddles the switch waits for a hub that is off (open)
+# A commit that straddled the switch waited for a hub that was off
 
 **How it showed.** A commit's body began to arrive before the switch, and ended after `verify` had passed and the legacy hub was off. It was acknowledged after 81 s, or after 240 s if the hub was frozen.
 
 **Found by.** A tester of the core.
 
-**Cause.** `fitting_head` (`hub/src/forwarded/heads.rs`) asks whether the repository has switched only after its reads of the hub have failed.
+**Cause.** `fitting_head` (`hub/src/forwarded/heads.rs`) asked whether the repository has switched only after its reads of the hub had failed.
 
-**Fix.** None has been tried. Those reads could be raced against the switch, as a client's are. Nothing is lost, and the hub must go within one request of the switch.
+**Fix.** It also asks once a second while it waits for them.
 
-**Test.** `lab/scenarios/known-issues/stuck/straddling_commit_waits_for_the_hub.py`, which is expected to fail.
+**Test.** `a_commit_that_straddles_the_switch_does_not_wait_for_a_hub_that_is_silent`.
 
-**Cost.** None.
+**Cost.** One read of the metadata for each second that a commit waits for the legacy hub's head.

@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::TryFutureExt;
-use tessera_catalog::{Change, CommitId, RefName};
+use tessera_catalog::{Change, CommitId, RefName, Repository};
 use tessera_legacy::{self as legacy, Credential, NewCommit, Write};
 use tessera_migration::{Condition, Forwarded};
 use tessera_runtime::{ErrorKind, random};
@@ -34,6 +34,8 @@ const ATTEMPTS_IN_A_TURN: u32 = 3;
 const RACE_PAUSE: Duration = Duration::from_millis(50);
 /// For a hub that goes on showing a head which it has refused.
 const STALE_PAUSE: Duration = Duration::from_secs(1);
+/// How long a commit waits for the hub's head between checks that it need do so.
+const SWITCH_POLL: Duration = Duration::from_secs(1);
 
 impl Hub {
     /// Sends a commit that [fits](Forwarding::fitting_head) on `head`, which is kept up to date.
@@ -118,9 +120,23 @@ impl Forwarding {
                 judged => judged,
             }
         };
-        self.hold_before_writing(look)
-            .await
-            .map_err(|error| conceal(caller, &repository.name, error))
+        tokio::select! {
+            biased;
+            head = self.hold_before_writing(look) => {
+                head.map_err(|error| conceal(caller, &repository.name, error))
+            }
+            () = self.until_switched(repository) => Ok(None),
+        }
+    }
+
+    /// Frees a commit that began to arrive before the switch from a hub that has been turned off since.
+    async fn until_switched(&self, repository: &Repository) {
+        loop {
+            sleep(SWITCH_POLL).await;
+            if let Ok(true) = self.migration.has_switched(repository).await {
+                return;
+            }
+        }
     }
 
     async fn checked_head(

@@ -237,6 +237,7 @@ impl Hub {
         draft: &mut Draft,
     ) -> Result<CommitId> {
         let id = draft.repository.id;
+        fault::gate("commit-before-head").await;
         let head = forwarding.fitting_head(draft, &BTreeSet::new()).await?;
         let mut write = Write::Commit(self.spell_commit(draft).await?);
         // The import will store these files, and is never refused.

@@ -2,17 +2,37 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use lab_cluster::{Liar, Lie, Lying};
 use lab_driver::{Client, Edit, Protocol, Repository};
 use lab_scenarios::overtake;
 use reqwest::Method;
 use serde_json::json;
+use tokio::time::timeout;
 
 use crate::world::{ADA, NOTE, Setup, World, counted, ensure_file, status, weights, write_note};
 
 const ID: &str = "ada/model";
+
+#[tokio::test]
+async fn a_commit_that_straddles_the_switch_does_not_wait_for_a_hub_that_is_silent() -> Result<()> {
+    let mut world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    let begun = world.gateway.gates.close("commit-before-head")?;
+    let mut commit = Box::pin(write_note(&model, "second"));
+    tokio::select! {
+        made = &mut commit => bail!("the commit was not held: {made:?}"),
+        reached = begun.reached() => reached?,
+    }
+    world.switch_all().await?;
+    ensure!(world.migrate(&["verify"]).await?["legacy_can_be_turned_off"] == true);
+    world.legacy.process.pause()?;
+    begun.open();
+    // Its questions to that hub would take four minutes to fail.
+    timeout(Duration::from_secs(100), commit).await.context("it waits for the hub")??;
+    ensure_file(&model, "main", NOTE, b"second").await
+}
 
 #[tokio::test]
 async fn a_gated_commit_stays_out_of_the_next_repository_of_that_name() -> Result<()> {
