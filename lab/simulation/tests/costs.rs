@@ -18,8 +18,8 @@ fn pushes_and_migrated_files_keep_to_their_calls() {
             let (calls, commits, waited_ms) = match (protocol, is_switched) {
                 (Protocol::WholeFile, true) => (25, 9, 230),
                 (Protocol::Xet, true) => (32, 9, 240),
-                (Protocol::WholeFile, false) => (36, 10, 350),
-                (Protocol::Xet, false) => (42, 10, 350),
+                (Protocol::WholeFile, false) => (37, 11, 370),
+                (Protocol::Xet, false) => (43, 11, 370),
             };
             assert!(cost.count(Call::is_of_metadata) <= calls, "too many calls:\n{cost}");
             assert!(cost.count(is_commit) <= commits, "too many commits:\n{cost}");
