@@ -31,8 +31,11 @@ impl ImportedRef {
 
 /// Written by every transaction that changes an [`ImportedRef`], so that its version shows whether any has.
 /// It is first written ahead of them, and so also marks a copy that may have refs at any moment.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RefsWritten;
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RefsWritten {
+    /// How many refs of the same listing were left for later transactions.
+    pub to_come: u64,
+}
 
 impl Record for RefsWritten {
     const TABLE: &'static str = "refs-written";

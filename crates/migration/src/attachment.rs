@@ -20,9 +20,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::control::{Control, HOME};
 use crate::kept_tokens::KeptTokens;
-use crate::rename::is_superseded;
 use crate::sample::{holds, sample};
-use crate::{Error, Leftovers, MAX_ATTEMPTS, Result};
+use crate::{Cause, Error, Leftovers, MAX_ATTEMPTS, Result};
 
 const POLL: Duration = Duration::from_secs(1);
 /// How long a hub at a new address has to show that it is the store's.
@@ -260,9 +259,10 @@ impl Attachment {
         self.replace(seen.version, detached).await
     }
 
-    /// What is left of a hub that was given up before the start. `None` if the store has a hub.
+    /// What is left of a hub that has been given up. `None` if this node has one, or needs one.
     pub async fn leftovers(&self) -> Result<Option<Leftovers<'_>>> {
-        let has_no_hub = self.own.is_none() && Seen::read(&self.metadata).await?.attached.is_none();
+        let has_no_hub = self.own.is_none()
+            && Seen::read(&self.metadata).await?.attached.is_none_or(|it| it.is_detached);
         Ok(has_no_hub.then_some(Leftovers { store: &self.store, catalog: &self.catalog }))
     }
 
@@ -275,13 +275,8 @@ impl Attachment {
 
     /// The name of a copy that is set aside, and may hold the only bytes of its files.
     async fn find_sole_copy(&self) -> Result<Option<RepositoryName>> {
-        let (store, catalog) = (&self.store, &self.catalog);
-        for copy in (Leftovers { store, catalog }).list().await? {
-            if !is_superseded(store, catalog, &copy).await? {
-                return Ok(Some(copy.repository));
-            }
-        }
-        Ok(None)
+        let copies = Leftovers { store: &self.store, catalog: &self.catalog }.list().await?;
+        Ok(copies.into_iter().find(|it| it.cause != Cause::Renamed).map(|it| it.repository))
     }
 
     /// Some repositories that have not switched, each as its name and its id on the hub.

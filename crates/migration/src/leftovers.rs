@@ -1,4 +1,5 @@
-//! The copies of legacy repositories in a store that has given up its hub before `migrate start`.
+//! The copies of legacy repositories in a store that has given up its hub, before `migrate start`
+//! or at the end.
 //!
 //! Nobody answers for them any more, so they must not keep their names. But the operator has named
 //! none of them, and each may hold the only bytes of a repository that the hub has lost.
@@ -11,6 +12,7 @@ use tessera_metadata::{Key, Versioned};
 use tessera_store::Store;
 
 use crate::authority::is_legacy;
+use crate::rename::is_superseded;
 use crate::set_aside::{Former, drop_former, ended};
 use crate::{Cause, Error, Result, SetAside};
 
@@ -50,11 +52,20 @@ impl Leftovers<'_> {
         for partition in metadata.partitions() {
             let mut formers = metadata.scan_all(Key::<Former>::new(partition));
             while let Some((_, Versioned { value: former, .. })) = formers.try_next().await? {
-                all.extend((!former.deleted).then(|| former.describe(Cause::BeforeTheStart)));
+                if !former.deleted {
+                    all.push(former.describe(self.cause(&former).await?));
+                }
             }
         }
         all.sort_by(|one, other| one.repository.cmp(&other.repository));
         Ok(all)
+    }
+
+    async fn cause(&self, former: &Former) -> Result<Cause> {
+        match is_superseded(self.store, self.catalog, former).await? {
+            true => Ok(Cause::Renamed),
+            false => former.cause_besides_a_rename(self.store.metadata(), self.catalog).await,
+        }
     }
 
     /// Gives up one copy, so that the collector frees it.

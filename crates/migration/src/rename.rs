@@ -15,7 +15,7 @@ use tessera_catalog::{
     Acknowledged, Catalog, Commit, CommitId, ForwardedCommit, RefName, Repository, RepositoryName,
 };
 use tessera_chunking::Sha256;
-use tessera_metadata::{MAX_OPERATIONS, Metadata, Transaction};
+use tessera_metadata::{MAX_OPERATIONS, Metadata, Transaction, Versioned};
 use tessera_store::{RepositoryId, Store};
 
 use crate::authority::is_legacy;
@@ -23,7 +23,7 @@ use crate::backwards::label;
 use crate::early_tags::is_still_owed;
 use crate::listing::listed_name;
 use crate::set_aside::Former;
-use crate::{Error, Migration, OldCopies, Result, SetAside};
+use crate::{Error, Migration, OldCopies, Result};
 
 impl Migration {
     /// Sets aside each copy that still has one of this repository's old names, because nobody has
@@ -47,6 +47,21 @@ impl Migration {
             }
         }
         copies.of(repository).await
+    }
+
+    /// Whether a repository that has left this name is missing under its later names too. A rename
+    /// then no longer explains why the hub denies this one.
+    pub(crate) async fn may_be_renamed_back(&self, name: &RepositoryName) -> Result<bool> {
+        for Versioned { value: former, version } in self.formers(name).await? {
+            let copy = Repository { name: name.clone(), record: former.record.clone(), version };
+            if !former.deleted
+                && !self.settle_old_names(&copy).await?.is_empty()
+                && self.renamed_copy(&former).await?.is_none()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Carries over a copy that is about to be dropped. If its old name has been used again, no
@@ -163,21 +178,15 @@ async fn not_carried(
 }
 
 /// Whether a copy's repository has switched under another name, with all its commits. This needs no hub.
-pub(crate) async fn is_superseded(
-    store: &Store,
-    catalog: &Catalog,
-    copy: &SetAside,
-) -> Result<bool> {
-    let (metadata, legacy_id) = (store.metadata(), &*copy.legacy_id);
-    let key = Former::key(catalog, &copy.repository, legacy_id);
-    let Some(former) = metadata.get(&key).await? else { return Ok(false) };
-    for name in OldCopies::new(store, catalog).other_names(legacy_id, &copy.repository).await? {
+pub(crate) async fn is_superseded(store: &Store, catalog: &Catalog, copy: &Former) -> Result<bool> {
+    let (metadata, legacy_id) = (store.metadata(), copy.legacy_id());
+    for name in OldCopies::new(store, catalog).other_names(legacy_id, &copy.name).await? {
         if let Some(new) = catalog.lookup(&name).await?
             && !new.deleted
             && new.authority.is_switched()
             && new.authority.legacy_id() == Some(legacy_id)
         {
-            return Ok(not_carried(metadata, former.value.record.id, new.id).await?.is_empty());
+            return Ok(not_carried(metadata, copy.record.id, new.id).await?.is_empty());
         }
     }
     Ok(false)
@@ -208,13 +217,31 @@ pub(crate) async fn was_renamed(migration: &Migration, former: &Former) -> Resul
     let Some(new_name) = new_name_of(migration, former).await? else { return Ok(false) };
     // Until the new name has switched, it fails `verify` itself.
     let new = migration.catalog.lookup(&new_name).await?;
-    let Some(new) = new.filter(|new| new.authority.is_switched() && !new.deleted) else {
-        return Ok(true);
-    };
-    if new.authority.legacy_id() != Some(former.legacy_id()) {
-        return Ok(true);
+    match new.filter(|new| !new.deleted && new.authority.legacy_id() == Some(former.legacy_id())) {
+        Some(new) if new.authority.is_switched() => {
+            Ok(migration.commits_to_carry(former.record.id, &new).await?.is_empty())
+        }
+        Some(_) => Ok(true),
+        None => Ok(!leads_back(migration, former, new_name).await?),
     }
-    Ok(migration.commits_to_carry(former.record.id, &new).await?.is_empty())
+}
+
+/// Whether the renames that follow a copy's own end at its name again, and no copy is alive.
+async fn leads_back(
+    migration: &Migration,
+    former: &Former,
+    mut name: RepositoryName,
+) -> Result<bool> {
+    let mut passed = BTreeSet::new();
+    while name != former.name {
+        let copy = migration.metadata.get(&migration.former_key(&name, former.legacy_id())).await?;
+        let Some(copy) = copy.filter(|it| !it.value.deleted && passed.insert(name)) else {
+            return Ok(false);
+        };
+        let Some(next) = new_name_of(migration, &copy.value).await? else { return Ok(false) };
+        name = next;
+    }
+    Ok(migration.renamed_copy(former).await?.is_none())
 }
 
 /// The name that a copy's repository was given. Its old name may lead to a later repository by now.

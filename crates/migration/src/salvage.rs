@@ -18,7 +18,7 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{
     Acknowledged, Authority, Commit, CommitId, Conventions, Error as CatalogError, RefName,
-    Repository, RepositoryName, RepositoryRecord, TreeId,
+    RefsWritten, Repository, RepositoryName, RepositoryRecord, TreeId,
 };
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record, Versioned};
@@ -38,7 +38,8 @@ pub struct Salvaged {
     pub has_history: bool,
     /// How many commits were acknowledged by a gateway and never imported. Their large files are kept.
     pub lost_commits: u64,
-    /// How many branches and tags were made, moved or deleted through a gateway since they were imported.
+    /// How many branches and tags were made, moved or deleted through a gateway since they were imported,
+    /// or how many an interrupted import had yet to write, if those are more.
     #[serde(default)]
     pub stale_refs: u64,
     /// How many large files were never copied.
@@ -204,10 +205,12 @@ impl Migration {
         for other in &others {
             stale_refs.extend(self.refs_changed_in(*other, repository).await?);
         }
+        let written = self.metadata.get(&repository.key::<RefsWritten>()).await?;
+        let unwritten = written.map_or(0, |it| it.value.to_come);
         Ok(Salvaged {
             has_history: !self.catalog.refs(repository).await?.is_empty(),
             lost_commits: self.count_unimported(repository, &others).await?,
-            stale_refs: stale_refs.len() as u64,
+            stale_refs: unwritten.max(stale_refs.len() as u64),
             lost_files: self.uncopied_files(repository).await?.len() as u64,
             may_lack_more: self.catalog.was_served_by_first_release().await?,
         })

@@ -16,7 +16,7 @@ use tessera_catalog::{
     Authority, Catalog, ForwardedCommit, Repository, RepositoryName, RepositoryRecord,
 };
 use tessera_chunking::Sha256;
-use tessera_metadata::{Key, Record, Transaction, Versioned};
+use tessera_metadata::{Key, Metadata, Record, Transaction, Versioned};
 use tessera_runtime::{Timestamp, fault, random};
 use tessera_store::{RepositoryId, Store};
 
@@ -106,6 +106,20 @@ impl Former {
         SetAside { repository, legacy_id, since: self.since, cause }
     }
 
+    pub(crate) async fn cause_besides_a_rename(
+        &self,
+        metadata: &Metadata,
+        catalog: &Catalog,
+    ) -> Result<Cause> {
+        Ok(if Deletion::is_on_record(metadata, catalog, &self.name).await? {
+            Cause::UnconfirmedDeletion
+        } else if self.record.seen_since_start {
+            Cause::Unexplained
+        } else {
+            Cause::BeforeTheStart
+        })
+    }
+
     fn obstacle(&self) -> Obstacle {
         denial(&self.name, self.legacy_id())
     }
@@ -130,6 +144,16 @@ pub(crate) struct Deletion {
 
 impl Record for Deletion {
     const TABLE: &'static str = "migration-deletion";
+}
+
+impl Deletion {
+    async fn is_on_record(
+        metadata: &Metadata,
+        catalog: &Catalog,
+        name: &RepositoryName,
+    ) -> Result<bool> {
+        Ok(!metadata.scan(&by_name::<Self>(catalog, name), None, 1).await?.is_empty())
+    }
 }
 
 /// A repository that is set aside, as the operator is told of it.
@@ -327,19 +351,14 @@ impl Migration {
     }
 
     pub(crate) async fn cause(&self, former: &Former) -> Result<Cause> {
-        Ok(if was_renamed(self, former).await? {
-            Cause::Renamed
-        } else if self.has_unconfirmed_deletion(&former.name).await? {
-            Cause::UnconfirmedDeletion
-        } else if former.record.seen_since_start {
-            Cause::Unexplained
-        } else {
-            Cause::BeforeTheStart
-        })
+        match was_renamed(self, former).await? {
+            true => Ok(Cause::Renamed),
+            false => former.cause_besides_a_rename(&self.metadata, &self.catalog).await,
+        }
     }
 
     pub(crate) async fn has_unconfirmed_deletion(&self, name: &RepositoryName) -> Result<bool> {
-        Ok(!self.metadata.scan(&self.by_name::<Deletion>(name), None, 1).await?.is_empty())
+        Deletion::is_on_record(&self.metadata, &self.catalog, name).await
     }
 
     /// Whether a copy that is set aside under this name has taken a commit since every deletion that

@@ -143,7 +143,7 @@ impl Migration {
         name.put(&mut transaction, repository, Some(head));
         let imported = ImportedRef(name.clone(), head, 0, self.epoch());
         transaction.put(&ImportedRef::key(repository, name), &imported);
-        transaction.put(&repository.key(), &RefsWritten);
+        transaction.put(&repository.key(), &RefsWritten::default());
         self.metadata
             .commit(transaction)
             .await?

@@ -44,6 +44,9 @@ impl Migration {
         if self.has_outlived_deletions(name).await? {
             doubted.push(Cause::UnconfirmedDeletion);
         }
+        if self.may_be_renamed_back(name).await? {
+            doubted.push(Cause::Renamed);
+        }
         let denials = self.denials(name, &doubted).await?;
         if !denials.is_empty() && !fault::planted("BUG_BORN_OVER_SET_ASIDE") {
             return Err(Error::NameSetAside(name.clone()));

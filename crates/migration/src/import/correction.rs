@@ -50,7 +50,7 @@ async fn correct<R: Record + Send + 'static>(
             let mut transaction = Transaction::new(key.partition());
             transaction.require(&key, Some(version));
             transaction.put(&key, &value);
-            transaction.put(&repository.key(), &RefsWritten);
+            transaction.put(&repository.key(), &RefsWritten::default());
             if !metadata.commit(transaction).await?.is_committed() {
                 return Err(Error::Contended);
             }

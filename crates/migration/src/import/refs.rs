@@ -48,10 +48,12 @@ impl Migration {
         }
         let longest = changes.iter().map(|(name, ..)| name.short().len()).max().unwrap_or(1);
         let that_fit = MAX_BYTES / 2 / (NAMES_PER_CHANGE * longest).max(1);
+        let mut to_come = changes.len() as u64;
         for batch in changes.chunks(that_fit.clamp(1, (MAX_OPERATIONS - 1) / 2)) {
             let mut transaction = Transaction::new(seen.id.partition());
             transaction.require(&self.catalog.name_key(&seen.name), Some(version));
-            transaction.put(&seen.id.key(), &RefsWritten);
+            to_come -= batch.len() as u64;
+            transaction.put(&seen.id.key(), &RefsWritten { to_come });
             for (name, checked_against, new) in batch {
                 let key = ImportedRef::key(seen.id, name);
                 // Another worker may have imported a newer head, which this was not compared with.
@@ -67,6 +69,7 @@ impl Migration {
             if !self.metadata.commit(transaction).await?.is_committed() {
                 return Err(Error::Overtaken);
             }
+            fault::gate("worker-between-refs").await;
         }
         self.detach_old_tag_objects(seen, version, listing).await
     }
@@ -99,7 +102,7 @@ impl Migration {
     pub(crate) async fn announce_first_refs(&self, seen: &Repository) -> Result<()> {
         let mut transaction = Transaction::new(seen.id.partition());
         transaction.require(&self.catalog.name_key(&seen.name), Some(seen.version));
-        transaction.put(&seen.id.key(), &RefsWritten);
+        transaction.put(&seen.id.key(), &RefsWritten::default());
         let is_committed = self.metadata.commit(transaction).await?.is_committed();
         is_committed.then_some(()).ok_or(Error::Overtaken)
     }

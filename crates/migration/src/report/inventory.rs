@@ -1,18 +1,19 @@
 //! Checks the operator's own list of the legacy hub's repositories against the catalog.
 //!
 //! It is the only evidence that does not come through the hub's API and our token. A name passes
-//! here if Tessera has ever had it from the legacy hub, because `roll.rs` accounts for all of those.
+//! here if Tessera has had it from the legacy hub since the start, because `roll.rs` accounts for all
+//! of those, or knows that it was renamed, or deleted through a gateway.
 
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tessera_catalog::RepositoryName;
+use tessera_catalog::{Repository, RepositoryName};
 
 use super::roll::unservable;
 use super::verdict::Finding;
 use crate::authority::is_switched;
 use crate::work::QUEUED_AT_ONCE;
-use crate::{Migration, Obstacle, Reason, Result, Selection};
+use crate::{Cause, Error, Migration, Obstacle, Reason, Result, Selection};
 
 /// The findings go into one record, so only this many are kept.
 const MAX_FINDINGS: usize = 100;
@@ -32,8 +33,15 @@ impl Migration {
         let names = inventory.iter().map(in_full).filter(|name| selection.covers_text(name));
         let names: BTreeSet<_> = names.collect();
         let count = names.len() as u64;
-        let checks = stream::iter(names)
-            .map(|name| async move { self.look_for(&name, "it is in the inventory").await });
+        let checks = stream::iter(names).map(|name| async move {
+            match name.parse() {
+                Ok(parsed) if self.vanished_before_the_start(&parsed).await? => {
+                    let detail = "it is in the inventory, but the legacy hub has not shown it since the start";
+                    self.unless_waived(&name, Some(Obstacle::new(Reason::NotFound, detail))).await
+                }
+                _ => self.look_for(&name, "it is in the inventory").await,
+            }
+        });
         let findings =
             checks.buffered(QUEUED_AT_ONCE).try_filter_map(|it| std::future::ready(Ok(it)));
         Ok((count, findings.take(MAX_FINDINGS).boxed().try_collect().await?))
@@ -42,9 +50,36 @@ impl Migration {
     /// A finding, unless Tessera has had this repository from the hub or the operator has waived it.
     /// `source` says how we know that the hub had it.
     pub(super) async fn look_for(&self, name: &str, source: &str) -> Result<Option<Finding>> {
-        let obstacles = Vec::from_iter(self.unaccounted(name, source).await?);
-        let standing = self.apply_waivers(name, obstacles).await?.standing;
+        self.unless_waived(name, self.unaccounted(name, source).await?).await
+    }
+
+    async fn unless_waived(
+        &self,
+        name: &str,
+        obstacle: Option<Obstacle>,
+    ) -> Result<Option<Finding>> {
+        let standing = self.apply_waivers(name, Vec::from_iter(obstacle)).await?.standing;
         Ok(standing.first().map(|obstacle| Finding::new(name, obstacle)))
+    }
+
+    /// Whether all that we have of a name is from before the start, and nothing tells where it went.
+    /// The round would take it to have been deleted directly.
+    async fn vanished_before_the_start(&self, name: &RepositoryName) -> Result<bool> {
+        let is_unseen = |it: Repository| !it.authority.is_switched() && !it.seen_since_start;
+        if !self.catalog.lookup(name).await?.is_some_and(is_unseen) {
+            return Ok(false);
+        }
+        match self.reconcile(name).await {
+            Ok(Some(now)) if now.deleted && !now.authority.is_switched() => {}
+            Ok(_) | Err(Error::OtherIncarnation(_)) => return Ok(false),
+            Err(error) => return Err(error),
+        }
+        for former in self.formers(name).await? {
+            if former.value.deleted || self.cause(&former.value).await? != Cause::BeforeTheStart {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     async fn unaccounted(&self, name: &str, source: &str) -> Result<Option<Obstacle>> {

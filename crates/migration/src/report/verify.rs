@@ -111,8 +111,10 @@ impl Migration {
             return self.begin_last_reading(round).await.map(|()| None);
         }
 
-        // A part that passes says nothing of the whole, but a part that fails does.
-        let decides = report.whole || !report.passed;
+        // A part that passes says nothing of the whole, but a part that fails does, unless it
+        // fails only for names that select nothing.
+        let mistyped = self.round_record(round).await?.unmatched.len().min(FINDINGS_SHOWN - 1);
+        let decides = report.whole || report.problems.len() > mistyped;
         let control = self.change_control(|control, _| {
             if control.rounds_asked == round && decides {
                 control.verified = is_finished.then(Timestamp::now);

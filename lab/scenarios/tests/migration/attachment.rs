@@ -63,6 +63,26 @@ async fn an_inline_files_url_from_before_the_switch_outlasts_the_legacy_hub() ->
 }
 
 #[tokio::test]
+async fn a_copy_under_an_old_name_can_be_dropped_once_the_legacy_hub_is_off() -> Result<()> {
+    let mut world = World::with(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+    let id = legacy_id(&world.old_model(ID).await?).await?;
+    let names = serde_json::json!({ "fromRepo": ID, "toRepo": "ada/renamed" });
+    world.direct(ID).client().post("/api/repos/move", &names).await?;
+    let _redirected = world.model(ID).refs().await;
+    world.switch_all().await?;
+    world.turn_off().await?;
+    restart_with(&mut world.gateway, None).await?;
+    let model = world.model("ada/renamed");
+    eventually("the gateway serves", async || Ok(model.info("main").await.is_ok())).await?;
+
+    ensure!(texts(&world.migrate(&["set-aside"]).await?, "cause") == ["renamed"]);
+    world.migrate(&["drop", ID, &id]).await?;
+    ensure!(texts(&world.migrate(&["set-aside"]).await?, "cause").is_empty());
+    collect(&world).await?;
+    ensure_file(&model, "main", WEIGHTS, &weights(0)).await
+}
+
+#[tokio::test]
 async fn a_running_node_stops_serving_when_another_gives_the_store_a_legacy_hub() -> Result<()> {
     let legacy = LegacyHub::start_with(&["--user=ada:hf_ada"]).await?;
     Client::new(&legacy.url).token(ADA).model(ID).create(false).await?;

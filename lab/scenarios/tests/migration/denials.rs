@@ -10,7 +10,7 @@ use serde_json::Value;
 
 use crate::world::{
     BOB, NOTE, Setup, WEIGHTS, World, catching, ensure_file, ensure_refused, status, texts,
-    weights, write_note_meanwhile,
+    weights, write_note, write_note_meanwhile,
 };
 
 const ID: &str = "ada/model";
@@ -34,6 +34,12 @@ async fn ensure_as_it_was(model: &Repository) -> Result<()> {
 pub(crate) async fn collect(world: &World) -> Result<u64> {
     world.gateway.operator.run(&["gc", "run", "--grace=0s"]).await?;
     Ok(world.gateway.objects()?.iter().map(|(_, bytes)| bytes).sum())
+}
+
+async fn rename(world: &World, from: &str, to: &str) -> Result<()> {
+    let names = serde_json::json!({ "fromRepo": from, "toRepo": to });
+    world.direct(from).client().post("/api/repos/move", &names).await?;
+    Ok(())
 }
 
 async fn set_aside(world: &World) -> Result<Vec<Value>> {
@@ -277,6 +283,56 @@ async fn nor_does_a_copy_under_a_name_that_the_repository_had_for_a_while() -> R
     let Err(refusal) = model.create(false).await else { anyhow::bail!("it was shadowed") };
     ensure!(refusal.to_string().contains("set-aside"), "{refusal}");
     Ok(())
+}
+
+#[tokio::test]
+async fn a_rename_frees_a_name_only_while_the_hub_has_the_repository_elsewhere() -> Result<()> {
+    for is_renamed_back in [true, false] {
+        let (mut world, liar) =
+            World::with_liar(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+        let model = used_model(&world).await?;
+        world.old_model("ada/other").await?;
+        world.migrate(&["start", "--no-switch"]).await?;
+        world.wait().await?;
+        // So the gateway learns of the first rename, and nobody of the second.
+        world.worker.process.kill();
+        rename(&world, ID, "ada/brief").await?;
+        let _redirected = model.refs().await;
+        write_note(&world.model("ada/brief"), "moved").await?;
+        ensure!(texts(&set_aside(&world).await?.into(), "cause") == ["renamed"]);
+        rename(&world, "ada/brief", if is_renamed_back { ID } else { "ada/third" }).await?;
+
+        let lies = [liar.tell(Lie::no_repository(ID)), liar.tell(Lie::unlisted(ID))];
+        if !is_renamed_back {
+            model.create(false).await?;
+            continue;
+        }
+        let Err(refusal) = model.create(false).await else { anyhow::bail!("it was shadowed") };
+        ensure!(refusal.to_string().contains("set-aside"), "{refusal}");
+        drop(lies);
+        ensure_file(&model, "main", NOTE, b"moved").await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_repository_that_was_renamed_back_is_missed_when_the_hub_denies_it() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+    let model = used_model(&world).await?;
+    world.old_model("ada/other").await?;
+    for (from, to) in [(ID, "ada/brief"), ("ada/brief", ID)] {
+        rename(&world, from, to).await?;
+        let _redirected = world.model(from).refs().await;
+    }
+    world.migrate(&["start", "--no-switch"]).await?;
+    world.wait().await?;
+
+    let lying = liar.tell(Lie::no_repository(ID));
+    world.migrate(&["start", "--repository", ID]).await?;
+    world.blocked_by("denied").await?;
+    lying.end();
+    world.switch_all().await?;
+    ensure_as_it_was(&model).await
 }
 
 #[tokio::test]

@@ -102,6 +102,21 @@ async fn a_copy_that_lacks_an_acknowledged_change_of_a_ref_is_not_called_whole()
     Ok(())
 }
 
+#[tokio::test]
+async fn nor_is_one_whose_worker_died_amid_its_first_refs() -> Result<()> {
+    let mut world = World::start().await?;
+    let id = legacy_id(&world.old_model(ID).await?).await?;
+    for number in 0..260 {
+        world.direct(ID).create_tag(&format!("v{number}"), "main").await?;
+    }
+    let amid = world.worker.gates.close("worker-between-refs")?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    amid.reached().await?;
+    world.worker.process.kill();
+    world.direct(ID).delete().await?;
+    ensure_refused(world.migrate(&["salvage", ID, &id]).await, &["12 branches or tags"])
+}
+
 /// A whole copy under [`ID`], whose repository the hub has renamed, and the hub's id for that.
 async fn renamed_after_its_copy() -> Result<(Site, Repository, String)> {
     let (site, git) = Site::start(Quirks::default()).await?;

@@ -107,6 +107,34 @@ async fn a_token_that_sees_only_its_own_needs_an_inventory_to_end_the_migration(
 }
 
 #[tokio::test]
+async fn an_inventory_finds_a_hidden_repository_that_was_read_before_the_start() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model("ada/other").await?;
+    world.old_model("lab/other").await?;
+    world.old_model(ID).await?.refs().await?;
+    let lies = [liar.tell(Lie::no_repository(ID)), liar.tell(Lie::unlisted(ID))];
+    world.switch_all().await?;
+    let (_file, whole) = inventory("ada/model\nada/other\nlab/other\n")?;
+    ensure_refused(world.migrate(&["verify", &whole]).await, &["not-found: it is in the inventory"])?;
+
+    drop(lies);
+    world.switch_all().await?;
+    ensure!(world.migrate(&["verify", &whole]).await?["legacy_can_be_turned_off"] == true);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_name_that_selects_nothing_does_not_withdraw_the_verdict() -> Result<()> {
+    let world = World::start().await?;
+    world.old_model(ID).await?;
+    world.switch_all().await?;
+    world.migrate(&["verify"]).await?;
+    ensure_refused(world.migrate(&["verify", "--account=adda"]).await, &["adda"])?;
+    ensure!(world.migrate(&["status"]).await?["phase"] == "verified");
+    Ok(())
+}
+
+#[tokio::test]
 async fn neither_wait_nor_verify_passes_for_a_name_that_selects_nothing() -> Result<()> {
     let world = World::start().await?;
     world.old_model(ID).await?;
