@@ -14,7 +14,7 @@ it is a learner and both others are damaged, or the operator vouches after a ref
 The reading had a limit of 25 seconds, after which the member restarted and took the file unchecked. A large database would now never pass, so the limit is gone.
 The leader keeps its log meanwhile: a member that was held for 66 seconds and 24,000 writes needed no second database.
 
-A thread that began after its guard last looked still stops a moment late. The model allows that once, and the [earlier fixes](late_guard_lets_damage_spread.md) stay for it.
+A thread that began after its guard last looked stops a moment late, unless the kernel can [hold its rename](still_guard_at_start_takes_damage.md). The model allows that once, and the [earlier fixes](late_guard_lets_damage_spread.md) stay for it.
 
 **Test.** `a_member_that_is_starting_takes_no_damaged_database` and `the_last_good_copy_is_given_up_only_on_an_operators_word`.
 `an_empty_member_is_filled_although_both_others_are_damaged` and `a_member_starts_although_etcd_sets_a_broken_file_aside` keep honest work going, and passed before the fix too.

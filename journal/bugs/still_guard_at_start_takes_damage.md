@@ -1,4 +1,4 @@
-# A guard that stalled as it started etcd let a damaged database in (partly open)
+# A guard that stalled as it started etcd let a damaged database in
 
 **How it showed.** The leader's database was damaged, and its followers were restarted in turn, far behind. The other two guards were paused, and so was the member's own, as soon as it had started etcd.
 Both followers took the damage, and a file read 404.
@@ -9,13 +9,20 @@ Both followers took the damage, and a file read 404.
 
 **Fix.** The guard lists the folder before it starts etcd. The new process sets a tripwire for its own first thread before it becomes etcd (`guard/daemon.rs`, `tripwire.rs`). So etcd stops at every arrival, and waits for its guard.
 
-**What remains.** Only a running guard can cover the threads that etcd starts later. They stop once a covered one has had its turn, and by then etcd may have noted the new database in its log. It then takes it at its next start, although its guard refused it.
-`models/guard.pml` allows that once. With three times as much work as cores, the script's file read 200 in 11 runs of 14, and 500 in the others. In the one of those that was examined, one follower had taken the damage, and the other
-had kept the good copy and stayed out. No run read 404, but one would if both were stopped late.
+That was not enough on a busy machine. Only a running guard covered the threads that etcd starts later. They stopped once a covered one had had its turn, and by then etcd might have noted the new database in its log.
+It then took it at its next start, although its guard had refused it. With etcd and three busy loops on one core, it stopped too late in 5 runs of 9.
 
-Three more ways were weighed, and not built. SIGKILL reaches all threads at once, but would end every member that is sent a sound database too. Deleting a refused file would leave a member that was stopped late unable to start,
-even on an operator's word. A seccomp filter could hold each rename until the guard answers, but would replace the whole tripwire.
+So a seccomp filter, which every thread inherits, now holds each of etcd's renames (`guard/renames.rs`). The guard sets a tripwire for the thread that makes it, and only then lets it go on.
+If the guard stands still, the database is never renamed, and so never used. On the same core it was held in time in all 21 runs in which it was sent one. Seven more broke off before that, on an overloaded machine.
+The script that first showed the bug read 200 in both runs that reached their end, of five.
 
-**Test.** `a_database_waits_for_a_guard_that_has_stood_still_since_it_started_etcd`. What remains is shown, now and then on a busy machine, by `lab/scenarios/known-issues/lost/still_guard_at_start_takes_damage.py`.
+Two other ways were weighed, and not built. SIGKILL reaches all threads at once, but would end every member that is sent a sound database too. Deleting a refused file would leave a member that was stopped late unable to start.
 
-**Cost.** A member that is sent a database while it shuts down stands still, and is killed after 20 seconds.
+**What remains.** The filter needs Linux 5.7, and a sandbox that allows it. Elsewhere the guard warns, and has only the earlier tripwires. So `models/guard.pml` still lets a member be stopped late once.
+
+**Test.** `a_database_waits_for_a_guard_that_has_stood_still_since_it_started_etcd` and `a_thread_that_nobody_has_seen_stops_at_its_own_rename`.
+
+**Cost.** A member that is sent a database while it shuts down stands still, and is killed after 20 seconds. The filter cannot see paths, so it also holds the rename with which etcd begins a new file of its log, every 64 MB.
+A thread of the guard's own answers at once, but if the whole guard is frozen, its member stands still there until it wakes. With one follower held so, the other two went on taking writes.
+A frozen guard could already hold its member up, by not reading its messages.
+etcd can no longer gain privileges from its program's file, which the systemd unit already forbade. The filter's cost for each system call was not measured.

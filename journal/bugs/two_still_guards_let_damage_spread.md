@@ -15,7 +15,7 @@ A first version had the signal sent to the process. On a busy machine its main t
 A member that was sent damage is ended where it stands, and [starts as one that is far behind](slow_restart_spreads_damage.md): its guard first makes the sounder of the other two the leader.
 A pause and a crash are steps that `models/guard.pml` allows at any time.
 
-At first this [left out a member that was starting](starting_member_takes_damage.md). A thread that began after the guard last looked stops only when an older one has run.
+At first this [left out a member that was starting](starting_member_takes_damage.md). A thread that began after the guard last looked stops only when an older one has run, unless the kernel can [hold its rename](still_guard_at_start_takes_damage.md).
 The earlier fixes stay for that case, and for a kernel without `F_NOTIFY`, of which the guard warns.
 
 **Test.** `a_member_takes_no_damaged_database_although_every_guard_stands_still`. `a_member_takes_a_sound_database_without_a_restart` keeps honest work going, and passed before the fix too.

@@ -1,6 +1,5 @@
 //! The etcd process: its flags, and what its last words say about its disk.
 
-use std::fs::File;
 use std::io::Write;
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
@@ -10,6 +9,7 @@ use tessera_runtime::fault;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, ChildStderr, Command};
 use tokio::time::timeout;
+use tracing::warn;
 
 use super::{Error, Guard, Peer, Result, tripwire};
 use crate::MAX_BYTES;
@@ -95,23 +95,23 @@ impl Daemon {
         let mut command = Command::new(&guard.etcd);
         command.args(flags(guard, me, group_is_new)?).args(TUNING).args(&guard.flags);
         command.stdin(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true);
-        let folder = File::open(guard.disk.database_folder());
-        let folder = folder.map_err(Error::io("open the database's folder"))?;
-        let is_checked = !fault::planted("BUG_SKIP_COMPARISON");
-        let before_exec = move || {
-            if is_checked {
-                // If the kernel cannot do that, the guard's own request fails too, and it warns.
-                let _ = tripwire::inherit(&folder);
-            }
-            Ok(set_parent_process_death_signal(Some(Signal::KILL))?)
-        };
+        let before_exec = || Ok(set_parent_process_death_signal(Some(Signal::KILL))?);
         #[allow(unsafe_code, reason = "only the child can act before etcd runs")]
         // SAFETY: between fork and exec this makes system calls, and neither locks nor allocates.
         unsafe {
             command.pre_exec(before_exec);
         }
-        let mut child =
-            command.spawn().map_err(Error::io(format!("run {}", guard.etcd.display())))?;
+        let spawned = match fault::planted("BUG_SKIP_COMPARISON") {
+            true => command.spawn().map(|child| (child, false)),
+            false => tripwire::spawn(command, guard.disk.database_folder()),
+        };
+        let (mut child, are_renames_held) =
+            spawned.map_err(Error::io(format!("run {}", guard.etcd.display())))?;
+        if !are_renames_held {
+            warn!(
+                "the kernel cannot hold etcd's renames, so etcd may stop too late to refuse a database"
+            );
+        }
         let log = BufReader::new(child.stderr.take().expect("it is piped"));
         Ok(Self { child, log })
     }

@@ -33,6 +33,7 @@ mod error;
 mod founding;
 mod membership;
 mod peer;
+mod renames;
 mod report;
 mod suspicion;
 mod tripwire;

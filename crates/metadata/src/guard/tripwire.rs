@@ -2,17 +2,24 @@
 //!
 //! A signal to a process wakes one thread, and the others run on until that one has had its turn. So
 //! each thread is sent its own, and the one that has renamed the file stops before its next step.
-//! Until we have seen a new process's threads, the one request that it has [made itself](inherit) stands for all.
+//! A thread may be too new for us to have seen, so [its rename is held](super::renames) until it is covered.
+//!
+//! Where the kernel cannot hold a rename, such a thread stops a moment late: by the request that the
+//! process has [made itself](inherit), or by those for the threads that we have [seen](Tripwire).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::c_int;
 use std::fs::{self, File};
-use std::io;
 use std::os::fd::AsRawFd;
-use std::path::Path;
+use std::os::unix::net::UnixDatagram;
+use std::path::{Path, PathBuf};
+use std::{io, thread};
 
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{Pid, Signal, getpid};
+use tokio::process::{Child, Command};
+
+use super::renames::Renames;
 
 pub(super) struct Tripwire<'a> {
     folder: &'a Path,
@@ -34,17 +41,43 @@ impl<'a> Tripwire<'a> {
             entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect();
         self.requests.retain(|thread, _| threads.contains(thread));
         for thread in &threads - &self.requests.keys().copied().collect() {
-            let folder = File::open(self.folder)?;
-            stop_at_renames(&folder, thread)?;
-            self.requests.insert(thread, folder);
+            self.requests.insert(thread, request(self.folder, thread)?);
         }
         Ok(())
     }
 }
 
+/// Starts a program that stops at every rename in `folder`, and says whether its renames are held.
+pub(super) fn spawn(mut command: Command, folder: PathBuf) -> io::Result<(Child, bool)> {
+    let (opened, (to_child, to_parent)) = (File::open(&folder)?, UnixDatagram::pair()?);
+    let before_exec = move || {
+        // If the kernel cannot do that, the guard's own request fails too, and it warns.
+        let _ = inherit(&opened);
+        Renames::send_own(&to_parent)
+    };
+    #[allow(unsafe_code, reason = "only the child can act before its program runs")]
+    // SAFETY: between fork and exec this makes system calls, and neither locks nor allocates.
+    unsafe {
+        command.pre_exec(before_exec);
+    }
+    let child = command.spawn()?;
+    let Some(renames) = Renames::receive(&to_child) else { return Ok((child, false)) };
+    let mut requests = BTreeMap::new();
+    let cover = move |thread| drop(requests.insert(thread, request(&folder, thread)));
+    // etcd also renames each new file of its log, which must not wait for the guard's other work.
+    thread::Builder::new().name("renames".into()).spawn(|| renames.serve(cover))?;
+    Ok((child, true))
+}
+
+fn request(folder: &Path, thread: c_int) -> io::Result<File> {
+    let folder = File::open(folder)?;
+    stop_at_renames(&folder, thread)?;
+    Ok(folder)
+}
+
 /// Covers the first thread of the program that this process is about to become, for all its life.
 /// It makes only system calls, so it may run between fork and exec.
-pub(super) fn inherit(folder: &File) -> io::Result<()> {
+fn inherit(folder: &File) -> io::Result<()> {
     fcntl_setfd(folder, FdFlags::empty())?;
     stop_at_renames(folder, getpid().as_raw_pid())
 }
@@ -69,5 +102,42 @@ fn stop_at_renames(folder: &File, thread: c_int) -> io::Result<()> {
         check(fcntl(folder.as_raw_fd(), F_SETOWN_EX, owner.as_ptr()))?;
         check(fcntl(folder.as_raw_fd(), F_SETSIG, Signal::STOP.as_raw()))?;
         check(fcntl(folder.as_raw_fd(), F_NOTIFY, DN_RENAME | DN_MULTISHOT))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Stdio;
+    use std::time::Duration;
+
+    use rustix::process::kill_process;
+    use tokio::io::{AsyncBufReadExt, BufReader};
+
+    use super::*;
+
+    /// A second process stands for a new thread whose program's first one never gets its turn.
+    #[tokio::test]
+    async fn a_thread_that_nobody_has_seen_stops_at_its_own_rename() {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join("sent"), "").unwrap();
+        let mut command = Command::new("sh");
+        command.args(["-c", "sh -c 'echo $$; exec mv sent arrived'; exit"]);
+        command.current_dir(&folder).stdout(Stdio::piped()).kill_on_drop(true);
+        let (mut child, are_held) = spawn(command, folder.path().into()).unwrap();
+        if !are_held {
+            return eprintln!("this kernel cannot hold a rename");
+        }
+        let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+        let renamer = lines.next_line().await.unwrap().unwrap();
+        loop {
+            let status = fs::read_to_string(format!("/proc/{renamer}/status")).unwrap_or_default();
+            assert!(!status.is_empty() && !status.contains("(zombie)"), "it ran to its end");
+            if status.contains("(stopped)") {
+                break;
+            }
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        kill_process(Pid::from_raw(renamer.parse().unwrap()).unwrap(), Signal::KILL).unwrap();
+        assert!(folder.path().join("arrived").exists());
     }
 }
