@@ -105,7 +105,9 @@ async fn a_copy_that_lacks_an_acknowledged_change_of_a_ref_is_not_called_whole()
 #[tokio::test]
 async fn nor_is_one_whose_worker_died_amid_its_first_refs() -> Result<()> {
     let mut world = World::start().await?;
-    let id = legacy_id(&world.old_model(ID).await?).await?;
+    world.old_model(ID).await?;
+    // A gateway that saw it now would queue a second job, and that would write the other refs.
+    let id = legacy_id(&world.direct(ID)).await?;
     for number in 0..260 {
         world.direct(ID).create_tag(&format!("v{number}"), "main").await?;
     }

@@ -115,7 +115,10 @@ async fn an_inventory_finds_a_hidden_repository_that_was_read_before_the_start()
     let lies = [liar.tell(Lie::no_repository(ID)), liar.tell(Lie::unlisted(ID))];
     world.switch_all().await?;
     let (_file, whole) = inventory("ada/model\nada/other\nlab/other\n")?;
-    ensure_refused(world.migrate(&["verify", &whole]).await, &["not-found: it is in the inventory"])?;
+    ensure_refused(
+        world.migrate(&["verify", &whole]).await,
+        &["not-found: it is in the inventory"],
+    )?;
 
     drop(lies);
     world.switch_all().await?;
