@@ -92,7 +92,7 @@ impl Migration {
             self.report_denial(name, &detail, verdict).await?;
         }
         refs.retain(|(name, _)| !broken.contains(name));
-        let mut contents = self.compare_history(&ours, &refs, verdict).await?;
+        let (compared, mut contents) = self.compare_history(&ours, &refs, verdict).await?;
         if verdict.is_unswitched {
             self.import_acknowledged(&ours).await?;
         }
@@ -102,6 +102,7 @@ impl Migration {
             let (path, file) = ("an uncommitted object".to_owned(), File::lfs(sha256, size));
             contents.entry(sha256).or_insert(Content { path, commit: None, file });
         }
+        Box::pin(self.add_unreached(&ours, &compared, &mut contents)).await?;
         verdict.notes.extend(self.early_purges(ours.id).await?.iter().map(|sha256| {
             format!(
                 "{sha256} was purged before the start, and stays purged. If someone has pushed it to \
@@ -231,12 +232,13 @@ impl Migration {
         Ok((!ours.deleted && ours.id == progress.repository).then_some(ours))
     }
 
+    /// Returns the commits that the refs reach, and their files.
     async fn compare_history(
         &self,
         ours: &Repository,
         refs: &[(RefName, CommitId)],
         verdict: &mut Verdict,
-    ) -> Result<Contents> {
+    ) -> Result<(BTreeSet<CommitId>, Contents)> {
         let mut commits = BTreeSet::new();
         for (name, id) in self.tips_to_list(ours, refs).await? {
             if commits.contains(&id) {
@@ -264,8 +266,8 @@ impl Migration {
             commits.extend(theirs);
         }
 
-        let trees =
-            stream::iter(commits).map(|id| self.compare_tree(ours, id).map_ok(move |it| (id, it)));
+        let trees = stream::iter(commits.clone())
+            .map(|id| self.compare_tree(ours, id).map_ok(move |it| (id, it)));
         let (mut trees, mut contents) = (trees.buffered(TREES_AT_ONCE).boxed(), Contents::new());
         while let Some((id, (files, found))) = trees.try_next().await? {
             verdict.commits += 1;
@@ -284,7 +286,7 @@ impl Migration {
                  commit {commit}: tell its owner to compare it with that commit"
             ));
         }
-        Ok(contents)
+        Ok((commits, contents))
     }
 
     /// The refs, with annotated tags peeled. Most need no listing, since another's history has them.

@@ -17,6 +17,7 @@ mod standstill;
 mod status;
 mod tokens;
 mod unmatched;
+mod unreached;
 mod vanished;
 mod verdict;
 mod verify;

@@ -4,7 +4,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result, ensure};
 use lab_cluster::{LEGACY_TOKEN, LegacyHub, Liar, Lie, Node};
-use lab_driver::{Client, Protocol};
+use lab_driver::{Client, Edit, Protocol};
+use lab_scenarios::files::noise;
 use serde_json::json;
 use tempfile::NamedTempFile;
 
@@ -267,6 +268,26 @@ async fn verify_reads_back_what_was_copied_before_anything_switches() -> Result<
         .into_iter()
         .try_for_each(|(object, _)| std::fs::remove_file(object))?;
     ensure_refused(world.migrate(&["verify"]).await, &[WEIGHTS])
+}
+
+#[tokio::test]
+async fn verify_reads_back_an_inline_file_that_only_a_deleted_branch_had() -> Result<()> {
+    let mut world = World::start().await?;
+    let (model, text) = (world.model(ID), noise(1, 100_000));
+    world.direct(ID).create(false).await?;
+    model.create_branch("brief", "main").await?;
+    let commit = model.commit("brief", &[Edit::Inline("results.csv", &text)]).await?;
+    model.delete_branch("brief").await?;
+    world.switch_all().await?;
+    write_note(&model, "the legacy hub lacks this commit").await?;
+    for (object, _) in world.gateway.objects()? {
+        std::fs::remove_file(object)?;
+    }
+
+    ensure_refused(world.migrate(&["verify"]).await, &["results.csv", "copied again"])?;
+    world.turn_off().await?;
+    world.gateway.process.restart().await?;
+    ensure_file(&model, &commit, "results.csv", &text).await
 }
 
 #[tokio::test]
