@@ -204,27 +204,34 @@ pub struct Obstacle {
     pub(crate) reason: Reason,
     /// What was found. The same cause must always give the same words.
     pub(crate) detail: String,
+    /// The hub's id for a denied repository that may not be the one which has the name now.
+    pub(crate) legacy_id: Option<String>,
 }
 
 impl Obstacle {
     pub(crate) fn new(reason: Reason, detail: impl Into<String>) -> Self {
-        Self { reason, detail: shortened(&detail.into(), PHRASE_BYTES) }
+        Self { reason, detail: shortened(&detail.into(), PHRASE_BYTES), legacy_id: None }
+    }
+
+    /// That the hub denies the repository with this id.
+    pub(crate) fn denial_of(legacy_id: &str, detail: impl Into<String>) -> Self {
+        Self { legacy_id: Some(legacy_id.to_owned()), ..Self::new(Reason::Denied, detail) }
     }
 
     /// One that stands for all of these, which have the same reason, if they are too many to list.
     /// Its words change if any of theirs do, so a waiver of it covers no other.
     pub(crate) fn for_many(all: &[Self]) -> Option<Self> {
-        let Self { reason, detail } = all.first().filter(|_| all.len() > MANY_OBSTACLES)?;
+        let first @ Self { detail, .. } = all.first().filter(|_| all.len() > MANY_OBSTACLES)?;
         let mark = fingerprint(&Vec::from_iter(all.iter().map(|it| &*it.detail)).join("\n"));
         let detail =
             format!("there are {} of these ({mark}), and in the first, {detail}", all.len());
-        Some(Self { reason: *reason, detail })
+        Some(Self { detail, ..first.clone() })
     }
 }
 
 impl fmt::Display for Obstacle {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { reason, detail } = self;
+        let Self { reason, detail, .. } = self;
         write!(formatter, "{reason}: {detail} (with `tessera migrate waive`, ")?;
         write!(formatter, "{})", reason.consequence())
     }

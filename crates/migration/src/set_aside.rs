@@ -25,7 +25,7 @@ use crate::excuses::Excuse;
 use crate::import::Strand;
 use crate::purge_index::PurgeIndex;
 use crate::rename::was_renamed;
-use crate::{Error, MAX_ATTEMPTS, Migration, Obstacle, Reason, Result, by_name};
+use crate::{Error, MAX_ATTEMPTS, Migration, Obstacle, Result, by_name};
 
 /// Stands for the `_id` of a repository that the hub made for a gateway, and has denied ever since.
 pub(crate) const UNSEEN: &str = "unseen";
@@ -132,7 +132,7 @@ pub(crate) fn denial(name: &RepositoryName, id: &str) -> Obstacle {
              a gateway. Our copy is set aside, and returns when the hub shows it again. If it is \
              really gone, run `tessera migrate drop {name} {id}`, or `salvage` to keep our copy"
     );
-    Obstacle::new(Reason::Denied, detail)
+    Obstacle::denial_of(id, detail)
 }
 
 /// A deletion of a repository that a gateway is forwarding, or whose outcome it never learned.

@@ -1,16 +1,18 @@
 //! The operator's word that an obstacle (`obstacle.rs`) may be ignored.
 //!
 //! Invariant (kept): an obstacle is ignored only if the operator has named its reason, and has named
-//! its repository or, where the reason allows that, all repositories.
+//! its repository or, where the reason allows that, all repositories. A waiver of `denied` covers no
+//! repository that takes the name later.
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::RepositoryName;
+use tessera_catalog::{Repository, RepositoryName};
 use tessera_metadata::{Key, Record};
 
 use crate::bounds::first_lines;
 use crate::control::HOME;
 use crate::obstacle::Extent;
+use crate::sightings::Sighting;
 use crate::{Error, Migration, Obstacle, Reason, Result};
 
 /// Stands for every repository in a waiver's key. No repository has this name.
@@ -20,6 +22,9 @@ const EVERY_REPOSITORY: &str = "*";
 struct Waiver {
     /// The obstacles that it covers, as they were shown, if its reason has [`Extent::AsShown`].
     shown: Vec<String>,
+    /// The hub's ids for the repositories that it covers, if its reason is `denied`. One that an
+    /// earlier release stored has no list, and goes by the name alone.
+    legacy_ids: Option<Vec<String>>,
 }
 
 impl Record for Waiver {
@@ -27,8 +32,15 @@ impl Record for Waiver {
 }
 
 impl Waiver {
-    fn covers(&self, obstacle: &Obstacle) -> bool {
-        obstacle.reason.extent() != Extent::AsShown || self.shown.contains(&obstacle.to_string())
+    /// `holder` is the hub's id for the repository that has the name now.
+    fn covers(&self, obstacle: &Obstacle, holder: Option<&String>) -> bool {
+        match (&self.legacy_ids, obstacle.legacy_id.as_ref().or(holder)) {
+            (Some(covered), Some(denied)) => covered.contains(denied),
+            _ if obstacle.reason.extent() == Extent::AsShown => {
+                self.shown.contains(&obstacle.to_string())
+            }
+            _ => true,
+        }
     }
 }
 
@@ -62,8 +74,13 @@ impl Migration {
             for name in [repository, EVERY_REPOSITORY] {
                 waivers.extend(self.metadata.get(&self.waiver_key(name, reason)).await?);
             }
-            let is_waived =
-                |obstacle: &Obstacle| waivers.iter().any(|it| it.value.covers(obstacle));
+            let mut holder = None;
+            if waivers.iter().any(|it| it.value.legacy_ids.is_some()) {
+                holder = self.catalog.lookup(&repository.parse()?).await?.and_then(live_legacy_id);
+            }
+            let is_waived = |obstacle: &Obstacle| {
+                waivers.iter().any(|it| it.value.covers(obstacle, holder.as_ref()))
+            };
             let (waived, mut left): (Vec<_>, Vec<_>) = same.iter().cloned().partition(is_waived);
             judged.waived.extend(waived);
             if let Some(all) = Obstacle::for_many(&left) {
@@ -92,7 +109,11 @@ impl Migration {
             // Otherwise waiving a second obstacle would bring the first one back.
             shown.extend(self.metadata.get(&key).await?.into_iter().flat_map(|it| it.value.shown));
         }
-        self.metadata.set_in_turn(&key, Some(&Waiver { shown: first_lines(&shown) })).await?;
+        let mut waiver = Waiver { shown: first_lines(&shown), legacy_ids: None };
+        if let Some(name) = name.as_ref().filter(|_| reason == Reason::Denied) {
+            waiver.legacy_ids = Some(self.legacy_ids_of(name).await?);
+        }
+        self.metadata.set_in_turn(&key, Some(&waiver)).await?;
         let Some(name) = name else { return Ok(()) };
         // Release 0.1 switched gated repositories as public ones.
         if reason == Reason::Gated
@@ -112,6 +133,23 @@ impl Migration {
         Ok(self.metadata.set_in_turn(&key, None).await?)
     }
 
+    /// The repositories of which there is a copy under this name, or else those that the hub has shown
+    /// under it. One that waits for a copy to give the name up has been shown too, and is not meant.
+    async fn legacy_ids_of(&self, name: &RepositoryName) -> Result<Vec<String>> {
+        let (holder, aside) = self.copies_named(name).await?;
+        let mut ids = Vec::from_iter(holder.and_then(live_legacy_id));
+        ids.extend(aside.iter().map(|copy| copy.legacy_id().to_owned()));
+        if ids.is_empty() {
+            ids.extend(self.sightings.all().await?.into_iter().filter_map(|it| match it {
+                Sighting::Repository { name: shown, legacy_id } if shown == *name => {
+                    Some(legacy_id)
+                }
+                _ => None,
+            }));
+        }
+        Ok(ids)
+    }
+
     async fn problems_of(&self, name: &RepositoryName) -> Result<Vec<String>> {
         let jobs = self.metadata.scan_all(self.jobs_of(name));
         Ok(jobs.map_ok(|(_, job)| job.value.problems).try_concat().await?)
@@ -124,6 +162,10 @@ impl Migration {
         };
         Key::new(partition).with(reason.name()).with([0]).with(repository)
     }
+}
+
+fn live_legacy_id(holder: Repository) -> Option<String> {
+    holder.authority.legacy_id().filter(|_| !holder.deleted).map(str::to_owned)
 }
 
 /// The name that a waiver is stored under.

@@ -63,7 +63,7 @@ impl Migration {
              through a gateway. Once the hub shows it again, `tessera migrate start` copies it"
         );
         // Its job may have reported it as denied, and one waiver is enough.
-        let denial = vec![Obstacle::new(Reason::Denied, &detail)];
+        let denial = vec![Obstacle::denial_of(legacy_id, &detail)];
         let standing = self.apply_waivers(&name.to_string(), denial).await?.standing;
         Ok((!standing.is_empty()).then(|| Obstacle::new(Reason::NotFound, detail)))
     }

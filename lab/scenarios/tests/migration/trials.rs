@@ -17,7 +17,7 @@ use crate::withdrawn::CAT;
 use crate::world::{Setup, WEIGHTS, World, status, write_note};
 
 /// A world with three private repositories of `lab`, in which no gateway has seen Cat's token.
-async fn with_three() -> Result<(World, Liar)> {
+pub(crate) async fn with_three() -> Result<(World, Liar)> {
     let legacy =
         &["--user=cat:hf_cat:lab", "--user=dan:hf_reader:lab", "--reading-members=dan:lab"];
     let (world, liar) = World::with_liar(Setup { legacy, ..Setup::default() }).await?;
@@ -28,7 +28,7 @@ async fn with_three() -> Result<(World, Liar)> {
 }
 
 /// Lets Cat's token only read in the last of them.
-fn limit_cat(liar: &Liar) -> Lying {
+pub(crate) fn limit_cat(liar: &Liar) -> Lying {
     liar.tell(Lie::demoted(CAT, "hf_reader").only(|_, path| path.contains("/lab/c")))
 }
 
@@ -227,7 +227,7 @@ async fn a_download_waits_for_a_trial_that_fails_but_not_for_one_that_is_answere
     Ok(download.await.map(drop)?)
 }
 
-async fn copy_all(world: &World) -> Result<()> {
+pub(crate) async fn copy_all(world: &World) -> Result<()> {
     world.migrate(&["start", "--no-switch"]).await?;
     world.wait().await.map(drop)
 }
@@ -237,7 +237,7 @@ async fn until_cats_limit_is_known(world: &World) -> Result<()> {
     eventually("Cat's limit is known", async || Ok(tokens().await?.contains("unknown"))).await
 }
 
-async fn lose_and_salvage(world: &World, name: &str) -> Result<()> {
+pub(crate) async fn lose_and_salvage(world: &World, name: &str) -> Result<()> {
     let id = legacy_id(&world.direct(name)).await?;
     world.direct(name).delete().await?;
     world.migrate(&["salvage", name, &id]).await.map(drop)

@@ -9,6 +9,7 @@ use lab_scenarios::files::noise;
 use serde_json::json;
 use tempfile::NamedTempFile;
 
+use crate::trials::copy_all;
 use crate::world::{
     ADA, BOB, Setup, WEIGHTS, World, ensure_file, ensure_refused, weights, write_note,
 };
@@ -288,6 +289,31 @@ async fn verify_reads_back_an_inline_file_that_only_a_deleted_branch_had() -> Re
     world.turn_off().await?;
     world.gateway.process.restart().await?;
     ensure_file(&model, &commit, "results.csv", &text).await
+}
+
+#[tokio::test]
+async fn a_waiver_of_a_denial_does_not_cover_the_next_repository_of_that_name() -> Result<()> {
+    for has_switched in [false, true] {
+        let world = World::start().await?;
+        let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+        world.old_model("lab/other").await?;
+        copy_all(&world).await?;
+        direct.delete().await?;
+        direct.create(false).await?;
+        ensure_refused(world.migrate(&["verify"]).await, &[ID, "denied: "])?;
+        world.migrate(&["waive", ID, "denied"]).await?;
+        if has_switched { world.switch_all().await } else { copy_all(&world).await }?;
+        write_note(&model, "in the next one").await?;
+        world.migrate(&["verify"]).await?;
+
+        direct.delete().await?;
+        // This drops nothing, but it has the hub asked about that name.
+        world.migrate(&["drop", ID, "no-such-id"]).await.ok();
+        ensure_refused(world.migrate(&["verify"]).await, &[ID, "denied: "])?;
+        world.migrate(&["waive", ID, "denied"]).await?;
+        world.migrate(&["verify"]).await?;
+    }
+    Ok(())
 }
 
 #[tokio::test]
