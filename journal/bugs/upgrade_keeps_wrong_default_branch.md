@@ -13,7 +13,7 @@ which the correction raises.
 
 **What remains.** Without git's word, `verify` only reports `default-branch`, and `main` stays the default. If git is absent or closed, a stale description at whose commit `main` stands prevents that report.
 A name that is both a branch and a tag goes on meaning the branch, and nothing is reported.
-To infer both from the hub's answers was tried and undone, since [one stale answer was then stored for good](verify_takes_a_stale_default.md). A copy by 0.1 that is salvaged without ever being compared with the hub keeps `main`, since nothing is left to ask.
+To infer both from the hub's answers was tried and undone, since [one stale answer was then stored for good](verify_takes_a_stale_default.md). A copy by 0.1 or [89b5310](upgraded_salvage_forgets_default_branch.md) that is salvaged without ever being compared with the hub keeps `main`, since nothing is left to ask.
 
 **Test.** `verify_finds_the_default_branch_of_what_version_0_1_switched` in `lab/scenarios/tests/migration/first_release.rs`. The script `upgrade_keeps_wrong_default_branch` shows a hub whose git is closed.
 It needs a binary of version 0.1, and is expected to fail.

@@ -72,6 +72,15 @@ impl Migration {
         self.try_each(entries, name, Occasion::Verify, &mut Tried::new()).await
     }
 
+    /// The same on a copy that waits for its switch, where what is not shown now is withheld.
+    pub(crate) async fn try_tokens_before_switch(
+        &self,
+        name: &RepositoryName,
+    ) -> Result<Option<Obstacle>> {
+        let entries = self.kept_tokens.of(name.owner()).await?;
+        self.try_each(entries, name, Occasion::Copy, &mut Tried::new()).await
+    }
+
     /// The same before a switch, for the tokens that `tried` does not cover. They are added to it.
     pub(crate) async fn try_other_tokens(
         &self,

@@ -63,23 +63,52 @@ pub(crate) async fn keep_conventions(
     theirs: &legacy::Repository,
     heads: &[(RefName, Head)],
 ) -> Result<()> {
-    let (legacy, metadata, catalog) = (&*migration.legacy, &migration.metadata, &migration.catalog);
+    let (found, stored) = found_and_stored(migration, ours, theirs, heads).await?;
+    if found == stored { Ok(()) } else { store(migration, ours, &found).await }
+}
+
+/// Stores the conventions of a copy that has none. `heads` may be newer than the copy's own refs,
+/// so the default branch may be one that it lacks. Fails as the switch would if that is in doubt.
+pub(crate) async fn keep_missing_conventions(
+    migration: &Migration,
+    ours: &Repository,
+    heads: &[(RefName, Head)],
+) -> Result<()> {
+    let theirs = migration.incarnation_there(&ours.name).await?;
+    let theirs = theirs.filter(|it| ours.authority.legacy_id() == Some(&it.id));
+    let theirs = theirs.ok_or(Error::Overtaken)?;
+    let (found, stored) = found_and_stored(migration, ours, &theirs, heads).await?;
+    let default = found.default_branch.clone().map_or_else(RefName::main, RefName::Branch);
+    let is_missing = found != stored
+        && stored == Conventions::default()
+        && migration.imported_refs(ours.id).await?.contains_key(&default);
+    if is_missing { store(migration, ours, &found).await } else { Ok(()) }
+}
+
+/// What the hub's answers show, and what is on record.
+async fn found_and_stored(
+    migration: &Migration,
+    ours: &Repository,
+    theirs: &legacy::Repository,
+    heads: &[(RefName, Head)],
+) -> Result<(Conventions, Conventions)> {
     let (default_branch, tags_first, stored) = tokio::try_join!(
         biased;
         default_branch(migration, theirs, heads),
-        tags_come_first(legacy, theirs, heads),
-        async { Ok(catalog.conventions(ours.id).await?) },
+        tags_come_first(&*migration.legacy, theirs, heads),
+        async { Ok(migration.catalog.conventions(ours.id).await?) },
     )?;
-    let conventions = Conventions { default_branch, tags_first };
-    if conventions == stored {
-        return Ok(());
-    }
+    Ok((Conventions { default_branch, tags_first }, stored))
+}
+
+async fn store(migration: &Migration, ours: &Repository, conventions: &Conventions) -> Result<()> {
+    let (metadata, catalog) = (&migration.metadata, &migration.catalog);
     let mut transaction = Transaction::new(ours.id.partition());
     match ours.authority.is_switched() {
         true => migration.store.require_alive(&mut transaction, ours.id),
         false => transaction.require(&catalog.name_key(&ours.name), Some(ours.version)),
     }
-    transaction.put(&ours.id.key(), &conventions);
+    transaction.put(&ours.id.key(), conventions);
     metadata.commit(transaction).await?.is_committed().then_some(()).ok_or(Error::Overtaken)
 }
 

@@ -30,7 +30,7 @@ use tessera_legacy::{StoredObject, all_pages};
 use tessera_metadata::Transaction;
 use tessera_store::{Purged, RepositoryId, Root};
 
-pub(crate) use conventions::keep_conventions;
+pub(crate) use conventions::{keep_conventions, keep_missing_conventions};
 pub(crate) use correction::correct_refs;
 pub(crate) use order::correct_order;
 pub(crate) use oversized::{is_too_long, long_path};

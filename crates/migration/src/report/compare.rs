@@ -59,7 +59,9 @@ impl Migration {
             obstacles.retain(|obstacle| obstacle.reason != Reason::Gated);
         }
         obstacles.extend(self.hidden_since_switch(&ours, &theirs).await?);
-        if !verdict.is_unswitched {
+        if verdict.is_unswitched {
+            obstacles.extend(Box::pin(self.rehearse_trials(&ours, theirs.private)).await?);
+        } else {
             obstacles.extend(Box::pin(self.try_tokens(name)).await?);
         }
         let mut judged = self.apply_waivers(&name.to_string(), obstacles).await?;
@@ -116,6 +118,9 @@ impl Migration {
         self.read_all_back(&ours, contents, verdict).await?;
         if verdict.is_recovered && verdict.problems.is_empty() {
             self.note_recovered(&theirs, ours.id).await?;
+        }
+        if verdict.is_unswitched {
+            Box::pin(self.rehearse_history(&ours)).await?;
         }
         Ok(())
     }

@@ -12,6 +12,7 @@ mod late;
 mod plan;
 mod priority_sample;
 mod read_back;
+mod rehearsal;
 mod roll;
 mod standstill;
 mod status;

@@ -33,6 +33,7 @@ mod purges;
 mod pushing;
 mod ranges;
 mod real_hub;
+mod rehearsal;
 mod remade;
 mod renames_in_backups;
 mod requests;
