@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quick_cache::sync::Cache;
 use tessera_chunking::Sha256;
-use tokio::time::Instant;
+use tessera_runtime::Stopwatch;
 
 use crate::caller::{Member, Who};
 use crate::heard::Heard;
@@ -20,7 +20,7 @@ const RECENT_TOKENS: usize = 50_000;
 /// Tokens that were valid a moment ago. Unknown ones are not kept: a new token works at once.
 pub(crate) struct Recent {
     /// Each member, with when the reading of it began.
-    members: Cache<TokenId, (Arc<Member>, Instant)>,
+    members: Cache<TokenId, (Arc<Member>, Stopwatch)>,
     /// Counts the changes made through this node, so that a read which overlaps one is not kept.
     changes: AtomicU64,
     pub(crate) heard: Cache<TokenId, Heard>,
@@ -87,7 +87,7 @@ impl Accounts {
         vouched: &Vouched,
     ) -> Result<Option<Caller>> {
         assert!(vouched.is_limited, "it has not been tried");
-        let (hash, read_at) = (Sha256::of(secret.as_bytes()), Instant::now());
+        let (hash, read_at) = (Sha256::of(secret.as_bytes()), Stopwatch::start());
         if self.token(TokenId::of(hash)).await?.is_some() {
             return Ok(None);
         }
@@ -122,7 +122,7 @@ impl Accounts {
         {
             return Ok(member.token.is_valid().then_some(member));
         }
-        let (changes, read_at) = (self.recent.changes.load(Ordering::SeqCst), Instant::now());
+        let (changes, read_at) = (self.recent.changes.load(Ordering::SeqCst), Stopwatch::start());
         let Some(token) = self.token_as_heard(id).await?.filter(|token| token.is_valid()) else {
             return Ok(None);
         };

@@ -59,6 +59,19 @@ async fn revocation_is_immediate_on_its_node_and_prompt_on_others() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_that_was_suspended_notices_a_revocation_at_once() {
+    let _simulation = simulation::enter(0, None);
+    let metadata = Metadata::in_memory(4);
+    let (here, there) = (Accounts::new(metadata.clone(), []), Accounts::new(metadata, []));
+    let (id, secret) = here.create_token("ada", Scope::everything()).await.unwrap();
+    let caller = there.authenticate(&secret).await.unwrap().unwrap();
+    here.revoke(id).await.unwrap();
+    simulation::suspend(HOUR);
+    assert!(!there.is_current(&caller));
+    assert!(there.authenticate(&secret).await.unwrap().is_none());
+}
+
+#[tokio::test(start_paused = true)]
 async fn tokens_and_signatures_expire() {
     let _simulation = simulation::enter(0, None);
     let metadata = Metadata::in_memory(4);

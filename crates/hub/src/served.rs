@@ -19,7 +19,7 @@ use tessera_catalog::{CommitId, Repository, Snapshot, XetFile};
 use tessera_chunking::{Hash, Sha256};
 use tessera_metadata::Version;
 use tessera_migration::FailedHash;
-use tessera_runtime::fault;
+use tessera_runtime::{Stopwatch, fault};
 use tessera_store::{FileId, Manifest, Purged, RepositoryId, Retired, Root};
 use tokio::time::{Instant, sleep};
 
@@ -71,7 +71,7 @@ pub(crate) struct Served {
 /// The moment before a read of metadata began.
 #[derive(Clone, Copy)]
 pub(crate) struct Sighting {
-    at: Instant,
+    at: Stopwatch,
     deletions: u64,
 }
 
@@ -107,7 +107,7 @@ impl Served {
     }
 
     pub(crate) fn now(&self) -> Sighting {
-        Sighting { at: Instant::now(), deletions: self.deletions.load(Ordering::SeqCst) }
+        Sighting { at: Stopwatch::start(), deletions: self.deletions.load(Ordering::SeqCst) }
     }
 
     fn is_recent(&self, sighting: Sighting) -> bool {
@@ -118,9 +118,9 @@ impl Served {
     /// Keeps a root that another gateway began to read no earlier than `at`. Its message may be late
     /// or repeated, so it never replaces a later read, and never undoes a deletion through this node.
     fn accept(&self, file: FileId, root: Arc<Root>, at: Instant) {
-        let sighting = Sighting { at, ..self.now() };
+        let sighting = Sighting { at: Stopwatch::since(at), ..self.now() };
         let is_outdated = self.deleted_at.lock().is_some_and(|deleted_at| at <= deleted_at)
-            || self.roots.peek(&file).is_some_and(|(_, known)| at <= known.at);
+            || self.roots.peek(&file).is_some_and(|(_, known)| at <= known.at.started());
         if self.is_recent(sighting) && !is_outdated {
             self.roots.insert(file, (root, sighting));
         }

@@ -3,6 +3,7 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::simulation;
 
@@ -42,5 +43,36 @@ impl std::ops::Add<Duration> for Timestamp {
 impl From<Timestamp> for SystemTime {
     fn from(time: Timestamp) -> Self {
         UNIX_EPOCH + Duration::from_millis(time.0)
+    }
+}
+
+/// Measures for how long something has been trusted. The steady clock stands still while a machine
+/// is suspended, and the wall clock may be set back, so it believes whichever has run further.
+#[derive(Clone, Copy, Debug)]
+pub struct Stopwatch {
+    steady: Instant,
+    wall: Timestamp,
+}
+
+impl Stopwatch {
+    /// One that starts now.
+    pub fn start() -> Self {
+        Self { steady: Instant::now(), wall: Timestamp::now() }
+    }
+
+    /// One that started a moment ago.
+    pub fn since(steady: Instant) -> Self {
+        let millis = steady.elapsed().as_millis() as u64;
+        Self { steady, wall: Timestamp(Timestamp::now().0.saturating_sub(millis)) }
+    }
+
+    /// When it started, by the steady clock.
+    pub fn started(self) -> Instant {
+        self.steady
+    }
+
+    /// How long ago that was, at most.
+    pub fn elapsed(self) -> Duration {
+        self.steady.elapsed().max(self.wall.age())
     }
 }

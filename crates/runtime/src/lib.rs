@@ -22,7 +22,7 @@ pub mod simulation;
 
 pub use budget::{Budget, Charge, Holder, SharedHolder};
 pub use buffer::Buffer;
-pub use clock::Timestamp;
+pub use clock::{Stopwatch, Timestamp};
 pub use error::ErrorKind;
 pub use gate::{Gate, Turn};
 pub use meter::{Meter, OverBudget, charge, identify, unless_short_of_memory};

@@ -14,11 +14,12 @@ pub(crate) struct World {
     pub(crate) random: StdRng,
     pub(crate) planted: Option<&'static str>,
     began: Instant,
+    suspended_for: Duration,
 }
 
 impl World {
     pub(crate) fn since_epoch(&self) -> Duration {
-        BEGINNING + self.began.elapsed()
+        BEGINNING + self.began.elapsed() + self.suspended_for
     }
 }
 
@@ -32,7 +33,8 @@ pub struct Simulation(());
 
 /// Starts a simulation on this thread, with at most one [planted](crate::fault::planted) bug.
 pub fn enter(seed: u64, planted: Option<&'static str>) -> Simulation {
-    WORLD.set(Some(World { random: StdRng::seed_from_u64(seed), planted, began: Instant::now() }));
+    let (random, began) = (StdRng::seed_from_u64(seed), Instant::now());
+    WORLD.set(Some(World { random, planted, began, suspended_for: Duration::ZERO }));
     Simulation(())
 }
 
@@ -40,6 +42,11 @@ impl Drop for Simulation {
     fn drop(&mut self) {
         WORLD.set(None);
     }
+}
+
+/// Moves the wall clock on and leaves the steady one, as the suspension of a machine does.
+pub fn suspend(span: Duration) {
+    with(|world| world.suspended_for += span).expect("this thread is simulated");
 }
 
 /// Whether this thread is simulated.
