@@ -35,7 +35,7 @@ use tessera_peers::Steering;
 use crate::api::forgetful::lacks_cookies;
 use crate::api::jar::FIRST_COOKIE;
 use crate::api::stale;
-pub use crate::api::stale::guard_caches;
+pub use crate::api::stale::{Closing, guard_caches};
 use crate::error::Error;
 use crate::limits::Limits;
 pub use crate::request::shown_token;

@@ -14,10 +14,11 @@ use axum::Router;
 use axum::extract::{Request, State};
 use axum::http::header::{CONNECTION, CONTENT_LENGTH, LOCATION};
 use axum::http::{HeaderValue, Method, StatusCode, Uri};
-use axum::middleware::{Next, from_fn_with_state};
+use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use tessera_runtime::ErrorKind;
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use super::late::LateAnswers;
 use crate::client::{Client, library_release};
@@ -35,11 +36,31 @@ const LAST_RELEASE_THAT_FAILS: (u32, u32) = (1, 23);
 /// Parsing it raises an error that no release catches.
 const NOWHERE: &str = "http://[";
 
+/// In a request's extensions. It is cancelled just before the request's connection is closed to make
+/// room, and an answer that is then ready at once is still sent.
+#[derive(Clone)]
+pub struct Closing(pub CancellationToken);
+
 /// Wraps all that clients' address serves. `public_url` is as in [`crate::Settings`].
 pub fn guard_caches(router: Router, public_url: Option<&str>) -> Router {
     let base = public_url.and_then(|url| url.parse::<Uri>().ok()).unwrap_or_default();
     let root = base.path().trim_end_matches('/').to_owned();
-    router.layer(from_fn_with_state(Arc::new(Guard { root, late: LateAnswers::new() }), guard))
+    router
+        .layer(from_fn_with_state(Arc::new(Guard { root, late: LateAnswers::new() }), guard))
+        .layer(from_fn(fail_before_closing))
+}
+
+/// The client takes a closed connection as it takes silence. It is not sent on to the next round,
+/// because a round's number must prove how long ago its download began.
+async fn fail_before_closing(request: Request, next: Next) -> Response {
+    let (spoil, closing): (fn(Response) -> Response, _) =
+        match (Question::of(&request), request.extensions().get::<Closing>()) {
+            (Some(Question::File { .. }), Some(closing)) => (spoil_file, closing.0.clone()),
+            (Some(Question::Snapshot), Some(closing)) => (spoil_snapshot, closing.0.clone()),
+            _ => return next.run(request).await,
+        };
+    let answer = closing.run_until_cancelled(next.run(request)).await;
+    answer.unwrap_or_else(|| spoil(unknown_version()))
 }
 
 struct Guard {

@@ -11,15 +11,17 @@ use axum::Router;
 use axum::http::header::CONTENT_LENGTH;
 use axum::http::{HeaderValue, Request};
 use axum::response::Response;
-use futures::TryFutureExt;
+use futures::{FutureExt, TryFutureExt};
 use hyper::body::{Body, Bytes, Frame, Incoming, SizeHint};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use ipnet::IpNet;
+use tessera_gateway::Closing;
 use tessera_runtime::{Holder, Meter};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::task::unconstrained;
 use tokio::time::timeout;
 use tokio_util::io::{InspectReader, InspectWriter};
 use tokio_util::sync::CancellationToken;
@@ -90,11 +92,11 @@ impl Listener {
                         stop: stop.child_token(),
                     };
                     connections.spawn(async move {
-                        place
-                            .usage
-                            .evicted
-                            .run_until_cancelled(connection.greet(stream, &place))
-                            .await
+                        let mut talk = std::pin::pin!(connection.greet(stream, &place));
+                        if place.usage.evicted.run_until_cancelled(&mut talk).await.is_none() {
+                            // Its last word is sent only if nothing has to be waited for.
+                            unconstrained(talk).now_or_never();
+                        }
                     });
                 }
                 Err(error) => {
@@ -140,6 +142,7 @@ impl Connection {
             // The gateway replaces the address with an account, if the request shows a token.
             holder.set(Holder::address(client_address(peer, request.headers(), &trusted_proxies)));
             request.extensions_mut().insert(holder.clone());
+            request.extensions_mut().insert(Closing(place.usage.evicted.clone()));
             // The gateway builds its URLs the same way whether TLS ends here or at a proxy.
             if tls.is_some() {
                 request
@@ -221,5 +224,38 @@ impl Body for Counted {
     fn size_hint(&self) -> SizeHint {
         let rest = self.body.size_hint().exact();
         rest.map(|it| SizeHint::with_exact(it + self.long_piece.len() as u64)).unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::sync::Notify;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_library_is_answered_before_its_connection_is_closed_to_make_room() {
+        for request in ["HEAD /ada/m/resolve/main/file", "GET /api/models/ada/m/revision/main"] {
+            let arrived = Arc::new(Notify::new());
+            let arrival = arrived.clone();
+            let held = Router::new().fallback(async move || {
+                arrival.notify_one();
+                std::future::pending::<()>().await;
+            });
+            let listener = Listener::bind("127.0.0.1:0", None, &[]).await.unwrap();
+            let (address, limits) = (listener.address, Limits { count: 1, bytes: u64::MAX });
+            let router = tessera_gateway::guard_caches(held, None);
+            tokio::spawn(listener.serve(router, limits, CancellationToken::new()));
+
+            let mut library = TcpStream::connect(address).await.unwrap();
+            let head = format!("{request} HTTP/1.1\r\nuser-agent: hf_hub/1.8.0\r\n\r\n");
+            library.write_all(head.as_bytes()).await.unwrap();
+            arrived.notified().await;
+            let _another = TcpStream::connect(address).await.unwrap();
+            let mut answer = String::new();
+            library.read_to_string(&mut answer).await.unwrap();
+            assert!(answer.starts_with("HTTP/1.1 307"), "{request} got {answer:?}");
+        }
     }
 }
