@@ -22,6 +22,8 @@ pub(crate) struct Progress {
     /// Whether it was private then, or gated at its switch. If so, only its owner can have made it
     /// public since the switch.
     pub(crate) was_private: bool,
+    /// Whether it was public then. Earlier releases recorded neither.
+    pub(crate) was_public: bool,
 }
 
 impl Record for Progress {

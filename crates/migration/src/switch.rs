@@ -142,6 +142,7 @@ impl Migration {
                     bytes,
                     parked: false,
                     was_private: seen.private,
+                    was_public: !seen.private,
                 };
                 self.note_progress(seen, &progress).await?;
                 // It may have been set aside, and a token that came meanwhile was not tried on it.

@@ -131,17 +131,17 @@ impl Migration {
         ours: &Repository,
         theirs: &legacy::Repository,
     ) -> Result<Option<Obstacle>> {
-        let is_exposed = theirs.private
-            && !ours.private
-            && ours.authority.is_switched()
-            && !self.progress(&theirs.name).await?.is_some_and(|it| it.was_private);
-        if !is_exposed {
+        if !theirs.private || ours.private || !ours.authority.is_switched() {
             return Ok(None);
         }
-        let advice = match self.catalog.was_made_by_first_release(ours.id).await? {
-            true => {
-                "ask its owner, since version 0.1 did not record on which side that was changed"
-            }
+        let progress = self.progress(&theirs.name).await?;
+        if progress.as_ref().is_some_and(|it| it.was_private) {
+            return Ok(None);
+        }
+        let is_unrecorded = progress.is_some_and(|it| !it.was_public)
+            || self.catalog.was_made_by_first_release(ours.id).await?;
+        let advice = match is_unrecorded {
+            true => "ask its owner, since an earlier release did not record which side was changed",
             false => "make it private here too",
         };
         let detail = format!("it is private on the legacy hub and public here: {advice}");

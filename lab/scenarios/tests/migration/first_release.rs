@@ -319,3 +319,29 @@ async fn verify_does_not_advise_hiding_what_version_0_1_may_have_published() -> 
     let _hidden = liar.tell(hidden());
     ensure_refused(world.migrate(&["verify"]).await, &["hidden: ", "ask its owner"])
 }
+
+/// As releases wrote it that knew nothing of a repository's visibility.
+#[derive(Serialize, Deserialize)]
+struct EarlierProgress(tessera_store::RepositoryId, String, u64, bool);
+
+impl Record for EarlierProgress {
+    const TABLE: &'static str = "migration-progress";
+}
+
+#[tokio::test]
+async fn verify_advises_hiding_only_what_is_known_to_have_been_public() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model(ID).await?;
+    world.switch_all().await?;
+    let _hidden = liar.tell(hidden());
+    ensure_refused(world.migrate(&["verify"]).await, &["hidden: ", "make it private here too"])?;
+
+    let metadata = metadata_at(&world.gateway).await?;
+    for partition in metadata.partitions() {
+        let records = metadata.scan_all(Key::<EarlierProgress>::new(partition));
+        for (key, record) in records.try_collect::<Vec<_>>().await? {
+            metadata.put(&key, &record.value).await?;
+        }
+    }
+    ensure_refused(world.migrate(&["verify"]).await, &["hidden: ", "ask its owner"])
+}
