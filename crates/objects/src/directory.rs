@@ -19,27 +19,38 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use tessera_runtime::{Buffer, Reserve, Turn, compute, fault, random};
 
 use crate::bucket::check_name;
 use crate::disk::Disk;
+use crate::handle::is_reserved;
 use crate::heir::{Heir, open_to_clear};
 use crate::{Bucket, Error, Payload, Result, direct};
 
 const STAGING: &str = ".staging";
+/// `EUCLEAN`, with which Linux reports damage to a file system's own records.
+const NEEDS_CLEANING: Errno = Errno::from_raw_os_error(117);
 
 /// A [`Bucket`] in a local folder.
 pub struct DirectoryBucket(Arc<Directory>);
 
 struct Directory {
     root: PathBuf,
-    staging: PathBuf,
-    _staging_lock: File,
+    /// What `root` led to at first. It leads elsewhere once its disk has been unmounted.
+    opened_root: File,
+    staging: Mutex<Staging>,
     /// Folders known to be durable. That one exists is not enough: its maker may not have synced.
     durable_folders: Mutex<HashSet<PathBuf>>,
     disk: Disk,
     reserve: Reserve,
     heir: Heir,
+}
+
+/// The folder in which this process writes aside.
+struct Staging {
+    path: PathBuf,
+    _lock: File,
 }
 
 impl DirectoryBucket {
@@ -72,13 +83,29 @@ impl Bucket for DirectoryBucket {
         let admitted = self.0.reserve.admit(payload.content_length() as u64);
         admitted.map_err(|error| failure(name, &error))?;
         let turn = self.0.disk.turn_to_write(payload.content_length()).await;
-        self.with_file(name, move |directory, path| directory.put(path, &payload, turn)).await
+        self.with_file(name, move |directory, path| {
+            let stored = unless_missing(directory.put(path, &payload, turn))?;
+            stored.map_or_else(|| directory.put_after_loss(path, &payload), Ok)
+        })
+        .await
     }
 
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
-        let read =
-            self.with_file(name, |it, path| unless_missing(read_range(&it.disk, path, range)));
-        read.await?.ok_or_else(|| Error::NotFound { name: name.into() })
+        // No upload heals a claim, a marker or the log, so their readers go on waiting.
+        let (may_be_damaged, owned) = (!is_reserved(name), name.to_owned());
+        let read = self.with_file(name, move |it, path| {
+            let read = || unless_missing(read_range(&it.disk, path, range.clone()));
+            let found = match read() {
+                Err(error) if may_be_damaged && is_damage(&error) && it.takes_writes() => read(),
+                found => return found.map(Ok),
+            };
+            match found {
+                Err(error) if is_damage(&error) => Ok(Err(format!("{owned}: {error}"))),
+                found => found.map(Ok),
+            }
+        });
+        let found = read.await?.map_err(|cause| Error::Unreadable { cause })?;
+        found.ok_or_else(|| Error::NotFound { name: name.into() })
     }
 
     async fn stamp(&self, name: &str) -> Result<String> {
@@ -108,12 +135,10 @@ impl Bucket for DirectoryBucket {
     }
 }
 
-impl Directory {
-    fn open(root: &Path) -> io::Result<Self> {
-        let root = std::path::absolute(root)?;
+impl Staging {
+    fn make(root: &Path, heir: &Heir) -> io::Result<Self> {
         let all_staging = root.join(STAGING);
         fs::create_dir_all(&all_staging)?;
-        let (reserve, heir) = (Reserve::of(&root)?, Heir::of(&root)?);
         let (turn, checked) = open_to_clear(&all_staging)?;
         heir.give_folder(&all_staging)?;
         root.ancestors().take(3).try_for_each(sync_folder)?;
@@ -128,18 +153,32 @@ impl Directory {
         }
         let name = format!("{:016x}", random::<u64>());
         fs::create_dir(checked.join(&name))?;
-        let staging = all_staging.join(name);
-        let lock = heir.give_folder(&staging)?;
+        let path = all_staging.join(name);
+        let lock = heir.give_folder(&path)?;
         lock.lock()?;
+        Ok(Self { path, _lock: lock })
+    }
+
+    fn new_name(&self) -> PathBuf {
+        self.path.join(format!("{:032x}", random::<u128>()))
+    }
+}
+
+impl Directory {
+    fn open(root: &Path) -> io::Result<Self> {
+        let root = std::path::absolute(root)?;
+        fs::create_dir_all(root.join(STAGING))?;
+        let (reserve, heir) = (Reserve::of(&root)?, Heir::of(&root)?);
+        let (staging, opened_root) = (Mutex::new(Staging::make(&root, &heir)?), File::open(&root)?);
         let durable_folders = Mutex::new(HashSet::from([root.clone()]));
         let disk = Disk::new();
-        Ok(Self { root, staging, _staging_lock: lock, durable_folders, disk, reserve, heir })
+        Ok(Self { root, opened_root, staging, durable_folders, disk, reserve, heir })
     }
 
     fn put(&self, path: &Path, payload: &Payload, turn: Option<Turn>) -> io::Result<()> {
         let folder = path.parent().expect("objects lie within the root");
         self.make_folder(folder)?;
-        let aside = self.staging.join(format!("{:032x}", random::<u128>()));
+        let aside = self.staging.lock().new_name();
         let durably = !fault::planted("BUG_SKIP_FSYNC");
         let stored = File::create_new(&aside).and_then(|mut file| {
             self.heir.give(&file)?;
@@ -157,6 +196,29 @@ impl Directory {
         });
         // A full disk gets its space back now, and not at the next start.
         stored.inspect_err(|_| drop(fs::remove_file(&aside)))
+    }
+
+    /// Stores an object although a folder has been removed while we ran.
+    fn put_after_loss(&self, path: &Path, payload: &Payload) -> io::Result<()> {
+        let (opened, named) = (self.opened_root.metadata()?, fs::metadata(&self.root)?);
+        if (opened.dev(), opened.ino()) != (named.dev(), named.ino()) {
+            return Err(io::Error::other("the store's folder was replaced or unmounted"));
+        }
+        self.durable_folders.lock().retain(|folder| *folder == self.root);
+        let mut staging = self.staging.lock();
+        if !staging.path.try_exists()? {
+            *staging = Staging::make(&self.root, &self.heir)?;
+        }
+        drop(staging);
+        self.put(path, payload, None)
+    }
+
+    /// Tells a bad sector from a disk that is out of reach, whose objects may all be sound.
+    fn takes_writes(&self) -> bool {
+        let probe = self.staging.lock().new_name();
+        let written = File::create_new(&probe)
+            .and_then(|file| file.write_all_at(&[0], 0).and_then(|()| file.sync_data()));
+        fs::remove_file(&probe).and(written).is_ok()
     }
 
     fn make_folder(&self, folder: &Path) -> io::Result<()> {
@@ -214,6 +276,12 @@ fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         other => other.map(Some),
     }
+}
+
+/// Whether a file system may mean by this that a file's bytes are no longer there to be read.
+fn is_damage(error: &io::Error) -> bool {
+    let signs = [Errno::IO, Errno::BADMSG, NEEDS_CLEANING, Errno::ISDIR];
+    Errno::from_io_error(error).is_some_and(|number| signs.contains(&number))
 }
 
 fn is_full(error: &io::Error) -> bool {

@@ -17,6 +17,8 @@ pub enum Error {
     Full,
     #[error("the object {name} ends before byte {end}; run `tessera check`")]
     Truncated { name: String, end: u64 },
+    #[error("the disk works, but cannot read the object {cause}; run `tessera check`")]
+    Unreadable { cause: String },
     #[error("{name:?} cannot be the name of an object")]
     BadName { name: String },
     #[error("this node does not know cell {cell}; add it to the node's configuration")]
@@ -60,7 +62,7 @@ impl Error {
             Self::MissingFromLog { .. } => ErrorKind::Retry,
             Self::BadName { .. } => ErrorKind::Invalid,
             Self::Full => ErrorKind::Full,
-            Self::Truncated { .. } => ErrorKind::Corrupt,
+            Self::Truncated { .. } | Self::Unreadable { .. } => ErrorKind::Corrupt,
             Self::UnknownCell { .. }
             | Self::TakenOver { .. }
             | Self::EarlierEpoch { .. }

@@ -369,7 +369,7 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
     }
 }
 
-fn is_reserved(name: &str) -> bool {
+pub(crate) fn is_reserved(name: &str) -> bool {
     [CLAIMS, DELETIONS, MARKERS].iter().any(|folder| name.starts_with(folder))
 }
 

@@ -4,6 +4,7 @@ use std::fs;
 use std::sync::Arc;
 
 use tessera_objects::{Bucket, DirectoryBucket, MemoryBucket, conformance};
+use tessera_runtime::ErrorKind;
 
 #[tokio::test]
 async fn memory_conforms() {
@@ -107,4 +108,47 @@ fn a_bucket_that_seems_to_be_our_own_does_not_have_a_linked_folder_cleared() {
     std::os::unix::fs::symlink(secrets.path(), folder.path().join(".staging")).unwrap();
     assert!(DirectoryBucket::open(folder.path()).is_err());
     assert!(secrets.path().join("keys").exists());
+}
+
+#[tokio::test]
+async fn folders_that_are_lost_under_a_writer_are_made_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let bucket = DirectoryBucket::open(folder.path()).unwrap();
+    bucket.put("8f/first", "first".into()).await.unwrap();
+    for lost in ["8f", ".staging"] {
+        fs::remove_dir_all(folder.path().join(lost)).unwrap();
+        bucket.put("8f/next", lost.into()).await.unwrap();
+        assert_eq!(bucket.get("8f/next", 0..100).await.unwrap(), lost);
+    }
+}
+
+#[tokio::test]
+async fn nothing_is_stored_in_the_place_of_an_unmounted_disk() {
+    let folder = tempfile::tempdir().unwrap();
+    let (root, away) = (folder.path().join("root"), folder.path().join("away"));
+    let bucket = DirectoryBucket::open(&root).unwrap();
+    bucket.put("8f/first", "first".into()).await.unwrap();
+    fs::rename(&root, &away).unwrap();
+    bucket.put("8f/next", "next".into()).await.unwrap_err();
+    fs::create_dir(&root).unwrap();
+    bucket.put("8f/next", "next".into()).await.unwrap_err();
+
+    fs::remove_dir(&root).unwrap();
+    fs::rename(&away, &root).unwrap();
+    bucket.put("8f/next", "next".into()).await.unwrap();
+}
+
+/// A folder in an object's place opens and then fails every read, as a file on a bad sector does.
+#[tokio::test]
+async fn an_unreadable_object_is_damaged_only_while_its_disk_takes_writes() {
+    let folder = tempfile::tempdir().unwrap();
+    let bucket = DirectoryBucket::open(folder.path()).unwrap();
+    let failure = async |name| {
+        fs::create_dir_all(folder.path().join(name).join("filling")).unwrap();
+        bucket.get(name, 0..1).await.unwrap_err().kind()
+    };
+    assert_eq!(failure("8f/pack").await, ErrorKind::Corrupt);
+    assert_eq!(failure("deletions/entry").await, ErrorKind::Retry);
+    fs::remove_dir_all(folder.path().join(".staging")).unwrap();
+    assert_eq!(failure("8f/pack").await, ErrorKind::Retry);
 }

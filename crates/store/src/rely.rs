@@ -287,8 +287,15 @@ impl Store {
     }
 
     async fn rescue_inspected(&self, pack: &Hash, chunks: &ChunkSet) -> Result<Rescue> {
+        // Its bucket may fail this one object for good. The whole pack is at hand to replace it.
+        let is_readable = async {
+            match self.inspect(&[(*pack, chunks.clone())].into()).await {
+                Err(error @ Error::Objects(_)) if error.kind() == ErrorKind::Retry => Ok(false),
+                inspected => inspected,
+            }
+        };
         match self.rescue(pack, chunks, false).await? {
-            Rescue::Safe if !self.inspect(&[(*pack, chunks.clone())].into()).await? => {
+            Rescue::Safe if !is_readable.await? => {
                 let key = PackRecord::key(self.metadata(), pack);
                 Ok(Rescue::TooLate(self.metadata().get(&key).await?))
             }

@@ -38,6 +38,7 @@ struct Faulty {
     next_put: Mutex<Option<Harm>>,
     each_get_takes: Mutex<Duration>,
     down_until: Mutex<Option<Instant>>,
+    failing: Mutex<Option<String>>,
 }
 
 #[async_trait]
@@ -51,6 +52,9 @@ impl Bucket for Faulty {
     }
 
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        if self.failing.lock().as_deref() == Some(name) {
+            return Err(tessera_objects::Error::Unavailable { cause: "an internal error".into() });
+        }
         let down_until = *self.down_until.lock();
         if let Some(end) = down_until {
             sleep_until(end).await;
@@ -277,5 +281,19 @@ async fn a_shard_outwaits_a_restart_of_a_cell_that_takes_writes_but_not_its_deat
             assert_eq!(outcome.is_ok(), is_outwaited);
             assert!(outcome.err().is_none_or(|it| it.to_string().contains("does not answer")));
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_replaces_an_object_whose_reads_never_succeed() {
+    let (_thread, file) = (on_this_thread(), noise(1, 2 * MIB));
+    for uploader in [repository("a"), repository("b")] {
+        let (bucket, store) = on_one_cell(inspecting());
+        let first = write(&store, repository("a"), &file).await;
+        *bucket.failing.lock() = Some(records::<PackRecord>(&store).await.remove(0).object.name);
+        let node = store.reopen(inspecting());
+        let second = write(&node, uploader, &file).await;
+        assert_reads(&store, &first, &file).await;
+        assert_reads(&store, &second, &file).await;
     }
 }
