@@ -9,7 +9,8 @@ slowed to a quarter, as if the machine were quicker, in 7 of 10, each time with 
 although the repository had come back to it. So a false denial freed the name. Once both renames had been seen, each copy explained the other, and a denial did not block the migration or fail `verify` either.
 
 **Fix.** Before a name is given away, the hub is asked about the later names of each repository that has left it. If that repository is set aside under one and alive under none, the name stays
-reserved (`migration/src/rename.rs`, `may_be_renamed_back`). And renames that lead back to where they began explain nothing (`leads_back`). The test that failed is unchanged.
+reserved (`migration/src/rename.rs`, `may_be_renamed_back`). And renames that lead back to where they began explain nothing (`leads_back`).
+A tester of the fix showed that this must hold after the other copy has been dropped too. The test that failed is unchanged.
 
 **Test.** `a_rename_frees_a_name_only_while_the_hub_has_the_repository_elsewhere` and `a_repository_that_was_renamed_back_is_missed_when_the_hub_denies_it`. Neither depends on a worker's timing.
 

@@ -10,9 +10,9 @@
 that names `invalidate_cache`, until a listing shows the new size.
 
 **What remains, and why.** A process that has listed the file and never read it has no such cookie, and its request is the same as that of any reader of a file's start. A cookie for each listed file would not fit in a header.
-The cookie can also be lost: other files push it out, a refusal in the middle of a file erases it, and before 1.0 each thread has its own.
+The cookie can also be lost: other files push it out, any listing erases it, even one that `HfFileSystem` does not keep, a refusal in the middle of a file erases it, and before 1.0 each thread has its own.
 
 **Test.** `a_file_that_has_grown_is_not_cut_off_where_it_used_to_end` in `lab/scenarios/tests/clients/overwrites.rs`.
 What remains is shown by `lab/scenarios/known-issues/wrong/reopened_file_is_cut_off.py`, which is expected to fail.
 
-**Cost.** Each of those cookies is a few bytes longer. Before 1.0, a thread is refused an honest block that happens to end at the older size, if only another thread has listed the newer.
+**Cost.** Each of those cookies is a few bytes longer. Before 1.0, a thread is refused an honest block that happens to end at the older size, if only another thread has listed the newer. That lasts until it lists the folder itself.

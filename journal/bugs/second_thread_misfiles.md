@@ -1,15 +1,17 @@
-# In huggingface_hub 1.0 to 1.7, a second thread can make a download misfile (open)
+# Before huggingface_hub 1.8, a second thread can make a download misfile (open)
 
 **How it showed.** Xet is off, and a path is overwritten with as many bytes between a download's HEAD and its GET. Another thread of that process asks about the path in between, and so replaces the HEAD's cookie.
 The GET is given the newer version, which the library keeps under the older commit.
 
 **Found by.** The work on [`xet_holes_are_cached`](xet_holes_are_cached.md), whose fix opened it again for these releases.
 
-**Cause.** Their threads share their cookies, so nothing tells the two threads' GETs apart.
+**Cause.** From 1.0 on, threads share their cookies, so nothing tells the two threads' GETs apart. A tester of that fix showed the same before 1.0,
+if the threads are given one session, or if the download loses its cookies after a thread that had asked before asks again.
 
 **What was tried.** The second HEAD was sent no Xet headers, as it still is from 1.8 on. That is undone here, because these releases may run hf_xet 1.2, and do not say so. They would then cache files with holes, with their default settings.
-Name a commit, or leave Xet on.
+A tester tried, in a proxy, to withhold the headers and refuse the resume at the signed URL. That turned the holes into one 412, but a partial file that has its full length sends no GET at all.
+The second HEAD is the same request whether Xet is on or off. Name a commit, or leave Xet on.
 
-**Test.** `lab/scenarios/known-issues/wrong/second_thread_misfiles.py`, which is expected to fail.
+**Test.** `lab/scenarios/known-issues/wrong/second_thread_misfiles.py` and `nor_does_any_release_when_that_thread_shares_its_cookies`, which are expected to fail.
 
 **Cost.** None.

@@ -10,4 +10,4 @@
 
 **Test.** `a_commit_has_an_unchanged_file_that_was_overwritten_during_its_upload` in `lab/scenarios/tests/clients/repeats.rs`.
 
-**Cost.** Release 2.9 sends unchanged inline files again, and names unchanged large ones. Not measured.
+**Cost.** Release 2.9 sends unchanged inline files again, and names unchanged large ones. Not measured. An unchanged upload with an outdated `parent_commit` now gets a 412 there.

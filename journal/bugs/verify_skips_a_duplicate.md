@@ -1,16 +1,17 @@
-# `verify` does not read back a duplicate whose source is deleted
+# `verify` did not read back a duplicate whose source is deleted (open for another owner's duplicate)
 
-This bug is open.
-
-**How it shows.** An owner renames a switched repository in the only way there is, by a duplicate and a deletion. One of its objects is then lost. `verify` says that
-the legacy hub can be turned off, although that has the only sound copy of the file. `tessera check --read-data` does notice the damage, and the guide says to run it first.
+**How it showed.** An owner renames a switched repository in the only way there is, by a duplicate and a deletion. One of its objects is then lost. `verify` said that
+the legacy hub could be turned off, although that had the only sound copy of the file. `tessera check --read-data` did notice the damage.
 
 **Found by.** A tester of the operator's commands, together with [the files of a deleted branch](verify_skips_files_of_deleted_branch.md).
 
-**Cause.** A round has a job for each name that the hub has. The deleted source has nothing to compare, and the duplicate was made here, so it has no job.
+**Cause.** A round has a job for each name that the hub has. The deleted source had nothing to compare, and the duplicate was made here, so it had no job.
 
-**Why it is open.** Two fixes were worked out, and neither was built. Nothing records what a repository is a duplicate of, so the first must read every repository that was made here.
-Damage to a file that the hub never had would then keep the hub on, and nothing could be copied again. The second finds the duplicates by their commits' ids. That takes a scan of all commits
-in each round, and a new kind of job that names both repositories, which is a change of a stored format.
+**Fix.** The source's job looks among its owner's repositories for those that have the hub's head. It reads back the files that they hold of the hub's commits, and copies a damaged one again (`migration/src/report/duplicates.rs`).
 
-**Test.** `verify_skips_a_duplicate.py`, which is expected to fail.
+**What remains.** Another owner's duplicate is not found, nor one that lacks the hub's head, nor a duplicate's uncommitted objects. Nothing records what a repository is a duplicate of, so that would take a search of
+every repository for each deleted one, which was not built. The guide says to run `check --read-data` before the hub is turned off.
+
+**Test.** `verify_reads_back_a_duplicate_whose_source_is_deleted`. What remains is shown by `verify_skips_a_duplicate.py`, which is expected to fail.
+
+**Cost.** For each repository that was deleted after its switch, a round lists its owner's repositories, and asks the hub once about each commit that a duplicate has from there. Not measured.

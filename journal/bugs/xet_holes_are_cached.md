@@ -10,6 +10,7 @@ and got 200 MiB of which at least 160 were zeros. They stayed in the cache under
 **Fix.** Releases before 1.8, which may run such an hf_xet, are always sent those headers (`may_leave_holes` in `gateway/src/client.rs`).
 
 **Test.** `a_process_that_has_the_older_version_does_not_finish_a_file_with_holes` in `lab/scenarios/tests/clients/overwrites.rs`.
-The test of the earlier fix now sends its second HEAD from another thread, as its name says. It used the downloading thread, which cannot send one at that moment.
+The test of the earlier fix now sends its second HEAD from a new thread. **That is weaker before 1.0,** as a second reader found, since such a thread has no cookies.
+Its old form is kept as `nor_does_any_release_when_that_thread_shares_its_cookies`, which is expected to fail.
 
-**Cost.** Before 1.0 none, since each thread has its own cookies. In 1.0 to 1.7, with Xet off, [a second thread can again make a download misfile](second_thread_misfiles.md), which is much the rarer of the two.
+**Cost.** Before 1.8, with Xet off, [a second thread can again make a download misfile](second_thread_misfiles.md), which is much the rarer of the two.

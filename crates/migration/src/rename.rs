@@ -234,12 +234,12 @@ async fn leads_back(
 ) -> Result<bool> {
     let mut passed = BTreeSet::new();
     while name != former.name {
-        let copy = migration.metadata.get(&migration.former_key(&name, former.legacy_id())).await?;
-        let Some(copy) = copy.filter(|it| !it.value.deleted && passed.insert(name)) else {
-            return Ok(false);
-        };
-        let Some(next) = new_name_of(migration, &copy.value).await? else { return Ok(false) };
-        name = next;
+        // An alias outlasts the copy, which the operator may have dropped.
+        let aliases = migration.catalog.aliases(&name).await?;
+        match aliases.latest().filter(|it| it.legacy_id == former.legacy_id()) {
+            Some(next) if passed.insert(name) => name = next.to.clone(),
+            _ => return Ok(false),
+        }
     }
     Ok(migration.renamed_copy(former).await?.is_none())
 }

@@ -50,7 +50,11 @@ async fn correct<R: Record + Send + 'static>(
             let mut transaction = Transaction::new(key.partition());
             transaction.require(&key, Some(version));
             transaction.put(&key, &value);
-            transaction.put(&repository.key(), &RefsWritten::default());
+            // It keeps its count of the refs that an import has yet to write.
+            let written = metadata.get(&repository.key::<RefsWritten>()).await?;
+            transaction
+                .require(&repository.key::<RefsWritten>(), written.as_ref().map(|it| it.version));
+            transaction.put(&repository.key(), &written.map(|it| it.value).unwrap_or_default());
             if !metadata.commit(transaction).await?.is_committed() {
                 return Err(Error::Contended);
             }

@@ -50,7 +50,12 @@ impl Migration {
                 return Ok(());
             }
         }
-        let Some(ours) = self.copy_to_compare(&theirs, verdict).await? else { return Ok(()) };
+        let Some(ours) = self.copy_to_compare(&theirs, verdict).await? else {
+            return match verdict.problems.is_empty() {
+                true => Box::pin(self.read_duplicates_back(&theirs, verdict)).await,
+                false => Ok(()),
+            };
+        };
 
         let (mut refs, objects) = (self.legacy_refs(name).await?, self.legacy_objects(name).await?);
         self.doubt_empty_lists(&ours, refs.is_empty(), objects.is_empty(), verdict).await?;

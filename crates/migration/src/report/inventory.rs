@@ -1,8 +1,7 @@
 //! Checks the operator's own list of the legacy hub's repositories against the catalog.
 //!
 //! It is the only evidence that does not come through the hub's API and our token. A name passes
-//! here if Tessera has had it from the legacy hub since the start, because `roll.rs` accounts for all
-//! of those, or knows that it was renamed, or deleted through a gateway.
+//! here if Tessera has had it from the legacy hub since the start, because `roll.rs` accounts for all of those.
 
 use std::collections::BTreeSet;
 
@@ -13,7 +12,7 @@ use super::roll::unservable;
 use super::verdict::Finding;
 use crate::authority::is_switched;
 use crate::work::QUEUED_AT_ONCE;
-use crate::{Cause, Error, Migration, Obstacle, Reason, Result, Selection};
+use crate::{Error, Migration, Obstacle, Reason, Result, Selection};
 
 /// The findings go into one record, so only this many are kept.
 const MAX_FINDINGS: usize = 100;
@@ -62,24 +61,17 @@ impl Migration {
         Ok(standing.first().map(|obstacle| Finding::new(name, obstacle)))
     }
 
-    /// Whether all that we have of a name is from before the start, and nothing tells where it went.
-    /// The round would take it to have been deleted directly.
+    /// Whether all that we have of a name is from before the start. The round would take it to be gone.
+    /// A deletion or a rename from that time explains nothing, since the name may have been used again.
     async fn vanished_before_the_start(&self, name: &RepositoryName) -> Result<bool> {
-        let is_unseen = |it: Repository| !it.authority.is_switched() && !it.seen_since_start;
-        if !self.catalog.lookup(name).await?.is_some_and(is_unseen) {
+        let is_unseen = |it: &Repository| !it.authority.is_switched() && !it.seen_since_start;
+        if !self.catalog.lookup(name).await?.is_some_and(|it| is_unseen(&it)) {
             return Ok(false);
         }
         match self.reconcile(name).await {
-            Ok(Some(now)) if now.deleted && !now.authority.is_switched() => {}
-            Ok(_) | Err(Error::OtherIncarnation(_)) => return Ok(false),
-            Err(error) => return Err(error),
+            Err(Error::OtherIncarnation(_)) => Ok(false),
+            now => Ok(now?.is_some_and(|it| it.deleted && is_unseen(&it))),
         }
-        for former in self.formers(name).await? {
-            if former.value.deleted || self.cause(&former.value).await? != Cause::BeforeTheStart {
-                return Ok(false);
-            }
-        }
-        Ok(true)
     }
 
     async fn unaccounted(&self, name: &str, source: &str) -> Result<Option<Obstacle>> {

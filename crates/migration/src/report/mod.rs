@@ -2,6 +2,7 @@
 
 mod census;
 mod compare;
+mod duplicates;
 mod figures;
 mod file_reader;
 mod first_release;

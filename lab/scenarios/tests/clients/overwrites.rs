@@ -202,7 +202,9 @@ async fn nor_do_the_later_releases_that_lose_their_cookies() -> Result<()> {
     Ok(())
 }
 
-const ASK: &str = "\
+/// The HEAD has the download's cookies, as that of any thread has from 1.0 on.
+const ASK: &str = "meanwhile = lambda: hub.get_hf_file_metadata(hub.hf_hub_url(id, path))\n";
+const ASK_IN_A_NEW_THREAD: &str = "\
 from concurrent.futures import ThreadPoolExecutor
 ask = lambda: hub.get_hf_file_metadata(hub.hf_hub_url(id, path))
 meanwhile = lambda: ThreadPoolExecutor(1).submit(ask).result()
@@ -219,7 +221,14 @@ async fn a_release_that_says_that_xet_is_off_is_not_misled_by_another_thread() -
 
 #[tokio::test]
 async fn nor_does_it_when_another_thread_has_been_told_of_the_newer_version() -> Result<()> {
-    run_in_every_release_without_xet(&format!("{ASK}{OVERTAKEN_DOWNLOAD}")).await
+    run_in_every_release_without_xet(&format!("{ASK_IN_A_NEW_THREAD}{OVERTAKEN_DOWNLOAD}")).await
+}
+
+/// A known issue, and expected to fail: `journal/bugs/second_thread_misfiles.md`.
+#[tokio::test]
+#[should_panic = "misfiled"]
+async fn nor_does_any_release_when_that_thread_shares_its_cookies() {
+    run_in_every_release_without_xet(&format!("{ASK}{OVERTAKEN_DOWNLOAD}")).await.unwrap();
 }
 
 /// The download's GET goes to another gateway than its HEAD did, and without cookies.

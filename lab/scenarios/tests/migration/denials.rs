@@ -8,6 +8,7 @@ use lab_scenarios::{eventually, overtake};
 use reqwest::Method;
 use serde_json::Value;
 
+use crate::salvage::legacy_id;
 use crate::world::{
     BOB, NOTE, Setup, WEIGHTS, World, catching, ensure_file, ensure_refused, status, texts,
     weights, write_note, write_note_meanwhile,
@@ -326,6 +327,7 @@ async fn a_repository_that_was_renamed_back_is_missed_when_the_hub_denies_it() -
     }
     world.migrate(&["start", "--no-switch"]).await?;
     world.wait().await?;
+    world.migrate(&["drop", "ada/brief", &legacy_id(&model).await?]).await?;
 
     let lying = liar.tell(Lie::no_repository(ID));
     world.migrate(&["start", "--repository", ID]).await?;

@@ -113,6 +113,7 @@ async fn an_inventory_finds_a_hidden_repository_that_was_read_before_the_start()
     let (world, liar) = World::with_liar(Setup::default()).await?;
     world.old_model("ada/other").await?;
     world.old_model("lab/other").await?;
+    world.old_model(ID).await?.delete().await?;
     world.old_model(ID).await?.refs().await?;
     let lies = [liar.tell(Lie::no_repository(ID)), liar.tell(Lie::unlisted(ID))];
     world.switch_all().await?;
@@ -314,6 +315,29 @@ async fn a_waiver_of_a_denial_does_not_cover_the_next_repository_of_that_name() 
         world.migrate(&["verify"]).await?;
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn verify_reads_back_a_duplicate_whose_source_is_deleted() -> Result<()> {
+    let mut world = World::start().await?;
+    let (model, text) = (world.old_model(ID).await?, noise(1, 100_000));
+    model.commit("main", &[Edit::Inline("results.csv", &text)]).await?;
+    let secret = model.push(Protocol::WholeFile, "main", "secret.bin", weights(2)).await?;
+    world.switch_all().await?;
+    model.purge(&secret.pointer.sha256).await?;
+    model.duplicate("ada/renamed").await?;
+    model.delete().await?;
+    for (object, _) in world.gateway.objects()? {
+        std::fs::remove_file(object)?;
+    }
+
+    ensure_refused(world.migrate(&["verify"]).await, &["results.csv", WEIGHTS, "copied again"])?;
+    world.turn_off().await?;
+    world.gateway.process.restart().await?;
+    let renamed = world.model("ada/renamed");
+    ensure!(renamed.resolve("main", "secret.bin").await.is_err(), "a purged file came back");
+    ensure_file(&renamed, "main", "results.csv", &text).await?;
+    ensure_file(&renamed, "main", WEIGHTS, &weights(0)).await
 }
 
 #[tokio::test]
