@@ -60,6 +60,8 @@ enum Occasion {
     Switch,
     /// The same, but a record that is full holds nothing up.
     Copy,
+    /// As for a copy, but a token that cannot be tried again keeps what it has shown.
+    Rehearsal,
     /// What was shown earlier stands unless the hub contradicts it.
     Verify,
 }
@@ -78,7 +80,7 @@ impl Migration {
         name: &RepositoryName,
     ) -> Result<Option<Obstacle>> {
         let entries = self.kept_tokens.of(name.owner()).await?;
-        self.try_each(entries, name, Occasion::Copy, &mut Tried::new()).await
+        self.try_each(entries, name, Occasion::Rehearsal, &mut Tried::new()).await
     }
 
     /// The same before a switch, for the tokens that `tried` does not cover. They are added to it.
@@ -180,7 +182,7 @@ impl Migration {
             return Ok(None);
         }
         let Some(secret) = self.accounts.recall(&entry.token) else {
-            if let Some(token) = token {
+            if let Some(token) = token.as_ref().filter(|_| occasion != Occasion::Rehearsal) {
                 let shown = self.refusals.last_admitted(id, name).await?;
                 self.withhold_beyond(shown, token, name, occasion).await?;
             }
@@ -261,7 +263,7 @@ impl Migration {
         if self.accounts.leave_untried(token, &name.to_string(), shown).await? {
             return Ok(());
         }
-        if occasion != Occasion::Copy {
+        if !matches!(occasion, Occasion::Copy | Occasion::Rehearsal) {
             return Err(Error::TokenUntried(token.id()));
         }
         Ok(self.accounts.leave_copies_untried(token, name.owner(), shown).await?)

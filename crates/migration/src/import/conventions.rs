@@ -67,8 +67,8 @@ pub(crate) async fn keep_conventions(
     if found == stored { Ok(()) } else { store(migration, ours, &found).await }
 }
 
-/// Stores the conventions of a copy that has none. `heads` may be newer than the copy's own refs,
-/// so the default branch may be one that it lacks. Fails as the switch would if that is in doubt.
+/// Stores the default branch of a copy that has no conventions, if git names it. `heads` may be newer than
+/// the copy's own refs, so that branch may be one that it lacks. Fails as the switch would if that is in doubt.
 pub(crate) async fn keep_missing_conventions(
     migration: &Migration,
     ours: &Repository,
@@ -78,11 +78,15 @@ pub(crate) async fn keep_missing_conventions(
     let theirs = theirs.filter(|it| ours.authority.legacy_id() == Some(&it.id));
     let theirs = theirs.ok_or(Error::Overtaken)?;
     let (found, stored) = found_and_stored(migration, ours, &theirs, heads).await?;
-    let default = found.default_branch.clone().map_or_else(RefName::main, RefName::Branch);
-    let is_missing = found != stored
-        && stored == Conventions::default()
-        && migration.imported_refs(ours.id).await?.contains_key(&default);
-    if is_missing { store(migration, ours, &found).await } else { Ok(()) }
+    let Some(branch) = found.default_branch.filter(|_| stored == Conventions::default()) else {
+        return Ok(());
+    };
+    // A copy whose default is `main` has no record either, and the description may be stale.
+    let named = migration.legacy.default_branch(&ours.name).await;
+    let is_missing = named.is_ok_and(|named| named.as_ref() == Some(&branch))
+        && migration.imported_ref(ours.id, &RefName::Branch(branch.clone())).await?.is_some();
+    let conventions = Conventions { default_branch: Some(branch), ..stored };
+    if is_missing { store(migration, ours, &conventions).await } else { Ok(()) }
 }
 
 /// What the hub's answers show, and what is on record.

@@ -1,7 +1,7 @@
 //! `migrate verify` after `start --no-switch`, while the operator can still back out.
 
 use anyhow::{Result, ensure};
-use lab_cluster::Lie;
+use lab_cluster::{LEGACY_TOKEN, Lie};
 use lab_driver::{Content, Edit};
 use lab_legacy_hub::Quirks;
 use tessera_catalog::Conventions;
@@ -101,4 +101,38 @@ async fn a_default_branch_that_an_earlier_release_did_not_store_outlasts_a_salva
     site.model.at(&site.hub.url).delete().await?;
     site.migrate(&["salvage", ID, &id]).await?;
     ensure_file(&site.model, "HEAD", "a", b"new").await
+}
+
+#[tokio::test]
+async fn a_stale_description_does_not_change_a_copys_default_branch() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    let old = direct.commit("main", &[Edit::Inline("a", b"old")]).await?;
+    direct.create_branch("release", "main").await?;
+    direct.commit("main", &[Edit::Inline("a", b"new")]).await?;
+    copy_all(&world).await?;
+    let stale = liar
+        .tell(Lie::edit(|_, path| path.ends_with(ID), move |it| it["sha"] = old.clone().into()));
+    world.migrate(&["verify"]).await?;
+    stale.end();
+    lose_and_salvage(&world, ID).await?;
+    ensure_file(&model, "HEAD", "a", b"new").await
+}
+
+#[tokio::test]
+async fn a_new_operator_token_does_not_take_back_a_trial_that_has_succeeded() -> Result<()> {
+    let (mut world, liar) = with_three().await?;
+    for number in 0..40 {
+        world.direct(&format!("lab/r{number}")).create(true).await?;
+    }
+    ensure_readable(&through(&world, CAT, "lab/a")).await?;
+    copy_all(&world).await?;
+    let _renewed = liar.tell(Lie::demoted("hf_renewed", LEGACY_TOKEN));
+    for node in [&mut world.gateway, &mut world.worker] {
+        node.process.launch.environment.push(("TESSERA_LEGACY_TOKEN".into(), "hf_renewed".into()));
+        node.process.restart().await?;
+    }
+    let _may_name_a_token = world.migrate(&["verify"]).await;
+    lose_and_salvage(&world, "lab/r22").await?;
+    Ok(write_note(&through(&world, CAT, "lab/r22"), "mine").await.map(drop)?)
 }
