@@ -114,6 +114,8 @@ impl Error {
                 409 | 412 => ErrorKind::Conflict,
                 507 => ErrorKind::Full,
                 408 | 429 | 500 | 502..=504 => ErrorKind::Retry,
+                // Proxies have made these up for requests that they passed on and then gave up.
+                499 | 520..=599 => ErrorKind::Retry,
                 _ => ErrorKind::Invalid,
             },
             Self::Connection(_) | Self::Stalled(_) | Self::Garbled(_) => ErrorKind::Retry,
