@@ -4,7 +4,7 @@ use std::process::{Output, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use lab_cluster::{LEGACY_TOKEN, Node};
+use lab_cluster::{LEGACY_TOKEN, Liar, Lie, Node};
 use lab_driver::{Content, Edit, Repository};
 use lab_legacy_hub::{GitBackedHub, Quirks};
 use lab_scenarios::files::{MIB, noise};
@@ -258,6 +258,21 @@ async fn a_purged_file_is_not_pushed_over_a_later_one_although_the_answer_was_lo
     assert!(output.status.success(), "{output:?}");
     desk.run("pull --to in").await?;
     desk.holds("in/model.bin", b"later")
+}
+
+#[tokio::test]
+async fn a_proxy_that_gives_a_commit_up_has_not_refused_it() -> Result<()> {
+    let desk = Desk::new().await?;
+    let proxy = Liar::in_front_of(&desk.relay.url).await?;
+    for status in [499, 520, 524] {
+        desk.write("notes", status.to_string().as_bytes())?;
+        let giving_up =
+            proxy.tell(Lie::refuse(|_, path| path.contains("/commit/"), status, "").once());
+        let output = desk.command("push notes")?.env("TESSERA_URL", &proxy.url).output().await?;
+        assert!(output.status.success() && giving_up.times() == 1, "{output:?}");
+    }
+    desk.run("pull --to in").await?;
+    desk.holds("in/notes", b"524")
 }
 
 #[tokio::test]
