@@ -8,10 +8,11 @@ the legacy hub could be turned off, although that had the only sound copy of the
 **Cause.** A round has a job for each name that the hub has. The deleted source had nothing to compare, and the duplicate was made here, so it had no job.
 
 **Fix.** The source's job looks among its owner's repositories for those that have the hub's head. It reads back the files that they hold of the hub's commits, and copies a damaged one again (`migration/src/report/duplicates.rs`).
+A tester of that showed the same for a file that is purged in the source alone, so the job of a source that has had a purge looks too.
 
 **What remains.** Another owner's duplicate is not found, nor one that lacks the hub's head, nor a duplicate's uncommitted objects. Nothing records what a repository is a duplicate of, so that would take a search of
 every repository for each deleted one, which was not built. The guide says to run `check --read-data` before the hub is turned off.
 
-**Test.** `verify_reads_back_a_duplicate_whose_source_is_deleted`. What remains is shown by `verify_skips_a_duplicate.py`, which is expected to fail.
+**Test.** `verify_reads_back_a_duplicate_whose_source_is_deleted` and `verify_reads_back_a_file_that_only_a_duplicate_has_kept`. What remains is shown by `verify_skips_a_duplicate.py`, which is expected to fail.
 
-**Cost.** For each repository that was deleted after its switch, a round lists its owner's repositories, and asks the hub once about each commit that a duplicate has from there. Not measured.
+**Cost.** For each repository that was deleted after its switch or has had a purge, a round lists its owner's repositories, and asks the hub once about each commit that a duplicate has from there. Not measured.

@@ -18,6 +18,7 @@ use tessera_catalog::{
 use tessera_legacy::{
     self as legacy, Credential, Files, Object, all_commits, confirm_files, list_files,
 };
+use tessera_store::Purges;
 
 use super::impostor::ADVICE;
 use super::read_back::{Content, Contents};
@@ -121,6 +122,12 @@ impl Migration {
             verdict.notes.extend(self.notes_on_revived(copy).await?);
         }
         self.read_all_back(&ours, contents, verdict).await?;
+        if !verdict.is_unswitched
+            && !verdict.is_recovered
+            && self.metadata.get(&ours.id.key::<Purges>()).await?.is_some()
+        {
+            Box::pin(self.read_duplicates_back(&theirs, verdict)).await?;
+        }
         if verdict.is_recovered && verdict.problems.is_empty() {
             self.note_recovered(&theirs, ours.id).await?;
         }

@@ -1,4 +1,4 @@
-//! Reads a legacy repository's files back where its owner has kept them after deleting it.
+//! Reads a legacy repository's files back where its owner has kept them after deleting or purging them.
 //!
 //! After its switch, a repository is renamed by a duplicate and a deletion. Nothing records that, but
 //! the duplicate has the legacy hub's commits. Only those of the same owner are looked for.

@@ -11,7 +11,8 @@ use tempfile::NamedTempFile;
 
 use crate::trials::copy_all;
 use crate::world::{
-    ADA, BOB, Setup, WEIGHTS, World, ensure_file, ensure_refused, weights, write_note,
+    ADA, BOB, Setup, WEIGHTS, World, ensure_file, ensure_refused, first_large_file, weights,
+    write_note,
 };
 
 const ID: &str = "ada/model";
@@ -338,6 +339,24 @@ async fn verify_reads_back_a_duplicate_whose_source_is_deleted() -> Result<()> {
     ensure!(renamed.resolve("main", "secret.bin").await.is_err(), "a purged file came back");
     ensure_file(&renamed, "main", "results.csv", &text).await?;
     ensure_file(&renamed, "main", WEIGHTS, &weights(0)).await
+}
+
+#[tokio::test]
+async fn verify_reads_back_a_file_that_only_a_duplicate_has_kept() -> Result<()> {
+    let mut world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    world.switch_all().await?;
+    model.duplicate("ada/kept").await?;
+    model.purge(&first_large_file(&model).await?).await?;
+    for (object, _) in world.gateway.objects()? {
+        std::fs::remove_file(object)?;
+    }
+
+    ensure_refused(world.migrate(&["verify"]).await, &[WEIGHTS, "copied again"])?;
+    world.turn_off().await?;
+    world.gateway.process.restart().await?;
+    ensure!(model.resolve("main", WEIGHTS).await.is_err(), "a purged file came back");
+    ensure_file(&world.model("ada/kept"), "main", WEIGHTS, &weights(0)).await
 }
 
 #[tokio::test]
