@@ -1,4 +1,4 @@
-# A guard that stalled as it started etcd let a damaged database in
+# A guard that stalled as it started etcd let a damaged database in (open without seccomp)
 
 **How it showed.** The leader's database was damaged, and its followers were restarted in turn, far behind. The other two guards were paused, and so was the member's own, as soon as it had started etcd.
 Both followers took the damage, and a file read 404.
@@ -19,8 +19,11 @@ The script that first showed the bug read 200 in both runs that reached their en
 Two other ways were weighed, and not built. SIGKILL reaches all threads at once, but would end every member that is sent a sound database too. Deleting a refused file would leave a member that was stopped late unable to start.
 
 **What remains.** The filter needs Linux 5.7, and a sandbox that allows it. Elsewhere the guard warns, and has only the earlier tripwires. So `models/guard.pml` still lets a member be stopped late once.
+Nothing more was tried for such kernels.
 
 **Test.** `a_database_waits_for_a_guard_that_has_stood_still_since_it_started_etcd` and `a_thread_that_nobody_has_seen_stops_at_its_own_rename`.
+`known-issues/lost/still_guard_at_start_takes_damage.py` is expected to fail. It runs the guards under a filter that refuses `seccomp`, and gives etcd's first thread few turns, by `ptrace`.
+To be short, it ends once one follower has taken the damage. It is a race, and does not always show.
 
 **Cost.** A member that is sent a database while it shuts down stands still, and is killed after 20 seconds. The filter cannot see paths, so it also holds the rename with which etcd begins a new file of its log, every 64 MB.
 A thread of the guard's own answers at once, but if the whole guard is frozen, its member stands still there until it wakes. With one follower held so, the other two went on taking writes.
