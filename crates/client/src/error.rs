@@ -124,6 +124,8 @@ impl Error {
             Self::File { cause, .. } => match cause.kind() {
                 io::ErrorKind::NotFound => ErrorKind::NotFound,
                 io::ErrorKind::PermissionDenied => ErrorKind::Denied,
+                // A path is a file on one side, and a folder on the other.
+                io::ErrorKind::AlreadyExists | io::ErrorKind::IsADirectory => ErrorKind::Conflict,
                 io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => ErrorKind::Full,
                 _ => ErrorKind::Invalid,
             },

@@ -7,6 +7,7 @@
 //! Some releases of `huggingface_hub` get that URL in a reply which they do not follow.
 
 use axum::extract::State;
+use axum::http::header::RANGE;
 use axum::http::{HeaderMap, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use tessera_hub::Resolved;
@@ -26,7 +27,7 @@ pub(super) async fn resolve(
     target: Target,
     steerable: Steerable,
     method: Method,
-    headers: HeaderMap,
+    mut headers: HeaderMap,
 ) -> Result<Response> {
     let Target { name, revision, path } = &target;
     let hub = &gateway.hub;
@@ -71,6 +72,8 @@ pub(super) async fn resolve(
     });
     let fixed = [("cache-control", "no-store"), ("accept-ranges", "bytes")];
     let response = if method == Method::HEAD && Client::of(&headers) == Some(Client::Wget) {
+        // Only a GET has a range. After a 416, wget would send none, and keep whatever file it has.
+        headers.remove(RANGE);
         Box::pin(bridge::content(State(gateway), Path(ticket), steerable, method, headers)).await?
     } else if method == Method::HEAD && follows_every_redirect(&headers) {
         // A second HEAD would lose Xet's headers, and if it failed the library would use its cache.

@@ -106,6 +106,18 @@ async fn wget_never_joins_two_versions_when_it_begins_with_a_head() -> Result<()
 }
 
 #[tokio::test]
+async fn wget_does_not_take_a_whole_older_version_for_the_newer_one() -> Result<()> {
+    let on = Deployment::embedded().await?;
+    let (user, model) = with_first_version(&on).await?;
+    let (wget, old) = (RealClient::new(Kind::Wget, &user)?, noise(1, SIZE));
+    let options = ["--timestamping", "--no-if-modified-since", "--no-http-keep-alive"];
+    let finish = || wget.resume_with(&options, (model.id(), PATH), &old);
+    ensure_same(&finish().await?, &old)?;
+    push(&model, 2).await?;
+    finish().await.map_or(Ok(()), |bytes| ensure_same(&bytes, &noise(2, SIZE)))
+}
+
+#[tokio::test]
 async fn wget_never_joins_two_versions_when_it_names_the_one_that_it_has() -> Result<()> {
     let etag = tessera_chunking::Sha256::of(&noise(1, SIZE));
     ensure_never_joins(Kind::Wget, &[&format!("--header=If-Range: \"{etag}\"")]).await

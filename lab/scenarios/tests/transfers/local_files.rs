@@ -61,6 +61,17 @@ async fn a_pull_does_not_write_through_a_link_to_a_folder() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_file_or_a_folder_that_is_in_the_way_is_a_conflict() -> Result<()> {
+    let desk = Desk::with_files(&[("weights/1", b"part")]).await?;
+    desk.write("file/weights", b"whole")?;
+    desk.fails("pull --to file", CONFLICT, "weights").await?;
+    desk.write("folder/weights/1/a", b"mine")?;
+    desk.fails("pull --to folder", CONFLICT, "weights").await?;
+    desk.holds("file/weights", b"whole")?;
+    desk.holds("folder/weights/1/a", b"mine")
+}
+
+#[tokio::test]
 async fn links_to_a_file_that_is_replaced_end_up_with_their_own_bytes() -> Result<()> {
     let (old, new) = (noise(1, 1000), noise(2, 4 * MIB));
     let desk =
