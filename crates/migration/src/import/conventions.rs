@@ -82,8 +82,7 @@ pub(crate) async fn keep_missing_conventions(
         return Ok(());
     };
     // A copy whose default is `main` has no record either, and the description may be stale.
-    let named = migration.legacy.default_branch(&ours.name).await;
-    let is_missing = named.is_ok_and(|named| named.as_ref() == Some(&branch))
+    let is_missing = stated_default(migration, &ours.name).await?.as_ref() == Some(&branch)
         && migration.imported_ref(ours.id, &RefName::Branch(branch.clone())).await?.is_some();
     let conventions = Conventions { default_branch: Some(branch), ..stored };
     if is_missing { store(migration, ours, &conventions).await } else { Ok(()) }
@@ -143,17 +142,25 @@ async fn default_branch(
     Ok((name != RefName::main().short()).then(|| name.to_owned()))
 }
 
+/// The default branch that git names.
+async fn stated_default(
+    migration: &Migration,
+    repository: &RepositoryName,
+) -> legacy::Result<Option<String>> {
+    match migration.legacy.default_branch(repository).await? {
+        // One false refusal must not pass for a hub that has no git, since the choice is for good.
+        None => migration.legacy.default_branch(repository).await,
+        named => Ok(named),
+    }
+}
+
 /// Which of several branches that stand at the default commit is the default.
 async fn choose_default<'a>(
     migration: &Migration,
     repository: &RepositoryName,
     standing: &[&'a str],
 ) -> Result<&'a str> {
-    let mut stated = migration.legacy.default_branch(repository).await;
-    if matches!(stated, Ok(None)) {
-        // One false refusal must not pass for a hub that has no git, since the choice is for good.
-        stated = migration.legacy.default_branch(repository).await;
-    }
+    let stated = stated_default(migration, repository).await;
     let find = |name: &str| standing.iter().copied().find(|it| *it == name);
     let usual = Vec::from_iter(USUAL_DEFAULTS.into_iter().filter_map(find));
     match stated {

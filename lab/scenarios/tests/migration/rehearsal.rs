@@ -1,9 +1,9 @@
 //! `migrate verify` after `start --no-switch`, while the operator can still back out.
 
 use anyhow::{Result, ensure};
-use lab_cluster::{LEGACY_TOKEN, Lie};
+use lab_cluster::{LEGACY_TOKEN, Liar, Lie};
 use lab_driver::{Content, Edit};
-use lab_legacy_hub::Quirks;
+use lab_legacy_hub::{GitBackedHub, Quirks};
 use tessera_catalog::Conventions;
 use tessera_metadata::Key;
 
@@ -85,7 +85,9 @@ async fn a_limit_that_the_copys_worker_did_not_find_outlasts_a_salvage() -> Resu
 
 #[tokio::test]
 async fn a_default_branch_that_an_earlier_release_did_not_store_outlasts_a_salvage() -> Result<()> {
-    let (mut site, git) = Site::start(Quirks::default()).await?;
+    let hub = GitBackedHub::start(LEGACY_TOKEN, Quirks::default())?;
+    let (git, liar) = (hub.create(ID)?, Liar::in_front_of(&hub.url).await?);
+    let mut site = Site::through(&liar.url, hub).await?;
     git.set_ref("refs/heads/master", &git.commit("main").text("a", "old").make()?)?;
     git.set_default_branch("master")?;
     git.commit("master").text("a", "new").make()?;
@@ -97,6 +99,8 @@ async fn a_default_branch_that_an_earlier_release_did_not_store_outlasts_a_salva
     }
     site.node.process.restart().await?;
 
+    let _false_refusal =
+        liar.tell(Lie::refuse(|_, path| path.ends_with("/info/refs"), 403, "").once());
     site.migrate(&["verify"]).await?;
     site.model.at(&site.hub.url).delete().await?;
     site.migrate(&["salvage", ID, &id]).await?;
