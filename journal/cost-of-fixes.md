@@ -92,4 +92,31 @@ Every migration was again slower than the slowest of its kind on 89b5310, and a 
 The migrations' ratios are about those of 21932a5. That for each busy core in the main job is lower (0.76, against 0.84). The two commits did not run
 side by side, and the median of 89b5310 itself moved from 3.90 to 4.10, so this does not show that the last fixes are the cause.
 
-Two small fixes after 3200dbb, to `tessera push` and to `verify` after an upgrade, were not timed.
+## On cf40f67
+
+89b5310 and cf40f67 ran in turn in the same way, three times each. **The embedded main job is still just late at 12 Gb/s.** Of its 707 pulls, 11, 7 and 8
+were late, all of files that are still on the legacy hub. None failed. Higher loads and the cluster were not timed again.
+
+| `tessera-lab bench --gbps 12 --seconds 10 --seed 7` | 89b5310 | cf40f67 | Ratio |
+|---|---|---|---|
+| Pulls on time by the worse protocol | 100, 100, 100% | 98.3, 98.9, 98.9% | |
+| Ranges of files that have not switched, on time | 100, 100, 100% | 94.9, 95.6, 94.9% | |
+| Their time at p99, ms | 32, 41, 26 | 304, 213, 267 | **8.2** |
+| Gb/s for each busy core | 4.02, 3.61, 3.98 | 3.11, 3.46, 3.21 | **0.81** |
+
+| `tessera-lab measure stream --size 2GB` | 89b5310 | cf40f67 | Ratio | For each busy core |
+|---|---|---|---|---|
+| Pushed, all new | 0.60, 0.58, 0.62 | 0.53, 0.62, 0.65 | 1.04, within the noise | 0.95 |
+| Pushed, 75% shared | 0.55, 0.53, 0.55 | 0.50, 0.64, 0.65 | 1.16, within the noise | 1.11 |
+| Migrated, all new | 0.56, 0.52, 0.57 | 0.44, 0.51, 0.47 | 0.84 | 0.91 |
+| Migrated, 75% shared | 0.68, 0.65, 0.67 | 0.48, 0.55, 0.54 | **0.81** | 0.75 |
+| The same, by a node that has one core | 0.34, 0.32, 0.33 | 0.23, 0.26, 0.26 | **0.78** | |
+
+Every migration was again slower than the slowest of its kind on 89b5310, and a node that has one core still misses its target of 0.3, which 89b5310 met in all three runs.
+On all cores, a shared migration did 0.20 to 0.22 for each busy core. That misses the same target, but so did 89b5310 this time, with 0.27 to 0.29.
+
+The migrations' ratios are about those of 3200dbb. That for each busy core in the main job (0.81) lies between those of 3200dbb and 21932a5 (0.76 and 0.84).
+That of a shared push is higher (1.16, against 0.96), but the runs of cf40f67 fell on both sides of those of 89b5310. So these runs show no further cost and no gain,
+though cf40f67 and 3200dbb did not run side by side.
+
+A few small fixes after cf40f67, to `verify`, to the client's errors and to wget's HEAD, were not timed.
