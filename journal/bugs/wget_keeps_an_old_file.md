@@ -10,6 +10,7 @@ It hangs in the same way if the file has not changed. After the same overwrite, 
 the range, which gives a 416. Only a tool's GET is judged for a 412 (`api/resume.rs`), and wget sends none after a 416. First it waits for the body whose length that reply states, although a HEAD has none.
 
 **Fix.** The range of wget's HEAD is ignored, as HTTP asks (`gateway/src/api/resolve.rs`). It then sends a GET, which is judged like any other.
+A tester of that showed that it sends none with `-c --content-disposition -O FILE`. So a HEAD whose range has no end is judged too (`api/resume.rs`), and a refusal closes its connection.
 
 **Test.** `wget_does_not_take_a_whole_older_version_for_the_newer_one`.
 

@@ -7,7 +7,7 @@
 //! Invariant (fresh): such a client is given the rest of a file only if it will check the whole, or
 //! its cookies show that it holds the start of this content, or it can have been given no other.
 
-use axum::http::header::{IF_MATCH, IF_RANGE};
+use axum::http::header::{CONNECTION, IF_MATCH, IF_RANGE};
 use axum::http::{HeaderMap, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use tessera_catalog::{CommitId, Download};
@@ -52,6 +52,16 @@ impl Asked<'_> {
             Some((Client::Library, revision)) => self.judge_library(&revision).await,
             Some((tool, revision)) if self.method == Method::GET => {
                 self.judge_tool(tool, &revision).await
+            }
+            // wget may send no GET, if the file that it has is as long as its HEAD is told.
+            Some((Client::Wget, revision)) if Extent::of(self.headers) == Extent::Rest => {
+                match self.judge_tool(Client::Wget, &revision).await {
+                    // It waits for the body of a refusal, although a HEAD has none.
+                    Err(error) => {
+                        Ok(Verdict::Refuse(([(CONNECTION, "close")], error).into_response()))
+                    }
+                    served => served,
+                }
             }
             _ => Ok(Verdict::Serve { cookies: Vec::new() }),
         }

@@ -108,13 +108,20 @@ async fn wget_never_joins_two_versions_when_it_begins_with_a_head() -> Result<()
 #[tokio::test]
 async fn wget_does_not_take_a_whole_older_version_for_the_newer_one() -> Result<()> {
     let on = Deployment::embedded().await?;
-    let (user, model) = with_first_version(&on).await?;
-    let (wget, old) = (RealClient::new(Kind::Wget, &user)?, noise(1, SIZE));
-    let options = ["--timestamping", "--no-if-modified-since", "--no-http-keep-alive"];
-    let finish = || wget.resume_with(&options, (model.id(), PATH), &old);
-    ensure_same(&finish().await?, &old)?;
-    push(&model, 2).await?;
-    finish().await.map_or(Ok(()), |bytes| ensure_same(&bytes, &noise(2, SIZE)))
+    for options in [
+        ["--timestamping", "--no-if-modified-since", "--no-http-keep-alive"],
+        ["--content-disposition", "--output-document", PATH],
+    ] {
+        let (user, model) = with_first_version(&on).await?;
+        let (wget, old) = (RealClient::new(Kind::Wget, &user)?, noise(1, SIZE));
+        let finish = || wget.resume_with(&options, (model.id(), PATH), &old);
+        ensure_same(&finish().await?, &old)?;
+        push(&model, 2).await?;
+        if let Ok(bytes) = finish().await {
+            ensure_same(&bytes, &noise(2, SIZE)).with_context(|| format!("with {options:?}"))?;
+        }
+    }
+    Ok(())
 }
 
 #[tokio::test]
