@@ -6,8 +6,9 @@
 
 **Cause.** `fitting_head` (`hub/src/forwarded/heads.rs`) asked whether the repository has switched only after its reads of the hub had failed.
 
-**Fix.** It also asks once a second while it waits for them.
+**Fix.** It also asks once a second while it waits for them, and less often after 16 seconds. Without that, a schedule of the simulation in which one read stalled for days
+went round in circles (`tessera-lab simulate --story false-trees --replay 1302004722`, on b84a01c).
 
 **Test.** `a_commit_that_straddles_the_switch_does_not_wait_for_a_hub_that_is_silent`.
 
-**Cost.** One read of the metadata for each second that a commit waits for the legacy hub's head.
+**Cost.** At most one read of the metadata for each second that a commit waits for the legacy hub's head.

@@ -14,4 +14,4 @@ A tester of that showed that it sends none with `-c --content-disposition -O FIL
 
 **Test.** `wget_does_not_take_a_whole_older_version_for_the_newer_one`.
 
-**Cost.** None.
+**Cost.** On a path that has been overwritten, those options get a 412 even if the file is current, and so does `wget --spider -c`.

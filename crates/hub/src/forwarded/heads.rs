@@ -34,7 +34,7 @@ const ATTEMPTS_IN_A_TURN: u32 = 3;
 const RACE_PAUSE: Duration = Duration::from_millis(50);
 /// For a hub that goes on showing a head which it has refused.
 const STALE_PAUSE: Duration = Duration::from_secs(1);
-/// How long a commit waits for the hub's head between checks that it need do so.
+/// How long a commit waits for the hub's head between its first checks that it need do so.
 const SWITCH_POLL: Duration = Duration::from_secs(1);
 
 impl Hub {
@@ -131,8 +131,10 @@ impl Forwarding {
 
     /// Frees a commit that began to arrive before the switch from a hub that has been turned off since.
     async fn until_switched(&self, repository: &Repository) {
+        let began = Instant::now();
         loop {
-            sleep(SWITCH_POLL).await;
+            // However long the hub stalls, the checks stay few.
+            sleep(SWITCH_POLL.max(began.elapsed() / 16)).await;
             if let Ok(true) = self.migration.has_switched(repository).await {
                 return;
             }
