@@ -18,7 +18,10 @@ use futures::stream::BoxStream;
 use prometheus_client::registry::Registry;
 
 use crate::engine::{Change, Engine, Entry, Page, Verdict};
-use crate::{Error, MAX_OPERATIONS, Partition, Position, ProgressWitness, Result, Version, record};
+use crate::{
+    Error, FormatLevel, MAX_OPERATIONS, Partition, Position, ProgressWitness, Result, Version,
+    record,
+};
 
 /// Of a hash's second byte. With 4,096 partitions, 100 million records then lie twelve to a bucket.
 const SECOND_BYTE_MASK: u8 = 0b1110_0000;
@@ -192,6 +195,14 @@ impl Engine for BucketedEngine {
 
     fn glancing(&self) -> Option<Arc<dyn Engine>> {
         Some(Arc::new(Self { inner: self.inner.glancing()?, prefixes: self.prefixes.clone() }))
+    }
+
+    async fn format_level(&self) -> Result<FormatLevel> {
+        self.inner.format_level().await
+    }
+
+    async fn raise_format_level(&self) -> Result<()> {
+        self.inner.raise_format_level().await
     }
 
     async fn use_witness(&self, witness: Arc<dyn ProgressWitness>) -> Result<()> {

@@ -16,7 +16,7 @@ use futures::stream::{self, BoxStream};
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 
-use crate::{Position, ProgressWitness, Result};
+use crate::{FormatLevel, Position, ProgressWitness, Result};
 
 /// The most keys in one read; and the most conditions, and the most writes, in one transaction.
 pub const MAX_OPERATIONS: usize = 500;
@@ -122,6 +122,17 @@ pub trait Engine: Send + Sync + 'static {
     /// Nothing is committed through it.
     fn glancing(&self) -> Option<Arc<dyn Engine>> {
         None
+    }
+
+    /// The level that the whole store has reached. An engine that no other release can open is
+    /// always at the newest.
+    async fn format_level(&self) -> Result<FormatLevel> {
+        Ok(FormatLevel::NEWEST)
+    }
+
+    /// Raises the level to the newest. After a failure, it may be called again.
+    async fn raise_format_level(&self) -> Result<()> {
+        Ok(())
     }
 
     /// Fails if the engine is behind what `witness` has seen of it, and from then on keeps the

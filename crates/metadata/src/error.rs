@@ -2,7 +2,7 @@
 
 use tessera_runtime::ErrorKind;
 
-use crate::{MAX_BYTES, MAX_OPERATIONS};
+use crate::{FormatLevel, MAX_BYTES, MAX_OPERATIONS};
 
 /// The result of a call to the metadata store.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -75,6 +75,13 @@ pub enum Error {
     UnusableBackup { cause: String },
     #[error("the metadata record {key} has format {found}, not {known}; upgrade this node")]
     UnknownFormat { key: String, found: u8, known: u8 },
+    #[error(
+        "the store has format level {found}, and this release knows only {}; upgrade this node",
+        FormatLevel::NEWEST
+    )]
+    NewerFormat { found: FormatLevel },
+    #[error("this cannot be done while nodes of an older release run; upgrade them, and try again")]
+    UpgradeUnfinished,
     #[error("the metadata store has {stored} partitions, not {configured}; correct the setting")]
     PartitionCount { stored: u16, configured: u16 },
     #[error(
@@ -90,9 +97,10 @@ impl Error {
     /// What the caller should do next.
     pub fn kind(&self) -> ErrorKind {
         match self {
-            Self::Unavailable { .. } | Self::MemberDown { .. } | Self::Overloaded => {
-                ErrorKind::Retry
-            }
+            Self::Unavailable { .. }
+            | Self::MemberDown { .. }
+            | Self::Overloaded
+            | Self::UpgradeUnfinished => ErrorKind::Retry,
             Self::Unsettled => ErrorKind::OutcomeUnknown,
             Self::Full | Self::OverQuota { .. } => ErrorKind::Full,
             Self::TooLarge { .. } => ErrorKind::Invalid,
@@ -107,6 +115,7 @@ impl Error {
             | Self::MembersDisagree { .. }
             | Self::UnusableBackup { .. } => ErrorKind::Corrupt,
             Self::UnknownFormat { .. }
+            | Self::NewerFormat { .. }
             | Self::PartitionCount { .. }
             | Self::ForeignPartition { .. }
             | Self::Misconfigured { .. } => ErrorKind::Internal,

@@ -1,0 +1,68 @@
+//! The store's format level, which says what may be written (`models/format.pml`).
+//!
+//! Invariant (saved, reachable): once the engine reports a level, it answers no read and applies no
+//! write of a process that does not know that level, however long that process was paused. A level
+//! never falls, so a write that depends on one needs no condition.
+//!
+//! To add a format, add a level, and ask for it before writing the format. Read every format for ever.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Metadata, Result};
+
+/// A set of stored formats. Each level includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FormatLevel(pub u8);
+
+impl FormatLevel {
+    /// The formats of a store that records no level.
+    pub const ONE: Self = Self(1);
+
+    /// It adds:
+    /// - the level itself, in the engine and in backups
+    pub const TWO: Self = Self(2);
+
+    /// The highest level that this release knows.
+    pub const NEWEST: Self = Self::TWO;
+
+    /// Fails if this release does not know the level.
+    pub fn known(self) -> Result<Self> {
+        if self <= Self::NEWEST { Ok(self) } else { Err(Error::NewerFormat { found: self }) }
+    }
+}
+
+impl Default for FormatLevel {
+    fn default() -> Self {
+        Self::ONE
+    }
+}
+
+impl fmt::Display for FormatLevel {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl Metadata {
+    /// The store's level. It costs a read only until the newest has been seen.
+    pub async fn format_level(&self) -> Result<FormatLevel> {
+        self.engine().format_level().await
+    }
+
+    /// Whether the formats of `level` may be written.
+    pub async fn has_format(&self, level: FormatLevel) -> Result<bool> {
+        Ok(self.format_level().await? >= level)
+    }
+
+    /// Fails, with an error that asks to try again, unless the formats of `level` may be written.
+    pub async fn require_format(&self, level: FormatLevel) -> Result<()> {
+        self.has_format(level).await?.then_some(()).ok_or(Error::UpgradeUnfinished)
+    }
+
+    /// Raises the store to the newest level, which shuts every older release out for good.
+    pub async fn raise_format_level(&self) -> Result<()> {
+        self.engine().raise_format_level().await
+    }
+}
