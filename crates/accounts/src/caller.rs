@@ -67,6 +67,8 @@ impl FromStr for Limit {
     /// `OWNER/NAME` is a model.
     fn from_str(text: &str) -> Result<Self> {
         match text.split('/').collect::<Vec<_>>()[..] {
+            // A list would be taken for the name of one repository.
+            _ if text.contains(',') => Err(Error::InvalidLimit(text.to_owned())),
             [owner] | ["models" | "datasets", owner, _] if check_name(owner).is_ok() => {
                 Ok(Self(text.to_owned()))
             }

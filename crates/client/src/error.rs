@@ -27,6 +27,15 @@ pub enum Error {
     /// There is nothing to transfer at this path.
     #[error("there are no files at `{0}`")]
     NoFiles(String),
+    /// A folder's `.gitignore` leaves nothing to push.
+    #[error("every file in {} is ignored: pass --no-ignore to push them", .0.display())]
+    AllIgnored(PathBuf),
+    /// A link in the folder that is pushed leads out of it.
+    #[error(
+        "a link leads {} out of the folder: pass --follow-links to push it, or name it in .gitignore",
+        .0.display()
+    )]
+    OutsideFolder(PathBuf),
     /// The hub answered with an error.
     #[error("{message} (HTTP {status})")]
     Answer {
@@ -106,6 +115,8 @@ impl Error {
             | Self::Name(_)
             | Self::Path(_)
             | Self::InsideGit(_)
+            | Self::AllIgnored(_)
+            | Self::OutsideFolder(_)
             | Self::Refused(_) => ErrorKind::Invalid,
             Self::NoFiles(_) => ErrorKind::NotFound,
             Self::Answer { status, .. } => match status {

@@ -68,4 +68,7 @@ pub struct Summary {
     pub total_bytes: u64,
     /// How far [`Progress::moved_bytes`] rose meanwhile.
     pub moved_bytes: u64,
+    /// The paths that a push left out, as `.env` or by its folder's `.gitignore`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub ignored: Vec<String>,
 }

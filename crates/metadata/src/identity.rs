@@ -135,6 +135,11 @@ impl Metadata {
         Err(Error::Unsettled.repeatable())
     }
 
+    /// Whether a store has been created in the engine.
+    pub async fn has_store(&self) -> Result<bool> {
+        Ok(self.get(&Origin::key()).await?.is_some())
+    }
+
     /// The date of the backup that this store was restored from, until an operator
     /// [releases the hold](Self::release_hold). While there is one, the collector must delete
     /// nothing: objects written or reused after that date look like garbage, and are not.

@@ -109,6 +109,17 @@ impl Goals {
         self.everything == Some(Goal::Switch) && narrow.all(|goal| *goal == Goal::Switch)
     }
 
+    /// Whether some order concerns each account and repository that `selection` names.
+    pub(crate) fn concern(&self, selection: &Selection) -> bool {
+        let has_order = |account: &String| {
+            self.everything.is_some()
+                || self.accounts.contains_key(account)
+                || self.repositories.keys().any(|name| name.owner() == account)
+        };
+        selection.accounts.iter().all(has_order)
+            && selection.repositories.iter().all(|name| self.of(name).is_some())
+    }
+
     pub(crate) fn names(&self, name: &RepositoryName) -> bool {
         self.repositories.contains_key(name)
     }

@@ -2,11 +2,13 @@
 
 mod client;
 mod commands;
+mod confirm;
 mod exit;
 mod node;
 mod operator;
 mod output;
 mod settings;
+mod text;
 mod units;
 mod user;
 

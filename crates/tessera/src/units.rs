@@ -30,15 +30,25 @@ pub(crate) fn parse_memory(text: &str) -> Result<u64, String> {
     (bytes <= MOST_MEMORY_BYTES).then_some(bytes).ok_or_else(|| "write at most 8TiB".to_owned())
 }
 
-/// Reads `50MB/s`, as bytes a second.
+/// Reads `50MB/s` or `400Mb/s`, as bytes a second.
 pub(crate) fn parse_rate(text: &str) -> Result<u64, String> {
-    parse_bytes(text.strip_suffix("/s").unwrap_or(text))
-        .map_err(|_| "write a rate with its unit, such as 50MB/s".to_owned())
+    let amount = text.strip_suffix("/s").or(text.strip_suffix("ps")).unwrap_or(text);
+    let bytes = match amount.strip_suffix("bit").or(amount.strip_suffix('b')) {
+        // Whoever writes no capital at all may mean either.
+        Some(_) if amount.ends_with('b') && amount == amount.to_lowercase() => {
+            return Err("write MB/s for bytes, or Mb/s for bits".to_owned());
+        }
+        Some(count) => parse_bytes(&format!("{count}B")).map(|bits| bits.div_ceil(8)),
+        None => parse_bytes(amount),
+    };
+    bytes.map_err(|_| "write a rate with its unit, such as 50MB/s or 400Mb/s".to_owned())
 }
 
 /// Reads `90s` or `2h 30m`.
 pub(crate) fn parse_duration(text: &str) -> Result<Duration, String> {
     match humantime::parse_duration(text) {
+        // The library reads it as months.
+        Ok(_) if text.contains('M') => Err("write `m` for minutes, or `months`".to_owned()),
         Ok(time) if time <= LONGEST_TIME => Ok(time),
         Ok(_) => Err("write at most 10000years".to_owned()),
         Err(_) => Err("write a time with its unit, such as 90s, 15m or 30d".to_owned()),
@@ -87,6 +97,18 @@ mod tests {
         for wrong in ["512", "MB", "-1MB", "1.2.3MB", "5 parsecs", ""] {
             assert!(parse_bytes(wrong).is_err(), "{wrong}");
         }
+    }
+
+    #[test]
+    fn bits_are_not_taken_for_bytes_nor_minutes_for_months() {
+        for text in ["56Gb/s", "56 Gbps", "56Gbit/s", "56gbit", "7GB/s", "7GBps", "7GB"] {
+            assert_eq!(parse_rate(text), Ok(7_000_000_000), "{text}");
+        }
+        assert_eq!((parse_rate("8Mib/s"), parse_rate("0")), (Ok(1 << 20), Ok(0)));
+        for unclear in ["50mb/s", "50mbps", "1,5GB/s", "5GB/h"] {
+            assert!(parse_rate(unclear).is_err(), "{unclear}");
+        }
+        assert!(parse_duration("15M").is_err() && parse_duration("15months").is_ok());
     }
 
     #[test]

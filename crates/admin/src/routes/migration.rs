@@ -203,6 +203,14 @@ pub struct ImportedToken {
 
 impl Selected {
     fn parse(self) -> Result<Selection> {
+        // The legacy hub may have owners whose names Tessera cannot serve, but none like these.
+        let is_stray = |c: char| c.is_whitespace() || ",;/*\"'".contains(c);
+        if let Some(text) = self.accounts.iter().find(|it| it.is_empty() || it.contains(is_stray)) {
+            return Err(Error::new(
+                ErrorKind::Invalid,
+                format!("{text:?} is not an account's name"),
+            ));
+        }
         let repositories = self.repositories.iter().map(|name| name.parse());
         Ok(Selection {
             accounts: self.accounts,

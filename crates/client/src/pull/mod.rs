@@ -111,6 +111,7 @@ impl Client {
             unchanged_files: files.len() - written_files,
             total_bytes,
             moved_bytes: self.progress().moved_bytes() - moved_before,
+            ignored: Vec::new(),
         })
     }
 

@@ -76,7 +76,7 @@ fn line(key: &str, value: Value) -> Bytes {
 
 /// Where a branch stands. Its bare name may mean a tag, so that is tried only with a hub that does
 /// not know the full name.
-async fn head(client: &Client, repository: &Repository, branch: &str) -> Result<String> {
+pub(super) async fn head(client: &Client, repository: &Repository, branch: &str) -> Result<String> {
     match client.resolve(repository, &format!("refs/heads/{branch}")).await {
         Err(error) if error.kind() == ErrorKind::NotFound => {
             client.resolve(repository, branch).await
@@ -157,7 +157,7 @@ pub(super) async fn commit(
     client: &Client,
     repository: &Repository,
     push: &Push,
-    (large, inline): (&[LocalFile], &[LocalFile]),
+    (large, inline, ignored): (&[LocalFile], &[LocalFile], &[LocalFile]),
     changes: &[Change],
 ) -> Result<(String, usize)> {
     #[derive(Deserialize)]
@@ -193,7 +193,7 @@ pub(super) async fn commit(
         let doubtful: Vec<&LocalFile> = inline.iter().filter(is_doubtful).collect();
         let advice = announce(client, repository, &push.branch, &doubtful).await?;
         present.retain(|&path, _| advice.get(path).is_none_or(|advice| advice.oid.is_some()));
-        finished::check(push, large, inline).await?;
+        finished::check(push, large, inline, ignored).await?;
 
         let is_lacking = |change: &&Change| present.get(&*change.path) != Some(&change.content_id);
         let lacking: Vec<&Change> = changes.iter().filter(is_lacking).collect();

@@ -31,7 +31,13 @@ pub(super) async fn check_closed(push: &Push, large: &[LocalFile]) -> Result<()>
     compute(move || check_no_writer(&large)).await
 }
 
-pub(super) async fn check(push: &Push, large: &[LocalFile], inline: &[LocalFile]) -> Result<()> {
+pub(super) async fn check(
+    push: &Push,
+    large: &[LocalFile],
+    inline: &[LocalFile],
+    ignored: &[LocalFile],
+) -> Result<()> {
+    let ignored = ignored.to_vec();
     let (push, files) = (push.clone(), [large, inline].concat());
     let begun = inline.iter().filter(|file| is_a_large_file_yet_to_be_written(file));
     let large = Vec::from_iter(large.iter().chain(begun).cloned());
@@ -42,7 +48,7 @@ pub(super) async fn check(push: &Push, large: &[LocalFile], inline: &[LocalFile]
             check_no_writer(&large)?;
         }
         if push.source.is_dir() {
-            check_no_new_neighbours(&files)?;
+            check_no_new_neighbours(&files, &ignored)?;
         }
         files.iter().try_for_each(LocalFile::check_unchanged)
     })
@@ -59,9 +65,9 @@ fn is_a_large_file_yet_to_be_written(file: &LocalFile) -> bool {
 
 /// A new file beside the others may be the next shard of their checkpoint. A new folder is taken
 /// for the next checkpoint, and is left for the next push.
-fn check_no_new_neighbours(files: &[LocalFile]) -> Result<()> {
-    let known: HashSet<&Path> = files.iter().map(|file| file.source.as_path()).collect();
-    for folder in known.iter().filter_map(|source| source.parent()).collect::<HashSet<_>>() {
+fn check_no_new_neighbours(files: &[LocalFile], ignored: &[LocalFile]) -> Result<()> {
+    let known: HashSet<&Path> = files.iter().chain(ignored).map(|file| &*file.source).collect();
+    for folder in files.iter().filter_map(|file| file.source.parent()).collect::<HashSet<_>>() {
         for found in fs::read_dir(folder).map_err(Error::file(folder))? {
             let found = found.map_err(Error::file(folder))?;
             let path = found.path();

@@ -10,6 +10,7 @@
 
 mod commit;
 mod finished;
+mod ignored;
 mod index;
 mod journal;
 mod packer;
@@ -55,6 +56,10 @@ pub struct Push {
     pub create_public: bool,
     /// Whether to commit a large file that some process still has open for writing.
     pub allow_open: bool,
+    /// Whether to push `.env`, and what the folder's `.gitignore` names.
+    pub no_ignore: bool,
+    /// Whether to follow links that lead out of the folder.
+    pub follow_links: bool,
 }
 
 impl Push {
@@ -68,6 +73,8 @@ impl Push {
             message: None,
             create_public: false,
             allow_open: false,
+            no_ignore: false,
+            follow_links: false,
         }
     }
 }
@@ -95,6 +102,8 @@ impl Client {
             }
             head => drop(head?),
         }
+        let (files, ignored) = ignored::split(self, repository, push, files).await?;
+        ignored::check_links(push, &files)?;
         let total_bytes = files.iter().map(|file| file.size).sum();
         let count = files.len();
         let (large, inline) = selection::sort(self, repository, &push.branch, files).await?;
@@ -116,7 +125,7 @@ impl Client {
         // It fails only now, so that the next run need not send again what was already written.
         were_closed?;
         let (commit, changed) =
-            commit::commit(self, repository, push, (&large, &inline), &changes).await?;
+            commit::commit(self, repository, push, (&large, &inline, &ignored), &changes).await?;
         if let Some(upload) = upload {
             upload.forget();
         }
@@ -127,6 +136,7 @@ impl Client {
             unchanged_files: count - changed,
             total_bytes,
             moved_bytes,
+            ignored: ignored.into_iter().map(|file| file.path).collect(),
         })
     }
 

@@ -41,7 +41,11 @@ impl Migration {
             if let Some(error) = self.unmatched(selection, |_| false).await?.pop() {
                 return Err(error);
             }
-            Remaining::Nothing
+            if control.goals.concern(selection) {
+                Remaining::Nothing
+            } else {
+                Remaining::NotStarted
+            }
         } else if !self.any_job(queues.clone(), is_moving).await?
             && self.any_job(queues, |job| is_work(job) && job.is_blocked()).await?
         {

@@ -65,7 +65,7 @@ impl Meter {
 
     /// Prints what a transfer did, and what it did not have to do.
     pub(crate) fn conclude(&self, direction: Direction, summary: &Summary) {
-        let Summary { commit, files, unchanged_files, total_bytes, moved_bytes } = summary;
+        let Summary { commit, files, unchanged_files, total_bytes, moved_bytes, ignored } = summary;
         let (size, commit) = (bytes(*total_bytes), commit.get(..8).unwrap_or(commit));
         let count = format!("{files} file{}", if *files == 1 { "" } else { "s" });
         let saved = total_bytes.saturating_sub(*moved_bytes);
@@ -77,7 +77,7 @@ impl Meter {
             bytes(saved)
         );
         let seconds = self.start.elapsed().as_secs_f64();
-        let text = match direction {
+        let mut text = match direction {
             _ if unchanged_files == files => {
                 format!("Up to date with commit {commit}: {count}, {size}.")
             }
@@ -88,6 +88,10 @@ impl Meter {
                 "Pulled and verified {count} ({size}) of commit {commit} in {seconds:.1} s: {saving}."
             ),
         };
+        if !ignored.is_empty() {
+            let (count, first) = (ignored.len(), ignored[..ignored.len().min(5)].join(", "));
+            text += &format!("\nLeft out {count} as ignored ({first}); --no-ignore pushes them.");
+        }
         self.output.result(summary, text);
     }
 

@@ -7,6 +7,7 @@ use tessera_admin::routes::collection::{CollectionStatus, NewCollection, Rebuilt
 use tessera_collector::{DeletionCap, LastRun, Report};
 
 use super::pace;
+use crate::confirm::{Confirmation, ask};
 use crate::operator::Operator;
 use crate::output::Output;
 use crate::settings::collection::parse_cap;
@@ -15,7 +16,6 @@ use crate::units::{self, bytes, parse_duration, parse_rate};
 const EXAMPLES: &str = "\
 Examples:
   tessera gc run --dry-run
-  tessera gc run --grace 0s
   tessera gc run --max-delete 2TB --rate 500MB/s
   tessera gc pause";
 
@@ -70,11 +70,17 @@ struct Run {
     // (journal/resuming.md).
     #[arg(long, conflicts_with = "dry_run")]
     resume: bool,
+    #[command(flatten)]
+    confirmation: Confirmation,
 }
 
 pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result<()> {
     match verb {
         Verb::Run(run) => {
+            let deletes_at_once = run.grace == Some(Duration::ZERO) && !run.dry_run;
+            if deletes_at_once && run.confirmation.is_needed(output) {
+                ask("With no grace, garbage goes at once and no backup can bring it back. Go on?")?;
+            }
             let new = NewCollection {
                 grace_seconds: run.grace.map(|span| span.as_secs_f64()),
                 upload_timeout_seconds: run.upload_timeout.map(|span| span.as_secs_f64()),

@@ -42,11 +42,31 @@ pub(crate) struct Args {
     // writer has finished (journal/local-files.md).
     #[arg(long)]
     allow_open: bool,
+    /// Also push `.env`, and the files that the folder's .gitignore names
+    // There is no gain to measure. It is off because such files often hold secrets. Give it if the
+    // folder is a git checkout that ignores its weights (journal/typed-input.md).
+    #[arg(long)]
+    no_ignore: bool,
+    /// Follow links that lead out of the folder
+    // There is no gain to measure. It is off because a link can publish any file of the user's. Give
+    // it for a snapshot in huggingface_hub's cache, which is all links (journal/typed-input.md).
+    #[arg(long)]
+    follow_links: bool,
 }
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
-    let Args { remote, source, path, message, branch, public, allow_open } = args;
-    let push = Push { source, path, branch, message, create_public: public, allow_open };
+    let Args { remote, source, path, message, branch, public, allow_open, no_ignore, follow_links } =
+        args;
+    let push = Push {
+        source,
+        path,
+        branch,
+        message,
+        create_public: public,
+        allow_open,
+        no_ignore,
+        follow_links,
+    };
     let meter = Meter::new(output);
     let client = remote.connect(&meter)?;
     let pushed =

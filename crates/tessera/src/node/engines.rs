@@ -33,6 +33,7 @@ pub(crate) struct Engines {
     etcd: Option<EtcdSettings>,
     cells: Vec<S3Settings>,
     write_cells: Vec<Cell>,
+    expect_store: bool,
     pub(crate) partitions: u16,
 }
 
@@ -51,6 +52,7 @@ impl Engines {
             data: settings.data.clone(),
             partitions: settings.partitions.unwrap_or(usual),
             write_cells: settings.write_cells.iter().copied().map(Cell).collect(),
+            expect_store: settings.expect_store,
             etcd,
             cells,
         })
@@ -104,6 +106,14 @@ impl Engines {
             Some(etcd) => EtcdEngine::connect(etcd.clone()).await?,
             None => Arc::new(SqliteEngine::open(self.data.join(METADATA))?),
         })
+    }
+
+    async fn has_store(&self) -> Result<bool, AdminError> {
+        // Opening SQLite would leave a file on the mount point.
+        if self.is_embedded() && !self.data.join(METADATA).exists() {
+            return Ok(false);
+        }
+        Ok(Metadata::new(self.metadata_engine().await?, self.partitions).has_store().await?)
     }
 
     /// The cells' buckets, in order, whoever owns them.
@@ -163,6 +173,11 @@ impl Engines {
         tell: impl Fn(String),
     ) -> Result<(Metadata, Objects), AdminError> {
         let (metadata, identity) = until_answered(&tell, || async {
+            if self.expect_store && !self.has_store().await? {
+                let fix = "is its disk mounted? To make one, start once with --expect-store=false";
+                let message = format!("there is no store in {self}; {fix}");
+                return Err(AdminError::new(ErrorKind::NotFound, message));
+            }
             Ok(Metadata::open(self.metadata_engine().await?, self.partitions).await?)
         })
         .await?;

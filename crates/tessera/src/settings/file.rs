@@ -41,7 +41,7 @@ pub(crate) fn innermost(matches: &ArgMatches) -> &ArgMatches {
 }
 
 pub(crate) fn read(path: &Path) -> Result<Table> {
-    Ok(as_operator(|| std::fs::read_to_string(path))?.parse()?)
+    Ok(as_operator(|| crate::text::read(path))?.parse()?)
 }
 
 fn with_defaults(mut command: Command, matches: &ArgMatches, file: Table) -> Result<Command> {

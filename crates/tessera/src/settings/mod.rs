@@ -39,6 +39,13 @@ pub(crate) struct Settings {
     #[arg(long, env = "TESSERA_DATA", value_name = "DIR")]
     #[arg(default_value = default_of(DEFAULT_DATA, "/var/lib/tessera"))]
     pub(crate) data: PathBuf,
+    /// Stop if there is no store, instead of making an empty one, as on a disk that is not mounted
+    // It keeps a node from answering that every file is absent; there is no gain to measure. It is
+    // off because the first start must make the store. Turn it on from then on
+    // (journal/typed-input.md).
+    #[arg(long, env = "TESSERA_EXPECT_STORE", value_name = "BOOL", default_value_t = false)]
+    #[arg(action = clap::ArgAction::Set, num_args = 0..=1, default_missing_value = "true")]
+    pub(crate) expect_store: bool,
     /// What the node does: serve clients, or migrate and collect, or both
     #[arg(long, env = "TESSERA_ROLES", value_delimiter = ',', default_value = "gateway,worker")]
     #[arg(value_parser = PossibleValuesParser::new(["gateway", "worker"]).map(role))]
@@ -312,7 +319,7 @@ pub(crate) fn secret(variable: &str, file: Option<&Path>) -> Result<Option<Strin
     let Some(file) = file else { return Ok(None) };
     let wrong =
         |problem: String| failure(ErrorKind::Invalid, format!("{}: {problem}", file.display()));
-    let text = at_named_path(file, || std::fs::read_to_string(file));
+    let text = at_named_path(file, || crate::text::read(file));
     let text = text.map_err(|error| wrong(error.to_string()))?;
     if at_named_path(file, || std::fs::metadata(file))?.permissions().mode() & 0o007 != 0 {
         return Err(wrong("every user can read this secret; run `chmod o= FILE`".to_owned()));

@@ -23,6 +23,8 @@ async fn every_command_in_the_collection_guide_works() -> Result<()> {
         let words: Vec<_> = command.split_whitespace().take_while(|word| *word != "#").collect();
         site.node.operator.run(&words).await?;
     }
+    // The guide does not suggest this, since it leaves nothing for a restore to bring back.
+    site.node.operator.run(&["gc", "run", "--grace", "0s"]).await?;
     site.only_object()?;
     ensure_file(&kept, "main", PATH, &bytes).await
 }

@@ -7,7 +7,9 @@ mod documents;
 mod monitoring;
 mod overload;
 mod runbooks;
+mod safeguards;
 mod serving;
+mod typed;
 
 use std::path::{Path, PathBuf};
 

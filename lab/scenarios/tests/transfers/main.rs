@@ -2,6 +2,7 @@
 
 mod everyday;
 mod local_files;
+mod selection;
 mod trouble;
 
 use std::fs;

@@ -17,8 +17,10 @@ use tessera_admin::routes::migration::{
 };
 use tessera_migration::{Goal, Plan, Reason, RepositoryStatus, Salvaged, SetAside, Status};
 
+use crate::confirm::{Confirmation, ask};
 use crate::operator::Operator;
 use crate::output::Output;
+use crate::text;
 use crate::units::{parse_duration, parse_rate};
 
 const EXAMPLES: &str = "\
@@ -94,6 +96,8 @@ enum Verb {
         // want to back out (journal/migration.md).
         #[arg(long)]
         no_switch: bool,
+        #[command(flatten)]
+        confirmation: Confirmation,
     },
     /// Stop copying and switching. Clients are served as before
     #[command(after_help = "Examples:\n  tessera migrate pause")]
@@ -274,17 +278,18 @@ enum Verb {
 
 #[derive(clap::Args)]
 struct Which {
-    /// Only this user's or organisation's repositories. May be repeated
-    #[arg(long, value_name = "OWNER")]
+    /// Only this user's or organisation's repositories. May be repeated, or list several with commas
+    #[arg(long, value_name = "OWNER", value_delimiter = ',')]
     account: Vec<String>,
-    /// Only this repository: models/OWNER/NAME or datasets/OWNER/NAME. May be repeated
-    #[arg(long, value_name = "NAME")]
+    /// Only this repository: models/OWNER/NAME or datasets/OWNER/NAME. May be repeated, or list several with commas
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
     repository: Vec<String>,
 }
 
 impl From<Which> for Selected {
     fn from(which: Which) -> Self {
-        Self { accounts: which.account, repositories: which.repository }
+        let trimmed = |names: Vec<String>| names.iter().map(|it| it.trim().to_owned()).collect();
+        Self { accounts: trimmed(which.account), repositories: trimmed(which.repository) }
     }
 }
 
@@ -305,21 +310,30 @@ fn parse_request_limit(text: &str) -> Result<RequestLimit, String> {
 
 /// The names in a file, without its blank lines and those that start with `#`.
 fn read_inventory(file: &Path) -> Result<Vec<String>> {
-    let text = std::fs::read_to_string(file);
-    let text = text.with_context(|| format!("cannot read {}", file.display()))?;
-    let names = text.lines().map(str::trim).filter(|it| !it.is_empty() && !it.starts_with('#'));
-    Ok(names.map(str::to_owned).collect())
+    let text = text::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+    Ok(text::entries(&text).map(|(_, name)| name.to_owned()).collect())
+}
+
+async fn plan(operator: &Operator, request: &PlanRequest, output: Output) -> Result<Plan> {
+    output.note("Listing every repository's files, and sampling their bytes...");
+    operator.post("/api/migration/plan", request).await
 }
 
 pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result<()> {
     match verb {
         Verb::Plan { which, rate } => {
-            output.note("Listing every repository's files, and sampling their bytes...");
             let request = PlanRequest { selected: which.into(), bytes_per_second: rate };
-            let plan: Plan = operator.post("/api/migration/plan", &request).await?;
+            let plan = plan(&operator, &request, output).await?;
             output.result(&plan, describe::plan(&plan));
         }
-        Verb::Start { which, rate, request_rate, no_switch } => {
+        Verb::Start { which, rate, request_rate, no_switch, confirmation } => {
+            let is_everything = which.account.is_empty() && which.repository.is_empty();
+            if is_everything && !no_switch && confirmation.is_needed(output) {
+                let bytes_per_second = rate.and_then(|Limit(rate)| rate);
+                let request = PlanRequest { selected: Selected::default(), bytes_per_second };
+                output.note(describe::plan(&plan(&operator, &request, output).await?));
+                ask("Switch every repository to Tessera? This cannot be undone.")?;
+            }
             // The limit goes first, so that not one byte is copied without it.
             if let Some(Limit(bytes_per_second)) = rate {
                 operator.post::<()>("/api/migration/rate", &Rate { bytes_per_second }).await?;

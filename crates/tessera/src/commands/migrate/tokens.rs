@@ -1,6 +1,6 @@
 //! `tessera migrate import-tokens`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 
 use anyhow::Result;
@@ -9,11 +9,15 @@ use tessera_admin::routes::migration::{ImportedToken, ImportedTokens};
 use tessera_chunking::Sha256;
 use tessera_runtime::ErrorKind;
 
+use crate::commands::org::name;
 use crate::exit::failure;
 use crate::operator::Operator;
 use crate::output::Output;
+use crate::text;
 
 const TOKENS_PER_REQUEST: usize = 1000;
+const HEADINGS: [&str; 5] = ["token", "tokens", "access_token", "secret", "sha256"];
+const MALFORMED: &str = "is not `TOKEN USER [ORG,ORG:read]`";
 
 /// What holds for every token in the file.
 #[derive(clap::Args)]
@@ -41,17 +45,18 @@ pub(super) async fn import(
     let wrong =
         |problem: String| failure(ErrorKind::Invalid, format!("{}: {problem}", file.display()));
     let text = match file.to_str() {
-        Some("-") => std::io::read_to_string(std::io::stdin()),
-        _ => std::fs::read_to_string(file),
+        Some("-") => text::read_from(std::io::stdin()),
+        _ => text::read(file),
     };
-    let mut tokens = Vec::new();
-    for (number, line) in (1..).zip(text.map_err(|error| wrong(error.to_string()))?.lines()) {
-        if !line.trim().is_empty() && !line.starts_with('#') {
-            // The line itself is a secret, and is not quoted.
-            tokens.push(parse(line, terms).ok_or_else(|| {
-                wrong(format!("line {number} is not `TOKEN USER [ORG,ORG:read]`"))
-            })?);
+    let (mut tokens, mut users) = (Vec::new(), HashMap::new());
+    for (number, line) in text::entries(&text.map_err(|error| wrong(error.to_string()))?) {
+        // The line itself is a secret, and is not quoted.
+        let refuse = |problem| wrong(format!("line {number} {problem}. Nothing was imported"));
+        let token = parse(line, terms).map_err(refuse)?;
+        if users.insert(token.sha256, token.user.clone()).is_some_and(|user| user != token.user) {
+            return Err(refuse("gives an earlier line's token to another user"));
         }
+        tokens.push(token);
     }
     for batch in tokens.chunks(TOKENS_PER_REQUEST) {
         operator
@@ -63,20 +68,22 @@ pub(super) async fn import(
     Ok(())
 }
 
-fn parse(line: &str, terms: &Terms) -> Option<ImportedToken> {
+fn parse(line: &str, terms: &Terms) -> Result<ImportedToken, &'static str> {
     let (token, user, organisations) = match line.split_whitespace().collect::<Vec<_>>()[..] {
         [token, user] => (token, user, ""),
         [token, user, organisations] => (token, user, organisations),
-        _ => return None,
+        _ => return Err(MALFORMED),
     };
+    check_columns(token, user)?;
+    let name = |text| name(text).map_err(|_| "has a name that no account can have");
     let (sha256, text) = match token.strip_prefix("sha256:") {
-        Some(digits) => (digits.parse().ok()?, None),
+        Some(digits) => (digits.parse().map_err(|_| "has no hash after `sha256:`")?, None),
         None => (Sha256::of(token.as_bytes()), Some(token.to_owned())),
     };
     let mut token = ImportedToken {
         sha256,
         text,
-        user: user.to_owned(),
+        user: name(user)?,
         organisations: BTreeSet::new(),
         read_only: terms.read_only,
         read_organisations: BTreeSet::new(),
@@ -85,10 +92,24 @@ fn parse(line: &str, terms: &Terms) -> Option<ImportedToken> {
     };
     for membership in organisations.split_terminator(',') {
         match membership.split_once(':').unwrap_or((membership, "write")) {
-            (name, "write") => token.organisations.insert(name.to_owned()),
-            (name, "read") => token.read_organisations.insert(name.to_owned()),
-            _ => return None,
+            (text, "write") => token.organisations.insert(name(text)?),
+            (text, "read") => token.read_organisations.insert(name(text)?),
+            _ => return Err(MALFORMED),
         };
     }
-    Some(token)
+    Ok(token)
+}
+
+/// A wrong token would lock its user out once the legacy hub is off, or be one that anyone can guess.
+fn check_columns(token: &str, user: &str) -> Result<(), &'static str> {
+    let is_heading = |word: &str| HEADINGS.contains(&&*word.to_lowercase());
+    if token.contains(|c: char| !c.is_ascii_graphic() || "\"',;".contains(c)) {
+        Err("has a quote, a comma or another stray character in its token; separate with spaces")
+    } else if is_heading(token) || is_heading(user) {
+        Err("looks like a heading; remove it, or begin it with #")
+    } else if user.starts_with("hf_") && user.len() > 20 && !token.starts_with("hf_") {
+        Err("seems to have the user first; put the token first")
+    } else {
+        Ok(())
+    }
 }

@@ -1,0 +1,67 @@
+//! What keeps an operator from doing harm by a slip.
+
+use std::process::{Output, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use lab_cluster::{Node, binary};
+use tokio::io::AsyncWriteExt;
+use tokio::process::Command;
+
+use crate::typed::hub_and_node;
+
+/// Runs `tessera ARGUMENTS` on a terminal, and types `answer`.
+async fn on_a_terminal(node: &Node, arguments: &str, answer: &str) -> Result<(bool, String)> {
+    let line = format!("'{}' {arguments}", binary("tessera")?.display());
+    let mut script = Command::new("script");
+    script.args(["--quiet", "--return", "--command", &line, "/dev/null"]);
+    script.env("TESSERA_ADMIN_URL", &node.operator.admin_url);
+    script.env("TESSERA_ADMIN_TOKEN", &node.operator.token);
+    let mut child = script.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+    let mut keyboard = child.stdin.take().context("no standard input")?;
+    keyboard.write_all(answer.as_bytes()).await?;
+    let Output { status, stdout, .. } = child.wait_with_output().await?;
+    Ok((status.success(), String::from_utf8(stdout)?))
+}
+
+#[tokio::test]
+async fn switching_everything_shows_the_plan_and_asks_on_a_terminal() -> Result<()> {
+    let (_legacy, node) = hub_and_node().await?;
+    let (is_done, shown) = on_a_terminal(&node, "migrate start --rate 1GB/s", "\n").await?;
+    ensure!(!is_done && shown.contains("Repositories  3") && shown.contains("[y/N]"), "{shown}");
+    let status = node.operator.json(&["migrate", "status"]).await?;
+    assert_eq!(status["phase"], "not_started");
+    assert!(status["limit_bytes_per_second"].is_null());
+
+    let (is_done, shown) = on_a_terminal(&node, "migrate start", "y\n").await?;
+    ensure!(is_done, "{shown}");
+    node.operator.run(&["migrate", "wait"]).await?;
+    assert_eq!(node.operator.status().await?["repositories"]["switched"], 3);
+    Ok(())
+}
+
+#[tokio::test]
+async fn collecting_without_grace_asks_on_a_terminal() -> Result<()> {
+    let node = Node::start().await?;
+    let (is_done, shown) = on_a_terminal(&node, "gc run --grace 0s", "no\n").await?;
+    ensure!(!is_done && shown.contains("[y/N]"), "{shown}");
+    assert!(node.operator.json(&["gc", "status"]).await?["last_run"].is_null());
+    for unasked in ["gc run --grace 0s --yes", "gc run --grace 0s --dry-run", "gc run"] {
+        let (is_done, shown) = on_a_terminal(&node, unasked, "no\n").await?;
+        ensure!(is_done, "{shown}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_node_that_expects_a_store_makes_none_on_an_empty_disk() -> Result<()> {
+    let mount_point = tempfile::tempdir()?;
+    let mut serve = Command::new(binary("tessera")?);
+    serve.args(["serve", "--expect-store", "--listen=127.0.0.1:0", "--admin-listen=127.0.0.1:0"]);
+    let output = serve.arg("--data").arg(mount_point.path()).kill_on_drop(true).output().await?;
+    let said = String::from_utf8(output.stderr)?;
+    ensure!(output.status.code() == Some(3) && said.contains("there is no store"), "{said}");
+    assert!(!mount_point.path().join("metadata.sqlite").exists());
+
+    let first = Node::start().await?;
+    Node::options().beside(&first).args(&["--expect-store"]).start().await.map(drop)
+}

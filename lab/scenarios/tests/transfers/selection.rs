@@ -1,0 +1,56 @@
+//! A push publishes no more than its user meant to.
+
+use std::os::unix::fs::symlink;
+
+use anyhow::Result;
+use serde_json::json;
+
+use crate::Desk;
+
+#[tokio::test]
+async fn a_push_leaves_out_and_names_what_is_ignored_unless_the_branch_has_it() -> Result<()> {
+    let desk = Desk::new().await?;
+    desk.write("out/kept.log", b"first")?;
+    desk.write("out/.env", b"KEY=secret")?;
+    assert_eq!(desk.run("push out").await?.result["ignored"], json!([".env"]));
+
+    desk.write("out/.gitignore", b"*.log\n/cache/\n")?;
+    for path in ["out/kept.log", "out/new.log", "out/cache/a", "out/deep/cache/a"] {
+        desk.write(path, b"second")?;
+    }
+    let ignored = json!([".env", "cache/a", "new.log"]);
+    assert_eq!(desk.run("push out").await?.result["ignored"], ignored);
+    // The rules are the folder's, wherever in the repository it goes.
+    let below = json!(["run/.env", "run/cache/a", "run/kept.log", "run/new.log"]);
+    assert_eq!(desk.run("push out run").await?.result["ignored"], below);
+    desk.run("pull --to in").await?;
+    desk.holds("in/kept.log", b"second")?;
+    desk.holds("in/run/deep/cache/a", b"second")?;
+    assert!(!desk.path("in/.env").exists() && !desk.path("in/new.log").exists());
+
+    desk.run("push out/.env named/.env").await?;
+    desk.run("push out --no-ignore").await?;
+    desk.run("pull --to in").await?;
+    ["in/.env", "in/named/.env"].iter().try_for_each(|path| desk.holds(path, b"KEY=secret"))
+}
+
+#[tokio::test]
+async fn a_link_that_leads_out_of_the_folder_is_followed_only_when_told() -> Result<()> {
+    let desk = Desk::new().await?;
+    desk.write("out/step-1/a", b"weights")?;
+    desk.write("elsewhere/notes", b"private")?;
+    symlink("step-1", desk.path("out/latest"))?;
+    desk.run("push out").await?;
+
+    symlink("../elsewhere", desk.path("out/link"))?;
+    desk.fails("push out", 2, "--follow-links").await?;
+    desk.write("out/.gitignore", b"link\n")?;
+    desk.run("push out").await?;
+    desk.run("pull --to in").await?;
+    desk.holds("in/latest/a", b"weights")?;
+    assert!(!desk.path("in/link").exists());
+
+    desk.run("push out --no-ignore --follow-links").await?;
+    desk.run("pull --to in").await?;
+    desk.holds("in/link/notes", b"private")
+}
