@@ -2,6 +2,7 @@
 
 mod demo;
 mod fuzz;
+mod python;
 mod setup;
 mod step;
 mod test;
@@ -17,7 +18,7 @@ enum Task {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         arguments: Vec<String>,
     },
-    /// Run every check: format, lints, documentation, models, tests and known issues.
+    /// Run every check: format, lints, documentation, models and tests.
     Test,
     /// Build the binaries that scenarios start, then run some tests.
     #[command(after_help = "Example: cargo xtask nextest -E 'binary(clients)'")]
@@ -33,6 +34,8 @@ enum Task {
     },
     /// Check the models in models/, and that each of their planted bugs is caught.
     Models,
+    /// Run ruff and mypy.
+    Python,
     /// Fuzz one family of parsers, guided by coverage. It needs nightly Rust and cargo-fuzz.
     Fuzz {
         /// One of the targets in lab/fuzz, such as `requests`.
@@ -53,6 +56,7 @@ fn main() -> anyhow::Result<()> {
         Task::Nextest { arguments } => test::nextest(&arguments),
         Task::KnownIssues { names } => test::known_issues(&names),
         Task::Models => test::models(),
+        Task::Python => python::lint(),
         Task::Fuzz { target, seconds } => fuzz::run(&target, seconds),
         Task::Setup => setup::fetch_tools(),
     }

@@ -1,24 +1,40 @@
-//! Every check, cheapest first.
+//! Every check that a change must pass.
 
 use std::process::Command;
 
 use anyhow::Result;
 
-use crate::setup;
 use crate::step::{cargo, path_ending_in, step};
+use crate::{python, setup};
+
+type Check = fn() -> Result<()>;
 
 pub(crate) fn everything() -> Result<()> {
     setup::add_components()?;
     step("format", &mut cargo(&["fmt", "--all", "--check"]))?;
-    setup::fetch_tools()?;
-    let clippy = ["clippy", "--workspace", "--all-targets", "--locked", "--", "--deny=warnings"];
-    step("lints", &mut cargo(&clippy))?;
-    let documentation = ["doc", "--workspace", "--no-deps", "--lib"];
-    step("documentation", cargo(&documentation).env("RUSTDOCFLAGS", "--deny=warnings"))?;
-    models()?;
-    step("examples in documentation", &mut cargo(&["test", "--workspace", "--doc", "--quiet"]))?;
-    nextest(&[])?;
-    known_issues(&[])
+    // A build leaves most cores idle while it waits for one crate. Tests get the machine to themselves.
+    let chains: [&[Check]; 4] =
+        [&[build, examples], &[lint_rust], &[models], &[python::lint, setup::fetch_tools]];
+    std::thread::scope(|scope| {
+        let running = chains.map(|chain| scope.spawn(|| chain.iter().try_for_each(|step| step())));
+        running.into_iter().try_for_each(|chain| chain.join().expect("no step panics"))
+    })?;
+    nextest(&[])
+}
+
+/// It has a target directory of its own, because Cargo locks that.
+fn lint_rust() -> Result<()> {
+    let scope = ["--workspace", "--locked", "--target-dir=target/lints"];
+    step(
+        "clippy",
+        cargo(&["clippy", "--all-targets"]).args(scope).args(["--", "--deny=warnings"]),
+    )?;
+    let mut documentation = cargo(&["doc", "--no-deps", "--lib"]);
+    step("documentation", documentation.args(scope).env("RUSTDOCFLAGS", "--deny=warnings"))
+}
+
+fn examples() -> Result<()> {
+    step("examples in documentation", &mut cargo(&["test", "--workspace", "--doc", "--quiet"]))
 }
 
 pub(crate) fn models() -> Result<()> {
