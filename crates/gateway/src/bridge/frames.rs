@@ -3,7 +3,7 @@
 //! Such a client names the frames' media type in `Accept`, and otherwise asks as any other does.
 //! An older gateway ignores that and sends plain bytes, so the client needs no second request.
 
-use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE};
+use axum::http::header::{ACCEPT, CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::response::Response;
 use futures::stream::{self, BoxStream};
@@ -35,6 +35,5 @@ pub(super) async fn respond(source: Source) -> Result<Response> {
     let headers = response.headers_mut();
     headers.remove(CONTENT_LENGTH);
     headers.insert(CONTENT_TYPE, HeaderValue::from_static(Frame::MEDIA_TYPE));
-    headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     Ok(response)
 }

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
-use axum::http::header::{CACHE_CONTROL, LOCATION, USER_AGENT};
+use axum::http::header::{LOCATION, USER_AGENT};
 use axum::http::request::Parts;
 use axum::http::{StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
@@ -100,7 +100,7 @@ impl Steerable {
         if let Some(node) = choice.elsewhere {
             let mark = if choice.is_crowded { STEERED_IN_A_CROWD } else { STEERED };
             let location = format!("{node}{}?{mark}", self.uri.path());
-            let headers = [(LOCATION, location), (CACHE_CONTROL, "no-store".to_owned())];
+            let headers = [(LOCATION, location)];
             return Ok(Served::Elsewhere(
                 (StatusCode::TEMPORARY_REDIRECT, headers).into_response(),
             ));

@@ -44,7 +44,6 @@ fn reply(IssuedPass { pass, expires, memory }: IssuedPass, base: &BaseUrl) -> Re
         ("x-xet-cas-url", url),
         ("x-xet-access-token", pass),
         ("x-xet-token-expiration", expires.seconds().to_string()),
-        ("cache-control", "no-store".to_owned()),
     ];
     (headers, body).into_response()
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use axum::Router;
-use axum::http::header::CONTENT_LENGTH;
+use axum::http::header::{CACHE_CONTROL, CONTENT_LENGTH};
 use axum::http::{HeaderValue, Request};
 use axum::response::Response;
 use futures::{FutureExt, TryFutureExt};
@@ -151,7 +151,8 @@ impl Connection {
             }
             let transfer = is_long(request.size_hint().exact()).then(|| place.begin_transfer());
             let place = place.clone();
-            router.clone().call(request).map_ok(move |response| count(response, &place, transfer))
+            let response = router.clone().call(request).map_ok(forbid_caching_by_default);
+            response.map_ok(move |response| count(response, &place, transfer))
         });
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
@@ -172,6 +173,13 @@ impl Connection {
             tracing::debug!(%error, "a connection ended early");
         }
     }
+}
+
+/// A caching proxy may keep a reply that has no `Cache-Control`, and give it to another user or after
+/// a later write. So a reply may be cached only if its route says so.
+fn forbid_caching_by_default(mut response: Response) -> Response {
+    response.headers_mut().entry(CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
+    response
 }
 
 /// Whether a body of this length, or of an unknown one, needs more memory than any connection has.

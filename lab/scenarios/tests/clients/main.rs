@@ -1,5 +1,6 @@
 //! Unmodified clients against every shape in which Tessera runs.
 
+mod caching;
 mod deduplication;
 mod errors;
 mod matrix;
