@@ -17,6 +17,7 @@ mod cross_site;
 mod error;
 mod lfs;
 mod limits;
+mod releases;
 mod renamed;
 mod request;
 

@@ -36,13 +36,15 @@ pub const XET_1_4: Release = Release { hub: "1.8.0", xet: Some("1.4.3") };
 pub const XET_1_5: Release = Release { hub: "1.23.0", xet: Some("1.5.2") };
 /// The last whose HEAD follows every redirect to the same host.
 pub const XET_1_7: Release = Release { hub: "2.5.0", xet: Some("1.7.1") };
-/// The newest release.
+/// The first that says whether Xet is switched off.
 pub const XET_1_8: Release = Release { hub: "2.9.0", xet: Some("1.8.2") };
+/// The newest release.
+pub const XET_1_9: Release = Release { hub: "2.10.0", xet: Some("1.9.0") };
 
 /// Every pinned release, oldest first.
-pub const RELEASES: [Release; 10] = [
+pub const RELEASES: [Release; 11] = [
     HUB_0_16, HUB_0_23, HUB_0_25, XET_1_1_3, XET_1_1_10, XET_1_2, XET_1_4, XET_1_5, XET_1_7,
-    XET_1_8,
+    XET_1_8, XET_1_9,
 ];
 
 /// What a whole-file client retries, and how it times out, is decided by these.

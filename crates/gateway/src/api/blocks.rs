@@ -11,7 +11,7 @@ use tessera_hub::{FileInfo, Item, TreeEntry};
 
 use super::jar::{cookies_in, shorten};
 use super::slot::Slot;
-use crate::client::library_release;
+use crate::releases::Quirk;
 use crate::request::Target;
 
 /// The cookie of a thread that has been sent a listing.
@@ -67,9 +67,9 @@ fn last_block<'a>(slot: &Slot, request: &'a HeaderMap) -> Option<LastBlock<'a>> 
     Some(LastBlock { content, end: number(), known_size: number() })
 }
 
-/// Before 1.0, each thread has its own cookies.
+/// Whether this is a thread with its own cookies, which has never been sent a listing.
 fn is_unlisted_thread(request: &HeaderMap) -> bool {
-    matches!(library_release(request), Some((0, _))) && !cookies_in(request).any(|it| it == LISTED)
+    Quirk::HasCookiesPerThread.applies(request) && !cookies_in(request).any(|it| it == LISTED)
 }
 
 /// The values of `Set-Cookie` that let a process read the newer versions among these entries.

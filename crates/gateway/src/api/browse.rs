@@ -16,7 +16,7 @@ use super::paging::Paging;
 use super::retries::first_cookie;
 use crate::Shared;
 use crate::body::{Small, parse_json};
-use crate::client::skips_unchanged_commits;
+use crate::releases::Quirk;
 use crate::error::{Error, Result};
 use crate::limits::{json_reply, try_charge};
 use crate::request::{Asking, Query, Reader, Target};
@@ -129,7 +129,7 @@ pub(super) async fn paths_info(
     let (revision, last_commit) =
         hold(|| last_commit(hub, &caller, (name, &target.revision), expand)).await?;
     // Such a client leaves out a copy whose source and destination are said to be the same.
-    let entries = match skips_unchanged_commits(&headers) {
+    let entries = match Quirk::SkipsUnchangedCommits.applies(&headers) {
         true => {
             Box::pin(hold(|| hub.paths_info_before_writing(&caller, name, &revision, &paths)))
                 .await?

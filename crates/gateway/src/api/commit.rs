@@ -18,7 +18,8 @@ use super::lines::{Line, Lines};
 use super::retries::SeenHead;
 use super::unattended::finish_commit;
 use crate::body::{Incoming, JsonBody};
-use crate::client::{drops_unchanged_files, is_our_client, skips_unchanged_commits};
+use crate::client::is_our_client;
+use crate::releases::Quirk;
 use crate::error::{Error, Result};
 use crate::limits::try_charge;
 use crate::request::{Asking, BaseUrl, Query, Target};
@@ -77,7 +78,8 @@ pub(super) async fn preupload(
         None => None,
     };
     // Such a client then sends every file, and `commit` sees to it that no empty commit is made.
-    let (drops, skips) = (drops_unchanged_files(&headers), skips_unchanged_commits(&headers));
+    let drops = Quirk::DropsUnchangedFiles.applies(&headers);
+    let skips = Quirk::SkipsUnchangedCommits.applies(&headers);
     let is_told = |may_be_stale| if may_be_stale { !skips } else { !drops };
     let answers = files.iter().zip(placements).map(|(file, placement)| {
         // Old clients know nothing of `shouldIgnore`, and need a true mode for every file.
@@ -113,7 +115,7 @@ pub(super) async fn commit(
     body.drain().await;
     let (hub, draft, seen) = (&gateway.hub, draft?, SeenHead::of(&headers, &target));
     let earlier = seen.as_ref().map_or(EarlierTry::Nowhere, SeenHead::earlier_try);
-    let effect = match skips_unchanged_commits(&headers) || query.is_set("unless_unchanged") {
+    let effect = match Quirk::SkipsUnchangedCommits.applies(&headers) || query.is_set("unless_unchanged") {
         true => Box::pin(hub.effect_of(&draft, &earlier)).await?,
         false => Effect::New,
     };

@@ -1,7 +1,6 @@
 //! Stands in for the cookie of a HEAD, for the downloads of `huggingface_hub` that go on without it.
 //!
-//! Before 1.0, and from 1.33 to 2.8, it throws its cookies away when a connection fails, and hf_transfer
-//! never has any.
+//! Before 1.0 it throws its cookies away when a connection fails, and hf_transfer never has any.
 //! `HfFileSystem` sends the same GET and must have the newest content, but it asks the API first, and
 //! is given a cookie there. The GET may reach another gateway, so the HEAD leaves a memo.
 
@@ -12,7 +11,7 @@ use tessera_chunking::Sha256;
 use tessera_hub::hold;
 
 use crate::bridge::Extent;
-use crate::client::library_release;
+use crate::releases::Quirk;
 use crate::error::Result;
 use crate::request::Target;
 
@@ -46,7 +45,7 @@ impl LastHead<'_> {
     }
 
     async fn set(&self, named: Option<u64>) {
-        if is_forgetful(self.request) {
+        if Quirk::DownloadsWithoutCookies.applies(self.request) {
             self.catalog.leave_memo_in_passing(self.subject(), named).await;
         }
     }
@@ -69,10 +68,5 @@ fn number_of(etag: &str) -> u64 {
 
 /// Whether one of these releases has sent no cookie.
 pub(crate) fn lacks_cookies(request: &HeaderMap) -> bool {
-    !request.contains_key(COOKIE) && is_forgetful(request)
-}
-
-/// Earlier releases know nothing of Xet, and so go on at the signed URL.
-fn is_forgetful(request: &HeaderMap) -> bool {
-    matches!(library_release(request), Some((0, 30..) | (1, 33..) | (2, ..=8)))
+    !request.contains_key(COOKIE) && Quirk::DownloadsWithoutCookies.applies(request)
 }

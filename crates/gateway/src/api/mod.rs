@@ -21,6 +21,7 @@ mod slot;
 pub(crate) mod stale;
 mod unattended;
 mod unknown;
+mod xet_headers;
 
 use axum::Router;
 use axum::routing::{delete, get, post, put};

@@ -13,10 +13,12 @@ use axum::response::{IntoResponse, Response};
 use tessera_hub::Resolved;
 
 use super::jar::set_cookies;
-use super::resume::{Asked, Verdict, can_do_without_xet, follows_older_head};
+use super::resume::{Asked, Verdict};
+use super::xet_headers::withholds_xet;
 use crate::Shared;
 use crate::bridge::{self, Steerable};
-use crate::client::{Client, declines_xet, follows_every_redirect};
+use crate::client::Client;
+use crate::releases::Quirk;
 use crate::error::Result;
 use crate::request::{BaseUrl, Path, Reader, Target};
 
@@ -33,12 +35,7 @@ pub(super) async fn resolve(
     let hub = &gateway.hub;
     let resolve = |caller| async move { hub.resolve(&caller, name, revision, path).await };
     let (mut resolved, caller) = reader.read(hub, resolve).await?;
-    if method == Method::HEAD
-        && (declines_xet(&headers)
-            || can_do_without_xet(&headers, resolved.file.size)
-            || follows_older_head(&headers, &target, &resolved.file))
-    {
-        // It then goes on at the signed URL, where no overwrite can overtake it.
+    if method == Method::HEAD && withholds_xet(&headers, &target, resolved.commit, &resolved.file) {
         resolved.file.xet_hash = None;
     }
     let etag = format!("\"{}\"", resolved.file.etag());
@@ -70,12 +67,12 @@ pub(super) async fn resolve(
         let token_url = format!("{}/api/{name}/xet-read-token/{commit}{query}", base.0);
         [("x-xet-hash", hash.to_string()), ("link", format!("<{token_url}>; rel=\"xet-auth\""))]
     });
-    let fixed = [("cache-control", "no-store"), ("accept-ranges", "bytes")];
+    let fixed = [("accept-ranges", "bytes")];
     let response = if method == Method::HEAD && Client::of(&headers) == Some(Client::Wget) {
         // Only a GET has a range. After a 416, wget would send none, and keep whatever file it has.
         headers.remove(RANGE);
         Box::pin(bridge::content(State(gateway), Path(ticket), steerable, method, headers)).await?
-    } else if method == Method::HEAD && follows_every_redirect(&headers) {
+    } else if method == Method::HEAD && Quirk::FollowsEveryRedirect.applies(&headers) {
         // A second HEAD would lose Xet's headers, and if it failed the library would use its cache.
         // It reads a `Location` whatever the status.
         let location = base.content(&ticket);

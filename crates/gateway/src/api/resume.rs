@@ -11,14 +11,15 @@ use axum::http::header::{CONNECTION, IF_MATCH, IF_RANGE};
 use axum::http::{HeaderMap, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use tessera_catalog::{CommitId, Download};
-use tessera_hub::{Caller, FileInfo, Hub, Resolved, hold};
+use tessera_hub::{Caller, Hub, Resolved, hold};
 use tessera_runtime::ErrorKind;
 
 use super::blocks::judge_block;
 use super::forgetful::LastHead;
 use super::jar::{Jar, Note, set_cookies};
 use crate::bridge::Extent;
-use crate::client::{Client, follows_every_redirect, may_leave_holes, only_streams_retry};
+use crate::client::Client;
+use crate::releases::Quirk;
 use crate::error::{Error, Result};
 use crate::request::Target;
 
@@ -26,8 +27,6 @@ use crate::request::Target;
 const DIGITS_OF_A_COMMIT: usize = 7;
 /// Git accepts no shorter abbreviation.
 const FEWEST_DIGITS: usize = 4;
-/// The library refuses to download a larger file without Xet.
-const LARGEST_PLAIN_DOWNLOAD_BYTES: u64 = 50_000_000_000;
 
 /// One request at `resolve`, and its answer.
 pub(super) struct Asked<'a> {
@@ -91,7 +90,7 @@ impl Asked<'_> {
         if named == Some(false) || was_overtaken {
             // The GET may be by `HfFileSystem`, which has nothing to do with that HEAD, and is served
             // when it asks again without the cookie. A download must not ask again.
-            let status = match extent == Extent::Start && only_streams_retry(self.headers) {
+            let status = match extent == Extent::Start && Quirk::OnlyStreamsRetry.applies(self.headers) {
                 true => StatusCode::SERVICE_UNAVAILABLE,
                 false => StatusCode::PRECONDITION_FAILED,
             };
@@ -163,29 +162,11 @@ impl Asked<'_> {
     }
 }
 
-/// Whether this process was told of other content at the path, and may still be about to ask for it.
-///
-/// If this HEAD's download came back to the path too, nothing would tell their two GETs apart. So it
-/// is sent to the signed URL, and the cookie goes on speaking for the older one. That takes Xet from
-/// it, so it is not done to a release that would then finish a file with holes.
-pub(super) fn follows_older_head(head: &HeaderMap, target: &Target, file: &FileInfo) -> bool {
-    file.size <= LARGEST_PLAIN_DOWNLOAD_BYTES
-        && Client::of(head) == Some(Client::Library)
-        && !may_leave_holes(head)
-        && Jar::new(head, target, &file.etag()).agrees(Note::Named) == Some(false)
-}
-
-/// Whether this is one of the releases that never use Xet if they are redirected, and this file does not
-/// need it. Telling them of it would bring them back to the path, where they may have lost their cookies.
-pub(super) fn can_do_without_xet(head: &HeaderMap, file_bytes: u64) -> bool {
-    file_bytes <= LARGEST_PLAIN_DOWNLOAD_BYTES && follows_every_redirect(head)
-}
-
 /// The name under which downloads at `revision` are recorded, unless it can only mean `commit`.
 ///
 /// Anyone may read, so no reader may be able to make up new names. Git accepts an id in any case,
 /// also after `ANYTHING-g`, and endless expressions such as `main~0~0`.
-fn movable_name(revision: &str, commit: CommitId) -> Option<String> {
+pub(super) fn movable_name(revision: &str, commit: CommitId) -> Option<String> {
     let lower = revision.to_ascii_lowercase();
     let digits = lower.rsplit("-g").next().unwrap_or_default();
     if digits.len() >= FEWEST_DIGITS && commit.to_string().starts_with(digits) {
@@ -217,17 +198,7 @@ fn may_mix(client: Client) -> Error {
 mod tests {
     use std::collections::BTreeSet;
 
-    use axum::http::HeaderValue;
-    use axum::http::header::USER_AGENT;
-
-    use super::{CommitId, HeaderMap, can_do_without_xet, movable_name};
-
-    #[test]
-    fn a_release_that_follows_every_redirect_is_told_of_xet_for_a_file_that_needs_it() {
-        let head = HeaderMap::from_iter([(USER_AGENT, HeaderValue::from_static("hf_hub/2.5.0"))]);
-        assert!(can_do_without_xet(&head, 50_000_000_000));
-        assert!(!can_do_without_xet(&head, 50_000_000_001));
-    }
+    use super::{CommitId, movable_name};
 
     #[test]
     fn revisions_that_a_reader_can_make_up_have_few_names() {

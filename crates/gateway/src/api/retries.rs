@@ -10,7 +10,7 @@ use tessera_hub::EarlierTry;
 
 use super::jar::FIRST_COOKIE;
 use super::slot::Slot;
-use crate::client::retries_commits;
+use crate::releases::Quirk;
 use crate::request::Target;
 
 /// The library announces a folder in lists of this length, while it commits the earlier ones.
@@ -31,7 +31,7 @@ impl<'a> SeenHead<'a> {
     /// `None` unless the request is from a release that sends commits again.
     pub(super) fn of(request: &'a HeaderMap, target: &Target) -> Option<Self> {
         let slot = || Slot::new("th", &format!("{}\0{}", target.name, target.revision));
-        retries_commits(request).then(|| Self { request, slot: slot() })
+        Quirk::RetriesCommits.applies(request).then(|| Self { request, slot: slot() })
     }
 
     pub(super) fn earlier_try(&self) -> EarlierTry {
@@ -77,5 +77,5 @@ impl<'a> SeenHead<'a> {
 /// A commit of copies announces nothing, but asks about its paths first. This cookie keeps it from
 /// being taken for a retry that has lost its own.
 pub(super) fn first_cookie(request: &HeaderMap) -> Option<String> {
-    (retries_commits(request) && !request.contains_key(COOKIE)).then(|| FIRST_COOKIE.to_owned())
+    (Quirk::RetriesCommits.applies(request) && !request.contains_key(COOKIE)).then(|| FIRST_COOKIE.to_owned())
 }

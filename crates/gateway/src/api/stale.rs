@@ -21,7 +21,8 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::late::LateAnswers;
-use crate::client::{Client, library_release};
+use crate::client::Client;
+use crate::releases::Quirk;
 use crate::error::{Error, Unexplained};
 
 /// Goes before the path of a HEAD that is sent again. Old releases drop a redirect's query.
@@ -31,8 +32,6 @@ const ROUND: Duration = Duration::from_secs(7);
 const LAST_ROUND: u8 = 16;
 /// The gateway gives up just before the guard would, so that the failure is counted.
 const LAST_TRY: Duration = Duration::from_millis(6500);
-/// Later releases also fall back if a tree cannot be listed, or the default branch not be resolved.
-const LAST_RELEASE_THAT_FAILS: (u32, u32) = (1, 23);
 /// Parsing it raises an error that no release catches.
 const NOWHERE: &str = "http://[";
 
@@ -135,8 +134,7 @@ impl<'a> Question<'a> {
         let mut route = path.strip_prefix("api/")?.split('/').skip(2);
         let falls_back = match route.next().map(|_name| route.next())? {
             Some("revision") => true,
-            Some("tree") | None => library_release(request.headers())
-                .is_none_or(|release| release > LAST_RELEASE_THAT_FAILS),
+            Some("tree") | None => Quirk::UsesCacheIfListingFails.applies(request.headers()),
             Some(_) => false,
         };
         falls_back.then_some(Self::Snapshot)

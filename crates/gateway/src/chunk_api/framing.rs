@@ -17,7 +17,7 @@ use crate::bridge::Source;
 const CHUNK_BYTES: u64 = MAX_CHUNK_BYTES as u64;
 const FRAME_BYTES: u64 = HEADER_BYTES as u64 + CHUNK_BYTES;
 /// Clients fetch a segment in one request and hold it in memory, several at a time.
-const SEGMENT_BYTES: u64 = 128 * CHUNK_BYTES;
+pub(crate) const SEGMENT_BYTES: u64 = 128 * CHUNK_BYTES;
 
 /// One invented pack.
 #[derive(Clone, Copy, Debug)]

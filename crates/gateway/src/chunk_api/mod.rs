@@ -15,6 +15,7 @@ use axum::routing::{get, post};
 use serde::Deserialize;
 use tessera_chunking::Hash;
 
+pub(crate) use self::framing::SEGMENT_BYTES;
 use crate::Shared;
 use crate::request::api_paths;
 

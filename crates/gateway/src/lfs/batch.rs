@@ -14,7 +14,7 @@ use tessera_hub::{Error as HubError, Hub, Object, RepositoryName, hold};
 
 use crate::Shared;
 use crate::body::JsonBody;
-use crate::client::keeps_its_pass;
+use crate::releases::Quirk;
 use crate::error::{Error, Result};
 use crate::limits::try_charge;
 use crate::request::{BaseUrl, Reader, Target, shown_token};
@@ -56,7 +56,7 @@ pub(super) async fn batch(
     let agent = request.headers().get(USER_AGENT);
     let is_git_lfs = agent.is_some_and(|agent| agent.as_bytes().starts_with(b"git-lfs/"));
     let token = shown_token(request.headers());
-    let keeps_its_pass = keeps_its_pass(request.headers());
+    let keeps_its_pass = Quirk::KeepsWritePass.applies(request.headers());
     let answering = async {
         let mut reader = Reader::of(&gateway.hub, token).await?;
         let JsonBody(batch) = JsonBody::<Batch>::from_request(request, &gateway).await?;

@@ -1,6 +1,6 @@
-"""huggingface_hub 0.36, with Xet switched off, downloads a file of `main`. Someone commits a new version between its HEAD and its GET. The GET is refused with a 412, and the
+"""huggingface_hub 0.36, with Xet switched off, downloads a file of over 16 MiB from `main`. Someone commits a new version between its HEAD and its GET. The GET is refused with a 412, and the
 download fails, although there is no fault. The proxy only times that commit. The control is the same download with no commit."""
-T = ADMIN; node = Node(); proxy = Proxy(node.url); node.create("ada/m", T); node.commit("ada/m", {"a.bin": (old := rnd(300_000, 1))}, tok=T); new = rnd(300_000, 2)
+T = ADMIN; node = Node(); proxy = Proxy(node.url); node.create("ada/m", T); node.commit("ada/m", {"a.bin": (old := rnd(17 << 20, 1))}, tok=T); new = rnd(17 << 20, 2)
 python = os.environ["TESSERA_TOOLS"] + "/huggingface-hub-0.36.0/bin/python"
 def download():
     env = {"HF_ENDPOINT": proxy.url, "HF_TOKEN": T, "HF_HOME": tempfile.mkdtemp(dir=TMP), "HF_HUB_DISABLE_XET": "1"}

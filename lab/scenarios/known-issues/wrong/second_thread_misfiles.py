@@ -3,7 +3,7 @@ The first thread's GET is then given the newer version, which it names after its
 import http.cookiejar, urllib.error, urllib.request
 node = Node()
 def first_threads_get(release):
-    repo, versions = f"ada/m{release}", [rnd(300_000, 1), rnd(300_000, 2)]; node.create(repo, ADMIN)
+    repo, versions = f"ada/m{release}", [rnd(17 << 20, 1), rnd(17 << 20, 2)]; node.create(repo, ADMIN)
     class Stay(urllib.request.HTTPRedirectHandler):
         def redirect_request(self, *_): return None
     process = urllib.request.build_opener(urllib.request.ProxyHandler({}), Stay, urllib.request.HTTPCookieProcessor(http.cookiejar.CookieJar()))

@@ -43,14 +43,14 @@ impl Kind {
     /// The usual client of the whole-file protocol.
     pub const OLD: Self = Self::Python(releases::HUB_0_25);
     /// The newest client of the chunk protocol.
-    pub const NEW: Self = Self::Python(releases::XET_1_8);
+    pub const NEW: Self = Self::Python(releases::XET_1_9);
 
     /// Every client that we promise to serve.
     pub fn all() -> Vec<Self> {
         let mut all = releases::RELEASES.map(Self::Python).to_vec();
         all.extend([releases::HUB_0_16, releases::HUB_0_25].map(Self::PythonWithTransfer));
         all.extend([
-            Self::PythonWithoutXet(releases::XET_1_8),
+            Self::PythonWithoutXet(releases::XET_1_9),
             Self::GitLfs,
             Self::Curl,
             Self::Wget,

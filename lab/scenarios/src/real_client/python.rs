@@ -21,10 +21,15 @@ operations = [hub.CommitOperationAdd(path, f'{folder}/{path}') for path in argum
 api.create_commit(arguments['repository'], operations, commit_message='Add files')
 ";
 
+/// Most releases are told of Xet only at a commit, so a client that is to use Xet goes there.
 const DOWNLOAD: &str = "\
 import shutil
 for path in arguments['paths']:
-    cached = hub.hf_hub_download(arguments['repository'], path)
+    revision = None
+    if arguments['by_xet']:
+        found = hub.get_hf_file_metadata(hub.hf_hub_url(arguments['repository'], path))
+        revision = None if found.xet_file_data else found.commit_hash
+    cached = hub.hf_hub_download(arguments['repository'], path, revision=revision)
     shutil.copyfile(cached, arguments['folder'] + '/' + path)
 ";
 
@@ -79,7 +84,8 @@ impl RealClient {
         paths: &[&str],
         folder: &Path,
     ) -> Result<()> {
-        let arguments = json!({ "repository": repository, "folder": folder, "paths": paths });
+        let mut arguments = json!({ "repository": repository, "folder": folder, "paths": paths });
+        arguments["by_xet"] = self.kind.sends_chunks().into();
         self.python_in(scratch()?.path(), DOWNLOAD, arguments).await.map(drop)
     }
 

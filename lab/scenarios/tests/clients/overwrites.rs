@@ -6,30 +6,36 @@ use lab_cluster::Node;
 use lab_driver::{Edit, Protocol, Repository};
 use lab_scenarios::files::{MIB, ensure_same, noise};
 use lab_scenarios::{Deployment, Direction, Fault, Kind, RealClient, Relay, User};
-use lab_tools::python::{RELEASES, XET_1_2, XET_1_5, XET_1_8};
+use lab_tools::python::{RELEASES, Release, XET_1_2, XET_1_4, XET_1_5, XET_1_7, XET_1_8, XET_1_9};
 use reqwest::Method;
 use reqwest::redirect::Policy;
 use serde_json::json;
 
 const PATH: &str = "weights.bin";
 const SIZE: usize = 4 * MIB;
+/// Releases before 1.18 are told of Xet on a branch only for a file of several segments.
+const LONG: usize = 17 * MIB;
 
 /// `overwrite()` gives the path other bytes of the same size, and returns them.
 const PRELUDE: &str = "\
 import contextlib, os, huggingface_hub.file_download as downloads
 downloads.is_xet_available = lambda: False
-id, path = arguments['id'], 'weights.bin'
+id, path, may_be_refused = arguments['id'], 'weights.bin', True
 def overwrite():
-    content = os.urandom(4 << 20)
+    content = os.urandom(arguments['size'])
     api.upload_file(path_or_fileobj=content, path_in_repo=path, repo_id=id)
     return content
 ";
 
 /// A new user's repository, which holds version 1.
 async fn with_first_version(on: &Deployment) -> Result<(User, Repository)> {
+    with_first_version_of(on, SIZE).await
+}
+
+async fn with_first_version_of(on: &Deployment, size: usize) -> Result<(User, Repository)> {
     let user = on.user().await?;
     let model = user.model(&user.create_repository("model").await?);
-    push(&model, 1).await?;
+    model.push(Protocol::WholeFile, "main", PATH, noise(1, size)).await?;
     Ok((user, model))
 }
 
@@ -38,13 +44,17 @@ async fn push(model: &Repository, version: u64) -> Result<String> {
 }
 
 async fn run_in_every_release_without_xet(program: &str) -> Result<()> {
+    run_without_xet(&RELEASES, LONG, program).await
+}
+
+async fn run_without_xet(releases: &[Release], size: usize, program: &str) -> Result<()> {
     let on = Deployment::embedded().await?;
-    let runs = RELEASES.into_iter().filter(|release| release.xet.is_some()).map(async |release| {
+    let runs = releases.iter().filter(|release| release.xet.is_some()).map(async |release| {
         let (kind, (user, model)) =
-            (Kind::PythonWithoutXet(release), with_first_version(&on).await?);
+            (Kind::PythonWithoutXet(*release), with_first_version_of(&on, size).await?);
         let client = RealClient::new(kind, &user)?;
         client
-            .python(&format!("{PRELUDE}{program}"), json!({ "id": model.id() }))
+            .python(&format!("{PRELUDE}{program}"), json!({ "id": model.id(), "size": size }))
             .await
             .context(kind)
     });
@@ -183,7 +193,7 @@ downloads.http_get = overtaken_get
 try:
     hub.hf_hub_download(id, path)
 except Exception as error:
-    assert 'run the download again' in str(error), error
+    assert may_be_refused and 'run the download again' in str(error), error
 assert open(hub.hf_hub_download(id, path, revision=commit), 'rb').read() == old, 'misfiled'
 assert open(hub.hf_hub_download(id, path), 'rb').read() != old
 ";
@@ -206,18 +216,12 @@ async fn nor_do_the_later_releases_that_lose_their_cookies() -> Result<()> {
     let (user, model) = with_first_version(&on).await?;
     let http = reqwest::Client::builder().no_proxy().redirect(Policy::none()).build()?;
     let url = user.file_url(model.id(), PATH)?;
-    let ask = |method, release| {
-        let request = http.request(method, url.as_str()).bearer_auth(&user.token);
-        request.header("user-agent", format!("hf_hub/{release}")).send()
-    };
-    let is_told_of_xet = async |release| {
-        anyhow::Ok(ask(Method::HEAD, release).await?.headers().contains_key("x-xet-hash"))
-    };
-    ensure!(!is_told_of_xet("2.5.0").await?, "it will come back to the path");
-    ensure!(is_told_of_xet("2.8.0").await?);
-    push(&model, 2).await?;
-    let status = ask(Method::GET, "2.8.0").await?.status();
-    ensure!(!status.is_redirection(), "it is given the newer version");
+    for release in ["1.33.0", "2.5.0", "2.8.0"] {
+        let head = http.head(url.as_str()).bearer_auth(&user.token);
+        let reply = head.header("user-agent", format!("hf_hub/{release}")).send().await?;
+        let has = |name| reply.headers().contains_key(name);
+        ensure!(has("location") && !has("x-xet-hash"), "{release} will come back to the path");
+    }
     Ok(())
 }
 
@@ -229,13 +233,49 @@ ask = lambda: hub.get_hf_file_metadata(hub.hf_hub_url(id, path))
 meanwhile = lambda: ThreadPoolExecutor(1).submit(ask).result()
 ";
 
+/// The download ends with the version that its HEAD named, whatever becomes of its cookies.
+async fn ensure_survives_an_overwrite(releases: &[Release], size: usize) -> Result<()> {
+    const STEPS: &str = "\
+may_be_refused = False
+ask = lambda: hub.get_hf_file_metadata(hub.hf_hub_url(id, path))
+forget = lambda: hub.utils.get_session().cookies.clear()
+";
+    for meanwhile in ["None", "ask()", "(forget(), ask(), forget())"] {
+        let program = format!("{STEPS}meanwhile = lambda: {meanwhile}\n{OVERTAKEN_DOWNLOAD}");
+        run_without_xet(releases, size, &program).await.context(meanwhile)?;
+    }
+    Ok(())
+}
+
 #[tokio::test]
-async fn a_release_that_says_that_xet_is_off_is_not_misled_by_another_thread() -> Result<()> {
+async fn from_1_18_on_an_overtaken_download_is_neither_refused_nor_misfiled() -> Result<()> {
+    ensure_survives_an_overwrite(&[XET_1_5, XET_1_7, XET_1_8, XET_1_9], LONG).await
+}
+
+#[tokio::test]
+async fn nor_is_that_of_one_segment_in_any_release() -> Result<()> {
+    ensure_survives_an_overwrite(&RELEASES, SIZE).await
+}
+
+#[tokio::test]
+async fn snapshots_commits_and_the_newest_releases_use_xet() -> Result<()> {
+    const PROGRAM: &str = "\
+import huggingface_hub.file_download as downloads
+del downloads.http_get
+id = arguments['id']
+hub.snapshot_download(id, cache_dir='snapshot')
+hub.hf_hub_download(id, 'weights.bin', revision=api.repo_info(id).sha, cache_dir='commit')
+if arguments['is_new']:
+    hub.hf_hub_download(id, 'weights.bin', cache_dir='branch')
+";
     let on = Deployment::embedded().await?;
     let (user, model) = with_first_version(&on).await?;
-    let client = RealClient::new(Kind::PythonWithoutXet(XET_1_8), &user)?;
-    let program = format!("{PRELUDE}{ASK}{OVERTAKEN_DOWNLOAD}");
-    client.python(&program, json!({ "id": model.id() })).await.map(drop)
+    let runs = RELEASES.into_iter().filter(|release| release.xet.is_some()).map(async |release| {
+        let (kind, is_new) = (Kind::Python(release), [XET_1_8, XET_1_9].contains(&release));
+        let arguments = json!({ "id": model.id(), "is_new": is_new });
+        RealClient::new(kind, &user)?.python(PROGRAM, arguments).await.context(kind)
+    });
+    try_join_all(runs).await.map(drop)
 }
 
 #[tokio::test]
@@ -263,10 +303,10 @@ downloads.http_get = get_elsewhere
 async fn move_to_another_gateway(meanwhile: &str) -> Result<()> {
     let on = Deployment::embedded().await?;
     let other = Node::options().beside(on.node().expect("it is embedded")).start().await?;
-    let (user, model) = with_first_version(&on).await?;
+    let (user, model) = with_first_version_of(&on, LONG).await?;
     let client = RealClient::new(Kind::PythonWithoutXet(XET_1_2), &user)?;
     let program = format!("{PRELUDE}{MOVE}meanwhile = {meanwhile}\n{OVERTAKEN_DOWNLOAD}");
-    client.python(&program, json!({ "id": model.id(), "other": other.url })).await.map(drop)
+    client.python(&program, json!({ "id": model.id(), "size": LONG, "other": other.url })).await.map(drop)
 }
 
 #[tokio::test]
@@ -334,7 +374,7 @@ def ensure_new(start):
 
 #[tokio::test]
 async fn an_open_file_does_not_read_on_in_a_newer_version() -> Result<()> {
-    run_in_every_release_without_xet(&format!("{OPEN_FILE}ensure_refused()\nensure_new(9)")).await
+    run_without_xet(&RELEASES, SIZE, &format!("{OPEN_FILE}ensure_refused()\nensure_new(9)")).await
 }
 
 /// A known issue, and expected to fail: `journal/bugs/file_system_read_mixes.md`.
@@ -342,7 +382,7 @@ async fn an_open_file_does_not_read_on_in_a_newer_version() -> Result<()> {
 #[should_panic = "AssertionError: it read on"]
 async fn nor_does_it_read_on_once_its_folder_has_been_listed_again() {
     let program = format!("{OPEN_FILE}files.ls(id, refresh=True)\nensure_refused()");
-    run_in_every_release_without_xet(&program).await.unwrap();
+    run_without_xet(&RELEASES, SIZE, &program).await.unwrap();
 }
 
 #[tokio::test]
@@ -353,7 +393,7 @@ new = overwrite()
 files.invalidate_cache()
 ensure_new(9)
 ";
-    run_in_every_release_without_xet(&format!("{OPEN_FILE}{PROGRAM}")).await
+    run_without_xet(&RELEASES, SIZE, &format!("{OPEN_FILE}{PROGRAM}")).await
 }
 
 #[tokio::test]
@@ -374,7 +414,7 @@ for block in 16 << 20, 1 << 20:
     files.invalidate_cache()
     assert read(block) == new
 ";
-    run_in_every_release_without_xet(PROGRAM).await
+    run_without_xet(&RELEASES, SIZE, PROGRAM).await
 }
 
 /// It is how pyarrow reads.
@@ -391,7 +431,7 @@ for _ in range(2):
     new = overwrite()
 pool.submit(ensure_refused).result()
 ";
-    run_in_every_release_without_xet(&format!("{OPEN_FILE}{PROGRAM}")).await
+    run_without_xet(&RELEASES, SIZE, &format!("{OPEN_FILE}{PROGRAM}")).await
 }
 
 #[tokio::test]
@@ -403,9 +443,10 @@ hub.hf_hub_download(id, path)
 assert hub.HfFileSystem().open(f'{id}/{path}', block_size=0).read() == new
 ";
     let on = Deployment::embedded().await?;
-    let (user, model) = with_first_version(&on).await?;
+    let (user, model) = with_first_version_of(&on, LONG).await?;
     let client = RealClient::new(Kind::Python(XET_1_2), &user)?;
-    client.python(&format!("{PRELUDE}{PROGRAM}"), json!({ "id": model.id() })).await.map(drop)
+    let arguments = json!({ "id": model.id(), "size": LONG });
+    client.python(&format!("{PRELUDE}{PROGRAM}"), arguments).await.map(drop)
 }
 
 /// A download by hf_xet 1.2 that is killed leaves such a file.
@@ -413,18 +454,43 @@ assert hub.HfFileSystem().open(f'{id}/{path}', block_size=0).read() == new
 async fn a_process_that_has_the_older_version_does_not_finish_a_file_with_holes() -> Result<()> {
     const PROGRAM: &str = "\
 import hashlib, os
-id, path, new = arguments['id'], 'weights.bin', os.urandom(4 << 20)
+id, path, new = arguments['id'], 'weights.bin', os.urandom(17 << 20)
 blobs = os.path.dirname(os.path.realpath(hub.hf_hub_download(id, path)))
 api.upload_file(path_or_fileobj=new, path_in_repo=path, repo_id=id)
 with open(f'{blobs}/{hashlib.sha256(new).hexdigest()}.incomplete', 'wb') as partial:
-    partial.seek(2 << 20)
-    partial.write(new[2 << 20:3 << 20])
+    partial.seek(16 << 20)
+    partial.write(new[16 << 20:])
 assert open(hub.hf_hub_download(id, path), 'rb').read() == new, 'it has holes'
 ";
     let on = Deployment::embedded().await?;
     let (user, model) = with_first_version(&on).await?;
     let client = RealClient::new(Kind::Python(XET_1_2), &user)?;
     client.python(PROGRAM, json!({ "id": model.id() })).await.map(drop)
+}
+
+/// Environments share a cache, so a later release meets the holes that an earlier one has left.
+#[tokio::test]
+async fn nor_does_one_that_knows_no_other_version() -> Result<()> {
+    const PROGRAM: &str = "\
+import os
+id, path = arguments['id'], 'weights.bin'
+cached = hub.hf_hub_download(id, path)
+blob, whole = os.path.realpath(cached), open(cached, 'rb').read()
+for end in -1, None:
+    os.remove(cached)
+    os.remove(blob)
+    with open(f'{blob}.incomplete', 'wb') as partial:
+        partial.seek(16 << 20)
+        partial.write(whole[16 << 20:end])
+    assert open(hub.hf_hub_download(id, path), 'rb').read() == whole, 'it has holes'
+";
+    let on = Deployment::embedded().await?;
+    let (user, model) = with_first_version_of(&on, LONG).await?;
+    for kind in [XET_1_2, XET_1_4, XET_1_5, XET_1_7].map(Kind::Python) {
+        let client = RealClient::new(kind, &user)?;
+        client.python(PROGRAM, json!({ "id": model.id() })).await.context(kind)?;
+    }
+    Ok(())
 }
 
 #[tokio::test]

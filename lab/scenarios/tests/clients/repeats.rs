@@ -3,11 +3,11 @@
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use lab_scenarios::{Deployment, Kind, RealClient};
-use lab_tools::python::{HUB_0_25, Release, XET_1_2, XET_1_5, XET_1_8};
+use lab_tools::python::{HUB_0_25, Release, XET_1_2, XET_1_5, XET_1_8, XET_1_9};
 use serde_json::json;
 
-const SKIPPING: [Release; 4] = [HUB_0_25, XET_1_2, XET_1_5, XET_1_8];
-const RETRYING: [Release; 2] = [XET_1_5, XET_1_8];
+const SKIPPING: [Release; 5] = [HUB_0_25, XET_1_2, XET_1_5, XET_1_8, XET_1_9];
+const RETRYING: [Release; 3] = [XET_1_5, XET_1_8, XET_1_9];
 
 const PRELUDE: &str = "\
 import pathlib, subprocess, sys, tempfile

@@ -85,7 +85,7 @@ async fn with_no_byte_left_reads_go_on_and_writes_resume_when_there_is_room() ->
 #[tokio::test]
 async fn a_head_is_answered_although_there_is_no_room_for_its_memo() -> Result<()> {
     let (scene, ballast) = on_small_disk().await?;
-    scene.model.push(Protocol::WholeFile, "main", "weights", noise(1, MIB)).await?;
+    scene.model.push(Protocol::WholeFile, "main", "weights", noise(1, 17 * MIB)).await?;
     fs::write(&ballast, vec![1; DISK_BYTES]).unwrap_err();
     fill_with_pushes(&scene).await;
     let path = format!("{}/resolve/main/weights", scene.model.web());
