@@ -73,6 +73,7 @@ struct Gateway {
     hub: Hub,
     settings: Settings,
     limits: Limits,
+    cards: api::Cards,
 }
 
 type Shared = Arc<Gateway>;
@@ -80,7 +81,7 @@ type Shared = Arc<Gateway>;
 /// Every route that clients use.
 pub fn router(hub: Hub, settings: Settings) -> Router {
     let limits = Limits::new(settings.request_memory_bytes);
-    let gateway = Arc::new(Gateway { hub, settings, limits });
+    let gateway = Arc::new(Gateway { hub, settings, limits, cards: api::Cards::new() });
     Router::new()
         .merge(api::routes())
         .merge(lfs::routes())

@@ -24,6 +24,8 @@ pub struct Summary {
     pub private: bool,
     /// Whether readers must be approved. The legacy hub's listings need not say.
     pub gated: Option<bool>,
+    /// Whether its hub has shut it off. Tessera never does, and the legacy hub is not asked.
+    pub disabled: Option<bool>,
     /// When it was made.
     pub created_at: Timestamp,
     /// The commit, unless there is none.

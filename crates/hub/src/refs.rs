@@ -153,6 +153,18 @@ impl Hub {
         self.read_at(caller, (name, revision), Access::Read, there, here).await
     }
 
+    /// The length of the history of `commit`.
+    pub async fn count_commits(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        commit: CommitId,
+    ) -> Result<u64> {
+        let there = |there| There::count_commits(there, commit);
+        let here = |_, snapshot: Snapshot| ready(Ok(snapshot.head.height + 1));
+        self.read_at(caller, (name, &commit.to_string()), Access::Read, there, here).await
+    }
+
     async fn history_here(
         &self,
         snapshot: Snapshot,

@@ -205,6 +205,7 @@ pub(crate) fn summarise(repository: &Repository, head: Option<Head>) -> Summary 
         incarnation: legacy_id.map_or_else(|| repository.id.to_string(), str::to_owned),
         private: repository.private,
         gated: Some(repository.gated),
+        disabled: repository.authority.is_switched().then_some(false),
         created_at: repository.created_at,
         commit: head.map(|head| head.commit),
         modified_at: head.map_or(repository.created_at, |head| head.date),

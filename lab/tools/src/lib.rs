@@ -16,6 +16,15 @@ pub fn git_lfs() -> anyhow::Result<Debian> {
     debian("git-lfs", &["git", "git-lfs"])
 }
 
+/// A folder whose `node_modules` has `@huggingface/hub`. It needs the machine's Node.js and npm.
+pub fn npm_client() -> anyhow::Result<std::path::PathBuf> {
+    const PACKAGE: &str = "@huggingface/hub@2.17.11";
+    provide("npm-client", PACKAGE, |folder| {
+        let install = ["install", "--ignore-scripts", "--no-audit", PACKAGE, "--prefix"];
+        run(std::process::Command::new("npm").args(install).arg(folder)).map(drop)
+    })
+}
+
 /// `curl` and `wget`.
 pub fn downloaders() -> anyhow::Result<Debian> {
     debian("downloaders", &["curl", "wget"])

@@ -16,9 +16,9 @@ use super::paging::Paging;
 use super::retries::first_cookie;
 use crate::Shared;
 use crate::body::{Small, parse_json};
-use crate::releases::Quirk;
 use crate::error::{Error, Result};
 use crate::limits::{json_reply, try_charge};
+use crate::releases::Quirk;
 use crate::request::{Asking, Query, Reader, Target};
 
 const MAX_PATHS: usize = 10_000;
@@ -31,18 +31,19 @@ pub(super) async fn info(
     Target { name, revision, .. }: Target,
     query: Query,
 ) -> Result<Response> {
-    let with_files =
-        query.get("expand").is_none() || query.all("expand").any(|field| field == "siblings");
+    let wants = |field| query.get("expand").is_none() || query.all("expand").any(|it| it == field);
+    let (with_siblings, with_tags) = (wants("siblings"), wants("tags"));
+    let with_files = with_siblings || with_tags;
     let (hub, name, revision) = (&gateway.hub, &name, &revision);
     let describe = |caller| async move { hub.info(&caller, name, revision, with_files).await };
-    let (info, _) = reader.read(hub, describe).await?;
+    let (info, caller) = reader.read(hub, describe).await?;
     let blobs = query.is_set("blobs");
-    let lacks_card = with_files && info.files.iter().all(|(path, _)| path != "README.md");
+    let tags = if with_tags { gateway.cards.tags(hub, &caller, &info).await } else { None };
     let siblings =
         info.files.into_iter().map(|(path, file)| Sibling::new(path, blobs.then_some(file)));
     let mut reply = RepositoryJson::from(info.summary);
-    reply.tags = lacks_card.then_some([]);
-    reply.siblings = with_files.then(|| siblings.collect());
+    reply.tags = tags;
+    reply.siblings = with_siblings.then(|| siblings.collect());
     Ok(json_reply(&reply).await)
 }
 

@@ -19,9 +19,9 @@ use super::retries::SeenHead;
 use super::unattended::finish_commit;
 use crate::body::{Incoming, JsonBody};
 use crate::client::is_our_client;
-use crate::releases::Quirk;
 use crate::error::{Error, Result};
 use crate::limits::try_charge;
+use crate::releases::Quirk;
 use crate::request::{Asking, BaseUrl, Query, Target};
 use crate::{Gateway, Shared};
 
@@ -115,10 +115,11 @@ pub(super) async fn commit(
     body.drain().await;
     let (hub, draft, seen) = (&gateway.hub, draft?, SeenHead::of(&headers, &target));
     let earlier = seen.as_ref().map_or(EarlierTry::Nowhere, SeenHead::earlier_try);
-    let effect = match Quirk::SkipsUnchangedCommits.applies(&headers) || query.is_set("unless_unchanged") {
-        true => Box::pin(hub.effect_of(&draft, &earlier)).await?,
-        false => Effect::New,
-    };
+    let effect =
+        match Quirk::SkipsUnchangedCommits.applies(&headers) || query.is_set("unless_unchanged") {
+            true => Box::pin(hub.effect_of(&draft, &earlier)).await?,
+            false => Effect::New,
+        };
     let (id, cookie) = match effect {
         Effect::New => {
             let id = finish_commit(&gateway, draft).await?;

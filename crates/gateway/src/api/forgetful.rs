@@ -11,8 +11,8 @@ use tessera_chunking::Sha256;
 use tessera_hub::hold;
 
 use crate::bridge::Extent;
-use crate::releases::Quirk;
 use crate::error::Result;
+use crate::releases::Quirk;
 use crate::request::Target;
 
 /// What the client of one request was last told of its path.

@@ -37,12 +37,14 @@ pub(super) struct RepositoryJson {
     last_modified: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     gated: Option<bool>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    disabled: Option<bool>,
     xet_enabled: bool,
     /// Nothing counts these. `huggingface_hub` 0.19 to 0.23 fails without their keys, or that of `tags`.
     downloads: (),
     likes: (),
-    /// Tags come from a card, which is not read. So they are known only where there is none.
-    pub(super) tags: Option<[&'static str; 0]>,
+    /// They come from the card, which a listing of repositories does not read.
+    pub(super) tags: Option<Vec<String>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) siblings: Option<Vec<Sibling>>,
 }
@@ -60,6 +62,7 @@ impl From<Summary> for RepositoryJson {
             created_at: known_date(summary.created_at),
             last_modified: known_date(summary.modified_at),
             gated: summary.gated,
+            disabled: summary.disabled,
             xet_enabled: true,
             downloads: (),
             likes: (),

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod browse;
+mod card;
 mod commit;
 pub(crate) mod forgetful;
 mod identity;
@@ -12,6 +13,7 @@ mod lines;
 mod listing;
 mod objects;
 mod paging;
+mod raw;
 mod refs;
 mod repositories;
 mod resolve;
@@ -27,6 +29,7 @@ use axum::Router;
 use axum::routing::{delete, get, post, put};
 use tessera_hub::Kind;
 
+pub(crate) use self::card::Cards;
 use crate::Shared;
 use crate::request::{api_paths, web_paths};
 
@@ -42,7 +45,8 @@ pub(crate) fn routes() -> Router<Shared> {
         .route("/api/datasets", get(listing::list).layer(axum::Extension(Kind::Dataset)));
     for (paths, handler) in [
         (file_paths.clone().map(|path| format!("{}{path}", stale::AGAIN)), file.clone()),
-        (file_paths, file),
+        (file_paths, file.clone()),
+        (web_paths(raw::ROUTE), file),
         (api_paths(""), get(browse::info)),
         (api_paths("/revision/{*revision}"), get(browse::info)),
         (api_paths("/tree/{revision}"), get(browse::tree)),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use axum::Json;
 use axum::extract::State;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tessera_catalog::RefName;
@@ -66,7 +66,16 @@ pub(super) async fn history(
     let limit = paging.limit(100).await;
     let page =
         hold(|| gateway.hub.history(&caller, &name, &revision, paging.cursor(), limit)).await?;
-    Ok(paging.reply(page, |commit| {
+    let total = match &page.items[..] {
+        _ if paging.cursor().is_some() => None,
+        all if page.next.is_none() => Some(all.len() as u64),
+        // This is how `@huggingface/hub` asks for the count, which is dear on the legacy hub.
+        [newest] if limit == 1 => {
+            Some(hold(|| gateway.hub.count_commits(&caller, &name, newest.id)).await?)
+        }
+        _ => None,
+    };
+    let reply = paging.reply(page, |commit| {
         json!({
             "id": commit.id.to_string(),
             "title": commit.title,
@@ -74,7 +83,8 @@ pub(super) async fn history(
             "date": date(commit.date),
             "authors": commit.authors.iter().map(|user| json!({ "user": user })).collect::<Vec<_>>(),
         })
-    }).await)
+    }).await;
+    Ok((total.map(|total| [("x-total-count", total)]), reply).into_response())
 }
 
 #[derive(Deserialize)]

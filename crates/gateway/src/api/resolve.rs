@@ -6,27 +6,28 @@
 //! would take a partial file of any version to the signed URL, where nothing is known of its path.
 //! Some releases of `huggingface_hub` get that URL in a reply which they do not follow.
 
-use axum::extract::State;
+use axum::extract::{MatchedPath, State};
 use axum::http::header::RANGE;
 use axum::http::{HeaderMap, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use tessera_hub::Resolved;
 
 use super::jar::set_cookies;
+use super::raw;
 use super::resume::{Asked, Verdict};
 use super::xet_headers::withholds_xet;
 use crate::Shared;
 use crate::bridge::{self, Steerable};
 use crate::client::Client;
-use crate::releases::Quirk;
 use crate::error::Result;
+use crate::releases::Quirk;
 use crate::request::{BaseUrl, Path, Reader, Target};
 
 pub(super) async fn resolve(
     State(gateway): State<Shared>,
     reader: Reader,
     base: BaseUrl,
-    target: Target,
+    (route, target): (MatchedPath, Target),
     steerable: Steerable,
     method: Method,
     mut headers: HeaderMap,
@@ -35,6 +36,9 @@ pub(super) async fn resolve(
     let hub = &gateway.hub;
     let resolve = |caller| async move { hub.resolve(&caller, name, revision, path).await };
     let (mut resolved, caller) = reader.read(hub, resolve).await?;
+    if let Some(sha256) = resolved.file.lfs.filter(|_| route.as_str().ends_with(raw::ROUTE)) {
+        return raw::pointer(&method, &headers, sha256, &resolved.file);
+    }
     if method == Method::HEAD && withholds_xet(&headers, &target, resolved.commit, &resolved.file) {
         resolved.file.xet_hash = None;
     }

@@ -19,8 +19,8 @@ use super::forgetful::LastHead;
 use super::jar::{Jar, Note, set_cookies};
 use crate::bridge::Extent;
 use crate::client::Client;
-use crate::releases::Quirk;
 use crate::error::{Error, Result};
+use crate::releases::Quirk;
 use crate::request::Target;
 
 /// A branch is unlikely to be named after so many digits of its own commit.
@@ -90,10 +90,11 @@ impl Asked<'_> {
         if named == Some(false) || was_overtaken {
             // The GET may be by `HfFileSystem`, which has nothing to do with that HEAD, and is served
             // when it asks again without the cookie. A download must not ask again.
-            let status = match extent == Extent::Start && Quirk::OnlyStreamsRetry.applies(self.headers) {
-                true => StatusCode::SERVICE_UNAVAILABLE,
-                false => StatusCode::PRECONDITION_FAILED,
-            };
+            let status =
+                match extent == Extent::Start && Quirk::OnlyStreamsRetry.applies(self.headers) {
+                    true => StatusCode::SERVICE_UNAVAILABLE,
+                    false => StatusCode::PRECONDITION_FAILED,
+                };
             let refusal =
                 Error::new(status, "this file has been overwritten: run the download again");
             Box::pin(last_head.forget()).await;

@@ -77,5 +77,6 @@ impl<'a> SeenHead<'a> {
 /// A commit of copies announces nothing, but asks about its paths first. This cookie keeps it from
 /// being taken for a retry that has lost its own.
 pub(super) fn first_cookie(request: &HeaderMap) -> Option<String> {
-    (Quirk::RetriesCommits.applies(request) && !request.contains_key(COOKIE)).then(|| FIRST_COOKIE.to_owned())
+    (Quirk::RetriesCommits.applies(request) && !request.contains_key(COOKIE))
+        .then(|| FIRST_COOKIE.to_owned())
 }

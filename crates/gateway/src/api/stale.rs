@@ -22,8 +22,8 @@ use tokio_util::sync::CancellationToken;
 
 use super::late::LateAnswers;
 use crate::client::Client;
-use crate::releases::Quirk;
 use crate::error::{Error, Unexplained};
+use crate::releases::Quirk;
 
 /// Goes before the path of a HEAD that is sent again. Old releases drop a redirect's query.
 pub(super) const AGAIN: &str = "/~/{round}";

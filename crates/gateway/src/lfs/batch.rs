@@ -14,9 +14,9 @@ use tessera_hub::{Error as HubError, Hub, Object, RepositoryName, hold};
 
 use crate::Shared;
 use crate::body::JsonBody;
-use crate::releases::Quirk;
 use crate::error::{Error, Result};
 use crate::limits::try_charge;
+use crate::releases::Quirk;
 use crate::request::{BaseUrl, Reader, Target, shown_token};
 
 const MAX_OBJECTS: usize = 4096;
@@ -60,7 +60,8 @@ pub(super) async fn batch(
     let answering = async {
         let mut reader = Reader::of(&gateway.hub, token).await?;
         let JsonBody(batch) = JsonBody::<Batch>::from_request(request, &gateway).await?;
-        if batch.hash_algo.as_deref().is_some_and(|algorithm| !matches!(algorithm, "sha256" | "")) {
+        // `@huggingface/hub` writes `sha_256`.
+        if !matches!(batch.hash_algo.as_deref(), None | Some("sha256" | "sha_256" | "")) {
             return Err(Error::new(StatusCode::CONFLICT, "`hash_algo` must be sha256"));
         }
         if batch.objects.len() > MAX_OBJECTS {

@@ -403,6 +403,13 @@ impl<'a> There<'a> {
         Ok(Page { items: commits.into_iter().take(limit).map(entry).collect(), next })
     }
 
+    /// This reads the whole history, since the legacy hub need not state its length.
+    pub(crate) async fn count_commits(self, commit: CommitId) -> Result<u64> {
+        let (legacy, credential, name) = (self.legacy(), &self.credential, &self.repository.name);
+        let commits = all_commits(legacy, credential, name, commit, 0, 1000);
+        Ok(commits.try_fold(0, |count, _| std::future::ready(Ok(count + 1))).await?)
+    }
+
     /// A file with no root is given no Xet hash here, so that its client resolves it first.
     ///
     /// Without `commit` there may be no folders, nor inline files if the repository has had a purge.
@@ -463,6 +470,7 @@ pub(super) fn summarise(theirs: legacy::Repository) -> Summary {
         incarnation: id,
         private,
         gated: Some(gated),
+        disabled: None,
         created_at: created,
         commit,
         modified_at: modified,

@@ -1,9 +1,11 @@
 //! Unmodified clients against every shape in which Tessera runs.
 
 mod caching;
+mod cards;
 mod deduplication;
 mod errors;
 mod matrix;
+mod npm;
 mod operations;
 mod overwrites;
 mod repeats;
@@ -41,6 +43,8 @@ scenarios![
     matrix::whatever_one_client_writes_every_other_reads,
     matrix::a_file_of_several_packs_passes_between_the_protocols,
     operations::every_repository_operation_works_through_python,
+    npm::the_javascript_client_gets_right_answers,
+    cards::tags_are_those_of_the_card,
     deduplication::each_kind_of_client_deduplicates_against_the_other,
     deduplication::a_copy_in_another_repository_is_stored_once,
     repeats::a_replaced_folder_keeps_its_unchanged_files,

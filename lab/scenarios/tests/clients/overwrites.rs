@@ -306,7 +306,10 @@ async fn move_to_another_gateway(meanwhile: &str) -> Result<()> {
     let (user, model) = with_first_version_of(&on, LONG).await?;
     let client = RealClient::new(Kind::PythonWithoutXet(XET_1_2), &user)?;
     let program = format!("{PRELUDE}{MOVE}meanwhile = {meanwhile}\n{OVERTAKEN_DOWNLOAD}");
-    client.python(&program, json!({ "id": model.id(), "size": LONG, "other": other.url })).await.map(drop)
+    client
+        .python(&program, json!({ "id": model.id(), "size": LONG, "other": other.url }))
+        .await
+        .map(drop)
 }
 
 #[tokio::test]

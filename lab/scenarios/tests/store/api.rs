@@ -157,6 +157,6 @@ async fn a_repository_is_said_to_have_no_tags_only_while_it_has_no_card() -> Res
     let scene = Scene::start().await?;
     assert_eq!(scene.model.info("main").await?["tags"], json!([]));
     scene.model.commit("main", &[Edit::Inline("README.md", b"---\ntags: [keep]\n---\n")]).await?;
-    assert_eq!(scene.model.info("main").await?["tags"], Value::Null);
+    assert_eq!(scene.model.info("main").await?["tags"], json!(["keep"]));
     Ok(())
 }

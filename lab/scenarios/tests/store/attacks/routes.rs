@@ -34,6 +34,7 @@ fn routes(id: &str, Pointer { sha256, size }: &Pointer) -> [Vec<(Method, String,
     let mut reads = Vec::from(gets.map(|route| (Method::GET, api(route), Value::Null)));
     reads.extend([
         (Method::GET, format!("/{id}/resolve/main/secret"), Value::Null),
+        (Method::GET, format!("/{id}/raw/main/secret"), Value::Null),
         (Method::GET, format!("/{id}/resolve/main/absent"), Value::Null),
         (Method::POST, api("/paths-info/main"), json!({ "paths": ["secret"] })),
         (Method::POST, api("/duplicate"), json!({ "repository": "mallory/fork" })),

@@ -1,0 +1,126 @@
+//! A repository's `tags`, which come from the YAML at the top of its card, `README.md`.
+
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use serde::Deserialize;
+use serde_json::Value;
+use serde_saphyr::DuplicateKeyPolicy;
+use tessera_catalog::BlobId;
+use tessera_hub::{Caller, Error as HubError, Hub, Info};
+use tessera_runtime::{charge, compute};
+use tokio::time::timeout;
+
+const CARD: &str = "README.md";
+/// Only so much of a card is read.
+const READ_BYTES: u64 = 1 << 20;
+const CACHE_BYTES: u64 = 16 << 20;
+/// Every snapshot begins with a description, and may not want the card at all.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// A repository's `_id`, and its card.
+type Key = (String, BlobId);
+
+/// The tags of the cards that have been read lately.
+pub(crate) struct Cards(Cache<Key, Vec<String>, ByBytes>);
+
+#[derive(Clone)]
+struct ByBytes;
+
+impl Weighter<Key, Vec<String>> for ByBytes {
+    fn weight(&self, _: &Key, tags: &Vec<String>) -> u64 {
+        tags.iter().map(|tag| (size_of::<String>() + tag.len()) as u64).sum::<u64>() + 128
+    }
+}
+
+impl Cards {
+    pub(crate) fn new() -> Self {
+        Self(Cache::with_weighter(10_000, CACHE_BYTES, ByBytes))
+    }
+
+    /// The tags of a repository whose files are in `info`. `None` if its card cannot be read now.
+    pub(super) async fn tags(
+        &self,
+        hub: &Hub,
+        caller: &Caller,
+        info: &Info,
+    ) -> Option<Vec<String>> {
+        let Info { summary, files } = info;
+        let card = files.iter().find(|(path, _)| path == CARD);
+        let Some(((_, card), commit)) = card.zip(summary.commit) else { return Some(Vec::new()) };
+        let read = async {
+            let resolved = hub.resolve(caller, &summary.name, &commit.to_string(), CARD).await?;
+            let ticket = hub.content_ticket(&resolved.ticket)?;
+            let length = ticket.size.min(READ_BYTES);
+            charge(length as usize).await;
+            let bytes = hub.read(&ticket, 0..length).await?.map_ok(Vec::from).try_concat().await?;
+            Ok::<_, HubError>(compute(move || tags_in(&String::from_utf8_lossy(&bytes))).await)
+        };
+        let key = (summary.incarnation.clone(), card.blob);
+        timeout(PATIENCE, self.0.get_or_insert_async(&key, Box::pin(read))).await.ok()?.ok()
+    }
+}
+
+/// Each field is one word or a list of them.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Metadata {
+    library_name: Value,
+    tags: Value,
+    pipeline_tag: Value,
+    license: Value,
+}
+
+/// A card without valid YAML has none.
+fn tags_in(card: &str) -> Vec<String> {
+    let mut lines = card.trim_start_matches('\u{feff}').trim_start().lines();
+    let is_fence = |line: &str| line.trim_end() == "---";
+    if !lines.next().is_some_and(is_fence) {
+        return Vec::new();
+    }
+    let yaml = Vec::from_iter(lines.take_while(|line| !is_fence(line))).join("\n");
+    let options = serde_saphyr::options! { strict_booleans: true, duplicate_keys: DuplicateKeyPolicy::LastWins };
+    let Metadata { library_name, tags, pipeline_tag, license } =
+        serde_saphyr::from_str_with_options(&yaml, options).unwrap_or_default();
+    let plain = [library_name, tags, pipeline_tag].into_iter().flat_map(words);
+    let mut seen = std::collections::HashSet::new();
+    let all = plain.chain(words(license).map(|name| format!("license:{name}")));
+    all.filter(|tag| seen.insert(tag.clone())).collect()
+}
+
+fn words(field: Value) -> impl Iterator<Item = String> {
+    let items = if let Value::Array(items) = field { items } else { vec![field] };
+    items.into_iter().filter_map(|item| match item {
+        Value::String(word) => Some(word),
+        Value::Number(_) | Value::Bool(_) => Some(item.to_string()),
+        _ => None,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::tags_in;
+
+    #[test]
+    fn a_card_is_read_as_people_save_it() {
+        let card = "---\nlicense: mit\ntags:\n- keep # for good\n- 2024\n- no\nlibrary_name: keep\n---\ntags: [a]";
+        for card in [card.to_owned(), format!("\u{feff}\n{card}").replace('\n', "\r\n")] {
+            assert_eq!(tags_in(&card), ["keep", "2024", "no", "license:mit"]);
+        }
+        assert_eq!(tags_in("---\nlicense: a\ntags: keep\nlicense: a\n---"), ["keep", "license:a"]);
+        for card in ["", "tags: [a]", "---\n---", "---\ntags: [\n---", "---\nA title\n---"] {
+            assert!(tags_in(card).is_empty(), "{card}");
+        }
+    }
+
+    #[test]
+    fn deep_or_self_multiplying_yaml_gives_no_tags() {
+        let level = |n: u32| format!("a{}: &a{0} [{}]\n", n + 1, format!("*a{n},").repeat(9));
+        let levels = String::from_iter((0..30).map(level));
+        assert!(tags_in(&format!("---\na0: &a0 x\n{levels}tags: *a30\n---")).is_empty());
+        assert!(tags_in(&format!("---\ntags: {}\n---", "[".repeat(1 << 20))).is_empty());
+        assert!(tags_in(&format!("---\ntags:\n{}\n---", "- ".repeat(1 << 19))).is_empty());
+    }
+}
