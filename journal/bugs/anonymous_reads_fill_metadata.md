@@ -12,6 +12,6 @@ share one record. So a reader can cause a few records for each path of each ref 
 their repository, because a partial file does too.
 
 **Test.** `no_spelling_of_a_commit_leaves_a_record` in `lab/scenarios/tests/clients/overwrites.rs`, and a unit test in
-`gateway/src/api/resume.rs`.
+`gateway/src/compat/resume.rs`.
 
 **Cost.** None.

@@ -8,7 +8,7 @@ a HEAD for it. The stream could then resume, and so join two versions.
 **Cause.** The [cookie that says what a process has been given](library_files_newer_under_older.md) is kept for 40 paths. Where it was missing,
 the HEAD's cookie was taken to speak for a partial file of an earlier run.
 
-**Fix.** A HEAD speaks for nothing once such cookies may have been dropped (`gateway/src/api/resume.rs`). The path's record of downloads decides.
+**Fix.** A HEAD speaks for nothing once such cookies may have been dropped (`gateway/src/compat/resume.rs`). The path's record of downloads decides.
 
 **Test.** `nor_does_it_once_other_paths_have_pushed_the_streams_cookie_out` in `lab/scenarios/tests/clients/overwrites.rs`.
 

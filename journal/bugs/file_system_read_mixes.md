@@ -6,7 +6,7 @@
 
 **Cause.** Each block is a range at the branch's URL, and names no version. Refusing every block of a second version by a cookie also refused a file that was opened anew.
 
-**Fix.** In part (`gateway/src/api/blocks.rs`). A cookie says of which content the process last read a block. A block of other content gets a 412, unless it starts the file, or a listing
+**Fix.** In part (`gateway/src/compat/open_files.rs`). A cookie says of which content the process last read a block. A block of other content gets a 412, unless it starts the file, or a listing
 has shown the process that content since. A file takes its size from a listing, so one that was opened without a new listing still has the older version's size, and cannot be trusted either.
 
 **What remains, and why.** Take a process that reads a block, lists the folder again after an overwrite, and reads the next block. It sends the same requests whether it reads on

@@ -8,7 +8,7 @@ under the old hash and commit. Also, a HEAD by any thread let a stream of an old
 **Cause.** The library ignores the signed URL of a HEAD that has Xet headers, and asks for the path again. We believed that nothing marked
 that GET, although it carries the HEAD's cookie. There was one cookie for all paths, and it said only what had last been named.
 
-**Fix.** Each path has two cookies (`gateway/src/api/jar.rs`). One says what the last HEAD named, and a GET of other content is refused and
+**Fix.** Each path has two cookies (`gateway/src/compat/cookies.rs`). One says what the last HEAD named, and a GET of other content is refused and
 loses that cookie. The other says what the process has been given, and decides whether it may resume. The refused GET may be a stream of
 `HfFileSystem`, so the status is a 503 in the releases where only streams repeat one. We first sent a 503 to all, and 0.36 repeated its
 download. A process keeps the cookies of its last 36 paths, since the library copies all its cookies for each request. A GET that has lost
@@ -23,4 +23,4 @@ path cannot resume there. Not measured.
 
 **A bug of this fix.** Threads that share their cookies each added one, and all dropped the same eight. With 32 threads the header passed
 8 KiB, and a proxy with nginx's limit then refused every request of that process. Each path now drops another eight of the excess, and the
-cookies are shorter. `the_cookies_of_many_threads_fit_in_a_header_that_proxies_allow` in `gateway/src/api/jar.rs` shows it for 64 threads.
+cookies are shorter. `the_cookies_of_many_threads_fit_in_a_header_that_proxies_allow` in `gateway/src/compat/cookies.rs` shows it for 64 threads.

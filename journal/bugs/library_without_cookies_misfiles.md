@@ -8,11 +8,11 @@ the new bytes under the old hash and commit if its GET has lost [the HEAD's cook
 
 **Cause.** Such a GET is the very request with which `HfFileSystem`, or the second thread, must get the newer version.
 
-**Fix.** For the forgetful releases, a HEAD leaves a memo in the metadata of what its token was told of that path (`gateway/src/api/forgetful.rs`). For ten minutes,
+**Fix.** For the forgetful releases, a HEAD leaves a memo in the metadata of what its token was told of that path (`gateway/src/compat/head_memo.rs`). For ten minutes,
 any gateway then refuses once a GET of other content that has no cookies. `HfFileSystem` asks the API first, and is given a cookie there. We had feared that readers could fill the store
 with such notes, so memos have a fixed room: 256 boards of 32 in each partition (`catalog/src/memos.rs`). While the metadata is full, reads go on, and each node keeps its own.
 
-From 1.8 on ([earlier releases need them](xet_holes_are_cached.md)), a HEAD whose cookie names other content is sent no Xet headers, and leaves that cookie alone (`follows_older_head` in `gateway/src/api/resume.rs`). The second thread then
+From 1.8 on ([earlier releases need them](xet_holes_are_cached.md)), a HEAD whose cookie names other content is sent no Xet headers, and leaves that cookie alone (`follows_older_head` in `gateway/src/compat/resume.rs`). The second thread then
 goes on at the signed URL, so a GET that comes back to the path is the first thread's, and is refused. Release 2.9 says in its `Accept` header whether `HF_HUB_DISABLE_XET` is set,
 and is then never sent those headers.
 

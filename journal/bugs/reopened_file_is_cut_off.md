@@ -6,7 +6,7 @@
 
 **Cause.** The library keeps its listing, and reads up to the size in it. A block that starts a file [was always served](file_system_read_mixes.md).
 
-**Fix.** In part (`gateway/src/api/blocks.rs`). The cookie also says how long the file was when the process first read it since a listing. A block that ends just there, in a file that is now longer, gets the 412
+**Fix.** In part (`gateway/src/compat/open_files.rs`). The cookie also says how long the file was when the process first read it since a listing. A block that ends just there, in a file that is now longer, gets the 412
 that names `invalidate_cache`, until a listing shows the new size.
 
 **What remains, and why.** A process that has listed the file and never read it has no such cookie, and its request is the same as that of any reader of a file's start. A cookie for each listed file would not fit in a header.

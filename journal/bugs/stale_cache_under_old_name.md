@@ -7,7 +7,7 @@ returned the version before an acknowledged overwrite.
 
 **Cause.** The guard was around one route's handler. Old names are looked up outside it, and so are refusals for lack of memory.
 
-**Fix.** The guard is around everything that the clients' address serves (`gateway/src/api/stale.rs`). It also covers the statuses 408, 409,
+**Fix.** The guard is around everything that the clients' address serves (`gateway/src/compat/stale_cache.rs`). It also covers the statuses 408, 409,
 413 and 429, which the library takes for leave to use its cache as well.
 
 **Test.** `a_head_is_answered_in_time_while_an_old_name_is_looked_up` in `lab/scenarios/tests/clients/stale.rs`.

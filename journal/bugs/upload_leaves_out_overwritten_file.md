@@ -6,7 +6,7 @@
 
 **Cause.** Preupload told that release what is at each path. It leaves out each file that has the same, and its commit names no parent.
 
-**Fix.** No release after 1.8 is told (`drops_unchanged_files` in `gateway/src/client.rs`). That [already held](replaced_folder_loses_unchanged_file.md) for those before 2.9, and for all before the switch.
+**Fix.** No release after 1.8 is told (`drops_unchanged_files` in `gateway/src/compat/client.rs`). That [already held](replaced_folder_loses_unchanged_file.md) for those before 2.9, and for all before the switch.
 
 **Test.** `a_commit_has_an_unchanged_file_that_was_overwritten_during_its_upload` in `lab/scenarios/tests/clients/repeats.rs`.
 

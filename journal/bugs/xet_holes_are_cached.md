@@ -7,7 +7,7 @@ and got 200 MiB of which at least 160 were zeros. They stayed in the cache under
 
 **Cause.** hf_xet up to 1.2 writes the parts of a file at their offsets, so a partial file has holes. With Xet's headers the library fetches it anew. Without them it goes on from the file's end.
 
-**Fix.** Releases before 1.8, which may run such an hf_xet, are always sent those headers (`may_leave_holes` in `gateway/src/client.rs`).
+**Fix.** Releases before 1.8, which may run such an hf_xet, are always sent those headers (`may_leave_holes` in `gateway/src/compat/client.rs`).
 
 **Test.** `a_process_that_has_the_older_version_does_not_finish_a_file_with_holes` in `lab/scenarios/tests/clients/overwrites.rs`.
 The test of the earlier fix now sends its second HEAD from a new thread. **That is weaker before 1.0,** as a second reader found, since such a thread has no cookies.

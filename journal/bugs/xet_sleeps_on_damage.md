@@ -6,7 +6,7 @@
 
 **Cause.** The fetch got a 500 every time, and a second error that can be retried puts those releases to sleep for hours.
 
-**Fix.** The first fetch fails as before, but first leaves a memo about the file in the metadata (`gateway/src/chunk_api/damage.rs`). For ten minutes, every gateway reads a fetch
+**Fix.** The first fetch fails as before, but first leaves a memo about the file in the metadata (`gateway/src/compat/xet_damage.rs`). For ten minutes, every gateway reads a fetch
 of that file through before it answers. If the bytes are damaged, the fetch is held, and they are read every two seconds. It is served if they come back, and gets a 422 if they are still damaged after 30 s.
 The memo then says so, and later fetches that find damage in that file are refused without a wait.
 

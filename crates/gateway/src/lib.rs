@@ -6,18 +6,18 @@
 //! | `lfs/` | Git LFS: batches, and whole-file uploads to signed URLs |
 //! | `bridge/` | whole files and byte ranges, rebuilt from chunks |
 //! | `chunk_api/` | Xet: tokens, deduplication, packs, shards and reconstructions |
+//! | `compat/` | workarounds for particular clients, which the routes call |
 
 mod api;
 mod audit;
 mod body;
 mod bridge;
 mod chunk_api;
-mod client;
+mod compat;
 mod cross_site;
 mod error;
 mod lfs;
 mod limits;
-mod releases;
 mod renamed;
 mod request;
 
@@ -33,10 +33,10 @@ use tessera_admission::Admission;
 use tessera_hub::Hub;
 use tessera_peers::Steering;
 
-use crate::api::forgetful::lacks_cookies;
-use crate::api::jar::FIRST_COOKIE;
-use crate::api::stale;
-pub use crate::api::stale::{Closing, guard_caches};
+use crate::compat::cookies::FIRST_COOKIE;
+use crate::compat::head_memo::lacks_cookies;
+use crate::compat::stale_cache;
+pub use crate::compat::stale_cache::{Closing, guard_caches};
 use crate::error::Error;
 use crate::limits::Limits;
 pub use crate::request::shown_token;
@@ -111,10 +111,13 @@ async fn around_routes(
     let answer = |request| async move {
         renamed::redirect(state, route, request, next).await.into_response()
     };
-    let is_last_round = stale::is_last_round(&request);
+    let is_last_round = stale_cache::is_last_round(&request);
     let answer = gateway.limits.apply(request, answer);
-    let mut response =
-        if is_last_round { Box::pin(stale::in_last_round(answer)).await } else { answer.await };
+    let mut response = if is_last_round {
+        Box::pin(stale_cache::in_last_round(answer)).await
+    } else {
+        answer.await
+    };
     if needs_cookie {
         response.headers_mut().append(SET_COOKIE, HeaderValue::from_static(FIRST_COOKIE));
     }

@@ -9,16 +9,16 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tessera_hub::{Caller, Error as HubError, Hub, RepositoryName, hold};
 
-use super::blocks::after_listing;
-use super::jar::set_cookies;
 use super::json::{EntryJson, RepositoryJson, Sibling, date};
 use super::paging::Paging;
-use super::retries::first_cookie;
 use crate::Shared;
 use crate::body::{Small, parse_json};
+use crate::compat::commit_retries::first_cookie;
+use crate::compat::cookies::set_cookies;
+use crate::compat::open_files::after_listing;
+use crate::compat::releases::Quirk;
 use crate::error::{Error, Result};
 use crate::limits::{json_reply, try_charge};
-use crate::releases::Quirk;
 use crate::request::{Asking, Query, Reader, Target};
 
 const MAX_PATHS: usize = 10_000;

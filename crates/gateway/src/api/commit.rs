@@ -13,15 +13,15 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tessera_hub::{Access, Announced, Caller, Draft, EarlierTry, Effect, hold};
 
-use super::jar::set_cookies;
 use super::lines::{Line, Lines};
-use super::retries::SeenHead;
 use super::unattended::finish_commit;
 use crate::body::{Incoming, JsonBody};
-use crate::client::is_our_client;
+use crate::compat::client::is_our_client;
+use crate::compat::commit_retries::SeenHead;
+use crate::compat::cookies::set_cookies;
+use crate::compat::releases::Quirk;
 use crate::error::{Error, Result};
 use crate::limits::try_charge;
-use crate::releases::Quirk;
 use crate::request::{Asking, BaseUrl, Query, Target};
 use crate::{Gateway, Shared};
 

@@ -1,14 +1,10 @@
 //! The Hub API, as `huggingface_hub` uses it. `docs/protocols.md` lists the routes.
 
-mod blocks;
 mod browse;
 mod card;
 mod commit;
-pub(crate) mod forgetful;
 mod identity;
-pub(crate) mod jar;
 mod json;
-mod late;
 mod lines;
 mod listing;
 mod objects;
@@ -17,13 +13,8 @@ mod raw;
 mod refs;
 mod repositories;
 mod resolve;
-mod resume;
-mod retries;
-mod slot;
-pub(crate) mod stale;
 mod unattended;
 mod unknown;
-mod xet_headers;
 
 use axum::Router;
 use axum::routing::{delete, get, post, put};
@@ -31,6 +22,7 @@ use tessera_hub::Kind;
 
 pub(crate) use self::card::Cards;
 use crate::Shared;
+use crate::compat::stale_cache;
 use crate::request::{api_paths, web_paths};
 
 pub(crate) fn routes() -> Router<Shared> {
@@ -44,7 +36,10 @@ pub(crate) fn routes() -> Router<Shared> {
         .route("/api/models", get(listing::list).layer(axum::Extension(Kind::Model)))
         .route("/api/datasets", get(listing::list).layer(axum::Extension(Kind::Dataset)));
     for (paths, handler) in [
-        (file_paths.clone().map(|path| format!("{}{path}", stale::AGAIN)), file.clone()),
+        (
+            file_paths.clone().map(|path| format!("{}{path}", stale_cache::ROUND_PREFIX)),
+            file.clone(),
+        ),
         (file_paths, file.clone()),
         (web_paths(raw::ROUTE), file),
         (api_paths(""), get(browse::info)),

@@ -1,7 +1,7 @@
 //! `resolve`: from a path to a URL that names the content.
 //!
 //! Invariant (fresh): HEAD and GET alike are redirected, inline files too. A client that resumes or
-//! fetches ranges does so at the signed URL, and so can never mix two versions. `resume.rs` deals
+//! fetches ranges does so at the signed URL, and so can never mix two versions. `compat/resume.rs` deals
 //! with the clients that come back here instead. wget's HEAD is answered in place, since wget
 //! would take a partial file of any version to the signed URL, where nothing is known of its path.
 //! Some releases of `huggingface_hub` get that URL in a reply which they do not follow.
@@ -12,15 +12,15 @@ use axum::http::{HeaderMap, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use tessera_hub::Resolved;
 
-use super::jar::set_cookies;
 use super::raw;
-use super::resume::{Asked, Verdict};
-use super::xet_headers::withholds_xet;
 use crate::Shared;
 use crate::bridge::{self, Steerable};
-use crate::client::Client;
+use crate::compat::client::Client;
+use crate::compat::cookies::set_cookies;
+use crate::compat::releases::Quirk;
+use crate::compat::resume::{ResolveRequest, Verdict};
+use crate::compat::xet_headers::withholds_xet;
 use crate::error::Result;
-use crate::releases::Quirk;
 use crate::request::{BaseUrl, Path, Reader, Target};
 
 pub(super) async fn resolve(
@@ -44,7 +44,7 @@ pub(super) async fn resolve(
     }
     let etag = format!("\"{}\"", resolved.file.etag());
     bridge::refuse_other_version(&headers, &etag, resolved.file.size)?;
-    let asked = Asked {
+    let request = ResolveRequest {
         hub,
         caller: &caller,
         method: &method,
@@ -52,7 +52,7 @@ pub(super) async fn resolve(
         target: &target,
         resolved: &resolved,
     };
-    let cookies = match asked.judge().await? {
+    let cookies = match request.check().await? {
         Verdict::Serve { cookies } => set_cookies(cookies),
         Verdict::Refuse(refusal) => return Ok(refusal),
     };

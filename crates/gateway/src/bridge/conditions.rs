@@ -5,7 +5,7 @@ use axum::http::{HeaderMap, StatusCode};
 use tessera_hub::{ContentTicket, Hub};
 
 use super::{Extent, Wanted};
-use crate::client::Client;
+use crate::compat::client::Client;
 use crate::error::{Error, Result};
 
 /// Refuses a request that is meant for another version than the one with this quoted `etag`.

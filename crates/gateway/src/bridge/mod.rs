@@ -37,7 +37,7 @@ pub(crate) use self::body::{Source, respond};
 pub(crate) use self::conditions::refuse_other_version;
 pub(crate) use self::range::{Extent, Wanted, content_range, unsatisfiable};
 pub(crate) use self::steer::{Served, Steerable};
-use crate::client::Client;
+use crate::compat::client::Client;
 use crate::error::{Error, Result};
 use crate::request::Path;
 use crate::{Gateway, Shared};

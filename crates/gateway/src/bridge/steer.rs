@@ -21,7 +21,7 @@ use tessera_store::Form;
 use super::admit::admit;
 use super::{Source, frames};
 use crate::Gateway;
-use crate::client::Client;
+use crate::compat::client::Client;
 use crate::error::Result;
 
 /// A repository's files have homes for each part of this size. Successive checkpoints keep a tensor

@@ -11,13 +11,13 @@ use tessera_store::Form;
 use tessera_xet::reconstruction::{FetchV1, Term, V1, V2};
 
 use super::Named;
-use super::damage::Fetch;
 use super::framing::Segment;
 use super::pass::Shown;
 use crate::Shared;
 use crate::bridge::{
     Served, Steerable, Wanted, content_range, mark_for, part_marked_in, respond, unsatisfiable,
 };
+use crate::compat::xet_damage::Fetch;
 use crate::error::{Error, Result};
 use crate::limits::try_charge;
 use crate::request::{BaseUrl, Path, Query};

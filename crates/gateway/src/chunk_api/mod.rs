@@ -3,7 +3,6 @@
 //! Two retryable errors in a row put some of these clients to sleep for hours. So requests are
 //! held while an engine is away, and a refusal that would be repeated is never marked retryable.
 
-mod damage;
 mod download;
 mod framing;
 mod pass;

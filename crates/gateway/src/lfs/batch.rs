@@ -14,9 +14,9 @@ use tessera_hub::{Error as HubError, Hub, Object, RepositoryName, hold};
 
 use crate::Shared;
 use crate::body::JsonBody;
+use crate::compat::releases::Quirk;
 use crate::error::{Error, Result};
 use crate::limits::try_charge;
-use crate::releases::Quirk;
 use crate::request::{BaseUrl, Reader, Target, shown_token};
 
 const MAX_OBJECTS: usize = 4096;

@@ -4,7 +4,7 @@
 
 use axum::http::HeaderMap;
 
-use super::jar::{cookies_in, expired, shorten};
+use super::cookies::{cookies_in, expired, short_hash};
 
 /// The cookie of one place. It is written `NAME=PLACE.TEXT`.
 pub(super) struct Slot {
@@ -15,7 +15,7 @@ pub(super) struct Slot {
 impl Slot {
     /// There are 16 slots for each `prefix`.
     pub(super) fn new(prefix: &str, place: &str) -> Self {
-        let place = shorten(place);
+        let place = short_hash(place);
         Self { name: format!("{prefix}{}", &place[..1]), place }
     }
 

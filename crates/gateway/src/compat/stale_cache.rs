@@ -1,11 +1,11 @@
 //! Keeps `huggingface_hub` from falling back on an older file in its cache.
 //!
 //! Invariant (fresh): when it asks what a revision means, it meets neither ten seconds of silence
-//! nor a server's error, for it takes both as leave to use what it has. `journal/stale-caches.md`
+//! nor a server's error, since after either it returns its cached file. `journal/stale-caches.md`
 //! shows what each release does with each answer. No other client is treated this way.
 //!
-//! The guard goes around all else that a node does, so that no delay or refusal can pass it by, and
-//! so that failures are counted before they are disguised.
+//! This is the outermost layer, so that it sees every delay and refusal, and so that the metrics
+//! count a failure before its status is rewritten.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,20 +20,20 @@ use tessera_runtime::ErrorKind;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::late::LateAnswers;
-use crate::client::Client;
+use super::client::Client;
+use super::late_answers::LateAnswers;
+use super::releases::Quirk;
 use crate::error::{Error, Unexplained};
-use crate::releases::Quirk;
 
 /// Goes before the path of a HEAD that is sent again. Old releases drop a redirect's query.
-pub(super) const AGAIN: &str = "/~/{round}";
+pub(crate) const ROUND_PREFIX: &str = "/~/{round}";
 const ROUND: Duration = Duration::from_secs(7);
 /// Two minutes in all, like any other hold. The newest release follows 20 redirects.
 const LAST_ROUND: u8 = 16;
 /// The gateway gives up just before the guard would, so that the failure is counted.
 const LAST_TRY: Duration = Duration::from_millis(6500);
 /// Parsing it raises an error that no release catches.
-const NOWHERE: &str = "http://[";
+const INVALID_URL: &str = "http://[";
 
 /// In a request's extensions. It is cancelled just before the request's connection is closed to make
 /// room, and an answer that is then ready at once is still sent.
@@ -49,13 +49,13 @@ pub fn guard_caches(router: Router, public_url: Option<&str>) -> Router {
         .layer(from_fn(fail_before_closing))
 }
 
-/// The client takes a closed connection as it takes silence. It is not sent on to the next round,
+/// The client also uses its cache if its connection is closed. It is not sent on to the next round,
 /// because a round's number must prove how long ago its download began.
 async fn fail_before_closing(request: Request, next: Next) -> Response {
     let (spoil, closing): (fn(Response) -> Response, _) =
-        match (Question::of(&request), request.extensions().get::<Closing>()) {
-            (Some(Question::File { .. }), Some(closing)) => (spoil_file, closing.0.clone()),
-            (Some(Question::Snapshot), Some(closing)) => (spoil_snapshot, closing.0.clone()),
+        match (Lookup::of(&request), request.extensions().get::<Closing>()) {
+            (Some(Lookup::File { .. }), Some(closing)) => (force_file_error, closing.0.clone()),
+            (Some(Lookup::Snapshot), Some(closing)) => (force_snapshot_error, closing.0.clone()),
             _ => return next.run(request).await,
         };
     let answer = closing.run_until_cancelled(next.run(request)).await;
@@ -68,8 +68,8 @@ struct Guard {
 }
 
 async fn guard(State(guard): State<Arc<Guard>>, request: Request, next: Next) -> Response {
-    match Question::of(&request) {
-        Some(Question::File { round, path }) => {
+    match Lookup::of(&request) {
+        Some(Lookup::File { round, path }) => {
             let again = format!("{}/~/{}/{path}", guard.root, round.saturating_add(1));
             // Nothing shows a later round that the answer to a first one is fresh enough.
             let key = (round > 0).then(|| LateAnswers::key(path, request.headers()));
@@ -79,12 +79,12 @@ async fn guard(State(guard): State<Arc<Guard>>, request: Request, next: Next) ->
             let (began, mut answer) = (Instant::now(), Box::pin(next.run(request)));
             tokio::select! {
                 biased;
-                response = &mut answer => return spoil_file(response),
+                response = &mut answer => return force_file_error(response),
                 Some(response) = earlier => return response,
                 () = sleep(ROUND) => {}
             }
             if round >= LAST_ROUND {
-                return spoil_file(unknown_version());
+                return force_file_error(unknown_version());
             }
             // It may also be about to break a seal, which the next round would wait for anew.
             let rest = async { timeout(ROUND, answer).await.ok().filter(|it| !is_failure(it)) };
@@ -97,14 +97,14 @@ async fn guard(State(guard): State<Arc<Guard>>, request: Request, next: Next) ->
             let headers = [(LOCATION, again), (CONNECTION, "close".into())];
             (StatusCode::TEMPORARY_REDIRECT, headers).into_response()
         }
-        Some(Question::Snapshot) => spoil_snapshot(next.run(request).await),
+        Some(Lookup::Snapshot) => force_snapshot_error(next.run(request).await),
         None => next.run(request).await,
     }
 }
 
 /// Whether the guard would turn silence on this request into a failure.
 pub(crate) fn is_last_round(request: &Request) -> bool {
-    matches!(Question::of(request), Some(Question::File { round: LAST_ROUND.., .. }))
+    matches!(Lookup::of(request), Some(Lookup::File { round: LAST_ROUND.., .. }))
 }
 
 /// Bounds the answer to such a request.
@@ -112,16 +112,16 @@ pub(crate) async fn in_last_round(answer: impl Future<Output = Response>) -> Res
     timeout(LAST_TRY, answer).await.unwrap_or_else(|_| unknown_version())
 }
 
-/// The requests whose failure makes the client use what it has.
-enum Question<'a> {
-    /// The HEAD of a download. Its `path` has neither [`AGAIN`] nor a first `/`.
+/// The requests whose failure makes the client use its cache.
+enum Lookup<'a> {
+    /// The HEAD of a download. Its `path` has neither [`ROUND_PREFIX`] nor a first `/`.
     File { round: u8, path: &'a str },
     /// One of the listings with which `snapshot_download` and `resolve_revision` begin.
     /// They have no time limit.
     Snapshot,
 }
 
-impl<'a> Question<'a> {
+impl<'a> Lookup<'a> {
     fn of(request: &'a Request) -> Option<Self> {
         Client::of(request.headers()).filter(|client| *client == Client::Library)?;
         let path = request.uri().path().strip_prefix('/')?;
@@ -155,16 +155,16 @@ fn is_failure(response: &Response) -> bool {
 
 /// Turns a failure into a redirect that cannot be followed. The only errors that the client does not
 /// swallow say that something is absent, which would be another wrong answer.
-fn spoil_file(mut response: Response) -> Response {
+fn force_file_error(mut response: Response) -> Response {
     if is_failure(&response) {
         *response.status_mut() = StatusCode::TEMPORARY_REDIRECT;
-        response.headers_mut().insert(LOCATION, HeaderValue::from_static(NOWHERE));
+        response.headers_mut().insert(LOCATION, HeaderValue::from_static(INVALID_URL));
     }
     response
 }
 
-/// The client then fails to parse the body, where an error in JSON would pass for a listing.
-fn spoil_snapshot(response: Response) -> Response {
+/// Gives a failure a body that cannot be parsed, since an error in JSON would pass for a listing.
+fn force_snapshot_error(response: Response) -> Response {
     if !is_failure(&response) {
         return response;
     }

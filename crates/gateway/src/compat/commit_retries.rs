@@ -8,9 +8,9 @@ use axum::http::header::COOKIE;
 use tessera_catalog::CommitId;
 use tessera_hub::EarlierTry;
 
-use super::jar::FIRST_COOKIE;
-use super::slot::Slot;
-use crate::releases::Quirk;
+use super::cookie_slot::Slot;
+use super::cookies::FIRST_COOKIE;
+use super::releases::Quirk;
 use crate::request::Target;
 
 /// The library announces a folder in lists of this length, while it commits the earlier ones.
@@ -22,19 +22,19 @@ const DIGITS: usize = 10;
 const MORE_TO_COME: &str = "+";
 
 /// What one process has seen of one branch.
-pub(super) struct SeenHead<'a> {
+pub(crate) struct SeenHead<'a> {
     request: &'a HeaderMap,
     slot: Slot,
 }
 
 impl<'a> SeenHead<'a> {
     /// `None` unless the request is from a release that sends commits again.
-    pub(super) fn of(request: &'a HeaderMap, target: &Target) -> Option<Self> {
+    pub(crate) fn of(request: &'a HeaderMap, target: &Target) -> Option<Self> {
         let slot = || Slot::new("th", &format!("{}\0{}", target.name, target.revision));
         Quirk::RetriesCommits.applies(request).then(|| Self { request, slot: slot() })
     }
 
-    pub(super) fn earlier_try(&self) -> EarlierTry {
+    pub(crate) fn earlier_try(&self) -> EarlierTry {
         match self.slot.read(self.request) {
             Some(text) => EarlierTry::After(text.trim_end_matches(MORE_TO_COME).to_owned()),
             None if self.request.contains_key(COOKIE) => EarlierTry::Nowhere,
@@ -44,7 +44,7 @@ impl<'a> SeenHead<'a> {
     }
 
     /// The cookie for a list of `files` that is announced while the branch is at `head`.
-    pub(super) fn after_list(&self, head: Option<CommitId>, files: usize) -> Option<String> {
+    pub(crate) fn after_list(&self, head: Option<CommitId>, files: usize) -> Option<String> {
         let is_full = files == FILES_IN_A_FULL_LIST;
         match self.in_the_same_upload() {
             // A commit of an earlier list may be between two tries, and be the head by now.
@@ -54,13 +54,13 @@ impl<'a> SeenHead<'a> {
     }
 
     /// The cookie for a process that is told of `commit` in reply to its own.
-    pub(super) fn after_commit(&self, commit: CommitId) -> String {
+    pub(crate) fn after_commit(&self, commit: CommitId) -> String {
         self.write(Some(commit), self.in_the_same_upload().is_some())
     }
 
-    /// The cookie for a process whose commit is refused as a repeat of `earlier`. Once it has
-    /// given up, whatever it sends next is meant.
-    pub(super) fn after_refusal(&self, earlier: CommitId, additions: usize) -> Option<String> {
+    /// The cookie for a process whose commit is refused as a repeat of `earlier`. After its last
+    /// automatic retry, its next commit counts as a new one.
+    pub(crate) fn after_refusal(&self, earlier: CommitId, additions: usize) -> Option<String> {
         (additions <= FILES_IN_A_FINAL_TRY).then(|| self.write(Some(earlier), false))
     }
 
@@ -76,7 +76,7 @@ impl<'a> SeenHead<'a> {
 
 /// A commit of copies announces nothing, but asks about its paths first. This cookie keeps it from
 /// being taken for a retry that has lost its own.
-pub(super) fn first_cookie(request: &HeaderMap) -> Option<String> {
+pub(crate) fn first_cookie(request: &HeaderMap) -> Option<String> {
     (Quirk::RetriesCommits.applies(request) && !request.contains_key(COOKIE))
         .then(|| FIRST_COOKIE.to_owned())
 }

@@ -1,4 +1,4 @@
-//! Keeps damage from putting hf_xet to sleep, as a second error that it would retry does.
+//! Makes hf_xet fail on a damaged file. After two retryable errors, old releases sleep for hours.
 //!
 //! The first fetch that meets damage leaves a memo for all gateways, and then fails like any other
 //! read. Its retry is held while the bytes are tried again, since a cell that has failed a few reads
@@ -24,12 +24,12 @@ const PAUSE: Duration = Duration::from_secs(2);
 
 /// What the memo says once a fetch has met damage in a file.
 const SEEN: u64 = 1;
-/// What it says once that has outlasted one fetch's patience, so that no other need wait.
+/// What it says once the damage has lasted for [`PATIENCE`], so that no other need wait.
 const LASTING: u64 = 2;
 
 /// One fetch of a file's bytes.
 #[derive(Clone)]
-pub(super) struct Fetch {
+pub(crate) struct Fetch {
     hub: Hub,
     file: Subject,
 }
@@ -37,7 +37,7 @@ pub(super) struct Fetch {
 impl Fetch {
     /// Lets a fetch go on, unless its file has shown damage lately, and these bytes stay damaged. They
     /// are read through, because damage that shows once a body has begun can only break the connection.
-    pub(super) async fn admit(
+    pub(crate) async fn admit(
         hub: &Hub,
         ticket: &ContentTicket,
         range: Range<u64>,
@@ -68,14 +68,14 @@ impl Fetch {
     }
 
     /// Notes the file, if the fetch could not even begin because of damage.
-    pub(super) async fn note_refusal(&self, error: &Error) {
+    pub(crate) async fn note_refusal(&self, error: &Error) {
         if error.code == Some("Damaged") {
             self.note(SEEN).await;
         }
     }
 
     /// Notes the file, if these bytes end in damage. The client learns of that only afterwards.
-    pub(super) fn watch(self, bytes: Source) -> Source {
+    pub(crate) fn watch(self, bytes: Source) -> Source {
         let note = move |error: HubError| {
             let fetch = self.clone();
             async move {

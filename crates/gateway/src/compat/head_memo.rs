@@ -1,8 +1,9 @@
-//! Stands in for the cookie of a HEAD, for the downloads of `huggingface_hub` that go on without it.
+//! Records in the metadata which content a HEAD named, for a GET that lacks that HEAD's cookie.
 //!
-//! Before 1.0 it throws its cookies away when a connection fails, and hf_transfer never has any.
-//! `HfFileSystem` sends the same GET and must have the newest content, but it asks the API first, and
-//! is given a cookie there. The GET may reach another gateway, so the HEAD leaves a memo.
+//! `huggingface_hub` before 1.0 drops its cookies when a connection fails, and hf_transfer has none.
+//! The GET may reach another gateway, so the record is a memo, which all gateways can read.
+//! `HfFileSystem` sends the same GET and must get the newest content. It is not affected, because it
+//! calls the API first and is given a cookie there.
 
 use axum::http::header::{AUTHORIZATION, COOKIE, RANGE, USER_AGENT};
 use axum::http::{HeaderMap, HeaderValue};
@@ -10,9 +11,9 @@ use tessera_catalog::{Catalog, Subject, Topic};
 use tessera_chunking::Sha256;
 use tessera_hub::hold;
 
+use super::releases::Quirk;
 use crate::bridge::Extent;
 use crate::error::Result;
-use crate::releases::Quirk;
 use crate::request::Target;
 
 /// What the client of one request was last told of its path.
@@ -28,7 +29,7 @@ impl LastHead<'_> {
     }
 
     /// Whether a GET without cookies begins a download whose HEAD named other content.
-    pub(super) async fn was_overtaken(&self, etag: &str) -> Result<bool> {
+    pub(super) async fn named_other_content(&self, etag: &str) -> Result<bool> {
         // hf_transfer asks for one byte, and fetches the rest from wherever that came from.
         let is_probe = self.request.get(RANGE).is_some_and(|range| range == "bytes=0-0");
         let begins = is_probe || Extent::of(self.request) == Extent::Start;
@@ -39,7 +40,7 @@ impl LastHead<'_> {
         Ok(named.is_some_and(|named| named != number_of(etag)))
     }
 
-    /// A HEAD is good for only one refusal, since the GET may have nothing to do with it.
+    /// Erases the memo after one refusal, since the refused GET may be unrelated to that HEAD.
     pub(super) async fn forget(&self) {
         self.set(None).await;
     }
@@ -66,7 +67,7 @@ fn number_of(etag: &str) -> u64 {
     u64::from_le_bytes(*Sha256::of(etag.as_bytes()).0.first_chunk().expect("it is longer"))
 }
 
-/// Whether one of these releases has sent no cookie.
+/// Whether a release that can lose its cookies has sent none.
 pub(crate) fn lacks_cookies(request: &HeaderMap) -> bool {
     !request.contains_key(COOKIE) && Quirk::DownloadsWithoutCookies.applies(request)
 }

@@ -1,4 +1,4 @@
-//! The clients whose habits would get them a wrong answer, if they were served like any other.
+//! Recognises, by `User-Agent`, the clients that need a workaround.
 
 use axum::http::HeaderMap;
 use axum::http::header::USER_AGENT;

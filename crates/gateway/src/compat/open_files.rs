@@ -9,9 +9,9 @@ use axum::http::HeaderMap;
 use axum::http::header::{COOKIE, RANGE};
 use tessera_hub::{FileInfo, Item, TreeEntry};
 
-use super::jar::{cookies_in, shorten};
-use super::slot::Slot;
-use crate::releases::Quirk;
+use super::cookie_slot::Slot;
+use super::cookies::{cookies_in, short_hash};
+use super::releases::Quirk;
 use crate::request::Target;
 
 /// The cookie of a thread that has been sent a listing.
@@ -30,12 +30,12 @@ fn slot(Target { name, revision, .. }: &Target, path: &str) -> Slot {
 }
 
 /// The value of `Set-Cookie` for a block that may be served, or else for one that must be refused.
-pub(super) fn judge_block(
+pub(super) fn check_block(
     get: &HeaderMap,
     target: &Target,
     file: &FileInfo,
 ) -> Result<String, String> {
-    let (slot, content) = (slot(target, &target.path), shorten(&file.etag()));
+    let (slot, content) = (slot(target, &target.path), short_hash(&file.etag()));
     let ((start, end), last) = (bounds(get).unzip(), last_block(&slot, get));
     let may_read_on = |last_end| {
         // A thread that never lists, as in pyarrow's pool, cannot show that the file was opened anew.
@@ -73,7 +73,7 @@ fn is_unlisted_thread(request: &HeaderMap) -> bool {
 }
 
 /// The values of `Set-Cookie` that let a process read the newer versions among these entries.
-pub(super) fn after_listing(
+pub(crate) fn after_listing(
     request: &HeaderMap,
     target: &Target,
     entries: &[TreeEntry],
@@ -83,7 +83,7 @@ pub(super) fn after_listing(
     let erase_older = |TreeEntry { path, item }: &TreeEntry| {
         let (Item::File(file), slot) = (item, slot(target, path)) else { return None };
         let last = last_block(&slot, request)?;
-        (last.content != shorten(&file.etag()) || last.known_size != Some(file.size))
+        (last.content != short_hash(&file.etag()) || last.known_size != Some(file.size))
             .then(|| slot.erase())
     };
     if request.contains_key(COOKIE) {

@@ -14,13 +14,13 @@ use tessera_catalog::{CommitId, Download};
 use tessera_hub::{Caller, Hub, Resolved, hold};
 use tessera_runtime::ErrorKind;
 
-use super::blocks::judge_block;
-use super::forgetful::LastHead;
-use super::jar::{Jar, Note, set_cookies};
+use super::client::Client;
+use super::cookies::{Jar, Note, set_cookies};
+use super::head_memo::LastHead;
+use super::open_files::check_block;
+use super::releases::Quirk;
 use crate::bridge::Extent;
-use crate::client::Client;
 use crate::error::{Error, Result};
-use crate::releases::Quirk;
 use crate::request::Target;
 
 /// A branch is unlikely to be named after so many digits of its own commit.
@@ -29,32 +29,32 @@ const DIGITS_OF_A_COMMIT: usize = 7;
 const FEWEST_DIGITS: usize = 4;
 
 /// One request at `resolve`, and its answer.
-pub(super) struct Asked<'a> {
-    pub(super) hub: &'a Hub,
-    pub(super) caller: &'a Caller,
-    pub(super) method: &'a Method,
-    pub(super) headers: &'a HeaderMap,
-    pub(super) target: &'a Target,
-    pub(super) resolved: &'a Resolved,
+pub(crate) struct ResolveRequest<'a> {
+    pub(crate) hub: &'a Hub,
+    pub(crate) caller: &'a Caller,
+    pub(crate) method: &'a Method,
+    pub(crate) headers: &'a HeaderMap,
+    pub(crate) target: &'a Target,
+    pub(crate) resolved: &'a Resolved,
 }
 
 /// What is to be done with a request.
-pub(super) enum Verdict {
+pub(crate) enum Verdict {
     Serve { cookies: Vec<String> },
     Refuse(Response),
 }
 
-impl Asked<'_> {
-    pub(super) async fn judge(&self) -> Result<Verdict> {
+impl ResolveRequest<'_> {
+    pub(crate) async fn check(&self) -> Result<Verdict> {
         let revision = movable_name(&self.target.revision, self.resolved.commit);
         match Client::of(self.headers).zip(revision) {
-            Some((Client::Library, revision)) => self.judge_library(&revision).await,
+            Some((Client::Library, revision)) => self.check_library(&revision).await,
             Some((tool, revision)) if self.method == Method::GET => {
-                self.judge_tool(tool, &revision).await
+                self.check_tool(tool, &revision).await
             }
             // wget may send no GET, if the file that it has is as long as its HEAD is told.
             Some((Client::Wget, revision)) if Extent::of(self.headers) == Extent::Rest => {
-                match self.judge_tool(Client::Wget, &revision).await {
+                match self.check_tool(Client::Wget, &revision).await {
                     // It waits for the body of a refusal, although a HEAD has none.
                     Err(error) => {
                         Ok(Verdict::Refuse(([(CONNECTION, "close")], error).into_response()))
@@ -68,7 +68,7 @@ impl Asked<'_> {
 
     /// If a HEAD's reply has Xet headers, the library names its file after that reply, and ignores
     /// the signed URL in it. With Xet switched off, it then asks for the path again.
-    async fn judge_library(&self, revision: &str) -> Result<Verdict> {
+    async fn check_library(&self, revision: &str) -> Result<Verdict> {
         let file = &self.resolved.file;
         let jar = Jar::new(self.headers, self.target, &file.etag());
         let (named, given) = (jar.agrees(Note::Named), jar.agrees(Note::Given));
@@ -82,12 +82,12 @@ impl Asked<'_> {
             return Ok(Verdict::Serve { cookies: jar.write(Note::Named, true) });
         }
         let extent = Extent::of(self.headers);
-        let was_overtaken = Box::pin(last_head.was_overtaken(&file.etag())).await?;
-        if extent == Extent::Closed && !was_overtaken {
+        let named_other_content = Box::pin(last_head.named_other_content(&file.etag())).await?;
+        if extent == Extent::Closed && !named_other_content {
             // It is a read of its own, such as a block of `HfFileSystem`.
-            return Ok(self.judge_block());
+            return Ok(self.check_block());
         }
-        if named == Some(false) || was_overtaken {
+        if named == Some(false) || named_other_content {
             // The GET may be by `HfFileSystem`, which has nothing to do with that HEAD, and is served
             // when it asks again without the cookie. A download must not ask again.
             let status =
@@ -101,21 +101,21 @@ impl Asked<'_> {
             let erased = set_cookies([jar.erase(Note::Named)]);
             return Ok(Verdict::Refuse((erased, refusal).into_response()));
         }
-        // A HEAD speaks only for a partial file that an earlier run named after the same content.
-        // What this process was given comes first, since any of its threads may have sent the HEAD.
-        let is_in_doubt = extent == Extent::Rest && !self.names_its_version();
-        let is_vouched_for = named.is_some() && !jar.is_full(Note::Given);
-        let is_unknown = is_in_doubt && given.is_none() && !is_vouched_for;
+        // A matching HEAD shows that a partial file of an earlier run has this content. The cookie of
+        // an earlier GET overrides it, since any thread of the process may have sent that HEAD.
+        let is_unconditional_resume = extent == Extent::Rest && !self.names_its_version();
+        let has_matching_head = named.is_some() && !jar.is_full(Note::Given);
+        let is_unknown = is_unconditional_resume && given.is_none() && !has_matching_head;
         if self.record(revision, "library", is_unknown).await?
-            || is_in_doubt && given == Some(false)
+            || is_unconditional_resume && given == Some(false)
         {
             return Err(may_mix(Client::Library));
         }
         Ok(Verdict::Serve { cookies: jar.write(Note::Given, given != Some(false)) })
     }
 
-    fn judge_block(&self) -> Verdict {
-        match judge_block(self.headers, self.target, &self.resolved.file) {
+    fn check_block(&self) -> Verdict {
+        match check_block(self.headers, self.target, &self.resolved.file) {
             _ if self.names_its_version() => Verdict::Serve { cookies: Vec::new() },
             Ok(cookie) => Verdict::Serve { cookies: vec![cookie] },
             Err(cookie) => {
@@ -128,7 +128,7 @@ impl Asked<'_> {
     }
 
     /// The tools continue each other's files, and files from anywhere else.
-    async fn judge_tool(&self, tool: Client, revision: &str) -> Result<Verdict> {
+    async fn check_tool(&self, tool: Client, revision: &str) -> Result<Verdict> {
         let Self { hub, caller, target: Target { name, path, .. }, resolved, .. } = *self;
         let resumes = match (tool, Extent::of(self.headers)) {
             // aria2 checks the whole against the digest that it is sent.
@@ -136,9 +136,9 @@ impl Asked<'_> {
             (_, Extent::Rest) => true,
             (_, Extent::Closed) => return Ok(Verdict::Serve { cookies: Vec::new() }),
         };
-        let is_in_doubt = resumes && !self.names_its_version();
-        if self.record(revision, "tool", is_in_doubt).await?
-            || is_in_doubt && hub.was_overwritten(caller, name, path, resolved).await?
+        let is_unconditional_resume = resumes && !self.names_its_version();
+        if self.record(revision, "tool", is_unconditional_resume).await?
+            || is_unconditional_resume && hub.was_overwritten(caller, name, path, resolved).await?
         {
             return Err(may_mix(tool));
         }

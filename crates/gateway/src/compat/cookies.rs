@@ -11,7 +11,7 @@ use tessera_chunking::Sha256;
 use crate::request::Target;
 
 /// Of each kind. Threads that ask at the same moment each add one more. With 64 of them, both kinds
-/// and those of `slot.rs` still fit in the 8 KiB that proxies allow a header.
+/// and those of `cookie_slot.rs` still fit in the 8 KiB that proxies allow a header.
 const KEPT_COOKIES: usize = 36;
 /// A reply's headers are limited too.
 const MOST_DROPPED_AT_ONCE: usize = 8;
@@ -56,8 +56,8 @@ struct Cookie<'a> {
 impl<'a> Jar<'a> {
     pub(super) fn new(request: &'a HeaderMap, target: &Target, etag: &str) -> Self {
         let Target { name, revision, path } = target;
-        let place = shorten(&format!("{name}\0{revision}\0{path}"));
-        Self { request, place, content: shorten(etag) }
+        let place = short_hash(&format!("{name}\0{revision}\0{path}"));
+        Self { request, place, content: short_hash(etag) }
     }
 
     /// Whether the note is of the present content, if there is such a note.
@@ -110,11 +110,11 @@ pub(super) fn cookies_in(request: &HeaderMap) -> impl Iterator<Item = &str> {
 }
 
 /// Puts these values of `Set-Cookie` into a reply.
-pub(super) fn set_cookies(cookies: impl IntoIterator<Item = String>) -> impl IntoResponseParts {
+pub(crate) fn set_cookies(cookies: impl IntoIterator<Item = String>) -> impl IntoResponseParts {
     AppendHeaders(cookies.into_iter().map(|cookie| (SET_COOKIE, cookie)))
 }
 
-pub(super) fn shorten(text: &str) -> String {
+pub(super) fn short_hash(text: &str) -> String {
     Sha256::of(text.as_bytes()).to_string()[..DIGITS].to_owned()
 }
 

@@ -1,4 +1,4 @@
-//! Keeps an answer that came too late for one round of a HEAD (`stale.rs`), for a later round.
+//! Keeps an answer that came too late for one round of a HEAD (`stale_cache.rs`), for a later round.
 //!
 //! Otherwise a legacy hub that always takes longer than a round would never answer through a gateway,
 //! although the client would have waited for it.

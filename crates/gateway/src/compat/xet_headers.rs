@@ -11,18 +11,18 @@ use axum::http::header::ACCEPT;
 use tessera_catalog::CommitId;
 use tessera_hub::FileInfo;
 
-use super::jar::{Jar, Note};
+use super::client::Client;
+use super::cookies::{Jar, Note};
+use super::releases::Quirk;
 use super::resume::movable_name;
 use crate::chunk_api::SEGMENT_BYTES;
-use crate::client::Client;
-use crate::releases::Quirk;
 use crate::request::Target;
 
 /// The library refuses to download a larger file without Xet.
 const LARGEST_PLAIN_DOWNLOAD_BYTES: u64 = 50_000_000_000;
 
 /// Whether to leave Xet's headers out of the reply to `head`, which found `file` at `commit`.
-pub(super) fn withholds_xet(
+pub(crate) fn withholds_xet(
     head: &HeaderMap,
     target: &Target,
     commit: CommitId,

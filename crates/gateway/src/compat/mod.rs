@@ -1,0 +1,27 @@
+//! Workarounds for clients that would get a wrong answer, or hang, if they were served like any other.
+//!
+//! | File | Does |
+//! |---|---|
+//! | `client.rs` | recognises a client by its `User-Agent` |
+//! | `releases.rs` | lists which releases of `huggingface_hub` have which quirk |
+//! | `xet_headers.rs` | decides which HEADs are told of Xet |
+//! | `resume.rs` | refuses a download that would mix or misname two versions of a file |
+//! | `head_memo.rs` | records what a HEAD named, for a GET that has lost its cookies |
+//! | `open_files.rs` | refuses a read by `HfFileSystem` that would go on in another version |
+//! | `commit_retries.rs` | tells an automatic retry of a commit from a new upload |
+//! | `cookies.rs`, `cookie_slot.rs` | read and write the cookies that those checks use |
+//! | `stale_cache.rs`, `late_answers.rs` | keep the library from using its cache when we are slow or fail |
+//! | `xet_damage.rs` | makes hf_xet fail on a damaged file, where it would sleep for hours |
+
+pub(crate) mod client;
+pub(crate) mod commit_retries;
+mod cookie_slot;
+pub(crate) mod cookies;
+pub(crate) mod head_memo;
+mod late_answers;
+pub(crate) mod open_files;
+pub(crate) mod releases;
+pub(crate) mod resume;
+pub(crate) mod stale_cache;
+pub(crate) mod xet_damage;
+pub(crate) mod xet_headers;
