@@ -80,7 +80,7 @@ an upload that fails without a fault is no longer excused by a deletion. Neither
 
 What was there already found two things. The first run with faults would not start: a change made for speed crashed both
 programs under the library that makes clocks jump. And one frozen gateway met a race that had been written down
-as "never seen" an hour before ([seed 9611](../docs/faults.md#earlier-commits)). That took 36,000 operations on one machine,
+as "never seen" an hour before ([seed 9611](fault-runs.md#earlier-commits)). That took 36,000 operations on one machine,
 and 955,000 on 30 did not show it: it needs a long pause in the right place, not many requests.
 It was mended, and the whole check was repeated.
 

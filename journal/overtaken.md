@@ -51,7 +51,7 @@ requests. Both of the answers above were among them. Now none does, with the sec
 The design applies a commit anew whenever the refs at the switch do not show it. But they also fail to show one
 that was made, read, and deleted with its branch, all while its gateway was frozen. That one got a 404, and on a
 branch that had been made again it was applied twice. We had found this by reading and written it down as
-too unlikely to mend. [The next torture run](../docs/faults.md#earlier-commits) met it.
+too unlikely to mend. [The next torture run](fault-runs.md#earlier-commits) met it.
 
 Only a deletion takes a commit off a legacy branch, so the gateway now asks the legacy hub. If the branch there
 lacks the commit too, and agrees with what the switch saw, the commit came before the deletion and is acknowledged.

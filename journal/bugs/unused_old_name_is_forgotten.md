@@ -17,7 +17,7 @@ for the other. Asking for every possible name is out of reach, since an owner an
 readers, and writers, to the wrong repository.
 
 What can be known is kept: every old name that was used through a gateway, or that had a record here. `verify` says that the others will be
-lost, and [the guide](../../docs/migration.md#old-names) says how to add a list of them from the hub's own database.
+lost, and [the guide](../../docs/verify.md#old-names) says how to add a list of them from the hub's own database.
 
 **Test.** `known-issues/limits/unused_old_name_is_forgotten.py`, which is expected to fail.
 

@@ -3,7 +3,7 @@
 **How it showed.** Version 0.1 purged a file before `migrate start`, and then forwarded a commit of another file. After an upgrade, that repository was blocked as `pushed-after-purge`.
 The operator was told that the commit had been pushed directly, which was false. And `verify` had no note for that file, although it promises one for each that was purged before the start.
 
-**Found by.** A checker of the operator's commands, in [eight of its runs](../../docs/faults.md#commit-b1ad6cc3) from version 0.1. Those runs were not traced; the script below gives the same block.
+**Found by.** A checker of the operator's commands, in [eight of its runs](../fault-runs.md#commit-b1ad6cc3) from version 0.1. Those runs were not traced; the script below gives the same block.
 
 **Cause.** The legacy hub keeps a purged file, so later commits still hold it. This release marks each commit that it forwards, and records where the refs stood at a purge. Version 0.1 did neither.
 So every unmarked commit that is dated in the second of its purge, or later, is a suspect. `verify` took its notes from the records that 0.1 had not written.

@@ -6,6 +6,7 @@ mod dashboard;
 mod documents;
 mod monitoring;
 mod overload;
+mod quick_start;
 mod runbooks;
 mod safeguards;
 mod serving;

@@ -1,0 +1,1463 @@
+# Every run of the fault tests
+
+The failed runs are here too. [Faults](../docs/faults.md) has the method.
+
+## Torture
+
+Commit b7bdbb0 was checked under 460 faults, in 1.8 million operations. **Every promise was kept.**
+
+| Where | Seed | Load | Faults | Operations | Switches | Sweeps |
+|---|---|---|---|---|---|---|
+| 30 machines | 9704 | 560 s | 215 | 1,185,807 | 372 | 12,708 |
+| one machine | 9611 | 150 s | 32 | 37,236 | 49 | 289 |
+| one machine | 9717 | 150 s | 40 | 38,736 | 28 | 459 |
+| one machine, more deletions | 9720 | 150 s | 41 | 44,468 | 35 | 824 |
+| one machine, two cells | 9714 | 150 s | 38 | 56,547 | 18 | 849 |
+| one machine | 9716 | 60 s | 0 | 59,879 | 51 | 557 |
+| embedded | 9712 | 150 s | 31 | 71,340 | 29 | 927 |
+| embedded, more deletions | 9713 | 150 s | 34 | 95,831 | 50 | 2,513 |
+| embedded | 9718 | 150 s | 29 | 81,322 | 47 | 1,059 |
+| embedded, many more deletions | 9715 | 60 s | 0 | 90,308 | 6 | 9,710 |
+
+No run of this commit was repeated or left out. Seed 9611 had failed on 52ef843 (below), and the others are new.
+Operations include the final reading, and those that failed: on 30 machines, 281,204 and 60,385.
+
+Switches are counted from the nodes' logs, and include those made after the load: 53 of the 372. **These runs
+were judged by an earlier checker.** It could pass without a single real switch, and let any earlier fault anywhere
+excuse a request that got no answer. [The present rules](../lab/torture/README.md#what-a-fault-excuses) allow neither.
+
+### What was excused
+
+[The promises](../docs/promises.md) allow these.
+
+| | 30 machines | The other nine runs |
+|---|---|---|
+| A purged file's old URL was served, after a wait of 100 ms or more | 34 of 7,212 | 9 of 2,996 |
+| `huggingface_hub` met 10 s of silence while some gateway was frozen or dead | 88 | 30 |
+| A transfer was refused while its file or repository was being deleted | 1,622 | 1,565 |
+| The same, after a deletion whose answer was lost | 0 | 0 |
+| An upload was refused that had lasted 9 s or more | 0 | 3 |
+| A transfer was refused while a clock jumped | 0 | 83 |
+| An upload was refused that named damaged chunks | 0 | 2 |
+
+### Earlier commits
+
+| Commit | Where | Seed | Faults | Operations | What was wrong, and is mended |
+|---|---|---|---|---|---|
+| 52ef843 | one machine | 9611 | 31 | 36,443 | **fresh**, once: a commit that had been read got a 404. Its gateway was frozen while its branch was deleted and its repository switched. |
+| 52ef843 | 30 machines | 9603 | 241 | 955,291 | Nothing; nor in ten more runs on one machine, with 218 faults. |
+| 190219e | embedded | 9504 | 0 | 0 | Both programs crashed on starting under libfaketime, because they had replaced `malloc`. |
+| 617c83c | 30 machines | 9410 | 183 | 934,864 | **deleted**, once: a batch offered a purged file while its repository was being deleted. |
+| f8afd4b | 30 machines | 9308 | 182 | 775,448 | Nothing. |
+| 6fb3295 | 30 machines | 9104 | 193 | 1,749,284 | **served**, once: a commit whose repository was deleted under it got a 400, not a 404. |
+
+Each wrong answer came about once in a million operations, so a clean run says little about its mend.
+A seed does not repeat timing, so neither does the second run of 9611. [Other tests](overtaken.md) force those races. [The list of bugs](bugs.md) has the rest.
+
+### Since 89b5310
+
+These runs of torture failed. Each shared its machine with other work.
+
+| Seed | Faults | What was wrong |
+|---|---|---|
+| 401493015, 3753447646 | Only those of disks, on the cluster | No promise was broken, but no collection ended between the faults, at a load of 70 to 100. |
+| 2580512299 | The legacy hub's lies | A creation got a 423 while its repository was falsely denied. It [now gets a 503](bugs/set_aside_name_is_said_to_exist.md), with which that seed passed. |
+| 2007762990 | All, on the embedded store | Two Xet fetches of a damaged chunk got a 422. That status [now comes only if the damage lasts](bugs/xet_sleeps_on_damage.md). |
+| 921570534 | Restores and other mistakes, on the embedded store | A repository stayed blocked as `went-backwards`. [The likely cause](bugs/restore_forgets_remade_branch.md) is fixed, and that seed has since passed twice. |
+| 3816511901 | All, on the embedded store | An upload was refused twice in the same words, for damage in two packs. The refusal [now names its pack again](bugs/upload_meets_damage_twice.md). |
+| 2049465264 | None, on the embedded store | No promise was broken, but nothing switched until the clients had stopped, at a load of 150 to 200. At that load the seed failed twice more, and once in two runs on b18a9e3. At a load of 45, it had 10 switches on 10bf9d9 and 9 on b18a9e3. Workers [had given way to users](bugs/slow_hub_delays_switches.md), which is a known issue. |
+| 1114974580 | All, on the cluster | No promise was broken, but no collection ended between the faults, at a load of 100 to 300. |
+
+On 8ef62cb, two of 532,694 fresh schedules of the simulation failed. Both causes are fixed: [one in reading](bugs/joined_fetch_misses_returned_pack.md),
+and [one in `verify`](bugs/listed_repository_taken_for_deleted.md), of which [another form was fixed later](bugs/verify_forgets_unseen_repository.md).
+On 30e404f5, 2,040,000 fresh schedules broke no promise. Nor did 1,080,000 on a222d74f, or 2,040,000 on 42e02f26.
+On 40b0ce2, one of over 1,700,000 failed, by a bug that [has since been fixed](bugs/empty_hub_lets_a_creation_shadow.md).
+None failed of 720,000 on 36b860a, 960,000 on 3200dbb and 430,000 on 10bf9d9.
+On b84a01c, two of some 350,000 failed, by [polling during a stall of days](bugs/straddling_commit_waits_for_the_hub.md), which is fixed.
+
+## The recorder's runs
+
+[The recorder](../lab/recorder/README.md) is a second check, of [the whole list of promises](../lab/recorder/PROMISES.md). Every run is here,
+the failed ones too. Its operations are requests, with the last reading. The commits between 428b783 and 87da960 were folded into the latter, so their ids,
+here and in the journal, now only tell the runs apart.
+
+### Commit 89b5310, before the fixes
+
+Its first version had only the act `load`. That was run 14 times, with 1,069,348 requests and 382 faults, and failed each time, on P4, P6 or P39.
+The runs below came next. The short acts were mended and extended between seeds 3110 and 3113.
+
+| Seed | Where | Act | Operations | Faults | Breaches | Also |
+|---|---|---|---|---|---|---|
+| 3103 | cluster | `load` | 49,690 | 26 | P4: 49, P6: 1, P39: 1 | |
+| 3104 | embedded | `load` | 70,253 | 22 | P4: 57, P6: 8, P39: 1 | One planted answer was in fact true, and so was missed. |
+| 3110 | embedded | `names` | 5,912 | 17 | P1: 20, P12: 10, P34: 4, P52: 7 | 27 were the recorder's mistakes, and it read too little. |
+| 3110 | embedded | `oddities` | 10,703 | 4 | P1: 17, P27: 4, P33: 2, P34: 7 | 12 were the recorder's own mistakes. |
+| 3110 | embedded | `lies` | 3,671 | 5 | P32: 2 | |
+| 3110 | embedded | `rights` | 4,757 | 7 | P43: 3, P45: 16 | |
+| 3110 | embedded | `damage` | 2,241 | 9 | None | |
+| 3110 | embedded | `cuts` | 1,450 | 1 | None | |
+| 3110 | embedded | `restores` | 3,414 | 10 | None | It read too little. |
+| 3110 | embedded | `mistakes` | 1,368 | 2 | P39: 2 | |
+| 3110 | embedded | `full` | 3,971 | 4 | None | |
+| 3110 | embedded | `attacks` | 2,868 | 1 | None | |
+| 3110 | embedded | `upgrade` | 4,322 | 5 | P29: 1 | |
+| 3111 | cluster | `damage` | 14,312 | 20 | P13: 2, P38: 4 | |
+| 3111 | cluster | `restores` | 3,873 | 7 | P10: 1, P37: 1, P39: 5 | It read too little. |
+| 3111 | cluster | `mistakes` | 1,522 | 2 | P39: 1 | |
+| 3111 | cluster | `cuts` | 6,848 | 8 | None | |
+| 3111 | cluster | `upgrade` | | | No verdict | It was ended by hand: S3 refuses a clock that is two hours off. |
+| 3112 | cluster | `upgrade` | 5,424 | 11 | None | |
+| 3112 | cluster | `names` | 4,916 | 11 | P34: 4, P5: 29 | |
+| 3112 | cluster | `rights` | 4,499 | 7 | P43: 3, P45: 15 | |
+| 3113 | embedded | `upgrade` | 4,355 | 5 | P29: 1 | |
+| 3113 | embedded | `names` | 4,798 | 14 | P34: 2, P5: 11 | |
+| 3113 | embedded | `oddities` | 9,933 | 5 | P1: 7, P27: 4, P34: 4 | |
+| 3113 | embedded | `damage` | 3,675 | 9 | P38: 1 | |
+| 3113 | embedded | `restores` | 4,015 | 9 | P10: 1, P37: 1, P39: 5 | One planted answer was in fact allowed, and so was missed. |
+| 3113 | embedded | `mistakes` | 978 | 1 | P39: 3 | |
+| 3114 | embedded | `load` | 71,520 | 18 | P4: 64, P6: 5 | |
+| 3115 | cluster | `lies` | 3,241 | 2 | P32: 2 | |
+| 3115 | cluster | `attacks` | 2,659 | 1 | None | |
+| 3115 | cluster | `mistakes` | 1,149 | 2 | P39: 2 | |
+| 3115 | cluster | `oddities` | 8,539 | 5 | P1: 7, P27: 4, P34: 6 | |
+
+Apart from the recorder's own mistakes, these were the bugs behind the breaches.
+
+| Act | Promise | Bug |
+|---|---|---|
+| `load` | P4 | `aria2_rerun_mixes`, `wget_resume_mixes` |
+| | P6 | `refused_commit_is_published` |
+| | P39 | `purged_file_reported_lost` |
+| `names` | P5, P12 | `purge_in_namesake_destroys_renamed`, `upload_during_rename_is_lost`, `rename_with_reused_name_loses_commit` |
+| | P34 | `old_name_leads_to_wrong_repository`. Once an old name got a 404 where the hub redirects it, which may have the same cause. |
+| `oddities` | P1 | `pointer_text_is_not_saved`, `push_deletes_a_folder`, `dot_hash_file_never_switches` |
+| | P27 | `deleted_annotated_tag_never_switches`, `dot_hash_file_never_switches` |
+| | P34 | `step_number_is_taken_for_commit` |
+| `lies` | P32 | `false_refs_pass_the_switch` |
+| `rights` | P43, P45 | `revoked_token_finishes_held_request`, `stale_yes_for_parallel_requests`, `revoked_on_hub_works_without_hub`, `removed_member_comes_back`, `demoted_member_still_writes` |
+| `damage` | P13 | `healthy_member_is_wiped` |
+| | P38 | `s3_acknowledges_unreadable_reuse`, `import_inherits_unseen_damage` |
+| `restores` | P39 | `undone_deletion_purges_later`, `purged_file_reported_lost` |
+| | P10, P37 | The purged file that had to be given up for the second of those. |
+| `mistakes` | P39 | `backup_of_rolled_back_store`, `empty_backup_replaces_good_one` |
+| `upgrade` | P29 | **Not known before.** With clocks two hours apart, `migrate verify` never ends: every job fails again and again, as if others were changing its record. |
+
+`cuts`, `full` and `attacks` found nothing. So `cuts` does not show `lame_worker_fails_verify`, which needs a longer `verify`.
+
+### Commit 167d28e, after the first fixes
+
+`upgrade` began with the binaries of 89b5310. The machine had more work than cores throughout, and mostly two or three times as much. Every planted answer was caught.
+
+| Seed | Where | Act | Operations | Faults | Breaches | Also |
+|---|---|---|---|---|---|---|
+| 3120 | embedded | `names` | 4,898 | 13 | P34: 2 | |
+| 3120 | embedded | `oddities` | 10,297 | 4 | P1: 3, P27: 3 | |
+| 3120 | embedded | `lies` | 3,324 | 4 | None | |
+| 3120 | embedded | `rights` | 3,686 | 7 | None | |
+| 3120 | embedded | `attacks` | 2,920 | 1 | None | |
+| 3121 | embedded | `upgrade` | 4,363 | 5 | None | |
+| 3121 | embedded | `mistakes` | 1,290 | 2 | None | |
+| 3121 | embedded | `restores` | 4,320 | 10 | None | |
+| 3121 | embedded | `damage` | 3,416 | 9 | None | |
+| 3121 | embedded | `full` | 3,928 | 4 | None | |
+| 3121 | embedded | `cuts` | 2,929 | 2 | None | |
+| 3122 | cluster | `names` | 5,016 | 12 | P34: 2 | |
+| 3122 | cluster | `oddities` | 8,277 | 6 | P1: 3, P27: 3 | |
+| 3122 | cluster | `rights` | 3,188 | 7 | None | |
+| 3122 | cluster | `lies` | 3,271 | 2 | None | |
+| 3122 | cluster | `attacks` | 2,948 | 1 | None | |
+| 3122 | cluster | `cuts` | 13,584 | 8 | P29: 1 | |
+| 3123 | cluster | `mistakes` | 1,658 | 2 | None | |
+| 3123 | cluster | `restores` | 3,606 | 8 | None | |
+| 3123 | cluster | `upgrade` | 5,327 | 11 | None | |
+| 3123 | cluster | `damage` | 13,753 | 20 | None | |
+| 3124 | embedded | `load` | 76,146 | 25 | P10: 13 | |
+| 3125 | cluster | `load` | 41,235 | 31 | P10: 6, P12: 3, P25: 2 | Judged again for the 423, only the 6 of P10 are left. |
+| 3126 | embedded | `names` | 4,341 | 13 | None | |
+| 3126 | embedded | `restores` | 3,900 | 9 | None | |
+| 3126 | embedded | `damage` | 3,655 | 9 | None | |
+| 3126 | embedded | `lies` | 3,395 | 4 | None | |
+| 3126 | embedded | `rights` | 3,331 | 7 | None | |
+| 3126 | embedded | `upgrade` | 4,038 | 5 | None | |
+| 3127 | embedded | `load` | 71,973 | 22 | P12: 3, P6: 3 | Judged again for the 423, only those of P6 are left. |
+| 3128 | embedded | `load` | 50,316 | 19 | P6: 1 | The hub was real git. |
+| 3131 | cluster | `load` | 29,067 | 29 | P10: 1, P12: 30, P25: 2 | Judged again for the 423, only the one of P10 is left. It did too little: most switches took over 12 s. |
+| 3135 | cluster | `load` | 33,656 | 31 | None | It did too little: no long copy was resumed. |
+
+These were behind the breaches. The four bugs were known, and were still open at that commit.
+
+| Act | Promise | Cause |
+|---|---|---|
+| `load` | P6 | `refused_commit_is_published`. Each of these commits had been refused with a 404, since its branch was deleted. |
+| | P10, in 3124 and 3125 | aria2 found a wrong digest after an overwrite. See below. |
+| | P10, in 3131 | A path was overwritten while `huggingface_hub` 1.23 fetched it, and the library was told to run the download again. That is a cost of [a fix](bugs/library_files_newer_under_older.md), and the judge still counts it. |
+| | P12, P25 | A duplicate got a 423 where it used to get a 409. See below. |
+| `names` | P34 | `old_name_leads_to_wrong_repository`, in a second form. An old name is used again, and the new repository is deleted. The hub then answers 404, and a gateway serves the repository that had the name first. It needs no fault, and 89b5310 does the same. |
+| `oddities` | P1, P27 | `dot_hash_file_never_switches`, for the paths `.#train.py`, `.?/hidden.txt` and `%2F`. |
+| `cuts` | P29 | `lame_worker_fails_verify`. The worker that was cut off took its jobs again and again, and `verify` had not ended after 60 s. |
+
+On the cluster only 5, 0 and 4 switches of `load` were seen to end within 12 s and had commits on both sides, against 16 in seed 3103. Every migration finished.
+Whether the fixes or the busy machine slowed them is not known. So no cluster run of `load` has passed yet.
+
+Two fixes made the recorder wrong, and it was changed in two places.
+
+- **aria2, from seed 3127 on.** It now [learns of an overwrite from the digest](bugs/aria2_rerun_mixes.md) and exits with 32, where other tools get the 412 that was always allowed.
+  The recorder then runs it once more, and that run is judged like any other: it must succeed, and give one whole version. Without an overwrite, that exit is judged as before.
+- **Duplicates, in seeds 3128 and 3135.** One that must wait for the migration now [gets a 423](bugs/duplicate_reported_but_not_made.md). The judge allows that exactly where it allowed the 409, and no longer allows the 409.
+
+### Commit 9681124
+
+The machine's load was 29 to 76. On the cluster, 5 of the 12 switches of `load` ended in time, against 16 on 89b5310. The cause is not known.
+
+| Store | Act | Seed | Requests | Faults | Breaches |
+|---|---|---|---|---|---|
+| cluster | `load` | 4200 | 40,293 | 28 | P20: `listing_omits_served_upload`, which is new, and which 89b5310 has too |
+| cluster | `lies`, `restores`, `damage` | 4210 to 4212 | 20,577 | 31 | None |
+| embedded | `load` | 4201 | 76,265 | 24 | P6: `refused_commit_is_published` |
+| embedded | `lies`, `rights` | 4202, 4203 | 6,725 | 11 | None |
+| embedded | `names` | 4204 | 4,097 | 13 | None, but it failed for reading only 74 of the 100 files that it must |
+| embedded | `damage`, `mistakes`, `restores` | 4205 to 4207 | 8,782 | 20 | None |
+| embedded | `oddities` | 4208 | 9,618 | 5 | P1, P27: `dot_hash_file_never_switches` |
+
+### Commit 428b783
+
+The acts `rescues`, `power`, `clones` and `memory` are new, and so is `full` on the cluster. They were first tried on a build from shortly before that commit.
+A first start of seeds 5290 and 5292 ended at once, with a syntax error.
+
+| Seed | Where | Act | Operations | Faults | Breaches | Cause |
+|---|---|---|---|---|---|---|
+| 5290 | embedded | `power` | 6,870 | 7 | None | |
+| 5290 | embedded | `clones` | 1,925 | 1 | P25: 18 | The act expected a 503 from a clone that has stopped. See below. |
+| 5290 | embedded | `rescues` | 4,494 | 5 | None | |
+| 5290 | embedded | `memory` | 702 | 1 | P14: 10, P17: 2, the recorder: 1 | The act broke off by its own mistake, and so ended the load in the middle of its writes. |
+| 5292 | cluster | `power` | 6,932 | 8 | None | |
+| 5292 | cluster | `full` | 15,674 | 10 | P10: 1 | Three S3 gateways together had overshot the bucket's quota by more than the purges freed. The act now fills it through one. |
+| 5293 | embedded | `memory` | 6,537 | 1 | None | |
+| 5293 | embedded | `clones` | 1,788 | 1 | None | |
+| 5294 | cluster | `full` | 9,261 | 10 | None | |
+
+A clone that has stopped answers 500, with the code `Damaged` and the name of the command that repairs it. Only the operator can end that state, so the act now allows that
+status there, and no longer a 503.
+
+These are the runs of the commit itself. The machine's load was 57 to 191, on 32 cores. Every planted answer was caught. `upgrade` began with 89b5310, unless the table says otherwise.
+
+| Seed | Where | Act | Operations | Faults | Breaches | Cause |
+|---|---|---|---|---|---|---|
+| 5301 | embedded | `load` | 82,317 | 25 | P6: 4 | `refused_commit_is_published`: three had got a 412, and one a 404. |
+| 5301 | embedded | `names` | 4,800 | 14 | None | |
+| 5301 | embedded | `oddities` | 10,869 | 6 | P1: 3, P27: 3 | `dot_hash_file_never_switches` |
+| 5301 | embedded | `lies` | 3,216 | 4 | None | |
+| 5301 | embedded | `rescues` | 4,859 | 6 | None | |
+| 5301 | embedded | `rights` | 3,764 | 7 | None | |
+| 5301 | embedded | `damage` | 3,177 | 9 | None | |
+| 5301 | embedded | `cuts` | 12,844 | 2 | P29: 1 | `lame_worker_fails_verify` |
+| 5301 | embedded | `power` | 6,276 | 7 | None | |
+| 5301 | embedded | `restores` | 4,026 | 9 | None | |
+| 5301 | embedded | `mistakes` | 1,150 | 2 | None | |
+| 5301 | embedded | `clones` | 1,744 | 1 | None | |
+| 5301 | embedded | `full` | 3,840 | 4 | None | |
+| 5301 | embedded | `attacks` | 2,651 | 1 | None | |
+| 5301 | embedded | `memory` | 6,811 | 1 | None | |
+| 5301 | embedded | `upgrade` | 4,193 | 5 | None | |
+| 5300 | cluster | `load` | 42,638 | 33 | None | |
+| 5300 | cluster | `names` | 5,746 | 14 | None | |
+| 5300 | cluster | `oddities` | 7,550 | 5 | P1: 3, P27: 3 | `dot_hash_file_never_switches` |
+| 5300 | cluster | `lies` | 3,445 | 3 | None | |
+| 5300 | cluster | `rescues` | 5,090 | 5 | None | |
+| 5300 | cluster | `rights` | 3,221 | 7 | None | |
+| 5300 | cluster | `damage` | 13,577 | 20 | None | |
+| 5300 | cluster | `cuts` | 5,626 | 8 | None | |
+| 5300 | cluster | `power` | 6,166 | 8 | None | |
+| 5300 | cluster | `full` | 9,214 | 10 | None | |
+| 5303 | cluster | `restores` | 4,169 | 7 | None | |
+| 5303 | cluster | `mistakes` | 1,491 | 2 | None | |
+| 5303 | cluster | `attacks` | 2,610 | 1 | None | |
+| 5303 | cluster | `memory` | 6,425 | 1 | None | |
+| 5303 | cluster | `upgrade` | 5,310 | 11 | None | |
+| 5304 | embedded | `upgrade` | 4,186 | 5 | P9: 4 | It began with version 0.1: `upgrade_refuses_upload_url`. |
+| 5305 | cluster | `upgrade` | 3,469 | 11 | P9: 2 | It began with version 0.1: `upgrade_refuses_upload_url`. |
+| 5307 | cluster | `load` | 33,224 | 26 | None | It failed for doing too little: no long copy was resumed. The machine's load was at its highest. |
+
+So every breach was of a bug that was known, and open at that commit. Version 0.1's upload URLs were refused a moment after they were given, and not only after 30 s, as that bug's script has it.
+Seed 5300 is the first cluster run of `load` to pass. In it 9 of 19 switches were seen to end within 12 s, in seed 5307 10 of 16, and on the embedded store 37 of 41. Nobody has yet
+run it on a quiet machine, so it is still not known whether the fixes slowed them. In `memory` a node peaked at 486 and 543 MiB, where its settings allow 832.
+
+A second reader has checked the judge's rule for a duplicate's 423. It allows that status exactly where it allowed the 409. Four wrong answers were planted in the record of seed 5300, and each was
+caught: a 409 in its place, a 423 after the switch, one for a source that was made after the start, and one for a copy that exists. As before, a source counts as unswitched until the operator has seen it switch.
+
+Trials by hand found three more bugs, and nothing else.
+
+| Tried | Found |
+|---|---|
+| 960 inline commits of 1 to 70 files, each racing a purge, and 48 that were held across a switch, half of each on the earlier build | [`purge_refuses_inline_commit`](bugs/purge_refuses_inline_commit.md) |
+| Ceph at its full ratio | [`full_ceph_frees_nothing`](bugs/full_ceph_frees_nothing.md) |
+| `salvage` after each of nine kinds of write that was not yet imported | [`salvage_drops_acknowledged_tag`](bugs/salvage_drops_acknowledged_tag.md) |
+| `recover`, while its new repository is written to, purged or deleted | Nothing. If the owner deletes that repository before it is filled, `verify` passes without a copy. |
+| A cluster with TLS, on the earlier build: etcd's ports without a certificate, the bucket without a key, the modes of etcd's files, and tokens and keys in logs, metrics, databases and a backup | Nothing |
+
+### Commit dc3c71f
+
+This is after most of the second landing's fixes, and the later ones were not checked. The machine's load was 59 to 148 when it was looked at. Every planted answer was caught.
+`upgrade` began with 89b5310, unless the table says otherwise. Seeds 5406 and 5407 ran the stricter recorder that is described below.
+
+| Seed | Where | Act | Operations | Faults | Breaches | Also |
+|---|---|---|---|---|---|---|
+| 5401 | embedded | `load` | 74,205 | 28 | None | |
+| 5401 | embedded | `names` | 4,945 | 15 | None | |
+| 5401 | embedded | `oddities` | 7,734 | 5 | None | |
+| 5401 | embedded | `lies` | 3,106 | 4 | None | |
+| 5401 | embedded | `rescues` | 6,713 | 6 | None | |
+| 5401 | embedded | `rights` | 3,266 | 7 | None | |
+| 5401 | embedded | `damage` | 3,235 | 9 | None | |
+| 5401 | embedded | `cuts` | 2,730 | 2 | None | |
+| 5401 | embedded | `power` | 9,099 | 7 | None | |
+| 5401 | embedded | `restores` | 4,080 | 10 | None | |
+| 5401 | embedded | `mistakes` | 1,049 | 1 | None | |
+| 5401 | embedded | `clones` | 1,629 | 1 | None | |
+| 5401 | embedded | `full` | 3,430 | 4 | None | |
+| 5401 | embedded | `attacks` | 2,604 | 1 | None | |
+| 5401 | embedded | `memory` | 7,032 | 1 | None | |
+| 5401 | embedded | `upgrade` | 3,643 | 5 | None | |
+| 5400 | cluster | `load` | 40,042 | 30 | None | |
+| 5400 | cluster | `names` | 4,477 | 13 | None | |
+| 5400 | cluster | `oddities` | 7,414 | 5 | None | |
+| 5400 | cluster | `lies` | 2,933 | 3 | None | |
+| 5400 | cluster | `rescues` | 6,973 | 4 | None | |
+| 5400 | cluster | `rights` | 3,602 | 7 | None | |
+| 5400 | cluster | `damage` | 15,136 | 20 | None | |
+| 5400 | cluster | `cuts` | 8,849 | 8 | None | |
+| 5400 | cluster | `power` | 11,917 | 8 | None | |
+| 5400 | cluster | `full` | 8,964 | 10 | None | |
+| 5403 | cluster | `restores` | 4,449 | 8 | None | |
+| 5403 | cluster | `mistakes` | 1,472 | 2 | None | |
+| 5403 | cluster | `attacks` | 2,629 | 1 | None | |
+| 5403 | cluster | `memory` | 5,990 | 1 | None | |
+| 5403 | cluster | `upgrade` | 5,774 | 11 | None | |
+| 5404 | embedded | `upgrade` | 4,562 | 5 | None | It began with version 0.1. |
+| 5406 | cluster | `full` | 9,200 | 10 | None | |
+| 5407 | embedded | `clones` | 1,639 | 1 | P51: 1 | The second clone refused to start, and the act broke off. See below. |
+| 5407 | embedded | `oddities` | 11,229 | 5 | None | |
+| 5407 | embedded | `full` | 3,629 | 4 | None | |
+
+None of the four bugs that broke promises on 428b783 showed again. In `load`, 36 of 40 switches were seen to end within 12 s on the embedded store, and 14 of 20 on the cluster.
+There curl and wget got the documented 412 in 7 and 13 downloads whose path had not changed since they began. In `memory` a node peaked at 599 and 485 MiB of 832.
+
+**`clones` failed in seed 5407, and was not run again.** Its second clone ended with exit 6, since it lacked the store's last two commits. That is what
+[a store on an old disk must do](../docs/runbooks.md). The act clones a disk while its nodes run, and only waits two seconds for them to fall quiet, so they probably
+wrote a checkpoint before the clone had started. That race was [mended later](#commit-4669671).
+
+A second reader has checked the three corrections of the acts that were new at 428b783.
+
+| Act | Verdict | Change |
+|---|---|---|
+| `clones` | A 500 is right for a store that only the operator can mend. But the act allowed any 500, and passed a planted one that had no code. | The code must be `Damaged`, and that plant is now caught. The message [no longer names the command](bugs/errors_show_internal_addresses.md), which is in the node's log. The act still does not ask a stopped clone for a read. |
+| `full` | The 507 of seed 5292 was true: the owner had saved 1,133 MiB under a quota of 300. But the act then also read and purged through one gateway alone. | Only the filling goes through one gateway. |
+| `full` | It asks for no purge while etcd is full, although P42 promises one. | That was a bug, which 428b783 has too: [`full_etcd_refuses_purge`](bugs/full_etcd_refuses_purge.md). |
+| `memory` | The correction only makes the repository that the act uses, and changes no limit. | None. It samples twice a second, and so can miss a short peak. |
+
+Three excuses for fixed bugs are gone. It is now a breach if `huggingface_hub` keeps one version under another's name, or fails its size check with no fault,
+or if a commit of one of the odd paths is refused. The records of `load` above had neither of the first two, and a misnamed version that was planted in each was caught.
+
+### Commit 232d6ff
+
+This is after the second landing's last fix. Of 38 runs, with 338,866 operations and 247 faults, two failed, and neither was repeated. Every planted answer was caught.
+The machine's load was 23 to 52 when it was looked at. `upgrade` began with 89b5310. Seed 5505 ran beside seed 5501, in case that did not reach its last acts in time.
+
+| Seed | Where | Act | Operations | Faults | Breaches | Also |
+|---|---|---|---|---|---|---|
+| 5501 | embedded | `load` | 94,973 | 24 | None | |
+| 5501 | embedded | `names` | 4,075 | 11 | None | |
+| 5501 | embedded | `oddities` | 10,841 | 5 | None | |
+| 5501 | embedded | `lies` | 3,411 | 4 | None | |
+| 5501 | embedded | `rescues` | 7,208 | 5 | None | |
+| 5501 | embedded | `rights` | 3,814 | 7 | None | |
+| 5501 | embedded | `damage` | 3,205 | 9 | None | |
+| 5501 | embedded | `cuts` | 8,485 | 2 | None | |
+| 5501 | embedded | `power` | 5,529 | 7 | None | |
+| 5501 | embedded | `restores` | 4,434 | 9 | None | |
+| 5501 | embedded | `mistakes` | 1,148 | 2 | None | |
+| 5501 | embedded | `clones` | 1,830 | 1 | P51: 1 | The third clone refused to start, and the act broke off. |
+| 5501 | embedded | `full` | 3,407 | 4 | None | |
+| 5501 | embedded | `attacks` | 2,973 | 1 | None | |
+| 5501 | embedded | `memory` | 4,612 | 1 | None | |
+| 5501 | embedded | `upgrade` | 4,584 | 5 | None | |
+| 5505 | embedded | `restores` | 3,914 | 9 | None | |
+| 5505 | embedded | `mistakes` | 1,079 | 1 | None | |
+| 5505 | embedded | `clones` | 1,636 | 1 | None | |
+| 5505 | embedded | `full` | 3,325 | 4 | None | |
+| 5505 | embedded | `attacks` | 2,755 | 1 | None | |
+| 5505 | embedded | `memory` | 4,615 | 1 | None | |
+| 5505 | embedded | `upgrade` | 4,330 | 5 | None | |
+| 5500 | cluster | `load` | 62,452 | 30 | None | |
+| 5500 | cluster | `names` | 4,211 | 11 | None | It failed for reading only 86 of the 100 files that it must. |
+| 5500 | cluster | `oddities` | 9,633 | 5 | None | |
+| 5500 | cluster | `lies` | 3,337 | 3 | None | |
+| 5500 | cluster | `rescues` | 6,930 | 5 | None | |
+| 5502 | cluster | `rights` | 3,503 | 7 | None | |
+| 5502 | cluster | `damage` | 14,073 | 20 | None | |
+| 5502 | cluster | `cuts` | 10,912 | 8 | None | |
+| 5502 | cluster | `power` | 9,153 | 8 | None | |
+| 5502 | cluster | `full` | 8,884 | 10 | None | |
+| 5503 | cluster | `restores` | 4,188 | 7 | None | |
+| 5503 | cluster | `mistakes` | 1,296 | 1 | None | |
+| 5503 | cluster | `attacks` | 2,803 | 1 | None | |
+| 5503 | cluster | `memory` | 5,691 | 1 | None | |
+| 5503 | cluster | `upgrade` | 5,617 | 11 | None | |
+
+In `load`, curl and wget got the documented 412 in 25 downloads on the embedded store, and 17 on the cluster, whose path had not changed since they began.
+Seed 5501 also met the known issue `restore_shows_refused_commit` once. The judge lists both, and counts neither as a breach.
+
+**`names` did too little in seed 5500.** An owner stops at her first unanswered write, and the first kill stopped eight of the twenty at once. No answer was wrong.
+
+**`clones` failed in seed 5501 as it had in seed 5407.** The clone lacked two commits, and ended with exit 6. Both times the disk was cloned ten seconds after the nodes had
+started, to within about 0.3 s, which is when each writes a heartbeat. So the nodes never fall quiet, and they very probably moved the checkpoint before the clone had started.
+The two commits themselves were not looked at. The refusal is right, and the race is the act's. It was [mended later](#commit-4669671).
+
+A second reader has checked these changes, and attacked some of them.
+
+| Commit | Verdict |
+|---|---|
+| ca539db, the recorder | Each change makes it stricter. |
+| 45d69ad, the tests of a full etcd | It is stricter: another error no longer passes for a full group. |
+| f22ee17, a damaged fence | It was only read, and is right for a member that falsely says that a batch was stopped. A fence that is damaged downwards [needed another fix](bugs/lowered_fence_loses_a_write.md). |
+| d6b50f8, a link that is made while root waits | Its case holds, but a second link got round it until root became the store's user: [`linked_bucket_has_root_clear_a_folder`](bugs/linked_bucket_has_root_clear_a_folder.md). |
+| 25428f1, a pack that is stored again | Nothing was found. Its seed passes, and so do 2,000 schedules of `files-at-switch` from seed 550000000. |
+| 232d6ff, a listed repository that is denied | Its case holds, and so do 2,000 schedules of `lies` from that seed. A repository with no copy is still lost (P29): [`verify_forgets_unseen_repository`](bugs/verify_forgets_unseen_repository.md). |
+
+### Commit 4669671
+
+This is before the third landing's fixes. All the acts that there were passed on both stores, in seeds 6000 and 6001. The later seeds tried six new acts, and the corrected `clones` and `names`.
+Of 63 runs, with 411,328 operations and 421 faults, nine failed and one was ended by hand. The machine's load was 15 to 237 when it was looked at. `upgrade` and `mixed` began with 89b5310, unless the table says otherwise.
+
+| Seed | Where | Act | Operations | Faults | Breaches | Also |
+|---|---|---|---|---|---|---|
+| 6001 | embedded | `load` | 74,878 | 25 | None | |
+| 6001 | embedded | `names` | 4,444 | 12 | None | |
+| 6001 | embedded | `oddities` | 10,411 | 5 | None | |
+| 6001 | embedded | `lies` | 3,224 | 4 | None | |
+| 6001 | embedded | `rescues` | 7,151 | 5 | None | |
+| 6001 | embedded | `rights` | 3,862 | 7 | None | |
+| 6001 | embedded | `damage` | 3,853 | 9 | None | |
+| 6001 | embedded | `cuts` | 7,900 | 2 | None | |
+| 6001 | embedded | `power` | 5,865 | 7 | None | |
+| 6001 | embedded | `restores` | 4,167 | 9 | None | |
+| 6001 | embedded | `mistakes` | 976 | 1 | None | |
+| 6001 | embedded | `clones` | 2,009 | 1 | None | |
+| 6001 | embedded | `full` | 3,876 | 4 | None | |
+| 6001 | embedded | `attacks` | 2,855 | 1 | None | |
+| 6001 | embedded | `memory` | 6,793 | 1 | None | |
+| 6001 | embedded | `upgrade` | 4,172 | 5 | None | |
+| 6000 | cluster | `load` | 46,061 | 30 | None | |
+| 6000 | cluster | `names` | 4,910 | 13 | None | |
+| 6000 | cluster | `oddities` | 7,528 | 5 | None | |
+| 6000 | cluster | `lies` | 3,035 | 3 | None | |
+| 6000 | cluster | `rescues` | 7,012 | 5 | None | |
+| 6000 | cluster | `rights` | 3,172 | 7 | None | |
+| 6000 | cluster | `damage` | 14,190 | 20 | None | |
+| 6000 | cluster | `cuts` | 9,426 | 8 | None | |
+| 6000 | cluster | `power` | 7,377 | 8 | None | |
+| 6000 | cluster | `restores` | 4,059 | 7 | None | |
+| 6000 | cluster | `mistakes` | 1,220 | 2 | None | |
+| 6000 | cluster | `full` | 9,506 | 10 | None | |
+| 6000 | cluster | `attacks` | 2,628 | 1 | None | |
+| 6000 | cluster | `memory` | 7,131 | 1 | None | |
+| 6000 | cluster | `upgrade` | 4,804 | 11 | None | |
+| 6010 | embedded | `refusals` | 1,674 | 1 | P50: 3 | The act's mistake: it gave `push` its arguments in the wrong order. |
+| 6010 | embedded | `space` | 1,697 | 4 | P25: 1 | The act's mistakes: it did not expect the 400 for its own false upload, read too little, and missed a planted amount. |
+| 6010 | embedded | `markers` | 1,575 | 1 | P38: 1, P51: 1 | The act did not expect the documented question about a purged file, with both logs gone. |
+| 6010 | embedded | `clones` | 1,714 | 1 | None | |
+| 6010 | embedded | `mixed` | 4,766 | 6 | None | |
+| 6011 | embedded | `refusals` | 2,080 | 1 | P24: 2 | The act's mistake: a push that is refused has still uploaded its file, so only the commits are now compared. |
+| 6011 | embedded | `space` | 1,616 | 4 | P36: 1 | The act's first bound, 6 MB for five relatives of 3 MB, rested on deduplication, and 6.2 were used. It is now their size. |
+| 6011 | embedded | `markers` | 1,761 | 1 | None | |
+| 6011 | embedded | `copies` | 10,043 | 12 | None | |
+| 6011 | embedded | `names` | 8,894 | 18 | None | |
+| 6012 | cluster | `rejoins` | 5,111 | 5 | P10: 49, P12: 30, P14: 10, P17: 72, P25: 3, the recorder: 1 | The recorder broke off with a group down, since a disk was still busy when it was unmounted. It now waits. With no last reading, the judge had no logs. |
+| 6012 | cluster | `markers` | | | No verdict | It was ended by hand, once it had shown `damaged_checkpoint_is_not_named`. |
+| 6013 | embedded | `refusals` | 1,841 | 1 | None | |
+| 6013 | embedded | `space` | 1,748 | 4 | None | |
+| 6013 | embedded | `mixed` | 4,706 | 6 | P10: 1 | It began with version 0.1: `library_upload_fails_at_upgrade`. |
+| 6013 | embedded | `upgrade` | 3,808 | 5 | None | It began with version 0.1. |
+| 6013 | embedded | `clones` | 1,792 | 1 | None | |
+| 6014 | cluster | `rejoins` | 7,477 | 9 | None | |
+| 6014 | cluster | `mixed` | 12,522 | 12 | None | |
+| 6015 | embedded | `clones` | 1,529 | 1 | P51: 1 | Made to fail, as below. |
+| 6016 | embedded | `clones` | 1,662 | 1 | None | See below. |
+| 6017 | embedded | `markers` | 1,894 | 1 | None | |
+| 6017 | embedded | `damage` | 3,536 | 9 | None | |
+| 6017 | embedded | `restores` | 4,034 | 8 | None | |
+| 6017 | embedded | `power` | 6,043 | 7 | None | |
+| 6018 | cluster | `markers` | 1,475 | 1 | P25: 3 | `damaged_checkpoint_is_not_named` |
+| 6018 | cluster | `names` | 7,786 | 24 | None | |
+| 6018 | cluster | `refusals` | 1,869 | 1 | None | |
+| 6018 | cluster | `space` | 1,486 | 4 | None | |
+| 6018 | cluster | `damage` | 13,002 | 20 | None | |
+| 6020 | cluster | `upgrade` | 4,207 | 11 | None | It began with version 0.1. |
+| 6020 | cluster | `copies` | 9,485 | 12 | None | |
+
+In `load`, curl and wget got the documented 412 in 8 downloads on each store whose path had not changed since they began.
+
+**The race in `clones` was the act's.** Three idle nodes were watched for 15 s, and each committed its heartbeat every five seconds, and nothing else. In seeds 5407 and 5501 the cloning began
+0.15 and 0.03 s before the first of three such heartbeats was due. With six seconds between the cloning and the start, the clone refuses in the same words, and lacks three commits (6015).
+With the same wait and the nodes frozen, the act passes (6016). So it now freezes them until the clone is ready, and also requires a clone that starts late to refuse.
+In the four records that were looked at, one of the old act and three of the new, no upload was acknowledged once both copies ran.
+
+**`names` read too little in seed 5500** because a kill came 0.7 s after the start, when eight of the twenty owners had a request open on that node. Each stopped there, and two more did so later.
+Now another owner begins the habit again, under other names, and both are judged. It must still read 100 files.
+
+**Seed 5307 very probably struck before anything was saved.** `load` strikes a worker that has read 12 MB, and reading may run about 100 MiB ahead of saving. Its three strikes came within 2 s
+of their orders. By hand, such a kill left 10 MB to resume from if S3 answered at once, and nothing if each request took half a second. `load` is unchanged, and can still do too little in that way.
+The act `copies` strikes after 120 MB, and requires every copy to be resumed.
+
+Trials by hand found eight more bugs.
+
+| Tried | Found |
+|---|---|
+| `salvage`, while the hub shows the repository again | [`failed_salvage_purges_files`](bugs/failed_salvage_purges_files.md) |
+| `salvage` and `recover`, with a purge, a limited token, or a default branch | [`recover_undoes_purge`](bugs/recover_undoes_purge.md), [`salvage_widens_token`](bugs/salvage_widens_token.md), [`rescue_forgets_default_branch`](bugs/rescue_forgets_default_branch.md) |
+| A shadowed repository that is hidden again | [`verify_forgets_shadowed_repository`](bugs/verify_forgets_shadowed_repository.md) |
+| The guard's marks, in an old image and behind a link | [`vouched_image_votes_again`](bugs/vouched_image_votes_again.md), [`etcd_mark_follows_link`](bugs/etcd_mark_follows_link.md) |
+| The guard with certificates, and plain URLs | [`plain_peer_ports_pass_for_tls`](bugs/plain_peer_ports_pass_for_tls.md) |
+| Claims, notices, checkpoints and each log in S3, one kind at a time: empty, cut short, and with a flipped bit | Nothing more. A damaged checkpoint keeps a node from starting, and a cut entry of the deletion log stops a restore. Each names what to remove. |
+
+### Commit 75be7d3f
+
+This is after most of the third landing's fixes. Of 44 runs, with 289,668 operations and 311 faults, 4 failed. Every planted answer was caught.
+The machine's load was 23 to 233 as they ended. `upgrade` and `mixed` began with 89b5310.
+
+| Seed | Where | Act | Operations | Faults | Breaches | Also |
+|---|---|---|---|---|---|---|
+| 6101 | embedded | `load` | 44,491 | 19 | None | |
+| 6101 | embedded | `names` | 8,382 | 28 | None | |
+| 6101 | embedded | `oddities` | 9,745 | 6 | None | |
+| 6101 | embedded | `lies` | 3,328 | 3 | None | |
+| 6101 | embedded | `rescues` | 7,229 | 5 | None | |
+| 6101 | embedded | `rights` | 3,638 | 7 | None | |
+| 6101 | embedded | `damage` | 4,442 | 9 | None | |
+| 6101 | embedded | `cuts` | 6,939 | 2 | None | |
+| 6101 | embedded | `power` | 4,428 | 7 | None | |
+| 6101 | embedded | `restores` | 3,658 | 9 | None | |
+| 6101 | embedded | `mistakes` | 1,098 | 1 | None | |
+| 6101 | embedded | `clones` | 1,688 | 1 | None | |
+| 6101 | embedded | `full` | 4,713 | 4 | None | |
+| 6101 | embedded | `attacks` | 2,860 | 1 | None | |
+| 6101 | embedded | `memory` | 8,619 | 1 | P10: 1 | [`neighbour_closes_an_upload`](bugs/neighbour_closes_an_upload.md), which 4669671 has too. It has been fixed since. |
+| 6101 | embedded | `upgrade` | 3,647 | 5 | None | |
+| 6101 | embedded | `mixed` | 4,725 | 6 | None | |
+| 6101 | embedded | `markers` | 1,416 | 1 | P25: 2, P38: 1, P51: 1 | The act did not know a new remedy, and broke off. See below. |
+| 6105 | embedded | `markers` | 1,444 | 1 | None | The act was corrected. |
+| 6101 | embedded | `copies` | 12,247 | 12 | None | |
+| 6101 | embedded | `refusals` | 2,313 | 1 | None | |
+| 6101 | embedded | `space` | 1,537 | 4 | None | |
+| 6100 | cluster | `load` | 26,887 | 25 | None | |
+| 6103 | cluster | `names` | 7,578 | 23 | None | |
+| 6103 | cluster | `oddities` | 6,978 | 6 | None | |
+| 6103 | cluster | `lies` | 3,120 | 2 | None | |
+| 6100 | cluster | `rescues` | 7,092 | 4 | None | |
+| 6100 | cluster | `rights` | 2,972 | 7 | None | |
+| 6100 | cluster | `damage` | 13,517 | 20 | None | |
+| 6100 | cluster | `cuts` | 9,111 | 8 | None | |
+| 6100 | cluster | `power` | 6,261 | 8 | None | |
+| 6100 | cluster | `restores` | 3,746 | 11 | None | |
+| 6100 | cluster | `mistakes` | 1,206 | 1 | None | |
+| 6103 | cluster | `full` | 12,313 | 10 | None | |
+| 6100 | cluster | `attacks` | 2,411 | 1 | None | |
+| 6103 | cluster | `memory` | 4,120 | 1 | P10: 38 | Clients timed out, and it did too little. See below. |
+| 6100 | cluster | `upgrade` | 4,173 | 11 | None | |
+| 6103 | cluster | `mixed` | 12,945 | 12 | None | |
+| 6103 | cluster | `markers` | 1,195 | 1 | P25: 2, P38: 1, P51: 1 | The same. |
+| 6107 | cluster | `markers` | 2,161 | 1 | None | The act was corrected. |
+| 6103 | cluster | `copies` | 9,741 | 12 | None | |
+| 6103 | cluster | `rejoins` | 5,973 | 9 | None | |
+| 6100 | cluster | `refusals` | 2,109 | 1 | None | |
+| 6103 | cluster | `space` | 1,472 | 4 | None | |
+
+**`markers` failed by its own mistake.** Since 15beac23, a restore that meets a damaged entry of the deletion log names it and points to [the guide](../docs/backup.md#when-an-entry-of-the-deletion-log-is-missing),
+which has the operator store the line `end` under that name. The act knew only the earlier advice, to remove it. It now follows the guide, once for each entry that is named, and judges all else as before.
+A second reader found that correction as strict: an entry that is named again after its mending is still a breach.
+
+**`memory` failed on the cluster,** at a load of about 200 and with a saturated disk. Of the 24 large uploads 14 had no answer within the client's 45 seconds, and so had all 24 commits of 300 files.
+No answer was wrong, and nothing saved was lost. The small requests of other clients took up to 21 s meanwhile, Ceph gave some 500s, and the node at times found that no cell answered.
+To see whether the fixes had slowed it, the same seed was then run on two commits side by side, at a load of about 120. These two runs are not counted above, and they do not undo the failure.
+They show no great difference, but neither met such a disk, so the cause is likely and not proved.
+
+| Seed | Commit | Load | Operations | Faults | Breaches | The longest large commit |
+|---|---|---|---|---|---|---|
+| 6103 | 75be7d3f | About 200 | 4,120 | 1 | P10: 38 | No answer in 45 s |
+| 6103 | 4669671 | About 120 | 7,401 | 1 | None | 14 s |
+| 6103 | 75be7d3f | About 120 | 7,261 | 1 | None | 18 s |
+
+A second reader has checked the tests that changed between 4669671 and cab0f62e.
+
+| Test | Verdict | Change |
+|---|---|---|
+| `clones` | As strict. But a late clone could end with exit 6 for any reason. As before, no upload is acknowledged once both copies run. | It must say that its disk is an old one. |
+| `names`, `drives.py`, `disks.py` | As strict. Owners that were stopped are still judged, the power goes at the same moment, and the same bit rots. | None. |
+| `space` | Its bound left room for 8.8 MB of removed files. | All their packs must go, and the relatives may take no more than they did when they were saved. |
+| `markers` | Right: P39 leaves out a file that was purged since the backup, and only that file may be given up. | None. |
+| `refusals` | Right: P50 is about commits, and the upload was no bad input. But nothing looked at what the last push had committed. | It is run twice, must make one commit in all, and the file must read back whole. |
+| `full` | It still asked for no purge while etcd is full, although that bug is fixed. | It then purges, deletes and collects. |
+| The four `catches_` tests of `migration/switch.rs` | As strict: each must still end in a wrong version. Three no longer show that the two seconds of their `holds` twins would be enough to see the bug. | None. |
+| `a_seed_decides_every_call_and_its_time` | As strict: the same stories, seeds and assertions. | None. |
+| `migration/inline.rs` | As strict or stricter, but for one test. The gate of its large commit now stands before any file is back, so its purge no longer strikes a file that has come back. | None. A test of the catalog purges after the first roots, but it purges an uploaded file and no inline one. |
+
+The stricter `space`, `refusals` and `clones` were first tried on 4669671, on the embedded store. They passed in seed 6090, with 1,775, 1,757 and 1,830 operations, and the last form of `space` in seed 6091, with 1,710.
+
+### Commit 30e404f5
+
+This is after the third landing's fixes. Of 27 runs, with 265,734 operations and 206 faults, 1 failed. Every planted answer was caught.
+The machine's load was 49 to 95 as they ended. `upgrade` and `mixed` began with 89b5310.
+On the cluster, these acts did not run, for lack of time: `names`, `oddities`, `lies`, `rights`, `cuts`, `restores`, `mistakes`, `attacks`, `memory`, `upgrade`, `mixed`, `copies`, `rejoins`, `refusals`, `space`.
+
+| Seed | Where | Act | Operations | Faults | Breaches | Also |
+|---|---|---|---|---|---|---|
+| 6201 | embedded | `load` | 75,095 | 23 | None | |
+| 6201 | embedded | `names` | 8,533 | 22 | None | |
+| 6201 | embedded | `oddities` | 10,305 | 5 | None | |
+| 6201 | embedded | `lies` | 3,340 | 4 | None | |
+| 6201 | embedded | `rescues` | 7,180 | 5 | None | |
+| 6201 | embedded | `rights` | 3,930 | 7 | None | |
+| 6201 | embedded | `damage` | 3,238 | 9 | None | |
+| 6201 | embedded | `cuts` | 8,108 | 2 | None | |
+| 6201 | embedded | `power` | 7,243 | 7 | None | |
+| 6201 | embedded | `restores` | 4,374 | 9 | None | |
+| 6201 | embedded | `mistakes` | 1,291 | 2 | None | |
+| 6201 | embedded | `clones` | 1,866 | 1 | None | |
+| 6201 | embedded | `full` | 3,721 | 4 | None | |
+| 6201 | embedded | `attacks` | 2,708 | 1 | None | |
+| 6201 | embedded | `memory` | 6,309 | 1 | None | |
+| 6201 | embedded | `upgrade` | 4,128 | 5 | None | |
+| 6201 | embedded | `mixed` | 5,066 | 6 | None | It failed for doing too little. See below. |
+| 6201 | embedded | `markers` | 1,673 | 1 | None | |
+| 6201 | embedded | `copies` | 11,367 | 12 | None | |
+| 6201 | embedded | `refusals` | 2,057 | 1 | None | |
+| 6201 | embedded | `space` | 1,867 | 4 | None | |
+| 6200 | cluster | `load` | 49,547 | 31 | None | |
+| 6200 | cluster | `rescues` | 7,622 | 5 | None | |
+| 6200 | cluster | `damage` | 14,184 | 20 | None | |
+| 6200 | cluster | `power` | 9,481 | 8 | None | |
+| 6200 | cluster | `full` | 10,019 | 10 | None | |
+| 6200 | cluster | `markers` | 1,482 | 1 | None | |
+
+**`mixed` read 95 saved files, and must read 100.** Its owners had 24 seconds, and 39 of their 134 reads were of files that they had purged, which were rightly refused.
+No other request of theirs failed, and the longest took 1.2 s. The same act read 111 on 75be7d3f, so it has little room to spare. It was not changed, and not run again.
+
+A second reader has read these changes to tests, and has not run them.
+
+| Test | Verdict |
+|---|---|
+| [The simulation's checker of writes](bugs/simulation_blames_a_late_failure.md) | As strict as at 4669671, but for one case: a write that fails after the faults have ended, if a fault made a call of its node fail while it ran. That call may belong to another request of that node. Refusals, stalls and freezes are judged as before, and the write stays open, as it does during faults. |
+| `a_guard_does_not_rest_until_it_has_read_a_new_database` | As strict. It only waits until the paused members have stopped, and still needs a first reading that fails and a later one that passes. |
+
+On d9377b43, the embedded acts `lies`, `rescues` and `names` passed with seed 6300.
+
+### Commit b1ad6cc3
+
+Of 44 runs, with 481,884 operations and 367 faults, 2 failed. Every act ran on each store that it is for, and every planted answer was caught.
+The machine's load was 40 to 150 as they ended. `upgrade` and `mixed` began with 89b5310. No run was repeated or left out.
+
+| Seed | Where | Act | Operations | Faults | Breaches | Also |
+|---|---|---|---|---|---|---|
+| 7001 | embedded | `load` | 86,838 | 26 | None | |
+| 7001 | embedded | `names` | 5,652 | 15 | None | |
+| 7001 | embedded | `oddities` | 10,669 | 5 | None | |
+| 7001 | embedded | `lies` | 3,346 | 4 | None | |
+| 7001 | embedded | `rescues` | 7,238 | 6 | None | |
+| 7001 | embedded | `rights` | 3,852 | 7 | None | |
+| 7001 | embedded | `damage` | 3,282 | 9 | None | |
+| 7001 | embedded | `cuts` | 8,301 | 2 | None | |
+| 7001 | embedded | `power` | 6,614 | 7 | None | |
+| 7001 | embedded | `restores` | 4,183 | 8 | None | |
+| 7001 | embedded | `mistakes` | 1,049 | 1 | None | |
+| 7001 | embedded | `clones` | 1,828 | 1 | None | |
+| 7001 | embedded | `full` | 3,428 | 4 | None | |
+| 7001 | embedded | `attacks` | 2,676 | 1 | None | |
+| 7001 | embedded | `memory` | 6,372 | 1 | None | |
+| 7001 | embedded | `markers` | 1,676 | 1 | None | |
+| 7001 | embedded | `copies` | 10,550 | 12 | P28: 1 | The act's mistake. See below. |
+| 7001 | embedded | `refusals` | 1,815 | 1 | None | |
+| 7001 | embedded | `space` | 1,625 | 4 | None | |
+| 7001 | embedded | `upgrade` | 4,040 | 5 | None | |
+| 7001 | embedded | `mixed` | 4,788 | 6 | None | |
+| 7004 | embedded | `load` | 73,927 | 25 | None | With `--git`. |
+| 7003 | cluster | `load` | 56,693 | 35 | P10: 1 | `overwrite_refuses_library_download`. See below. |
+| 7000 | cluster | `names` | 8,617 | 22 | None | |
+| 7003 | cluster | `oddities` | 8,165 | 5 | None | |
+| 7000 | cluster | `lies` | 3,429 | 3 | None | |
+| 7003 | cluster | `rights` | 3,278 | 7 | None | |
+| 7000 | cluster | `cuts` | 10,388 | 8 | None | |
+| 7003 | cluster | `restores` | 4,029 | 8 | None | |
+| 7000 | cluster | `mistakes` | 1,282 | 1 | None | |
+| 7003 | cluster | `rejoins` | 9,661 | 9 | None | |
+| 7000 | cluster | `copies` | 12,838 | 12 | None | |
+| 7003 | cluster | `attacks` | 2,631 | 1 | None | |
+| 7000 | cluster | `memory` | 6,491 | 1 | None | |
+| 7003 | cluster | `refusals` | 2,030 | 1 | None | |
+| 7000 | cluster | `space` | 1,858 | 4 | None | |
+| 7003 | cluster | `upgrade` | 5,769 | 11 | None | |
+| 7000 | cluster | `mixed` | 10,424 | 12 | None | |
+| 7003 | cluster | `damage` | 15,085 | 20 | None | |
+| 7000 | cluster | `power` | 8,108 | 8 | None | |
+| 7003 | cluster | `rescues` | 7,388 | 5 | None | |
+| 7000 | cluster | `full` | 9,629 | 10 | None | |
+| 7002 | cluster | `load` | 38,863 | 32 | None | With `--git`. |
+| 7003 | cluster | `markers` | 1,479 | 1 | None | |
+
+**`load` failed on the cluster, before its first fault.** huggingface_hub 0.36 with Xet off got a 412, since its path was overwritten during its download.
+The README describes that refusal as a limit, but it breaks P10. In the same run curl or wget got the documented 412 in 5 downloads whose path had not changed since they began.
+
+**`copies` failed on the embedded store, although no byte seems to have been copied twice.** No node's write ended while the worker was frozen, so it most likely held SQLite's lock, and nobody could take its job.
+It woke, went on, and switched the repository three seconds later. The act counts only bytes that another attempt resumed. It was not run again. On the embedded store it now also passes a frozen worker that keeps its job, if no byte is read twice.
+
+A second checker gave each of ten owners an exact model of her repositories, through commits, purges, refs, copies, duplicates and a migration, beside collections with no grace.
+Her own requests never overlap, and a repository is no longer checked once a write to it has had no answer. It found no breach.
+
+| Seed | Where | Operations | Faults | Breaches |
+|---|---|---|---|---|
+| 7050 | embedded | 16,334 | 0 | None |
+| 7052 | embedded | 29,417 | 29 | None |
+| 7051 | cluster | 20,671 | 24 | None |
+| 7054 | cluster | 29,827 | 33 | None |
+
+Two more checkers ran on that commit. Their scripts are not in this repository.
+
+| Checker | Seeds | Outcome |
+|---|---|---|
+| Seven releases of huggingface_hub and `tessera`, during a migration | 1, with no fault; 2, with a failing hub and bucket | No breach in 8,426 events. |
+| The same, with gateways killed too | 3, twice | The checker crashed once. Then a commit landed twice, probably by [this bug](bugs/unconfirmed_head_lets_a_retry_undo.md). Release 1.8 hung both times, [probably asleep](bugs/restarted_gateway_hangs_xet.md). |
+| The operator's commands in random order, with kills and upgrades | 1 to 8, 11 to 34, 101 to 106, 111 to 114 | No breach. |
+| The same, from version 0.1 | 41 to 56, 61 to 72 | Eight ended with a repository [blocked as `pushed-after-purge`](bugs/upgrade_blames_forwarded_commit.md), though nobody had pushed directly. With the waiver seven passed. In seed 69, 89b5310 lost a deleted branch's commit. |
+
+### Commit a222d74f
+
+Of 35 runs, with 320,133 operations and 286 faults, 1 failed. Every planted answer was caught. The machine's load was 53 to 113 as they ended.
+`mixed` began with 89b5310. No run was repeated. `upgrade`, `attacks`, `memory` and `clones` were not run, since the next commit was ready.
+
+| Seed | Where | Act | Operations | Faults | Breaches | Also |
+|---|---|---|---|---|---|---|
+| 7101 | embedded | `load` | 79,660 | 26 | None | |
+| 7101 | embedded | `names` | 6,691 | 19 | None | |
+| 7101 | embedded | `oddities` | 10,881 | 5 | None | |
+| 7101 | embedded | `lies` | 3,333 | 4 | None | |
+| 7101 | embedded | `rescues` | 7,232 | 5 | None | |
+| 7101 | embedded | `rights` | 3,888 | 7 | None | |
+| 7101 | embedded | `damage` | 3,378 | 9 | None | |
+| 7101 | embedded | `cuts` | 8,749 | 2 | None | |
+| 7101 | embedded | `power` | 6,356 | 7 | None | |
+| 7101 | embedded | `restores` | 4,202 | 9 | None | |
+| 7101 | embedded | `mistakes` | 1,167 | 1 | None | |
+| 7101 | embedded | `full` | 3,145 | 4 | None | |
+| 7101 | embedded | `mixed` | 5,698 | 6 | None | |
+| 7101 | embedded | `markers` | 1,611 | 1 | None | |
+| 7101 | embedded | `copies` | 10,787 | 12 | None | |
+| 7101 | embedded | `refusals` | 2,151 | 1 | None | |
+| 7101 | embedded | `space` | 2,011 | 4 | None | |
+| 7103 | cluster | `load` | 47,141 | 32 | None | It failed for doing too little: no long copy was resumed. |
+| 7103 | cluster | `names` | 7,352 | 18 | None | |
+| 7100 | cluster | `oddities` | 9,075 | 5 | None | |
+| 7100 | cluster | `lies` | 3,416 | 3 | None | |
+| 7103 | cluster | `rescues` | 6,960 | 5 | None | |
+| 7103 | cluster | `rights` | 3,826 | 7 | None | |
+| 7103 | cluster | `damage` | 13,592 | 20 | None | |
+| 7100 | cluster | `cuts` | 10,987 | 8 | None | |
+| 7100 | cluster | `power` | 8,921 | 8 | None | |
+| 7100 | cluster | `restores` | 4,328 | 7 | None | |
+| 7100 | cluster | `mistakes` | 1,279 | 2 | None | |
+| 7100 | cluster | `full` | 9,447 | 10 | None | |
+| 7100 | cluster | `mixed` | 8,574 | 12 | None | |
+| 7103 | cluster | `markers` | 1,546 | 1 | None | |
+| 7103 | cluster | `copies` | 12,567 | 12 | None | |
+| 7103 | cluster | `rejoins` | 6,582 | 9 | None | |
+| 7103 | cluster | `refusals` | 1,900 | 1 | None | |
+| 7100 | cluster | `space` | 1,700 | 4 | None | |
+
+**`load` did too little on the cluster,** probably as in seed 5307. Its three strikes at long copies came within a second of their orders, most likely before anything was saved.
+All three repositories switched within nine seconds. `copies`, which strikes later, passed on both stores.
+
+In the two runs of `load`, curl or wget got the documented 412 in 18 downloads whose path had not changed since they began.
+Of 195 scripts of earlier bugs, 194 held. The other is `dead_gateway_stale_cache`, a known issue.
+
+### Commit 42e02f26
+
+Of 42 runs, with 353,793 operations and 304 faults, 1 failed. Every act ran on each store that it is for, and every planted answer was caught.
+The machine's load was 75 to 119 as they ended. `upgrade` and `mixed` began with 89b5310. No run was repeated or left out.
+
+| Seed | Where | Act | Operations | Faults | Breaches | Also |
+|---|---|---|---|---|---|---|
+| 7153 | embedded | `load` | 82,412 | 23 | P10: 1 | `settings_starve_a_duplicate`. See below. |
+| 7154 | embedded | `names` | 7,017 | 19 | None | |
+| 7154 | embedded | `oddities` | 10,771 | 5 | None | |
+| 7154 | embedded | `lies` | 3,286 | 3 | None | |
+| 7154 | embedded | `rescues` | 7,305 | 5 | None | |
+| 7154 | embedded | `rights` | 3,778 | 7 | None | |
+| 7154 | embedded | `damage` | 3,301 | 9 | None | |
+| 7154 | embedded | `cuts` | 8,476 | 2 | None | |
+| 7154 | embedded | `power` | 5,151 | 7 | None | |
+| 7154 | embedded | `restores` | 3,868 | 9 | None | |
+| 7154 | embedded | `mistakes` | 1,065 | 2 | None | |
+| 7154 | embedded | `clones` | 1,697 | 1 | None | |
+| 7154 | embedded | `full` | 3,577 | 4 | None | |
+| 7154 | embedded | `attacks` | 2,718 | 1 | None | |
+| 7154 | embedded | `memory` | 5,498 | 1 | None | |
+| 7154 | embedded | `upgrade` | 4,209 | 5 | None | |
+| 7154 | embedded | `mixed` | 5,053 | 6 | None | |
+| 7154 | embedded | `markers` | 1,802 | 1 | None | |
+| 7154 | embedded | `copies` | 10,916 | 12 | None | |
+| 7154 | embedded | `refusals` | 1,879 | 1 | None | |
+| 7154 | embedded | `space` | 1,848 | 4 | None | |
+| 7150 | cluster | `load` | 47,565 | 32 | None | |
+| 7152 | cluster | `names` | 8,883 | 20 | None | |
+| 7151 | cluster | `oddities` | 8,597 | 5 | None | |
+| 7151 | cluster | `lies` | 3,172 | 3 | None | |
+| 7152 | cluster | `rescues` | 6,929 | 4 | None | |
+| 7152 | cluster | `rights` | 3,452 | 7 | None | |
+| 7152 | cluster | `damage` | 13,061 | 20 | None | |
+| 7151 | cluster | `cuts` | 10,980 | 8 | None | |
+| 7151 | cluster | `power` | 7,772 | 8 | None | |
+| 7151 | cluster | `restores` | 4,295 | 7 | None | |
+| 7151 | cluster | `mistakes` | 1,407 | 1 | None | |
+| 7151 | cluster | `full` | 9,758 | 10 | None | |
+| 7152 | cluster | `attacks` | 2,667 | 1 | None | |
+| 7151 | cluster | `memory` | 6,238 | 1 | None | |
+| 7152 | cluster | `upgrade` | 5,498 | 11 | None | |
+| 7151 | cluster | `mixed` | 9,983 | 12 | None | |
+| 7152 | cluster | `markers` | 1,968 | 1 | None | |
+| 7152 | cluster | `copies` | 12,301 | 12 | None | |
+| 7152 | cluster | `rejoins` | 9,687 | 9 | None | |
+| 7152 | cluster | `refusals` | 2,330 | 1 | None | |
+| 7151 | cluster | `space` | 1,623 | 4 | None | |
+
+**`load` failed on the embedded store, before its first fault.** An owner's duplicate got a 503 after 1.5 s, in which five changes of its source's settings were acknowledged.
+Since [the fix of `duplicate_outlives_hiding`](bugs/duplicate_outlives_hiding.md), such a change makes a duplicate begin anew, and it gave up after three tries. That breaks P10, but loses nothing.
+A script showed it three times of three on this commit, and once on a222d74f. It held on b1ad6cc3.
+
+In the two runs of `load`, curl or wget got the documented 412 in 11 downloads whose path had not changed since they began.
+Of 195 scripts of earlier bugs, 194 held. The other is `dead_gateway_stale_cache`, a known issue.
+
+### Commit 57fd7438
+
+Of 10 runs, with 144,140 operations and 118 faults, 1 failed. Every planted answer was caught. The machine's load was 147 to 232 as they ended.
+`mixed` began with 89b5310. No run was repeated. There was no time for the other acts, so on the cluster only `load` ran.
+
+| Seed | Where | Act | Operations | Faults | Breaches | Also |
+|---|---|---|---|---|---|---|
+| 7161 | embedded | `load` | 67,153 | 29 | None | |
+| 7162 | embedded | `names` | 7,825 | 22 | None | |
+| 7162 | embedded | `oddities` | 10,558 | 5 | None | |
+| 7162 | embedded | `lies` | 3,465 | 4 | None | |
+| 7162 | embedded | `rescues` | 7,493 | 5 | None | |
+| 7162 | embedded | `rights` | 3,770 | 7 | None | |
+| 7162 | embedded | `restores` | 4,067 | 8 | None | |
+| 7162 | embedded | `mixed` | 5,125 | 6 | None | |
+| 7162 | embedded | `refusals` | 1,949 | 1 | None | |
+| 7160 | cluster | `load` | 32,735 | 31 | P46: 2 | See below. It also did too little: no long copy was resumed. |
+
+**`load` failed on the cluster.** Two uploads were refused for the quota, 0.5 and 13 s after acknowledged purges had emptied the account. The next, 7 s later and through another gateway, was accepted.
+Just before those purges, a refusal by the same gateway had taken 4.9 s amid faults of etcd and of a node. After a count a gateway [rested ten times as long as it took](../docs/quotas.md), and refused on its old estimate meanwhile.
+That is very probably [the cause](bugs/slow_count_refuses_freed_room.md). It breaks P46, by which room is free at once after a purge. Nothing was lost.
+
+In the two runs of `load`, curl or wget got the documented 412 in 7 downloads whose path had not changed since they began.
+The script of `settings_starve_a_duplicate` held three times of three, but its fix has since been undone. All 73 scripts of earlier lost data and wrong answers held. The other 122 were not run.
+
+### Commit 57fd7438, a second check
+
+Of 21 finished runs, with 188,171 operations and 165 faults, none failed. Every planted answer was caught. The machine's load was 45 to 230 as they ended.
+`mixed` began with 89b5310. No run was repeated. One more, `rescues` on the cluster, was stopped unjudged when time ran out. The other acts were not run.
+
+| Seed | Where | Act | Operations | Faults | Breaches | Also |
+|---|---|---|---|---|---|---|
+| 7201 | embedded | `load` | 62,350 | 23 | None | |
+| 7202 | embedded | `oddities` | 10,456 | 4 | None | |
+| 7202 | embedded | `names` | 5,439 | 17 | None | |
+| 7202 | embedded | `rights` | 4,124 | 7 | None | |
+| 7202 | embedded | `lies` | 3,220 | 3 | None | |
+| 7202 | embedded | `refusals` | 1,915 | 1 | None | |
+| 7202 | embedded | `restores` | 4,610 | 11 | None | |
+| 7202 | embedded | `rescues` | 7,761 | 5 | None | |
+| 7202 | embedded | `mistakes` | 1,309 | 2 | None | |
+| 7202 | embedded | `markers` | 1,686 | 1 | None | |
+| 7202 | embedded | `space` | 1,843 | 4 | None | |
+| 7202 | embedded | `mixed` | 5,192 | 6 | None | |
+| 7202 | embedded | `cuts` | 8,273 | 2 | None | |
+| 7202 | embedded | `copies` | 11,180 | 12 | None | |
+| 7200 | cluster | `load` | 32,968 | 30 | None | |
+| 7203 | cluster | `oddities` | 7,312 | 6 | None | |
+| 7203 | cluster | `names` | 5,788 | 13 | None | |
+| 7203 | cluster | `rights` | 3,194 | 7 | None | |
+| 7203 | cluster | `lies` | 3,396 | 3 | None | |
+| 7203 | cluster | `refusals` | 2,195 | 1 | None | |
+| 7203 | cluster | `restores` | 3,960 | 7 | None | |
+| 7203 | cluster | `rescues` | | | Not judged | Stopped after two minutes, for lack of time. |
+
+In the two runs of `load`, 11 downloads got the documented 412 though their path had not changed since they began.
+Of 195 scripts of earlier bugs, 193 held. One of the others is `dead_gateway_stale_cache`, a known issue.
+
+**`import_inherits_unseen_damage` broke off before its verdict,** while the machine's load was about 200. It failed its own precondition, that the base is
+migrated alone and into one pack, which comes before it damages anything. It keeps no logs, so which part failed, and why, is not known. It was not repeated.
+
+### Commit 117e9112
+
+Only `load` was run. Of 195 scripts of earlier bugs, 194 held. The other is `dead_gateway_stale_cache`, a known issue.
+
+| Seed | Where | Act | Operations | Faults | Breaches | Also |
+|---|---|---|---|---|---|---|
+| 7250 | embedded | `load` | 93,530 | 26 | None | 14 downloads got the documented 412, and a restore showed [one refused commit](bugs/restore_shows_refused_commit.md). |
+| 7251 | cluster | `load` | 54,368 | 32 | None | 4 downloads got the documented 412. |
+
+### Commit 87da960
+
+Of 45 runs, with 459,312 operations and 392 faults, 3 failed, all for doing too little. None had a breach. Every act ran on each store that it is for, and every planted answer was caught.
+The machine's load was 70 to 120 as they ended. `upgrade` and `mixed` began with 89b5310. No run was left out. Two were repeated with a changed recorder, and are listed apart.
+
+| Seed | Where | Act | Operations | Faults | Breaches | Also |
+|---|---|---|---|---|---|---|
+| 8001 | embedded | `load` | 64,034 | 23 | None | |
+| 8008 | embedded | `load` | 55,382 | 24 | None | With `--git`. |
+| 8002 | embedded | `damage` | 3,283 | 9 | None | |
+| 8002 | embedded | `power` | 5,951 | 7 | None | |
+| 8002 | embedded | `full` | 3,928 | 4 | None | |
+| 8002 | embedded | `clones` | 1,773 | 1 | None | |
+| 8002 | embedded | `cuts` | 8,059 | 2 | None | |
+| 8002 | embedded | `copies` | 11,668 | 12 | None | |
+| 8002 | embedded | `names` | 9,538 | 27 | None | |
+| 8002 | embedded | `oddities` | 10,598 | 4 | None | |
+| 8002 | embedded | `upgrade` | 4,454 | 5 | None | |
+| 8002 | embedded | `mixed` | 5,341 | 6 | None | |
+| 8002 | embedded | `rescues` | 7,401 | 5 | None | |
+| 8002 | embedded | `restores` | 4,146 | 9 | None | |
+| 8002 | embedded | `lies` | 3,115 | 4 | None | |
+| 8002 | embedded | `rights` | 3,619 | 7 | None | |
+| 8002 | embedded | `mistakes` | 1,276 | 2 | None | |
+| 8002 | embedded | `markers` | 1,704 | 1 | None | |
+| 8002 | embedded | `attacks` | 2,919 | 1 | None | |
+| 8002 | embedded | `memory` | 6,942 | 1 | None | |
+| 8002 | embedded | `refusals` | 1,903 | 1 | None | |
+| 8002 | embedded | `space` | 1,708 | 4 | None | |
+| 8003 | cluster | `load` | 38,380 | 30 | None | It failed for doing too little: no long copy was resumed. |
+| 8006 | cluster | `load` | 34,982 | 28 | None | With `--git`. It failed for doing too little: no long copy was resumed. |
+| 8009 | cluster | `load` | 41,317 | 29 | None | It failed for doing too little: no long copy was resumed. |
+| 8007 | cluster | `damage` | 13,075 | 20 | None | |
+| 8004 | cluster | `power` | 7,114 | 8 | None | |
+| 8007 | cluster | `full` | 9,978 | 10 | None | |
+| 8004 | cluster | `rejoins` | 7,654 | 9 | None | |
+| 8007 | cluster | `cuts` | 9,440 | 8 | None | |
+| 8004 | cluster | `copies` | 13,036 | 12 | None | |
+| 8007 | cluster | `names` | 6,747 | 17 | None | |
+| 8004 | cluster | `oddities` | 8,426 | 6 | None | |
+| 8004 | cluster | `upgrade` | 4,767 | 11 | None | |
+| 8007 | cluster | `rescues` | 7,193 | 5 | None | |
+| 8007 | cluster | `mixed` | 11,154 | 12 | None | |
+| 8007 | cluster | `lies` | 3,168 | 3 | None | |
+| 8004 | cluster | `restores` | 3,839 | 8 | None | |
+| 8004 | cluster | `rights` | 3,745 | 7 | None | |
+| 8007 | cluster | `mistakes` | 1,578 | 2 | None | |
+| 8007 | cluster | `attacks` | 2,587 | 1 | None | |
+| 8004 | cluster | `memory` | 7,320 | 1 | None | |
+| 8007 | cluster | `refusals` | 2,065 | 1 | None | |
+| 8004 | cluster | `space` | 1,553 | 4 | None | |
+| 8004 | cluster | `markers` | 1,452 | 1 | None | |
+
+**`load` did too little on the cluster, three times of three,** as in seeds 5307, 7103 and 7160. It strikes a worker that has read 12 MB, which says nothing of what it has saved.
+Its eight such strikes came within 2 s of their orders, and seven of them during or just after a fault of etcd or Ceph. `copies` resumed over 112 MB of each file, on both stores.
+To test that explanation, two of those seeds were run with a recorder that strikes after 30 MB of the file's 36, and is otherwise the same. They do not replace the failed runs.
+A second reader confirmed the cause: with an object store that takes 0.6 s, nothing is saved by 12 MB. But the later strike would pass a worker that saves twenty times too rarely, so the recorder is unchanged.
+
+| Seed | Where | Act | Operations | Faults | Breaches | Also |
+|---|---|---|---|---|---|---|
+| 8003 | cluster | `load` | 37,517 | 28 | None | 3 long copies were resumed. |
+| 8009 | cluster | `load` | 35,176 | 27 | None | 4 long copies were resumed. |
+
+In the five runs of `load`, 26 downloads got the documented 412 though their path had not changed since they began, and in those two, 9 more.
+In the two runs of seed 8009, three duplicates and one `tessera pull` had no answer within 45 s. Each overlapped nine faults or more, which excuses it. What held them was not traced.
+
+**huggingface_hub 1.8 hung in separate scripts,** though in no run of the recorder. Its hf_xet 1.4.3 sleeps for up to 2.5 hours after a request's second error that can be retried.
+That breaks P52, but loses nothing, and is very probably what was seen on b1ad6cc3. Every stack that was taken showed it waiting in hf_xet.
+
+| Fault, during a transfer by release 1.8 | Runs | Hung |
+|---|---|---|
+| None | 1 | 0 |
+| The legacy hub fails a download for 10 to 40 s | 5 | 0 |
+| The same for 55 or 70 s, so that two fetches get a 503, after 20 s each ([now fixed](bugs/hub_outage_hangs_xet.md)) | 4 | 4 |
+| The bucket fails for 15 or 60 s, or the legacy hub fails an upload for 60 s | 5 | 0 |
+| The bucket fails a download, or the legacy hub an upload, for 270 s | 2 | 2 |
+| The gateway is killed, and started at once | 1 | 0 |
+| The gateway is killed, and started after 5 s ([open](bugs/restarted_gateway_hangs_xet.md)) | 5 | 5 |
+| The same, with other settings for the client's retries | 4 | 2 |
+
+Downloads by 0.32, 0.34, 0.36, 1.23 and 2.9 outlasted that kill, and those by 0.34, 0.36 and 2.9 the hub's 70 s. Fourteen earlier tries missed their fault, by mistakes of the script.
+The recorder would not report such a sleep: it ends a program after 45 s, and any fault in that time excuses it.
+
+### Commit 40b0ce2
+
+Of 42 runs, with 344,134 operations and 311 faults, 2 failed, with one breach each. Neither lost data or gave a wrong answer. Every act ran on each store that it is for, and every planted answer was caught.
+The machine's load was 44 to 115 as they ended. `upgrade` and `mixed` began with 89b5310. No run was left out, and none had `--git`. One was repeated with a changed recorder, and is listed apart.
+
+| Seed | Where | Act | Operations | Faults | Breaches | Also |
+|---|---|---|---|---|---|---|
+| 8101 | embedded | `load` | 75,330 | 24 | P10: 1 | `overwrite_refuses_library_download` |
+| 8102 | embedded | `rights` | 3,674 | 7 | None | |
+| 8102 | embedded | `names` | 7,490 | 22 | None | |
+| 8102 | embedded | `oddities` | 10,886 | 6 | None | |
+| 8102 | embedded | `rescues` | 7,172 | 5 | None | |
+| 8102 | embedded | `restores` | 3,773 | 9 | None | |
+| 8102 | embedded | `upgrade` | 4,448 | 5 | None | |
+| 8102 | embedded | `mixed` | 5,232 | 6 | None | |
+| 8102 | embedded | `lies` | 3,078 | 4 | None | |
+| 8102 | embedded | `damage` | 3,210 | 9 | None | |
+| 8102 | embedded | `power` | 5,750 | 7 | None | |
+| 8102 | embedded | `full` | 3,467 | 4 | None | |
+| 8102 | embedded | `clones` | 1,796 | 1 | None | |
+| 8102 | embedded | `mistakes` | 992 | 1 | None | |
+| 8102 | embedded | `cuts` | 12,696 | 2 | P29: 1 | `silent_link_holds_verify` |
+| 8102 | embedded | `attacks` | 2,697 | 1 | None | |
+| 8102 | embedded | `markers` | 1,604 | 1 | None | |
+| 8102 | embedded | `refusals` | 1,892 | 1 | None | |
+| 8102 | embedded | `copies` | 10,160 | 12 | None | |
+| 8102 | embedded | `space` | 1,854 | 4 | None | |
+| 8102 | embedded | `memory` | 4,667 | 1 | None | |
+| 8103 | cluster | `load` | 45,757 | 33 | None | |
+| 8107 | cluster | `damage` | 13,560 | 20 | None | |
+| 8104 | cluster | `power` | 8,166 | 8 | None | |
+| 8104 | cluster | `upgrade` | 4,947 | 11 | None | |
+| 8107 | cluster | `mixed` | 9,297 | 12 | None | |
+| 8104 | cluster | `rejoins` | 8,967 | 9 | None | |
+| 8107 | cluster | `rescues` | 6,987 | 5 | None | |
+| 8107 | cluster | `names` | 7,469 | 18 | None | |
+| 8104 | cluster | `restores` | 4,403 | 8 | None | |
+| 8107 | cluster | `full` | 9,727 | 10 | None | |
+| 8104 | cluster | `markers` | 1,633 | 1 | None | |
+| 8107 | cluster | `cuts` | 10,505 | 8 | None | |
+| 8104 | cluster | `rights` | 3,250 | 7 | None | |
+| 8107 | cluster | `mistakes` | 1,468 | 2 | None | |
+| 8104 | cluster | `oddities` | 8,268 | 5 | None | |
+| 8104 | cluster | `copies` | 11,435 | 12 | None | |
+| 8107 | cluster | `lies` | 3,389 | 3 | None | |
+| 8107 | cluster | `refusals` | 2,339 | 1 | None | |
+| 8104 | cluster | `space` | 1,484 | 4 | None | |
+| 8107 | cluster | `attacks` | 2,423 | 1 | None | |
+| 8104 | cluster | `memory` | 6,792 | 1 | None | |
+
+| Act | Promise | What happened |
+|---|---|---|
+| `load` | P10 | `overwrite_refuses_library_download`, a known issue. With no fault, huggingface_hub 0.34 without Xet was told to run a download again. A commit to its path was acknowledged during it. That release gets the refusal as a 503, and not a 412. |
+| `cuts` | P29 | `silent_link_holds_verify`, which is new, though 87da960 has it too. `verify` had not ended after 60 s, since the worker that was cut off held one job for up to 58 s. The next two ended well, in 6 and 7 s. |
+
+**A worker whose link to the legacy hub goes silent holds its jobs for about a minute.** A read's 20 s of retries begin at its first failure, and on a connection that was already open that comes after 30 s of silence.
+That the failed run met such a connection is inferred from its timing. To test that explanation, its seed was run with one more `verify` before the cut, which leaves connections open, and a limit of 110 s. These runs do not replace the failed one.
+
+| Seed | Where | Act | Operations | Faults | Breaches | Also |
+|---|---|---|---|---|---|---|
+| 8102 | embedded | `cuts` | 14,680 | 2 | None | `verify` took 59.5 s. |
+| 8102 | embedded | `cuts` | 14,859 | 2 | None | On 87da960. `verify` took 56.6 s. |
+
+A separate script ran once on each commit. `verify` took 66 s here and 68 s on 87da960 if one worker's link was silent, 23 s on both if it refused, and 2 to 3 s with no fault.
+
+In the two runs of `load`, 12 downloads got the documented 412 though their path had not changed since they began. Both runs resumed long copies.
+
+One fix came after this check: [a salvage counts one more kind of ref](bugs/salvage_overlooks_remade_ref.md).
+
+### Commit b18a9e3
+
+Of 44 runs, with 321,859 operations and 290 faults, 2 failed, because their clusters never started. The other 42 found no breach. They cover every act on each store that it is for, and caught every planted answer.
+The machine's load was 37 to 110 as they ended. `upgrade` and `mixed` began with 89b5310. No run was left out, and none had `--git`.
+
+| Seed | Where | Act | Operations | Faults | Breaches | Also |
+|---|---|---|---|---|---|---|
+| 9001 | embedded | `load` | 71,669 | 22 | None | |
+| 9002 | cluster | `markers` | 1,721 | 1 | None | |
+| 9003 | cluster | `load` | 36,484 | 27 | None | |
+| 9004 | embedded | `names` | 5,997 | 17 | None | |
+| 9005 | embedded | `rights` | 3,569 | 7 | None | |
+| 9006 | embedded | `oddities` | 10,526 | 5 | None | |
+| 9007 | embedded | `rescues` | 7,872 | 6 | None | |
+| 9008 | embedded | `restores` | 3,814 | 8 | None | |
+| 9009 | embedded | `upgrade` | 4,224 | 5 | None | |
+| 9010 | embedded | `mixed` | 4,943 | 6 | None | |
+| 9011 | embedded | `lies` | 3,200 | 4 | None | |
+| 9012 | cluster | `damage` | 14,388 | 20 | None | |
+| 9013 | cluster | `power` | 5,919 | 8 | None | |
+| 9014 | cluster | `upgrade` | 5,022 | 11 | None | |
+| 9015 | cluster | `mixed` | 10,782 | 12 | None | |
+| 9016 | cluster | `rejoins` | 7,945 | 9 | None | |
+| 9017 | cluster | `rescues` | 119 | 0 | P14: 10, the recorder: 1 | Its cluster never started, so the last reading failed and no planted answer was caught. |
+| 9018 | cluster | `names` | 119 | 0 | P14: 10, the recorder: 1 | Its cluster never started, so the last reading failed and no planted answer was caught. |
+| 9019 | embedded | `damage` | 3,466 | 9 | None | |
+| 9020 | embedded | `power` | 4,294 | 7 | None | |
+| 9021 | embedded | `full` | 3,246 | 4 | None | |
+| 9022 | embedded | `clones` | 1,655 | 1 | None | |
+| 9023 | embedded | `cuts` | 7,172 | 2 | None | |
+| 9024 | embedded | `copies` | 10,794 | 12 | None | |
+| 9025 | embedded | `mistakes` | 1,069 | 1 | None | |
+| 9026 | embedded | `markers` | 1,612 | 1 | None | |
+| 9027 | embedded | `attacks` | 2,694 | 1 | None | |
+| 9028 | embedded | `memory` | 6,287 | 1 | None | |
+| 9029 | embedded | `refusals` | 2,032 | 1 | None | |
+| 9030 | embedded | `space` | 1,803 | 4 | None | |
+| 9031 | cluster | `restores` | 4,015 | 8 | None | |
+| 9032 | cluster | `full` | 10,057 | 10 | None | |
+| 9033 | cluster | `cuts` | 9,407 | 8 | None | |
+| 9034 | cluster | `copies` | 11,228 | 12 | None | |
+| 9035 | cluster | `oddities` | 7,635 | 4 | None | |
+| 9036 | cluster | `mistakes` | 1,323 | 1 | None | |
+| 9037 | cluster | `rights` | 3,677 | 7 | None | |
+| 9038 | cluster | `lies` | 3,450 | 3 | None | |
+| 9039 | cluster | `space` | 1,877 | 4 | None | |
+| 9040 | cluster | `memory` | 6,907 | 1 | None | |
+| 9041 | cluster | `refusals` | 2,024 | 1 | None | |
+| 9042 | cluster | `attacks` | 2,499 | 1 | None | |
+| 9043 | cluster | `rescues` | 7,492 | 5 | None | In place of 9017. |
+| 9044 | cluster | `names` | 5,831 | 13 | None | In place of 9018. |
+
+In the two failed runs, `cluster up` had started no daemon after 300 s, and the 119 operations only filled the legacy hub. It was waiting for one of the laboratory's 20 blocks of ports. Another process
+on the machine held the locks on at least 17 of them, and a block is freed only when its process ends. Once that one had ended, both acts were run with new seeds.
+
+In the two runs of `load`, 11 downloads got the documented 412 though their path had not changed since they began. Both runs resumed long copies.
+`cuts` passed on both stores, although `silent_link_holds_verify` is open in this commit.
+
+Beside those, three testers ran loads and checkers of their own on this commit, and found 19 bugs, which have [their pages](bugs). The tester of the core made 173,721 requests
+under 535 faults in 11 runs, of which three were on 40b0ce2. They found no lost data and no wrong bytes. Two of those runs failed through the tester's own stand-in hub and client.
+
+### Commit 3200dbb
+
+Of 42 runs, with 344,188 operations and 311 faults, 1 failed, on a known issue. The other 41 found no breach. The runs cover every act on each store that it is for, and caught every planted answer.
+The machine's load was 53 to 110 as they ended. `upgrade` and `mixed` began with 89b5310. No run was left out or repeated, and none had `--git`.
+
+| Seed | Where | Act | Operations | Faults | Breaches | Also |
+|---|---|---|---|---|---|---|
+| 9101 | embedded | `load` | 76,780 | 25 | None | |
+| 9102 | cluster | `markers` | 1,498 | 1 | None | |
+| 9103 | cluster | `load` | 44,442 | 30 | P10: 1 | `overwrite_refuses_library_download`. See below. |
+| 9104 | embedded | `names` | 6,744 | 19 | None | |
+| 9105 | embedded | `rights` | 3,735 | 7 | None | |
+| 9106 | embedded | `oddities` | 10,001 | 5 | None | |
+| 9107 | embedded | `rescues` | 6,823 | 5 | None | |
+| 9108 | embedded | `restores` | 4,239 | 10 | None | |
+| 9109 | embedded | `upgrade` | 4,165 | 5 | None | |
+| 9110 | embedded | `mixed` | 4,894 | 6 | None | |
+| 9111 | embedded | `lies` | 3,349 | 4 | None | |
+| 9112 | cluster | `damage` | 14,080 | 20 | None | |
+| 9113 | cluster | `power` | 8,491 | 8 | None | |
+| 9114 | cluster | `upgrade` | 4,869 | 11 | None | |
+| 9115 | cluster | `mixed` | 10,308 | 12 | None | |
+| 9116 | cluster | `rejoins` | 8,026 | 9 | None | |
+| 9117 | cluster | `rescues` | 7,712 | 4 | None | |
+| 9118 | cluster | `names` | 7,800 | 21 | None | |
+| 9119 | embedded | `damage` | 3,625 | 9 | None | |
+| 9120 | embedded | `power` | 5,925 | 7 | None | |
+| 9121 | embedded | `full` | 4,047 | 4 | None | |
+| 9122 | embedded | `clones` | 1,797 | 1 | None | |
+| 9123 | embedded | `cuts` | 8,276 | 2 | None | |
+| 9124 | embedded | `copies` | 11,151 | 12 | None | |
+| 9125 | embedded | `mistakes` | 1,276 | 2 | None | |
+| 9126 | embedded | `markers` | 1,869 | 1 | None | |
+| 9127 | embedded | `attacks` | 2,653 | 1 | None | |
+| 9128 | embedded | `memory` | 6,484 | 1 | None | |
+| 9129 | embedded | `refusals` | 1,931 | 1 | None | |
+| 9130 | embedded | `space` | 1,745 | 4 | None | |
+| 9131 | cluster | `restores` | 3,921 | 9 | None | |
+| 9132 | cluster | `full` | 10,293 | 10 | None | |
+| 9133 | cluster | `cuts` | 9,852 | 8 | None | |
+| 9134 | cluster | `copies` | 12,272 | 12 | None | |
+| 9135 | cluster | `oddities` | 8,118 | 6 | None | |
+| 9136 | cluster | `mistakes` | 1,154 | 2 | None | |
+| 9137 | cluster | `rights` | 3,196 | 7 | None | |
+| 9138 | cluster | `lies` | 3,400 | 3 | None | |
+| 9139 | cluster | `space` | 1,438 | 4 | None | |
+| 9140 | cluster | `memory` | 6,844 | 1 | None | |
+| 9141 | cluster | `refusals` | 2,350 | 1 | None | |
+| 9142 | cluster | `attacks` | 2,615 | 1 | None | |
+
+In 9103, six seconds before the first fault, huggingface_hub 0.34.4 without Xet got a 503 that told it to run a download again. A commit to its path was acknowledged 0.42 s into that download, which lasted 0.66 s.
+It was given no wrong bytes. This is [`overwrite_refuses_library_download`](bugs/overwrite_refuses_library_download.md), which is open. That issue's script, run with 0.34.4, gets the same 503 from this commit and from b18a9e3.
+
+In the two runs of `load`, 20 downloads got the documented 412 though their path had not changed since they began. Both runs resumed long copies.
+
+### Commit 10bf9d9
+
+Of 42 runs, with 327,030 operations and 304 faults, none failed. The machine's load was up to 268 as they ended.
+`upgrade` and `mixed` began with 89b5310. No run was repeated, and none had `--git`.
+
+| Seed | Where | Act | Operations | Faults | Breaches | Also |
+|---|---|---|---|---|---|---|
+| 9145 | embedded | `load` | 64,793 | 24 | None | |
+| 9146 | cluster | `markers` | 1,294 | 1 | None | |
+| 9147 | cluster | `load` | 41,054 | 32 | None | |
+| 9148 | embedded | `names` | 6,840 | 20 | None | |
+| 9149 | embedded | `rights` | 3,507 | 7 | None | |
+| 9150 | embedded | `oddities` | 9,327 | 5 | None | |
+| 9151 | embedded | `rescues` | 7,336 | 5 | None | |
+| 9152 | embedded | `restores` | 3,725 | 9 | None | |
+| 9153 | embedded | `upgrade` | 4,382 | 5 | None | |
+| 9154 | embedded | `mixed` | 4,706 | 6 | None | |
+| 9155 | embedded | `lies` | 3,292 | 3 | None | |
+| 9156 | cluster | `damage` | 13,898 | 20 | None | |
+| 9157 | cluster | `power` | 8,083 | 8 | None | |
+| 9158 | cluster | `upgrade` | 5,061 | 11 | None | |
+| 9159 | cluster | `mixed` | 10,251 | 12 | None | |
+| 9160 | cluster | `rejoins` | 8,057 | 9 | None | |
+| 9161 | cluster | `rescues` | 7,185 | 4 | None | |
+| 9162 | cluster | `names` | 6,835 | 18 | None | |
+| 9163 | embedded | `damage` | 3,074 | 9 | None | |
+| 9164 | embedded | `power` | 6,249 | 7 | None | |
+| 9165 | embedded | `full` | 3,941 | 4 | None | |
+| 9166 | embedded | `clones` | 2,021 | 1 | None | |
+| 9167 | embedded | `cuts` | 8,430 | 2 | None | |
+| 9168 | embedded | `copies` | 10,995 | 12 | None | |
+| 9169 | embedded | `mistakes` | 1,114 | 1 | None | |
+| 9170 | embedded | `markers` | 1,579 | 1 | None | |
+| 9171 | embedded | `attacks` | 2,604 | 1 | None | |
+| 9172 | embedded | `memory` | 7,238 | 1 | None | |
+| 9173 | embedded | `refusals` | 2,058 | 1 | None | |
+| 9174 | embedded | `space` | 1,592 | 4 | None | |
+| 9175 | cluster | `restores` | 3,737 | 8 | None | |
+| 9176 | cluster | `full` | 10,793 | 10 | None | |
+| 9177 | cluster | `cuts` | 9,441 | 8 | None | |
+| 9178 | cluster | `copies` | 12,091 | 12 | None | |
+| 9179 | cluster | `oddities` | 8,871 | 4 | None | |
+| 9180 | cluster | `mistakes` | 1,145 | 2 | None | |
+| 9181 | cluster | `rights` | 4,212 | 7 | None | |
+| 9182 | cluster | `lies` | 3,128 | 3 | None | |
+| 9183 | cluster | `space` | 1,832 | 4 | None | |
+| 9184 | cluster | `memory` | 6,314 | 1 | None | |
+| 9185 | cluster | `refusals` | 2,385 | 1 | None | |
+| 9186 | cluster | `attacks` | 2,560 | 1 | None | |
+
+In the two runs of `load`, 8 downloads got the documented 412 though their path had not changed since they began.
+Of 195 scripts of earlier bugs, 194 held. The other is `dead_gateway_stale_cache`, a known issue.
+
+Scripts that were aimed at this commit's fixes found two breaches that these runs did not. They are [one of P29](bugs/verify_skips_git_on_a_stale_description.md),
+which was new in this commit and has been fixed since, and [one of P50](bugs/partial_push_takes_a_hidden_commit.md).
+
+### Commit dd5d9dd (the code of 10bf9d9)
+
+Of 44 runs, with 424,168 operations and 354 faults, 3 failed.
+
+| Seed | Where | Act | Operations | Faults | Breaches | Also |
+|---|---|---|---|---|---|---|
+| 9201 | embedded | `load` | 76,015 | 22 | None of a promise | Failed: huggingface_hub could not be started. |
+| 9202 | cluster | `markers` | 1,920 | 1 | None | |
+| 9203 | cluster | `load` | 42,109 | 31 | None of a promise | Failed: huggingface_hub could not be started. |
+| 9204 | embedded | `names` | 5,900 | 17 | None | |
+| 9205 | embedded | `rights` | 3,802 | 7 | None | |
+| 9206 | embedded | `oddities` | 10,513 | 6 | None | |
+| 9207 | embedded | `rescues` | 7,054 | 5 | None | |
+| 9208 | embedded | `restores` | 4,192 | 9 | None | |
+| 9209 | embedded | `upgrade` | 4,373 | 5 | None | |
+| 9210 | embedded | `mixed` | 5,088 | 6 | None | |
+| 9211 | embedded | `lies` | 3,406 | 3 | None | |
+| 9212 | cluster | `damage` | 14,161 | 20 | None | |
+| 9213 | cluster | `power` | 5,712 | 8 | None | |
+| 9214 | cluster | `upgrade` | 4,351 | 11 | None | |
+| 9215 | cluster | `mixed` | 13,129 | 12 | None | |
+| 9216 | cluster | `rejoins` | 7,645 | 9 | None | |
+| 9217 | cluster | `rescues` | 7,258 | 5 | None | |
+| 9218 | cluster | `names` | 6,805 | 20 | None | |
+| 9219 | embedded | `damage` | 3,225 | 9 | None | |
+| 9220 | embedded | `power` | 6,824 | 7 | None | |
+| 9221 | embedded | `full` | 4,673 | 4 | None | |
+| 9222 | embedded | `clones` | 1,662 | 1 | None | |
+| 9223 | embedded | `cuts` | 7,539 | 2 | None | |
+| 9224 | embedded | `copies` | 10,522 | 12 | None | |
+| 9225 | embedded | `mistakes` | 958 | 1 | None | |
+| 9226 | embedded | `markers` | 1,742 | 1 | None | |
+| 9227 | embedded | `attacks` | 2,791 | 1 | None | |
+| 9228 | embedded | `memory` | 7,255 | 1 | None | |
+| 9229 | embedded | `refusals` | 1,946 | 1 | None | |
+| 9230 | embedded | `space` | 1,629 | 4 | None | |
+| 9231 | cluster | `restores` | 4,011 | 9 | None | |
+| 9232 | cluster | `full` | 10,897 | 10 | None | |
+| 9233 | cluster | `cuts` | 8,905 | 8 | None | |
+| 9234 | cluster | `copies` | 10,341 | 12 | None | |
+| 9235 | cluster | `oddities` | 6,521 | 6 | None | |
+| 9236 | cluster | `mistakes` | 1,172 | 1 | None | |
+| 9237 | cluster | `rights` | 3,085 | 7 | None | |
+| 9238 | cluster | `lies` | 3,517 | 3 | None | |
+| 9239 | cluster | `space` | 1,606 | 4 | None | |
+| 9240 | cluster | `memory` | 7,478 | 1 | None | |
+| 9241 | cluster | `refusals` | 2,192 | 1 | None | |
+| 9242 | cluster | `attacks` | 2,784 | 1 | None | |
+| 9245 | embedded | `load` | 56,879 | 21 | None | In place of 9201. |
+| 9247 | cluster | `load` | 30,581 | 29 | None | In place of 9203. Failed: no long copy was resumed. |
+
+No run found a breach, and each caught every planted answer. The machine's load was 45 to 265 as they ended. `upgrade` and `mixed` began with 89b5310. No run had `--git`.
+
+In 9201 and 9203, the installed releases of huggingface_hub linked to a Python that had been deleted. Five of the recorder's clients ended with an exception in each, and neither run used that library or hf_xet.
+Both acts were run once more, with new seeds and mended links. Of those, 9247 did too little: it must see one long copy resumed (P28), and saw none. It was not repeated. Seed 9203 saw that on the cluster, and 9201 and 9245 on the embedded store.
+
+In the four runs of `load`, 31 downloads got the documented 412 though their path had not changed since they began. That breaks P10 as it is listed.
+
+Scripts found breaches that these runs did not, among them [an object that cannot be read](bugs/bad_sector_never_heals.md), [a lost folder](bugs/lost_folder_refuses_healing.md)
+and [a suspended machine](bugs/suspended_node_trusts_its_cache.md). One run of the tests [found another by chance](bugs/renamed_back_is_shadowed.md).
+
+### Commit 34944e3
+
+Of 42 runs, with 343,180 operations and 308 faults, 1 failed.
+
+| Seed | Where | Act | Operations | Faults | Breaches | Also |
+|---|---|---|---|---|---|---|
+| 9301 | embedded | `load` | 79,518 | 23 | P21: 6 | Failed. |
+| 9302 | cluster | `markers` | 1,564 | 1 | None | |
+| 9303 | cluster | `load` | 43,719 | 33 | None | |
+| 9304 | embedded | `names` | 8,964 | 24 | None | |
+| 9305 | embedded | `rights` | 3,854 | 7 | None | |
+| 9306 | embedded | `oddities` | 9,885 | 4 | None | |
+| 9307 | embedded | `rescues` | 7,689 | 5 | None | |
+| 9308 | embedded | `restores` | 4,147 | 9 | None | |
+| 9309 | embedded | `upgrade` | 4,000 | 5 | None | |
+| 9310 | embedded | `mixed` | 5,202 | 6 | None | |
+| 9311 | embedded | `lies` | 3,086 | 4 | None | |
+| 9312 | cluster | `damage` | 13,163 | 20 | None | |
+| 9313 | cluster | `power` | 8,042 | 8 | None | |
+| 9314 | cluster | `upgrade` | 5,226 | 11 | None | |
+| 9315 | cluster | `mixed` | 9,704 | 12 | None | |
+| 9316 | cluster | `rejoins` | 9,674 | 9 | None | |
+| 9317 | cluster | `rescues` | 7,175 | 5 | None | |
+| 9318 | cluster | `names` | 6,836 | 14 | None | |
+| 9319 | embedded | `damage` | 3,863 | 9 | None | |
+| 9320 | embedded | `power` | 7,510 | 7 | None | |
+| 9321 | embedded | `full` | 3,256 | 4 | None | |
+| 9322 | embedded | `clones` | 1,648 | 1 | None | |
+| 9323 | embedded | `cuts` | 8,500 | 2 | None | |
+| 9324 | embedded | `copies` | 11,440 | 12 | None | |
+| 9325 | embedded | `mistakes` | 1,022 | 1 | None | |
+| 9326 | embedded | `markers` | 1,548 | 1 | None | |
+| 9327 | embedded | `attacks` | 2,858 | 1 | None | |
+| 9328 | embedded | `memory` | 6,563 | 1 | None | |
+| 9329 | embedded | `refusals` | 2,057 | 1 | None | |
+| 9330 | embedded | `space` | 1,583 | 4 | None | |
+| 9331 | cluster | `restores` | 4,447 | 9 | None | |
+| 9332 | cluster | `full` | 10,421 | 10 | None | |
+| 9333 | cluster | `cuts` | 8,854 | 8 | None | |
+| 9334 | cluster | `copies` | 10,000 | 12 | None | |
+| 9335 | cluster | `oddities` | 6,057 | 7 | None | |
+| 9336 | cluster | `mistakes` | 1,143 | 2 | None | |
+| 9337 | cluster | `rights` | 3,216 | 7 | None | |
+| 9338 | cluster | `lies` | 3,315 | 2 | None | |
+| 9339 | cluster | `space` | 1,244 | 4 | None | |
+| 9340 | cluster | `memory` | 6,735 | 1 | None | |
+| 9341 | cluster | `refusals` | 1,992 | 1 | None | |
+| 9342 | cluster | `attacks` | 2,460 | 1 | None | |
+
+Each run caught every planted answer, and none was repeated. The machine's load was 21 to 100 as they ended. `upgrade` and `mixed` began with 89b5310. No run had `--git`.
+
+In 9301, a repository was deleted before its switch while the legacy hub was failing. The hub did it, but the owner got a 503. She made the name again, so Tessera set its copy aside, and she deleted the new one with a 200.
+A download URL of the first was then served six times. That [breaks P21](bugs/old_url_outlives_a_lost_deletion.md). The bytes were the file's own, and nothing was lost. A script shows the same on dd5d9dd and 89b5310, and holds if the hub's answer is not lost.
+
+In the two runs of `load`, 11 downloads got the documented 412 though their path had not changed since they began. That breaks P10 as it is listed.
+In 9301, one commit that crossed a switch and was refused is in the restored log, since the legacy hub has it (P39, as weakened).
+
+Scripts found three breaches that these runs did not. Each needs a copy that waits for its switch, and its salvage:
+
+- P34. If git fails during `verify`, that passes without storing the default branch of an earlier release's copy. b84a01c has fixed that.
+- P34. In an earlier release's copy, a name that is both a branch and a tag means the branch, whatever it meant on the legacy hub.
+- P43. A token loses a limit that it has gained since its trial, if the hub's operator token has changed. `verify` names the token.
+
+### Commit b84a01c
+
+Of 42 runs, with 334,502 operations and 306 faults, none failed.
+
+| Seed | Where | Act | Operations | Faults | Breaches | Also |
+|---|---|---|---|---|---|---|
+| 9401 | embedded | `load` | 68,142 | 27 | None | |
+| 9402 | cluster | `markers` | 1,353 | 1 | None | |
+| 9403 | cluster | `load` | 42,270 | 32 | None | |
+| 9404 | embedded | `names` | 6,890 | 20 | None | |
+| 9405 | embedded | `rights` | 3,867 | 7 | None | |
+| 9406 | embedded | `oddities` | 9,581 | 5 | None | |
+| 9407 | embedded | `rescues` | 7,156 | 5 | None | |
+| 9408 | embedded | `restores` | 4,455 | 9 | None | |
+| 9409 | embedded | `upgrade` | 4,303 | 5 | None | |
+| 9410 | embedded | `mixed` | 5,052 | 6 | None | |
+| 9411 | embedded | `lies` | 3,497 | 4 | None | |
+| 9412 | cluster | `damage` | 14,936 | 20 | None | |
+| 9413 | cluster | `power` | 8,956 | 8 | None | |
+| 9414 | cluster | `upgrade` | 5,429 | 11 | None | |
+| 9415 | cluster | `mixed` | 10,188 | 12 | None | |
+| 9416 | cluster | `rejoins` | 7,847 | 9 | None | |
+| 9417 | cluster | `rescues` | 7,172 | 4 | None | |
+| 9418 | cluster | `names` | 6,270 | 16 | None | |
+| 9419 | embedded | `damage` | 3,452 | 9 | None | |
+| 9420 | embedded | `power` | 6,423 | 7 | None | |
+| 9421 | embedded | `full` | 3,476 | 4 | None | |
+| 9422 | embedded | `clones` | 1,731 | 1 | None | |
+| 9423 | embedded | `cuts` | 9,058 | 2 | None | |
+| 9424 | embedded | `copies` | 10,594 | 12 | None | |
+| 9425 | embedded | `mistakes` | 1,231 | 2 | None | |
+| 9426 | embedded | `markers` | 1,815 | 1 | None | |
+| 9427 | embedded | `attacks` | 3,016 | 1 | None | |
+| 9428 | embedded | `memory` | 5,166 | 1 | None | |
+| 9429 | embedded | `refusals` | 2,010 | 1 | None | |
+| 9430 | embedded | `space` | 1,677 | 4 | None | |
+| 9431 | cluster | `restores` | 4,166 | 7 | None | |
+| 9432 | cluster | `full` | 9,561 | 10 | None | |
+| 9433 | cluster | `cuts` | 10,674 | 8 | None | |
+| 9434 | cluster | `copies` | 12,581 | 12 | None | |
+| 9435 | cluster | `oddities` | 8,728 | 4 | None | |
+| 9436 | cluster | `mistakes` | 1,323 | 2 | None | |
+| 9437 | cluster | `rights` | 3,218 | 7 | None | |
+| 9438 | cluster | `lies` | 3,401 | 3 | None | |
+| 9439 | cluster | `space` | 1,683 | 4 | None | |
+| 9440 | cluster | `memory` | 7,123 | 1 | None | |
+| 9441 | cluster | `refusals` | 2,242 | 1 | None | |
+| 9442 | cluster | `attacks` | 2,789 | 1 | None | |
+
+No run found a breach, each caught every planted answer, and none was repeated. The machine's load was 41 to 113 as they ended. `upgrade` and `mixed` began with 89b5310. No run had `--git`.
+
+In the two runs of `load`, 4 downloads got the documented 412 though their path had not changed since they began. That breaks P10 as it is listed.
+
+These runs did not meet the breach of P21 that seed 9301 found, though this commit has no fix for it. A script found one that they did not:
+
+- P3, P4. After an overwrite by a file that is no longer, `wget -c --content-disposition -O FILE` sends only a HEAD, and exits with 0 and the old file. Commit d4801a2 fixes that. [That is fixed](bugs/wget_keeps_an_old_file.md).
+
+Two small changes to the product came after this commit: that fix, and fewer checks for the switch while the legacy hub stalls.
+
+## On separate machines
+
+There were 8 nodes, each with an S3 gateway for each of two cells; 6 machines that each had an etcd
+member and a monitor; 12 storage daemons; a legacy hub; and 3 machines for 243 clients. They were
+virtual, with one to four cores. The engines' disks were held to 3,000 operations and 100 MiB a second,
+except on the replaced machine. A loss of power dropped what had not been synced, except on the legacy
+hub, for which it was only a crash. Most faults lasted 1-15 s, and came before the last was repaired.
+
+| Fault, in seed 9704 | Times |
+|---|---|
+| A machine lost power | 59 |
+| All did | 1 |
+| A machine was frozen | 16 |
+| A machine was cut off, both ways or one, or the network was split | 13 |
+| A machine with an etcd member and a monitor was destroyed and replaced | 1 |
+| A machine's clock jumped by 90 s or 2 hours | 10 |
+| One node or S3 gateway was killed, frozen or sent SIGTERM | 115 |
+
+No node ended by itself. Migration then finished and verified, and `check --read-data` found no damage in 108,681 files.
+When everything lost power, for about 5 s, no commit was acknowledged for 24 s.
+
+### How long users waited
+
+Faults that overlap say little of this. So these figures are from an earlier commit: the first 16 faults of
+seed 9104 (6fb3295), which came one at a time. Power was off for 3 s, and the
+other faults lasted 10 s. A request counts if it began during the fault or its repair, or in the second
+before. Uploads, stalled downloads and purges are left out, because they wait on purpose. These clients
+never retry or try another gateway, and each waits for its answer, so a stall touches few requests:
+read the longest time, not the percentile.
+
+| Struck | Fault | Times | Requests | Failed | 99th percentile | Longest |
+|---|---|---|---|---|---|---|
+| Nothing | | | 61,425 | 0 | 0.18 s | 1.5 s |
+| Node | power loss | 1 | 10,038 | 433 | 0.28 s | 15.2 s |
+| | pause | 1 | 16,360 | 2 | 0.36 s | 10.6 s |
+| | partition | 1 | 19,979 | 0 | 0.25 s | 16.5 s |
+| etcd member and monitor | power loss | 1 | 17,404 | 0 | 0.29 s | 1.8 s |
+| | pause | 3 | 60,668 | 0 | 0.33 s | 2.9 s |
+| | partition | 3 | 56,127 | 0 | 0.43 s | 4.3 s |
+| Storage daemon | power loss | 1 | 17,425 | 0 | 0.30 s | 2.8 s |
+| | pause | 1 | 18,882 | 0 | 0.28 s | 9.6 s |
+| | partition | 1 | 17,234 | 0 | 0.35 s | 8.9 s |
+| Legacy hub | power loss | 1 | 5,066 | 2 | 3.5 s | 15.1 s |
+| | pause | 1 | 7,351 | 2 | 10.0 s | 30 s |
+| Everything | power loss | 1 | 30,139 | 20,243 | 0.47 s | 15.3 s |
+
+The 30 s is the clients' limit: that request was still open 6 s after the pause, when everything lost
+power. After that no commit was acknowledged for 19 s. Where faults overlapped, more requests reached
+the limit. Ceph was set to wait 8 s for a silent daemon. A node that is cut off holds its requests, so a
+load balancer should take it out.
