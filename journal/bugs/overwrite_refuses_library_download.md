@@ -13,3 +13,5 @@ after the overwrite had been acknowledged: its stream asks the API nothing, so t
 **Test.** `known-issues/wrong/overwrite_refuses_library_download.py`, which is expected to fail.
 
 **Cost.** None. Run the download again, or name a commit. Release 2.9 says that Xet is off, and is not affected.
+
+**Narrowed since.** It remains before 1.18 for a file of over 16 MiB, and where 2.9 and later lack hf_xet. [Withholding Xet's headers there too](../xet-on-branches.md) caches files with holes.

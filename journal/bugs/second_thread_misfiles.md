@@ -15,3 +15,5 @@ The second HEAD is the same request whether Xet is on or off. Name a commit, or 
 **Test.** `lab/scenarios/known-issues/wrong/second_thread_misfiles.py` and `nor_does_any_release_when_that_thread_shares_its_cookies`, which are expected to fail.
 
 **Cost.** None.
+
+**Narrowed since.** It remains before 1.8 for a file of over 16 MiB. [Withholding Xet's headers there too](../xet-on-branches.md) caches files with holes.
