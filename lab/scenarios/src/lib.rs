@@ -10,6 +10,7 @@ mod steps;
 mod user;
 
 pub mod files;
+pub mod fixture;
 
 pub use deployment::Deployment;
 pub use real_client::{Kind, RealClient};

@@ -1,0 +1,3 @@
+//! What earlier releases stored opens whole, and their nodes are shut out.
+
+mod stores;

@@ -1,0 +1,70 @@
+//! Each release's store and backup, from the upgrade to the end of the migration.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use lab_cluster::{Node, binary};
+use lab_driver::{Client, Protocol};
+use lab_scenarios::ensure_file;
+use lab_scenarios::files::noise;
+use lab_scenarios::fixture::{self, Fixture};
+
+async fn opens(release: &str) -> Result<()> {
+    let fixture = Fixture::unpack(release, &[]).await?;
+    let node = fixture.node().start().await?;
+    finish_migration(fixture, &node).await
+}
+
+async fn restores(release: &str) -> Result<()> {
+    let (fixture, data) = (Fixture::unpack(release, &[]).await?, Arc::new(tempfile::tempdir()?));
+    std::fs::rename(fixture.data.path().join("objects"), data.path().join("objects"))?;
+    for verb in [&["restore", &fixture.backup().to_string_lossy()][..], &["release"]] {
+        let mut command = std::process::Command::new(binary("tessera")?);
+        lab_tools::run(command.arg("backup").args(verb).arg("--data").arg(data.path()))?;
+    }
+    let node = fixture.node().data(data).start().await?;
+    finish_migration(fixture, &node).await
+}
+
+async fn finish_migration(mut fixture: Fixture, node: &Node) -> Result<()> {
+    let operator = &node.operator;
+    fixture.ensure_whole(&node.url).await?;
+    operator.run(&["check", "--read-data"]).await?;
+    let parked = operator.json(&["migrate", "status", "models/ada/parked"]).await?;
+    ensure!(parked["stage"] == "converted", "{parked}");
+
+    operator.run(&["migrate", "start"]).await?;
+    operator.run(&["migrate", "wait", "--timeout=2m"]).await?;
+    let report = operator.json(&["migrate", "verify"]).await?;
+    ensure!(report["legacy_can_be_turned_off"] == true, "{report}");
+    fixture.legacy.process.kill();
+
+    let model = Client::new(&node.url).token("hf_ada").model("ada/parked");
+    model.push(Protocol::WholeFile, "main", "next.bin", noise(1, 100_000)).await?;
+    operator.run(&["gc", "run", "--grace=0s"]).await?;
+    operator.run(&["check", "--read-data"]).await?;
+    ensure_file(&model, "main", "next.bin", &noise(1, 100_000)).await?;
+    fixture.ensure_whole(&node.url).await
+}
+
+macro_rules! release {
+    ($name:ident, $release:expr) => {
+        mod $name {
+            use super::*;
+
+            #[tokio::test]
+            async fn its_store_opens_whole_and_finishes_its_migration() -> Result<()> {
+                opens($release).await
+            }
+
+            #[tokio::test]
+            async fn its_backup_restores_whole_and_finishes_its_migration() -> Result<()> {
+                restores($release).await
+            }
+        }
+    };
+}
+
+release!(first_release, fixture::FIRST);
+release!(second_release, fixture::SECOND);
+release!(third_release, fixture::THIRD);
