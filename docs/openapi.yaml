@@ -15,7 +15,7 @@ paths:
   /api/status:
     get:
       summary: Count what is stored, and list the nodes
-      description: An unready node is given as live, with its objection, and is named among the problems.
+      description: An unready node is also named among the problems. `format_level` is the store's, and for a node the highest that it knows.
       parameters:
         - { name: recount, in: query, schema: { type: boolean } }
       responses:
@@ -511,6 +511,7 @@ components:
         overloaded: { type: boolean }
         unreached: { type: [array, "null"], items: { type: string } }
         objection: { type: [string, "null"] }
+        format_level: { type: integer }
         state: { type: string, enum: [live, draining, silent, unready] }
         started_at: { type: integer }
         seen_at: { type: integer }

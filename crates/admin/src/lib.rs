@@ -16,6 +16,7 @@ mod legacy_gauges;
 mod phases;
 mod presence;
 mod traffic;
+mod upgrade;
 
 pub mod routes;
 
@@ -34,6 +35,7 @@ pub use phases::SlowRequest;
 pub use presence::{Node, NodeState, Role};
 pub use tessera_accounts::AuditEntry;
 pub use traffic::Sample;
+pub use upgrade::Upgrade;
 
 /// The parts of a node that operators act on.
 pub struct Services {

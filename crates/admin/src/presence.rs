@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
-use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, Partition, Record, Version};
+use serde::{Deserialize, Deserializer, Serialize};
+use tessera_metadata::{FormatLevel, Key, Partition, Record, Version};
 use tessera_runtime::Timestamp;
 use tokio::time::{Instant, MissedTickBehavior, sleep, timeout};
 
@@ -48,8 +48,8 @@ pub enum NodeState {
     Draining,
     /// It has missed several heartbeats.
     Silent,
-    /// It runs, but says that clients should not be sent to it. Earlier releases could not read
-    /// this in a heartbeat, so it follows from [`Node::objection`] and is never stored.
+    /// It runs, but says that clients should not be sent to it. This
+    /// follows from [`Node::objection`] and is never stored.
     Unready,
 }
 
@@ -78,9 +78,22 @@ pub struct Node {
     #[serde(default)]
     pub overloaded: bool,
     /// Why clients should not be sent to it, if they should not.
+    #[serde(default, deserialize_with = "or_default")]
     pub objection: Option<String>,
     /// The cells and etcd groups that do not answer it, if it takes part in steering.
+    #[serde(default, deserialize_with = "or_default")]
     pub unreached: Option<Vec<String>>,
+    /// The highest format level that it knows.
+    #[serde(default, deserialize_with = "or_default")]
+    pub format_level: FormatLevel,
+}
+
+/// Reads a field that a heartbeat may end before. One of version 0.1 ends sooner still, so it is padded
+/// with zeros like any short record, and its level reads as 0 where the other releases' reads as 1.
+fn or_default<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(
+    field: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(field).unwrap_or_default())
 }
 
 impl Record for Node {
@@ -106,6 +119,7 @@ impl Node {
             overloaded: false,
             objection: None,
             unreached: None,
+            format_level: FormatLevel::NEWEST,
         }
     }
 
@@ -116,15 +130,9 @@ impl Node {
     }
 
     /// The same node, which is unready if it is live and objects.
-    pub fn with_readiness(self) -> Self {
+    fn with_readiness(self) -> Self {
         let is_unready = self.state == NodeState::Live && self.objection.is_some();
         Self { state: if is_unready { NodeState::Unready } else { self.state }, ..self }
-    }
-
-    /// Undoes [`Self::with_readiness`], for a reader that may be of an earlier release.
-    pub(crate) fn without_readiness(self) -> Self {
-        let is_unready = self.state == NodeState::Unready;
-        Self { state: if is_unready { NodeState::Live } else { self.state }, ..self }
     }
 
     /// Says so if it is unready.
@@ -133,8 +141,16 @@ impl Node {
         Some(format!("{} is not ready: {reason}", self.name))
     }
 
-    pub(crate) fn is_live(&self, role: Role) -> bool {
+    /// Whether it is at work in this role.
+    pub fn is_live(&self, role: Role) -> bool {
         self.state == NodeState::Live && self.roles.contains(&role)
+    }
+
+    /// Whether it is a gateway that runs. One that is not ready may still have something to give
+    /// from its cache.
+    pub fn is_running_gateway(&self) -> bool {
+        matches!(self.state, NodeState::Live | NodeState::Unready)
+            && self.roles.contains(&Role::Gateway)
     }
 
     /// Orders the nodes that have one name. Any order would do, if they all agree on it.
@@ -142,8 +158,12 @@ impl Node {
         (self.started_at, self.url.as_deref())
     }
 
+    pub(crate) fn keys() -> Key<Self> {
+        Key::new(PARTITION)
+    }
+
     fn key(&self) -> Key<Self> {
-        Key::new(PARTITION).with(&self.name)
+        Self::keys().with(&self.name)
     }
 }
 
@@ -251,21 +271,11 @@ impl Admin {
         Node { seen_at: Timestamp::now(), objection, ..self.0.presence.node.lock().clone() }
     }
 
-    /// The gateways that run, and how many workers are at work. One that is not ready may still
-    /// have something to give from its cache.
-    pub async fn live_nodes(&self) -> Result<(Vec<Node>, usize)> {
-        let mut nodes = self.nodes().await?;
-        let workers = nodes.iter().filter(|node| node.is_live(Role::Worker)).count();
-        let runs = |node: &Node| matches!(node.state, NodeState::Live | NodeState::Unready);
-        nodes.retain(|node| runs(node) && node.roles.contains(&Role::Gateway));
-        Ok((nodes, workers))
-    }
-
     /// Every node that has been heard from lately, by name.
-    pub(crate) async fn nodes(&self) -> Result<Vec<Node>> {
+    pub async fn nodes(&self) -> Result<Vec<Node>> {
         let metadata = self.store.metadata();
         let mut nodes = vec![self.this_node().judged()];
-        let mut records = metadata.scan_all(Key::<Node>::new(PARTITION));
+        let mut records = metadata.scan_all(Node::keys());
         while let Some((key, record)) = records.try_next().await? {
             let node = record.value;
             if node.seen_at.age() > FORGOTTEN_AFTER {
@@ -309,18 +319,5 @@ impl Admin {
         }
         *presence.last_read.lock() = Some((version, since));
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_node_is_understood_as_version_0_1_describes_it() {
-        let mut json = serde_json::json!(Node::starting("old".to_owned(), vec![], None));
-        let later = ["direct_url", "overloaded", "objection", "unreached"];
-        json.as_object_mut().unwrap().retain(|field, _| !later.contains(&field.as_str()));
-        assert!(!serde_json::from_value::<Node>(json).unwrap().overloaded);
     }
 }

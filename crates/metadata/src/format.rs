@@ -28,7 +28,7 @@ impl FormatLevel {
     pub const NEWEST: Self = Self::TWO;
 
     /// Fails if this release does not know the level.
-    pub fn known(self) -> Result<Self> {
+    pub(crate) fn known(self) -> Result<Self> {
         if self <= Self::NEWEST { Ok(self) } else { Err(Error::NewerFormat { found: self }) }
     }
 }
@@ -63,6 +63,10 @@ impl Metadata {
 
     /// Raises the store to the newest level, which shuts every older release out for good.
     pub async fn raise_format_level(&self) -> Result<()> {
-        self.engine().raise_format_level().await
+        if !self.has_format(FormatLevel::NEWEST).await? {
+            self.engine().raise_format_level().await?;
+            tracing::info!(level = %FormatLevel::NEWEST, "the store's format level has risen");
+        }
+        Ok(())
     }
 }

@@ -53,9 +53,11 @@ impl Candidate {
         self.origin.value.identity
     }
 
-    /// Closes the store to nodes that start from now on, and stamps it with `epoch`.
+    /// Closes the store to nodes that start from now on, and stamps it with `epoch`. Since no node
+    /// survives a takeover, it also raises the format level, as the records of a backup may need.
     pub async fn enter_epoch(self, epoch: u64) -> Result<TakingOver> {
         assert!(epoch > self.identity().epoch, "epochs only rise");
+        self.metadata.raise_format_level().await?;
         let date = match self.origin.value.phase {
             Phase::Restoring(date) | Phase::TakingOver(date) | Phase::Held(date) => date,
             Phase::Creating | Phase::Open => Timestamp::now(),

@@ -111,6 +111,14 @@ impl CellBucket {
         self.bucket.put(&format!("{}{}", self.prefix(), claim.text()), Payload::new()).await
     }
 
+    /// Keeps version 0.1 from starting on this bucket, and no later release. It repeats the claim of
+    /// `epoch` with other padding, which sorts after the usual one. Only that version compares the texts.
+    pub async fn bar_first_release(&self, epoch: u64) -> Result<()> {
+        let digits = if epoch == 0 { 21 } else { 1 };
+        let name = format!("{}generation-{epoch:0digits$}", self.prefix());
+        self.bucket.put(&name, Payload::new()).await
+    }
+
     /// Fails unless the bucket takes a new object that is not empty. A quota may let others through.
     pub async fn prove_room(&self) -> Result<()> {
         let name = format!("{MARKERS}room/{:016x}", random::<u64>());
@@ -193,8 +201,7 @@ impl CellBucket {
 }
 
 impl Claim {
-    /// Version 0.1 calls an epoch a generation, and refuses a bucket that has a claim which sorts
-    /// after its own. The other two words sort before "generation", so its nodes pass over them.
+    /// An epoch is stored as a "generation", which sorts after the other two words.
     fn text(self) -> String {
         match self {
             Self::Id(id) => format!("bucket-{:020}", id.0),

@@ -116,15 +116,21 @@ async fn a_store_of_version_0_1_keeps_its_bucket_and_refuses_an_empty_one() {
     site.join(&[&used, &bucket()]).await.unwrap();
 }
 
-#[tokio::test]
-async fn nodes_of_version_0_1_would_accept_the_claims_that_this_release_adds() {
-    let (site, first) = (Site::default(), bucket());
-    site.join(&[&first]).await.unwrap();
-    site.join(&[&first, &bucket()]).await.unwrap();
-    let (theirs, claims) = (site.old_claim().await, first.list("owner/").try_collect::<Vec<_>>());
-    let claims = claims.await.unwrap();
-    assert_eq!(claims.len(), 3);
-    assert_eq!(claims.iter().map(|(name, _)| name).max(), Some(&theirs));
+#[tokio::test(start_paused = true)]
+async fn version_0_1_can_be_barred_at_any_epoch_and_nobody_else_is() {
+    let (site, cell) = (Site::default(), bucket());
+    for _ in 0..2 {
+        let objects = site.join(&[&cell]).await.unwrap();
+        let Owner { store, epoch } = objects.owner();
+        // That version refuses a bucket with a claim that sorts after this one.
+        let theirs = format!("owner/{store:032x}-cell-0-generation-{epoch:020}");
+        let is_barred = || cell.list("owner/").any(async |claim| claim.unwrap().0 > theirs);
+        assert!(!is_barred().await);
+        objects.cell_bucket(Cell(0)).unwrap().bar_first_release(epoch).await.unwrap();
+        assert!(is_barred().await);
+        site.join(&[&cell]).await.unwrap();
+        site.take_over(&[&cell]).await.unwrap();
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -14,6 +14,7 @@
 //!
 //! Each of Ada's has `model.bin`, `README.md` and `purged.bin` on `main`. Before any switch, it got the
 //! branch `dev` and the tag `v1` with a message through a gateway, and `purged.bin` was purged.
+//! Only [`THIRD`] kept the message.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use lab_cluster::{ADMIN_TOKEN, LegacyHub, Node, NodeOptions};
 use lab_driver::{Client, Protocol};
+use reqwest::Method;
 use serde_json::Value;
 use tempfile::TempDir;
 use tessera_chunking::Sha256;
@@ -63,7 +65,8 @@ impl Fixture {
         legacy.process.kill();
         extract(&legacy.data(), &["--strip-components=1", "hub"])?;
         legacy.process.restart().await?;
-        let contents = serde_json::from_slice(&std::fs::read(folder.path().join("contents.json"))?)?;
+        let contents =
+            serde_json::from_slice(&std::fs::read(folder.path().join("contents.json"))?)?;
         Ok(Self { legacy, data: Arc::new(data), contents, folder })
     }
 
@@ -99,8 +102,11 @@ impl Fixture {
         ] {
             let client = operator.token(token);
             for (route, is_allowed) in ["refs", "auth-check/write"].into_iter().zip(expected) {
-                let answer = client.get(&client.model(repository).api(route)).await;
-                ensure!(answer.is_ok() == is_allowed, "{route} of {repository}: {answer:?}");
+                let request = client.request(Method::GET, &client.model(repository).api(route));
+                let status = request.send().await?.status();
+                let is_right =
+                    if is_allowed { status.is_success() } else { status.is_client_error() };
+                ensure!(is_right, "{route} of {repository}: {status}");
             }
         }
         Ok(())

@@ -4,6 +4,7 @@ use axum::extract::{Query, State};
 use axum::routing::get;
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
+use tessera_metadata::FormatLevel;
 
 use crate::history::Point;
 use crate::{Admin, Census, Error, Node, Result};
@@ -25,8 +26,10 @@ pub struct Status {
     /// What is stored.
     #[serde(flatten)]
     pub census: Census,
-    /// The nodes that have been heard from in the last hour. One that is unready is sent as live,
-    /// with its objection, since the commands of earlier releases know no such state.
+    /// The store's format level, which rises once every node knows a higher one.
+    #[serde(default)]
+    pub format_level: FormatLevel,
+    /// The nodes that have been heard from in the last hour.
     pub nodes: Vec<Node>,
     /// What is wrong with the metadata store, the object store, the legacy hub or a node.
     pub problems: Vec<String>,
@@ -62,8 +65,8 @@ async fn status(
             (repositories, census.counted_at.min(counted_at));
     }
     problems.extend(nodes.iter().filter_map(Node::problem).take(NAMED_NODES));
-    let nodes = nodes.into_iter().map(Node::without_readiness).collect();
-    Ok(Json(Status { census, nodes, problems }))
+    let format_level = admin.store.metadata().format_level().await?;
+    Ok(Json(Status { census, format_level, nodes, problems }))
 }
 
 #[derive(Serialize)]

@@ -1,16 +1,19 @@
-//! The backup file: a magic line, and then frames of a length, postcard and a checksum.
+//! The backup file: a line that gives its format level, and then frames of a length, postcard and a checksum.
 //!
 //! Each checksum covers all frames so far and the last frame says that it is the last, so a file
 //! with a frame changed, moved or missing is refused.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
+use tokio::io::{
+    AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter,
+};
 
 use super::Label;
-use crate::{Error, MAX_BYTES, Partition, Result};
+use crate::{Error, FormatLevel, MAX_BYTES, Partition, Result};
 
-const MAGIC: &[u8] = b"tessera metadata backup 1\n";
+const MAGIC: &str = "tessera metadata backup ";
+const MAX_LINE_BYTES: u64 = 32;
 const MAX_FRAME_BYTES: usize = 2 * MAX_BYTES;
 const BUFFER_BYTES: usize = 1 << 20;
 
@@ -27,9 +30,9 @@ pub(super) struct FrameWriter<W> {
 }
 
 impl<W: AsyncWrite + Unpin> FrameWriter<W> {
-    pub(super) async fn new(file: W, label: Label) -> Result<Self> {
+    pub(super) async fn new(file: W, label: Label, level: FormatLevel) -> Result<Self> {
         let mut writer = Self { file: BufWriter::with_capacity(BUFFER_BYTES, file), checksum: 0 };
-        writer.file.write_all(MAGIC).await.map_err(unusable)?;
+        writer.file.write_all(format!("{MAGIC}{level}\n").as_bytes()).await.map_err(unusable)?;
         writer.write(&Frame::Label(label)).await.map(|()| writer)
     }
 
@@ -54,9 +57,14 @@ pub(super) struct FrameReader<R> {
 impl<R: AsyncRead + Unpin> FrameReader<R> {
     pub(super) async fn new(file: R) -> Result<(Self, Label)> {
         let mut reader = Self { file: BufReader::with_capacity(BUFFER_BYTES, file), checksum: 0 };
-        let mut magic = [0; MAGIC.len()];
-        reader.file.read_exact(&mut magic).await.map_err(unusable)?;
-        if magic != MAGIC {
+        let mut line = Vec::new();
+        (&mut reader.file)
+            .take(MAX_LINE_BYTES)
+            .read_until(b'\n', &mut line)
+            .await
+            .map_err(unusable)?;
+        if !(1..=FormatLevel::NEWEST.0).any(|level| line == format!("{MAGIC}{level}\n").as_bytes())
+        {
             return Err(unusable("it is not a backup that this release can read"));
         }
         match reader.read().await? {

@@ -67,7 +67,8 @@ pub async fn create(
     };
     let label = Label { identity, date: Timestamp::now() };
     engine.check_structure().await?;
-    let mut writer = FrameWriter::new(file, label).await?;
+    let level = engine.format_level().await?;
+    let mut writer = FrameWriter::new(file, label, level).await?;
     let mut records = 0;
     let everything = Bytes::new()..Bytes::from_static(&[u8::MAX]);
     let set_apart = [&[Origin::TABLE, Stamp::TABLE], targets].concat();
@@ -93,6 +94,10 @@ pub async fn create(
             }
         }
         fault::gate("backup-after-pass").await;
+    }
+    // An older release must not be able to restore records that it does not know.
+    if engine.format_level().await? != level {
+        return Err(Error::Unavailable { cause: "its format level rose during the backup".into() });
     }
     writer.finish().await?;
     Ok(Contents { label, records })

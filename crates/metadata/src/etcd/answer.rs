@@ -9,7 +9,7 @@ use super::checkpoints::Claim;
 use super::roster::Roster;
 use super::wire::{RequestOp, ResponseOp, TxnResponse};
 
-/// Says which group of which store this is. It never changes, except when a loss is accepted.
+/// Holds the group's [label](super::label).
 pub(super) const LABEL_KEY: Bytes = Bytes::from_static(b"label");
 
 /// Put by every batch of commits that puts anything, so etcd's count of its versions measures the

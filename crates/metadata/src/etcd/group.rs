@@ -23,7 +23,7 @@ use tessera_runtime::fault;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::answer::{Answer, STOPPED_KEY};
+use super::answer::{Answer, LABEL_KEY, STOPPED_KEY};
 use super::checkpoints::Written;
 use super::confirm::{Confirmation, Opinion};
 use super::disputes::Disputes;
@@ -36,7 +36,7 @@ use super::overdraft::Overdraft;
 use super::roster::GROUP_SIZE;
 use super::unanimous::{self, UnanimousReads};
 use super::wire::{RequestOp, TxnRequest};
-use crate::{Error, Result};
+use crate::{Error, FormatLevel, Result};
 
 /// The least time that a request gets before it can count as overtaken.
 const PATIENCE: Duration = Duration::from_millis(250);
@@ -240,6 +240,17 @@ impl Group {
         let stop = TxnRequest { success: stop, ..TxnRequest::default() };
         self.write(vec![RequestOp::txn(stop)]).await?;
         Err(Error::WentBack { group: self.number() })
+    }
+
+    /// The format level in the group's label.
+    pub(super) async fn format_level(&self) -> Result<FormatLevel> {
+        if self.joined.first_level() == FormatLevel::NEWEST {
+            return Ok(FormatLevel::NEWEST);
+        }
+        let label = vec![RequestOp::get(LABEL_KEY)];
+        let answer = self.read(label, Freshness::Linearizable, Duration::ZERO).await?;
+        let malformed = || Error::DamagedStore { cause: "etcd returned a malformed label".into() };
+        self.joined.level_in(&answer).ok_or_else(malformed)
     }
 
     /// Notes a batch of commits that is about to be acknowledged, so that it will be witnessed.

@@ -1,7 +1,7 @@
 //! What a node knows of the group that it has joined, and whether an answer is from that group.
 //!
 //! Invariant (fresh, reachable): an answer through the log counts only if it comes from a member on
-//! the [roster](super::roster) of the cluster that the node joined, which bears the same label, is
+//! the [roster](super::roster) of the cluster that the node joined, which bears the same [label](super::label), is
 //! not stopped, and has come at least as far as this node has ever seen it come. The last three are
 //! conditions of the request itself. So a group that was wiped, swapped or put back to old disks
 //! applies no write, and gives errors and never "no such record".
@@ -14,10 +14,11 @@ use futures::future;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::answer::{Answer, LABEL_KEY, PROGRESS_KEY, STOPPED_KEY};
+use super::label::Label;
 use super::member::{Failure, Member};
 use super::runs::Run;
 use super::wire::{Compare, Relation, RequestOp, TxnRequest};
-use crate::{Error, Result};
+use crate::{Error, FormatLevel, Result};
 
 const NEVER_KEY: Bytes = Bytes::from_static(b"never");
 
@@ -30,7 +31,8 @@ pub(super) struct Joined {
     /// The group's place in the list of groups, from 1.
     pub(super) number: usize,
     pub(super) cluster_id: u64,
-    label: Bytes,
+    label: Label,
+    has_label: Vec<Compare>,
     /// The most progress that the group is known to have made.
     floor: AtomicU64,
     pub(super) run: Run,
@@ -55,21 +57,33 @@ impl Joined {
             }
             patience = (2 * patience).min(deadline / 4);
         };
-        match label.rsplit_once(',') {
-            Some((labelled, _)) if labelled == place => {
-                Ok(Self { number, cluster_id, label: label.into(), floor: AtomicU64::new(0), run })
-            }
-            _ => Err(Error::Misconfigured {
-                cause: format!("{place} calls itself \"{label}\"; restore the first settings"),
-            }),
-        }
+        let Some(label) = Label::parse(label.as_bytes(), place) else {
+            let cause = format!("{place} calls itself \"{label}\"; restore the first settings");
+            return Err(Error::Misconfigured { cause });
+        };
+        label.level.known()?;
+        let has_label = label.conditions();
+        Ok(Self { number, cluster_id, label, has_label, floor: AtomicU64::new(0), run })
     }
 
     /// The random part of the group's label.
-    pub(super) fn label_id(&self) -> String {
-        let label = String::from_utf8_lossy(&self.label);
-        let id = label.rsplit_once(',').expect("it was checked on joining").1;
-        id.chars().filter(char::is_ascii_hexdigit).collect()
+    pub(super) fn label_id(&self) -> &str {
+        &self.label.id
+    }
+
+    /// The format level that the group had when this node joined it.
+    pub(super) fn first_level(&self) -> FormatLevel {
+        self.label.level
+    }
+
+    /// The format level in an answer whose first result is this group's label.
+    pub(super) fn level_in(&self, answer: &Answer) -> Option<FormatLevel> {
+        self.label.level_in(answer.first_value()?)
+    }
+
+    /// Gives the group the newest format level. The put is nested, so that a full group takes it.
+    pub(super) fn raising_level(&self) -> RequestOp {
+        RequestOp::txn(TxnRequest { success: vec![self.label.put()], ..TxnRequest::default() })
     }
 
     pub(super) fn floor(&self) -> u64 {
@@ -86,7 +100,7 @@ impl Joined {
     pub(super) fn of_own_copy(&self, reads: impl IntoIterator<Item = RequestOp>) -> TxnRequest {
         let own = |reads| Answer::with_state(reads).into_iter().map(RequestOp::of_own_copy);
         TxnRequest {
-            compare: vec![self.has_label(), Compare::absent(STOPPED_KEY)],
+            compare: self.has_label_and([Compare::absent(STOPPED_KEY)]),
             success: own(reads.into_iter().collect()).collect(),
             failure: own(Vec::new()).collect(),
         }
@@ -104,17 +118,16 @@ impl Joined {
         // The mark keeps out the nodes that have not seen the loss, and whose writes would hide it.
         // It is on the group's own disks, so it goes away when the right disks are put back.
         let stop_if_behind = TxnRequest {
-            compare: vec![self.has_label(), Compare::absent(STOPPED_KEY)],
+            compare: self.has_label_and([Compare::absent(STOPPED_KEY)]),
             success: vec![RequestOp::put(STOPPED_KEY, Bytes::new())],
             failure: Vec::new(),
         };
         TxnRequest {
-            compare: vec![
-                self.has_label(),
+            compare: self.has_label_and([
                 Compare::absent(STOPPED_KEY),
                 has_reached,
                 self.run.is_whole(),
-            ],
+            ]),
             success: Answer::with_state(operations),
             // A write in either branch is also what sends a request through the log.
             failure: Answer::with_state(vec![
@@ -130,11 +143,13 @@ impl Joined {
             return Err(Failure::NotTaken(format!("{url} leads to another etcd cluster")));
         }
         if !answer.succeeded {
-            return Err(Failure::Disowned(if answer.first_value() == Some(&self.label) {
-                Error::WentBack { group: self.number }
-            } else {
-                let cause = "an etcd group was wiped or swapped while this node ran".into();
-                Error::Misconfigured { cause }
+            return Err(Failure::Disowned(match self.level_in(answer).map(FormatLevel::known) {
+                Some(Ok(_)) => Error::WentBack { group: self.number },
+                Some(Err(newer)) => newer,
+                None => {
+                    let cause = "an etcd group was wiped or swapped while this node ran".into();
+                    Error::Misconfigured { cause }
+                }
             }));
         }
         if answer.state.roster.as_ref().is_some_and(|roster| !roster.0.contains(&answer.member_id))
@@ -147,7 +162,7 @@ impl Joined {
     /// A request that runs in any state of our group, and through any member.
     pub(super) fn unjudged(&self, operations: Vec<RequestOp>) -> TxnRequest {
         TxnRequest {
-            compare: vec![self.has_label()],
+            compare: self.has_label.clone(),
             success: Answer::with_state(operations),
             failure: Answer::with_state(vec![RequestOp::delete(NEVER_KEY)]),
         }
@@ -155,19 +170,12 @@ impl Joined {
 
     /// Lets a stopped group go on, under a new label that keeps out every node that knew the old.
     pub(super) fn relabelling(&self) -> TxnRequest {
-        let label = String::from_utf8_lossy(&self.label);
-        let place = label.rsplit_once(',').expect("it was checked on joining").0;
-        let put = RequestOp::put(LABEL_KEY, new_label(place).into());
-        self.unjudged(vec![put, RequestOp::delete(STOPPED_KEY)])
+        self.unjudged(vec![self.label.successor().put(), RequestOp::delete(STOPPED_KEY)])
     }
 
-    fn has_label(&self) -> Compare {
-        Compare::value(LABEL_KEY, Relation::Equal, self.label.clone())
+    fn has_label_and(&self, others: impl IntoIterator<Item = Compare>) -> Vec<Compare> {
+        self.has_label.iter().cloned().chain(others).collect()
     }
-}
-
-fn new_label(place: &str) -> String {
-    format!("{place}, {:032x}", tessera_runtime::random::<u128>())
 }
 
 /// The cluster id and the label that two members give, or that the only one does.
@@ -175,8 +183,7 @@ async fn identify(members: &[Member], place: &str, patience: Duration) -> Result
     // A group that is full refuses any request with a put in it, so the first has none.
     let mut answers = labels(members, RequestOp::delete(NEVER_KEY), patience).await?;
     if answers.iter().all(|(_, label)| label.is_none()) {
-        let put = RequestOp::put(LABEL_KEY, new_label(place).into());
-        answers = labels(members, put, patience).await?;
+        answers = labels(members, Label::random(place).put(), patience).await?;
     }
     let (first, ids) = (answers[0].0, answers.iter().map(|(cluster_id, _)| *cluster_id));
     if ids.clone().any(|id| id != first) {

@@ -22,6 +22,7 @@ mod fence;
 mod group;
 mod inspection;
 mod joined;
+mod label;
 mod lane;
 pub(crate) mod member;
 mod metrics;
@@ -36,6 +37,7 @@ pub(crate) mod wire;
 
 use std::convert::Infallible;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -61,7 +63,7 @@ use self::metrics::Metrics;
 use self::neighbours::Neighbours;
 use self::runs::Run;
 use crate::engine::{Change, Engine, Entry, Page, Verdict};
-use crate::{BucketedEngine, Error, Partition, Position, ProgressWitness, Result};
+use crate::{BucketedEngine, Error, FormatLevel, Partition, Position, ProgressWitness, Result};
 
 /// How long a group may take: many elections, or a restart of all its members.
 const DEADLINE: Duration = Duration::from_secs(20);
@@ -122,6 +124,7 @@ pub struct EtcdEngine {
     groups: Arc<[Lanes]>,
     freshness: Freshness,
     metrics: Metrics,
+    has_newest_format: Arc<AtomicBool>,
     witness: Arc<OnceLock<Arc<dyn ProgressWitness>>>,
     /// The inspection, the disputes and the checkpoints of each group. They end when the engine is dropped.
     background: Arc<Mutex<JoinSet<Infallible>>>,
@@ -175,6 +178,7 @@ impl EtcdEngine {
             groups: groups.into(),
             freshness: Freshness::Linearizable,
             metrics,
+            has_newest_format: Arc::default(),
             witness: Arc::default(),
         };
         Neighbours::introduce(&engine.all_groups());
@@ -253,6 +257,33 @@ impl Engine for EtcdEngine {
 
     fn glancing(&self) -> Option<Arc<dyn Engine>> {
         Some(Arc::new(Self { freshness: Freshness::Glance, ..self.clone() }))
+    }
+
+    async fn format_level(&self) -> Result<FormatLevel> {
+        let mut lowest = FormatLevel::NEWEST;
+        if self.has_newest_format.load(Relaxed) {
+            return Ok(lowest);
+        }
+        for Lanes { group, .. } in self.groups.iter() {
+            lowest = lowest.min(group.format_level().await?);
+            if lowest == FormatLevel::ONE {
+                break;
+            }
+        }
+        self.has_newest_format.fetch_or(lowest == FormatLevel::NEWEST, Relaxed);
+        Ok(lowest)
+    }
+
+    /// The first group has the heartbeats. So if this stops halfway, the older nodes fall silent, and
+    /// another node does the rest.
+    async fn raise_format_level(&self) -> Result<()> {
+        for Lanes { group, .. } in self.groups.iter() {
+            group.write(vec![group.joined.raising_level()]).await?;
+            if group.format_level().await? < FormatLevel::NEWEST {
+                return Err(Error::Unsettled.repeatable());
+            }
+        }
+        Ok(())
     }
 
     async fn use_witness(&self, witness: Arc<dyn ProgressWitness>) -> Result<()> {

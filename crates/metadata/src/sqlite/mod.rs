@@ -10,6 +10,7 @@
 
 mod checkpoints;
 mod clones;
+mod format;
 mod private;
 mod readers;
 mod runs;
@@ -21,6 +22,7 @@ use std::convert::Infallible;
 use std::fs::{self, File};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 
@@ -42,12 +44,13 @@ use self::tally::Tally;
 use self::turns::Turns;
 use crate::engine::{Change, Engine, Entry, Page, Verdict};
 use crate::witness::Checkpoint;
-use crate::{Error, Partition, Position, ProgressWitness, Result, Version};
+use crate::{Error, FormatLevel, Partition, Position, ProgressWitness, Result, Version};
 
 const PAGE_ENTRIES: usize = 512;
 const MAX_WAITING_CHANGES: usize = 1024;
 const MAX_CHANGES_PER_SYNC: usize = 256;
 
+/// That of format level 1, which [`format`](mod@format) alters. So statements take columns by place.
 const SCHEMA: &str = "
     PRAGMA journal_mode = WAL;
     CREATE TABLE IF NOT EXISTS entries (
@@ -65,6 +68,7 @@ pub struct SqliteEngine {
     readers: Readers,
     reserve: Reserve,
     run: Run,
+    has_newest_format: AtomicBool,
     /// The number of this process's latest commit.
     latest: watch::Receiver<i64>,
     checkpoints: OnceLock<Arc<Checkpoints>>,
@@ -134,6 +138,7 @@ impl SqliteEngine {
             readers: Readers::new(path),
             reserve,
             run,
+            has_newest_format: AtomicBool::new(false),
             latest,
             checkpoints: OnceLock::new(),
             background: Mutex::default(),
@@ -145,7 +150,9 @@ impl SqliteEngine {
         read: impl FnOnce(&Connection) -> rusqlite::Result<T> + Send + 'static,
     ) -> Result<T> {
         self.check_not_diverged()?;
-        self.readers.read(read).await
+        self.readers
+            .read(|connection| format::level(connection).and_then(|_| read(connection)))
+            .await
     }
 
     /// Once another copy is known to be in use, any answer from this one may be out of date.
@@ -158,8 +165,8 @@ impl SqliteEngine {
 impl Engine for SqliteEngine {
     async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
         self.read(move |connection| {
-            let mut get = connection
-                .prepare_cached("SELECT version, value FROM entries WHERE part = ? AND key = ?")?;
+            let mut get =
+                connection.prepare_cached("SELECT * FROM entries WHERE part = ? AND key = ?")?;
             let get = |key: &Bytes| {
                 let found = get.query_row(params![partition.0, &key[..]], entry).optional()?;
                 let version = found.as_ref().map(|entry| entry.version);
@@ -187,7 +194,8 @@ impl Engine for SqliteEngine {
                 let Some((open, range)) = cursor else { return Ok(None) };
                 let begin = || {
                     let connection = readers.take()?;
-                    connection.execute_batch("BEGIN").map(|()| connection)
+                    connection.execute_batch("BEGIN")?;
+                    format::level(&connection).map(|_| connection)
                 };
                 let connection = open.map_or_else(begin, Ok)?;
                 let page = scan(&connection, partition, &range, PAGE_ENTRIES)?;
@@ -201,6 +209,21 @@ impl Engine for SqliteEngine {
             })
         });
         pages.map_err(sqlite_error).boxed()
+    }
+
+    async fn format_level(&self) -> Result<FormatLevel> {
+        if self.has_newest_format.load(Relaxed) {
+            return Ok(FormatLevel::NEWEST);
+        }
+        let level = self.readers.read(format::level).await?;
+        self.has_newest_format.fetch_or(level == FormatLevel::NEWEST, Relaxed);
+        Ok(level)
+    }
+
+    async fn raise_format_level(&self) -> Result<()> {
+        let path = self.readers.path().to_owned();
+        let raise = move || format::raise(&mut connect(&path)?);
+        tessera_runtime::compute(raise).await.map_err(sqlite_error)
     }
 
     async fn use_witness(&self, witness: Arc<dyn ProgressWitness>) -> Result<()> {
@@ -271,7 +294,7 @@ fn connect(path: &Path) -> rusqlite::Result<Connection> {
 fn prepare(writer: &Connection, tallied: i64) -> rusqlite::Result<i64> {
     writer.set_db_config(KEEP_LOG, true)?;
     writer.execute_batch(SCHEMA)?;
-    let lost = tallied.saturating_sub(commits(writer)?);
+    let lost = tallied.saturating_sub(commits(&*writer.unchecked_transaction()?)?);
     if lost <= 0 {
         versions::prepare(writer)?;
         writer.execute_batch(runs::SCHEMA)?;
@@ -290,17 +313,17 @@ fn scan(
 ) -> rusqlite::Result<Page> {
     let limit = i64::try_from(limit).unwrap_or(i64::MAX);
     let mut scan = connection.prepare_cached(
-        "SELECT version, value, key FROM entries
+        "SELECT * FROM entries
          WHERE part = ? AND key >= ? AND key < ? ORDER BY key LIMIT ?",
     )?;
     let bounds = params![partition.0, &range.start[..], &range.end[..], limit];
-    let rows = scan.query_map(bounds, |row| Ok((row.get::<_, Vec<u8>>(2)?.into(), entry(row)?)))?;
+    let rows = scan.query_map(bounds, |row| Ok((row.get::<_, Vec<u8>>(1)?.into(), entry(row)?)))?;
     let found = rows.collect::<rusqlite::Result<Vec<_>>>()?;
     versions::confirm_range(connection, partition, range, limit, &found).map(|()| found)
 }
 
 fn entry(row: &Row<'_>) -> rusqlite::Result<Entry> {
-    Ok(Entry { version: Version(row.get(0)?), value: row.get::<_, Vec<u8>>(1)?.into() })
+    Ok(Entry { version: Version(row.get(2)?), value: row.get::<_, Vec<u8>>(3)?.into() })
 }
 
 fn write_until_closed(
@@ -365,13 +388,20 @@ fn write_batch(
 }
 
 fn count_commit(connection: &Connection) -> rusqlite::Result<i64> {
-    connection.prepare_cached("UPDATE commits SET count = count + 1")?.execute([])?;
-    versions::mark_current(connection)?;
+    let level = format::level(connection)?;
+    let count = format!("UPDATE {} SET count = count + 1", format::commits_table(level));
+    connection.prepare_cached(&count)?.execute([])?;
+    if level == FormatLevel::ONE {
+        versions::mark_current(connection)?;
+    }
     commits(connection)
 }
 
 fn commits(connection: &Connection) -> rusqlite::Result<i64> {
-    connection.prepare_cached("SELECT count FROM commits")?.query_row([], |row| row.get(0))
+    let table = format::commits_table(format::level(connection)?);
+    connection
+        .prepare_cached(&format!("SELECT count FROM {table}"))?
+        .query_row([], |row| row.get(0))
 }
 
 fn apply(
@@ -379,10 +409,9 @@ fn apply(
     partition: Partition,
     change: &Change,
 ) -> rusqlite::Result<Verdict> {
-    let mut get =
-        connection.prepare_cached("SELECT version FROM entries WHERE part = ? AND key = ?")?;
+    let mut get = connection.prepare_cached("SELECT * FROM entries WHERE part = ? AND key = ?")?;
     for (key, required) in &change.conditions {
-        let version = get.query_row(params![partition.0, &key[..]], |row| row.get(0).map(Version));
+        let version = get.query_row(params![partition.0, &key[..]], |row| row.get(2).map(Version));
         let version = version.optional()?;
         versions::confirm(connection, partition, key, version)?;
         if version != *required {
@@ -404,6 +433,11 @@ fn apply(
 }
 
 fn sqlite_error(error: rusqlite::Error) -> Error {
+    if let rusqlite::Error::ToSqlConversionFailure(inner) = &error
+        && let Some(ours) = inner.downcast_ref::<Error>()
+    {
+        return ours.clone();
+    }
     let cause = error.to_string();
     match error.sqlite_error_code() {
         Some(ErrorCode::DiskFull) => Error::Full,

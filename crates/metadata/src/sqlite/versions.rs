@@ -7,8 +7,8 @@
 //! Invariant (saved): the two tables share no page, and are written in the same transaction. So
 //! damage to one page makes them differ, and a read that it affects is an error.
 //!
-//! Version 0.1 writes the records alone, but it counts its commits. The second table notes the count
-//! that it matches, and is rebuilt when the database's count is another.
+//! At format level 1, version 0.1 may have written the records alone. So at that level the second table
+//! notes the count of commits that it matches, and is rebuilt when the database's count is another.
 
 use std::ops::Range;
 
@@ -17,8 +17,9 @@ use rusqlite::{
     Connection, Error, OptionalExtension, Result, Transaction, TransactionBehavior, ffi, params,
 };
 
+use super::format;
 use crate::engine::Entry;
-use crate::{Partition, Version};
+use crate::{FormatLevel, Partition, Version};
 
 const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS versions (
@@ -110,7 +111,7 @@ pub(super) fn confirm_range(
 
 fn differ(connection: &Connection, partition: Partition, key: &[u8]) -> Result<()> {
     if !is_current(connection)? {
-        // A process of version 0.1 shares the file, and has written since we last did.
+        // Only a command such as `backup create` gets here, since a node raises the level.
         return Ok(());
     }
     let key = key.escape_ascii();
@@ -119,6 +120,9 @@ fn differ(connection: &Connection, partition: Partition, key: &[u8]) -> Result<(
 }
 
 fn is_current(connection: &Connection) -> Result<bool> {
+    if format::level(connection)? > FormatLevel::ONE {
+        return Ok(true);
+    }
     let compare = "SELECT commits.count = versions_as_of.count FROM commits, versions_as_of";
     connection.prepare_cached(compare)?.query_row([], |row| row.get(0))
 }

@@ -38,13 +38,12 @@ pub(crate) struct Args {
 
 pub(crate) async fn run(Args { recount, operator }: Args, output: Output) -> Result<()> {
     let request = operator.request(Method::GET, "/api/status")?.query(&StatusQuery { recount });
-    let mut status: Status = operator.json(request).await?;
-    status.nodes = status.nodes.into_iter().map(Node::with_readiness).collect();
+    let status: Status = operator.json(request).await?;
     output.result(&status, describe(&status));
     Ok(())
 }
 
-fn describe(Status { census, nodes, problems }: &Status) -> String {
+fn describe(Status { census, format_level, nodes, problems }: &Status) -> String {
     let Repositories { legacy, converting, switched } = census.repositories;
     let saving = match census.logical_bytes.checked_sub(census.stored_bytes) {
         Some(saved @ 1..) => {
@@ -80,10 +79,12 @@ fn describe(Status { census, nodes, problems }: &Status) -> String {
         let packs = counted(census.damaged_packs, "pack");
         lines.push(format!("DAMAGED       {packs}; run `tessera check` to list the files"));
     }
-    // A node of an earlier release does not name the unready ones itself.
-    let unready = nodes.iter().filter_map(Node::problem).take(LISTED_NODES);
-    let problems = problems.iter().cloned().chain(unready.filter(|it| !problems.contains(it)));
-    lines.extend(problems.map(|problem| format!("PROBLEM       {problem}")));
+    if nodes.iter().any(|node| node.format_level > *format_level) {
+        let older = nodes.iter().filter(|node| node.format_level <= *format_level).count();
+        let older = counted(older as u64, "older node");
+        lines.push(format!("Upgrading     new formats wait for {older}"));
+    }
+    lines.extend(problems.iter().map(|problem| format!("PROBLEM       {problem}")));
 
     let is_listed = |node: &&Node| nodes.len() <= LISTED_NODES || node.state != NodeState::Live;
     let rows: Vec<_> = nodes.iter().filter(is_listed).map(row).collect();

@@ -164,7 +164,7 @@ impl Engines {
     /// Opens the store, and proves that it owns its cells and has lost no writes. It waits for as
     /// long as either engine leaves that in doubt.
     pub(crate) async fn open(&self) -> Result<(Metadata, Objects), AdminError> {
-        self.open_telling(|cause| tracing::warn!("waiting: {cause}")).await
+        self.open_telling(log_wait).await
     }
 
     /// The same, for a caller who gives up in the end, and must then say what it has waited for.
@@ -197,7 +197,14 @@ impl Engines {
     }
 }
 
-async fn until_answered<T, F>(tell: impl Fn(String), ask: impl Fn() -> F) -> Result<T, AdminError>
+pub(super) fn log_wait(cause: String) {
+    tracing::warn!("waiting: {cause}");
+}
+
+pub(super) async fn until_answered<T, F>(
+    tell: impl Fn(String),
+    ask: impl Fn() -> F,
+) -> Result<T, AdminError>
 where
     F: Future<Output = Result<T, AdminError>>,
 {

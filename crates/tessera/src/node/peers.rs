@@ -1,12 +1,12 @@
 //! Keeps a node's list of peers up to date from their heartbeats, and slows its migration while
-//! they say that most gateways are overloaded.
+//! they say that most gateways are overloaded. The same heartbeats show when an upgrade has ended.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use reqwest::Url;
-use tessera_admin::{Admin, Node};
+use tessera_admin::{Admin, Node, Role, Upgrade};
 use tessera_admission::Admission;
 use tessera_migration::Migration;
 use tessera_peers::{Direct, Gateway, Peers};
@@ -21,6 +21,7 @@ const PAUSE_PER_NODE: Duration = Duration::from_millis(100);
 
 pub(super) async fn follow(
     admin: Admin,
+    mut upgrade: Upgrade,
     peers: Peers,
     migration: Option<Migration>,
     admission: Option<Admission>,
@@ -29,7 +30,17 @@ pub(super) async fn follow(
     loop {
         admin.set_overloaded(admission.as_ref().is_some_and(Admission::is_overloaded));
         let mut pause = LEAST_PAUSE;
-        let nodes = admin.live_nodes().await;
+        let nodes = admin.nodes().await.inspect_err(|_| upgrade.restart_wait());
+        if let Ok(nodes) = &nodes
+            && let Err(error) = upgrade.observe(nodes).await
+        {
+            tracing::warn!(%error, "the format level has not risen yet");
+        }
+        let nodes = nodes.map(|mut nodes| {
+            let workers = nodes.iter().filter(|node| node.is_live(Role::Worker)).count();
+            nodes.retain(Node::is_running_gateway);
+            (nodes, workers)
+        });
         if let Some(availability) = &availability {
             availability.compare_with(nodes.as_ref().map_or(&[], |(gateways, _)| gateways));
         }

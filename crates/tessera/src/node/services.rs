@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use axum::Router;
 use prometheus_client::registry::Registry;
 use tessera_accounts::{Accounts, Signer};
-use tessera_admin::{Admin, Error as AdminError, Node, Role, Services};
+use tessera_admin::{Admin, Error as AdminError, Node, Role, Services, Upgrade};
 use tessera_admission::Admission;
 use tessera_cache::DiskCache;
 use tessera_collector::Collector;
@@ -20,6 +20,7 @@ use tokio::task::JoinSet;
 
 use super::Engines;
 use super::availability::Availability;
+use super::engines::{log_wait, until_answered};
 use super::legacy::Legacy;
 use super::only_gateway::GatewayLocks;
 use super::own_requests::StoreMark;
@@ -47,6 +48,8 @@ impl Assembly {
             secret("TESSERA_METRICS_TOKEN", settings.network.metrics_token_file.as_deref())?;
         let engines = Engines::configured(settings)?;
         let (metadata, objects) = engines.open().await?;
+        let upgrade = || Upgrade::begin(&metadata, &objects, &node.name, engines.is_embedded());
+        let upgrade = until_answered(log_wait, upgrade).await?;
         let store =
             Store::new(metadata.clone(), objects.clone(), store_settings(settings, &engines)?);
         let signer = Signer::open(&metadata).await.map_err(AdminError::from)?;
@@ -167,7 +170,14 @@ impl Assembly {
             workers.spawn(availability.keep_checking());
         }
         let follow = super::peers::follow;
-        workers.spawn(follow(admin.clone(), peers, migration, admission, availability.clone()));
+        workers.spawn(follow(
+            admin.clone(),
+            upgrade,
+            peers,
+            migration,
+            admission,
+            availability.clone(),
+        ));
         if let Some(((steering, socket), availability)) = steering.zip(probes).zip(availability) {
             steering.answer_probes(
                 socket,

@@ -1,3 +1,6 @@
 //! What earlier releases stored opens whole, and their nodes are shut out.
+//!
+//! Rolling upgrades need etcd, and are in `engines/format.rs`.
 
+mod embedded;
 mod stores;
