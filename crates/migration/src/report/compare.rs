@@ -18,7 +18,6 @@ use tessera_catalog::{
 use tessera_legacy::{
     self as legacy, Credential, Files, Object, all_commits, confirm_files, list_files,
 };
-use tessera_store::Purges;
 
 use super::impostor::ADVICE;
 use super::read_back::{Content, Contents};
@@ -52,10 +51,7 @@ impl Migration {
             }
         }
         let Some(ours) = self.copy_to_compare(&theirs, verdict).await? else {
-            return match verdict.problems.is_empty() {
-                true => Box::pin(self.read_duplicates_back(&theirs, verdict)).await,
-                false => Ok(()),
-            };
+            return Ok(());
         };
 
         let (mut refs, objects) = (self.legacy_refs(name).await?, self.legacy_objects(name).await?);
@@ -122,12 +118,6 @@ impl Migration {
             verdict.notes.extend(self.notes_on_revived(copy).await?);
         }
         self.read_all_back(&ours, contents, verdict).await?;
-        if !verdict.is_unswitched
-            && !verdict.is_recovered
-            && self.metadata.get(&ours.id.key::<Purges>()).await?.is_some()
-        {
-            Box::pin(self.read_duplicates_back(&theirs, verdict)).await?;
-        }
         if verdict.is_recovered && verdict.problems.is_empty() {
             self.note_recovered(&theirs, ours.id).await?;
         }

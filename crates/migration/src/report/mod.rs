@@ -2,7 +2,6 @@
 
 mod census;
 mod compare;
-mod duplicates;
 mod figures;
 mod file_reader;
 mod first_release;
@@ -10,6 +9,7 @@ mod impostor;
 mod inventory;
 mod last_reading;
 mod late;
+mod own_files;
 mod plan;
 mod priority_sample;
 mod read_back;

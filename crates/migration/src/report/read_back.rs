@@ -44,6 +44,8 @@ pub(super) struct Content {
 }
 
 pub(super) type Contents = BTreeMap<Sha256, Content>;
+/// What is wrong with each of some files.
+pub(super) type Faults = BTreeMap<Sha256, String>;
 
 impl Migration {
     /// A file that fails is copied again, while the legacy hub still has it.
@@ -53,9 +55,27 @@ impl Migration {
         contents: Contents,
         verdict: &mut Verdict,
     ) -> Result<()> {
+        verdict.judged.extend(contents.keys().map(|sha256| (ours.id, *sha256)));
+        let files = contents.values().map(|content| content.file).collect();
+        for (sha256, mut fault) in self.find_faulty(ours, files, verdict).await? {
+            let content = &contents[&sha256];
+            if self.copy_again(ours, content).await.is_ok() {
+                fault += "; it has now been copied again, so the next round may pass";
+            }
+            verdict.problems.push(format!("{} (SHA-256 {sha256}): {fault}", content.path));
+        }
+        Ok(())
+    }
+
+    /// Counts in `verdict` the files that are sound, and says what is wrong with the others.
+    pub(super) async fn find_faulty(
+        &self,
+        ours: &Repository,
+        mut left: Vec<File>,
+        verdict: &mut Verdict,
+    ) -> Result<Faults> {
         let round = self.round_record(verdict.round).await?;
-        let is_large = |files: &[Content]| bytes_of(files) > ON_THE_SPOT_BYTES;
-        let mut left: Vec<_> = contents.into_values().collect();
+        let is_large = |files: &[File]| bytes_of(files) > ON_THE_SPOT_BYTES;
         if is_large(&left) {
             // An interrupted attempt may have left jobs, which are still reading.
             self.await_read_backs(ours, &round).await?;
@@ -70,10 +90,11 @@ impl Migration {
             self.await_read_backs(ours, &round).await?;
             left = self.without_valid_records(ours.id, left, &round, verdict).await?;
         }
+        let mut faults = Faults::new();
         for batch in left.chunks(BATCH_FILES) {
-            self.read_here(ours, batch.to_vec(), &round, verdict).await?;
+            faults.extend(self.read_here(ours, batch.to_vec(), &round, verdict).await?);
         }
-        Ok(())
+        Ok(faults)
     }
 
     /// The job of reading a few files for whichever round is the latest. It reports nothing.
@@ -94,33 +115,33 @@ impl Migration {
     async fn without_valid_records(
         &self,
         repository: RepositoryId,
-        files: Vec<Content>,
+        files: Vec<File>,
         round: &Round,
         verdict: &mut Verdict,
-    ) -> Result<Vec<Content>> {
+    ) -> Result<Vec<File>> {
         let mut left = Vec::new();
         for batch in files.chunks(BATCH_FILES) {
             let reader = &FileReader::new(self, repository, round);
             let keys: Vec<_> =
-                batch.iter().map(|it| ReadBack::key(repository, it.file.sha256)).collect();
+                batch.iter().map(|it| ReadBack::key(repository, it.sha256)).collect();
             let records = batch.iter().zip(self.metadata.get_many(&keys).await?);
-            let checks = records.map(|(Content { file, .. }, record)| async move {
+            let checks = records.map(|(file, record)| async move {
                 let Some(record) = record.map(|it| it.value) else { return Ok(None) };
                 Ok::<_, Error>(reader.is_vouched_for(*file, &record).await?.then_some(record))
             });
             let checks = stream::iter(Vec::from_iter(checks)).buffered(FILES_AT_ONCE);
             let valid: Vec<_> = checks.boxed().try_collect().await?;
-            for (content, record) in batch.iter().zip(valid) {
+            for (file, record) in batch.iter().zip(valid) {
                 match record {
-                    Some(it) => verdict.add_file(content.file.size, round, it.round, it.began),
-                    None => left.push(content.clone()),
+                    Some(it) => verdict.add_file(file.size, round, it.round, it.began),
+                    None => left.push(*file),
                 }
             }
         }
         Ok(left)
     }
 
-    async fn queue_read_backs(&self, ours: &Repository, files: &[Content]) -> Result<()> {
+    async fn queue_read_backs(&self, ours: &Repository, files: &[File]) -> Result<()> {
         let partition = self.partition_of(&ours.name);
         for batches in batches(files).chunks(QUEUED_AT_ONCE) {
             let mut transaction = Transaction::new(partition);
@@ -147,28 +168,22 @@ impl Migration {
     async fn read_here(
         &self,
         ours: &Repository,
-        files: Vec<Content>,
+        files: Vec<File>,
         round: &Round,
         verdict: &mut Verdict,
-    ) -> Result<()> {
-        let reader = &FileReader::new(self, ours.id, round);
-        let reads = stream::iter(files.clone()).map(|content| reader.read(content.file));
+    ) -> Result<Faults> {
+        let (reader, mut faults) = (&FileReader::new(self, ours.id, round), Faults::new());
+        let reads = stream::iter(files.clone()).map(|file| reader.read(file));
         let readings: Vec<_> = reads.buffered(FILES_AT_ONCE).boxed().try_collect().await?;
-        for (content, reading) in files.iter().zip(readings) {
-            let Content { path, file, .. } = content;
+        for (file, reading) in files.iter().zip(readings) {
             match reading {
                 Reading::Sound(read_in, at) => verdict.add_file(file.size, round, read_in, at),
                 // A purge may come at any time, so it is looked for last.
                 Reading::Faulty(_) if self.store.purged(ours.id, &[file.sha256]).await?[0] => {}
-                Reading::Faulty(mut fault) => {
-                    if self.copy_again(ours, content).await.is_ok() {
-                        fault += "; it has now been copied again, so the next round may pass";
-                    }
-                    verdict.problems.push(format!("{path} (SHA-256 {}): {fault}", file.sha256))
-                }
+                Reading::Faulty(fault) => _ = faults.insert(file.sha256, fault),
             }
         }
-        Ok(())
+        Ok(faults)
     }
 
     async fn copy_again(&self, ours: &Repository, content: &Content) -> Result<()> {
@@ -183,15 +198,15 @@ impl Migration {
 }
 
 /// Sizes come from pointers, which may state any number.
-fn bytes_of(files: &[Content]) -> u64 {
-    files.iter().fold(0, |sum, content| sum.saturating_add(content.file.size))
+fn bytes_of(files: &[File]) -> u64 {
+    files.iter().fold(0, |sum, file| sum.saturating_add(file.size))
 }
 
 /// Divides files into jobs of about equal size. A file that is larger than that is a job by itself.
-fn batches(files: &[Content]) -> Vec<Vec<File>> {
+fn batches(files: &[File]) -> Vec<Vec<File>> {
     let most_bytes = BATCH_BYTES.max(bytes_of(files) / USUAL_MOST_JOBS);
     let (mut batches, mut bytes) = (Vec::<Vec<File>>::new(), 0u64);
-    for Content { file, .. } in files {
+    for file in files {
         bytes = bytes.saturating_add(file.size);
         match batches.last_mut() {
             Some(last) if last.len() < BATCH_FILES && bytes <= most_bytes => last.push(*file),

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use futures::TryStreamExt;
-use tessera_catalog::{Commit, CommitId, File, Repository};
+use tessera_catalog::{Commit, CommitId, Repository};
 
 use super::read_back::{Content, Contents};
 use crate::{Migration, Result};
@@ -17,17 +17,6 @@ impl Migration {
         &self,
         ours: &Repository,
         compared: &BTreeSet<CommitId>,
-        contents: &mut Contents,
-    ) -> Result<()> {
-        self.add_stored_files(ours, compared, |file| !file.lfs, contents).await
-    }
-
-    /// The same for any files that are `wanted`.
-    pub(super) async fn add_stored_files(
-        &self,
-        ours: &Repository,
-        compared: &BTreeSet<CommitId>,
-        wanted: fn(&File) -> bool,
         contents: &mut Contents,
     ) -> Result<()> {
         let (mut stored, mut others) =
@@ -47,7 +36,7 @@ impl Migration {
                 continue;
             }
             let files = self.catalog.tree(ours.id, tree).files("", "", usize::MAX).await?;
-            for (path, file) in files.into_iter().filter(|(_, file)| wanted(file)) {
+            for (path, file) in files.into_iter().filter(|(_, file)| !file.lfs) {
                 contents.entry(file.sha256).or_insert(Content { path, commit: Some(id), file });
             }
         }

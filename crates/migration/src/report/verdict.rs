@@ -1,8 +1,12 @@
 //! What a round of `verify` stores as it goes, and what it reports at its end.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
+use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record};
 use tessera_runtime::Timestamp;
+use tessera_store::RepositoryId;
 
 use crate::bounds::first_lines;
 use crate::control::HOME;
@@ -31,6 +35,13 @@ pub(super) struct Verdict {
     /// Whether it is shadowed, and is copied under another name.
     pub(super) is_recovered: bool,
     pub(super) read_earlier: ReadEarlier,
+    /// The incarnation of this name whose every root has been read.
+    pub(super) read_whole: Option<RepositoryId>,
+    /// Whether the legacy hub has nothing to compare it with.
+    pub(super) is_only_here: bool,
+    /// The files that this job has seen to.
+    #[serde(skip)]
+    pub(super) judged: BTreeSet<(RepositoryId, Sha256)>,
 }
 
 impl Record for Verdict {
@@ -70,6 +81,8 @@ pub(super) struct Round {
     pub(super) unmatched: Vec<Finding>,
     /// Stored records have a number here, so its place cannot be given to another field.
     pub(super) unused: u64,
+    /// How often it has queued the repositories that it had not read (`last_reading.rs`).
+    pub(super) catch_ups: u32,
 }
 
 impl Record for Round {
@@ -218,8 +231,12 @@ impl Verification {
 }
 
 impl Migration {
+    pub(super) fn verdict_key(&self, name: &str) -> Key<Verdict> {
+        Key::new(self.metadata.partition_of(name.as_bytes())).with(name)
+    }
+
     pub(super) async fn record_verdict(&self, name: String, mut verdict: Verdict) -> Result<()> {
-        let key = Key::<Verdict>::new(self.metadata.partition_of(name.as_bytes())).with(name);
+        let key = self.verdict_key(&name);
         if !self.was_asked_for(verdict.round).await? {
             return Ok(());
         }

@@ -13,7 +13,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::RepositoryName;
 use tessera_metadata::Key;
 use tessera_runtime::{ErrorKind, Timestamp, fault};
+use tessera_store::RepositoryId;
 
+use super::own_files::read_own_files;
 use super::verdict::{Basis, FINDINGS_SHOWN, Finding, Reread, Round, Verdict, Verification};
 use crate::neighbours::Neighbourhood;
 use crate::set_aside::{UNSEEN, denial};
@@ -62,6 +64,7 @@ impl Migration {
                 reread,
                 unmatched: Vec::new(),
                 unused: 0,
+                catch_ups: 0,
             };
             transaction.put(&Round::key(), &round);
             let purpose = Purpose::Verify { round: number, selection: selection.clone() };
@@ -77,6 +80,8 @@ impl Migration {
         if control.rounds_asked != round {
             return Err(Error::Superseded);
         }
+        // This comes before the queues, so that it counts no catch-up whose jobs are overlooked.
+        let record = self.round_record(round).await?;
         let mut unchecked = Vec::new();
         if self.is_round_going_on(&control).await? {
             unchecked = self.standstill(round, control.paused).await?;
@@ -85,7 +90,7 @@ impl Migration {
             }
         }
         let set_aside = self.set_aside().await?;
-        let mut report = self.add_up(round, &set_aside).await?;
+        let (mut report, read) = self.add_up(round, &set_aside).await?;
         fault::gate("verify-after-adding-up").await;
         report.whole = control.round_is_whole;
         if !unchecked.is_empty() && report.problems.is_empty() {
@@ -110,6 +115,9 @@ impl Migration {
         {
             return self.begin_last_reading(round).await.map(|()| None);
         }
+        if is_finished && self.queue_unread(&record, &read).await? {
+            return Ok(None);
+        }
 
         // A part that passes says nothing of the whole, but a part that fails does, unless it
         // fails only for names that select nothing.
@@ -129,12 +137,17 @@ impl Migration {
         Ok(Some(report))
     }
 
-    async fn add_up(&self, round: u64, set_aside: &[SetAside]) -> Result<Verification> {
+    /// Also returns the repositories whose every root has been read.
+    async fn add_up(
+        &self,
+        round: u64,
+        set_aside: &[SetAside],
+    ) -> Result<(Verification, BTreeSet<RepositoryId>)> {
         let record = self.round_record(round).await?;
         let problems =
             [Vec::from_iter(record.against_token), record.not_found, record.unmatched].concat();
         let mut report = Verification { problems, basis: record.basis, ..Verification::default() };
-        let mut owners = BTreeSet::new();
+        let (mut owners, mut read) = (BTreeSet::new(), BTreeSet::new());
 
         let partitions = stream::iter(self.metadata.partitions());
         let pages = partitions.map(|each| {
@@ -147,7 +160,10 @@ impl Migration {
             if verdict.round != round {
                 continue;
             }
-            if let Ok(name) = repository.parse::<RepositoryName>() {
+            read.extend(verdict.read_whole);
+            if let Ok(name) = repository.parse::<RepositoryName>()
+                && !verdict.is_only_here
+            {
                 owners.insert(name.owner().to_owned());
                 report.repositories += 1;
             }
@@ -160,7 +176,7 @@ impl Migration {
         }
         self.add_set_aside(set_aside, &record.selection, &mut report).await?;
         report.owners_without_tokens = self.without_tokens(owners).await?;
-        Ok(report)
+        Ok((report, read))
     }
 
     /// Fails the round for each repository that is set aside, unless something shows that its owner
@@ -272,8 +288,15 @@ impl Migration {
                 || error.is_overtaken()
                 || matches!(error, Error::Blocked(_))
         };
-        let mut verdict = Verdict::of_round(round);
-        match self.compare(name, &mut verdict).await {
+        let is_only_here = self.verdict_in(round, name).await?.is_some_and(|it| it.is_only_here);
+        let mut verdict = Verdict { is_only_here, ..Verdict::of_round(round) };
+        let check = async {
+            if !is_only_here {
+                self.compare(name, &mut verdict).await?;
+            }
+            Box::pin(read_own_files(self, name, &mut verdict)).await
+        };
+        match check.await {
             Err(Error::Superseded) => return Ok(()),
             Err(error) if may_pass(&error) && failures < MAX_FAILURES => return Err(error),
             // This worker's own trouble says nothing of the repository.

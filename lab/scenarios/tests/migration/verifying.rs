@@ -320,31 +320,39 @@ async fn a_waiver_of_a_denial_does_not_cover_the_next_repository_of_that_name() 
 
 #[tokio::test]
 async fn verify_reads_back_a_duplicate_whose_source_is_deleted() -> Result<()> {
-    let mut world = World::start().await?;
-    let (model, text) = (world.old_model(ID).await?, noise(1, 100_000));
-    model.commit("main", &[Edit::Inline("results.csv", &text)]).await?;
-    let secret = model.push(Protocol::WholeFile, "main", "secret.bin", weights(2)).await?;
-    world.switch_all().await?;
-    model.purge(&secret.pointer.sha256).await?;
-    model.duplicate("ada/renamed").await?;
-    model.delete().await?;
-    for (object, _) in world.gateway.objects()? {
-        std::fs::remove_file(object)?;
-    }
+    for name in ["ada/renamed", "lab/renamed"] {
+        let mut world = World::start().await?;
+        let (model, text) = (world.old_model(ID).await?, noise(1, 100_000));
+        let results = [Edit::Inline("results.csv", &text)];
+        let commit = model.commit("main", &results).await?;
+        let secret = model.push(Protocol::WholeFile, "main", "secret.bin", weights(2)).await?;
+        world.switch_all().await?;
+        model.purge(&secret.pointer.sha256).await?;
+        model.duplicate(name).await?;
+        model.delete().await?;
+        for (object, _) in world.gateway.objects()? {
+            std::fs::remove_file(object)?;
+        }
 
-    ensure_refused(world.migrate(&["verify"]).await, &["results.csv", WEIGHTS, "copied again"])?;
-    world.turn_off().await?;
-    world.gateway.process.restart().await?;
-    let renamed = world.model("ada/renamed");
-    ensure!(renamed.resolve("main", "secret.bin").await.is_err(), "a purged file came back");
-    ensure_file(&renamed, "main", "results.csv", &text).await?;
-    ensure_file(&renamed, "main", WEIGHTS, &weights(0)).await
+        let advice = [name, "results.csv", WEIGHTS, "upload it here again"];
+        ensure_refused(world.migrate(&["verify"]).await, &advice)?;
+        ensure_refused(world.migrate(&["verify", "--trust-earlier-reads"]).await, &advice)?;
+        let renamed = world.model(name);
+        renamed.push(Protocol::WholeFile, "main", WEIGHTS, weights(0)).await?;
+        renamed.commit("main", &results).await?;
+        world.turn_off().await?;
+        world.gateway.process.restart().await?;
+        ensure!(renamed.resolve("main", "secret.bin").await.is_err(), "a purged file came back");
+        ensure_file(&renamed, &commit, "results.csv", &text).await?;
+        ensure_file(&renamed, &commit, WEIGHTS, &weights(0)).await?;
+    }
+    Ok(())
 }
 
 #[tokio::test]
 async fn verify_reads_back_a_file_that_only_a_duplicate_has_kept() -> Result<()> {
     let mut world = World::start().await?;
-    let model = world.old_model(ID).await?;
+    let (model, kept) = (world.old_model(ID).await?, world.model("ada/kept"));
     world.switch_all().await?;
     model.duplicate("ada/kept").await?;
     model.purge(&first_large_file(&model).await?).await?;
@@ -352,11 +360,12 @@ async fn verify_reads_back_a_file_that_only_a_duplicate_has_kept() -> Result<()>
         std::fs::remove_file(object)?;
     }
 
-    ensure_refused(world.migrate(&["verify"]).await, &[WEIGHTS, "copied again"])?;
+    ensure_refused(world.migrate(&["verify"]).await, &["ada/kept", WEIGHTS])?;
+    kept.push(Protocol::WholeFile, "main", "again.bin", weights(0)).await?;
     world.turn_off().await?;
     world.gateway.process.restart().await?;
     ensure!(model.resolve("main", WEIGHTS).await.is_err(), "a purged file came back");
-    ensure_file(&world.model("ada/kept"), "main", WEIGHTS, &weights(0)).await
+    ensure_file(&kept, "main", WEIGHTS, &weights(0)).await
 }
 
 #[tokio::test]

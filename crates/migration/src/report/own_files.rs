@@ -1,0 +1,62 @@
+//! Reads back the roots of a switched repository that no comparison with the legacy hub covers.
+//!
+//! Any of them may have come from the hub by way of a duplicate, and nothing records from where. So
+//! a damaged one is named, and someone must fetch it while the hub is still on.
+
+use std::collections::BTreeMap;
+
+use futures::TryStreamExt;
+use tessera_catalog::{Catalog, Commit, File, RepositoryName};
+use tessera_chunking::Sha256;
+use tessera_metadata::Metadata;
+use tessera_store::RepositoryId;
+
+use super::read_back::Faults;
+use super::verdict::Verdict;
+use crate::{Migration, Result};
+
+/// Does nothing in a round for a selection, which cannot release the hub.
+pub(super) async fn read_own_files(
+    migration: &Migration,
+    name: &RepositoryName,
+    verdict: &mut Verdict,
+) -> Result<()> {
+    let (catalog, store) = (&migration.catalog, &migration.store);
+    let ours = catalog.lookup(name).await?.filter(|it| !it.deleted && it.authority.is_switched());
+    let is_whole = migration.round_record(verdict.round).await?.selection.is_everything();
+    let Some(ours) = ours.filter(|_| is_whole) else { return Ok(()) };
+    let roots = store.all_roots(ours.id).map_ok(|(sha256, root)| File::lfs(sha256, root.size));
+    let mut files: Vec<_> = roots.try_collect().await?;
+    files.retain(|file| !verdict.judged.contains(&(ours.id, file.sha256)));
+    let faults = migration.find_faulty(&ours, files, verdict).await?;
+    if !faults.is_empty() && catalog.find(ours.id).await?.is_some() {
+        let paths = paths_of(&migration.metadata, catalog, ours.id, &faults).await?;
+        verdict.problems.extend(faults.iter().map(|(sha256, fault)| {
+            let path = paths.get(sha256).map_or("an uncommitted object", String::as_str);
+            format!(
+                "{path} (SHA-256 {sha256}): {fault}. The legacy hub may have it in another \
+                 repository: upload it here again, or purge it"
+            )
+        }));
+    }
+    verdict.read_whole = Some(ours.id);
+    Ok(())
+}
+
+/// One path for each faulty file that some commit has.
+async fn paths_of(
+    metadata: &Metadata,
+    catalog: &Catalog,
+    id: RepositoryId,
+    faults: &Faults,
+) -> Result<BTreeMap<Sha256, String>> {
+    let (mut commits, mut paths) = (metadata.scan_all(id.key::<Commit>()), BTreeMap::new());
+    while paths.len() < faults.len()
+        && let Some((_, commit)) = commits.try_next().await?
+    {
+        let files = catalog.tree(id, commit.value.tree).files("", "", usize::MAX).await?;
+        let faulty = files.into_iter().filter(|(_, file)| faults.contains_key(&file.sha256));
+        paths.extend(faulty.map(|(path, file)| (file.sha256, path)));
+    }
+    Ok(paths)
+}
