@@ -16,7 +16,6 @@ mod copied_refs;
 mod downloaded;
 mod error;
 mod first_release;
-mod forwarded_tag;
 mod history;
 mod id;
 mod imported;
@@ -54,7 +53,6 @@ pub use commit::{Change, InlineAdded, Proposal};
 pub use copied_refs::CopiedRefs;
 pub use downloaded::Download;
 pub use error::{Error, Result};
-pub use forwarded_tag::ForwardedTag;
 pub use history::{Commit, HistoryCursor, Merge, Run};
 pub use id::{BlobId, CommitId, lfs_pointer};
 pub use imported::{

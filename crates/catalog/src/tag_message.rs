@@ -16,10 +16,10 @@ use crate::{Catalog, CommitId, Error, MAX_ATTEMPTS, RefName, Result};
 pub struct TagMessage {
     /// The tag's commit. The message is not that of a later tag of the same name at another.
     pub commit: CommitId,
-    /// The words. A record without any only keeps an earlier tag's message out (`forwarded_tag.rs`).
+    /// The words. A record without any only keeps an earlier tag's message out.
     pub text: String,
-    /// If the legacy hub made the tag, how many forwarded deletions of it had ended before it was asked to.
-    pub(crate) deletions_ended: u64,
+    /// Stored records have a number here, so its place cannot be given to another field.
+    pub(crate) unused: u64,
     pub(crate) event: Event,
     /// How many records this one has replaced, under any of its repository's names.
     pub(crate) generation: u64,
@@ -51,7 +51,7 @@ impl TagMessage {
         let (key, text) = (key(repository, tag), text.to_owned());
         // Even with no words it outdates a late answer of the legacy hub, and an imported tag's object.
         let event = Event::ChangedHere;
-        transaction.put(&key, &Self { commit, text, deletions_ended: 0, event, generation: 0 });
+        transaction.put(&key, &Self { commit, text, unused: 0, event, generation: 0 });
     }
 }
 
@@ -76,6 +76,31 @@ impl Catalog {
         Ok(messages.try_collect().await?)
     }
 
+    /// The write that records the commit and the words of a tag that the legacy hub has `made`, or
+    /// with `None` that it has deleted the tag.
+    ///
+    /// An erased record stays, or the message would be inherited again from an old name's copy.
+    pub async fn prepare_tag_message(
+        &self,
+        id: RepositoryId,
+        tag: &str,
+        made: Option<(CommitId, &str)>,
+    ) -> Result<Transaction> {
+        let (key, mut transaction) = (key(id, tag), Transaction::new(id.partition()));
+        let seen = self.metadata.get(&key).await?;
+        transaction.require(&key, seen.as_ref().map(|seen| seen.version));
+        let seen = seen.map(|seen| seen.value);
+        let (commit, text, event) = match (made, &seen) {
+            (None | Some((_, "")), None)
+            | (_, Some(TagMessage { event: Event::ChangedHere, .. })) => return Ok(transaction),
+            (Some((commit, text)), _) => (commit, text.to_owned(), Event::MadeThere),
+            (None, Some(seen)) => (seen.commit, String::new(), Event::DeletedThere),
+        };
+        let generation = seen.map_or(0, |seen| seen.generation + 1);
+        transaction.put(&key, &TagMessage { commit, text, unused: 0, event, generation });
+        Ok(transaction)
+    }
+
     /// The tags that have been made or deleted here, and so are no longer the legacy hub's.
     pub(crate) async fn tags_changed_here(&self, id: RepositoryId) -> Result<BTreeSet<RefName>> {
         let records = self.metadata.scan_all(id.key::<TagMessage>());
@@ -88,8 +113,7 @@ impl Catalog {
         let mut records = self.metadata.scan_all(old.key::<TagMessage>());
         while let Some((old_key, found)) = records.try_next().await? {
             let key = new.key().with(&old_key.suffix()[size_of::<RepositoryId>()..]);
-            // Deletions are counted afresh under the new name.
-            self.inherit(new, &key, &TagMessage { deletions_ended: 0, ..found.value }).await?;
+            self.inherit(new, &key, &found.value).await?;
         }
         Ok(())
     }

@@ -5,15 +5,14 @@ use std::future::ready;
 
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{
-    Commit, CommitId, Error as CatalogError, ForwardedTag, HistoryCursor, RefName, Repository,
-    RepositoryName, Snapshot, TagMessage,
+    Commit, CommitId, Error as CatalogError, HistoryCursor, RefName, Repository, RepositoryName,
+    Snapshot, TagMessage,
 };
 use tessera_legacy::Write;
-use tessera_metadata::Error::Unsettled;
 
 use crate::commit::{MAX_MESSAGE_BYTES, too_large};
 use crate::forwarded::{Side, There};
-use crate::{Error, Hub, LogEntry, Page, Result, hold};
+use crate::{Hub, LogEntry, Page, Result, hold};
 
 /// A page of history has fewer commits than were asked for, if their messages are long.
 const PAGE_TEXT_BYTES: usize = 4 << 20;
@@ -90,13 +89,10 @@ impl Hub {
                 }
             };
             new.check()?;
-            let write = Write::CreateRef { name: new.clone(), revision: commit.to_string() };
-            let repository = self.open(caller, name, Access::Write).await?;
-            let tag = self.prepare_for_message(&repository, new).await?;
-            if self.write_there(caller, repository, write).await?.is_none() {
-                let Some(tag) = &tag else { return Ok(()) };
-                let note = || self.catalog.note_tag_made(tag, commit, message);
-                return hold(note).await.map_err(unsettled);
+            let (revision, message) = (commit.to_string(), message.to_owned());
+            let write = Write::CreateRef { name: new.clone(), revision, message };
+            if self.change_ref_there(caller, name, write).await?.is_none() {
+                return Ok(());
             }
         }
         Err(CatalogError::Contended.into())
@@ -109,29 +105,24 @@ impl Hub {
         name: &RepositoryName,
         old: &RefName,
     ) -> Result<()> {
-        let write = Write::DeleteRef(old.clone());
-        let repository = self.open(caller, name, Access::Write).await?;
-        let tag = self.prepare_for_message(&repository, old).await?;
-        let Some(repository) = self.write_there(caller, repository, write).await? else {
-            let Some(tag) = &tag else { return Ok(()) };
-            return hold(|| self.catalog.note_tag_deleted(tag)).await.map_err(unsettled);
-        };
-        hold(|| self.catalog.delete_ref(&repository, old)).await
+        match self.change_ref_there(caller, name, Write::DeleteRef(old.clone())).await? {
+            Some(repository) => hold(|| self.catalog.delete_ref(&repository, old)).await,
+            None => Ok(()),
+        }
     }
 
-    /// No route of the legacy hub gives a tag's message back, so we keep it before the switch too.
-    async fn prepare_for_message(
+    /// Makes or deletes a ref on the legacy hub, or else returns the repository to do that in.
+    async fn change_ref_there(
         &self,
-        repository: &Repository,
-        name: &RefName,
-    ) -> Result<Option<ForwardedTag>> {
-        match name {
-            RefName::Tag(tag) if !repository.authority.is_switched() => {
-                self.inherit_tag_messages(repository).await?;
-                hold(|| self.catalog.prepare_to_forward(repository.id, tag)).await.map(Some)
-            }
-            _ => Ok(None),
+        caller: &Caller,
+        name: &RepositoryName,
+        write: Write,
+    ) -> Result<Option<Repository>> {
+        let repository = self.open(caller, name, Access::Write).await?;
+        if write.tag().is_some() {
+            self.inherit_tag_messages(&repository).await?;
         }
+        self.write_there(caller, repository, write).await
     }
 
     /// Commits from `revision` backwards. A cursor is a place in the history of one commit, so pages
@@ -185,9 +176,4 @@ impl Hub {
         };
         Ok(Page { items: commits.into_iter().map(entry).collect(), next })
     }
-}
-
-/// The legacy hub has made the write, so a failure must not look like a refusal.
-fn unsettled(_: Error) -> Error {
-    CatalogError::from(Unsettled).into()
 }

@@ -254,11 +254,24 @@ pub enum Write {
         name: RefName,
         /// The revision that it starts at.
         revision: String,
+        /// A tag's message. It is kept here and not sent, since no route of the hub gives it back.
+        message: String,
     },
     /// Deletes a branch or a tag.
     DeleteRef(RefName),
     /// Adds a commit to a branch.
     Commit(NewCommit),
+}
+
+impl Write {
+    /// The tag that it makes or deletes.
+    pub fn tag(&self) -> Option<&str> {
+        match self {
+            Self::CreateRef { name: RefName::Tag(tag), .. }
+            | Self::DeleteRef(RefName::Tag(tag)) => Some(tag),
+            _ => None,
+        }
+    }
 }
 
 /// A commit that has yet to be made.

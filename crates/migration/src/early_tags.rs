@@ -112,7 +112,7 @@ impl Migration {
         if self.makes_any_write.load(Ordering::Relaxed) {
             return Ok(None);
         }
-        let impossible = Write::CreateRef { name: made.clone(), revision };
+        let impossible = Write::CreateRef { name: made.clone(), revision, message: String::new() };
         match self.legacy.write(&Credential::Operator, name, &impossible).await {
             Err(legacy::Error::Refused(refusal)) => match (refusal.status, refusal.absent) {
                 (_, Some(Absent::Repository)) => Err(legacy::Error::Refused(refusal).into()),

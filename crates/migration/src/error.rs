@@ -15,6 +15,10 @@ pub enum Error {
         "the repository moved to new storage while this write was on its way, and the write may or may not have happened: look before sending it again"
     )]
     CrossedTheSwitch,
+    #[error(
+        "the legacy hub changed the tag, but too late for its message to be recorded: look at the tag, and if need be delete it and make it again"
+    )]
+    TagUnrecorded,
     #[error("{}", .0.join("; "))]
     BadFiles(Vec<String>),
     #[error("{0}: {1}")]
@@ -100,6 +104,7 @@ impl Error {
             Self::CrossedTheSwitch | Self::Overtaken | Self::LeaseLost | Self::Contended => {
                 ErrorKind::Retry
             }
+            Self::TagUnrecorded => ErrorKind::OutcomeUnknown,
             Self::BadFiles(_) | Self::BrokenHistory(_) | Self::MergeTooLarge(_) => {
                 ErrorKind::Corrupt
             }

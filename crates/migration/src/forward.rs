@@ -181,6 +181,10 @@ impl Migration {
     ) -> Result<Option<Attempt>> {
         let (name, creates) = (&to.name, matches!(write, Write::Create { .. }));
         loop {
+            // The wait comes first, so that what is recorded of the tag is not outdated by it.
+            if let Some(tag) = write.tag() {
+                patiently(|| self.await_tag(to, tag)).await?;
+            }
             let (seen, mut entry) = tokio::try_join!(biased;
                 patiently(|| self.settled(name)),
                 patiently(|| self.log_entry(to, write)),
@@ -210,7 +214,7 @@ impl Migration {
             if let Write::Commit(_) = write {
                 patiently(|| self.note_commit(&entry)).await?;
             } else {
-                note = patiently(|| self.note_write(&seen, &entry)).await?;
+                note = patiently(|| self.note_write(&seen, &entry, write.tag())).await?;
                 if note.is_none() {
                     continue;
                 }
@@ -281,7 +285,7 @@ impl Migration {
                 self.drop_note(note).await;
                 recorded?
             }
-            (_, Ok(commit)) => self.record_landing(&to, &entry, note, *commit).await?,
+            (_, Ok(commit)) => self.record_landing(&to, write, &entry, note, *commit).await?,
             (_, Err(_)) => {
                 self.withdraw_before_answering(&entry).await?;
                 let nothing = Transaction::new(to.id.partition());
@@ -380,6 +384,7 @@ impl Migration {
     async fn record_landing(
         &self,
         to: &Repository,
+        write: &Write,
         entry: &LogEntry,
         note: Option<Note>,
         commit: Option<CommitId>,
@@ -388,6 +393,10 @@ impl Migration {
         self.store.require_alive(&mut records, to.id);
         // Usually one transaction does both, by requiring that nothing has changed.
         let is_done = match note {
+            Some(note) if let Some(tag) = write.tag() => {
+                let commit = || self.commit_with_message(&records, &note, (to.id, tag), write);
+                patiently(commit).await.map_err(|_| Error::TagUnrecorded)?
+            }
             Some(note) => self.commit_under_note(records.clone(), note).await,
             None if is_sealed(to) => false,
             None => {
@@ -400,7 +409,10 @@ impl Migration {
             return Ok(None);
         }
         let record = || async { Ok(self.metadata.commit(records.clone()).await?) };
-        let _deleted_if_it_conflicts = patiently(record).await?;
+        let is_alive = patiently(record).await?.is_committed();
+        if write.tag().is_some() && is_alive {
+            return Err(Error::TagUnrecorded);
+        }
         patiently(|| self.authority_after_a_write(&to.name)).await
     }
 
@@ -453,8 +465,10 @@ impl Migration {
             Write::DeleteRef(name) => {
                 imported && self.imported_ref(switched.id, name).await?.is_none()
             }
-            Write::CreateRef { name, revision } => (self.imported_ref(switched.id, name).await?)
-                .is_some_and(|head| head.commit.to_string() == *revision),
+            Write::CreateRef { name, revision, .. } => {
+                (self.imported_ref(switched.id, name).await?)
+                    .is_some_and(|head| head.commit.to_string() == *revision)
+            }
             Write::Commit(new) => {
                 let commit = commit.expect("a commit that landed has an id");
                 if fault::planted("BUG_STORED_MEANS_IMPORTED") {

@@ -97,7 +97,7 @@ impl Migration {
                 entry.under_way = Some((to.id.key().with(random::<u64>().to_be_bytes()), paths));
                 (RefName::Branch(new.branch.clone()), None)
             }
-            Write::CreateRef { name, revision } => {
+            Write::CreateRef { name, revision, .. } => {
                 entry.commit = revision.parse().ok();
                 (name.clone(), Some(true))
             }

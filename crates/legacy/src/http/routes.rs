@@ -345,10 +345,10 @@ impl HttpHub {
                 client.post(self.url(&["api", "repos", "create"])).json(&names)
             }
             Write::Delete => client.delete(self.url(&["api", "repos", "delete"])).json(&names),
-            Write::CreateRef { name: RefName::Branch(name), revision } => {
+            Write::CreateRef { name: RefName::Branch(name), revision, .. } => {
                 client.post(api("branch", name)?).json(&json!({ "startingPoint": revision }))
             }
-            Write::CreateRef { name: RefName::Tag(name), revision } => {
+            Write::CreateRef { name: RefName::Tag(name), revision, .. } => {
                 client.post(api("tag", revision)?).json(&json!({ "tag": name }))
             }
             Write::DeleteRef(RefName::Branch(name)) => client.delete(api("branch", name)?),

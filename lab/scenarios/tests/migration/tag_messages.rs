@@ -1,13 +1,15 @@
 //! The messages of tags, on either side of a switch.
 
 use anyhow::{Result, bail};
+use futures::TryFutureExt;
+use futures::future::{join_all, try_join_all};
 use lab_cluster::Lie;
 use lab_driver::Repository;
 use lab_scenarios::overtake;
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use crate::world::{Setup, World};
+use crate::world::{Setup, World, status};
 
 #[tokio::test]
 async fn a_tag_keeps_its_message_until_it_is_deleted() -> Result<()> {
@@ -41,39 +43,88 @@ async fn a_tag_keeps_its_message_until_it_is_deleted() -> Result<()> {
 }
 
 /// Makes the tag `v1` with these words, or deletes it.
-async fn change(model: &Repository, words: Option<&str>) -> Result<()> {
-    let Some(words) = words else { return Ok(model.delete_tag("v1").await?) };
+async fn change(model: &Repository, words: Option<&str>) -> lab_driver::Result<()> {
+    let Some(words) = words else { return model.delete_tag("v1").await };
     let tag = json!({ "tag": "v1", "message": words });
-    Ok(model.client().post(&model.api("tag/main"), &tag).await.map(drop)?)
+    model.client().post(&model.api("tag/main"), &tag).await.map(drop)
+}
+
+/// Holds a `late` write at a gate until other writes have outwaited it. Returns the tag's message.
+async fn outwait(
+    before: &[Option<&str>],
+    (gate, late): (&str, Option<&str>),
+    meanwhile: &[Option<&str>],
+) -> Result<Option<String>> {
+    let world = World::start().await?;
+    let (model, other) = (world.old_model("ada/model").await?, world.another_gateway().await?);
+    let make_all = async |writes: &[Option<&str>]| {
+        for words in writes {
+            change(&model.at(&other.url), *words).await?;
+        }
+        Ok(())
+    };
+    make_all(before).await?;
+    let gate = world.gateway.gates.close(gate)?;
+    let (answer, ()) = overtake(gate, change(&model, late), make_all(meanwhile)).await?;
+    assert_eq!(status(answer), 503, "{late:?} was overtaken by {meanwhile:?}");
+    message(&model).await
 }
 
 #[tokio::test]
-async fn a_tag_has_the_message_of_its_last_creation_whichever_write_is_late() -> Result<()> {
-    let world = World::start().await?;
-    let other = world.another_gateway().await?;
+async fn a_write_that_was_outwaited_is_not_acknowledged_and_leaves_the_message_alone() -> Result<()>
+{
     let (old, new, no_words, deletion) = (Some("Old"), Some("New"), Some(""), None);
     let (late_answer, late_request) = ("write-after-forward", "write-before-forward");
-    let cases: [(&[_], _, _, &[_], _); 5] = [
-        (&[old], late_answer, deletion, &[new], new),
-        (&[], late_answer, old, &[deletion, new], new),
-        (&[], late_answer, old, &[deletion, no_words], None),
-        (&[], late_request, new, &[old, deletion], new),
-        (&[old], late_request, new, &[deletion, old, deletion], new),
+    let cases: [(&[_], _, &[_], _); 5] = [
+        (&[old], (late_answer, deletion), &[new], new),
+        (&[], (late_answer, old), &[deletion, new], new),
+        (&[], (late_answer, old), &[deletion, no_words], None),
+        (&[], (late_request, new), &[old, deletion], None),
+        (&[old], (late_request, new), &[deletion, old, deletion], None),
     ];
-    for (number, (before, gate, late, meanwhile, expected)) in cases.into_iter().enumerate() {
-        let model = world.old_model(&format!("ada/model-{number}")).await?;
-        let make_all = async |writes: &[Option<&str>]| {
-            for words in writes {
-                change(&model.at(&other.url), *words).await?;
-            }
+    let runs = cases.map(async |(before, late, meanwhile, expected)| {
+        assert_eq!(outwait(before, late, meanwhile).await?.as_deref(), expected, "{late:?}");
+        Ok(())
+    });
+    try_join_all(runs).await.map(drop)
+}
+
+#[tokio::test]
+async fn two_late_answers_do_not_give_a_new_tag_an_old_message() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model("ada/model").await?;
+    let (deleter, maker) = (world.another_gateway().await?, world.another_gateway().await?);
+    let remake = async {
+        let late_answer = deleter.gates.close("write-after-forward")?;
+        let (deleting, making) = (model.at(&deleter.url), model.at(&maker.url));
+        let make = change(&making, Some("New")).err_into();
+        overtake(late_answer, change(&deleting, None), make).await.map(drop)
+    };
+    let late_answer = world.gateway.gates.close("write-after-forward")?;
+    let (answer, ()) = overtake(late_answer, change(&model, Some("Old")), remake).await?;
+    assert_eq!((message(&model).await?.as_deref(), status(answer)), (Some("New"), 503));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_write_waits_for_an_earlier_one_to_the_same_tag_only() -> Result<()> {
+    let world = World::start().await?;
+    let (model, other) = (world.old_model("ada/model").await?, world.another_gateway().await?);
+    let elsewhere = model.at(&other.url);
+    change(&model, Some("Old")).await?;
+    let late_request = world.gateway.gates.close("write-before-forward")?;
+    let remake = async {
+        late_request.reached().await?;
+        let waiting = other.gates.close("noted-write-before-wait")?;
+        elsewhere.create_tag("v2", "main").await?;
+        let release = async {
+            late_request.open();
             Ok(())
         };
-        make_all(before).await?;
-        let gate = world.gateway.gates.close(gate)?;
-        overtake(gate, change(&model, late), make_all(meanwhile)).await?.0?;
-        let refs = model.client().get(&model.api("refs?include_messages=1")).await?;
-        assert_eq!(refs["tags"][0]["message"].as_str(), expected, "in case {number}");
-    }
+        anyhow::Ok(overtake(waiting, change(&elsewhere, Some("New")), release).await?.0?)
+    };
+    tokio::try_join!(change(&model, None).err_into(), remake)?;
+    assert_eq!(message(&model).await?.as_deref(), Some("New"));
     Ok(())
 }
 
@@ -99,39 +150,30 @@ async fn a_failed_deletion_lets_no_late_answer_replace_a_message() -> Result<()>
     let late_answer = world.gateway.gates.close("write-after-forward")?;
     let remake = async {
         change(&elsewhere, None).await?;
-        change(&elsewhere, Some("New")).await
+        Ok(change(&elsewhere, Some("New")).await?)
     };
-    overtake(late_answer, change(&model, Some("Old")), remake).await?.0?;
+    assert_eq!(status(overtake(late_answer, change(&model, Some("Old")), remake).await?.0), 503);
     assert_eq!(message(&model).await?.as_deref(), Some("New"));
     Ok(())
 }
 
-/// Holds up a creation and a deletion on their way, while the tag is made with `earlier` words.
-async fn make_after_a_slow_deletion(earlier: &str, later: &str) -> Result<Option<String>> {
+#[tokio::test]
+async fn racing_writes_to_a_tag_are_each_made_or_refused() -> Result<()> {
     let world = World::start().await?;
-    let model = world.old_model("ada/model").await?;
-    let (deleter, maker) = (world.another_gateway().await?, world.another_gateway().await?);
-    change(&model, Some("")).await?;
-    change(&model, None).await?;
-    let make_and_delete = async {
-        let late_request = deleter.gates.close("write-before-forward")?;
-        let (deleting, making) = (model.at(&deleter.url), model.at(&maker.url));
-        overtake(late_request, change(&deleting, None), change(&making, Some(earlier))).await?.0
-    };
-    let late_request = world.gateway.gates.close("write-before-forward")?;
-    overtake(late_request, change(&model, Some(later)), make_and_delete).await?.0?;
-    message(&model).await
-}
-
-#[tokio::test]
-async fn a_raced_tag_does_not_show_the_words_of_a_deleted_one() -> Result<()> {
-    assert_eq!(make_after_a_slow_deletion("Old", "New").await?.as_deref(), Some("New"));
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_raced_tag_without_words_is_acknowledged() -> Result<()> {
-    assert_eq!(make_after_a_slow_deletion("", "").await?, None);
+    let (model, other) = (world.old_model("ada/model").await?, world.another_gateway().await?);
+    let racers = [(&world.gateway, "One"), (&other, "Two"), (&other, "")];
+    for _ in 0..20 {
+        let creations = racers
+            .map(async |(node, words)| status(change(&model.at(&node.url), Some(words)).await));
+        let mut answers = join_all(creations).await;
+        let winner = answers.iter().position(|it| *it == 200).expect("one has made it");
+        assert_eq!(message(&model).await?.unwrap_or_default(), racers[winner].1);
+        let deletions =
+            racers.map(async |(node, _)| status(change(&model.at(&node.url), None).await));
+        answers.extend(join_all(deletions).await);
+        answers.sort();
+        assert_eq!(answers, [200, 200, 404, 404, 409, 409]);
+    }
     Ok(())
 }
 
@@ -148,9 +190,12 @@ async fn an_answer_that_is_late_past_the_switch_gives_a_new_tag_no_message() -> 
         let remake = async {
             world.switch_all().await?;
             change(&model.at(&other.url), None).await?;
-            change(&model.at(&other.url), Some(words)).await
+            Ok(change(&model.at(&other.url), Some(words)).await?)
         };
-        overtake(late_answer, change(&model, Some("Old")), remake).await?.0?;
+        assert_eq!(
+            status(overtake(late_answer, change(&model, Some("Old")), remake).await?.0),
+            503
+        );
         assert_eq!(message(&model).await?.unwrap_or_default(), words);
     }
     Ok(())

@@ -68,7 +68,7 @@ impl Estate {
                 self.open(name)?;
                 self.repositories.remove(name);
             }
-            Write::CreateRef { name: new, revision } => {
+            Write::CreateRef { name: new, revision, .. } => {
                 let repository = self.open(name)?;
                 let commit = repository.version(&revision)?.commit.id;
                 if repository.refs.contains_key(&new) {
