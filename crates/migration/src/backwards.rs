@@ -29,6 +29,7 @@ use tessera_metadata::{Key, MAX_OPERATIONS, Transaction};
 use tessera_runtime::fault;
 use tessera_store::RepositoryId;
 
+use crate::early_tags::was_made_again;
 use crate::import::{Import, Occasion};
 use crate::many_refs::{ImportedRefs, scan_imported};
 use crate::{Error, MAX_ATTEMPTS, Migration, Obstacle, Reason, Result};
@@ -313,14 +314,14 @@ impl Migration {
                 Some(ended) if *ended != begun.creations(name) => false,
                 Some(_) if !self.is_restored(*epoch) => true,
                 Some(_) => {
-                    self.is_absent_there(seen, &heads, name).await?
+                    self.is_absent_there(seen, &heads, name, changes).await?
                         || Box::pin(
                             self.deletion_outlasts_restore(seen.id, &heads, change, changes),
                         )
                         .await?
                 }
                 None if since_start.deletions(name) > 0 => false,
-                None => self.is_absent_there(seen, &heads, name).await?,
+                None => self.is_absent_there(seen, &heads, name, changes).await?,
             };
             if is_gone {
                 found.insert(format!("{name} is listed again, although it was deleted"));
@@ -400,17 +401,21 @@ impl Migration {
         Ok(missing)
     }
 
-    /// Whether the hub denies a ref that it lists.
+    /// Whether the hub denies a ref that it lists. A tag that it cannot be asked about is doubted.
     async fn is_absent_there(
         &self,
         seen: &Repository,
         heads: &Heads<'_>,
         name: &RefName,
+        changes: &[RefChange],
     ) -> Result<bool> {
         Ok(self.head_by_another_route(seen, heads, name).await?.is_none()
             || match name {
                 RefName::Branch(branch) => self.truly_lacks(&seen.name, branch).await?,
-                _ => Box::pin(self.truly_has_tag(&seen.name, heads, name)).await? == Some(false),
+                _ => {
+                    let is_there = Box::pin(self.truly_has_tag(&seen.name, heads, name)).await?;
+                    !is_there.unwrap_or_else(|| was_made_again(name, heads, changes))
+                }
             })
     }
 

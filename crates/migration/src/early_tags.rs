@@ -3,8 +3,8 @@
 //!
 //! No replica answers a write. So the hub is asked to make a branch that it has already, at the tag.
 //! It refuses, either because the branch exists or because the tag does not. If no branch is sure to
-//! last, it is asked to make the tag at itself. No write tells where a tag stands, so one that has
-//! moved from where a gateway put it needs the operator's word.
+//! last, nothing is sent, since the write could then succeed. No write tells where a tag stands
+//! either. So in both cases a tag that is not as gateways left it needs the operator's word.
 //!
 //! Invariant (kept): no read alone undoes the creation or deletion of a tag that was acknowledged.
 
@@ -43,7 +43,7 @@ impl Migration {
         tag: &RefName,
     ) -> Result<Option<bool>> {
         let Some(branch) = self.lasting_branch(name, heads).await? else {
-            return self.finds_itself(name, heads, tag).await;
+            return Ok(None);
         };
         let finds = async |revision: String| self.finds_start(name, branch, revision).await;
         // These show that the hub has the branch, and that it looks at the starting point first.
@@ -53,30 +53,6 @@ impl Migration {
             return Ok(None);
         }
         finds(revision_for(heads, tag)).await
-    }
-
-    /// Whether the hub finds a tag as the starting point for that same tag, which it then cannot make.
-    async fn finds_itself(
-        &self,
-        name: &RepositoryName,
-        heads: &Heads<'_>,
-        tag: &RefName,
-    ) -> Result<Option<bool>> {
-        let Some(branch) = heads.keys().find(|it| matches!(it, RefName::Branch(_))) else {
-            return Ok(None);
-        };
-        let knows_full_names = self.commit_there(name, &branch.to_string()).await?.is_some();
-        // If a short name meant anything else, the tag would be made there.
-        let short = tag.short();
-        let may_be_a_commit =
-            short == "HEAD" || short.len() >= 4 && short.bytes().all(|it| it.is_ascii_hexdigit());
-        if knows_full_names {
-            self.finds_start(name, tag, tag.to_string()).await
-        } else if !may_be_a_commit && self.truly_lacks(name, short).await? {
-            self.finds_start(name, tag, short.to_owned()).await
-        } else {
-            Ok(None)
-        }
     }
 
     /// The default branch, if it is known. Any other could be deleted meanwhile, and the write would then make it again.
@@ -128,6 +104,15 @@ impl Migration {
             }
         }
     }
+}
+
+/// Whether a gateway has made a tag where it is listed, and none can have deleted it there since.
+pub(crate) fn was_made_again(tag: &RefName, heads: &Heads<'_>, changes: &[RefChange]) -> bool {
+    heads.get(tag).is_some_and(|head| {
+        let made_it =
+            |it: &RefChange| it.creates && it.name == *tag && it.commit == Some(head.commit);
+        changes.iter().any(made_it) && is_still_owed(tag, head.commit, changes)
+    })
 }
 
 /// Whether gateways have left a tag at a commit where they once saw it.

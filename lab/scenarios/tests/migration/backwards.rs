@@ -408,6 +408,8 @@ async fn direct_writes_before_the_start_may_undo_those_of_gateways() -> Result<(
     model.delete_tag("back").await?;
     direct.delete_branch("side").await?;
     direct.create_branch("side", "main").await?;
+    // Otherwise this hub would not show which branch is the default, on which tags are tested.
+    direct.commit("side", &[Edit::Inline(NOTE, b"other")]).await?;
     direct.delete_tag("gone").await?;
     direct.create_tag("back", "main").await?;
     let refs = model.refs().await?;
@@ -417,29 +419,40 @@ async fn direct_writes_before_the_start_may_undo_those_of_gateways() -> Result<(
 }
 
 #[tokio::test]
-async fn an_early_tag_is_tested_on_no_branch_if_the_default_is_in_doubt() -> Result<()> {
+async fn no_ref_is_made_to_test_an_early_tag_if_the_default_is_in_doubt() -> Result<()> {
     for legacy in [&[][..], &["--git", "--no-git-transport"]] {
-        let (world, liar) = World::with_liar(Setup { legacy, ..Setup::default() }).await?;
-        let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
-        direct.create_branch("trunk", "main").await?;
-        for tag in ["side", "gone", "back"] {
-            model.create_tag(tag, "main").await?;
-        }
-        model.delete_tag("back").await?;
-        direct.create_tag("back", "main").await?;
-        direct.delete_tag("gone").await?;
-        let go_stale = freeze_side(&world, &liar).await?;
-        model.delete_tag("side").await?;
+        for doubt in ["stale", "deleted directly", "made directly"] {
+            let (world, liar) = World::with_liar(Setup { legacy, ..Setup::default() }).await?;
+            let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+            direct.create_branch("trunk", "main").await?;
+            for tag in ["side", "back"] {
+                model.create_tag(tag, "main").await?;
+            }
+            model.delete_tag("back").await?;
+            model.create_tag("back", "main").await?;
+            let go_stale = freeze_side(&world, &liar).await?;
+            let deleter = if doubt == "deleted directly" { &direct } else { &model };
+            deleter.delete_tag("side").await?;
+            if doubt == "made directly" {
+                direct.create_tag("side", "main").await?;
+            }
 
-        // Had that branch been deleted a moment ago, such a write would make it again.
-        let writes = liar.tell(Lie::edit(|_, path| path.contains("/branch/"), |_| {}));
-        let (refs, lying) = (direct.refs().await?, go_stale());
-        world.migrate(&["start"]).await?;
-        world.blocked_by("went-backwards").await?;
-        drop(lying);
-        world.wait().await?;
-        ensure!(writes.times() == 0, "the hub was asked to make a branch");
-        ensure!(model.refs().await? == refs && direct.refs().await? == refs);
+            // Had some ref been made or deleted a moment ago, such a write could succeed.
+            let writes = liar.tell(Lie::edit(
+                |_, path| path.contains("/branch/") || path.contains("/tag/"),
+                |_| {},
+            ));
+            let (refs, lying) = (direct.refs().await?, (doubt == "stale").then(go_stale));
+            world.migrate(&["start"]).await?;
+            world.blocked_by("went-backwards").await?;
+            match lying {
+                Some(lying) => drop(lying),
+                None => drop(world.migrate(&["waive", ID, "went-backwards"]).await?),
+            }
+            world.wait().await?;
+            ensure!(writes.times() == 0, "the hub was asked to make a ref");
+            ensure!(model.refs().await? == refs && direct.refs().await? == refs);
+        }
     }
     Ok(())
 }
