@@ -39,6 +39,11 @@ pub enum Error {
     NotUploaded(String),
     #[error("{path:?} was uploaded with {stored} bytes, but the commit says {claimed}")]
     WrongSize { path: String, stored: u64, claimed: u64 },
+    #[error(
+        "this commit carries {0} inline files that were permanently deleted, and one commit can bring back only {most}: split it",
+        most = tessera_store::Returning::MAX_FILES
+    )]
+    TooManyReturns(usize),
 
     #[error("repository {} not found: check its name, and that your token may see it", .0.owner_and_name())]
     RepositoryNotFound(RepositoryName),
@@ -78,6 +83,7 @@ impl Error {
             | Self::FileAndFolder(_)
             | Self::MainBranch
             | Self::NotUploaded(_)
+            | Self::TooManyReturns(_)
             | Self::WrongSize { .. } => ErrorKind::Invalid,
             Self::RepositoryNotFound(_) | Self::RevisionNotFound(_) | Self::PathNotFound(_) => {
                 ErrorKind::NotFound

@@ -12,7 +12,7 @@ use tessera_runtime::fault;
 use tessera_store::{Claimed, Precedence, RepositoryId, Returning};
 use tokio::time::Instant;
 
-use crate::{Catalog, Proposal, Result};
+use crate::{Catalog, Error, Proposal, Result};
 
 /// A commit asks for precedence once it has lost twice, and has been trying for this long.
 const FAIR_WAIT: Duration = Duration::from_secs(1);
@@ -94,12 +94,15 @@ impl<'a> Race<'a> {
         Ok(true)
     }
 
-    /// Leaves purged files to the commit's own transaction, if that has room for them. Then they stay
-    /// purged however the commit is broken off.
+    /// Leaves purged files to the commit's own transaction, so that they stay purged however the commit
+    /// is broken off. Fails if that has no room for them.
     async fn without_purged(&self, files: &[Sha256]) -> Result<Vec<Sha256>> {
         let purged = self.catalog.store.purged(self.repository, files).await?;
-        let fit = purged.iter().filter(|is_purged| **is_purged).count() <= Returning::MAX_FILES;
-        let files = files.iter().zip(purged).filter(|(_, is_purged)| !(*is_purged && fit));
+        let count = purged.iter().filter(|is_purged| **is_purged).count();
+        if count > Returning::MAX_FILES {
+            return Err(Error::TooManyReturns(count));
+        }
+        let files = files.iter().zip(purged).filter(|(_, is_purged)| !is_purged);
         Ok(files.map(|(sha256, _)| *sha256).collect())
     }
 

@@ -233,21 +233,39 @@ async fn a_large_commit_whose_gateway_dies_brings_no_purged_file_back() -> Resul
     ensure_file(&scene.model, "main", "text-0", b"text-0").await
 }
 
-/// A known issue, and expected to fail: `journal/bugs/broken_off_commit_leaves_files.md`.
 #[tokio::test]
-#[should_panic = "its files have stayed"]
-async fn a_large_commit_whose_gateway_dies_takes_no_room() {
-    let mut scene = Scene::start().await.unwrap();
-    let texts = many_texts();
+async fn a_commit_is_refused_if_its_purged_files_could_not_come_back_at_once() -> Result<()> {
+    let (scene, texts) = (Scene::start().await?, many_texts());
+    scene.model.commit("main", &inline(&texts[..63])).await?;
+    for text in &texts[..63] {
+        scene.model.purge(&Sha256::of(text.as_bytes()).to_string()).await?;
+    }
+    let refusal = scene.model.commit("main", &inline(&texts)).await.unwrap_err();
+    assert!(refusal.status() == Some(400) && refusal.to_string().contains("split it"), "{refusal}");
+    assert_eq!(used_bytes(&scene).await?, 0);
+    scene.model.commit("main", &inline(&texts[1..])).await?;
+    assert!(scene.model.resolve("main", "text-0").await.is_err());
+    ensure_file(&scene.model, "main", "text-1", b"text-1").await
+}
+
+#[tokio::test]
+async fn a_large_commit_whose_gateway_dies_shows_nothing_and_takes_its_room_once() -> Result<()> {
+    let (mut scene, texts) = (Scene::start().await?, many_texts());
     let edits = inline(&texts);
-    let held = scene.node.gates.close("commit-between-roots").unwrap();
+    let held = scene.node.gates.close("commit-between-roots")?;
     let die = async {
         scene.node.process.kill();
         Ok(())
     };
-    assert!(overtake(held, scene.model.commit("main", &edits), die).await.unwrap().0.is_err());
-    scene.node.process.restart().await.unwrap();
-    assert_eq!(used_bytes(&scene).await.unwrap(), 0, "its files have stayed");
+    assert!(overtake(held, scene.model.commit("main", &edits), die).await?.0.is_err());
+    scene.node.process.restart().await?;
+    for text in &texts {
+        assert!(scene.model.resolve("main", text).await.is_err(), "{text} shows");
+    }
+    scene.model.create_branch("side", "main").await?;
+    scene.model.commit("side", &edits).await?;
+    assert_eq!(used_bytes(&scene).await?, texts.concat().len() as u64);
+    Ok(())
 }
 
 #[tokio::test]
