@@ -15,6 +15,9 @@ use tessera_store::Error::Retired;
 
 /// Messages quote what clients sent, and must still fit in a header.
 const MAX_MESSAGE_CHARACTERS: usize = 600;
+const RETRY_AFTER_SECONDS: u32 = 2;
+/// git-lfs asks eight more times, so it outwaits a copy that runs at an eighth of this.
+const COPIED_BYTES_PER_SECOND: u64 = 200_000_000;
 
 /// The result of a handler.
 pub(crate) type Result<T, E = Error> = std::result::Result<T, E>;
@@ -32,6 +35,7 @@ pub(crate) struct Error {
     /// The size of a file that was asked for with another.
     pub(crate) true_size: Option<u64>,
     unexplained: Option<Unexplained>,
+    retry_after_seconds: u32,
 }
 
 /// Marks a reply that passes on a refusal for which the legacy hub gave no reason.
@@ -42,7 +46,16 @@ impl Error {
     pub(crate) fn new(status: StatusCode, message: impl ToString) -> Self {
         let message = message.to_string().chars().take(MAX_MESSAGE_CHARACTERS).collect();
         let (code, commit, url, true_size, unexplained) = Default::default();
-        Self { status, message, code, commit, url, true_size, unexplained }
+        Self {
+            status,
+            message,
+            code,
+            commit,
+            url,
+            true_size,
+            unexplained,
+            retry_after_seconds: RETRY_AFTER_SECONDS,
+        }
     }
 
     pub(crate) fn invalid(message: impl ToString) -> Self {
@@ -104,6 +117,10 @@ impl From<HubError> for Error {
             }
             HubError::WrongObjectSize { stored, .. } => reply.true_size = Some(stored),
             HubError::TokenNeeded | HubError::BadToken => reply.status = StatusCode::UNAUTHORIZED,
+            HubError::StillCopying(bytes) => {
+                reply.status = StatusCode::TOO_MANY_REQUESTS;
+                reply.retry_after_seconds += (bytes / COPIED_BYTES_PER_SECOND).min(3600) as u32;
+            }
             HubError::TooLarge { .. } => reply.status = StatusCode::PAYLOAD_TOO_LARGE,
             HubError::EntryNotFound { commit, .. } => {
                 (reply.code, reply.commit) = (Some("EntryNotFound"), Some(commit));
@@ -147,7 +164,8 @@ struct Body<'a> {
 
 impl IntoResponse for Error {
     fn into_response(self) -> Response {
-        let Self { status, message, code, commit, url, unexplained, .. } = self;
+        let Self { status, message, code, commit, url, unexplained, retry_after_seconds, .. } =
+            self;
         if status.is_server_error() {
             tracing::warn!(%status, message, "a request failed");
         }
@@ -173,7 +191,7 @@ impl IntoResponse for Error {
             }
             // A 429 without this makes git-lfs panic.
             StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
-                headers.insert(RETRY_AFTER, HeaderValue::from_static("2"));
+                headers.insert(RETRY_AFTER, retry_after_seconds.into());
             }
             _ => {}
         }

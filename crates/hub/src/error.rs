@@ -94,6 +94,10 @@ pub enum Error {
     CopyAllowanceSpent(RepositoryName),
     #[error("the legacy hub's copy of {0} is damaged: upload the file again")]
     DamagedOnLegacy(String),
+    #[error(
+        "{0} bytes of these files are still being copied from the legacy hub: push again later"
+    )]
+    StillCopying(u64),
     #[error(transparent)]
     Legacy(#[from] tessera_legacy::Error),
     #[error(transparent)]
@@ -130,6 +134,7 @@ impl Error {
             Self::NotYetSwitched(_) | Self::InUseInline { .. } => ErrorKind::Conflict,
             Self::Overtaken(_) => ErrorKind::OutcomeUnknown,
             Self::TokenUnrecorded => ErrorKind::Full,
+            Self::StillCopying(_) => ErrorKind::Retry,
             Self::NoLegacyHub => ErrorKind::Internal,
             Self::DamagedOnLegacy(_) => ErrorKind::Corrupt,
             Self::Legacy(error) => error.kind(),

@@ -34,6 +34,12 @@ pub(super) struct Batch {
     hash_algo: Option<String>,
 }
 
+impl Batch {
+    fn objects(&self) -> Vec<Object> {
+        self.objects.iter().map(|given| Object { sha256: given.oid, size: given.size }).collect()
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 enum Direction {
@@ -76,6 +82,11 @@ pub(super) async fn batch(
             by_xet = !gateway.hub.may_hold_outdated_pass(&caller).await?;
             reader = Reader::Known(caller);
         }
+        if is_git_lfs && batch.operation == Direction::Upload {
+            let caller = reader.identify(&gateway.hub).await?;
+            gateway.hub.fetch_from_legacy(&caller, &target.name, &batch.objects()).await?;
+            reader = Reader::Known(caller);
+        }
         Ok((answer(&gateway.hub, reader, &target.name, &batch, &base).await?, by_xet))
     };
     let (objects, by_xet) = if is_git_lfs {
@@ -98,8 +109,7 @@ async fn answer(
 ) -> Result<Vec<Value>> {
     let action =
         |href: String| json!({ "href": href, "expires_in": hub.settings().url_lifetime.as_secs() });
-    let objects: Vec<_> =
-        batch.objects.iter().map(|given| Object { sha256: given.oid, size: given.size }).collect();
+    let objects = batch.objects();
     Ok(match batch.operation {
         Direction::Upload => {
             let caller = reader.identify(hub).await?;

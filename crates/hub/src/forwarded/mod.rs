@@ -16,6 +16,7 @@ mod cached;
 mod checks;
 mod downloads;
 mod early_copy;
+mod fetches;
 mod folders;
 mod fresh_paths;
 mod full_names;
@@ -88,6 +89,7 @@ pub(crate) struct Forwarding {
     tombstones_seen: Arc<Cache<(FileId, Option<Version>), Instant>>,
     /// Files that are being sent from the store to the legacy hub.
     copies: Budget,
+    fetches: Arc<fetches::Fetches>,
     pub(crate) lasting_copies: Arc<lasting_copy::LastingCopies>,
     allowances: Arc<allowance::Allowances>,
 }
@@ -130,6 +132,7 @@ impl Hub {
         let migration = Migration::new(store, catalog, accounts, legacy, settings);
         let forwarding = Forwarding {
             copies: Budget::new(COPIES_TO_LEGACY),
+            fetches: fetches::Fetches::new().into(),
             lasting_copies: lasting_copy::LastingCopies::new(),
             allowances: allowance::Allowances::new(self.settings.daily_copy_bytes),
             inline_hashes: Cache::new(CACHED_FILES).into(),

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::Result;
-use lab_driver::Resolved;
+use lab_driver::{Pointer, Resolved};
 
 use super::{RealClient, scratch};
 
@@ -19,6 +19,13 @@ impl RealClient {
         self.in_clone(repository, folder, script).await.map(drop)
     }
 
+    /// Pushes a commit that names a file which the clone does not hold, as after a revert.
+    pub async fn push_pointer(&self, repository: &str, file: &Pointer) -> Result<()> {
+        let folder = scratch()?;
+        fs::write(folder.path().join("reverted.bin"), pointer_text(&file.sha256, file.size))?;
+        self.push_with_git(repository, folder.path()).await
+    }
+
     /// Does what a checkout does for one file, given the `start` that an earlier try left behind.
     pub(super) async fn smudge(
         &self,
@@ -30,10 +37,7 @@ impl RealClient {
         let Resolved { etag: sha256, size, .. } =
             self.user.model(repository).resolve("main", path).await?;
         let folder = scratch()?;
-        let pointer = format!(
-            "version https://git-lfs.github.com/spec/v1\noid sha256:{sha256}\nsize {size}\n"
-        );
-        fs::write(folder.path().join("pointer"), pointer)?;
+        fs::write(folder.path().join("pointer"), pointer_text(&sha256, size))?;
         if !start.is_empty() {
             let incomplete = folder.path().join(".git/lfs/incomplete");
             fs::create_dir_all(&incomplete)?;
@@ -63,4 +67,8 @@ impl RealClient {
         command.env("GIT_CONFIG_NOSYSTEM", "1").env("GIT_TERMINAL_PROMPT", "0");
         self.run(&command, home.path()).await
     }
+}
+
+fn pointer_text(sha256: &str, size: u64) -> String {
+    format!("version https://git-lfs.github.com/spec/v1\noid sha256:{sha256}\nsize {size}\n")
 }

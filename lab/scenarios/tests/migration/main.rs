@@ -52,6 +52,7 @@ mod switch;
 mod tag_messages;
 mod tokens;
 mod trials;
+mod unfetched;
 mod unindexed_purges;
 mod unsupported;
 mod uploads;
