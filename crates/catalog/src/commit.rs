@@ -19,8 +19,8 @@ use tokio::time::Instant;
 
 use crate::precedence::Race;
 use crate::{
-    Catalog, Commit, CommitId, Edit, Error, File, Head, MAX_ATTEMPTS, RefName, Repository, Result,
-    Tree, check_path,
+    Catalog, Commit, CommitId, Edit, Error, File, Head, MAX_ATTEMPTS, Rebase, RefName, Repository,
+    Result, Tree, check_path,
 };
 
 /// How many roots are held in memory at a time.
@@ -54,6 +54,8 @@ pub struct Proposal {
     pub branch: String,
     /// If given, the branch must stand at a commit whose id starts with these digits.
     pub parent: Option<String>,
+    /// A weaker condition than `parent`, for a commit that only puts files.
+    pub rebase: Option<Rebase>,
     /// The summary.
     pub title: String,
     /// The description.
@@ -145,7 +147,7 @@ impl Catalog {
             let own_claim = claim.map(|claim| claim.version);
             let drafted = async {
                 let (tree, edit, clears_the_way) =
-                    self.draft_tree(repository.id, parent, &proposal.changes).await?;
+                    self.draft_tree(repository.id, parent, proposal).await?;
                 let seen = first_files.iter().copied().zip(&first.roots).collect();
                 let (relies_on_roots, rootless) =
                     self.require_roots(repository.id, &edit, proposal, &seen).await?;
@@ -223,7 +225,7 @@ impl Catalog {
     /// Refuses what [`Self::commit`] would refuse just now, absent roots aside, and writes nothing.
     pub async fn rehearse(&self, repository: &Repository, proposal: &Proposal) -> Result<()> {
         if let Standing::At(parent, _) = self.standing(repository, proposal).await? {
-            self.draft_tree(repository.id, parent, &proposal.changes).await?;
+            self.draft_tree(repository.id, parent, proposal).await?;
         }
         Ok(())
     }
@@ -278,8 +280,11 @@ impl Catalog {
         &self,
         repository: RepositoryId,
         parent: Option<Head>,
-        changes: &[Change],
+        Proposal { changes, rebase, .. }: &Proposal,
     ) -> Result<(Tree<'_>, Edit, bool)> {
+        if let Some(rebase) = rebase {
+            rebase.check(self, (repository, parent), changes).boxed().await?;
+        }
         let parents_tree = || self.tree(repository, parent.map(|it| it.tree).unwrap_or_default());
         let (mut tree, mut edit) = (parents_tree(), Edit::default());
         for change in changes {

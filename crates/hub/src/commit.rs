@@ -11,7 +11,8 @@ use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{
-    Change, CommitId, Error as CatalogError, File, Proposal, Repository, RepositoryName, check_path,
+    Change, CommitId, Error as CatalogError, File, Proposal, Rebase, Repository, RepositoryName,
+    check_path,
 };
 use tessera_chunking::Sha256;
 use tessera_legacy::fits_a_url;
@@ -47,6 +48,8 @@ pub struct CommitHeader {
     pub message: String,
     /// If given, the branch must stand at a commit whose id starts with these digits.
     pub parent: Option<String>,
+    /// Whether the branch may have moved on from `parent`, by commits to other paths.
+    pub rebase: bool,
 }
 
 /// One step of a commit, as a client sends it.
@@ -87,6 +90,31 @@ impl Draft {
     /// How many files it adds.
     pub fn additions(&self) -> usize {
         self.proposal.changes.iter().filter(|change| matches!(change, Change::Put(..))).count()
+    }
+
+    /// Makes it depend on a path that it does not change.
+    pub async fn keep(&mut self, path: String) -> Result<()> {
+        check_path(&path)?;
+        self.make_room_for(&path).await?;
+        self.proposal.rebase.as_mut().ok_or(Error::InvalidRebase)?.kept.push(path);
+        Ok(())
+    }
+
+    /// Counts one more operation.
+    async fn make_room_for(&mut self, path: &str) -> Result<()> {
+        charge(OPERATION_BYTES + 4 * path.len()).await;
+        self.paths_bytes += path.len();
+        let kept = self.proposal.rebase.as_ref().map_or(0, |rebase| rebase.kept.len());
+        if self.proposal.changes.len() + kept >= MAX_OPERATIONS
+            || self.paths_bytes > MAX_PATHS_BYTES
+        {
+            return Err(too_large(
+                "a commit",
+                "100,000 operations and 16 MiB of paths",
+                "split it",
+            ));
+        }
+        Ok(())
     }
 
     /// Tells whether it would leave files behind if [`Hub::finish_commit`] were dropped.
@@ -134,7 +162,7 @@ impl Hub {
         header: CommitHeader,
     ) -> Result<Draft> {
         let repository = self.open(caller, name, Access::Write).await?;
-        let CommitHeader { title, message, parent } = header;
+        let CommitHeader { title, message, mut parent, rebase } = header;
         let is_prefix = |digits: &str| {
             (5..=40).contains(&digits.len())
                 && digits.bytes().all(|digit| digit.is_ascii_hexdigit())
@@ -145,10 +173,13 @@ impl Hub {
         if title.len() + message.len() > MAX_MESSAGE_BYTES {
             return Err(too_large("a commit's message", "128 KiB", "put the rest in a file"));
         }
+        let base = rebase.then(|| parent.take().unwrap_or_default().parse());
+        let base = base.transpose().map_err(|_| Error::InvalidRebase)?;
         let proposal = Proposal {
             id: CommitId::random(),
             branch: branch.strip_prefix("refs/heads/").unwrap_or(branch).to_owned(),
             parent,
+            rebase: base.map(|base| Rebase { base, kept: Vec::new() }),
             title,
             message,
             author: caller.name().to_owned(),
@@ -183,6 +214,11 @@ impl Hub {
                 draft.copies.extend(size.is_none().then_some(draft.proposal.changes.len()));
                 Change::Put(path, File::lfs(sha256, size.unwrap_or(0)))
             }
+            Operation::DeleteFile(_) | Operation::DeleteFolder(_)
+                if draft.proposal.rebase.is_some() =>
+            {
+                return Err(Error::InvalidRebase);
+            }
             Operation::DeleteFile(path) => Change::DeleteFile(path),
             Operation::DeleteFolder(path) => {
                 Change::DeleteFolder(path.trim_end_matches('/').to_owned())
@@ -196,16 +232,8 @@ impl Hub {
                 the repository has been migrated";
             return Err(CatalogError::InvalidPath { path: path.clone(), reason }.into());
         }
-        charge(OPERATION_BYTES + 4 * change.path().len()).await;
-        draft.paths_bytes += change.path().len();
+        draft.make_room_for(change.path()).await?;
         draft.proposal.changes.push(change);
-        if draft.proposal.changes.len() > MAX_OPERATIONS || draft.paths_bytes > MAX_PATHS_BYTES {
-            return Err(too_large(
-                "a commit",
-                "100,000 operations and 16 MiB of paths",
-                "split it",
-            ));
-        }
         Ok(())
     }
 

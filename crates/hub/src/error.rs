@@ -79,6 +79,10 @@ pub enum Error {
     Overtaken(String),
     #[error("parentCommit must be 5 to 40 hex digits of a commit's id")]
     InvalidParent,
+    #[error(
+        "`rebase` needs a whole id in `parentCommit` and allows no deletions, and `keptFile` needs `rebase`"
+    )]
+    InvalidRebase,
     #[error("{what} is limited to {limit}: {advice}")]
     TooLarge { what: &'static str, limit: &'static str, advice: &'static str },
     #[error("this cannot be done until {} has been migrated: ask an operator to take it next", .0.owner_and_name())]
@@ -135,6 +139,7 @@ impl Error {
             Self::Overtaken(_) => ErrorKind::OutcomeUnknown,
             Self::TokenUnrecorded => ErrorKind::Full,
             Self::StillCopying(_) => ErrorKind::Retry,
+            Self::InvalidRebase => ErrorKind::Invalid,
             Self::NoLegacyHub => ErrorKind::Internal,
             Self::DamagedOnLegacy(_) => ErrorKind::Corrupt,
             Self::Legacy(error) => error.kind(),

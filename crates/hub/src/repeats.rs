@@ -125,7 +125,13 @@ impl Hub {
         earlier: &EarlierTry,
     ) -> Result<Effect> {
         let is_head = |digits: &str| head.to_string().starts_with(&digits.to_ascii_lowercase());
-        if !draft.proposal.parent.as_deref().is_none_or(is_head) {
+        if !draft.proposal.parent.as_deref().is_none_or(is_head)
+            || draft
+                .proposal
+                .rebase
+                .as_ref()
+                .is_some_and(|it| it.base != head && !it.kept.is_empty())
+        {
             return Ok(Effect::New);
         }
         for some in outcomes.chunks(PATHS_AT_ONCE) {

@@ -81,6 +81,7 @@ fn proposal(changes: impl IntoIterator<Item = Change>) -> Proposal {
         inline: Default::default(),
         id: CommitId::random(),
         branch: "main".to_owned(),
+        rebase: None,
         parent: None,
         title: "Update".to_owned(),
         message: String::new(),

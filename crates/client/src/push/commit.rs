@@ -1,8 +1,9 @@
 //! Moves the branch, safely though the hub has no way to recognise a repeated commit.
 //!
 //! Invariant: each attempt names its parent and holds only what that parent lacks, so one that
-//! arrives late cannot undo a newer commit. An inline file that the hub has lost, or found damaged,
-//! counts as lacking: only a commit can bring its bytes back.
+//! arrives late cannot undo a newer commit. The hub may put it after later commits than that parent,
+//! if they have left every path of the push alone. An inline file that the hub has lost, or found
+//! damaged, counts as lacking: only a commit can bring its bytes back.
 //!
 //! Invariant: an attempt whose answer was lost is looked for in the history before another is made.
 //! So a push takes effect once, and does not undo a commit or a purge that came after it.
@@ -11,7 +12,7 @@
 //! a commit that is found in the history counts only if it has every file of the push, and its parent
 //! is known to have been the head while the push ran.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
@@ -116,7 +117,7 @@ struct Unanswered<'a> {
 }
 
 impl Unanswered<'_> {
-    /// The commit that it made, if the history of `head` has one. Only its parent's child can be it.
+    /// The commit that it made, if the history of `head` has one.
     async fn find(
         &self,
         client: &Client,
@@ -128,27 +129,45 @@ impl Unanswered<'_> {
             return Ok(None);
         }
         let log = client.log(repository, head, COMMITS_SEARCHED).await?;
-        let child = log.windows(2).find(|pair| pair[1].id == self.parent).map(|pair| &pair[0]);
-        let child = child.ok_or(Error::CommitInDoubt)?;
-        if child.title.trim() != self.title.trim() {
-            return Ok(None);
+        let parent = log.iter().position(|it| it.id == self.parent).ok_or(Error::CommitInDoubt)?;
+        let mut found = Ok(None);
+        for later in log[..parent].iter().rev() {
+            if later.title.trim() == self.title.trim() {
+                match self.is(client, repository, &later.id, whole_push).await {
+                    Ok(true) => return Ok(Some(later.id.clone())),
+                    Ok(false) => {}
+                    Err(Error::CommitInDoubt) => found = Err(Error::CommitInDoubt),
+                    Err(error) => return Err(error),
+                }
+            }
         }
+        found
+    }
+
+    /// Whether it is this `commit`, which has its title.
+    async fn is(
+        &self,
+        client: &Client,
+        repository: &Repository,
+        commit: &str,
+        whole_push: &[Change],
+    ) -> Result<bool> {
         let paths: Vec<&str> = whole_push.iter().map(|change| change.path.as_str()).collect();
-        let entries = client.entries(repository, &child.id, &paths).await?;
+        let entries = client.entries(repository, commit, &paths).await?;
         let present: HashMap<&str, String> =
             entries.iter().map(|it| (&*it.path, it.content_id())).collect();
         let differs = |change: &&Change| {
             present.get(&*change.path).is_some_and(|id| *id != change.content_id)
         };
         if self.changes.iter().any(differs) {
-            return Ok(None);
+            return Ok(false);
         }
         // A file that is missing was either never there, or has been purged since.
         let is_present = |change: &Change| present.get(&*change.path) == Some(&change.content_id);
         if !whole_push.iter().all(is_present) || self.has_lookalikes {
             return Err(Error::CommitInDoubt);
         }
-        Ok(Some(child.id.clone()))
+        Ok(true)
     }
 }
 
@@ -213,8 +232,12 @@ pub(super) async fn commit(
         if sent.is_empty() {
             return Ok((parent, changed()));
         }
-        let (title, body) = spell(push, &parent, &sent);
-        let answer: Result<Answer> = send(client, url, &body).await;
+        let (title, body) = spell(push, &parent, &sent, Some(changes));
+        let mut answer: Result<Answer> = send(client, url, &body).await;
+        // Not every hub can rebase, and the unchanged paths may be too many for one commit.
+        if answer.as_ref().is_err_and(|error| matches!(error.status(), Some(400 | 413))) {
+            answer = send(client, url, &spell(push, &parent, &sent, None).1).await;
+        }
         if answer.as_ref().is_err_and(|error| error.kind() == ErrorKind::Retry) {
             let has_lookalikes = may_be_stale;
             *unanswered.lock() =
@@ -232,16 +255,28 @@ fn returned<'a>(large: &[LocalFile], changes: &'a [Change]) -> Vec<&'a Change> {
     changes.iter().filter(|change| held.get(&change.path).is_some_and(Option::is_none)).collect()
 }
 
-/// The title and the lines of a commit.
-fn spell(push: &Push, parent: &str, changes: &[&Change]) -> (String, Vec<Bytes>) {
+/// The title and the lines of a commit. Given the `whole_push`, it depends only on those paths.
+fn spell(
+    push: &Push,
+    parent: &str,
+    changes: &[&Change],
+    whole_push: Option<&[Change]>,
+) -> (String, Vec<Bytes>) {
     let message = match (&push.message, changes) {
         (Some(message), _) => message.clone(),
         (None, [only]) => format!("Push {}", only.path),
         (None, _) => format!("Push {} files", changes.len()),
     };
     let (title, rest) = message.split_once('\n').unwrap_or((&message, ""));
-    let header = json!({ "summary": title, "description": rest.trim(), "parentCommit": parent });
+    let mut header =
+        json!({ "summary": title, "description": rest.trim(), "parentCommit": parent });
+    if whole_push.is_some() {
+        header["rebase"] = true.into();
+    }
     let mut body = vec![line("header", header)];
+    let sent: HashSet<&str> = changes.iter().map(|change| &*change.path).collect();
+    let kept = whole_push.into_iter().flatten().filter(|change| !sent.contains(&*change.path));
+    body.extend(kept.map(|change| line("keptFile", json!({ "path": change.path }))));
     body.extend(changes.iter().map(|change| change.line.clone()));
     (title.to_owned(), body)
 }

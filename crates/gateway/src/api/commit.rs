@@ -160,8 +160,11 @@ async fn take_commit(
     let Some(Line::Header(header)) = lines.next().await? else { return Err(misplaced()) };
     let mut draft = hub.begin_commit(caller, &target.name, &target.revision, header).await?;
     while let Some(line) = lines.next().await? {
-        let Line::Operation(operation) = line else { return Err(misplaced()) };
-        hub.add_to_commit(&mut draft, operation).await?;
+        match line {
+            Line::Operation(operation) => hub.add_to_commit(&mut draft, operation).await?,
+            Line::Kept(path) => draft.keep(path).await?,
+            Line::Header(_) => return Err(misplaced()),
+        }
     }
     Ok(draft)
 }

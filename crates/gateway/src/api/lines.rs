@@ -20,6 +20,8 @@ const MAX_LINE_BYTES: usize = MAX_INLINE_BYTES / 3 * 4 + (16 << 10);
 pub(super) enum Line {
     Header(CommitHeader),
     Operation(Operation),
+    /// A path that the commit relies on.
+    Kept(String),
 }
 
 pub(super) struct Lines<'a> {
@@ -82,6 +84,7 @@ enum Key {
     LfsFile,
     DeletedFile,
     DeletedFolder,
+    KeptFile,
 }
 
 /// Any other field is refused, since the commit would not be the one that was asked for.
@@ -91,6 +94,7 @@ struct Fields<'a> {
     summary: Option<String>,
     description: Option<String>,
     parent_commit: Option<String>,
+    rebase: Option<bool>,
     path: Option<String>,
     #[serde(borrow)]
     content: Option<Text<'a>>,
@@ -112,10 +116,13 @@ fn parse(line: &[u8]) -> Result<Line> {
                 title: needed(value.summary, "summary")?,
                 message: value.description.unwrap_or_default(),
                 parent: value.parent_commit,
+                rebase: value.rebase == Some(true),
             }));
         }
-        _ if value.parent_commit.is_some() => {
-            return Err(Error::invalid("`parentCommit` belongs in the `header`"));
+        _ if value.parent_commit.is_some() || value.rebase.is_some() => {
+            return Err(Error::invalid(
+                "`parentCommit` belongs in the `header`, and so does `rebase`",
+            ));
         }
         Key::File => {
             let Text(text) = needed(value.content, "content")?;
@@ -132,6 +139,7 @@ fn parse(line: &[u8]) -> Result<Line> {
             return Err(Error::invalid("`algo` must be sha256"));
         }
         Key::LfsFile => Operation::Lfs(path?, needed(value.oid, "oid")?, value.size),
+        Key::KeptFile => return Ok(Line::Kept(path?)),
         Key::DeletedFile => Operation::DeleteFile(path?),
         Key::DeletedFolder => Operation::DeleteFolder(path?),
     };

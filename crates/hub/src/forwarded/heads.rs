@@ -24,6 +24,7 @@ use tokio::time::{Instant, sleep};
 
 use super::patience::Patience;
 use super::queue::Turn;
+use super::rebase::check_rebase;
 use super::{Forwarding, conceal};
 use crate::{Draft, Error, Hub, Result};
 
@@ -65,6 +66,10 @@ impl Hub {
             return self.write_commit(forwarding, draft, write, Condition::Senders).await;
         }
         let outcome = loop {
+            // The commits up to here have been checked, so each attempt has only the newest left.
+            if let (Some(rebase), Some(checked)) = (&mut draft.proposal.rebase, *head) {
+                rebase.base = checked;
+            }
             if must_queue && turn.as_ref().is_none_or(Turn::is_over) {
                 turn = Some(patience.wait_for(queues.take_turn(&branch, turn_length)).await?);
                 self.require_writer(caller, repository).await?;
@@ -100,7 +105,9 @@ impl Forwarding {
     /// Whether a commit may be sent on a guess at the head. That may be of another incarnation.
     async fn fits_on(&self, draft: &Draft, head: CommitId) -> bool {
         let (name, changes) = (&draft.repository.name, &draft.proposal.changes);
-        !is_secret(draft) && self.refuse_file_and_folder(name, Some(head), changes).await.is_ok()
+        !is_secret(draft)
+            && self.refuse_file_and_folder(name, Some(head), changes).await.is_ok()
+            && check_rebase(&**self.migration.legacy(), draft, Some(head)).await.is_ok()
     }
 
     /// The head of the commit's branch, once the commit has been checked against it. `None` if the
@@ -114,7 +121,11 @@ impl Forwarding {
     ) -> Result<Option<CommitId>> {
         let Draft { caller, repository, .. } = draft;
         let look = || async {
-            match self.checked_head(draft, refused).await {
+            let checked = self.checked_head(draft, refused).and_then(|head| {
+                Box::pin(check_rebase(&**self.migration.legacy(), draft, head))
+                    .map_ok(move |()| head)
+            });
+            match checked.await {
                 // The hub's tree no longer counts, and the catalog will judge the commit.
                 Err(_) if self.migration.has_switched(repository).await? => Ok(None),
                 judged => judged,

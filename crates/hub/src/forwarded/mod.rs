@@ -30,6 +30,7 @@ mod objects;
 mod patience;
 mod queue;
 mod reads;
+mod rebase;
 mod receipts;
 mod relay;
 mod tally;

@@ -91,6 +91,7 @@ async fn commit(
     let proposal = Proposal {
         id: CommitId::random(),
         branch: "main".into(),
+        rebase: None,
         parent: None,
         title: format!("Add hour {number}"),
         message: String::new(),

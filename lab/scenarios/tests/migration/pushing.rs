@@ -1,8 +1,10 @@
 //! `tessera push` to the kinds of repository that only a legacy hub makes.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use anyhow::{Result, ensure};
 use lab_cluster::{Liar, Lie, Node};
-use lab_driver::{Client, Edit, Protocol};
+use lab_driver::{Client, Edit, Protocol, Repository};
 use lab_legacy_hub::Quirks;
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -10,7 +12,7 @@ use tempfile::TempDir;
 use tokio::process::Command;
 
 use crate::real_hub::{ID, Site};
-use crate::world::{ADA, Setup, WEIGHTS, World, ensure_file, weights};
+use crate::world::{ADA, Setup, WEIGHTS, World, ensure_file, weights, write_note};
 
 async fn push(gateway: &Node, id: &str, bytes: &[u8]) -> Result<()> {
     let folder = TempDir::new()?;
@@ -194,5 +196,71 @@ async fn a_push_is_warned_that_a_repository_with_no_commit_may_be_a_stale_one() 
     let reply = request.header("user-agent", "tessera/0.2.0").json(&files).send().await?;
     let advice: Value = reply.error_for_status()?.json().await?;
     ensure!(advice["files"][0]["mayBeStale"] == true, "{advice}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_push_gets_past_others_who_commit_without_a_pause() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    for seed in [1, 2] {
+        let is_done = AtomicBool::new(false);
+        let log = async |path| {
+            for step in (0..).take_while(|_| !is_done.load(Ordering::SeqCst)) {
+                model.commit("main", &[Edit::Inline(path, format!("{step}").as_bytes())]).await?;
+            }
+            anyhow::Ok(())
+        };
+        let pushes = async {
+            // The second changes nothing.
+            for _ in 0..2 {
+                push(&world.gateway, ID, &weights(seed)).await?;
+            }
+            is_done.store(true, Ordering::SeqCst);
+            Ok(())
+        };
+        tokio::try_join!(log("a.log"), log("b.log"), pushes)?;
+        ensure_file(&model, "main", WEIGHTS, &weights(seed)).await?;
+        world.switch_all().await?;
+    }
+    Ok(())
+}
+
+/// The status of a commit that may be rebased from `base`.
+async fn rebase(model: &Repository, base: &str, lines: &[(&str, &Value)]) -> Result<u16> {
+    let header = json!({ "summary": "Save", "parentCommit": base, "rebase": true });
+    let lines = [&[("header", &header)], lines].concat().into_iter();
+    let lines = lines.map(|(key, value)| json!({ "key": key, "value": value }).to_string());
+    let request = model.client().request(Method::POST, &model.api("commit/main"));
+    Ok(request.body(Vec::from_iter(lines).join("\n")).send().await?.status().as_u16())
+}
+
+#[tokio::test]
+async fn a_commit_is_rebased_only_past_commits_to_other_paths() -> Result<()> {
+    for legacy in [&[][..], &["--git"]] {
+        let world = World::with(Setup { legacy, ..Setup::default() }).await?;
+        let model = world.old_model(ID).await?;
+        let (own, note) =
+            (json!({ "path": "own", "content": "new" }), json!({ "path": "note.txt" }));
+        let put_back = async || model.commit("main", &[Edit::Inline("own", b"old")]).await;
+        for side in ["before", "after"] {
+            let base = put_back().await?;
+            model.create_branch(side, "main").await?;
+            let aside = model.commit(side, &[Edit::Inline("other", b"")]).await?;
+            write_note(&model, side).await?;
+            assert_eq!(rebase(&model, &base, &[("file", &own), ("keptFile", &note)]).await?, 412);
+            assert_eq!(rebase(&model, &aside, &[("file", &own)]).await?, 412);
+            assert_eq!(rebase(&model, &base, &[("deletedFile", &note)]).await?, 400);
+            assert_eq!(rebase(&model, &base[..8], &[("file", &own)]).await?, 400);
+            assert_eq!(rebase(&model, &base, &[("file", &own)]).await?, 200);
+            ensure_file(&model, "main", "own", b"new").await?;
+            ensure_file(&model, "main", "note.txt", side.as_bytes()).await?;
+
+            // A copy that arrives late does not undo a revert.
+            put_back().await?;
+            assert_eq!(rebase(&model, &base, &[("file", &own)]).await?, 412);
+            world.switch_all().await?;
+        }
+    }
     Ok(())
 }

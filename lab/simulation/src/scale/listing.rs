@@ -25,6 +25,7 @@ pub fn list_large_files(commits: u32) -> Reads {
             let proposal = Proposal {
                 id: CommitId::random(),
                 branch: "main".into(),
+                rebase: None,
                 parent: None,
                 title: "Add a checkpoint".into(),
                 message: String::new(),

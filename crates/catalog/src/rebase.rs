@@ -1,0 +1,80 @@
+//! A condition on a commit's own paths, in place of one on its branch's head.
+//!
+//! Invariant (fresh): such a commit lands only on a descendant of its base that has the same files at
+//! those paths. One path that it changes must also have stayed the same in every commit between the
+//! two. So a copy of it that arrives late cannot land again, even if the first has been reverted.
+
+use std::collections::BTreeSet;
+
+use tessera_store::RepositoryId;
+
+use crate::{Catalog, Change, CommitId, Error, Head, Result};
+
+/// Lets a commit follow later commits than the one that it was made for.
+#[derive(Clone, Debug)]
+pub struct Rebase {
+    /// The commit that its sender saw.
+    pub base: CommitId,
+    /// The paths that it relies on and does not change.
+    pub kept: Vec<String>,
+}
+
+impl Rebase {
+    /// A commit is refused if its branch has had more than this many since its base.
+    pub const MAX_COMMITS: usize = 4096;
+
+    /// The paths that must be as they were at the base.
+    pub fn paths<'a>(&'a self, changes: &'a [Change]) -> BTreeSet<&'a str> {
+        changes.iter().map(Change::path).chain(self.kept.iter().map(String::as_str)).collect()
+    }
+
+    /// Fails unless these `changes` may follow `head`.
+    pub(crate) async fn check(
+        &self,
+        catalog: &Catalog,
+        (id, head): (RepositoryId, Option<Head>),
+        changes: &[Change],
+    ) -> Result<()> {
+        let head = head.ok_or_else(|| Error::RevisionNotFound(self.base.to_string()))?;
+        if head.commit == self.base {
+            return Ok(());
+        }
+        let stale = || Error::StaleParent(head.commit);
+        let base = catalog.commit_by_id(id, self.base).await?.ok_or_else(stale)?;
+        let (then, mut later) = (catalog.tree(id, base.tree), catalog.tree(id, head.tree));
+        for path in self.paths(changes) {
+            if then.get(path).await? != later.get(path).await? {
+                return Err(stale());
+            }
+        }
+        let (mut changed, mut carries_bytes) = (None, false);
+        for change in changes {
+            let Change::Put(path, file) = change else { continue };
+            let before = then.get(path).await?;
+            carries_bytes |= !file.lfs;
+            if before != Some(*file) {
+                changed = Some((path, before));
+                break;
+            }
+        }
+        // No tree would show that it has landed, and a second copy could bring back a purged file.
+        if changed.is_none() && carries_bytes {
+            return Err(stale());
+        }
+        let mut next = head.commit;
+        for _ in (base.height..head.height).take(Self::MAX_COMMITS) {
+            let commit = catalog.stored_commit(id, next).await?;
+            later.turn_to(commit.tree);
+            if let Some((path, before)) = changed
+                && later.get(path).await? != before
+            {
+                break;
+            }
+            next = commit.parent.ok_or_else(stale)?;
+            if next == self.base {
+                return Ok(());
+            }
+        }
+        Err(stale())
+    }
+}
