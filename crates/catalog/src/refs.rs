@@ -10,8 +10,8 @@ use tessera_runtime::Timestamp;
 use tessera_store::{Precedence, RepositoryId, Retired};
 
 use crate::{
-    Catalog, CommitId, Error, InlineAdded, MAX_ATTEMPTS, RefName, Repository, Result, TagMessage,
-    TreeId,
+    Catalog, CommitId, Conventions, Error, InlineAdded, MAX_ATTEMPTS, RefName, Repository, Result,
+    TagMessage, TreeId,
 };
 
 /// A commit, with as much of it as a read needs.
@@ -106,9 +106,6 @@ impl Catalog {
 
     /// Deletes a branch or tag. Its commits stay, and can still be read by their ids.
     pub async fn delete_ref(&self, repository: &Repository, name: &RefName) -> Result<()> {
-        if *name == self.conventions(repository.id).await?.default_branch() {
-            return Err(Error::MainBranch);
-        }
         if !name.fits_a_key() {
             return Err(Error::RevisionNotFound(name.short().to_owned()));
         }
@@ -126,12 +123,18 @@ impl Catalog {
         let (key, retired) = (name.key(repository.id), repository.id.key::<Retired>());
         let is_branch = matches!(name, RefName::Branch(_));
         let claim_key = is_branch.then(|| Precedence::key(repository.id, name.short()));
+        let conventions_key = repository.id.key::<Conventions>();
         let mut conflicts = 0;
         while conflicts < MAX_ATTEMPTS {
-            let keys = (&key, &retired, claim_key.clone());
-            let (seen, None, claim) = self.metadata.get_together(keys).await? else {
+            let keys = (&key, &retired, claim_key.clone(), &conventions_key);
+            let (seen, None, claim, conventions) = self.metadata.get_together(keys).await? else {
                 return Err(repository.not_found());
             };
+            let default =
+                conventions.as_ref().map_or_else(RefName::main, |it| it.value.default_branch());
+            if head.is_none() && *name == default {
+                return Err(Error::MainBranch);
+            }
             let commit = match (seen.as_ref().and_then(|seen| seen.value.0), head) {
                 (Some(_), Some(_)) => return Err(Error::RefExists(name.clone())),
                 (None, None) => {
@@ -147,6 +150,7 @@ impl Catalog {
             claim_key.iter().for_each(|key| transaction.require(key, None));
             self.store.require_alive(&mut transaction, repository.id);
             transaction.require(&key, seen.map(|seen| seen.version));
+            transaction.require(&conventions_key, conventions.map(|seen| seen.version));
             name.put(&mut transaction, repository.id, head);
             if let RefName::Tag(tag) = name {
                 TagMessage::set(&mut transaction, repository.id, tag, commit, message);

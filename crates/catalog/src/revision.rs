@@ -2,17 +2,19 @@
 //! a default branch other than `main`, a tag that hides a branch, an annotated tag's own id, and the
 //! first digits of a commit's id.
 //!
-//! These records are written only by an import, so a read of a switched repository may take them
-//! in a later call than its refs. An ordinary branch, tag or commit id needs none of them.
+//! Only the default branch changes after the import, so a read of a switched repository may take these
+//! records in a later call than its refs. An ordinary branch, tag or commit id needs none of them.
 
 use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, Record, Version};
-use tessera_store::RepositoryId;
+use tessera_metadata::{Key, Record, Transaction, Version};
+use tessera_store::{Purges, RepositoryId, Retired};
 
-use crate::{Authority, Catalog, Commit, CommitId, Head, RefName, Repository, Result};
+use crate::{
+    Authority, Catalog, Commit, CommitId, Error, Head, MAX_ATTEMPTS, RefName, Repository, Result,
+};
 
 /// The revision that means a repository's default branch, whatever that is called.
 pub const DEFAULT_BRANCH: &str = "";
@@ -95,6 +97,37 @@ impl Catalog {
             // A duplicate is given its source's conventions after it has been made.
             _ => self.conventions(repository.id).await,
         }
+    }
+
+    /// Makes a branch of a switched repository its default. Safe to repeat.
+    pub async fn set_default_branch(&self, repository: &Repository, branch: &str) -> Result<()> {
+        let (id, name) = (repository.id, RefName::Branch(branch.to_owned()));
+        let missing = || Error::RevisionNotFound(branch.to_owned());
+        let ref_key = name.fits_a_key().then(|| name.key(id)).ok_or_else(missing)?;
+        let key = id.key::<Conventions>();
+        for _ in 0..MAX_ATTEMPTS {
+            let keys = (&ref_key, &key, id.key::<Retired>());
+            let (found, seen, None) = self.metadata.get_together(keys).await? else {
+                return Err(repository.not_found());
+            };
+            let found = found.filter(|found| found.value.0.is_some()).ok_or_else(missing)?;
+            let mut transaction = Transaction::new(id.partition());
+            self.store.require_alive(&mut transaction, id);
+            transaction.require(&ref_key, Some(found.version));
+            transaction.require(&key, seen.as_ref().map(|seen| seen.version));
+            let seen = seen.map(|seen| seen.value).unwrap_or_default();
+            if seen.default_branch() == name {
+                return Ok(());
+            }
+            let default_branch = (name != RefName::main()).then(|| branch.to_owned());
+            transaction.put(&key, &Conventions { default_branch, ..seen });
+            // Nodes cache the conventions for as long as this record keeps its version.
+            transaction.put(&id.key(), &Purges);
+            if self.metadata.commit(transaction).await?.is_committed() {
+                return Ok(());
+            }
+        }
+        Err(Error::Contended)
     }
 
     /// Where the default branch stands in each of these repositories.

@@ -135,6 +135,14 @@ impl Client {
         }
     }
 
+    /// Chooses the branch that is meant where no revision is given.
+    pub async fn set_default_branch(&self, repository: &Repository, branch: &str) -> Result<()> {
+        let (transport, url) = (&self.transport, self.api_url(repository, &["settings"]));
+        let body = json!({ "defaultBranch": branch });
+        let attempt = || transport.send(transport.request(Method::PUT, &url).json(&body));
+        transport.retry("setting the default branch", attempt).await.map(drop)
+    }
+
     /// Whether a repository has no commit at all, as on some legacy hubs. Fails if it does not exist.
     pub(crate) async fn is_empty(&self, repository: &Repository) -> Result<bool> {
         let (transport, url) = (&self.transport, self.api_url(repository, &[]));

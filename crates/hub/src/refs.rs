@@ -98,6 +98,18 @@ impl Hub {
         Err(CatalogError::Contended.into())
     }
 
+    /// Chooses the branch that is meant where no revision is given.
+    pub async fn set_default_branch(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        branch: &str,
+    ) -> Result<()> {
+        let repository = self.open_switched(caller, name, Access::Write).await?;
+        let branch = branch.strip_prefix("refs/heads/").unwrap_or(branch);
+        hold(|| self.catalog.set_default_branch(&repository, branch)).await
+    }
+
     /// Deletes a branch or tag.
     pub async fn delete_ref(
         &self,

@@ -146,17 +146,34 @@ pub(super) async fn delete(
     Ok(Json(json!({})))
 }
 
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(super) struct NewSettings {
+    default_branch: Option<String>,
+    #[serde(flatten)]
+    settings: Settings,
+}
+
 pub(super) async fn settings(
     State(gateway): State<Shared>,
     Asking(caller): Asking,
     target: Target,
     audit: Audit,
-    JsonBody(settings): JsonBody<Settings>,
+    JsonBody(NewSettings { default_branch, settings }): JsonBody<NewSettings>,
 ) -> Result<Json<Value>> {
-    let private = settings.private()?.ok_or_else(|| Error::invalid("only `private` can be set"))?;
     let (hub, name) = (&gateway.hub, &target.name);
-    let subject = json!({ "repository": name.to_string(), "private": private });
     let admission = hub.open(&caller, name, Access::Write);
+    let private = match (settings.private()?, default_branch) {
+        (Some(private), None) => private,
+        (None, Some(branch)) => {
+            let subject = json!({ "repository": name.to_string(), "defaultBranch": branch });
+            let change = hub.set_default_branch(&caller, name, &branch);
+            audit.record(&caller, admission, [subject], change).await?;
+            return Ok(Json(json!({ "defaultBranch": branch })));
+        }
+        _ => return Err(Error::invalid("only `private` can be set, or else `defaultBranch`")),
+    };
+    let subject = json!({ "repository": name.to_string(), "private": private });
     audit.record(&caller, admission, [subject], hub.set_private(&caller, name, private)).await?;
     Ok(Json(json!({ "private": private })))
 }

@@ -5,6 +5,7 @@ mod backup;
 mod check;
 mod completions;
 mod config;
+mod default_branch;
 mod etcd;
 mod gc;
 mod log;
@@ -32,6 +33,7 @@ pub(crate) enum Command {
     Pull(pull::Args),
     Ls(ls::Args),
     Log(log::Args),
+    DefaultBranch(default_branch::Args),
     Serve(serve::Args),
     Config(config::Args),
     Status(status::Args),
@@ -55,6 +57,7 @@ impl Command {
             Self::Pull(args) => pull::run(args, output).await,
             Self::Ls(args) => ls::run(args, output).await,
             Self::Log(args) => log::run(args, output).await,
+            Self::DefaultBranch(args) => default_branch::run(args, output).await,
             Self::Serve(args) => serve::run(args, output).await,
             Self::Config(args) => config::run(args, output, matches),
             Self::Status(args) => status::run(args, output).await,

@@ -7,7 +7,7 @@ use lab_legacy_hub::{GitBackedHub, Quirks};
 use lab_scenarios::eventually;
 
 use crate::real_hub::{ID, Site};
-use crate::world::{ensure_file, texts};
+use crate::world::{ensure_file, ensure_refused, status, texts};
 
 /// A hub on which a repository's default branch and one other stand at the same commit.
 async fn twins(quirks: Quirks, default: &str, other: &str) -> Result<Site> {
@@ -140,4 +140,31 @@ async fn an_early_tag_is_tested_on_the_branch_that_nobody_can_delete() -> Result
     site.migrate(&["wait", "--timeout=3m"]).await?;
     ensure!(writes.times() == 0, "the hub was asked to make `main`");
     Ok(())
+}
+
+#[tokio::test]
+async fn a_default_branch_that_the_hub_cannot_name_is_set_after_the_switch() -> Result<()> {
+    let quirks = Quirks { no_git_transport: true, ..Quirks::default() };
+    let mut site = twins(quirks, "trunk", "main").await?;
+    let (url, token) =
+        (site.node.url.clone(), site.node.operator.run(&["token", "create", "ada"]).await?);
+    let choose = async |branch| {
+        let mut command = tokio::process::Command::new(lab_cluster::binary("tessera")?);
+        command.env("TESSERA_URL", &url).env("TESSERA_TOKEN", token.trim());
+        let output = command.args(["default-branch", ID, branch]).output().await?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
+    };
+    ensure_refused(choose("trunk").await, &["has been migrated"])?;
+    site.finish_migrating().await?;
+    let on_main = site.model.info("HEAD").await?["sha"].take();
+    let on_trunk = site.model.commit("trunk", &[Edit::Inline("a", b"later")]).await?;
+    ensure_refused(choose("missing").await, &["not found"])?;
+    for (branch, head) in [("trunk", on_trunk.into()), ("main", on_main)] {
+        choose(branch).await?;
+        ensure!(site.ada.get(&format!("/api/models/{ID}")).await?["sha"] == head);
+        ensure!(site.model.info("HEAD").await?["sha"] == head);
+        ensure!(status(site.model.delete_branch(branch).await) == 400);
+    }
+    Ok(site.model.delete_branch("trunk").await?)
 }
