@@ -1,4 +1,8 @@
-# A large commit that is broken off in its last moment leaves some of its files (open)
+# A large commit that is broken off in its last moment leaves some of its files
+
+**Closed.** A commit that carries over 62 purged inline files is refused before it makes any root, so no broken-off commit makes a path readable. New files that
+it leaves are in no tree, and take their room once, as an upload that is never committed does. The tests are `a_commit_is_refused_if_its_purged_files_could_not_come_back_at_once` and
+`a_large_commit_whose_gateway_dies_shows_nothing_and_takes_its_room_once`. The rest of this page is from while it was open.
 
 **How it showed.** A commit had 100 new inline files, and its gateway was killed after 62 had got their roots. Those took room in the quota, and any that had been purged were back.
 
@@ -17,8 +21,5 @@ moves the branch, and undid it: 200 tiny files fitted, but 300 took 603 operatio
   would lose an acknowledged file. A new file could go if the index of paths lacks it, but a node of version 0.1 keeps no index.
 - To leave them out of the quota. Whoever can have a commit overtaken could then store without limit.
 - To make the roots after the branch has moved. Every reader of a root, and the collector of every earlier release, would have to know of a second table.
-
-**Test.** `a_large_commit_whose_gateway_dies_brings_no_purged_file_back`, `a_large_commit_that_has_taken_room_is_finished_although_its_client_hangs_up` and
-`a_large_commit_whose_client_has_hung_up_does_not_land_over_a_later_one`. `a_large_commit_whose_gateway_dies_takes_no_room` is expected to fail.
 
 **Cost.** Such a commit reads its files' tombstones once more. It can land after its client has hung up, though before any other commit to its branch. Not measured.

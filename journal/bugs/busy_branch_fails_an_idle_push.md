@@ -1,4 +1,6 @@
-# Before the switch, a push that changes nothing fails on a busy branch (open)
+# Before the switch, a push that changes nothing fails on a busy branch
+
+**Closed.** [A push depends only on its own paths](../rebased-commits.md). The rest of this page is from while it was open.
 
 **How it showed.** While another client committed in a loop, `tessera push` of an unchanged file ended with exit code 5.
 
@@ -7,7 +9,5 @@
 **Cause.** The commit that confirms the head names it as its parent, and loses each race.
 
 **Fix.** [One was tried, and undone](busy_branch_starves_a_push.md). The old bug lost a write, and this one does not.
-
-**Test.** That of `busy_branch_starves_a_push`, which has the same cause, and is expected to fail.
 
 **Cost.** None.

@@ -1,4 +1,6 @@
-# One other writer to a branch makes `tessera push` fail (open)
+# One other writer to a branch makes `tessera push` fail
+
+**Closed.** [A push depends only on its own paths](../rebased-commits.md). The rest of this page is from while it was open.
 
 **How it showed.** Another client committed its own file in a loop. The push lost ten races, and ended after a minute with "the branch has moved".
 
@@ -8,7 +10,5 @@
 
 **What was tried.** In 1034b6a3 a push that had lost four races was sent once more with no parent. That ended the starvation, and was undone. An attack held that attempt in a balancer, and it landed
 over the next push, which had been acknowledged. A failure that loses nothing is better. A true fix needs a condition on the push's own paths, which the protocol does not have.
-
-**Test.** `known-issues/stuck/busy_branch_starves_a_push.py`, which is expected to fail.
 
 **Cost.** None.

@@ -1,4 +1,8 @@
-# Without git, a default branch beside `main` loses its place (open)
+# Without git, a default branch beside `main` loses its place
+
+**Closed.** The guess cannot be avoided, but `tessera default-branch` corrects it after the switch. It is a field of the settings route, so any writer of the repository can use it.
+It rewrites the record by whose version nodes cache the default, so there is no new format. A branch's deletion is made on condition of the default that it saw, and the change on condition of the
+branch, so the default always exists. Before the switch it is refused, since the hub decides. The test is `a_default_branch_that_the_hub_cannot_name_is_set_after_the_switch`. The rest of this page is from while it was open.
 
 **How it showed.** A hub had no git transport, and a repository's default branch `trunk` stood at the same commit as `main`. After the switch, `main` was the default.
 
@@ -13,7 +17,5 @@ for the default branch, but deletes the other, and Tessera never deletes anythin
 
 What is left is to block both. The second is any repository that has been given a branch and no commit since, so on such a hub ordinary repositories would wait for the operator,
 who could only waive them all and so accept the same guess. No ref or file is lost by that guess.
-
-**Test.** `known-issues/wrong/default_branch_without_git.py`, which is expected to fail.
 
 **Cost.** None.

@@ -1,5 +1,11 @@
 # The test of an early tag could make a deleted `main` again
 
+**Closed.** The write that made a tag at itself is gone. Where no branch is sure to last, nothing is sent, and a tag that is not as gateways left it blocks as `went-backwards`.
+That is the second trial below, which had been undone because it stalls: a stall with a waiver is better than a write that nobody asked for. It stalls less than that trial, since a tag
+passes if the records of gateways show that it was made where it is listed more often than it was deleted there. One that existed before, and that a gateway deleted and made again at the same commit
+before the start, still blocks: those records have no order. A deleted tag that is listed again now also blocks on a hub whose refusals do not tell, where two stale routes could bring it back.
+The test is `no_ref_is_made_to_test_an_early_tag_if_the_default_is_in_doubt`. The rest of this page is from while it was open.
+
 **How it showed.** On a hub without git, `main` stood at the commit of the default branch, `trunk`. Its owner deleted it on the hub while a worker tested an early tag.
 Afterwards both the hub and Tessera had `main` again.
 
@@ -27,8 +33,6 @@ if the request has no name, if it starts at `tags/NAME` or `NAME^{tag}`, or if i
 
 Deleting the tag again was not tried: a hub may answer 200 for a tag that it has already, and a deletion that lands late would take a user's tag. No lock among gateways can help,
 since the request may land after any timer, and the script's branch is made on the hub directly.
-
-**Test.** `an_early_tag_is_tested_on_no_branch_if_the_default_is_in_doubt` in `lab/scenarios/tests/migration/backwards.rs`.
 
 **Cost.** None in requests. On a hub with neither git nor full names, a tag that is named like a commit or a branch gets no verdict while the default is in doubt.
 If a gateway made it before the start and it is not listed, it needs a waiver. If a gateway deleted it then, two stale routes can bring it back.

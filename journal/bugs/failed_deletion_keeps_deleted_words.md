@@ -1,4 +1,6 @@
-# A tag can show a deleted tag's message after a deletion that lost its answer (open)
+# A tag can show a deleted tag's message after a deletion that lost its answer
+
+**Closed.** [Each tag has one note](../one-note-for-each-tag.md). The rest of this page is from while it was open.
 
 **How it showed.** Before the switch, a deletion and then a creation were slow on their way to the legacy hub, while that tag was made, deleted and made again. Both landed, and the deletion's answer was lost.
 The creation was acknowledged, but the tag showed the words of the one before.
@@ -22,7 +24,5 @@ failed, half of those after landing. Of 19,338 tags that stood at the end, these
 | Never, as before the earlier fix | 221 |
 
 No other rule did better at three other rates of failure either. So the earlier fix stays: the bug that it fixed was the worse one.
-
-**Test.** `lab/scenarios/known-issues/wrong/failed_deletion_keeps_deleted_words.py`, which is expected to fail.
 
 **Cost.** None.

@@ -1,5 +1,7 @@
 # A late answer of the legacy hub gave a tag the wrong message
 
+**Closed.** [Each tag has one note](../one-note-for-each-tag.md). The rest of this page is from while it was open.
+
 **How it showed.** The hub's answer to a tag's deletion was held back, and the tag was made again with a message. The deletion then took that message. A creation whose answer was held back gave its message to a later tag.
 
 **Found by.** An attack on the fix of [`tag_message_is_dropped`](tag_message_is_dropped.md).
@@ -19,9 +21,6 @@ when the late creation was sent, and has none after a whole deletion and creatio
 The hub's answers do not say which of its writes came first, and no route gives a message back. Keeping the first words in such a doubt, with a 503, was tried, and
 [was wrong five times as often](raced_tag_shows_deleted_words.md). Likewise, if a deletion that counts as failed does land between two creations, [the tag shows the earlier one's words](failed_deletion_keeps_deleted_words.md).
 One slow request and one late answer are enough too, as the script `one_late_answer_replaces_words` shows.
-
-**Test.** `a_tag_has_the_message_of_its_last_creation_whichever_write_is_late`, `a_failed_deletion_lets_no_late_answer_replace_a_message` and
-`an_answer_that_is_late_past_the_switch_gives_a_new_tag_no_message`, in `lab/scenarios/tests/migration/tag_messages.rs`.
 
 **Cost.** The record gains two fields. A tag that is made again without a message gets a record with no words, which an earlier release lists as an empty message.
 A forwarded creation of a tag makes one more read of the metadata, and both it and a deletion read before the hub is asked. Not measured.

@@ -1,4 +1,6 @@
-# `verify` did not read back a duplicate whose source is deleted (open for another owner's duplicate)
+# `verify` did not read back a duplicate whose source is deleted
+
+**Closed.** [`verify` reads every root](../verify-reads-every-root.md). The rest of this page is from while it was open.
 
 **How it showed.** An owner renames a switched repository in the only way there is, by a duplicate and a deletion. One of its objects is then lost. `verify` said that
 the legacy hub could be turned off, although that had the only sound copy of the file. `tessera check --read-data` did notice the damage.
@@ -12,7 +14,5 @@ A tester of that showed the same for a file that is purged in the source alone, 
 
 **What remains.** Another owner's duplicate is not found, nor one that lacks the hub's head, nor a duplicate's uncommitted objects. Nothing records what a repository is a duplicate of, so that would take a search of
 every repository for each deleted one, which was not built. The guide says to run `check --read-data` before the hub is turned off.
-
-**Test.** `verify_reads_back_a_duplicate_whose_source_is_deleted` and `verify_reads_back_a_file_that_only_a_duplicate_has_kept`. What remains is shown by `verify_skips_a_duplicate.py`, which is expected to fail.
 
 **Cost.** For each repository that was deleted after its switch or has had a purge, a round lists its owner's repositories, and asks the hub once about each commit that a duplicate has from there. Not measured.
