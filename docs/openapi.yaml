@@ -674,10 +674,12 @@ components:
         strays: { type: integer }
         deleted_bytes: { type: integer }
         freed_bytes: { type: integer }
+        versioned_bytes: { type: integer, description: What was deleted from buckets that keep old versions. }
         trash_bytes: { type: integer }
         skipped_cells: { type: array, items: { type: integer } }
         held_back_bytes: { type: integer }
         ended_uploads: { type: integer }
+        open_uploads: { type: integer }
         cleared_repositories: { type: integer }
         dropped_hints: { type: integer }
     MarkCost:

@@ -82,8 +82,13 @@ impl Admin {
         let draining = self.is_draining().then(|| "this node is draining".to_owned());
         draining
             .or_else(|| self.watch.check_confirmed().err().map(|error| error.to_string()))
+            .or_else(|| self.cell_left_out())
             .or_else(|| self.name_problem())
             .or_else(|| self.attachment.objection())
+    }
+
+    fn cell_left_out(&self) -> Option<String> {
+        self.store.objects().check_none_left_out().err().map(|error| error.to_string())
     }
 
     /// Fails unless the metadata store answers. One partition is enough: if an etcd group is down,
@@ -117,9 +122,13 @@ impl Admin {
         let reads = future::join_all(metadata.partitions().map(|each| self.read_from(each)));
         let ask = |cell| timeout(PATIENCE, objects.recheck_cell(cell));
         let cells = future::join_all(objects.cells().map(ask));
-        let (reads, cells, of_engine) = tokio::join!(reads, cells, metadata.problems());
+        // What this finds is remembered, and `reads` report a metadata store that fails it.
+        let left_out = timeout(PATIENCE, self.watch.check_none_left_out());
+        let (reads, cells, of_engine, _) =
+            tokio::join!(reads, cells, metadata.problems(), left_out);
 
         let mut problems = Vec::from_iter(self.name_problem());
+        problems.extend(self.cell_left_out());
         problems.extend(of_engine);
         let failures: Vec<_> = reads.iter().filter_map(|read| read.as_ref().err()).collect();
         if let Some(first) = failures.first() {

@@ -10,12 +10,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
-use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction};
+use tessera_metadata::{Key, Record, Transaction};
 use tessera_runtime::Timestamp;
 use tessera_store::RepositoryId;
 
 use crate::tree::is_half_full;
-use crate::{Catalog, Commit, CommitId, Edit, Head, PathGroups, RefName, Result};
+use crate::{Catalog, CommitId, Edit, Head, PathGroups, RefName, Result};
 
 /// How many commits and tree nodes the short search reads.
 const SHORT_SEARCH_RECORDS: usize = 128;
@@ -43,19 +43,13 @@ impl LastAdded {
     }
 }
 
-/// When a commit with a large file last went to the legacy hub. The index learns of it only by an import.
+/// Nothing reads or writes these, but a store may hold some. They are cleared with their repository.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct LastForwarded(Timestamp);
 
 impl Record for LastForwarded {
     const TABLE: &'static str = "last-forwarded";
     const REPEATABLE: bool = true;
-}
-
-impl LastForwarded {
-    fn key(repository: RepositoryId, sha256: &Sha256) -> Key<Self> {
-        repository.key().with(sha256.as_bytes())
-    }
 }
 
 /// Says that a repository's files have been indexed since its first commit, so a file that the
@@ -125,35 +119,6 @@ impl Catalog {
             search.walk(usize::MAX).await?;
         }
         Ok(search.paths)
-    }
-
-    /// Notes that the legacy hub has just made a commit of these large files, or may have.
-    pub async fn note_forwarded(&self, repository: RepositoryId, files: &[Sha256]) -> Result<()> {
-        let now = LastForwarded(Timestamp::now());
-        for files in files.chunks(MAX_OPERATIONS) {
-            let mut batch = Transaction::new(repository.partition());
-            files.iter().for_each(|file| batch.put(&LastForwarded::key(repository, file), &now));
-            self.commit_while_alive(repository, batch).await?;
-        }
-        Ok(())
-    }
-
-    /// Whether a commit is known to have added one of these files since that time, on either side.
-    pub async fn has_committed_since(
-        &self,
-        repository: RepositoryId,
-        files: &[Sha256],
-        since: Timestamp,
-    ) -> Result<bool> {
-        let keys: Vec<_> = files.iter().map(|file| LastForwarded::key(repository, file)).collect();
-        if self.metadata.get_many(&keys).await?.iter().flatten().any(|it| it.value.0 >= since) {
-            return Ok(true);
-        }
-        let keys: Vec<_> = files.iter().map(|file| LastAdded::key(repository, file)).collect();
-        let added = self.metadata.get_many(&keys).await?.into_iter().flatten();
-        let keys: Vec<_> = added.map(|it| Commit::key(repository, it.value.commit)).collect();
-        let commits = self.metadata.get_many(&keys).await?;
-        Ok(commits.iter().flatten().any(|commit| commit.value.date >= since))
     }
 
     /// Looks for one of these files that the head of a branch has inline, and nowhere as a large file.

@@ -1,19 +1,35 @@
 //! The dry run: marks, and counts what a real run would condemn and sweep. It changes no record.
 
+use std::collections::{BTreeSet, HashSet};
+
 use futures::TryStreamExt;
 use tessera_metadata::Key;
-use tessera_store::PackRecord;
+use tessera_store::{PackRecord, RepositoryId, UploadId};
 
 use crate::Result;
 use crate::marks::{Marker, Marks};
+use crate::references::{Reference, repository_of};
 use crate::run::{Run, share_of};
 use crate::steps::pack_of;
 
+/// What a real run would have removed before its mark, and a dry run has left standing.
+#[derive(Default)]
+pub(crate) struct Spared {
+    pub(crate) repositories: BTreeSet<RepositoryId>,
+    pub(crate) uploads: HashSet<(RepositoryId, UploadId)>,
+}
+
+impl Spared {
+    pub(crate) fn includes<R: Reference>(&self, key: &Key<R>) -> bool {
+        let repository = repository_of(key);
+        self.repositories.contains(&repository)
+            || R::upload(key).is_some_and(|upload| self.uploads.contains(&(repository, upload)))
+    }
+}
+
 impl Run<'_> {
     pub(crate) async fn forecast(&self) -> Result<Marks> {
-        let deleted = self.map_partitions(|partition| self.uncleared(partition)).await?;
-        let deleted = deleted.into_iter().flatten().map(|(repository, _)| repository).collect();
-        let marker = Marker::new(self.id, self.settings.marked_packs).ignoring(deleted);
+        let marker = Marker::new(self.id, self.settings.marked_packs);
         self.mark_stretch(0..self.metadata().partitions().len() as u16, &marker).await?;
         let finished = marker.finish();
         let marks = &finished;
@@ -42,10 +58,9 @@ impl Run<'_> {
                 } else {
                     self.count_compacted(record.object_bytes - share_of(&record, &dead));
                 }
-                let mut report = self.report.lock();
                 match dead == record.present || self.options.grace.is_zero() {
-                    true => report.deleted_bytes += record.object_bytes,
-                    false => report.trash_bytes += record.object_bytes,
+                    true => self.count_deleted(record.object.cell, record.object_bytes),
+                    false => self.report.lock().trash_bytes += record.object_bytes,
                 }
             }
             Ok(())

@@ -6,7 +6,7 @@
 //!
 //! Invariant (reachable): marks are never dropped. A spill that is missing or damaged stops the run.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,7 @@ use tessera_formats::{ChunkSet, checksum};
 use tessera_metadata::Partition;
 use tessera_objects::{NoDeleting, ObjectKey, Objects, Payload};
 use tessera_runtime::{ErrorKind, Timestamp, random};
-use tessera_store::{RepositoryId, Store};
+use tessera_store::Store;
 use tokio::sync::Mutex;
 
 use crate::manifest::Needs;
@@ -156,12 +156,11 @@ pub(crate) struct Marker {
     marks: Mutex<Marks>,
     capacity_packs: usize,
     run: RunId,
-    ignored: BTreeSet<RepositoryId>,
 }
 
 impl Marker {
     pub(crate) fn new(run: RunId, capacity_packs: usize) -> Self {
-        Self { marks: Mutex::default(), capacity_packs, run, ignored: BTreeSet::new() }
+        Self { marks: Mutex::default(), capacity_packs, run }
     }
 
     /// Goes on from the marks of a run that was interrupted.
@@ -172,15 +171,6 @@ impl Marker {
     /// The marks so far. No reference may be being marked meanwhile.
     pub(crate) fn marks(&mut self) -> &Marks {
         self.marks.get_mut()
-    }
-
-    /// Leaves out deleted repositories that a real run would have cleared by now.
-    pub(crate) fn ignoring(self, ignored: BTreeSet<RepositoryId>) -> Self {
-        Self { ignored, ..self }
-    }
-
-    pub(crate) fn is_ignoring(&self, repository: RepositoryId) -> bool {
-        self.ignored.contains(&repository)
     }
 
     pub(crate) async fn add(&self, store: &Store, needs: Needs) -> Result<()> {

@@ -7,7 +7,7 @@ use futures::TryStreamExt;
 use tessera_chunking::Hash;
 use tessera_formats::{ChunkSet, MAX_PACK_CHUNKS};
 use tessera_metadata::{Key, Partition, Record, Versioned};
-use tessera_store::{Manifest, Pin, Pinned, RepositoryId, Retired, Root};
+use tessera_store::{Manifest, Pin, Pinned, RepositoryId, Retired, Root, UploadId};
 
 use crate::manifest::{Lacking, Needs, needs_of};
 use crate::marks::Marker;
@@ -23,6 +23,11 @@ pub(crate) trait Reference: Record + Send + Sync + 'static {
     fn target(&self) -> Target<'_>;
 
     fn describe(key: &Key<Self>) -> String;
+
+    /// The upload with which it ends, if there is one.
+    fn upload(_: &Key<Self>) -> Option<UploadId> {
+        None
+    }
 }
 
 pub(crate) enum Target<'a> {
@@ -42,6 +47,10 @@ impl Reference for Pin {
 
     fn describe(key: &Key<Self>) -> String {
         format!("an open upload to repository {}", repository_of(key))
+    }
+
+    fn upload(key: &Key<Self>) -> Option<UploadId> {
+        key.suffix()[size_of::<RepositoryId>()..].first_chunk().copied().map(UploadId)
     }
 }
 
@@ -67,7 +76,7 @@ impl Run<'_> {
     ) -> Result<()> {
         let references = self.metadata().scan_all(Key::<R>::new(partition)).err_into();
         let mark = |(key, reference): (Key<R>, _)| async move {
-            if marker.is_ignoring(repository_of(&key)) {
+            if self.spared.lock().includes(&key) {
                 return Ok(());
             }
             let mut needs = self.follow(&key, reference).await?;

@@ -148,7 +148,7 @@ impl Relinking<'_> {
         while let Some(Versioned { value: record, version }) = self.metadata().get(&key).await? {
             if record.object == object && !self.is_logged(&object) {
                 // Ceph can list an object that is gone, and not every deletion is in the log.
-                if !self.store.objects().exists(&object).await? {
+                if !self.exists(&object).await? {
                     self.progress.done().relinked.doubtful.insert(pack);
                     break;
                 }
@@ -193,7 +193,22 @@ impl Relinking<'_> {
         if self.listed_earlier.contains(&hash_of(object)) {
             return Ok(true);
         }
-        Ok(self.store.objects().exists(object).await?)
+        self.exists(object).await
+    }
+
+    /// An object that its cell cannot read exists, and makes its pack doubtful.
+    async fn exists(&self, object: &ObjectKey) -> Result<bool> {
+        let objects = self.store.objects();
+        let found = match objects.exists(object).await {
+            // Only a read of all of it tells an object that fails from an outage.
+            Err(ObjectsError::Unavailable { .. }) => objects.get_whole(object).await.map(|_| true),
+            found => found,
+        };
+        if let Err(ObjectsError::Unreadable { .. }) = found {
+            self.progress.done().relinked.doubtful.extend(Intent::pack_of(object));
+            return Ok(true);
+        }
+        Ok(unless_gone(found)?.unwrap_or(false))
     }
 
     /// An object that this store had itself put in the trash is not taken back for being fuller.
@@ -268,7 +283,7 @@ impl Relinking<'_> {
 
 fn unless_gone<T>(read: tessera_objects::Result<T>) -> Result<Option<T>> {
     match read {
-        Err(ObjectsError::NotFound { .. }) => Ok(None),
+        Err(ObjectsError::NotFound { .. } | ObjectsError::Unreadable { .. }) => Ok(None),
         read => Ok(Some(read?)),
     }
 }

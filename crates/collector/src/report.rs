@@ -28,8 +28,10 @@ pub struct Report {
     pub strays: u64,
     /// The size of the objects that were deleted.
     pub deleted_bytes: u64,
-    /// The space that came back: what was deleted, less what was rewritten.
+    /// The space that came back: what was deleted, less what was rewritten or is kept as versions.
     pub freed_bytes: u64,
+    /// The size of the deleted objects that buckets with versioning keep as old versions.
+    pub versioned_bytes: u64,
     /// The size of the objects that are left in the trash.
     pub trash_bytes: u64,
     /// The cells that kept failing, and in which garbage was left.
@@ -38,6 +40,8 @@ pub struct Report {
     pub held_back_bytes: u64,
     /// Uploads that had been idle for too long.
     pub ended_uploads: u64,
+    /// Uploads that have not, and so keep what they sent or were offered.
+    pub open_uploads: u64,
     /// Deleted repositories whose records were removed.
     pub cleared_repositories: u64,
     /// Hints that named only files that have gone.

@@ -16,6 +16,7 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::effort::Effort;
+use crate::forecast::Spared;
 use crate::resume::{Progress, Saving, Step};
 use crate::steps::patiently;
 use crate::{Collector, DeletionCap, Error, Options, Report, Result, Settings};
@@ -52,6 +53,7 @@ pub(crate) struct Run<'a> {
     pub(crate) saving: tokio::sync::Mutex<Saving>,
     pub(crate) effort: Effort,
     pub(crate) has_met_a_pause: AtomicBool,
+    pub(crate) spared: Mutex<Spared>,
     may_delete: Allowance,
     may_waste: Allowance,
 }
@@ -71,7 +73,8 @@ impl Collector {
         let outcome = Reserve::open_to(run.collect()).await;
         let mut report = run.report.into_inner();
         report.seconds = began.elapsed().as_secs_f64();
-        report.freed_bytes = report.deleted_bytes.saturating_sub(report.rewritten_bytes);
+        report.freed_bytes =
+            report.deleted_bytes.saturating_sub(report.rewritten_bytes + report.versioned_bytes);
         if !options.dry_run {
             self.metrics.count_run(&report, outcome.is_ok());
             Reserve::open_to(self.record_run(&report, outcome.as_ref().err())).await;
@@ -100,6 +103,7 @@ impl<'a> Run<'a> {
             saving: Saving::Off.into(),
             effort: Effort::new(collector.settings.unsaved_records),
             has_met_a_pause: AtomicBool::new(false),
+            spared: Mutex::default(),
             may_delete: Allowance(0.into()),
             may_waste: Allowance(UNPROFITABLE_BYTES.into()),
         }
@@ -249,6 +253,14 @@ impl<'a> Run<'a> {
         let mut report = self.report.lock();
         report.condemned_packs += u64::from(!chunks.is_empty());
         report.condemned_bytes += share_of(record, chunks);
+    }
+
+    pub(crate) fn count_deleted(&self, cell: Cell, bytes: u64) {
+        let mut report = self.report.lock();
+        report.deleted_bytes += bytes;
+        if self.store.objects().is_versioned(cell) {
+            report.versioned_bytes += bytes;
+        }
     }
 
     pub(crate) fn count_compacted(&self, rewritten_bytes: u64) {

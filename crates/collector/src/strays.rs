@@ -83,11 +83,10 @@ impl Run<'_> {
             self.report.lock().strays += u64::from(is_new);
         } else if self.metadata().get(&entry.key(self.metadata())).await?.is_none() {
             let is_deleted = self.options.grace.is_zero() && self.may_delete(bytes);
-            let mut report = self.report.lock();
-            report.strays += 1;
+            self.report.lock().strays += 1;
             match is_deleted {
-                true => report.deleted_bytes += bytes,
-                false => report.trash_bytes += bytes,
+                true => self.count_deleted(entry.object.cell, bytes),
+                false => self.report.lock().trash_bytes += bytes,
             }
         }
         Ok(())

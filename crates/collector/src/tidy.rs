@@ -7,25 +7,18 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use tessera_catalog::Pending;
 use tessera_metadata::{Key, MAX_OPERATIONS, Partition, Record, Transaction, Version, Versioned};
-use tessera_runtime::Timestamp;
 use tessera_store::{
     Expected, FileHashAlias, Grant, Importing, PartialImport, Pin, Purged, Purges, Recent,
-    RepositoryId, Retired, Returned, Root, UploadId,
+    RepositoryId, Retired, Returned, Root,
 };
 
 use crate::Result;
-use crate::references::repository_of;
+use crate::references::{Reference, repository_of};
 use crate::run::{RECORDS_AT_ONCE, Run};
-
-/// How much of a pin's key names its upload.
-const UPLOAD_BYTES: usize = size_of::<RepositoryId>() + size_of::<UploadId>();
 
 impl Run<'_> {
     /// The deleted repositories of a partition that still have records.
-    pub(crate) async fn uncleared(
-        &self,
-        partition: Partition,
-    ) -> Result<Vec<(RepositoryId, Retired)>> {
+    async fn uncleared(&self, partition: Partition) -> Result<Vec<(RepositoryId, Retired)>> {
         let retired = self.metadata().scan_all(Key::<Retired>::new(partition));
         let uncleared = retired.try_filter_map(|(key, Versioned { value, .. })| {
             std::future::ready(Ok((!value.cleared).then(|| (repository_of(&key), value))))
@@ -36,7 +29,9 @@ impl Run<'_> {
     pub(crate) async fn clear_deleted_repositories(&self, partition: Partition) -> Result<()> {
         self.abandon_idle_duplicates(partition).await?;
         for (repository, retired) in self.uncleared(partition).await? {
-            if !self.options.dry_run {
+            if self.options.dry_run {
+                self.spared.lock().repositories.insert(repository);
+            } else {
                 self.clear(repository, retired).await?;
             }
             self.report.lock().cleared_repositories += 1;
@@ -65,38 +60,30 @@ impl Run<'_> {
         Ok(metadata.commit(transaction).await.map(drop)?)
     }
 
-    /// Deletes the pins of every upload that has written none for too long, and the offers of one
-    /// that has written none since its commit.
+    /// Deletes the pins of every upload that has written none for too long. A commit does not end an
+    /// upload, since its client may have another shard to send.
     pub(crate) async fn end_abandoned_uploads(&self, partition: Partition) -> Result<()> {
+        let upload_of = |key: &Key<Pin>| Some((repository_of(key), Pin::upload(key)?));
         let mut pins = self.metadata().scan_all(Key::<Pin>::new(partition));
         let mut next = pins.try_next().await?;
-        while let Some(upload) = next.as_ref().map(|(key, _)| key.suffix()[..UPLOAD_BYTES].to_vec())
-        {
+        while let Some(upload) = next.as_ref().and_then(|(key, _)| upload_of(key)) {
             let (mut its_pins, mut is_idle) = (Vec::new(), true);
-            let (mut stubs, mut offers, mut newest) =
-                (Vec::new(), Vec::new(), Timestamp::default());
-            while let Some((key, pin)) = next.take_if(|(key, _)| key.suffix().starts_with(&upload))
-            {
+            while let Some((key, pin)) = next.take_if(|(key, _)| upload_of(key) == Some(upload)) {
                 is_idle &= self.is_idle(pin.value.since, Duration::MAX);
-                newest = newest.max(pin.value.since);
-                let stub = pin.value.stub_of(&key);
-                // The pin of a pack that was sent stays, since a shard has yet to name some of it.
-                if stub.is_some() || pin.value.offer.is_some() {
-                    offers.push((key.clone(), pin.version));
-                }
-                stubs.extend(stub);
                 its_pins.push((key, pin.version));
                 next = pins.try_next().await?;
             }
-            let (catalog, repository) = (&self.collector.catalog, repository_of(&its_pins[0].0));
-            if is_idle {
-                if self.options.dry_run || self.delete_unchanged(&its_pins).await? {
-                    self.report.lock().ended_uploads += 1;
-                }
-            } else if !self.options.dry_run
-                && catalog.has_committed_since(repository, &stubs, newest).await?
-            {
-                self.delete_unchanged(&offers).await?;
+            if self.spared.lock().includes(&its_pins[0].0) {
+                continue;
+            }
+            let has_ended = match (is_idle, self.options.dry_run) {
+                (false, _) => false,
+                (true, true) => self.spared.lock().uploads.insert(upload),
+                (true, false) => self.delete_unchanged(&its_pins).await?,
+            };
+            match has_ended {
+                true => self.report.lock().ended_uploads += 1,
+                false => self.report.lock().open_uploads += 1,
             }
         }
         Ok(())
@@ -106,7 +93,13 @@ impl Run<'_> {
     async fn abandon_idle_duplicates(&self, partition: Partition) -> Result<()> {
         let mut pending = self.metadata().scan_all(Key::<Pending>::new(partition));
         while let Some((key, record)) = pending.try_next().await? {
-            if self.is_idle(record.value.since, Duration::MAX) && !self.options.dry_run {
+            if !self.is_idle(record.value.since, Duration::MAX) {
+                continue;
+            }
+            if self.options.dry_run {
+                self.spared.lock().repositories.insert(repository_of(&key));
+                self.report.lock().cleared_repositories += 1;
+            } else {
                 self.collector.catalog.abandon_pending(repository_of(&key), record.version).await?;
             }
         }

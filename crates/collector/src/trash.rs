@@ -69,10 +69,11 @@ impl Run<'_> {
         for (cell, entries) in by_cell {
             for batch in entries.chunks(BATCH_OBJECTS) {
                 let deleted = self.in_cell(cell, || self.delete_batch(batch)).await?;
-                bytes += deleted.unwrap_or_default();
+                let deleted = deleted.unwrap_or_default();
+                self.count_deleted(cell, deleted);
+                bytes += deleted;
             }
         }
-        self.report.lock().deleted_bytes += bytes;
         Ok(bytes)
     }
 

@@ -20,7 +20,7 @@ pub trait ProgressWitness: Send + Sync + 'static {
     /// not an absence, if no place that keeps copies can be reached.
     async fn read(&self, name: &str) -> Result<Vec<Bytes>>;
 
-    /// Replaces a value.
+    /// Replaces a value, with no retries. After a failure, read the value before trying again.
     async fn write(&self, name: &str, value: Bytes) -> Result<()>;
 
     /// Whether the values are in local files. A damaged one then reads the same however often it

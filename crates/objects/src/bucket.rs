@@ -24,7 +24,15 @@ pub trait Bucket: Send + Sync + 'static {
     /// Stores an object. Repeating the call with the same bytes is harmless.
     async fn put(&self, name: &str, payload: Payload) -> Result<()>;
 
+    /// Like [`Self::put`], but a request that fails is not sent again later.
+    async fn put_without_retries(&self, name: &str, payload: Payload) -> Result<()> {
+        self.put(name, payload).await
+    }
+
     /// As much of a range, which is not empty, as lies within the object.
+    ///
+    /// An object that keeps failing while the bucket works is [`Error::Unreadable`], at least to
+    /// whoever asks for all of it, with `0..u64::MAX`.
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes>;
 
     /// Some text that stays the same for as long as nothing writes to the object, and changes when
@@ -37,6 +45,11 @@ pub trait Bucket: Send + Sync + 'static {
     /// The name and size of every object whose name starts with `prefix`, in no promised order.
     /// It never misses an object that stands from its first poll to its last.
     fn list(&self, prefix: &str) -> BoxStream<'static, Result<(String, u64)>>;
+
+    /// Whether the latest write showed that the bucket keeps what is deleted, as an old version.
+    fn is_versioned(&self) -> bool {
+        false
+    }
 }
 
 /// Refuses a name that could lead outside a bucket, or that two backends would spell differently.

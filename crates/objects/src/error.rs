@@ -17,7 +17,7 @@ pub enum Error {
     Full,
     #[error("the object {name} ends before byte {end}; run `tessera check`")]
     Truncated { name: String, end: u64 },
-    #[error("the disk works, but cannot read the object {cause}; run `tessera check`")]
+    #[error("the cell works, but cannot read the object {cause}; run `tessera check`")]
     Unreadable { cause: String },
     #[error("{name:?} cannot be the name of an object")]
     BadName { name: String },

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::marker::PhantomData;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -63,6 +63,8 @@ pub struct Objects<Rights = MayDelete> {
     cells: Arc<[CellState]>,
     /// The cells that take new objects.
     writable: Arc<[Cell]>,
+    /// A cell that holds objects of the store, and is not among `cells`.
+    left_out: Arc<OnceLock<Cell>>,
     metrics: Arc<Metrics>,
 }
 
@@ -90,6 +92,7 @@ impl Objects {
             checks_claims: false,
             cells: buckets.into_iter().map(cell).collect(),
             writable: (0..count).map(Cell).collect(),
+            left_out: Arc::default(),
             metrics: Arc::new(Metrics::new()),
         }
     }
@@ -135,8 +138,9 @@ impl Objects {
 impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
     /// A handle to the same cells that cannot delete.
     pub fn without_deleting(&self) -> Objects<NoDeleting> {
-        let Self { rights: _, owner, checks_claims, cells, writable, metrics } = self.clone();
-        Objects { rights: PhantomData, owner, checks_claims, cells, writable, metrics }
+        let Self { rights: _, owner, checks_claims, cells, writable, left_out, metrics } =
+            self.clone();
+        Objects { rights: PhantomData, owner, checks_claims, cells, writable, left_out, metrics }
     }
 
     /// Says that the metadata lists `cell`, with this id for its bucket.
@@ -162,6 +166,28 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
     /// Whether new objects may be sent to `cell`.
     pub fn is_writable(&self, cell: Cell) -> bool {
         self.writable.contains(&cell)
+    }
+
+    /// Whether a cell's bucket [keeps what is deleted](Bucket::is_versioned).
+    pub fn is_versioned(&self, cell: Cell) -> bool {
+        self.state(cell).is_ok_and(|state| state.bucket.is_versioned())
+    }
+
+    /// Whether this node's settings name `cell`.
+    pub fn has_cell(&self, cell: Cell) -> bool {
+        self.state(cell).is_ok()
+    }
+
+    /// Says that the store has an object in `cell`.
+    pub fn note_cell_in_use(&self, cell: Cell) {
+        if !self.has_cell(cell) {
+            self.left_out.get_or_init(|| cell);
+        }
+    }
+
+    /// Fails if this node has learned of an object in a cell that it lacks. It sends no request.
+    pub fn check_none_left_out(&self) -> Result<()> {
+        self.left_out.get().map_or(Ok(()), |cell| Err(Error::UnknownCell { cell: cell.0 }))
     }
 
     /// Every cell, in order.
@@ -323,6 +349,7 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
 
     async fn get_up_to(&self, key: &ObjectKey, range: Range<u64>) -> Result<Bytes> {
         let began = Instant::now();
+        self.note_cell_in_use(key.cell);
         let mut result = self.state(key.cell)?.bucket.get(&key.name, range).await;
         if let Err(Error::NotFound { .. }) = result {
             // That a wrong bucket lacks the object says nothing about the right one.

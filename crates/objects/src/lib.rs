@@ -14,11 +14,11 @@ mod failover;
 mod handle;
 mod health;
 mod heir;
-mod listing;
 mod markers;
 mod memory;
 mod metrics;
 mod owner;
+mod replies;
 mod s3;
 mod standing;
 

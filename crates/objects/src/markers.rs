@@ -44,6 +44,13 @@ impl Markers {
         bucket.put(&format!("{}{name}", self.folder), content.into()).await
     }
 
+    /// Stores a marker that others write too. A request that fails is not sent again, because it
+    /// could then replace what they have written meanwhile.
+    pub async fn replace(&self, name: &str, content: Bytes) -> Result<()> {
+        let bucket = self.objects.owned_bucket(self.cell).await?;
+        bucket.put_without_retries(&format!("{}{name}", self.folder), content.into()).await
+    }
+
     /// A marker's content, if there is such a marker.
     pub async fn get(&self, name: &str) -> Result<Option<Bytes>> {
         let name = format!("{}{name}", self.folder);

@@ -8,12 +8,13 @@ use std::fmt;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, future};
 use object_store::aws::{self, AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::ReqwestConnector;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
@@ -29,7 +30,8 @@ use tokio::sync::Semaphore;
 use crate::bucket::check_name;
 use crate::checksum::{Checksum, Md5Connector, WithMd5, content_md5};
 use crate::failover::Failover;
-use crate::listing::WholeListings;
+use crate::handle::is_reserved;
+use crate::replies::{CheckedReplies, NoRetry};
 use crate::{Bucket, Error, Payload, Result};
 
 /// Ceph takes several seconds to route around a frozen node, and a second request would wait for
@@ -42,6 +44,9 @@ const RETRY_PERIOD: Duration = Duration::from_secs(15);
 
 /// How often a PUT is sent while the server says that its body arrived damaged.
 const DAMAGED_PUTS: usize = 3;
+
+/// How many other objects are tried, to tell one that fails from a bucket that does.
+const PROBED_OBJECTS: usize = 16;
 
 /// Where an S3 bucket is, and how hard to press it.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,6 +107,7 @@ pub struct S3Bucket {
     checksum: Checksum,
     reads: Semaphore,
     writes: Semaphore,
+    is_versioned: Arc<AtomicBool>,
 }
 
 impl S3Bucket {
@@ -132,17 +138,22 @@ impl S3Bucket {
         if let Some(region) = settings.region {
             builder = builder.with_region(region);
         }
+        let is_versioned = Arc::<AtomicBool>::default();
         builder = match settings.checksum {
             Checksum::Md5 => {
                 let region = builder.get_config_value(&AmazonS3ConfigKey::Region);
                 let region = region.unwrap_or_else(|| "us-east-1".into());
-                builder
-                    .with_region(&region)
-                    .with_http_connector(WholeListings(Md5Connector { region }))
+                builder.with_region(&region).with_http_connector(CheckedReplies {
+                    inner: Md5Connector { region },
+                    is_versioned: is_versioned.clone(),
+                })
             }
             Checksum::Crc64Nvme => builder
                 .with_checksum_algorithm(aws::Checksum::CRC64NVME)
-                .with_http_connector(WholeListings(ReqwestConnector::default())),
+                .with_http_connector(CheckedReplies {
+                    inner: ReqwestConnector::default(),
+                    is_versioned: is_versioned.clone(),
+                }),
         };
         let builder = builder
             .with_bucket_name(settings.bucket)
@@ -161,7 +172,7 @@ impl S3Bucket {
         let endpoints = Arc::new(Failover::new(client(settings.endpoint)?, standby));
         let (reads, writes) =
             (Semaphore::new(settings.max_reads), Semaphore::new(settings.max_writes));
-        Ok(Self { endpoints, checksum: settings.checksum, reads, writes })
+        Ok(Self { endpoints, checksum: settings.checksum, reads, writes, is_versioned })
     }
 
     /// Makes a request when one of `slots` is free, all within the deadline.
@@ -183,21 +194,67 @@ impl S3Bucket {
         };
         tokio::time::timeout(CALL_DEADLINE, in_turn).await.unwrap_or_else(late)
     }
+
+    async fn put_with(&self, name: &str, payload: Payload, options: PutOptions) -> Result<()> {
+        let md5 = match (self.checksum, payload.clone()) {
+            (Checksum::Md5, payload) => Some(compute(move || content_md5(&payload)).await),
+            (Checksum::Crc64Nvme, _) => None,
+        };
+        let put = |client, path| write(client, path, &payload, md5.as_ref(), options.clone());
+        self.call(&self.writes, name, put).await
+    }
+
+    async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        self.call(&self.reads, name, |client, path| read(client, path, range.clone())).await
+    }
+
+    /// Whether some other object can be read. A store can answer for an empty object without its
+    /// disks, so claims and markers count only if nothing else is listed.
+    async fn answers_for_others(&self, name: &str) -> Result<bool> {
+        let names = self.list("").map_ok(|(other, _)| other).take(PROBED_OBJECTS);
+        let mut others: Vec<_> = names.try_collect().await?;
+        others.retain(|other| other != name);
+        if others.iter().any(|other| !is_reserved(other)) {
+            others.retain(|other| !is_reserved(other));
+        }
+        let reads = Vec::from_iter(others.iter().map(|it| Box::pin(self.get_range(it, 0..1))));
+        Ok(!reads.is_empty() && future::select_ok(reads).await.is_ok())
+    }
+
+    /// Reads a whole object that has failed for all of [`RETRY_PERIOD`]. It is asked for again after
+    /// the others have answered, since an outage may have just ended.
+    async fn get_failing(&self, name: &str, failure: Error) -> Result<Bytes> {
+        if !self.answers_for_others(name).await? {
+            return Err(failure);
+        }
+        self.get_range(name, 0..u64::MAX).await.map_err(|error| match is_internal_error(&error) {
+            true => Error::Unreadable { cause: format!("{name}: S3 answers with status 500") },
+            false => error,
+        })
+    }
 }
 
 #[async_trait]
 impl Bucket for S3Bucket {
     async fn put(&self, name: &str, payload: Payload) -> Result<()> {
-        let md5 = match (self.checksum, payload.clone()) {
-            (Checksum::Md5, payload) => Some(compute(move || content_md5(&payload)).await),
-            (Checksum::Crc64Nvme, _) => None,
-        };
-        self.call(&self.writes, name, |client, path| write(client, path, &payload, md5.as_ref()))
-            .await
+        self.put_with(name, payload, PutOptions::default()).await
+    }
+
+    async fn put_without_retries(&self, name: &str, payload: Payload) -> Result<()> {
+        let mut options = PutOptions::default();
+        options.extensions.insert(NoRetry);
+        self.put_with(name, payload, options).await
     }
 
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
-        self.call(&self.reads, name, |client, path| read(client, path, range.clone())).await
+        // A download reads ranges, and does better to go on waiting.
+        let may_be_damaged = range == (0..u64::MAX) && !is_reserved(name);
+        match self.get_range(name, range).await {
+            Err(error) if may_be_damaged && is_internal_error(&error) => {
+                Box::pin(self.get_failing(name, error)).await
+            }
+            read => read,
+        }
     }
 
     async fn stamp(&self, name: &str) -> Result<String> {
@@ -231,6 +288,10 @@ impl Bucket for S3Bucket {
         });
         pages.try_flatten().boxed()
     }
+
+    fn is_versioned(&self) -> bool {
+        self.is_versioned.load(Relaxed)
+    }
 }
 
 async fn write(
@@ -238,8 +299,8 @@ async fn write(
     path: Path,
     payload: &Payload,
     md5: Option<&String>,
+    mut options: PutOptions,
 ) -> object_store::Result<()> {
-    let mut options = PutOptions::default();
     if let Some(digest) = md5.cloned() {
         let credential = client.credentials().get_credential().await?;
         options.extensions.insert(WithMd5 { digest, credential });
@@ -317,6 +378,11 @@ fn failure(name: &str, error: &object_store::Error) -> Error {
         NotFound { .. } if says(&["NoSuchKey"]) => Error::NotFound { name: name.into() },
         _ => Error::Unavailable { cause },
     }
+}
+
+/// Only a 500 may be about one object. A store that is busy or recovering says 503, or nothing.
+fn is_internal_error(error: &Error) -> bool {
+    matches!(error, Error::Unavailable { cause } if cause.contains("500 Internal Server Error"))
 }
 
 /// The error's message, with its root cause if that adds anything.

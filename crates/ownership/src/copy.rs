@@ -20,7 +20,7 @@ pub(crate) async fn copy_bucket(from: &dyn Bucket, to: &dyn Bucket) -> Result<()
             Ok(bytes) if bytes.len() as u64 == size => to.put(&name, bytes.into()).await,
             Ok(_) => Err(ObjectsError::Truncated { name, end: size }),
             // If a record names it, the comparison that follows reports the pack as missing.
-            Err(ObjectsError::NotFound { .. }) => Ok(()),
+            Err(ObjectsError::NotFound { .. } | ObjectsError::Unreadable { .. }) => Ok(()),
             Err(error) => Err(error),
         }
     };

@@ -15,6 +15,7 @@ use tessera_objects::Objects;
 use tessera_runtime::ErrorKind;
 use tokio::time::timeout;
 
+use crate::left_out::check_none_left_out;
 use crate::register::Register;
 use crate::{Error, Location, Result};
 
@@ -36,6 +37,7 @@ pub async fn join(
         return Err(Error::Copied);
     }
     confirm_cells(metadata, &objects, &register.value).await?;
+    check_none_left_out(metadata, &objects).await?;
     if location != recorded {
         record_location(metadata, &objects, location).await?;
     }

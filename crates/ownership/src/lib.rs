@@ -6,6 +6,7 @@
 //! | To follow | Start at |
 //! |---|---|
 //! | what a node proves before it serves | `join.rs` |
+//! | when a node may lack a cell | `left_out.rs` |
 //! | when an empty bucket may be claimed | `register.rs` |
 //! | how a copied data directory is noticed | `location.rs` |
 //! | how a running node learns that it has been replaced | `watch.rs` |
@@ -15,6 +16,7 @@
 mod copy;
 mod error;
 mod join;
+mod left_out;
 mod location;
 mod register;
 mod takeover;

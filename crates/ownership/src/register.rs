@@ -8,6 +8,7 @@
 
 use std::collections::BTreeMap;
 
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Metadata, Partition, Record, Versioned};
@@ -134,8 +135,12 @@ async fn claim_if_empty(
 /// Whether any pack record names `cell`. It stands in for the list where there is none yet. Packs
 /// are spread over the cells, so in a large store it stops at one of the first few records.
 pub(crate) async fn has_packs_in(metadata: &Metadata, cell: Cell) -> Result<bool> {
+    Ok(cells_of_packs(metadata).try_any(|found| future::ready(found == cell)).await?)
+}
+
+/// The cell of each pack.
+pub(crate) fn cells_of_packs(metadata: &Metadata) -> BoxStream<'_, tessera_metadata::Result<Cell>> {
     let scans = metadata.partitions().map(|each| metadata.scan_all(Key::<PackRecord>::new(each)));
     let records = stream::iter(scans.collect::<Vec<_>>()).flatten_unordered(PARTITIONS_AT_ONCE);
-    let records = records.map_ok(move |(_, record)| record.value.object.cell == cell).boxed();
-    Ok(records.try_any(std::future::ready).await?)
+    records.map_ok(|(_, record)| record.value.object.cell).boxed()
 }

@@ -16,6 +16,7 @@ use tokio::time::{
     Instant, MissedTickBehavior, interval_at, sleep, sleep_until, timeout, timeout_at,
 };
 
+use crate::left_out::check_none_left_out;
 use crate::register::Register;
 use crate::{Error, Result};
 
@@ -89,6 +90,11 @@ impl Watch {
             return Err(Error::Unconfirmed { seconds: silence.as_secs() });
         }
         Ok(())
+    }
+
+    /// Fails if the store has packs in a cell that this node lacks. It reads the metadata.
+    pub async fn check_none_left_out(&self) -> Result<()> {
+        check_none_left_out(&self.metadata, &self.objects).await
     }
 
     /// Whether the store has not been replaced, and some cell has answered in its last turn or two.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tessera_chunking::{Hash, Sha256};
+use tessera_chunking::Hash;
 use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction, Version};
 use tessera_runtime::{Timestamp, random};
 
@@ -25,7 +25,7 @@ impl UploadId {
 /// One thing that an upload relies on. An upload may have thousands of pins.
 ///
 /// Anyone may delete a pin at any time: that can fail the upload, but cannot corrupt it. The
-/// collector does so once an upload's newest pin is old. Offers go once that is older than its commit.
+/// collector does so once an upload's newest pin is old.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pin {
     /// What must not be swept.
@@ -54,15 +54,6 @@ impl Pin {
     /// The start of the keys of an upload's pins. A 32-byte label completes each key.
     pub fn prefix(repository: RepositoryId, upload: UploadId) -> Key<Self> {
         repository.key().with(upload.0)
-    }
-
-    /// The file for which this pin is named, if it may be a stub.
-    ///
-    /// A shard that leaves pins standing adds an empty one, named for its last file. A client commits
-    /// once it has sent all its shards, so the commit of that file shows that its offers may go.
-    pub fn stub_of(&self, key: &Key<Self>) -> Option<Sha256> {
-        let label = key.suffix().last_chunk()?;
-        matches!(&self.pinned, Pinned::Packs(packs) if packs.is_empty()).then_some(Sha256(*label))
     }
 
     pub(crate) fn key(repository: RepositoryId, upload: UploadId, label: &[u8; 32]) -> Key<Self> {

@@ -43,6 +43,12 @@ pub enum Fault {
     Denied,
     /// 503 `SlowDown`, with no effect.
     Unavailable,
+    /// 500 `InternalError`, with no effect.
+    Internal,
+    /// 200 with an `InternalError` for its body, and no effect.
+    ErrorIn200,
+    /// The request takes effect, and its reply names a version, as in a bucket with versioning.
+    Versioned,
     /// 403 `QuotaExceeded`, with no effect.
     Full,
     /// The request takes effect, and is answered with a 503.

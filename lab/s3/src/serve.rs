@@ -65,6 +65,12 @@ async fn answer(
         Some(Fault::Denied) => return refusal(StatusCode::FORBIDDEN, "AccessDenied"),
         Some(Fault::Full) => return refusal(StatusCode::FORBIDDEN, "QuotaExceeded"),
         Some(Fault::Unavailable) => return refusal(StatusCode::SERVICE_UNAVAILABLE, "SlowDown"),
+        Some(Fault::Internal) => {
+            return refusal(StatusCode::INTERNAL_SERVER_ERROR, "InternalError");
+        }
+        Some(Fault::ErrorIn200) => {
+            return (OBJECT_HEADERS, refusal(StatusCode::OK, "InternalError")).into_response();
+        }
         Some(Fault::Slow(delay)) => tokio::time::sleep(delay).await,
         Some(Fault::Hold) => drop(rule_changed.changed().await),
         _ => {}
@@ -85,6 +91,7 @@ async fn answer(
     };
     match fault {
         Some(Fault::LostReply) => refusal(StatusCode::SERVICE_UNAVAILABLE, "SlowDown"),
+        Some(Fault::Versioned) => ([("x-amz-version-id", "1")], response).into_response(),
         _ => response,
     }
 }

@@ -15,7 +15,6 @@ use tessera_legacy::{self as legacy, Absent, Credential, NewCommit, Write};
 use tessera_metadata::Error::Unsettled;
 use tessera_migration::{Condition, Error as MigrationError, Forwarded};
 use tessera_runtime::{ErrorKind, charge, fault};
-use tessera_store::Error as StoreError;
 use tokio::time::{Instant, sleep};
 
 use super::{Forwarding, conceal, not_the_users_fault, not_uploaded};
@@ -254,15 +253,6 @@ impl Hub {
         };
         if !may_count && !draft.purged.is_empty() {
             forwarding.withdraw_returns(draft, head, &outcome).await?;
-        }
-        if may_count {
-            // This lets the collector end the offers of its uploads. If the commit stands, a failure
-            // must not look like a refusal.
-            let large = large_files(draft);
-            match hold(|| self.catalog.note_forwarded(id, &large)).await {
-                Ok(()) | Err(Error::Catalog(CatalogError::Store(StoreError::Retired))) => {}
-                Err(_) => return Err(CatalogError::from(Unsettled).into()),
-            }
         }
         let missed = match outcome? {
             Forwarded::Done(commit) => {

@@ -173,7 +173,7 @@ impl Store {
         }
         fault::gate("shard-before-roots").await;
         spent.extend(shard.inspection.take_marks());
-        let mut stub = verified.last().filter(|_| keeps_pins).map(|it| upload.stub(&it.sha256));
+        let mut stub = (keeps_pins && !files.is_empty()).then(|| upload.stub());
         // A shard of one file drops its pins with its root. In another, later files still need them.
         let mut tidying = None;
         if files.len() == 1 && spent.len() <= PINS_DROPPED_WITH_A_ROOT {

@@ -26,6 +26,7 @@ use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 use tessera_chunking::{Hash, Sha256};
 use tessera_metadata::{Key, Record, Versioned};
+use tessera_runtime::random;
 
 pub(crate) use self::accept::PartialDigests;
 pub use self::accept::{StatedFile, Term};
@@ -55,9 +56,9 @@ impl Upload {
         Pin::key(self.repository, self.id, label)
     }
 
-    /// An empty pin that is named for a file of an accepted shard: see [`Pin::stub_of`].
-    fn stub(&self, file: &Sha256) -> (Key<Pin>, Pin) {
-        (self.pin_key(file.as_bytes()), Pin::of(Pinned::Packs(Vec::new())))
+    /// An empty pin, which shows that the upload is not idle although a shard drops its newest ones.
+    fn stub(&self) -> (Key<Pin>, Pin) {
+        (self.pin_key(&random()), Pin::of(Pinned::Packs(Vec::new())))
     }
 
     /// Those of its `pins` that it no longer needs once `files` have been refused.

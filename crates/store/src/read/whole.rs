@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use tessera_chunking::Hash;
 use tessera_formats::{ChunkSet, Entry, Table};
-use tessera_objects::ObjectKey;
+use tessera_objects::{Error as ObjectsError, ObjectKey};
 use tessera_runtime::{ErrorKind, background};
 
 use crate::{PackRecord, Result, Store};
@@ -37,7 +37,12 @@ impl Store {
     pub async fn unreadable_chunks(&self, pack: &Hash, record: &PackRecord) -> Result<ChunkSet> {
         let (pack, mut unread) = (*pack, record.present.clone());
         for _ in 0..ATTEMPTS {
-            let Some(bytes) = self.fetch_object(&record.object).await? else { continue };
+            let answer = self.objects().get_whole(&record.object).await;
+            // The bucket has made its own attempts, which on S3 take half a minute.
+            if let Err(ObjectsError::Unreadable { .. }) = answer {
+                break;
+            }
+            let Some(bytes) = if_found(answer)? else { continue };
             unread = unread.difference(&background(move || sound_chunks(pack, &bytes)).await);
             if unread.is_empty() {
                 break;
@@ -48,12 +53,14 @@ impl Store {
 
     /// One answer of the object store, which may be short. `None` if it found no such object.
     pub(crate) async fn fetch_object(&self, object: &ObjectKey) -> Result<Option<Bytes>> {
-        match self.objects().get_whole(object).await {
-            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Corrupt) => {
-                Ok(None)
-            }
-            answer => Ok(Some(answer?)),
-        }
+        if_found(self.objects().get_whole(object).await)
+    }
+}
+
+fn if_found(answer: Result<Bytes, ObjectsError>) -> Result<Option<Bytes>> {
+    match answer {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Corrupt) => Ok(None),
+        answer => Ok(Some(answer?)),
     }
 }
 

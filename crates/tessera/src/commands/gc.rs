@@ -140,6 +140,18 @@ fn describe(report: &Report) -> String {
         let held_back = bytes(report.held_back_bytes);
         lines.push(format!("HELD BACK     {held_back}; if that is expected, raise --max-delete"));
     }
+    if report.versioned_bytes > 0 {
+        lines.push(format!(
+            "NOT FREED     {}, which a bucket keeps; turn its versioning off, and expire old versions",
+            bytes(report.versioned_bytes)
+        ));
+    }
+    if report.open_uploads > 0 {
+        lines.push(format!(
+            "Open uploads  {}, which keep the chunks that they may still name until --upload-timeout",
+            report.open_uploads
+        ));
+    }
     if report.resumed {
         lines.push("This resumed an earlier run, whose counts are included.".to_owned());
     }

@@ -77,7 +77,7 @@ impl ProgressWitness for CellWitness {
     }
 
     async fn write(&self, name: &str, value: Bytes) -> Result<()> {
-        let writes = self.own.iter().map(|markers| markers.put(name, value.clone()));
+        let writes = self.own.iter().map(|markers| markers.replace(name, value.clone()));
         at_least_one(writes.collect()).await.map(drop)
     }
 

@@ -231,3 +231,52 @@ async fn pushes_to_a_full_cell_resume_when_another_is_appended() -> Result<()> {
     ensure_file(&model, "main", "new.bin", &new).await?;
     ensure_file(&model, "main", PATH, &old).await
 }
+
+#[tokio::test]
+async fn what_a_bucket_keeps_as_old_versions_is_not_counted_as_freed() -> Result<()> {
+    let cell = S3::start().await?;
+    let (site, _config) = Site::on_cells(&[&cell]).await?;
+    for is_versioned in [true, false] {
+        cell.misbehave(move |_| is_versioned.then_some(Fault::Versioned));
+        site.model_with("model", &noise(1, MIB)).await?.0.delete().await?;
+        let bytes: usize = cell.packs().values().map(|pack| pack.len()).sum();
+        let (freed, kept) = if is_versioned { (0, bytes) } else { (bytes, 0) };
+        for report in [site.collect_with(&["--dry-run"]).await?, site.collect().await?] {
+            assert_eq!(report["freed_bytes"], freed);
+            assert_eq!(report["versioned_bytes"], kept);
+        }
+        let said = site.node.operator.run(&["gc", "status"]).await?;
+        assert_eq!(said.contains("versioning"), is_versioned, "{said}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_check_names_the_file_of_an_object_that_fails_while_others_answer() -> Result<()> {
+    let cell = S3::start().await?;
+    let (site, _config) = Site::on_cells(&[&cell]).await?;
+    site.model_with("failing", &noise(1, MIB)).await?;
+    let key = cell.packs().into_keys().next().context("no pack")?;
+    site.model_with("sound", &noise(2, MIB)).await?;
+    cell.misbehave(move |request| (request.key == key).then_some(Fault::Internal));
+    assert_eq!(damaged_files(&site, &["--read-data"]).await?, ["models/ada/failing weights.bin"]);
+    cell.behave();
+    site.check().await
+}
+
+#[tokio::test]
+async fn a_cell_that_fails_every_pack_for_a_while_is_waited_for_and_not_called_damaged()
+-> Result<()> {
+    let cell = S3::start().await?;
+    let (site, _config) = Site::on_cells(&[&cell]).await?;
+    site.model_with("first", &noise(1, MIB)).await?;
+    site.model_with("second", &noise(2, MIB)).await?;
+    // It outlasts the half minute after which one failing object counts as damaged.
+    let began = std::time::Instant::now();
+    cell.misbehave(move |request| {
+        (request.is_for_pack(Verb::Get) && began.elapsed().as_secs() < 36)
+            .then_some(Fault::Internal)
+    });
+    assert_eq!(site.node.operator.json(&["check", "--read-data"]).await?["damaged_packs"], 0);
+    Ok(())
+}

@@ -33,7 +33,6 @@ fn derived(number: usize) -> Vec<u8> {
     [source, noise((SOURCES + number) as u64, 4_096)].concat()
 }
 
-/// Until this, an upload may have another shard to come, and keeps what it was promised.
 async fn commit(model: &Repository, number: usize, file: &Pointer) -> Result<()> {
     model.commit("main", &[Edit::Large(&number.to_string(), file)]).await?;
     Ok(())
@@ -98,7 +97,11 @@ async fn sweeping_in_a_loop_harms_none_of_thousands_of_uploads() -> Result<()> {
         let mut is_last = false;
         while !is_last {
             is_last = is_over.load(Relaxed);
-            let report = site.collect().await?;
+            // Uploads keep what they were promised until they time out, which none does before all are over.
+            let report = match is_last {
+                true => site.collect_after_every_timeout().await?,
+                false => site.collect().await?,
+            };
             reclaimed.fetch_add(report["compacted_packs"].as_u64().context("no count")?, Relaxed);
             runs.fetch_add(1, Relaxed);
         }

@@ -190,7 +190,7 @@ async fn compaction_under_an_open_upload_spares_what_it_was_promised() -> Result
     site.collect().await?;
     upload.finish().await?;
     model.commit("main", &[Edit::Large(PATH, &pointer)]).await?;
-    assert_eq!(site.collect().await?["compacted_packs"], 1);
+    assert_eq!(site.collect_after_every_timeout().await?["compacted_packs"], 1);
     ensure_file(&model, "main", PATH, &third).await
 }
 
@@ -228,11 +228,9 @@ async fn a_pack_that_was_sent_outlives_the_commit_of_its_uploads_other_file() ->
     commit_between_two_shards(false).await
 }
 
-/// A known issue, and expected to fail: `journal/bugs/first_shard_unpins_the_second.md`.
 #[tokio::test]
-#[should_panic = "the second shard was refused"]
-async fn an_offer_outlives_the_commit_of_its_uploads_other_file() {
-    commit_between_two_shards(true).await.unwrap();
+async fn an_offer_outlives_the_commit_of_its_uploads_other_file() -> Result<()> {
+    commit_between_two_shards(true).await
 }
 
 #[tokio::test]

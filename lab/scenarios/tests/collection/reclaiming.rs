@@ -26,7 +26,7 @@ async fn one_run_reclaims_purged_files_and_deleted_repositories() -> Result<()> 
     }
     deleted.delete().await?;
 
-    let (before, report) = (site.bytes_on_disk()?, site.collect().await?);
+    let (before, report) = (site.bytes_on_disk()?, site.collect_after_every_timeout().await?);
     let (after, status) = (site.bytes_on_disk()?, site.node.operator.status().await?);
     assert_eq!(report["cleared_repositories"], 1);
     assert_eq!(report["freed_bytes"], before - after);
@@ -73,6 +73,28 @@ async fn a_dry_run_foretells_a_real_one_and_changes_nothing() -> Result<()> {
     for count in ["swept_packs", "compacted_packs", "cleared_repositories"] {
         assert_eq!((&foretold[count], &done[count]), (&1.into(), &1.into()), "{count}");
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_dry_run_foretells_what_ending_uploads_frees() -> Result<()> {
+    let site = Site::start().await?;
+    let (model, mut checkpoints) = (site.model("model").await?, Vec::new());
+    for seed in 0..3 {
+        checkpoints.push(model.push(Protocol::Xet, "main", PATH, noise(seed, MIB)).await?.pointer);
+    }
+    for checkpoint in checkpoints {
+        model.purge(&checkpoint.sha256).await?;
+    }
+    for timeout in ["1d", "0s"] {
+        let foretold = site.collect_with(&["--upload-timeout", timeout, "--dry-run"]).await?;
+        let done = site.collect_with(&["--upload-timeout", timeout]).await?;
+        assert_ne!(done["freed_bytes"], 0);
+        for count in ["freed_bytes", "swept_packs", "ended_uploads", "open_uploads"] {
+            assert_eq!(foretold[count], done[count], "{count} with a timeout of {timeout}");
+        }
+    }
+    assert_eq!(site.bytes_on_disk()?, 0);
     Ok(())
 }
 

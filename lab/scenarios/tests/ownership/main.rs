@@ -1,6 +1,7 @@
 //! Who owns the cells: restores, takeovers, copies, wrong buckets, and nodes that were not stopped.
 
 mod backups;
+mod cells;
 mod clones;
 mod guide;
 mod logs;

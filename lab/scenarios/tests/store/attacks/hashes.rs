@@ -119,12 +119,12 @@ async fn whoever_leaves_an_organisation_can_no_longer_name_its_chunks() -> Resul
 }
 
 #[tokio::test]
-async fn an_offer_ends_with_the_first_collection_after_its_commit() -> Result<()> {
+async fn an_offer_ends_when_its_upload_times_out() -> Result<()> {
     replay_a_committed_upload(Heist::start().await?).await
 }
 
 #[tokio::test]
-async fn an_offer_ends_with_its_commit_before_the_switch_too() -> Result<()> {
+async fn an_offer_ends_when_its_upload_times_out_before_the_switch_too() -> Result<()> {
     let (heist, _legacy) = Heist::before_migration().await?;
     replay_a_committed_upload(heist).await
 }
@@ -146,9 +146,9 @@ async fn replay_a_committed_upload(Heist { scene, den, .. }: Heist) -> Result<()
     den.purge(&pointer.sha256).await?;
     let another = den.xet_upload("main").await?.session;
     assert_refused(another.send_shard(&upload.shard).await, 400, "not here");
-    collect().await?;
+    scene.node.operator.run(&["gc", "run", "--upload-timeout", "0s"]).await?;
     let replayed = upload.session.send_shard(&upload.shard).await;
-    assert!(replayed.is_err(), "the offer has outlived its commit");
+    assert!(replayed.is_err(), "the offer has outlived its upload");
     assert_refused(replayed, 400, "not here");
     Ok(())
 }
