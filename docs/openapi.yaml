@@ -23,6 +23,14 @@ paths:
           description: Done
           content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/backups:
+    get:
+      summary: Show how scheduled backups of the metadata are going
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { $ref: "#/components/schemas/Backups" } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/nodes:
     get:
       summary: List the nodes, and what is wrong with either engine
@@ -491,8 +499,22 @@ components:
         packs: { type: integer }
         damaged_packs: { type: integer }
         repositories: { $ref: "#/components/schemas/Repositories" }
+        backups: { $ref: "#/components/schemas/Backups" }
         nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
         problems: { type: array, items: { type: string } }
+    Backups:
+      description: How scheduled backups of the metadata are going.
+      type: object
+      properties:
+        newest:
+          type: [object, "null"]
+          properties:
+            id: { type: string }
+            cell: { type: integer }
+            date: { type: integer }
+            records: { type: integer }
+            bytes: { type: integer }
+        error: { type: [string, "null"], description: Why the latest attempt failed. }
     Nodes:
       description: The part of a Status that needs no count.
       type: object

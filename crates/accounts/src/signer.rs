@@ -28,6 +28,9 @@ pub struct Signer {
 }
 
 impl Signer {
+    /// The table of the secret. A store that is restored without it makes a new one.
+    pub const TABLE: &str = Secret::TABLE;
+
     /// Reads the store's secret, or creates it.
     pub async fn open(metadata: &Metadata) -> Result<Self> {
         let key = Key::<Secret>::new(Partition(0));

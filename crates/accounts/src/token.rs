@@ -132,6 +132,20 @@ impl Accounts {
         revoked.map(drop).ok_or(Error::TokenNotFound(id))
     }
 
+    /// Revokes a token that may have no record yet, so that it can never be adopted.
+    pub async fn revoke_hash(&self, hash: Sha256, user: &str) -> Result<()> {
+        let unknown = || Token {
+            hash,
+            user: user.to_owned(),
+            scope: Scope::everything(),
+            created_at: Timestamp::now(),
+            revoked: true,
+            adoption: None,
+        };
+        let revoke = |old: Option<_>| Some(Token { revoked: true, ..old.unwrap_or_else(unknown) });
+        self.change_token(TokenId::of(hash), revoke).await.map(drop)
+    }
+
     /// One token's record, valid or not, with no more rights than the operator has left it.
     pub async fn token(&self, id: TokenId) -> Result<Option<Token>> {
         let keys = (self.token_key(id), self.ceiling_key(id));

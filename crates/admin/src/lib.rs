@@ -15,6 +15,7 @@ mod history;
 mod legacy_gauges;
 mod phases;
 mod presence;
+mod revocation_log;
 mod traffic;
 mod upgrade;
 
@@ -33,6 +34,7 @@ pub use census::{Census, CensusTaker, Repositories};
 pub use error::{Error, Result};
 pub use phases::SlowRequest;
 pub use presence::{Node, NodeState, Role};
+pub use revocation_log::RevocationLog;
 pub use tessera_accounts::AuditEntry;
 pub use traffic::Sample;
 pub use upgrade::Upgrade;

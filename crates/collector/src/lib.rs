@@ -7,10 +7,12 @@
 //! | how a mark outgrows one machine | `marks.rs` and `helpers.rs` |
 //! | how a run that was killed is resumed | `resume.rs` |
 //! | `tessera check`, and the scrub | `check/mod.rs` |
+//! | scheduled backups of the metadata | `backups/mod.rs` |
 //!
 //! The collector takes no lock and holds no lease. Any number may run at once, and one may stop or
 //! sleep for a week at any `await`.
 
+mod backups;
 mod check;
 mod compact;
 mod effort;
@@ -45,6 +47,7 @@ use std::sync::Arc;
 use tessera_catalog::Catalog;
 use tessera_store::Store;
 
+pub use backups::{Backup, BackupArchive, BackupId, BackupSettings, BackupStatus, Backups};
 pub use check::{CheckReport, Damage, DamagedFile, Depth, LostWrites};
 pub use error::{Error, Result};
 pub use relink::{Relinked, relink};
@@ -55,18 +58,19 @@ pub use takeover_progress::TakeoverProgress;
 pub use unreadable::Unreadable;
 pub use worker::{Job, Pace, Rhythm};
 
-/// A handle to collection and checking. It holds nothing but metrics.
+/// A handle to collection and checking. It holds nothing but metrics and estimates.
 #[derive(Clone)]
 pub struct Collector {
     store: Store,
     catalog: Catalog,
     settings: Settings,
     metrics: Arc<metrics::Metrics>,
+    scrub_load: Arc<check::rate::ScrubLoad>,
 }
 
 impl Collector {
     /// The collector of this store, and of its catalog.
     pub fn new(store: Store, catalog: Catalog, settings: Settings) -> Self {
-        Self { store, catalog, settings, metrics: Arc::default() }
+        Self { store, catalog, settings, metrics: Arc::default(), scrub_load: Arc::default() }
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tessera_formats::ChunkSet;
-use tessera_metadata::{Key, Metadata, Partition};
+use tessera_metadata::{Metadata, Partition};
 use tessera_objects::{Cell, LOG_AGE};
 use tessera_runtime::{ErrorKind, Reserve, Throttle, Timestamp, random};
 use tessera_store::{PackRecord, Store};
@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use crate::effort::Effort;
 use crate::forecast::Spared;
 use crate::resume::{Progress, Saving, Step};
-use crate::steps::patiently;
+use crate::steps::{estimate_size, patiently};
 use crate::{Collector, DeletionCap, Error, Options, Report, Result, Settings};
 
 /// How many records of one partition are worked on at once.
@@ -169,19 +169,10 @@ impl<'a> Run<'a> {
         self.may_delete.set(match self.options.cap {
             DeletionCap::Bytes(bytes) => bytes,
             DeletionCap::Unlimited => u64::MAX,
-            DeletionCap::Proportional => {
-                LEAST_CAP_BYTES.max(self.estimate_size().await? / CAPPED_PART)
-            }
+            DeletionCap::Proportional => LEAST_CAP_BYTES
+                .max(estimate_size(self.metadata(), Partition(0)).await? / CAPPED_PART),
         });
         Ok(())
-    }
-
-    /// Packs are spread by hash, so one partition is a fair sample.
-    async fn estimate_size(&self) -> Result<u64> {
-        let records = self.metadata().scan_all(Key::<PackRecord>::new(Partition(0)));
-        let bytes =
-            records.try_fold(0, async |sum, (_, record)| Ok(sum + record.value.object_bytes));
-        Ok(bytes.await? * self.metadata().partitions().len() as u64)
     }
 
     pub(crate) fn metadata(&self) -> &Metadata {

@@ -2,7 +2,7 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_chunking::Hash;
-use tessera_metadata::Key;
+use tessera_metadata::{Key, Metadata, Partition};
 use tessera_runtime::ErrorKind;
 use tessera_store::PackRecord;
 
@@ -37,4 +37,11 @@ where
 /// The inverse of [`PackRecord::key`].
 pub(crate) fn pack_of(key: &Key<PackRecord>) -> Hash {
     Hash::from_bytes(key.suffix().try_into().expect("made by PackRecord::key"))
+}
+
+/// About how many bytes the store holds. Packs are spread by hash, so any partition is a fair sample.
+pub(crate) async fn estimate_size(metadata: &Metadata, sample: Partition) -> Result<u64> {
+    let records = metadata.scan_all(Key::<PackRecord>::new(sample));
+    let bytes = records.try_fold(0, async |sum, (_, record)| Ok(sum + record.value.object_bytes));
+    Ok(bytes.await? * metadata.partitions().len() as u64)
 }

@@ -67,20 +67,26 @@ impl Collector {
             Ok(report.inspect(|report| tracing::info!(?report, "a collection has ended")).is_some())
         };
         tokio::join!(
-            self.obey(Job::Collection, rhythm, throttle),
+            self.obey(Job::Collection, || rhythm.bytes_per_second, throttle),
             self.repeat(Job::Collection, rhythm.interval, collect),
             self.repeat(Job::Collection, 4 * POLL, || self.help(throttle)),
         );
     }
 
-    /// Scrubs whatever is due, until it is dropped.
-    pub async fn keep_scrubbing(self, rhythm: Rhythm) {
-        let throttle = &Throttle::new(Some(rhythm.bytes_per_second));
+    /// Scrubs whatever is due, until it is dropped. With no rate given, it goes as fast as
+    /// `interval` requires.
+    pub async fn keep_scrubbing(self, interval: Duration, bytes_per_second: Option<u64>) {
+        let rate = || bytes_per_second.unwrap_or(self.scrub_load.bytes_per_second(interval));
+        let throttle = &Throttle::new(Some(rate()));
         tokio::join!(
-            self.obey(Job::Scrub, rhythm, throttle),
-            self.repeat(Job::Scrub, rhythm.interval, || self
-                .scrub_if_due(rhythm.interval, throttle)),
+            self.obey(Job::Scrub, rate, throttle),
+            self.repeat(Job::Scrub, interval, || self.scrub_if_due(interval, throttle)),
         );
+    }
+
+    /// Says how many workers share the scrub.
+    pub fn set_workers(&self, workers: usize) {
+        self.scrub_load.workers.store(workers as u64, Ordering::Relaxed);
     }
 
     /// The operator's last word on a job.
@@ -103,10 +109,10 @@ impl Collector {
         }
     }
 
-    async fn obey(&self, job: Job, rhythm: Rhythm, throttle: &Throttle) {
+    async fn obey(&self, job: Job, own_rate: impl Fn() -> u64, throttle: &Throttle) {
         loop {
             if let Ok(pace) = self.pace(job).await {
-                let rate = pace.bytes_per_second.unwrap_or(rhythm.bytes_per_second);
+                let rate = pace.bytes_per_second.unwrap_or(own_rate());
                 throttle.set(Some(if pace.paused { 0 } else { rate }));
             }
             sleep(POLL).await;

@@ -1,4 +1,4 @@
-//! What it costs to find out whether a scrub is due.
+//! What it costs to find out whether a scrub is due, and how fast one goes.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,12 +8,14 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use tessera_catalog::Catalog;
+use tessera_chunking::Hash;
 use tessera_collector::Collector;
+use tessera_formats::ChunkSet;
 use tessera_metadata::engine::{Change, Engine, Entry, Verdict};
-use tessera_metadata::{MemoryEngine, Metadata, Partition, Result};
-use tessera_objects::Objects;
+use tessera_metadata::{Key, MemoryEngine, Metadata, Partition, Record, Result};
+use tessera_objects::{Cell, ObjectKey, Objects};
 use tessera_runtime::Throttle;
-use tessera_store::Store;
+use tessera_store::{PackRecord, Store};
 
 const PARTITIONS: u16 = 512;
 
@@ -59,4 +61,42 @@ async fn a_new_store_writes_one_record_and_a_due_scrub_does_not_ask_every_partit
     engine.reads.store(0, Relaxed);
     assert!(collector.scrub_if_due(Duration::ZERO, &throttle).await.unwrap());
     assert!(engine.reads.load(Relaxed) < usize::from(PARTITIONS) / 8);
+}
+
+/// When a store's first interval began, by the wall clock, which a test cannot advance.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct FirstLook(u64);
+
+impl Record for FirstLook {
+    const TABLE: &'static str = "scrub-first-look";
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scrub_goes_as_fast_as_its_interval_requires_unless_it_is_given_a_rate() {
+    let interval = Duration::from_secs(3600);
+    for (rate, is_on_time) in [(None, true), (Some(20_000_000), false)] {
+        let metadata = Metadata::in_memory(1);
+        let store = Store::new(metadata.clone(), Objects::in_memory(), Default::default());
+        // These would take a day at 20 MB/s. Their objects are missing, which shows what has been read.
+        let keys = (0..20).map(|number| PackRecord::key(&metadata, &Hash::of_chunk(&[number])));
+        let keys = Vec::from_iter(keys);
+        let record = PackRecord {
+            object: ObjectKey { cell: Cell(0), name: "missing".into() },
+            object_bytes: 100_000_000_000,
+            table_bytes: 1,
+            plain_bytes: 1,
+            present: ChunkSet::all(1),
+            condemned: ChunkSet::new(),
+            condemned_at: Default::default(),
+            damaged: false,
+        };
+        for key in &keys {
+            metadata.put(key, &record).await.unwrap();
+        }
+        let collector = Collector::new(store.clone(), Catalog::new(store), Default::default());
+        metadata.put(&Key::new(Partition(0)), &FirstLook(0)).await.unwrap();
+        tokio::time::timeout(interval, collector.keep_scrubbing(interval, rate)).await.unwrap_err();
+        let records = metadata.get_many(&keys).await.unwrap();
+        assert_eq!(records.iter().flatten().all(|it| it.value.damaged), is_on_time);
+    }
 }

@@ -10,7 +10,7 @@ use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -170,6 +170,7 @@ impl Directory {
         fs::create_dir_all(root.join(STAGING))?;
         let (reserve, heir) = (Reserve::of(&root)?, Heir::of(&root)?);
         let (staging, opened_root) = (Mutex::new(Staging::make(&root, &heir)?), File::open(&root)?);
+        make_private(&opened_root)?;
         let durable_folders = Mutex::new(HashSet::from([root.clone()]));
         let disk = Disk::new();
         Ok(Self { root, opened_root, staging, durable_folders, disk, reserve, heir })
@@ -232,6 +233,18 @@ impl Directory {
         }
         Ok(())
     }
+}
+
+/// Shuts out the machine's other users, whatever the modes of the folders above and the objects below.
+fn make_private(root: &File) -> io::Result<()> {
+    let mode = root.metadata()?.mode();
+    if mode & 0o077 != 0
+        && let Err(error) = root.set_permissions(fs::Permissions::from_mode(mode & !0o077))
+    {
+        // The folder may belong to whoever mounted it, or lie on a file system that has no modes.
+        tracing::warn!(%error, "other users may be able to read the folder of objects");
+    }
+    Ok(())
 }
 
 fn sync_folder(folder: &Path) -> io::Result<()> {

@@ -19,6 +19,18 @@ async fn a_directory_conforms() {
     conformance::run(open(), open()).await;
 }
 
+#[test]
+fn a_directory_is_private_whether_it_is_new_or_was_readable() {
+    use std::os::unix::fs::PermissionsExt;
+    let data = tempfile::tempdir().unwrap();
+    let root = data.path().join("objects");
+    for _ in ["new", "readable"] {
+        DirectoryBucket::open(&root).unwrap();
+        assert_eq!(fs::metadata(&root).unwrap().permissions().mode() & 0o777, 0o700);
+        fs::set_permissions(&root, fs::Permissions::from_mode(0o755)).unwrap();
+    }
+}
+
 #[tokio::test]
 async fn half_written_objects_are_reclaimed_once_their_writer_is_gone() {
     let folder = tempfile::tempdir().unwrap();

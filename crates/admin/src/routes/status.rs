@@ -4,6 +4,7 @@ use axum::extract::{Query, State};
 use axum::routing::get;
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
+use tessera_collector::BackupStatus;
 use tessera_metadata::FormatLevel;
 
 use crate::history::Point;
@@ -26,6 +27,9 @@ pub struct Status {
     /// What is stored.
     #[serde(flatten)]
     pub census: Census,
+    /// How scheduled backups are going.
+    #[serde(default)]
+    pub backups: BackupStatus,
     /// The store's format level, which rises once every node knows a higher one.
     #[serde(default)]
     pub format_level: FormatLevel,
@@ -38,6 +42,7 @@ pub struct Status {
 pub(super) fn routes() -> Router<Admin> {
     Router::new()
         .route("/api/status", get(status))
+        .route("/api/backups", get(backups))
         .route("/api/nodes", get(nodes))
         .route("/api/traffic", get(traffic))
 }
@@ -46,14 +51,14 @@ async fn status(
     State(admin): State<Admin>,
     Query(query): Query<StatusQuery>,
 ) -> Result<Json<Status>> {
-    let (census, by_stage, nodes, mut problems) = tokio::join!(
+    let (census, by_stage, records, mut problems) = tokio::join!(
         admin.0.census.census(query.recount),
         admin.repositories_by_stage(query.recount),
-        admin.nodes(),
+        async { Ok((admin.nodes().await?, BackupStatus::read(admin.store.metadata()).await?)) },
         admin.problems()
     );
-    let (mut census, by_stage, nodes) = match (census, by_stage, nodes) {
-        (Ok(census), Ok(by_stage), Ok(nodes)) => (census, by_stage, nodes),
+    let (mut census, by_stage, (nodes, backups)) = match (census, by_stage, records) {
+        (Ok(census), Ok(by_stage), Ok(records)) => (census, by_stage, records),
         // There are no figures during an outage, which is when an operator most needs the problems.
         (Err(error), ..) | (_, Err(error), _) | (.., Err(error)) => {
             let lines: Vec<_> = [error.message].into_iter().chain(problems).collect();
@@ -66,7 +71,11 @@ async fn status(
     }
     problems.extend(nodes.iter().filter_map(Node::problem).take(NAMED_NODES));
     let format_level = admin.store.metadata().format_level().await?;
-    Ok(Json(Status { census, format_level, nodes, problems }))
+    Ok(Json(Status { census, backups, format_level, nodes, problems }))
+}
+
+async fn backups(State(admin): State<Admin>) -> Result<Json<BackupStatus>> {
+    Ok(Json(BackupStatus::read(admin.store.metadata()).await?))
 }
 
 #[derive(Serialize)]

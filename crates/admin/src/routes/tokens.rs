@@ -10,7 +10,7 @@ use tessera_accounts::{Access, Account, Error as AccountsError, Scope, Token};
 use tessera_runtime::Timestamp;
 
 use super::accounts::{hub_has, is_in_use_here};
-use crate::{Admin, Result};
+use crate::{Admin, Result, RevocationLog};
 
 /// A token to make.
 #[derive(Debug, Serialize, Deserialize)]
@@ -129,5 +129,9 @@ async fn list(State(admin): State<Admin>) -> Result<Json<Vec<ListedToken>>> {
 }
 
 async fn revoke(State(admin): State<Admin>, Path(id): Path<String>) -> Result<Json<()>> {
-    Ok(Json(admin.accounts.revoke(id.parse()?).await?))
+    let id = id.parse()?;
+    // The token ends first, so that an outage of the cells does not keep it alive.
+    admin.accounts.revoke(id).await?;
+    let token = admin.accounts.token(id).await?.ok_or(AccountsError::TokenNotFound(id))?;
+    Ok(Json(RevocationLog(admin.store.objects()).add(&token).await?))
 }

@@ -14,7 +14,7 @@ use crate::Result;
 const SHORTEST_PERIOD: Duration = Duration::from_secs(1);
 
 /// A record that says how far some work has come, and when. Whoever wrote it last has the work.
-pub(super) struct Lease<'a, R> {
+pub(crate) struct Lease<'a, R> {
     metadata: &'a Metadata,
     key: Key<R>,
     version: Option<Version>,
@@ -23,7 +23,7 @@ pub(super) struct Lease<'a, R> {
 
 impl<'a, R: Record> Lease<'a, R> {
     /// The record was `seen` at this version. Others take it once it is `stalled_after` old.
-    pub(super) fn new(
+    pub(crate) fn new(
         metadata: &'a Metadata,
         key: Key<R>,
         seen: Option<Version>,
@@ -33,7 +33,7 @@ impl<'a, R: Record> Lease<'a, R> {
     }
 
     /// Returns whether the lease is ours.
-    pub(super) async fn write(&mut self, record: &R) -> Result<bool> {
+    pub(crate) async fn write(&mut self, record: &R) -> Result<bool> {
         let written = self.metadata.put_if(&self.key, self.version, record).await?.version();
         self.version = written.or(self.version);
         Ok(written.is_some())
@@ -41,7 +41,7 @@ impl<'a, R: Record> Lease<'a, R> {
 
     /// Writes `record`, and does `work`, writing it again from time to time. `None` means that
     /// another worker has the lease, and that the work was dropped.
-    pub(super) async fn hold<T>(
+    pub(crate) async fn hold<T>(
         &mut self,
         record: impl Fn() -> R,
         work: impl Future<Output = Result<T>>,

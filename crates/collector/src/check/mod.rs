@@ -11,11 +11,12 @@
 //! Invariant: a check that races with uploads and collection reports no false damage. A record is
 //! blamed only if it was read again after the failure, and had not changed.
 
-mod lease;
+pub(crate) mod lease;
 mod lost_writes;
 mod metadata;
 mod packs;
 mod progress;
+pub(crate) mod rate;
 mod roots;
 mod scrub;
 mod suspects;

@@ -5,6 +5,7 @@
 //! pass waits for the end of the round, or for a day, and is made at most once in an interval. So a
 //! lost disk, which damages every partition, costs one pass.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -16,7 +17,7 @@ use tessera_store::PackRecord;
 use super::lease::Lease;
 use super::{Check, Depth};
 use crate::schedule::has_passed;
-use crate::steps::{pack_of, patiently};
+use crate::steps::{estimate_size, pack_of, patiently};
 use crate::{Collector, Result};
 
 /// How many packs are read between two records of progress.
@@ -102,6 +103,8 @@ impl Collector {
                         continue;
                     }
                 };
+                let stored_bytes = estimate_size(metadata, key.partition()).await?;
+                self.scrub_load.stored_bytes.store(stored_bytes, Relaxed);
                 scrub.partition(key.partition(), version, after, found_damage).await?;
                 return Ok(true);
             }

@@ -61,6 +61,16 @@ pub async fn create(
     targets: &[&str],
     file: impl AsyncWrite + Unpin,
 ) -> Result<Contents> {
+    create_without(engine, targets, &[], file).await
+}
+
+/// Like [`create`], but without the tables that are `omitted`.
+pub async fn create_without(
+    engine: Arc<dyn Engine>,
+    targets: &[&str],
+    omitted: &[&str],
+    file: impl AsyncWrite + Unpin,
+) -> Result<Contents> {
     let identity = match Metadata::new(engine.clone(), 1).get(&Origin::key()).await? {
         Some(origin) => Metadata::open(engine.clone(), origin.value.identity.partitions).await?.1,
         None => return Err(Error::Misconfigured { cause: "it is empty".into() }),
@@ -71,7 +81,7 @@ pub async fn create(
     let mut writer = FrameWriter::new(file, label, level).await?;
     let mut records = 0;
     let everything = Bytes::new()..Bytes::from_static(&[u8::MAX]);
-    let set_apart = [&[Origin::TABLE, Stamp::TABLE], targets].concat();
+    let set_apart = [&[Origin::TABLE, Stamp::TABLE], targets, omitted].concat();
     let mut passes = vec![
         (0..1, everything.clone(), &set_apart[..]),
         (1..identity.partitions, everything, &set_apart),

@@ -9,6 +9,7 @@ use serde_json::json;
 use tessera_accounts::Accounts;
 use tessera_admin::Error as AdminError;
 use tessera_catalog::{Alias, Catalog};
+use tessera_collector::BackupId;
 use tessera_metadata::backup::{self, Contents};
 use tessera_metadata::{Candidate, Identity, Key, Metadata, Record};
 use tessera_migration::{Migration, OldCopies};
@@ -19,7 +20,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::take_over;
+use super::{scheduled_backups, take_over};
 use crate::exit::failure;
 use crate::node::Engines;
 use crate::output::Output;
@@ -31,7 +32,7 @@ use crate::user::at_named_path;
 /// pack before a root, a name in its owner's index and under its legacy id before the repository,
 /// an heir among the holders of a purge before it is named or its forerunner is dropped,
 /// an old name and a token's trial before the switch, and a user and the notes of a token before it.
-const WRITTEN_FIRST: [&[&str]; 4] = [
+pub(crate) const WRITTEN_FIRST: [&[&str]; 4] = [
     &[PackRecord::TABLE, Catalog::NAME_INDEX, Alias::TABLE, OldCopies::NAME_INDEX],
     &[Migration::PURGE_INDEX],
     &Accounts::TABLES,
@@ -45,6 +46,8 @@ const EXAMPLES: &str = "\
 Examples:
   tessera backup create monday.backup --config /etc/tessera.toml
   tessera backup verify monday.backup
+  tessera backup list --config /etc/tessera.toml
+  tessera backup fetch newest.backup --config /etc/tessera.toml
   tessera backup restore monday.backup --config /etc/tessera.toml
   tessera backup take-over --config /etc/tessera.toml
   tessera backup release --config /etc/tessera.toml";
@@ -66,6 +69,25 @@ enum Verb {
     Create {
         /// The file to write. It appears whole or not at all
         file: PathBuf,
+        #[command(flatten)]
+        store: StoreSettings,
+    },
+    /// List the backups that the nodes have made in the cells
+    #[command(after_help = EXAMPLES)]
+    List {
+        #[command(flatten)]
+        store: StoreSettings,
+    },
+    /// Copy one of those to a file, for `restore`. It needs only the cells
+    ///
+    /// It lacks the signing secret, so its restore ends the URLs and keys that were issued before.
+    #[command(after_help = EXAMPLES)]
+    Fetch {
+        /// The file to write. It must not exist
+        file: PathBuf,
+        /// Which backup [default: the newest]
+        #[arg(long)]
+        id: Option<BackupId>,
         #[command(flatten)]
         store: StoreSettings,
     },
@@ -113,7 +135,7 @@ enum Verb {
 /// is are shown.
 #[derive(clap::Args)]
 #[command(mut_args = |argument: clap::Arg| {
-    let shown = ["file", "group", "config", "data", "partitions"].contains(&argument.get_id().as_str());
+    let shown = ["file", "id", "group", "config", "data", "partitions"].contains(&argument.get_id().as_str());
     argument.hide(!shown)
 })]
 pub(super) struct StoreSettings {
@@ -126,6 +148,13 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     let (done, Contents { label, records }) = match args.verb {
         Verb::Create { file, store } => {
             ("Saved", create(&file, Engines::configured(&store.settings)?, output).await?)
+        }
+        Verb::List { store } => {
+            return scheduled_backups::list(&Engines::configured(&store.settings)?, output).await;
+        }
+        Verb::Fetch { file, id, store } => {
+            let engines = Engines::configured(&store.settings)?;
+            ("Fetched", scheduled_backups::fetch(&engines, id, &file).await?)
         }
         Verb::Verify { file } => ("It holds", verify(&file).await?),
         Verb::Restore { file, options, store } => {

@@ -1,7 +1,7 @@
 //! One file for each command: its `Args`, with examples, and its `run`.
 
 mod audit;
-mod backup;
+pub(crate) mod backup;
 mod check;
 mod completions;
 mod config;
@@ -16,6 +16,7 @@ mod pace;
 mod pull;
 mod push;
 mod quota;
+mod scheduled_backups;
 mod scrub;
 mod serve;
 mod status;

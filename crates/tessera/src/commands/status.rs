@@ -43,7 +43,7 @@ pub(crate) async fn run(Args { recount, operator }: Args, output: Output) -> Res
     Ok(())
 }
 
-fn describe(Status { census, format_level, nodes, problems }: &Status) -> String {
+fn describe(Status { census, backups, format_level, nodes, problems }: &Status) -> String {
     let Repositories { legacy, converting, switched } = census.repositories;
     let saving = match census.logical_bytes.checked_sub(census.stored_bytes) {
         Some(saved @ 1..) => {
@@ -67,6 +67,7 @@ fn describe(Status { census, format_level, nodes, problems }: &Status) -> String
         ),
         format!("Condemned     about {}", bytes(census.condemned_bytes)),
         format!("Repositories  {switched} switched, {converting} converting, {legacy} legacy"),
+        format!("Backup        {}", super::scheduled_backups::describe(backups)),
         format!("Nodes         {live} of {} live", nodes.len()),
     ];
     if census.counted_at.age() > Duration::from_secs(10) {

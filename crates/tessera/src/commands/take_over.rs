@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde_json::{Value, json};
-use tessera_admin::{Error, Result};
+use tessera_accounts::Accounts;
+use tessera_admin::{Error, Result, RevocationLog};
 use tessera_catalog::Catalog;
 use tessera_chunking::Sha256;
 use tessera_collector::{Collector, DamagedFile, TakeoverProgress, relink};
@@ -87,6 +88,8 @@ pub(super) async fn run(
         output
             .note("The legacy hub may be needed again. Run `tessera migrate start` and `verify`, or `detach --unverified` if it is gone.");
     }
+    let accounts = Accounts::new(store.metadata().clone(), []);
+    let revoked = RevocationLog(store.objects()).replay(&accounts).await?;
     taking_over.finish().await?;
 
     output.note(format!(
@@ -101,6 +104,10 @@ pub(super) async fn run(
             "{removed} file(s) had been purged or deleted since, and swept. They are purged here too."
         ));
     }
+    if revoked > 0 {
+        output
+            .note(format!("{revoked} token(s) had been revoked since. They are revoked here too."));
+    }
     output.note("Start the nodes, and run `tessera check`.");
     output.note("Collection is on hold until `tessera backup release`.");
     Ok(json!({
@@ -109,6 +116,7 @@ pub(super) async fn run(
         "swept_packs": found.swept,
         "recovered_files": files.recovered,
         "purged_files": removed,
+        "revoked_tokens": revoked,
         "given_up": lost,
     }))
 }

@@ -46,6 +46,7 @@ pub(super) async fn follow(
         }
         if let Ok((gateways, workers)) = nodes {
             pause += PAUSE_PER_NODE * gateways.len().max(workers) as u32;
+            admin.collector.set_workers(workers);
             if let Some(migration) = &migration {
                 let overloaded = gateways.iter().filter(|gateway| gateway.overloaded).count();
                 migration.set_workers(workers);

@@ -10,7 +10,7 @@ use tessera_accounts::{Accounts, Signer};
 use tessera_admin::{Admin, Error as AdminError, Node, Role, Services, Upgrade};
 use tessera_admission::Admission;
 use tessera_cache::DiskCache;
-use tessera_collector::Collector;
+use tessera_collector::{BackupArchive, Backups, Collector};
 use tessera_hub::Hub;
 use tessera_migration::{Attachment, Migration};
 use tessera_ownership::Watch;
@@ -101,7 +101,15 @@ impl Assembly {
         if settings.roles.contains(&Role::Worker) {
             let rhythm = settings.collection.collecting();
             workers.spawn(collector.clone().keep_collecting(rhythm, collection.clone()));
-            workers.spawn(collector.clone().keep_scrubbing(settings.collection.scrubbing()));
+            let (interval, rate) =
+                (settings.collection.scrub_interval, settings.collection.scrub_rate);
+            workers.spawn(collector.clone().keep_scrubbing(interval, rate));
+            let backups = Backups {
+                metadata: metadata.clone(),
+                archive: BackupArchive(objects.without_deleting()),
+                settings: settings.backups.settings(),
+            };
+            workers.spawn(backups.keep_making());
         }
         if let Some(migration) = migration.clone() {
             migration.register_metrics(&mut registry);

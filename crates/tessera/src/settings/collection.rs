@@ -33,11 +33,11 @@ pub(crate) struct Collection {
     /// How often every stored byte is read and verified, or 0s for never
     #[arg(long, env = "TESSERA_SCRUB_INTERVAL", value_name = "TIME", default_value = "30d")]
     #[arg(value_parser = parse_duration)]
-    scrub_interval: Duration,
-    /// How fast each worker reads for that
-    #[arg(long, env = "TESSERA_SCRUB_RATE", value_name = "RATE", default_value = "20MB/s")]
+    pub(crate) scrub_interval: Duration,
+    /// How fast each worker reads for that [default: enough to finish in half the interval, and at least 20MB/s]
+    #[arg(long, env = "TESSERA_SCRUB_RATE", value_name = "RATE")]
     #[arg(value_parser = parse_rate)]
-    scrub_rate: u64,
+    pub(crate) scrub_rate: Option<u64>,
 }
 
 impl Collection {
@@ -48,10 +48,6 @@ impl Collection {
 
     pub(crate) fn collecting(&self) -> Rhythm {
         Rhythm { interval: self.gc_interval, bytes_per_second: self.gc_rate }
-    }
-
-    pub(crate) fn scrubbing(&self) -> Rhythm {
-        Rhythm { interval: self.scrub_interval, bytes_per_second: self.scrub_rate }
     }
 }
 

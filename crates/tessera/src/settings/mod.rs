@@ -1,6 +1,7 @@
 //! A node's settings. Each is declared once, and is at once a flag, a variable and a key of the
 //! configuration file, in that order of precedence.
 
+mod backups;
 pub(crate) mod collection;
 pub(crate) mod file;
 
@@ -66,6 +67,8 @@ pub(crate) struct Settings {
     pub(crate) limits: Limits,
     #[command(flatten)]
     pub(crate) collection: collection::Collection,
+    #[command(flatten)]
+    pub(crate) backups: backups::Backups,
     #[command(flatten)]
     pub(crate) migration: Migration,
     #[command(flatten)]

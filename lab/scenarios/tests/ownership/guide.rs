@@ -8,6 +8,7 @@ use lab_s3::S3;
 use lab_scenarios::files::{MIB, noise};
 use tokio::process::Command;
 
+use crate::scheduled::{OFTEN, next_backup};
 use crate::{COLLECT, Site, ensure_file, model_at, overlapping_files, push, refused, succeed};
 
 const GUIDE: &str = include_str!("../../../../docs/backup.md");
@@ -58,6 +59,28 @@ impl Procedure {
 
 pub(crate) fn code_in(refusal: &str) -> &str {
     refusal.trim_end().rsplit(' ').next().unwrap_or_default()
+}
+
+#[tokio::test]
+async fn restoring_a_scheduled_backup_with_nothing_but_the_cells() -> Result<()> {
+    let cell = S3::start().await?;
+    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let (backup, bytes) = (new.path("backup").display().to_string(), noise(1, MIB));
+    old.configure(OFTEN, &[&cell])?;
+    let node = old.start().await?;
+    push(&node, "kept.bin", &bytes).await?;
+    next_backup(&node).await?;
+    node.operator.run(COLLECT).await?;
+    drop((node, old));
+
+    Procedure::new("Scheduled backups", &new, &backup)?.finish(None).await?;
+    let text = String::from_utf8_lossy(&std::fs::read(&backup)?).into_owned();
+    ensure!(!text.contains("signing-secret"), "whoever reads the bucket could sign URLs");
+    let mut restoring = Procedure::new("Restoring", &new, &backup)?;
+    restoring.step(None).await?;
+    let node = new.start().await?;
+    restoring.finish(Some(&node)).await?;
+    ensure_file(&node, "kept.bin", &bytes).await
 }
 
 #[tokio::test]

@@ -8,6 +8,7 @@ mod logs;
 mod replaced;
 mod restores;
 mod root;
+mod scheduled;
 mod starting;
 
 use std::path::PathBuf;

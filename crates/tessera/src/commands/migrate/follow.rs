@@ -7,6 +7,7 @@ use reqwest::Method;
 use serde::de::DeserializeOwned;
 use tessera_admin::Error as AdminError;
 use tessera_admin::routes::migration::{Selected, SelectedQuery, VerifyRequest};
+use tessera_collector::BackupStatus;
 use tessera_migration::{Remaining, Status, Verification};
 use tessera_runtime::ErrorKind;
 use tokio::time::{Instant, sleep};
@@ -100,6 +101,9 @@ pub(super) async fn verify(
         }
     };
     output.result(&report, describe::verification(&report));
+    if report.legacy_can_be_turned_off {
+        warn_of_backup(operator, output).await;
+    }
     if report.passed {
         return Ok(());
     }
@@ -107,6 +111,19 @@ pub(super) async fn verify(
         ErrorKind::Conflict,
         "the legacy hub must stay on; deal with each problem, and verify again",
     ))
+}
+
+/// Once the legacy hub is off, nothing but a backup can replace the metadata.
+async fn warn_of_backup(operator: &Operator, output: Output) {
+    let Ok(backups) = operator.get::<BackupStatus>("/api/backups").await else { return };
+    let state = match backups.newest {
+        None => "WARNING: the nodes have made no backup of the metadata".to_owned(),
+        Some(backup) => {
+            format!("The nodes' last backup is from {}", crate::units::date(backup.date))
+        }
+    };
+    output
+        .note(format!("{state}. Run `tessera backup create` before you turn the legacy hub off."));
 }
 
 /// Short work is noticed soon, and long work is not pestered.

@@ -1,0 +1,91 @@
+//! `tessera backup list` and `tessera backup fetch`. They need the cells, and no metadata store.
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use tessera_admin::Error as AdminError;
+use tessera_collector::{Backup, BackupArchive, BackupId, BackupStatus};
+use tessera_metadata::backup::{self, Contents};
+use tessera_objects::{Objects, Owner};
+use tessera_runtime::ErrorKind;
+use tokio::fs::File;
+use tokio::io::AsyncSeekExt;
+
+use crate::exit::failure;
+use crate::node::Engines;
+use crate::output::{Output, table};
+use crate::units;
+use crate::user::at_named_path;
+
+pub(super) async fn list(engines: &Engines, output: Output) -> Result<()> {
+    let (_, backups) = find(engines).await?;
+    let rows = backups.iter().map(|Backup { id, cell, date, records, bytes }| {
+        [
+            id.to_string(),
+            units::date(*date),
+            records.to_string(),
+            units::bytes(*bytes),
+            cell.0.to_string(),
+        ]
+    });
+    output.result(&backups, table(["ID", "DATE", "RECORDS", "SIZE", "CELL"], rows));
+    Ok(())
+}
+
+pub(super) async fn fetch(
+    engines: &Engines,
+    id: Option<BackupId>,
+    path: &Path,
+) -> Result<Contents> {
+    let path = std::path::absolute(path)?;
+    let folder = path.parent().context("name a file")?;
+    let cannot_write = || format!("cannot write {}", path.display());
+    if at_named_path(folder, || path.try_exists()).with_context(cannot_write)? {
+        let fix = format!("{} exists, and may be a good backup; name a new file", path.display());
+        return Err(failure(ErrorKind::Conflict, fix));
+    }
+    let (archive, backups) = find(engines).await?;
+    let Some(chosen) = backups.iter().rfind(|backup| id.is_none_or(|id| id == backup.id)) else {
+        let fix = "the cells hold no such backup; check the settings with `tessera backup list`";
+        return Err(failure(ErrorKind::NotFound, fix));
+    };
+    let draft = at_named_path(folder, || tempfile::NamedTempFile::new_in(folder))
+        .with_context(cannot_write)?;
+    let copied = copy(&archive, chosen, File::from_std(draft.as_file().try_clone()?)).await;
+    // The draft is moved in here, so that it can be deleted after a failure.
+    at_named_path(folder, || {
+        let contents = copied?;
+        draft.persist_noclobber(&path).with_context(cannot_write)?;
+        Ok(contents)
+    })
+}
+
+async fn copy(archive: &BackupArchive, chosen: &Backup, mut file: File) -> Result<Contents> {
+    let hint = || format!("cannot fetch backup {}; --id chooses another", chosen.id);
+    tokio::io::copy(&mut archive.read(chosen), &mut file).await.with_context(hint)?;
+    file.sync_all().await?;
+    file.rewind().await?;
+    backup::verify(file).await.map_err(AdminError::from).with_context(hint)
+}
+
+/// The backups in every cell, oldest first.
+async fn find(engines: &Engines) -> Result<(BackupArchive, Vec<Backup>), AdminError> {
+    let objects = Objects::new(Owner::default(), engines.buckets()?);
+    let (archive, mut backups) = (BackupArchive(objects.without_deleting()), Vec::new());
+    for cell in objects.cells() {
+        backups.extend(archive.list(cell).await?);
+    }
+    backups.sort_by_key(|backup| backup.id);
+    Ok((archive, backups))
+}
+
+/// How scheduled backups are going, in a few words.
+pub(super) fn describe(BackupStatus { newest, error }: &BackupStatus) -> String {
+    let newest = newest.map_or("none yet".to_owned(), |backup| {
+        format!("{} ago, {}", units::duration(backup.date.age()), units::bytes(backup.bytes))
+    });
+    match error {
+        Some(error) => format!("{newest}; the last attempt FAILED: {error}"),
+        None => newest,
+    }
+}
