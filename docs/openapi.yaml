@@ -363,6 +363,24 @@ paths:
       responses:
         "200": { description: Done }
         default: { $ref: "#/components/responses/Error" }
+  /api/migration/grants/{name}:
+    parameters:
+      - { name: name, in: path, required: true, schema: { type: string } }
+    get:
+      summary: List the legacy tokens that act for the owner of a salvaged or recovered repository, with their grants
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Candidate" } } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      summary: Change some of those grants
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/NewGrants" } } }
+      responses:
+        "200": { description: Done }
+        default: { $ref: "#/components/responses/Error" }
   /api/migration/attach:
     post:
       summary: State the address of the store's legacy hub
@@ -963,12 +981,34 @@ components:
       properties:
         repository: { type: string }
         new_name: { type: string }
+        grants: { $ref: "#/components/schemas/Grants" }
+    Grants:
+      description: Legacy tokens, each written ID, ID:read or ID:none.
+      type: array
+      items: { type: string }
+    NewGrants:
+      type: object
+      required: [grants]
+      properties:
+        grants: { $ref: "#/components/schemas/Grants" }
+    Candidate:
+      type: object
+      required: [id, user, at_most, first_seen_at, unknown_limits, namesake]
+      properties:
+        id: { type: string }
+        user: { type: string }
+        at_most: { type: string, enum: [read, write] }
+        granted: { type: [string, "null"] }
+        first_seen_at: { type: integer }
+        unknown_limits: { type: boolean }
+        namesake: { type: boolean }
     Salvage:
       type: object
       required: [repository, legacy_id]
       properties:
         repository: { type: string }
         legacy_id: { type: string }
+        grants: { $ref: "#/components/schemas/Grants" }
         accept_loss: { type: boolean }
         hub_is_gone: { type: boolean }
     Salvaged:

@@ -15,7 +15,7 @@ use tessera_runtime::Timestamp;
 
 use crate::account::check_name;
 use crate::rulings::Rulings;
-use crate::{Account, Error, Result, Roles, Token, TokenId};
+use crate::{Account, Error, Grants, Result, Roles, Token, TokenId};
 
 /// What someone wants to do, or may do. Writing includes reading.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -265,6 +265,19 @@ impl Caller {
             && member.is_in_scope(owner, repository)
     }
 
+    /// Like [`Self::may`], where the operator has named the legacy tokens that get in. A grant settles
+    /// every doubt about its token, but gives no more than the token's scope and its user's roles.
+    pub fn may_with(
+        &self,
+        grants: &Grants,
+        access: Access,
+        repository: &str,
+        origin: Origin,
+    ) -> bool {
+        let is_named = |it: &Token| it.adoption.is_none() || grants.of(it.id()) >= Some(access);
+        self.token().is_none_or(is_named) && self.may_at_most(access, repository, origin)
+    }
+
     /// Whether this access to `repository`, if that has switched, must wait for a trial of their token.
     pub fn awaits_trial(&self, access: Access, repository: &str, origin: Origin) -> bool {
         let (Some(member), Some(owner)) = (self.member(), repository.split('/').nth(1)) else {
@@ -275,8 +288,7 @@ impl Caller {
             && member.joined_role(owner, origin) < Some(access)
     }
 
-    /// Whether their token lacks this access to what was rescued under `owner`, since it may be a copy
-    /// in which a trial showed less.
+    /// Whether their token lacks this access to what was rescued under `owner` without grants.
     pub fn is_untried_in_rescued(&self, access: Access, owner: &str, origin: Origin) -> bool {
         self.member().is_some_and(|member| {
             member.token.limit_after_rescue(owner) < Some(access)

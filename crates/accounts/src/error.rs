@@ -3,6 +3,7 @@
 use tessera_runtime::ErrorKind;
 
 use crate::TokenId;
+use crate::grants::MOST_GRANTS;
 
 /// The result of a call to this crate.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -19,6 +20,12 @@ pub enum Error {
     InvalidTokenId,
     #[error("{0:?} is not a limit: use OWNER, models/OWNER/NAME or datasets/OWNER/NAME")]
     InvalidLimit(String),
+    #[error("a grant is written ID, ID:read or ID:none")]
+    InvalidGrant,
+    #[error(
+        "a repository can have at most {MOST_GRANTS} grants: give further users tokens of Tessera's own"
+    )]
+    TooManyGrants,
     #[error("{0} is an organisation: name one of its users instead")]
     NotAUser(String),
     #[error("{0} is a user: choose another name for the organisation")]
@@ -49,9 +56,11 @@ impl Error {
     /// What the caller should do next.
     pub fn kind(&self) -> ErrorKind {
         match self {
-            Self::InvalidName(_) | Self::InvalidTokenId | Self::InvalidLimit(_) => {
-                ErrorKind::Invalid
-            }
+            Self::InvalidName(_)
+            | Self::InvalidTokenId
+            | Self::InvalidLimit(_)
+            | Self::InvalidGrant
+            | Self::TooManyGrants => ErrorKind::Invalid,
             Self::NotAUser(_)
             | Self::NotAnOrganisation(_)
             | Self::NameOfLegacyHub(_)

@@ -25,9 +25,8 @@ pub struct Untried {
     pub owners: Shown,
     /// The repositories, written `models/OWNER/NAME`, in which no trial has shown all of its rights.
     pub repositories: Shown,
-    /// The owners with a copy that there was no room to name, and the least that was shown in any such.
-    /// It bounds the token in all that is rescued under that owner. What switches is tried anew.
-    pub unnamed_copies: Shown,
+    /// For some owners, the most that it may do in what was rescued without grants. Nothing adds to it.
+    pub in_rescued: Shown,
 }
 
 impl Untried {
@@ -57,11 +56,12 @@ impl Token {
         (!untried.owners.is_empty() || !untried.repositories.is_empty()).then_some(untried)
     }
 
-    /// The most that it may do in a repository of this owner's that was salvaged or recovered.
-    pub fn limit_after_rescue(&self, owner: &str) -> Option<Access> {
+    /// The most that it may do in a repository of this owner's that was rescued without grants.
+    pub(crate) fn limit_after_rescue(&self, owner: &str) -> Option<Access> {
         let adoption = self.adoption.as_ref().filter(|it| it.extent != Extent::Stated);
-        let limit = adoption.and_then(|it| it.untried.unnamed_copies.get(owner));
-        limit.copied().unwrap_or(Some(Access::Write))
+        let is_doubted = adoption.is_some_and(|it| it.doubted_in_rescued.contains_key(owner));
+        let limit = adoption.and_then(|it| it.untried.in_rescued.get(owner));
+        limit.copied().unwrap_or(Some(Access::Write)).filter(|_| !is_doubted)
     }
 
     /// See [`Untried::gains`].
@@ -128,21 +128,6 @@ impl Accounts {
     ) -> Result<bool> {
         self.change_untried(token.hash, |it| _ = it.repositories.insert(repository.into(), shown))
             .await
-    }
-
-    /// Leaves a token only what has been `shown`, in whichever of an owner's copies are salvaged. It is
-    /// for a copy that there is no room to name.
-    pub async fn leave_copies_untried(
-        &self,
-        token: &Token,
-        owner: &str,
-        shown: Option<Access>,
-    ) -> Result<()> {
-        let lower = |untried: &mut Untried| {
-            let limit = untried.unnamed_copies.entry(owner.to_owned()).or_insert(shown);
-            *limit = shown.min(*limit);
-        };
-        self.change_untried(token.hash, lower).await.map(drop)
     }
 
     async fn change_untried(&self, hash: Sha256, change: impl Fn(&mut Untried)) -> Result<bool> {

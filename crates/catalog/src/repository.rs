@@ -6,6 +6,7 @@
 use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
+use tessera_accounts::Grants;
 use tessera_metadata::{
     Error as MetadataError, Key, Keys, Metadata, Outcome, Record, Transaction, Version, Versioned,
 };
@@ -82,6 +83,8 @@ pub struct RepositoryRecord {
     /// Whether it was salvaged or recovered. It has no id on the legacy hub then, but it belongs to
     /// that hub's account of its owner's name all the same.
     pub is_rescued: bool,
+    /// The only legacy tokens that have rights in it, if a salvage or a recovery has stated those.
+    pub grants: Option<Grants>,
 }
 
 impl Record for RepositoryRecord {
@@ -285,6 +288,7 @@ impl Catalog {
                 gated: false,
                 made_for_local: false,
                 is_rescued: false,
+                grants: None,
             };
             let mut transaction = self.replacing(name, seen.as_ref(), &record);
             self.store.require_alive(&mut transaction, id);
@@ -327,11 +331,28 @@ impl Catalog {
         }
     }
 
-    /// Records that this incarnation is to hold a repository of the legacy hub's. Until now another
-    /// account may have had it, and have published it, so that is undone too.
-    pub async fn note_rescued(&self, repository: &Repository) -> Result<()> {
-        let private = repository.private;
-        self.change(repository, |it| (it.is_rescued, it.private) = (true, private)).await
+    /// Records that this incarnation is to hold the legacy hub's repository `theirs`. Until now others
+    /// may have used it, and have published it, so that is undone too.
+    pub async fn note_recovery(
+        &self,
+        repository: &Repository,
+        theirs: &RepositoryName,
+        grants: &Grants,
+    ) -> Result<()> {
+        self.change(repository, |record| {
+            // Under any other owner, it goes to whomever the operator has named.
+            record.is_rescued = repository.name.owner() == theirs.owner();
+            record.private = repository.private;
+            record.grants = Some(grants.clone());
+        })
+        .await
+    }
+
+    /// Replaces a repository's grants, unless its record has changed since it was `seen`.
+    pub async fn set_grants(&self, seen: &Repository, grants: Grants) -> Result<()> {
+        let record = RepositoryRecord { grants: Some(grants), ..seen.record.clone() };
+        let outcome = self.metadata.commit(self.replacing(&seen.name, Some(seen), &record)).await?;
+        outcome.is_committed().then_some(()).ok_or(Error::Contended)
     }
 
     async fn change(

@@ -264,6 +264,9 @@ impl Hub {
     ) -> Result<bool> {
         let is_untried = switched.is_some_and(|it| is_untried(caller, name, it, Access::Read));
         let name = name.to_string();
+        if let Some(grants) = switched.and_then(|it| it.grants.as_ref()) {
+            return Ok(caller.may_with(grants, Access::Read, &name, origin));
+        }
         let is_under_way =
             switched.is_some() && caller.awaits_trial(Access::Read, &name, Origin::Here);
         match caller.may(Access::Read, &name, origin) {
@@ -277,7 +280,7 @@ impl Hub {
     async fn recheck_if_public(&self, caller: &Caller, found: Repository) -> Result<Repository> {
         let relies_on_being_public = |it: &Repository| {
             let is_public = !(it.deleted || it.authority.is_switched() || it.private || it.gated);
-            is_public && !caller.may(Access::Read, &it.name.to_string(), origin_of(it))
+            is_public && !may(caller, Access::Read, it)
         };
         match self.migration().filter(|_| relies_on_being_public(&found)) {
             Some(migration) => {
@@ -503,9 +506,21 @@ pub(crate) fn is_untried(
     record: &RepositoryRecord,
     access: Access,
 ) -> bool {
+    if record.grants.is_some() {
+        return false;
+    }
     let origin = origin_of(record);
     caller.awaits_trial(access, &name.to_string(), origin)
         || record.is_rescued && caller.is_untried_in_rescued(access, name.owner(), origin)
+}
+
+/// Whether the caller's stored rights give this access to a repository, even if it is private.
+pub(crate) fn may(caller: &Caller, access: Access, repository: &Repository) -> bool {
+    let (name, origin) = (repository.name.to_string(), origin_of(repository));
+    match &repository.grants {
+        Some(grants) => caller.may_with(grants, access, &name, origin),
+        None => caller.may(access, &name, origin),
+    }
 }
 
 /// Judges by the caller's stored rights alone. Only its owners pass a repository's gate.
@@ -516,7 +531,7 @@ fn admit_by_our_rules(
     access: Access,
 ) -> Result<Repository> {
     let repository = found.filter(|found| !found.deleted).ok_or_else(|| hidden(caller, name))?;
-    let may = |access| caller.may(access, &name.to_string(), origin_of(&repository));
+    let may = |access| may(caller, access, &repository);
     if (repository.private || repository.gated) && !may(Access::Read) {
         require_recorded(caller)?;
         return Err(refusal_to_read(caller, &repository));
@@ -540,8 +555,7 @@ pub(crate) fn admit_writer(caller: &Caller, name: &RepositoryName) -> Result<()>
 
 /// Whether the caller's stored rights let them see a repository.
 pub(crate) fn is_visible(caller: &Caller, repository: &Repository) -> bool {
-    let may_read = || caller.may(Access::Read, &repository.name.to_string(), origin_of(repository));
-    !repository.deleted && (!repository.private || may_read())
+    !repository.deleted && (!repository.private || may(caller, Access::Read, repository))
 }
 
 pub(crate) fn origin_of(record: &RepositoryRecord) -> Origin {

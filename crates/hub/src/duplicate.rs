@@ -29,7 +29,7 @@ use tessera_store::{Purged, RepositoryId};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use crate::access::{admit_writer, is_untried, origin_of};
+use crate::access::{admit_writer, is_untried, may};
 use crate::forwarded::credential_of;
 use crate::{Error, Hub, Result, hold};
 
@@ -83,9 +83,8 @@ impl Hub {
         }
         let caller = self.as_of_now(caller).await?;
         admit_writer(&caller, to)?;
-        let (full_name, origin) = (from.to_string(), origin_of(&source));
         let right = [Access::Write, Access::Read].into_iter().find(|&access| {
-            caller.may(access, &full_name, origin) && !is_untried(&caller, from, &source, access)
+            may(&caller, access, &source) && !is_untried(&caller, from, &source, access)
         });
         Ok((source, right))
     }

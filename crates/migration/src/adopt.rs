@@ -341,11 +341,7 @@ impl Migration {
         if let Some(aside) = newest.filter(|newest| same.is_none() && !newest.deleted) {
             self.inherit_purges(aside, &record, &mut transaction).await?;
         }
-        let adopted = self.commit_record(name, transaction, record).await?;
-        if let Some(returned) = adopted.as_ref().filter(|_| same.is_some() && started) {
-            self.try_tokens_if_paused(returned);
-        }
-        Ok(adopted)
+        self.commit_record(name, transaction, record).await
     }
 
     /// `None` only if the legacy hub denies the name in so many words.
@@ -372,6 +368,7 @@ impl Migration {
             gated: false,
             made_for_local: false,
             is_rescued: false,
+            grants: None,
         }
     }
 
@@ -390,6 +387,7 @@ impl Migration {
             gated: theirs.gated,
             made_for_local: false,
             is_rescued: false,
+            grants: None,
         }
     }
 

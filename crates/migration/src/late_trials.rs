@@ -1,9 +1,8 @@
 //! Tries a token on the repositories whose switch it has missed.
 //!
-//! A token that gains rights under an owner is tried on all that have switched, in the background, and
-//! on the copies that could be salvaged. Those in which that shows too little stay named in its record,
-//! and are tried again from time to time. A request need not wait for all this, since the token can be
-//! tried on its repository alone.
+//! A token that gains rights under an owner is tried on all that have switched, in the background.
+//! Those in which that shows too little stay named in its record, and are tried again from time to time.
+//! A request need not wait for all this, since the token can be tried on its repository alone.
 //!
 //! Invariant: wherever its record says that it is untried, a token is let in only on the hub's yes.
 
@@ -11,11 +10,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, Shared};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tessera_accounts::{Access, Caller, MOST_UNTRIED, Shown, Token, TokenId, Untried};
-use tessera_catalog::{Authority, RefsWritten, Repository, RepositoryName};
+use tessera_catalog::{Authority, Repository, RepositoryName};
 use tessera_runtime::ErrorKind;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -93,7 +92,7 @@ impl Migration {
 
     /// Makes every trial that a token's record calls for. Fails if the hub left one unanswered.
     pub(crate) async fn try_where_untried(&self, id: TokenId, secret: &str) -> Result<()> {
-        let Some(token) = Box::pin(self.after_second_looks(id)).await? else { return Ok(()) };
+        let Some(token) = self.accounts.token(id).await? else { return Ok(()) };
         let Some(untried) = token.untried() else { return Ok(()) };
         let named = untried.repositories.keys().filter_map(|name| name.split('/').nth(1));
         let owners: BTreeSet<_> = named.chain(untried.owners.keys().map(String::as_str)).collect();
@@ -113,19 +112,16 @@ impl Migration {
     ) -> Result<()> {
         let (mut is_all, wanted) =
             (untried.owners.contains_key(owner), token.access_after_switch(owner));
-        let due = self.due_under(owner, token.id(), untried).await?;
+        let due = self.due_under(owner, untried).await?;
         let trials = stream::iter(due).map(|repository| async move {
             let trial = match wanted.filter(|_| is_triable(&repository)) {
-                Some(access) => {
-                    self.try_in_round(secret, token.id(), &repository, access, untried).await
-                }
+                Some(access) => self.try_in_time(secret, &repository, access).await,
                 None => Some(Trial::Shown(wanted)),
             };
             (repository, trial)
         });
         let mut trials = trials.buffer_unordered(TRIALS_AT_ONCE).boxed();
         let (mut shown, mut best, mut refused, mut outcome) = (Shown::new(), None, None, Ok(()));
-        let mut copies = Shown::new();
         while let Some((repository, trial)) = trials.next().await {
             let access = trial.and_then(Trial::access);
             match trial {
@@ -136,13 +132,11 @@ impl Migration {
             if is_missed(&repository) {
                 best = best.max(Some(access));
             }
-            if is_named(&repository, untried) || access < wanted && is_missed(&repository) {
+            if is_named(&repository, untried) || access < wanted {
                 shown.insert(repository.name.to_string(), access);
-            } else if access < wanted {
-                copies.insert(repository.name.to_string(), access);
             }
             // They could not all be named, so the rest would be asked about in vain.
-            if shown.len() > 2 * MOST_UNTRIED || outcome.is_err() && copies.len() > MOST_UNTRIED {
+            if shown.len() > 2 * MOST_UNTRIED {
                 is_all = false;
                 break;
             }
@@ -154,92 +148,24 @@ impl Migration {
         }
         let has_shown_nothing = best == Some(None) && untried.limit(owner, None) < wanted;
         let is_all = is_all && !has_shown_nothing;
-        let both = shown.clone().into_iter().chain(copies.clone()).collect();
-        if self.accounts.note_trials(token, owner, &both, is_all).await? {
-            return outcome;
+        if !self.accounts.note_trials(token, owner, &shown, is_all).await? {
+            self.accounts.note_trials(token, owner, &shown, false).await?;
         }
-        // The copies can do without their names. That lasts, so an outage is no reason for it.
-        if let Some(least) = copies.into_values().min().filter(|_| outcome.is_ok()) {
-            let known = least.max(untried.limit(owner, None));
-            self.accounts.leave_copies_untried(token, owner, known).await?;
-            if self.accounts.note_trials(token, owner, &shown, is_all).await? {
-                return outcome;
-            }
-        }
-        self.accounts.note_trials(token, owner, &shown, false).await?;
         outcome
     }
 
-    /// A copy that the hub had lost before its first trial needs none, just as if that loss had been
-    /// noticed earlier. To name it would keep its owner out for ever once it is salvaged.
-    async fn try_in_round(
-        &self,
-        secret: &str,
-        token: TokenId,
-        repository: &Repository,
-        most: Access,
-        untried: &Untried,
-    ) -> Option<Trial> {
-        let trial = self.try_in_time(secret, repository, most).await?;
-        if trial != Trial::Shown(None) || is_missed(repository) || is_named(repository, untried) {
-            return Some(trial);
-        }
-        let asking =
-            timeout(CONFIRMATION_TIMEOUT, Box::pin(self.excuse_if_lost(token, repository)));
-        Some(Trial::Shown(asking.await.ok()?.ok()?.then_some(most)))
-    }
-
-    /// Whether the hub has lost this copy's repository, while its owner's name has not changed hands.
-    /// The copy is then set aside, and the token is excused until it returns.
-    async fn excuse_if_lost(&self, token: TokenId, copy: &Repository) -> Result<bool> {
-        if !self.has_its_old_owner(copy).await? {
-            return Ok(false);
-        }
-        match self.reconcile(&copy.name).await? {
-            Some(now) if now.id == copy.id && is_triable(&now) => Ok(false),
-            Some(now) => self.excuse(token, &now).await.map(|()| true),
-            None => Ok(true),
-        }
-    }
-
     /// The owner's repositories in which a token is to be tried now, or needs no trial any more.
-    /// It is excused from those that are set aside.
-    async fn due_under(
-        &self,
-        owner: &str,
-        token: TokenId,
-        untried: &Untried,
-    ) -> Result<Vec<Repository>> {
+    async fn due_under(&self, owner: &str, untried: &Untried) -> Result<Vec<Repository>> {
         let is_all = untried.owners.contains_key(owner);
-        let may_be_due = |it: &Repository| is_named(it, untried) || is_all && is_triable(it);
-        let may_be_aside = |it: &Repository| is_all && it.deleted && !it.authority.is_switched();
-        let matters = |it: &Repository| may_be_due(it) || may_be_aside(it);
-        let mut records = self.catalog.select(owner, usize::MAX, matters).await?;
-        let tombstones = Vec::from_iter(records.iter().filter(|it| may_be_aside(it)).cloned());
-        let excuses =
-            stream::iter(tombstones).map(|it| async move { self.excuse(token, &it).await });
-        excuses.buffer_unordered(TRIALS_AT_ONCE).boxed().try_collect::<()>().await?;
-        records.retain(may_be_due);
-        let (certain, others): (Vec<_>, Vec<_>) =
-            records.into_iter().partition(|it| is_named(it, untried) || is_missed(it));
-        let mut due = self.copies_among(others).await?;
-        for repository in certain {
+        let may_be_due =
+            |it: &Repository| is_named(it, untried) || is_all && is_triable(it) && is_missed(it);
+        let mut due = Vec::new();
+        for repository in self.catalog.select(owner, usize::MAX, may_be_due).await? {
             if is_triable(&repository) || !self.is_lost_on_the_hub(&repository.name).await? {
                 due.push(repository);
             }
         }
         Ok(due)
-    }
-
-    /// Those whose history a worker has imported, or is about to. It tries the tokens on the rest itself.
-    async fn copies_among(&self, records: Vec<Repository>) -> Result<Vec<Repository>> {
-        let marks = Vec::from_iter(records.iter().map(|it| it.id.key::<RefsWritten>()));
-        // A copy that an earlier release made may lack that mark.
-        let progress = Vec::from_iter(records.iter().map(|it| self.progress_key(&it.name)));
-        let (marks, progress) =
-            (self.metadata.get_many(&marks).await?, self.metadata.get_many(&progress).await?);
-        let is_copy = marks.iter().zip(progress).map(|(mark, it)| mark.is_some() || it.is_some());
-        Ok(records.into_iter().zip(is_copy).filter_map(|(it, is)| is.then_some(it)).collect())
     }
 
     /// Whether our copy of this name is set aside, or has been given its name again since.

@@ -13,7 +13,7 @@
 //! | why a false list of refs does no harm | `backwards.rs`, `write_log.rs`, `true_head.rs`, `early_tags.rs`, `restored.rs` |
 //! | what blocks a switch, and how it is waived | `obstacle.rs` |
 //! | a rename on the legacy hub | `rename.rs`, `aliases.rs`, `purge_index.rs`, `old_copies.rs` |
-//! | what a legacy token may do, and when that ends | `tokens.rs`, `trials.rs`, `excuses.rs`, `permits.rs`, `revocations.rs`, `namesakes.rs` |
+//! | what a legacy token may do, and when that ends | `tokens.rs`, `trials.rs`, `late_trials.rs`, `permits.rs`, `revocations.rs`, `namesakes.rs` |
 //! | how reads go on while the metadata is full | `unrecorded.rs` |
 //! | purges, and how a purged file comes back | `purges.rs`, `returns.rs` |
 //! | which legacy hub a node must have | `attachment.rs`, `leftovers.rs` |
@@ -35,7 +35,6 @@ mod control;
 mod early_tags;
 mod error;
 mod exceptions;
-mod excuses;
 mod failed_hash;
 mod first_pages;
 mod forward;
@@ -68,7 +67,6 @@ mod restored;
 mod returns;
 mod revocations;
 mod salvage;
-mod salvages_begun;
 mod sample;
 mod set_aside;
 mod shadowed;

@@ -1,7 +1,8 @@
 //! Makes a live repository of a copy that is set aside, when the legacy hub has really lost it.
 //!
 //! The copy may be incomplete, and nothing more can be fetched. So the operator is told what it
-//! lacks, and must accept that.
+//! lacks, and must accept that. Nor can the hub say who may use it, so the operator names the legacy
+//! tokens that may, and those grants are written together with the copy's name.
 //!
 //! Invariant (saved): every file that a salvaged repository lists can be read. A file that was never
 //! copied gets a tombstone, as if it had been purged, so that uploading it again brings it back.
@@ -16,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
+use tessera_accounts::Grants;
 use tessera_catalog::{
     Acknowledged, Authority, Commit, CommitId, Conventions, Error as CatalogError, RefName,
     RefsWritten, Repository, RepositoryName, RepositoryRecord, TreeId,
@@ -83,10 +85,13 @@ impl Migration {
         &self,
         name: &RepositoryName,
         legacy_id: &str,
+        grants: Grants,
         accept_loss: bool,
         hub_is_gone: bool,
     ) -> Result<Salvaged> {
-        if let Some(id) = self.half_salvaged(name).await? {
+        if let Some(named) = self.half_salvaged(name).await? {
+            let id = named.id;
+            self.catalog.set_grants(&named, grants).await?;
             let salvaged = self.count_losses(id, name, legacy_id).await?;
             return self.finish_salvage(name, id).await.map(|()| salvaged);
         }
@@ -106,9 +111,6 @@ impl Migration {
             return Err(Error::Incomplete(salvaged));
         }
 
-        self.note_salvage(&former).await?;
-        self.doubt_late_holders(&former, hub_is_gone).await?;
-        self.withhold_where_owed(&former).await?;
         let authority = Authority::Switched { legacy_id: None };
         // As in a switch, a gated repository becomes private.
         let private = former.record.private || former.record.gated;
@@ -117,6 +119,7 @@ impl Migration {
             private,
             gated: false,
             is_rescued: true,
+            grants: Some(grants),
             ..former.record.clone()
         };
         let mut transaction = self.catalog.replacing(name, holder.as_ref(), &record);
@@ -180,10 +183,10 @@ impl Migration {
 
     /// The repository of this name, if a salvage has named it and was then interrupted. No other
     /// repository that has switched has strands.
-    async fn half_salvaged(&self, name: &RepositoryName) -> Result<Option<RepositoryId>> {
+    async fn half_salvaged(&self, name: &RepositoryName) -> Result<Option<Repository>> {
         let holder = self.catalog.lookup(name).await?.filter(|it| it.is_rescued && !it.deleted);
         let Some(holder) = holder else { return Ok(None) };
-        Ok(self.has_strands(holder.id).await?.then_some(holder.id))
+        Ok(self.has_strands(holder.id).await?.then_some(holder))
     }
 
     async fn finish_salvage(&self, name: &RepositoryName, id: RepositoryId) -> Result<()> {

@@ -21,7 +21,6 @@ use tessera_runtime::{Timestamp, fault, random};
 use tessera_store::{RepositoryId, Store};
 
 use crate::authority::is_legacy;
-use crate::excuses::Excuse;
 use crate::import::Strand;
 use crate::purge_index::PurgeIndex;
 use crate::rename::was_renamed;
@@ -83,6 +82,7 @@ impl From<StoredFormer> for Former {
             gated,
             made_for_local,
             is_rescued: false,
+            grants: None,
         };
         Self { name: stored.name, record, since: stored.since, deleted: stored.deleted }
     }
@@ -406,7 +406,6 @@ impl Migration {
     pub(crate) async fn clear_work_of(&self, name: &RepositoryName, id: RepositoryId) {
         self.forget_failed_hashes(id).await;
         self.metadata.delete_all(id.key::<Strand>()).await.ok();
-        self.metadata.delete_all(id.key::<Excuse>()).await.ok();
         // Its blocked jobs would otherwise take minutes to notice.
         self.retry_strands(name).await.ok();
     }

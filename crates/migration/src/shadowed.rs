@@ -9,6 +9,7 @@
 //! its other name, or the operator has waived it. No commit of a user's is replaced.
 
 use serde::{Deserialize, Serialize};
+use tessera_accounts::Grants;
 use tessera_catalog::{
     Authority, Head, ImportedRef, RefName, RefsWritten, Repository, RepositoryName,
     RepositoryRecord, TreeId,
@@ -68,13 +69,14 @@ impl Migration {
     }
 
     /// Has every later `verify` copy a shadowed repository into this new one.
-    pub async fn recover_into(&self, theirs: &legacy::Repository, new: &Repository) -> Result<()> {
+    pub async fn recover_into(
+        &self,
+        theirs: &legacy::Repository,
+        new: &Repository,
+        grants: &Grants,
+    ) -> Result<()> {
         assert!(new.authority.is_switched(), "it is made after the start");
-        // Under any other owner, it goes to whomever the operator has named.
-        if new.name.owner() == theirs.name.owner() {
-            self.try_tokens(&theirs.name).await?;
-            self.catalog.note_rescued(new).await?;
-        }
+        self.catalog.note_recovery(new, &theirs.name, grants).await?;
         // The hub keeps purged files, and a copy that was salvaged or dropped may have purged some.
         let purged = PurgeIndex::of(&self.store, &theirs.id).standing().await?;
         self.store.purge_unless_stored(new.id, &purged).await?;

@@ -85,8 +85,7 @@ impl Migration {
         }
         let was_parked =
             self.progress(name).await?.is_some_and(|it| it.repository == seen.id && it.parked);
-        let mut tried = Tried::new();
-        let (progress, last_pass) = self.catch_up(&seen, &mut tried).await?;
+        let (progress, last_pass) = self.catch_up(&seen).await?;
         if self.has_strands(seen.id).await? {
             self.prepare_for_salvage(&seen).await;
             return Ok(Left::Copying);
@@ -99,7 +98,6 @@ impl Migration {
         }
         if control.goals.of(name) != Some(Goal::Switch) {
             if !was_parked {
-                self.try_tokens_on_copy(&seen, &mut tried).await?;
                 self.keep_spellings_for_salvage(&seen).await;
             }
             self.prepare_for_salvage(&seen).await;
@@ -123,10 +121,8 @@ impl Migration {
     }
 
     /// Imports while everyone keeps writing, for as long as that leaves less and less to do.
-    /// `tried` has the tokens that this job has tried on the copy.
-    async fn catch_up(&self, seen: &Repository, tried: &mut Tried) -> Result<(Progress, Pass)> {
+    async fn catch_up(&self, seen: &Repository) -> Result<(Progress, Pass)> {
         let known = self.progress(&seen.name).await?.filter(|known| known.repository == seen.id);
-        let is_new = known.is_none();
         let mut last = Pass { commits: usize::MAX, refs: 0 };
         let progress = match known.filter(|known| !known.parked) {
             // Whatever has been uploaded since came through a gateway, and has a root already.
@@ -134,7 +130,7 @@ impl Migration {
             None => {
                 let mut import = Import::new(self, seen, Occasion::Backlog);
                 let bytes = import.want_all_objects().await?;
-                last = self.pass(import, seen, tried).await?;
+                last = self.pass(import, seen).await?;
                 let legacy_id = seen.authority.legacy_id().unwrap_or_default().to_owned();
                 let progress = Progress {
                     repository: seen.id,
@@ -145,10 +141,6 @@ impl Migration {
                     was_public: !seen.private,
                 };
                 self.note_progress(seen, &progress).await?;
-                // It may have been set aside, and a token that came meanwhile was not tried on it.
-                if is_new {
-                    self.try_tokens_on_copy(seen, tried).await?;
-                }
                 progress
             }
         };
@@ -161,7 +153,7 @@ impl Migration {
                 break;
             }
             let before = last.commits;
-            last = self.pass(Import::new(self, seen, Occasion::CatchUp), seen, tried).await?;
+            last = self.pass(Import::new(self, seen, Occasion::CatchUp), seen).await?;
             if last.commits >= before {
                 break;
             }
@@ -170,7 +162,7 @@ impl Migration {
     }
 
     /// Imports all that the legacy refs reach now.
-    async fn pass(&self, import: Import<'_>, seen: &Repository, tried: &mut Tried) -> Result<Pass> {
+    async fn pass(&self, import: Import<'_>, seen: &Repository) -> Result<Pass> {
         fault::gate("worker-before-listing").await;
         let listing = self.list_refs(seen).await?;
         let imported = import.history(&listing.refs).await?;
@@ -182,8 +174,6 @@ impl Migration {
                 Ok(()) | Err(Error::Blocked(_)) => {}
                 Err(error) => return Err(error),
             }
-            self.announce_first_refs(seen).await?;
-            self.try_tokens_on_copy(seen, tried).await?;
         }
         fault::gate("worker-before-refs").await;
         self.write_refs(seen, &listing, imported.heads).await?;

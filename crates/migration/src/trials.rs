@@ -8,16 +8,13 @@
 //!
 //! A token's gain is recorded before the catalog is read for it (`late_trials.rs`), and a worker reads the
 //! records again under its seal. So whenever it comes, one of the two tries the token on that repository.
-//!
-//! The same goes for a copy, since the hub cannot be asked at a salvage. Before the copy gets its first
-//! refs, the worker marks it for later tokens to find, and then tries the earlier ones.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_accounts::{Access, Extent, REVOCATION_DELAY, Shown, Token, TokenId};
-use tessera_catalog::{Repository, RepositoryName};
+use tessera_catalog::RepositoryName;
 use tessera_legacy::{Credential, Error as LegacyError, Identity, Role};
 use tessera_runtime::{ErrorKind, patiently};
 use tokio::time::{sleep, timeout};
@@ -58,10 +55,6 @@ impl Trial {
 enum Occasion {
     /// What is not shown now is withheld.
     Switch,
-    /// The same, but a record that is full holds nothing up.
-    Copy,
-    /// As for a copy, but a token that cannot be tried again keeps what it has shown.
-    Rehearsal,
     /// What was shown earlier stands unless the hub contradicts it.
     Verify,
 }
@@ -74,15 +67,6 @@ impl Migration {
         self.try_each(entries, name, Occasion::Verify, &mut Tried::new()).await
     }
 
-    /// The same on a copy that waits for its switch, where what is not shown now is withheld.
-    pub(crate) async fn try_tokens_before_switch(
-        &self,
-        name: &RepositoryName,
-    ) -> Result<Option<Obstacle>> {
-        let entries = self.kept_tokens.of(name.owner()).await?;
-        self.try_each(entries, name, Occasion::Rehearsal, &mut Tried::new()).await
-    }
-
     /// The same before a switch, for the tokens that `tried` does not cover. They are added to it.
     pub(crate) async fn try_other_tokens(
         &self,
@@ -91,50 +75,6 @@ impl Migration {
     ) -> Result<Option<Obstacle>> {
         let entries = self.other_tokens(name.owner(), tried).await?;
         self.try_each(entries, name, Occasion::Switch, tried).await
-    }
-
-    /// Tries the tokens that `tried` does not cover on a copy, which may be salvaged before it can switch.
-    /// A trial that fails holds nothing up, and leaves its token untried there.
-    pub(crate) async fn try_tokens_on_copy(
-        &self,
-        copy: &Repository,
-        tried: &mut Tried,
-    ) -> Result<()> {
-        let (name, excuses) = (&copy.name, self.excuses(copy.id).await?);
-        let entries = self.other_tokens(name.owner(), tried).await?;
-        let trials = stream::iter(entries).map(|it| async move {
-            let mut token = self.accounts.token(it.token.id).await?;
-            if self.try_token(&it, &mut token, name, Occasion::Copy).await.is_err() {
-                self.leave_untried_on_copy(it.token.id, name).await?;
-            }
-            Result::<_>::Ok((it.token.id, token.map_or(0, |it| it.gains())))
-        });
-        let ended: Tried = trials.buffer_unordered(TOKENS_AT_ONCE).boxed().try_collect().await?;
-        tried.extend(ended);
-        self.end_excuses(copy.id, &excuses).await
-    }
-
-    /// Leaves a token no rights in a copy, should that be salvaged before a trial succeeds.
-    pub(crate) async fn leave_untried_on_copy(
-        &self,
-        id: TokenId,
-        name: &RepositoryName,
-    ) -> Result<()> {
-        let Some(token) = self.accounts.token(id).await? else { return Ok(()) };
-        self.leave_untried(&token, name, None, Occasion::Copy).await
-    }
-
-    /// To be called when a copy returns from being set aside, where no token was tried on it. That is a
-    /// worker's job, but none runs during a pause. Nobody waits for this.
-    pub(crate) fn try_tokens_if_paused(&self, copy: &Repository) {
-        let (migration, copy) = (self.clone(), copy.clone());
-        tokio::spawn(async move {
-            if migration.current_control().await.is_ok_and(|control| control.paused)
-                && let Err(error) = migration.try_tokens_on_copy(&copy, &mut Tried::new()).await
-            {
-                tracing::warn!(%error, repository = %copy.name, "its tokens will be tried after the pause");
-            }
-        });
     }
 
     /// Those of an owner's tokens that are not in `tried`, or have gained rights since.
@@ -182,7 +122,7 @@ impl Migration {
             return Ok(None);
         }
         let Some(secret) = self.accounts.recall(&entry.token) else {
-            if let Some(token) = token.as_ref().filter(|_| occasion != Occasion::Rehearsal) {
+            if let Some(token) = token {
                 let shown = self.refusals.last_admitted(id, name).await?;
                 self.withhold_beyond(shown, token, name, occasion).await?;
             }
@@ -247,26 +187,12 @@ impl Migration {
         if occasion == Occasion::Verify || shown >= token.access_after_switch(name.owner()) {
             return Ok(());
         }
-        self.leave_untried(token, name, shown, occasion).await?;
+        if !self.accounts.leave_untried(token, &name.to_string(), shown).await? {
+            return Err(Error::TokenUntried(token.id()));
+        }
         // Until then, a gateway may go by the earlier record.
         sleep(REVOCATION_DELAY).await;
         Ok(())
-    }
-
-    async fn leave_untried(
-        &self,
-        token: &Token,
-        name: &RepositoryName,
-        shown: Option<Access>,
-        occasion: Occasion,
-    ) -> Result<()> {
-        if self.accounts.leave_untried(token, &name.to_string(), shown).await? {
-            return Ok(());
-        }
-        if !matches!(occasion, Occasion::Copy | Occasion::Rehearsal) {
-            return Err(Error::TokenUntried(token.id()));
-        }
-        Ok(self.accounts.leave_copies_untried(token, name.owner(), shown).await?)
     }
 
     /// All that can be tried in a repository whose large files are closed to everybody.

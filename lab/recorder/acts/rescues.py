@@ -1,8 +1,11 @@
 """The legacy hub loses some repositories, and has hidden others from the start. The operator salvages and recovers them (P5, P32, P43)."""
+import hashlib
 import json
 import time
 
 from acts.lies import PROXY_PORT, Liar
+
+GRANT = "--grant=" + hashlib.sha256(b"ada").hexdigest()[:16]
 
 
 class Hider(Liar):
@@ -36,14 +39,14 @@ def play(stage):
 
     with stage.meanwhile(stage.sweep):
         for repo, legacy_id in ids.items():
-            stage.must("P32", "migrate", "salvage", f"models/{repo}", legacy_id)
+            stage.must("P32", "migrate", "salvage", f"models/{repo}", legacy_id, GRANT)
         shadowed = {repo: owner.holders[repo] for repo in hidden}
         for repo in hidden:
             write_history(owner, repo)
         hider.lies = {}
         stage.must("P29", "migrate", "verify", expect=None, mentions=["shadowed", '"legacy_can_be_turned_off": false'])
         for repo, identity in shadowed.items():
-            stage.command("migrate", "recover", f"models/{repo}", f"models/{repo}-old")
+            stage.command("migrate", "recover", f"models/{repo}", f"models/{repo}-old", GRANT)
             owner.holders[f"{repo}-old"], owner.names[identity] = identity, f"{repo}-old"
     stage.stop_load()
     stage.verify()

@@ -15,6 +15,7 @@ use tessera_migration::{
 };
 use tessera_runtime::{ErrorKind, Timestamp};
 
+use super::grants::first_grants;
 use crate::{Admin, Error, Repositories, Result};
 
 /// Some repositories. Naming none means all of them.
@@ -126,6 +127,9 @@ pub struct Salvage {
     pub repository: String,
     /// Its `_id` on the legacy hub.
     pub legacy_id: String,
+    /// The legacy tokens that may use it, each written `ID` or `ID:read`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub grants: Vec<String>,
     /// Whether to go on although the copy is incomplete.
     #[serde(default)]
     pub accept_loss: bool,
@@ -142,6 +146,9 @@ pub struct Recover {
     pub repository: String,
     /// A name that is not in use.
     pub new_name: String,
+    /// The legacy tokens that may use it, each written `ID` or `ID:read`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub grants: Vec<String>,
 }
 
 /// A repository that is set aside, and that the operator gives up.
@@ -351,7 +358,9 @@ async fn drop_set_aside(State(admin): State<Admin>, Json(it): Json<Dropped>) -> 
 
 async fn salvage(State(admin): State<Admin>, Json(it): Json<Salvage>) -> Result<Json<Salvaged>> {
     let name = it.repository.parse()?;
-    let salvage = admin.migrating()?.salvage(&name, &it.legacy_id, it.accept_loss, it.hub_is_gone);
+    let grants = first_grants(&admin, &name, &it.grants).await?;
+    let salvage =
+        admin.migrating()?.salvage(&name, &it.legacy_id, grants, it.accept_loss, it.hub_is_gone);
     Ok(Json(salvage.await?))
 }
 
@@ -362,10 +371,11 @@ async fn recover(
 ) -> Result<Json<()>> {
     let (migration, new_name) = (admin.migrating()?, it.new_name.parse()?);
     let theirs = migration.find_shadowed(&it.repository.parse()?).await?;
+    let grants = first_grants(&admin, &new_name, &it.grants).await?;
     let operator = super::guard::operator(&admin, &headers).await?;
     let private = theirs.private || theirs.gated;
     let new = admin.hub.create_repository(&operator, &new_name, Some(private)).await?;
-    Ok(Json(migration.recover_into(&theirs, &new).await?))
+    Ok(Json(migration.recover_into(&theirs, &new, &grants).await?))
 }
 
 async fn begin_verification(

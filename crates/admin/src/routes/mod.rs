@@ -9,6 +9,7 @@ pub mod status;
 pub mod tokens;
 
 mod estate;
+pub mod grants;
 pub(crate) mod guard;
 mod metrics;
 mod requests;
@@ -35,6 +36,7 @@ impl Admin {
             .merge(sharing::routes())
             .merge(status::routes())
             .merge(tokens::routes())
+            .merge(grants::routes())
             .route_layer(middleware::from_fn_with_state(self.clone(), guard::operators_only));
 
         api.merge(metrics::routes())

@@ -98,15 +98,6 @@ impl Migration {
         Ok(())
     }
 
-    /// Marks a copy that is about to get its first refs. A token that comes later is tried on it.
-    pub(crate) async fn announce_first_refs(&self, seen: &Repository) -> Result<()> {
-        let mut transaction = Transaction::new(seen.id.partition());
-        transaction.require(&self.catalog.name_key(&seen.name), Some(seen.version));
-        transaction.put(&seen.id.key(), &RefsWritten::default());
-        let is_committed = self.metadata.commit(transaction).await?.is_committed();
-        is_committed.then_some(()).ok_or(Error::Overtaken)
-    }
-
     pub(crate) async fn imported_ref(
         &self,
         repository: RepositoryId,

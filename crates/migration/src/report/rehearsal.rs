@@ -15,7 +15,7 @@ impl Migration {
         ours: &Repository,
         is_private: bool,
     ) -> Result<Vec<Obstacle>> {
-        let mut obstacles = Vec::from_iter(self.try_tokens_before_switch(&ours.name).await?);
+        let mut obstacles = Vec::from_iter(self.try_tokens(&ours.name).await?);
         obstacles.extend(self.exceptions.of(&ours.name).await?.obstacle(is_private));
         Ok(obstacles)
     }

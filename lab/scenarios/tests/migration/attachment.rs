@@ -6,6 +6,7 @@ use lab_driver::{Client, Edit, Protocol};
 use lab_scenarios::eventually;
 
 use crate::denials::collect;
+use crate::grants::GRANT_ADA;
 use crate::rights::{ensure_readable, secret};
 use crate::salvage::legacy_id;
 use crate::world::{
@@ -210,7 +211,7 @@ async fn a_hub_is_not_detached_while_a_copy_is_set_aside() -> Result<()> {
         Ok(format!("{:#}", refusal.context("it was detached")?).contains("is set aside"))
     })
     .await?;
-    world.migrate(&["salvage", ID, &id]).await?;
+    world.migrate(&["salvage", ID, &id, GRANT_ADA]).await?;
     world.migrate(&["detach", "--unverified"]).await?;
     restart_with(&mut world.gateway, None).await?;
     ensure_file(&model, "main", WEIGHTS, &weights(0)).await
@@ -231,7 +232,7 @@ async fn copies_are_salvaged_and_dropped_without_a_hub_that_is_gone() -> Result<
     world.legacy.process.kill();
 
     ensure!(world.migrate(&["salvage", ID, &id]).await.is_err(), "silence was enough");
-    world.migrate(&["salvage", ID, &id, "--hub-is-gone"]).await?;
+    world.migrate(&["salvage", ID, &id, "--hub-is-gone", GRANT_ADA]).await?;
     ensure_readable(&model).await?;
     let detach = || world.migrate(&["detach", "--unverified"]);
     ensure_refused(detach().await, &[&format!("models/ada/unwanted {unwanted_id}")])?;

@@ -6,6 +6,7 @@ use lab_driver::Edit;
 use lab_legacy_hub::{GitBackedHub, Quirks};
 use lab_scenarios::eventually;
 
+use crate::grants::GRANT_ADA;
 use crate::real_hub::{ID, Site};
 use crate::world::{ensure_file, ensure_refused, status, texts};
 
@@ -79,11 +80,11 @@ async fn a_copy_that_is_salvaged_or_recovered_keeps_its_default_branch() -> Resu
     site.migrate(&["wait", "--timeout=3m"]).await?;
 
     let lies = [Lie::no_repository(ID), Lie::unlisted(ID)].map(|it| liar.tell(it));
-    site.migrate(&["salvage", ID, &legacy_id]).await?;
+    site.migrate(&["salvage", ID, &legacy_id, GRANT_ADA]).await?;
     drop(lies);
     site.migrate(&["start"]).await?;
     site.migrate(&["wait", "--timeout=3m"]).await?;
-    site.migrate(&["recover", ID, "ada/found"]).await?;
+    site.migrate(&["recover", ID, "ada/found", GRANT_ADA]).await?;
     for id in ["ada/found", ID] {
         ensure!(site.ada.get(&format!("/api/models/{id}")).await?["sha"] == head, "{id}");
     }
@@ -101,7 +102,7 @@ async fn a_recovered_repository_gains_no_main() -> Result<()> {
     git.commit("master").text("a", "on master").make()?;
     git.set_default_branch("master")?;
 
-    site.migrate(&["recover", "ada/hidden", "ada/found"]).await?;
+    site.migrate(&["recover", "ada/hidden", "ada/found", GRANT_ADA]).await?;
     let found = site.ada.model("ada/found");
     ensure!(texts(&found.refs().await?["branches"], "name") == ["master"]);
     ensure_file(&found, "HEAD", "a", b"on master").await
@@ -118,7 +119,7 @@ async fn a_copy_that_the_hub_loses_just_before_its_switch_keeps_its_default_bran
     site.migrate(&["start"]).await?;
     sealing.reached().await?;
     site.model.at(&site.hub.url).delete().await?;
-    site.migrate(&["salvage", ID, &legacy_id]).await?;
+    site.migrate(&["salvage", ID, &legacy_id, GRANT_ADA]).await?;
     ensure!(site.ada.get(&format!("/api/models/{ID}")).await?["sha"] == head);
     Ok(())
 }

@@ -11,6 +11,7 @@ mod default_branch;
 mod denials;
 mod exhaustion;
 mod first_release;
+mod grants;
 mod healthy;
 mod identity;
 mod ignored;

@@ -4,11 +4,9 @@ use anyhow::{Context, Result, ensure};
 use lab_cluster::{ADMIN_TOKEN, Liar, Lie, Lying};
 use lab_driver::{Client, Protocol, Repository};
 use lab_scenarios::eventually;
-use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tessera_metadata::{Key, Record};
 
-use crate::kept_tokens::metadata_of;
+use crate::grants::grant;
 use crate::rights::{
     SHORT_MEMORY, ensure_closed, ensure_readable, import, is_refused, secret, through,
 };
@@ -60,6 +58,8 @@ async fn a_salvaged_repository_stays_with_the_hubs_account() -> Result<()> {
     ensure_readable(&through(&world, BOB, "bob/diary")).await?;
     lose_diary(&world).await?;
     salvage_diary(&world, &id).await?;
+    ensure_closed(&through(&world, BOB, "bob/diary")).await?;
+    grant(&world, "bob/diary", BOB).await?;
     ensure_closed(&through(&world, &ours, "bob/diary")).await?;
     ensure_readable(&through(&world, BOB, "bob/diary")).await
 }
@@ -81,14 +81,15 @@ async fn a_holder_who_is_first_seen_after_the_loss_gets_it_only_on_the_operators
         for token in ["hf_first", "hf_second"] {
             ensure_closed(&through(&world, token, "bob/diary")).await?;
         }
-        import(&world, "hf_second bob", &["--same-accounts"]).await?;
+        grant(&world, "bob/diary", "hf_second").await?;
+        ensure_closed(&through(&world, "hf_first", "bob/diary")).await?;
         ensure_readable(&through(&world, "hf_second", "bob/diary")).await?;
     }
     Ok(())
 }
 
 #[tokio::test]
-async fn or_if_the_hub_still_has_an_older_repository_of_theirs() -> Result<()> {
+async fn even_if_the_hub_still_has_an_older_repository_of_theirs() -> Result<()> {
     let (world, liar) = with_bobs_tokens().await?;
     bobs_secret(&world, "bob/older").await?;
     let id = copy_diary(&world).await?;
@@ -102,6 +103,8 @@ async fn or_if_the_hub_still_has_an_older_repository_of_theirs() -> Result<()> {
             listed.for_each(|it| it["createdAt"] = json!("2020-01-01T00:00:00.000Z"));
         },
     ));
+    ensure_closed(&through(&world, "hf_first", "bob/diary")).await?;
+    grant(&world, "bob/diary", "hf_first").await?;
     ensure_readable(&through(&world, "hf_first", "bob/diary")).await
 }
 
@@ -130,7 +133,8 @@ async fn show(world: &World, token: &str) -> Result<()> {
 }
 
 #[tokio::test]
-async fn an_owner_whose_token_comes_between_the_loss_and_the_salvage_is_let_in() -> Result<()> {
+async fn an_owner_whose_token_comes_between_the_loss_and_the_salvage_needs_a_grant_too()
+-> Result<()> {
     for has_ids in [false, true] {
         let (world, liar) = with_bobs_tokens().await?;
         // Either an id or an older repository shows that he is the same Bob.
@@ -147,6 +151,8 @@ async fn an_owner_whose_token_comes_between_the_loss_and_the_salvage_is_let_in()
         show(&world, "hf_first").await?;
         world.migrate(&["salvage", "bob/diary", &id]).await?;
         let model = through(&world, "hf_first", "bob/diary");
+        ensure_closed(&model).await?;
+        grant(&world, "bob/diary", "hf_first").await?;
         write_note(&model, "mine").await?;
         ensure_readable(&model).await?;
     }
@@ -182,29 +188,6 @@ async fn a_salvage_keeps_the_id_of_an_organisation_whose_members_have_all_left()
 }
 
 #[tokio::test]
-async fn an_id_that_an_earlier_release_recorded_is_not_taken_for_older_than_a_loss() -> Result<()> {
-    #[derive(Serialize, Deserialize)]
-    struct UndatedHolder(String);
-
-    impl Record for UndatedHolder {
-        const TABLE: &'static str = "name-holder";
-    }
-
-    let (world, liar) = with_bobs_tokens().await?;
-    let _ids = with_id(&liar, "second");
-    let id = copy_diary(&world).await?;
-    lose_diary(&world).await?;
-    show(&world, "hf_first").await?;
-    let metadata = metadata_of(&world).await?;
-    let key = Key::<UndatedHolder>::new(metadata.partition_of(b"bob")).with("bob");
-    let recorded = metadata.get(&key).await?.context("no id was recorded")?;
-    metadata.put(&key, &recorded.value).await?;
-    world.migrate(&["salvage", "bob/diary", &id]).await?;
-    show(&world, "hf_first").await?;
-    ensure_closed(&through(&world, "hf_first", "bob/diary")).await
-}
-
-#[tokio::test]
 async fn a_repository_of_the_same_date_is_not_an_older_one() -> Result<()> {
     // The catalog has one of them first, whatever its order is.
     for (lost, kept) in [("bob/one", "bob/two"), ("bob/two", "bob/one")] {
@@ -220,8 +203,8 @@ async fn a_repository_of_the_same_date_is_not_an_older_one() -> Result<()> {
         world.migrate(&["salvage", lost, &id]).await?;
         let model = through(&world, "hf_first", lost);
         ensure!(is_refused(write_note(&model, "mine").await), "{lost} is not closed");
-        import(&world, "hf_first bob", &["--same-accounts"]).await?;
-        eventually("Bob reads it", async || Ok(ensure_readable(&model).await.is_ok())).await?;
+        grant(&world, lost, "hf_first").await?;
+        ensure_readable(&model).await?;
     }
     Ok(())
 }
@@ -296,8 +279,8 @@ async fn nor_does_one_whose_gateway_dies_just_before_or_after_recording_him() ->
         world.gateway.process.restart().await?;
         let model = through(&world, "hf_first", "bob/diary");
         ensure_closed(&model).await?;
-        import(&world, "hf_first bob", &["--same-accounts"]).await?;
-        eventually("Bob reads it", async || Ok(ensure_readable(&model).await.is_ok())).await?;
+        grant(&world, "bob/diary", "hf_first").await?;
+        ensure_readable(&model).await?;
     }
     Ok(())
 }
@@ -333,7 +316,8 @@ async fn the_id_of_a_token_that_is_imported_after_a_salvage_speaks_for_the_next(
     // This has the hub asked about every token, and waits for the answers.
     world.switch_all().await?;
     world.migrate(&["verify"]).await.ok();
-    ensure_readable(&through(&world, "hf_second", "bob/diary")).await
+    fill(&through(&world, "hf_second", "bob/new")).await?;
+    ensure_closed(&through(&world, "hf_second", "bob/diary")).await
 }
 
 #[tokio::test]
@@ -348,6 +332,8 @@ async fn a_recovered_repository_stays_with_the_hubs_account() -> Result<()> {
     through(&world, &ours, "bob/diary").create(true).await?;
     drop(lies);
     world.migrate(&["recover", "bob/diary", "bob/old"]).await?;
+    ensure_closed(&through(&world, BOB, "bob/old")).await?;
+    grant(&world, "bob/old", BOB).await?;
     ensure_closed(&through(&world, &ours, "bob/old")).await?;
     ensure_readable(&through(&world, BOB, "bob/old")).await
 }

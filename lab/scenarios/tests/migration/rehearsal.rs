@@ -70,7 +70,7 @@ async fn it_names_a_default_branch_that_is_in_doubt() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_limit_that_the_copys_worker_did_not_find_outlasts_a_salvage() -> Result<()> {
+async fn it_names_a_limit_which_also_outlasts_a_salvage() -> Result<()> {
     let (mut world, liar) = with_three().await?;
     ensure_readable(&through(&world, CAT, "lab/a")).await?;
     copy_all(&world).await?;
@@ -121,22 +121,4 @@ async fn a_stale_description_does_not_change_a_copys_default_branch() -> Result<
     stale.end();
     lose_and_salvage(&world, ID).await?;
     ensure_file(&model, "HEAD", "a", b"new").await
-}
-
-#[tokio::test]
-async fn a_new_operator_token_does_not_take_back_a_trial_that_has_succeeded() -> Result<()> {
-    let (mut world, liar) = with_three().await?;
-    for number in 0..40 {
-        world.direct(&format!("lab/r{number}")).create(true).await?;
-    }
-    ensure_readable(&through(&world, CAT, "lab/a")).await?;
-    copy_all(&world).await?;
-    let _renewed = liar.tell(Lie::demoted("hf_renewed", LEGACY_TOKEN));
-    for node in [&mut world.gateway, &mut world.worker] {
-        node.process.launch.environment.push(("TESSERA_LEGACY_TOKEN".into(), "hf_renewed".into()));
-        node.process.restart().await?;
-    }
-    let _may_name_a_token = world.migrate(&["verify"]).await;
-    lose_and_salvage(&world, "lab/r22").await?;
-    Ok(write_note(&through(&world, CAT, "lab/r22"), "mine").await.map(drop)?)
 }

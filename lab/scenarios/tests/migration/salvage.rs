@@ -7,6 +7,7 @@ use lab_legacy_hub::Quirks;
 use lab_scenarios::files::{MIB, noise};
 use lab_scenarios::{eventually, overtake};
 
+use crate::grants::GRANT_ADA;
 use crate::real_hub::Site;
 use crate::world::{
     NOTE, Setup, WEIGHTS, World, ensure_file, ensure_refused, first_large_file, status, weights,
@@ -32,7 +33,7 @@ async fn a_whole_copy_is_served_again_and_the_migration_ends() -> Result<()> {
     world.direct(ID).delete().await?;
     world.migrate(&["start", "--repository", ID]).await?;
     world.blocked_by("denied").await?;
-    world.migrate(&["salvage", ID, &id]).await?;
+    world.migrate(&["salvage", ID, &id, GRANT_ADA]).await?;
     write_note(&model, "second").await?;
     world.switch_all().await?;
     world.turn_off().await?;
@@ -58,7 +59,7 @@ async fn a_copy_that_lacks_a_file_and_a_commit_is_served_only_if_the_loss_is_acc
     world.direct(ID).delete().await?;
 
     ensure_refused(world.migrate(&["salvage", ID, &id]).await, &["1 acknowledged commits"])?;
-    world.migrate(&["salvage", ID, &id, "--accept-loss"]).await?;
+    world.migrate(&["salvage", ID, &id, "--accept-loss", GRANT_ADA]).await?;
     copying.open();
     world.wait().await?;
     ensure!(model.resolve("main", "large.bin").await.is_err());
@@ -77,7 +78,7 @@ async fn a_copy_with_no_history_keeps_what_was_uploaded_through_a_gateway() -> R
     world.restart_hub_empty().await?;
 
     ensure_refused(world.migrate(&["salvage", ID, &id]).await, &["its whole history"])?;
-    world.migrate(&["salvage", ID, &id, "--accept-loss"]).await?;
+    world.migrate(&["salvage", ID, &id, "--accept-loss", GRANT_ADA]).await?;
     model.commit("main", &[lab_driver::Edit::Large(WEIGHTS, &pushed.pointer)]).await?;
     ensure_file(&model, "main", WEIGHTS, &weights(1)).await
 }
@@ -98,7 +99,9 @@ async fn a_copy_that_lacks_an_acknowledged_change_of_a_ref_is_not_called_whole()
     world.direct(ID).delete().await?;
 
     ensure_refused(world.migrate(&["salvage", ID, &id]).await, &["3 branches or tags"])?;
-    ensure!(world.migrate(&["salvage", ID, &id, "--accept-loss"]).await?["stale_refs"] == 3);
+    ensure!(
+        world.migrate(&["salvage", ID, &id, "--accept-loss", GRANT_ADA]).await?["stale_refs"] == 3
+    );
     Ok(())
 }
 
@@ -159,7 +162,7 @@ async fn nor_is_one_that_lacks_a_branch_which_was_made_again_under_its_new_name(
 async fn a_copy_is_whole_if_nothing_was_written_to_its_new_name() -> Result<()> {
     let (site, new, id) = renamed_after_its_copy().await?;
     new.at(&site.hub.url).delete().await?;
-    site.migrate(&["salvage", ID, &id]).await?;
+    site.migrate(&["salvage", ID, &id, GRANT_ADA]).await?;
     ensure_file(&site.model, "main", NOTE, b"first").await
 }
 
@@ -193,7 +196,7 @@ async fn a_salvage_that_the_hubs_return_overtakes_gives_up_no_file() -> Result<(
         drop(lies);
         eventually("it has returned", async || Ok(model.info("main").await.is_ok())).await
     };
-    let salvage = ["salvage", ID, &id, "--accept-loss"];
+    let salvage = ["salvage", ID, &id, "--accept-loss", GRANT_ADA];
     ensure!(overtake(naming, world.migrate(&salvage), returning).await?.0.is_err());
     copying.open();
     world.switch_all().await?;
@@ -247,7 +250,7 @@ async fn ensure_stays_purged(steps: &[&str]) -> Result<()> {
             "purge" => model.purge(&first_large_file(&model).await?).await?,
             "salvage" => {
                 let _lies = [Lie::no_repository(ID), Lie::unlisted(ID)].map(|it| liar.tell(it));
-                world.migrate(&["salvage", ID, &id]).await?;
+                world.migrate(&["salvage", ID, &id, GRANT_ADA]).await?;
             }
             _ => {
                 model.delete().await?;
@@ -257,7 +260,7 @@ async fn ensure_stays_purged(steps: &[&str]) -> Result<()> {
     }
 
     world.switch_all().await?;
-    world.migrate(&["recover", ID, "ada/found"]).await?;
+    world.migrate(&["recover", ID, "ada/found", GRANT_ADA]).await?;
     world.turn_off().await?;
     let found = world.model("ada/found");
     ensure!(status(found.resolve("main", WEIGHTS).await) == 404, "the purged file is back");

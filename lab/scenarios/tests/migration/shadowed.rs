@@ -7,6 +7,7 @@ use lab_scenarios::overtake;
 use tessera_metadata::{Key, Metadata, SqliteEngine};
 use tessera_store::Retired;
 
+use crate::grants::GRANT_ADA;
 use crate::world::{
     BOB, NOTE, Setup, WEIGHTS, World, ensure_file, ensure_head, ensure_refused, weights, write_note,
 };
@@ -35,7 +36,7 @@ async fn a_shadowed_repository_fails_verify_by_name_until_it_is_recovered() -> R
 
     ensure_refused(world.migrate(&["recover", "lab/other", RECOVERED]).await, &["hides no"])?;
     ensure_refused(world.migrate(&["recover", ID, "lab/other"]).await, &["exists"])?;
-    world.migrate(&["recover", ID, RECOVERED]).await?;
+    world.migrate(&["recover", ID, RECOVERED, GRANT_ADA]).await?;
     ensure!(world.turn_off().await?.is_empty());
     world.gateway.operator.run(&["gc", "run", "--grace=0s"]).await?;
     world.gateway.operator.run(&["check", "--read-data"]).await?;
@@ -64,7 +65,7 @@ async fn one_stale_list_of_refs_leaves_no_recovered_branch_behind() -> Result<()
     world.model(ID).create(false).await?;
     drop(hidden);
     let stale = liar.tell(stale);
-    world.migrate(&["recover", ID, RECOVERED]).await?;
+    world.migrate(&["recover", ID, RECOVERED, GRANT_ADA]).await?;
     world.turn_off().await?;
     ensure!(stale.times() == 1);
     ensure_head(&world.model(RECOVERED), &newer, "newer").await
@@ -112,7 +113,7 @@ async fn a_new_repository_that_is_deleted_before_it_is_filled_is_no_recovery() -
     world.model(ID).create(false).await?;
     drop(lies);
 
-    let (recover, recovered) = (["recover", ID, RECOVERED], world.model(RECOVERED));
+    let (recover, recovered) = (["recover", ID, RECOVERED, GRANT_ADA], world.model(RECOVERED));
     let listing = world.worker.gates.close("worker-before-enrolling")?;
     let deletion = async { Ok(recovered.delete().await?) };
     ensure_refused(overtake(listing, world.migrate(&recover), deletion).await?.0, &["shadowed: "])?;
@@ -132,7 +133,7 @@ async fn a_recovered_repository_that_a_backup_lacks_is_not_taken_for_deleted() -
     world.switch_all().await?;
     world.model(ID).create(false).await?;
     drop(lies);
-    world.migrate(&["recover", ID, RECOVERED]).await?;
+    world.migrate(&["recover", ID, RECOVERED, GRANT_ADA]).await?;
 
     // This leaves what a backup has if it copied that partition before the repository was made.
     world.model(RECOVERED).delete().await?;

@@ -11,10 +11,11 @@ use lab_scenarios::eventually;
 use tokio::time::timeout;
 
 use crate::attachment::restart_with;
+use crate::grants::{GRANT_ADA, grant, show};
 use crate::rights::{ensure_closed, ensure_readable, import, is_refused, secret, through};
 use crate::salvage::legacy_id;
 use crate::withdrawn::CAT;
-use crate::world::{Setup, WEIGHTS, World, status, write_note};
+use crate::world::{ADA, Setup, WEIGHTS, World, status, write_note};
 
 /// A world with three private repositories of `lab`, in which no gateway has seen Cat's token.
 pub(crate) async fn with_three() -> Result<(World, Liar)> {
@@ -232,15 +233,11 @@ pub(crate) async fn copy_all(world: &World) -> Result<()> {
     world.wait().await.map(drop)
 }
 
-async fn until_cats_limit_is_known(world: &World) -> Result<()> {
-    let tokens = || world.gateway.operator.run(&["token", "list"]);
-    eventually("Cat's limit is known", async || Ok(tokens().await?.contains("unknown"))).await
-}
-
 pub(crate) async fn lose_and_salvage(world: &World, name: &str) -> Result<()> {
     let id = legacy_id(&world.direct(name)).await?;
     world.direct(name).delete().await?;
-    world.migrate(&["salvage", name, &id]).await.map(drop)
+    show(world, ADA).await?;
+    world.migrate(&["salvage", name, &id, GRANT_ADA]).await.map(drop)
 }
 
 #[tokio::test]
@@ -254,7 +251,6 @@ async fn a_limit_outlasts_a_salvage_whether_the_token_or_the_copy_came_first() -
         }
         ensure_readable(&through(&world, CAT, "lab/a")).await?;
         copy_all(&world).await?;
-        until_cats_limit_is_known(&world).await?;
         lose_and_salvage(&world, "lab/c").await?;
         ensure_cat_does_not_write(&world).await?;
     }
@@ -303,7 +299,6 @@ async fn a_limit_outlasts_the_salvage_of_a_copy_whose_worker_died_just_after_its
     world.migrate(&["start", "--repository", "lab/d"]).await?;
     writing.reached().await?;
     write_note(&through(&world, CAT, "lab/a"), "mine").await.ok();
-    until_cats_limit_is_known(&world).await?;
     writing.open();
     written.reached().await?;
     world.worker.process.kill();
@@ -314,7 +309,7 @@ async fn a_limit_outlasts_the_salvage_of_a_copy_whose_worker_died_just_after_its
 }
 
 #[tokio::test]
-async fn a_token_is_tried_on_a_copy_that_returns_during_a_pause() -> Result<()> {
+async fn a_limit_outlasts_the_salvage_of_a_copy_that_returned_during_a_pause() -> Result<()> {
     let (world, liar) = with_three().await?;
     copy_all(&world).await?;
     world.migrate(&["pause"]).await?;
@@ -327,7 +322,6 @@ async fn a_token_is_tried_on_a_copy_that_returns_during_a_pause() -> Result<()> 
     ensure!(world.migrate(&["set-aside"]).await?.to_string().contains("lab/c"));
     drop(lies);
     ensure_readable(&world.model("lab/c")).await?;
-    until_cats_limit_is_known(&world).await?;
     lose_and_salvage(&world, "lab/c").await?;
     ensure_cat_does_not_write(&world).await
 }
@@ -358,24 +352,13 @@ async fn a_token_that_misses_its_trial_on_a_copy_that_returns_gains_nothing_by_a
     world.migrate(&["pause"]).await?;
     lose_and_salvage(&world, "lab/c").await?;
     let model = through(&world, CAT, "lab/c");
-    ensure!(status(write_note(&model, "mine").await) == 503, "Cat may write");
-    write_note(&world.model("lab/c"), "Ada may").await?;
-    import(&world, "hf_cat cat lab", &["--only=models/lab/c"]).await?;
-    eventually("Cat may write", async || Ok(write_note(&model, "mine").await.is_ok())).await
+    ensure_cat_does_not_write(&world).await?;
+    grant(&world, "lab/c", CAT).await?;
+    Ok(write_note(&model, "mine").await.map(drop)?)
 }
 
 #[tokio::test]
-async fn and_loses_nothing_if_a_worker_makes_up_for_it() -> Result<()> {
-    let (world, liar) = with_three().await?;
-    copy_all(&world).await?;
-    show_cat_during_a_denial(&world, &liar).await?;
-    copy_all(&world).await?;
-    lose_and_salvage(&world, "lab/c").await?;
-    Ok(write_note(&through(&world, CAT, "lab/c"), "mine").await.map(drop)?)
-}
-
-#[tokio::test]
-async fn a_trial_of_a_copy_that_shows_nothing_gives_no_right_after_its_salvage() -> Result<()> {
+async fn a_copy_that_was_closed_to_everybody_needs_a_grant_after_its_salvage() -> Result<()> {
     let (mut world, liar) = with_three().await?;
     ensure_readable(&through(&world, CAT, "lab/a")).await?;
     world.direct("lab/d").create(true).await?;
@@ -385,9 +368,9 @@ async fn a_trial_of_a_copy_that_shows_nothing_gives_no_right_after_its_salvage()
     // A node that has just started repeats the token's trials at once.
     world.gateway.process.restart().await?;
     let model = through(&world, CAT, "lab/d");
-    ensure!(status(write_note(&model, "mine").await) == 503);
-    import(&world, "hf_cat cat lab", &["--only=models/lab/d"]).await?;
-    eventually("Cat may write", async || Ok(write_note(&model, "mine").await.is_ok())).await
+    ensure!(is_refused(write_note(&model, "mine").await), "Cat may write");
+    grant(&world, "lab/d", CAT).await?;
+    Ok(write_note(&model, "mine").await.map(drop)?)
 }
 
 /// Copies more repositories than a token's record can name, in none of which anybody may write.
@@ -402,21 +385,6 @@ async fn copy_closed(world: &World, liar: &Liar) -> Result<Lying> {
 }
 
 #[tokio::test]
-async fn a_trial_of_a_copy_counts_although_the_tokens_record_is_full() -> Result<()> {
-    let (world, liar) = with_three().await?;
-    ensure_readable(&world.model("lab/a")).await?;
-    let _closed = copy_closed(&world, &liar).await?;
-    world.direct("lab/closed-last").create(true).await?;
-    copy_all(&world).await?;
-    lose_and_salvage(&world, "lab/closed-last").await?;
-    let model = world.model("lab/closed-last");
-    ensure!(status(write_note(&model, "mine").await) == 503, "Ada may write");
-    model.refs().await?;
-    import(&world, "hf_ada ada lab", &["--only=models/lab/closed-last"]).await?;
-    eventually("Ada may write", async || Ok(write_note(&model, "mine").await.is_ok())).await
-}
-
-#[tokio::test]
 async fn a_late_tokens_trials_end_although_it_cannot_name_every_closed_copy() -> Result<()> {
     let (world, liar) = with_three().await?;
     world.migrate(&["start", "--repository", "lab/a"]).await?;
@@ -426,7 +394,7 @@ async fn a_late_tokens_trials_end_although_it_cannot_name_every_closed_copy() ->
     eventually("Cat may create", async || Ok(model.create(true).await.is_ok())).await?;
     lose_and_salvage(&world, "lab/closed0").await?;
     let outcome = write_note(&through(&world, CAT, "lab/closed0"), "mine").await;
-    ensure!(status(outcome) == 503, "Cat may write");
+    ensure!(is_refused(outcome), "Cat may write");
     Ok(write_note(&through(&world, CAT, "lab/a"), "mine").await.map(drop)?)
 }
 
@@ -438,7 +406,7 @@ async fn a_limit_outlasts_a_recovery() -> Result<()> {
     world.switch_all().await?;
     world.model("lab/d").create(true).await?;
     secret(&world, "lab/d").await?;
-    world.migrate(&["recover", "lab/d", "lab/old"]).await?;
+    world.migrate(&["recover", "lab/d", "lab/old", GRANT_ADA]).await?;
     ensure!(
         is_refused(write_note(&through(&world, CAT, "lab/old"), "mine").await),
         "Cat may write"
@@ -446,17 +414,12 @@ async fn a_limit_outlasts_a_recovery() -> Result<()> {
     Ok(write_note(&world.model("lab/old"), "Ada may").await.map(drop)?)
 }
 
-/// A known issue, and expected to fail: `journal/bugs/token_after_loss_is_untried.md`.
 #[tokio::test]
-#[should_panic = "Cat may write"]
-async fn a_limit_outlasts_a_loss_that_comes_before_its_token_is_seen() {
-    let may_write = async {
-        let (world, liar) = with_three().await?;
-        let _limit = limit_cat(&liar);
-        copy_all(&world).await?;
-        lose_and_salvage(&world, "lab/c").await?;
-        import(&world, "hf_cat cat lab", &["--same-accounts"]).await?;
-        anyhow::Ok(write_note(&through(&world, CAT, "lab/c"), "mine").await.is_ok())
-    };
-    assert!(!may_write.await.unwrap(), "Cat may write");
+async fn a_limit_outlasts_a_loss_that_comes_before_its_token_is_seen() -> Result<()> {
+    let (world, liar) = with_three().await?;
+    let _limit = limit_cat(&liar);
+    copy_all(&world).await?;
+    lose_and_salvage(&world, "lab/c").await?;
+    import(&world, "hf_cat cat lab", &["--same-accounts"]).await?;
+    ensure_cat_does_not_write(&world).await
 }

@@ -188,6 +188,7 @@ async fn every_route_needs_the_token_and_answers_as_specified() -> Result<()> {
                 json!({"repository": name, "legacy_id": "none"})
             }
             "/api/migration/recover" => json!({"repository": name, "new_name": "ada/recovered"}),
+            "/api/migration/grants/{name}" => json!({"grants": []}),
             _ => json!({}),
         };
         for (method, operation) in members(operations).iter().filter(|each| each.0 != "parameters")
@@ -202,7 +203,10 @@ async fn every_route_needs_the_token_and_answers_as_specified() -> Result<()> {
             let response = request().bearer_auth(ADMIN_TOKEN).send().await?;
             if matches!(
                 &**path,
-                "/api/migration/drop" | "/api/migration/salvage" | "/api/migration/recover"
+                "/api/migration/drop"
+                    | "/api/migration/salvage"
+                    | "/api/migration/recover"
+                    | "/api/migration/grants/{name}"
             ) {
                 assert_eq!(response.status(), 404, "nothing is set aside or shadowed");
                 continue;
@@ -238,7 +242,7 @@ async fn the_routes_for_a_repository_that_is_set_aside_answer_as_specified() -> 
 
     let (specification, http) = (specification()?, reqwest::Client::new());
     let call = async |method: &str, path: &str, body: &Value| {
-        let url = format!("{}{path}", node.operator.admin_url);
+        let url = format!("{}{path}", node.operator.admin_url).replace("{name}", "ada/salvage");
         let request = http.request(method.to_uppercase().parse()?, url).bearer_auth(ADMIN_TOKEN);
         let answer: Value = request.json(body).send().await?.error_for_status()?.json().await?;
         let responses = &specification["paths"][path][method]["responses"];
@@ -255,5 +259,10 @@ async fn the_routes_for_a_repository_that_is_set_aside_answer_as_specified() -> 
         call("post", path, body).await?;
     }
     assert_eq!(call("get", "/api/migration/set-aside", &Value::Null).await?, json!([]));
+    let grants = "/api/migration/grants/{name}";
+    Client::new(&node.url).token("hf_ada").get("/api/whoami-v2").await?;
+    let candidates = call("get", grants, &Value::Null).await?;
+    call("post", grants, &json!({"grants": [candidates[0]["id"]]})).await?;
+    assert_eq!(call("get", grants, &Value::Null).await?[0]["granted"], "write");
     Ok(())
 }

@@ -2,6 +2,7 @@
 
 mod describe;
 mod follow;
+mod grants;
 mod tokens;
 
 use std::num::NonZeroU64;
@@ -18,6 +19,7 @@ use tessera_admin::routes::migration::{
 use tessera_migration::{Goal, Plan, Reason, RepositoryStatus, Salvaged, SetAside, Status};
 
 use crate::confirm::{Confirmation, ask};
+use self::grants::Granted;
 use crate::operator::Operator;
 use crate::output::Output;
 use crate::text;
@@ -230,14 +232,17 @@ enum Verb {
     /// Serve our copy of a repository that the legacy hub has lost. This cannot be undone
     ///
     /// The copy gets its name back, as it was last imported, and the legacy hub has no more say over it.
+    /// Legacy tokens get no rights in it unless --grant names them. Those of its owner are listed afterwards.
     #[command(
-        after_help = "Examples:\n  tessera migrate salvage models/lab/llama 65f1c2a4b7e09d3a5c8e1f20"
+        after_help = "Examples:\n  tessera migrate salvage models/lab/llama 65f1c2a4b7e09d3a5c8e1f20 --grant 3f2a9c0b7d1e4a58"
     )]
     Salvage {
         /// models/OWNER/NAME or datasets/OWNER/NAME
         repository: String,
         /// Its id on the legacy hub, as `set-aside` shows it
         legacy_id: String,
+        #[command(flatten)]
+        granted: Granted,
         /// Go on although some commits or files were never copied
         // It saves the part of a lost repository that was copied; there is no gain to measure. It
         // is off because acknowledged writes are then given up. Give it once the hub cannot bring
@@ -254,6 +259,7 @@ enum Verb {
     ///
     /// The repository that was made here keeps its name. This makes a new one, and then runs `verify`
     /// on the shadowed name, which copies it. If that is interrupted, any later `verify` goes on with it.
+    /// Legacy tokens get no rights in it unless --grant names them. Those of its owner are listed afterwards.
     #[command(
         after_help = "Examples:\n  tessera migrate recover models/lab/llama models/lab/llama-old"
     )]
@@ -262,6 +268,21 @@ enum Verb {
         repository: String,
         /// A name that is not in use
         new_name: String,
+        #[command(flatten)]
+        granted: Granted,
+    },
+    /// List or change the legacy tokens that may use a salvaged or recovered repository
+    ///
+    /// A grant gives no more than the token's scope and its user's roles. Tessera's own tokens need none.
+    #[command(
+        after_help = "Examples:\n  tessera migrate grant models/lab/llama\n  tessera migrate grant models/lab/llama 3f2a9c0b7d1e4a58:read"
+    )]
+    Grant {
+        /// models/OWNER/NAME or datasets/OWNER/NAME
+        repository: String,
+        /// A token's id. Add `:read` to let it only read, or `:none` to take its grant back
+        #[arg(value_name = "ID", value_delimiter = ',')]
+        grants: Vec<String>,
     },
     /// Keep old tokens working that no gateway has seen yet
     ///
@@ -425,17 +446,27 @@ pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result
             operator.post::<()>("/api/migration/drop", &dropped).await?;
             output.result(&dropped, "Dropped. The next collections will free its space.");
         }
-        Verb::Salvage { repository, legacy_id, accept_loss, hub_is_gone } => {
-            let request = Salvage { repository, legacy_id, accept_loss, hub_is_gone };
+        Verb::Salvage {
+            repository,
+            legacy_id,
+            granted: Granted { grants },
+            accept_loss,
+            hub_is_gone,
+        } => {
+            let request = Salvage { repository, legacy_id, grants, accept_loss, hub_is_gone };
             let salvaged: Salvaged = operator.post("/api/migration/salvage", &request).await?;
             output.result(&salvaged, format!("Salvaged. It is known to lack {salvaged}."));
+            grants::note_candidates(&operator, &request.repository, output).await;
         }
-        Verb::Recover { repository, new_name } => {
+        Verb::Grant { repository, grants } => {
+            grants::change(&operator, &repository, grants, output).await?
+        }
+        Verb::Recover { repository, new_name, granted: Granted { grants } } => {
             let selected =
                 Selected { accounts: Vec::new(), repositories: vec![repository.clone()] };
-            operator
-                .post::<()>("/api/migration/recover", &Recover { repository, new_name })
-                .await?;
+            let request = Recover { repository, new_name, grants };
+            operator.post::<()>("/api/migration/recover", &request).await?;
+            grants::note_candidates(&operator, &request.new_name, output).await;
             let request = VerifyRequest { selected, ..VerifyRequest::default() };
             follow::verify(&operator, &request, output).await?
         }
