@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quick_cache::sync::Cache;
 use tessera_chunking::Sha256;
-use tessera_runtime::Stopwatch;
+use tessera_runtime::{Stopwatch, Timestamp};
 
 use crate::caller::{Member, Who};
 use crate::heard::Heard;
@@ -21,6 +21,8 @@ const RECENT_TOKENS: usize = 50_000;
 pub(crate) struct Recent {
     /// Each member, with when the reading of it began.
     members: Cache<TokenId, (Arc<Member>, Stopwatch)>,
+    /// The same for tokens of which only that was asked, with when each expires.
+    unended: Cache<TokenId, (Option<Timestamp>, Stopwatch)>,
     /// Counts the changes made through this node, so that a read which overlaps one is not kept.
     changes: AtomicU64,
     pub(crate) heard: Cache<TokenId, Heard>,
@@ -30,6 +32,7 @@ impl Default for Recent {
     fn default() -> Self {
         Self {
             members: Cache::new(RECENT_TOKENS),
+            unended: Cache::new(RECENT_TOKENS),
             changes: AtomicU64::new(0),
             heard: Cache::new(RECENT_TOKENS),
         }
@@ -40,6 +43,7 @@ impl Recent {
     pub(crate) fn forget(&self, id: TokenId) {
         self.changes.fetch_add(1, Ordering::SeqCst);
         self.members.remove(&id);
+        self.unended.remove(&id);
     }
 
     pub(crate) fn forget_all(&self) {
@@ -77,6 +81,27 @@ impl Accounts {
             self.member(id).await?.map(Who::User)
         };
         Ok(who.map(|who| Caller { who, secret: None }))
+    }
+
+    /// Whether a token's record says that it has been revoked or has expired. This takes one read in
+    /// each [`REVOCATION_DELAY`], and none while the token is being shown to this node.
+    pub async fn has_ended(&self, id: TokenId) -> Result<bool> {
+        let Recent { members, unended, changes, .. } = &*self.recent;
+        let shown = members.get(&id).map(|(member, at)| (member.token.scope.expires, at));
+        let mut known = shown.into_iter().chain(unended.get(&id));
+        if let Some((expires, _)) = known.find(|(_, at)| at.elapsed() < REVOCATION_DELAY) {
+            return Ok(expires.is_some_and(|expires| expires <= Timestamp::now()));
+        }
+        let (changes_before, read_at) = (changes.load(Ordering::SeqCst), Stopwatch::start());
+        let token = self.token_as_heard(id).await?;
+        if token.as_ref().is_some_and(|token| !token.is_valid()) {
+            return Ok(true);
+        }
+        unended.insert(id, (token.and_then(|token| token.scope.expires), read_at));
+        if changes.load(Ordering::SeqCst) != changes_before {
+            unended.remove(&id);
+        }
+        Ok(false)
     }
 
     /// The holder of a legacy token that there is no room to store, which has no rights unless the hub

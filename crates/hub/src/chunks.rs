@@ -24,6 +24,7 @@ use tessera_store::{
 };
 
 use crate::access::{Holder, origin_of};
+use crate::download::if_restricted;
 use crate::forwarded::{EarlyCopy, Receipt};
 use crate::served::Standing;
 use crate::{ContentTicket, Error, Hub, Result, hold};
@@ -192,6 +193,7 @@ impl Hub {
             self.reopen_to_download(pass.holder(), repository),
             self.served_sha256(repository, *hash)
         )?;
+        let token = if_restricted(&open, pass.token);
         let mut size = match self.standing(repository, sha256).await? {
             Standing::Rooted(root) => Some(root.size),
             Standing::Deleted => None,
@@ -201,7 +203,7 @@ impl Hub {
                     self.already_given(pass.token, pass.receipt.as_ref(), file)
                 {
                     let ticket = ContentTicket::by_hash(repository, sha256, size);
-                    return Ok(ContentTicket { legacy_url, ..ticket });
+                    return Ok(ContentTicket { legacy_url, token, ..ticket });
                 }
                 let size = hold(|| self.rootless_sizes(&open, &files)).await?[0];
                 if size.is_some() && !open.seen_since_start {
@@ -218,7 +220,7 @@ impl Hub {
             size = root.map(|root| root.size);
         }
         let size = size.ok_or(Error::ObjectNotFound(Sha256::from(*hash)))?;
-        Ok(ContentTicket::by_hash(repository, sha256, size))
+        Ok(ContentTicket { token, ..ContentTicket::by_hash(repository, sha256, size) })
     }
 
     /// The hashes and lengths of a file's chunks in `bytes` from `offset`, and where the first starts.

@@ -4,7 +4,7 @@
 //! committed afterwards can get into the download.
 
 use serde::{Deserialize, Serialize};
-use tessera_accounts::{Access, Caller, SealedText};
+use tessera_accounts::{Access, Caller, SealedText, TokenId};
 use tessera_catalog::{BlobId, CommitId, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_runtime::{Holder, Meter, Timestamp};
@@ -16,7 +16,7 @@ use crate::{Error, FileInfo, Hub, Object, Result, hold};
 
 const PURPOSE: &str = "content";
 
-/// Signed, it lets its holder read one file until it expires or the file is deleted.
+/// Signed, it lets its holder read one file until it expires, its token ends or the file is deleted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ContentTicket {
     /// The incarnation that holds the file.
@@ -40,6 +40,13 @@ pub struct ContentTicket {
     /// The repository's name and the legacy hub's id for it, if there was no room for its record. Our
     /// id then leads nowhere.
     pub unrecorded: Option<(RepositoryName, String)>,
+    /// The token by whose rights it was issued, unless anybody could have had it.
+    pub token: Option<TokenId>,
+}
+
+/// What a ticket for one of this repository's files has as [`ContentTicket::token`].
+pub(crate) fn if_restricted(repository: &Repository, token: TokenId) -> Option<TokenId> {
+    (repository.private || repository.gated).then_some(token)
 }
 
 /// What a ticket for one of this repository's files has as [`ContentTicket::unrecorded`].
@@ -61,7 +68,7 @@ impl ContentTicket {
             unhashed_path,
             legacy_url,
             holder,
-            unrecorded: None,
+            unrecorded: None, token: None,
         }
     }
 
@@ -116,7 +123,7 @@ impl Hub {
             self.served.saw_commit(commit, repository.id);
         };
         let question = |there| There::resolve(there, revision, path);
-        let complete = |named| self.complete(named, (revision, path), sighting);
+        let complete = |named| self.complete(named, caller.token_id(), (revision, path), sighting);
         let (repository, snapshot) =
             match self.open_at(caller, (name, revision), Access::Read, question, complete).await? {
                 Side::There((repository, answer, legacy_url)) => {
@@ -151,7 +158,7 @@ impl Hub {
             unhashed_path: None,
             legacy_url: SealedText::default(),
             holder: None,
-            unrecorded: None,
+            unrecorded: None, token: if_restricted(&repository, caller.token_id()),
         });
         Ok(Resolved { repository: repository.id, commit, file: info, ticket, receipt: None })
     }
@@ -187,6 +194,7 @@ impl Hub {
             let size = root.as_ref().map(|root| root.size).or_else(|| sizes.next()?)?;
             let mut ticket = ContentTicket::by_hash(repository.id, sha256, size);
             ticket.unrecorded = if_unrecorded(&repository);
+            ticket.token = if_restricted(&repository, caller.token_id());
             if root.is_none() {
                 ticket.legacy_url = self.seal_legacy_url(name, Object { sha256, size });
             }
@@ -219,8 +227,17 @@ impl Hub {
         self.signer.sign(PURPOSE, &ticket, Timestamp::now() + self.settings.url_lifetime)
     }
 
-    /// The ticket in a URL, if it is ours and has not expired.
-    pub fn content_ticket(&self, signed: &str) -> Result<ContentTicket> {
+    /// The ticket in a URL, if it is ours and neither it nor its token has ended.
+    pub async fn admit_ticket(&self, signed: &str) -> Result<ContentTicket> {
+        let ticket = self.content_ticket(signed)?;
+        match ticket.token {
+            Some(id) if Box::pin(hold(|| self.accounts.has_ended(id))).await? => Err(Error::RightsEnded),
+            _ => Ok(ticket),
+        }
+    }
+
+    /// The same for a ticket that has just been signed, whose token needs no second look.
+    pub(crate) fn content_ticket(&self, signed: &str) -> Result<ContentTicket> {
         Ok(self.signer.verify(PURPOSE, signed)?)
     }
 }

@@ -55,7 +55,7 @@ pub(crate) async fn content(
     method: Method,
     request: HeaderMap,
 ) -> Result<Response> {
-    let ticket = gateway.hub.content_ticket(&ticket)?;
+    let ticket = gateway.hub.admit_ticket(&ticket).await?;
     match answer(&gateway, &steerable, &ticket, &method, &request).await {
         // The file's pointer states a wrong size. As on the legacy hub, the true bytes are served.
         Err(Error { true_size: Some(size), .. }) => {

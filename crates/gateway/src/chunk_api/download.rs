@@ -90,7 +90,7 @@ pub(super) async fn fetch(
     steerable: Steerable,
     request: HeaderMap,
 ) -> Result<Response> {
-    let ticket = gateway.hub.content_ticket(&ticket)?;
+    let ticket = gateway.hub.admit_ticket(&ticket).await?;
     let segment = Segment::of(ticket.size, number)
         .ok_or_else(|| Error::new(StatusCode::NOT_FOUND, "the file has no such segment"))?;
     let (status, wire) = match Wanted::of(&request, segment.wire_bytes()) {

@@ -12,7 +12,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
-use tessera_accounts::SealedText;
+use tessera_accounts::{SealedText, TokenId};
 use tessera_catalog::{
     BlobId, CommitId, DEFAULT_BRANCH, HistoryCursor, RefName, Repository, XetFile, check_path,
 };
@@ -27,7 +27,7 @@ use tokio::time::Instant;
 use super::There;
 use super::trees::Listing;
 use crate::browse::LISTED_FILE_BYTES;
-use crate::download::if_unrecorded;
+use crate::download::{if_restricted, if_unrecorded};
 use crate::served::Sighting;
 use crate::{
     ContentTicket, Error, FileInfo, Hub, Info, Item, LogEntry, Page, Resolved, Result, Summary,
@@ -45,6 +45,7 @@ impl Hub {
     pub(crate) async fn complete(
         &self,
         named: Result<Named<'_>>,
+        token: TokenId,
         (revision, path): (&str, &str),
         sighting: Sighting,
     ) -> Result<(Repository, Resolved, SealedText)> {
@@ -96,7 +97,7 @@ impl Hub {
             unhashed_path: file.lfs.is_none().then(|| path.to_owned()),
             legacy_url: legacy_url.clone(),
             holder: None,
-            unrecorded: if_unrecorded(&repository),
+            unrecorded: if_unrecorded(&repository), token: if_restricted(&repository, token),
         });
         let resolved = Resolved { repository: repository.id, commit, file, ticket, receipt: None };
         Ok((repository, resolved, legacy_url))

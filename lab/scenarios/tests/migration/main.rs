@@ -57,6 +57,7 @@ mod unfetched;
 mod unindexed_purges;
 mod unsupported;
 mod uploads;
+mod urls;
 mod vacancy;
 mod verifying;
 mod visibility;

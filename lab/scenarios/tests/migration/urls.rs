@@ -1,0 +1,51 @@
+//! When a download's URL stops working.
+
+use anyhow::{Context, Result, ensure};
+use lab_driver::{Content, Repository, XetSession};
+use tessera_accounts::REVOCATION_DELAY;
+
+use crate::grants::id_of;
+use crate::rights::secret;
+use crate::world::{ADA, WEIGHTS, World, weights};
+
+/// The paths of the URLs that are given for `weights(0)`: by its name, by its hash, and to Xet.
+async fn urls_of(model: &Repository) -> Result<Vec<String>> {
+    let resolved = model.resolve("main", WEIGHTS).await?;
+    let by_hash = model.batch_download(&Content::from(weights(0)).pointer().await).await?;
+    let (hash, pass) = resolved.xet.context("no Xet")?;
+    let session = XetSession::open(model.client(), &pass).await?;
+    let fetches = session.reconstruction(&hash, &(0..1)).await?.fetches;
+    let fetch = fetches.into_values().flatten().next().context("nothing to fetch")?;
+    let urls = [resolved.url, by_hash.href, fetch.url];
+    urls.iter().map(|url| Ok(reqwest::Url::parse(url)?.path().to_owned())).collect()
+}
+
+async fn ensure_status(gateway: &str, paths: &[String], expected: u16) -> Result<()> {
+    for (number, path) in paths.iter().enumerate() {
+        let status = reqwest::get(format!("{gateway}{path}")).await?.status();
+        ensure!(status == expected, "URL {number} gets {status}, and not {expected}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_private_files_urls_end_with_their_token_on_every_gateway() -> Result<()> {
+    for is_switched in [false, true] {
+        let world = World::start().await?;
+        let (public, other) = (world.old_model("ada/open").await?, world.another_gateway().await?);
+        secret(&world, "ada/closed").await?;
+        if is_switched {
+            world.switch_all().await?;
+        }
+        let (open, closed) = (urls_of(&public).await?, urls_of(&world.model("ada/closed")).await?);
+        for gateway in [&world.gateway.url, &other.url] {
+            ensure_status(gateway, &closed, 200).await?;
+        }
+        world.gateway.operator.run(&["token", "revoke", &id_of(ADA)]).await?;
+        ensure_status(&world.gateway.url, &closed, 403).await?;
+        tokio::time::sleep(REVOCATION_DELAY).await;
+        ensure_status(&other.url, &closed, 403).await?;
+        ensure_status(&other.url, &open, 200).await?;
+    }
+    Ok(())
+}
