@@ -12,7 +12,7 @@ use crate::{
     Acknowledged, AppliedAnew, BranchQueue, Catalog, Commit, CommitUnderWay, Conventions,
     DroppedCommit, EarlyPurge, ExpectedReturn, FewestDigits, ForwardedCommit, ImportedRef,
     InlineAdded, LateCommit, Pending, PinnedCommit, PointerLength, ReadBack, Ref, RefChange,
-    RefsWritten, RepositoryName, RepositoryRecord, Result, RevivedRef, SentCommit, Spoiled,
+    RefsWritten, ProbablyDeleted, RepositoryName, RepositoryRecord, Result, RevivedRef, SentCommit, Spoiled,
     TagMessage, TagObject,
 };
 
@@ -67,6 +67,7 @@ impl Catalog {
         self.metadata.delete_all(id.key::<Ref>()).await?;
         self.metadata.delete_all(id.key::<ImportedRef>()).await?;
         self.metadata.delete_all(id.key::<RefsWritten>()).await?;
+        self.metadata.delete_all(id.key::<ProbablyDeleted>()).await?;
         self.metadata.delete_all(id.key::<AppliedAnew>()).await?;
         self.metadata.delete_all(id.key::<LateCommit>()).await?;
         self.metadata.delete_all(id.key::<ReadBack>()).await?;

@@ -103,6 +103,15 @@ impl RepositoryRecord {
     }
 }
 
+/// Marks a copy that was set aside after a deletion whose outcome no gateway learned. Its owner has
+/// probably deleted it, so its files are not served for as long as it has no name.
+#[derive(Serialize, Deserialize)]
+pub struct ProbablyDeleted;
+
+impl Record for ProbablyDeleted {
+    const TABLE: &'static str = "probably-deleted";
+}
+
 /// A name's record as it was read. The record's fields can be used directly.
 #[derive(Clone, Debug)]
 pub struct Repository {
@@ -208,6 +217,9 @@ impl Catalog {
         let same_incarnation = seen.is_some_and(|seen| seen.id == record.id);
         if !same_incarnation {
             transaction.put(&record.id.key(), &Incarnation(name.clone()));
+        }
+        if seen.is_some_and(|seen| seen.deleted) && !record.deleted && record.is_from_the_hub() {
+            transaction.delete(&record.id.key::<ProbablyDeleted>());
         }
         if let Some(ended) =
             seen.filter(|seen| !seen.deleted && (record.deleted || !same_incarnation))

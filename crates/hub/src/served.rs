@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 use tessera_accounts::TokenId;
-use tessera_catalog::{CommitId, Repository, Snapshot, XetFile};
+use tessera_catalog::{CommitId, ProbablyDeleted, Repository, Snapshot, XetFile};
 use tessera_chunking::{Hash, Sha256};
 use tessera_metadata::Version;
 use tessera_migration::FailedHash;
@@ -275,7 +275,7 @@ impl Hub {
     }
 
     /// A file's standing as it is now.
-    pub(crate) async fn check(&self, file: FileId) -> Result<Standing, tessera_store::Error> {
+    pub(crate) async fn check(&self, file: FileId) -> Result<Standing, tessera_catalog::Error> {
         let (FileId { repository, sha256 }, sighting) = (file, self.served.now());
         fault::gate("download-before-recheck").await;
         let keys = (
@@ -284,7 +284,11 @@ impl Hub {
             &Purged::key(repository, &sha256),
             &FailedHash::key(repository, sha256),
         );
-        let standing = match self.store.metadata().get_together(keys).await? {
+        let keys = (keys, &repository.key::<ProbablyDeleted>());
+        let (records, doubt) = self.store.metadata().get_together(keys).await?;
+        let is_withheld = doubt.is_some() && self.catalog.find(repository).await?.is_none();
+        let standing = match records {
+            _ if is_withheld => Standing::Deleted,
             (Some(root), None, _, _) => Standing::Rooted(Arc::new(root.value)),
             (None, None, None, failed) => Standing::Rootless { failed_hash: failed.is_some() },
             // In a ticket this stands for any inline file on the legacy hub. It is no file's hash.

@@ -13,7 +13,7 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{
-    Authority, Catalog, ForwardedCommit, Repository, RepositoryName, RepositoryRecord,
+    Authority, Catalog, ForwardedCommit, ProbablyDeleted, Repository, RepositoryName, RepositoryRecord,
 };
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Metadata, Record, Transaction, Versioned};
@@ -264,6 +264,9 @@ impl Migration {
         match fault::planted("BUG_DENIAL_RETIRES") {
             true => self.store.retire(&mut transaction, ours.id),
             false => transaction.put(&self.former_key(&ours.name, former.legacy_id()), &former),
+        }
+        if self.has_unconfirmed_deletion(&ours.name).await? {
+            transaction.put(&ours.id.key(), &ProbablyDeleted);
         }
         let replaced = self.commit_record(&ours.name, transaction, tombstone).await?;
         if replaced.is_some() {

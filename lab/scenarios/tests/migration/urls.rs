@@ -1,12 +1,15 @@
 //! When a download's URL stops working.
 
 use anyhow::{Context, Result, ensure};
+use lab_cluster::Lie;
 use lab_driver::{Content, Repository, XetSession};
 use tessera_accounts::REVOCATION_DELAY;
 
-use crate::grants::id_of;
+use crate::grants::{GRANT_ADA, id_of};
 use crate::rights::secret;
-use crate::world::{ADA, WEIGHTS, World, weights};
+use crate::salvage::legacy_id;
+use crate::trials::copy_all;
+use crate::world::{ADA, Setup, WEIGHTS, World, status, weights};
 
 /// The paths of the URLs that are given for `weights(0)`: by its name, by its hash, and to Xet.
 async fn urls_of(model: &Repository) -> Result<Vec<String>> {
@@ -48,4 +51,25 @@ async fn a_private_files_urls_end_with_their_token_on_every_gateway() -> Result<
         ensure_status(&other.url, &open, 200).await?;
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn a_repositorys_urls_end_although_the_answer_to_its_deletion_is_lost() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    secret(&world, "lab/other").await?;
+    secret(&world, "ada/model").await?;
+    copy_all(&world).await?;
+    let model = world.model("ada/model");
+    let (urls, id) = (urls_of(&model).await?, legacy_id(&model).await?);
+    let lost = liar.tell(Lie::refuse(|method, _| method == "DELETE", 502, ""));
+    ensure!(status(model.delete().await) == 503);
+    world.direct("ada/model").delete().await?;
+    lost.end();
+    model.create(true).await?;
+    model.delete().await?;
+    ensure_status(&world.gateway.url, &urls, 404).await?;
+
+    // The hub's word has destroyed nothing.
+    world.migrate(&["salvage", "ada/model", &id, GRANT_ADA]).await?;
+    ensure_status(&world.gateway.url, &urls_of(&model).await?, 200).await
 }
