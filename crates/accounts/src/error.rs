@@ -38,6 +38,10 @@ pub enum Error {
         "{0} owns repositories that were made here, and has no account yet. Make one with `org create` or `token create`, and give that command --same-accounts if the legacy hub's {0} is the same"
     )]
     NameKept(String),
+    #[error(
+        "the legacy hub has had repositories of {0}, who has no account here: make one first with `tessera token create` or `org create`, and give that command --same-accounts if the legacy hub's {0} is the same"
+    )]
+    NameUnsettled(String),
     #[error("{0} is the name of an account already: choose another for a new user")]
     NameTaken(String),
     #[error("there is no token {0}: see `tessera token list`")]
@@ -66,6 +70,8 @@ impl Error {
             | Self::NameOfLegacyHub(_)
             | Self::NameKept(_)
             | Self::NameTaken(_) => ErrorKind::Conflict,
+            // A client would take a conflict to mean that the repository exists.
+            Self::NameUnsettled(_) => ErrorKind::Invalid,
             Self::TokenNotFound(_) => ErrorKind::NotFound,
             Self::BadSignature | Self::Expired => ErrorKind::Denied,
             Self::Contended => ErrorKind::Retry,

@@ -5,7 +5,7 @@
 //!
 //! Invariant: before a repository is born here, its owner's name is either ours or known to be the hub's.
 
-use tessera_accounts::{Account, Caller};
+use tessera_accounts::{Account, Caller, Error as AccountsError};
 
 use crate::{Hub, Result, hold};
 
@@ -13,10 +13,17 @@ impl Hub {
     /// To be called before a repository is born here.
     pub(crate) async fn settle_owner(&self, caller: &Caller, owner: &str) -> Result<()> {
         // A user's rights under a name show that it is settled.
-        if caller.token().is_none() && !self.is_the_hubs_name(owner).await? {
-            hold(|| self.accounts.keep_name(owner)).await?;
+        if caller.token().is_some() || self.is_the_hubs_name(owner).await? {
+            return Ok(());
         }
-        Ok(())
+        // Whoever had those repositories may still have the name, or may have left it to a stranger.
+        if let Some(migration) = self.migration()
+            && !hold(|| self.accounts.is_our_name(owner)).await?
+            && Box::pin(hold(|| migration.has_formers_of(owner))).await?
+        {
+            return Err(AccountsError::NameUnsettled(owner.to_owned()).into());
+        }
+        hold(|| self.accounts.keep_name(owner)).await
     }
 
     /// An organisation of the legacy hub may have chosen that its new repositories are private, and

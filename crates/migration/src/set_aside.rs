@@ -318,6 +318,16 @@ impl Migration {
         Ok(formers.map_ok(|(_, former)| former).try_collect().await?)
     }
 
+    /// Whether the legacy hub has had a repository of this owner's that ended before its switch.
+    pub async fn has_formers_of(&self, owner: &str) -> Result<bool> {
+        for record in self.catalog.select(owner, usize::MAX, |_| true).await? {
+            if !self.formers(&record.name).await?.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// A name's record, and the copies that were set aside under that name at the same moment.
     pub(crate) async fn copies_named(
         &self,

@@ -354,6 +354,23 @@ async fn registering_a_name_gives_nothing_that_the_operator_has_made_under_it() 
     ensure_readable(&world.model("lab/weights")).await
 }
 
+#[tokio::test]
+async fn the_operator_must_say_whose_name_it_is_to_remake_its_only_repository() -> Result<()> {
+    let world = World::start().await?;
+    secret(&world, "lab/other").await?;
+    copy_diary(&world).await?;
+    let model = through(&world, ADMIN_TOKEN, "bob/diary");
+    model.delete().await?;
+    for id in ["bob/diary", "bob/diary", "bob/other"] {
+        let refusal = through(&world, ADMIN_TOKEN, id).create(true).await.err();
+        ensure!(refusal.is_some_and(|it| it.to_string().contains("--same-accounts")), "{id} was made");
+    }
+    world.gateway.operator.run(&["token", "create", "bob", "--same-accounts"]).await?;
+    fill(&model).await?;
+    ensure_readable(&through(&world, BOB, "bob/diary")).await?;
+    fill(&through(&world, BOB, "bob/new")).await
+}
+
 /// Bob has two tokens that no gateway has seen, and they make him a member of `acme`.
 const BOBS_TOKENS: &[&str] = &["--user=bob:hf_first:acme", "--user=bob:hf_second:acme"];
 
