@@ -11,9 +11,9 @@ use crate::tree::{Node, is_half_full};
 use crate::{
     Acknowledged, AppliedAnew, BranchQueue, Catalog, Commit, CommitUnderWay, Conventions,
     DroppedCommit, EarlyPurge, ExpectedReturn, FewestDigits, ForwardedCommit, ImportedRef,
-    InlineAdded, LateCommit, Pending, PinnedCommit, PointerLength, ReadBack, Ref, RefChange,
-    RefsWritten, ProbablyDeleted, RepositoryName, RepositoryRecord, Result, RevivedRef, SentCommit, Spoiled,
-    TagMessage, TagObject,
+    InlineAdded, LateCommit, Pending, PinnedCommit, PointerLength, ProbablyDeleted, ReadBack, Ref,
+    RefChange, RefsWritten, RepositoryName, RepositoryRecord, Result, RevivedRef, SentCommit,
+    Spoiled, TagMessage, TagObject,
 };
 
 /// Leads from an id back to its name, which never changes.

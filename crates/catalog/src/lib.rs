@@ -69,7 +69,7 @@ pub use pending::Pending;
 pub use pointer::PointerLength;
 pub use rebase::Rebase;
 pub use refs::{Head, Ref};
-pub use repository::{ProbablyDeleted, Authority, Repository, RepositoryRecord};
+pub use repository::{Authority, ProbablyDeleted, Repository, RepositoryRecord};
 pub use revision::{Conventions, DEFAULT_BRANCH, FewestDigits, TagObject};
 pub use spoiled::Spoiled;
 pub use tag_message::TagMessage;

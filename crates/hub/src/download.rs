@@ -68,7 +68,8 @@ impl ContentTicket {
             unhashed_path,
             legacy_url,
             holder,
-            unrecorded: None, token: None,
+            unrecorded: None,
+            token: None,
         }
     }
 
@@ -158,7 +159,8 @@ impl Hub {
             unhashed_path: None,
             legacy_url: SealedText::default(),
             holder: None,
-            unrecorded: None, token: if_restricted(&repository, caller.token_id()),
+            unrecorded: None,
+            token: if_restricted(&repository, caller.token_id()),
         });
         Ok(Resolved { repository: repository.id, commit, file: info, ticket, receipt: None })
     }
@@ -231,13 +233,15 @@ impl Hub {
     pub async fn admit_ticket(&self, signed: &str) -> Result<ContentTicket> {
         let ticket = self.content_ticket(signed)?;
         match ticket.token {
-            Some(id) if Box::pin(hold(|| self.accounts.has_ended(id))).await? => Err(Error::RightsEnded),
+            Some(id) if Box::pin(hold(|| self.accounts.has_ended(id))).await? => {
+                Err(Error::RightsEnded)
+            }
             _ => Ok(ticket),
         }
     }
 
     /// The same for a ticket that has just been signed, whose token needs no second look.
-    pub(crate) fn content_ticket(&self, signed: &str) -> Result<ContentTicket> {
+    pub fn content_ticket(&self, signed: &str) -> Result<ContentTicket> {
         Ok(self.signer.verify(PURPOSE, signed)?)
     }
 }

@@ -97,7 +97,7 @@ impl Migration {
 
     /// Whether the hub's present holder of a name has a repository from before this time, and so had
     /// the name then.
-    async fn lists_older(&self, name: &str, than: Timestamp) -> Result<bool> {
+    pub(crate) async fn lists_older(&self, name: &str, than: Timestamp) -> Result<bool> {
         let is_older = |it: &Listed| matches!(it, Listed::Repository(it) if it.name.owner() == name && it.created < than);
         for kind in Kind::ALL {
             let mut cursor = None;

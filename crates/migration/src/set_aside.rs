@@ -13,7 +13,8 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{
-    Authority, Catalog, ForwardedCommit, ProbablyDeleted, Repository, RepositoryName, RepositoryRecord,
+    Authority, Catalog, ForwardedCommit, ProbablyDeleted, Repository, RepositoryName,
+    RepositoryRecord,
 };
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Metadata, Record, Transaction, Versioned};

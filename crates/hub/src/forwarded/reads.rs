@@ -97,7 +97,8 @@ impl Hub {
             unhashed_path: file.lfs.is_none().then(|| path.to_owned()),
             legacy_url: legacy_url.clone(),
             holder: None,
-            unrecorded: if_unrecorded(&repository), token: if_restricted(&repository, token),
+            unrecorded: if_unrecorded(&repository),
+            token: if_restricted(&repository, token),
         });
         let resolved = Resolved { repository: repository.id, commit, file, ticket, receipt: None };
         Ok((repository, resolved, legacy_url))

@@ -363,7 +363,10 @@ async fn the_operator_must_say_whose_name_it_is_to_remake_its_only_repository() 
     model.delete().await?;
     for id in ["bob/diary", "bob/diary", "bob/other"] {
         let refusal = through(&world, ADMIN_TOKEN, id).create(true).await.err();
-        ensure!(refusal.is_some_and(|it| it.to_string().contains("--same-accounts")), "{id} was made");
+        ensure!(
+            refusal.is_some_and(|it| it.to_string().contains("--same-accounts")),
+            "{id} was made"
+        );
     }
     world.gateway.operator.run(&["token", "create", "bob", "--same-accounts"]).await?;
     fill(&model).await?;

@@ -19,7 +19,7 @@ async fn urls_of(model: &Repository) -> Result<Vec<String>> {
     let session = XetSession::open(model.client(), &pass).await?;
     let fetches = session.reconstruction(&hash, &(0..1)).await?.fetches;
     let fetch = fetches.into_values().flatten().next().context("nothing to fetch")?;
-    let urls = [resolved.url, by_hash.href, fetch.url];
+    let urls = [resolved.url, by_hash.url, fetch.url];
     urls.iter().map(|url| Ok(reqwest::Url::parse(url)?.path().to_owned())).collect()
 }
 
