@@ -107,7 +107,8 @@ impl Accounts {
     /// Makes a token, and its user if need be. This is the only time that its text is known.
     pub async fn create_token(&self, user: &str, scope: Scope) -> Result<(TokenId, String)> {
         self.create_user(user).await?;
-        let secret = format!("tsr_{}", hex::encode(random::<[u8; 20]>()));
+        // The npm client and llama.cpp send a token only if it is `hf_` and then letters and digits.
+        let secret = format!("hf_tsr{}", hex::encode(random::<[u8; 20]>()));
         let token = Token {
             hash: Sha256::of(secret.as_bytes()),
             user: user.to_owned(),

@@ -17,8 +17,6 @@ use crate::absence::CLAIM_TIMEOUT;
 use crate::namesakes::has_had;
 use crate::{Migration, Result};
 
-/// Every token that Tessera makes starts with this, and is never shown to the legacy hub.
-const OUR_PREFIX: &str = "tsr_";
 /// Trying a token takes several requests, so the result is kept for this many token lifetimes.
 const PROBE_LIFETIMES: u32 = 20;
 /// The same, if the owner had no repository to try it on.
@@ -42,7 +40,7 @@ impl Migration {
     /// as nobody's, and is examined afterwards.
     pub async fn authenticate_if_known(&self, secret: &str) -> Result<Option<Caller>> {
         let Some(caller) = self.accounts.authenticate(secret).await? else {
-            if !secret.starts_with(OUR_PREFIX) {
+            if !is_made_here(secret) {
                 self.examine_later(secret);
             }
             return Ok(None);
@@ -61,7 +59,7 @@ impl Migration {
     }
 
     async fn authenticate_stranger(&self, secret: &str) -> Result<Option<Caller>> {
-        if secret.starts_with(OUR_PREFIX) {
+        if is_made_here(secret) {
             return Ok(None);
         }
         let mut examination = Box::pin(self.examine_now(secret));
@@ -337,6 +335,13 @@ impl Migration {
         let is_theirs = |it: &Repository| it.is_from_the_hub() && !it.made_for_local && !it.deleted;
         Ok(!self.catalog.select(local, 1, is_theirs).await?.is_empty())
     }
+}
+
+/// Whether a token has the form of Tessera's own, which are never shown to the legacy hub.
+fn is_made_here(secret: &str) -> bool {
+    // A hub's random token may begin with the same letters.
+    let is_hex = |rest: &str| rest.len() == 40 && rest.bytes().all(|it| it.is_ascii_hexdigit());
+    secret.starts_with("tsr_") || secret.strip_prefix("hf_tsr").is_some_and(is_hex)
 }
 
 /// The most that a token may do, going by what the hub says of it alone.
