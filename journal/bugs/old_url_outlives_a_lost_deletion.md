@@ -1,4 +1,4 @@
-# A repository's URLs outlive a deletion whose answer was lost (open)
+# A repository's URLs outlive a deletion whose answer was lost
 
 **How it showed.** Before the switch, the legacy hub deleted a repository, and its answer was lost, so the owner got a 503. She made the name again, and deleted that with a 200.
 A download URL of the first repository still gave its bytes. That breaks P21. 89b5310 does the same.
@@ -13,3 +13,5 @@ would break downloads at each rename or false denial. A fix would have to refuse
 **Test.** `lab/scenarios/known-issues/security/old_url_outlives_a_lost_deletion.py`, which is expected to fail.
 
 **Cost.** None.
+
+**Fixed later.** See [the decision](../urls-end-with-their-token.md#a-deletion-whose-answer-is-lost). A scenario has replaced the script.

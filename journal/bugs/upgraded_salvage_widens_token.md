@@ -1,4 +1,4 @@
-# The salvage of a copy from before an upgrade can give a limited token the repository (open)
+# The salvage of a copy from before an upgrade can give a limited token the repository
 
 **How it showed.** The legacy hub refused a token in one private repository, which `whoami` did not say. 89b5310 copied that with `--no-switch`. The store was upgraded, the token was shown again at once,
 and `verify` passed. The hub then lost the repository, and after its salvage the token read it.
@@ -15,3 +15,5 @@ To withhold every salvaged repository from tokens that cannot be tried was not b
 `a_limit_that_the_copys_worker_did_not_find_outlasts_a_salvage` tests the part that is fixed.
 
 **Cost.** None.
+
+**Fixed later.** A salvage gives [only what the operator grants](../grants-after-a-salvage.md). A scenario has replaced the script.

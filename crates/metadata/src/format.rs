@@ -22,6 +22,7 @@ impl FormatLevel {
 
     /// It adds:
     /// - the level itself, in the engine and in backups
+    /// - grants in the record of a repository that was salvaged or recovered
     pub const TWO: Self = Self(2);
 
     /// The highest level that this release knows.

@@ -15,7 +15,7 @@ use tessera_catalog::{
     RepositoryRecord, TreeId,
 };
 use tessera_legacy as legacy;
-use tessera_metadata::{Key, Record, Transaction};
+use tessera_metadata::{FormatLevel, Key, Record, Transaction};
 use tessera_store::{RepositoryId, Retired};
 
 use crate::authority::is_switched;
@@ -54,8 +54,9 @@ pub(crate) fn shadowed(name: &RepositoryName) -> Obstacle {
 }
 
 impl Migration {
-    /// The legacy hub's repository of this name. Fails unless one that was made here hides it.
+    /// The legacy hub's repository of this name. Fails unless it is shadowed, and can be recovered.
     pub async fn find_shadowed(&self, name: &RepositoryName) -> Result<legacy::Repository> {
+        self.metadata.require_format(FormatLevel::TWO).await?;
         let refuse = || Error::NotShadowed(name.clone());
         if !is_switched(&self.catalog.lookup(name).await?) {
             return Err(refuse());

@@ -1,0 +1,29 @@
+# A private file's URL ends with its token
+
+## The problem
+
+A download URL named only its file. After `tessera token revoke`, the token got a 401 and its URLs a 200, for up to a day. Whoever had stolen a token could
+collect URLs for a whole account in seconds, and download at leisure.
+
+## Options
+
+None but the last was built.
+
+| Option | Verdict |
+|---|---|
+| A shorter lifetime | No. Most clients never renew a URL, and a file can take hours. |
+| Admit the token again on each GET, as for an upload | No. That reads the token, its account and the repository, and before the switch asks the hub. |
+| Trust a ticket for two seconds after a time written in it | No. It compares two nodes' clocks. |
+| **Name the token, and ask only whether it has ended** | **Chosen.** |
+
+Only tickets for private or gated repositories name a token. A gateway that has just authenticated it reads nothing. Any other reads one record, and trusts that for the
+two seconds that a revocation may take. So a URL still outlives the loss of a *role*, and one that was issued while its repository was public outlives its hiding.
+
+The id is the ticket's last field. A node of 020d30f ignores it, and that release's tickets read as having none, so no download breaks in a rolling upgrade.
+
+## A deletion whose answer is lost
+
+If the hub deleted a repository and its answer was lost, our copy was only set aside, and its URLs went on working (`bugs/old_url_outlives_a_lost_deletion.md`).
+To retire the copy would destroy data on the hub's word. To refuse the URLs of every copy that is set aside would break downloads at each rename or false denial.
+So the transaction that sets a copy aside marks it if a deletion is on record, and a download reads that mark in the call that reads its root.
+The mark counts only while the copy has no name. So it needs no format level: an older node that brings the copy back and leaves the mark hides nothing.
