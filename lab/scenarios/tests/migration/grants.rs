@@ -10,7 +10,7 @@ use tessera_chunking::Sha256;
 use crate::attachment::restart_with;
 use crate::rights::{ensure_closed, ensure_readable, import, is_refused, through};
 use crate::salvage::legacy_id;
-use crate::trials::{copy_all, limit_cat, lose_and_salvage, with_three};
+use crate::trials::{copy_all, lose_and_salvage, with_three};
 use crate::withdrawn::CAT;
 use crate::world::{ADA, BOB, World, ensure_refused, write_note};
 
@@ -105,7 +105,8 @@ async fn a_limit_that_no_trial_could_find_outlasts_a_salvage() -> Result<()> {
             false => ensure_readable(&through(&world, CAT, "lab/a")).await?,
         }
         copy_all(&world).await?;
-        let _limit = limit_cat(&liar);
+        world.legacy.process.launch.arguments.push("--narrow-tokens=hf_cat:lab/a".into());
+        world.legacy.process.restart().await?;
         // With another operator token, a kept token cannot be decrypted.
         let _renewed = liar.tell(Lie::demoted("hf_renewed", LEGACY_TOKEN));
         for node in [&mut world.gateway, &mut world.worker] {

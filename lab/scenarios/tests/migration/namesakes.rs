@@ -309,6 +309,7 @@ async fn nor_does_a_known_token_that_comes_by_the_owners_name_after_the_loss() -
 async fn the_id_of_a_token_that_is_imported_after_a_salvage_speaks_for_the_next() -> Result<()> {
     let (world, liar) = with_bobs_tokens().await?;
     let _ids = with_id(&liar, "first");
+    secret(&world, "lab/other").await?;
     let id = copy_diary(&world).await?;
     lose_diary(&world).await?;
     world.migrate(&["salvage", "bob/diary", &id]).await?;

@@ -209,7 +209,7 @@ async fn a_salvage_that_stalls_can_be_finished_and_then_takes_no_upload() -> Res
     let (world, _liar, _copying) = half_copied().await?;
     let (model, id) = (world.model(ID), legacy_id(&world.direct(ID)).await?);
     world.direct(ID).delete().await?;
-    let salvage = ["migrate", "salvage", ID, &id, "--accept-loss"];
+    let salvage = ["migrate", "salvage", ID, &id, "--accept-loss", GRANT_ADA];
     let named = world.gateway.gates.close("salvage-after-naming")?;
     let finishing = async {
         ensure!(world.worker.operator.json(&salvage).await?["lost_files"] != 0);

@@ -18,8 +18,8 @@ use tessera_admin::routes::migration::{
 };
 use tessera_migration::{Goal, Plan, Reason, RepositoryStatus, Salvaged, SetAside, Status};
 
-use crate::confirm::{Confirmation, ask};
 use self::grants::Granted;
+use crate::confirm::{Confirmation, ask};
 use crate::operator::Operator;
 use crate::output::Output;
 use crate::text;
