@@ -112,6 +112,16 @@ paths:
       responses:
         "200": { description: Done }
         default: { $ref: "#/components/responses/Error" }
+  /api/names/{user}:
+    parameters:
+      - { name: user, in: path, required: true, schema: { type: string } }
+    get:
+      summary: Say whether a first token for this name would get the rights of an account of the legacy hub
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { type: object, properties: { only_on_legacy_hub: { type: boolean } } } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/organisations:
     get:
       summary: List organisations

@@ -48,6 +48,14 @@ pub struct IssuedToken {
     pub shared_with_legacy: Option<bool>,
 }
 
+/// Whose a name is.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Name {
+    /// Whether the legacy hub is known to have an account of this name, and Tessera has none. A token
+    /// that is made for it gets that account's rights.
+    pub only_on_legacy_hub: bool,
+}
+
 /// What is known of a token.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ListedToken {
@@ -92,6 +100,15 @@ pub(super) fn routes() -> Router<Admin> {
     Router::new()
         .route("/api/tokens", get(list).post(create))
         .route("/api/tokens/{id}", delete(revoke))
+        .route("/api/names/{user}", get(describe_name))
+}
+
+async fn describe_name(State(admin): State<Admin>, Path(name): Path<String>) -> Result<Json<Name>> {
+    Ok(Json(Name { only_on_legacy_hub: is_only_the_hubs(&admin, &name).await? }))
+}
+
+async fn is_only_the_hubs(admin: &Admin, name: &str) -> Result<bool> {
+    Ok(admin.accounts.account(name).await?.is_none() && hub_has(admin, name).await?)
 }
 
 async fn create(
@@ -106,8 +123,7 @@ async fn create(
             .map(|seconds| Timestamp::now() + Duration::from_secs(seconds)),
     };
     // A token is for whoever has the name already, on either side.
-    let account = admin.accounts.account(&new.user).await?;
-    let is_the_hubs = account.is_none() && hub_has(&admin, &new.user).await?;
+    let is_the_hubs = is_only_the_hubs(&admin, &new.user).await?;
     if new.new_user && (is_the_hubs || is_in_use_here(&admin, &new.user).await?) {
         return Err(AccountsError::NameTaken(new.user).into());
     }

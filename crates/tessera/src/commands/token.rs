@@ -6,8 +6,9 @@ use anyhow::Result;
 use reqwest::Method;
 use serde_json::json;
 use tessera_accounts::{REVOCATION_DELAY, TokenId};
-use tessera_admin::routes::tokens::{IssuedToken, ListedToken, NewToken};
+use tessera_admin::routes::tokens::{IssuedToken, ListedToken, Name, NewToken};
 
+use crate::confirm::{Confirmation, ask};
 use crate::operator::Operator;
 use crate::output::{Output, table};
 use crate::units::{self, parse_duration};
@@ -55,6 +56,8 @@ enum Verb {
         // that they are the same (journal/legacy-rights.md).
         #[arg(long)]
         same_accounts: bool,
+        #[command(flatten)]
+        confirmation: Confirmation,
     },
     /// List the tokens that work
     #[command(after_help = "Examples:\n  tessera token list\n  tessera token list ada --all")]
@@ -75,7 +78,16 @@ enum Verb {
 
 pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result<()> {
     match verb {
-        Verb::Create { user, read_only, only, expires, new_user, same_accounts } => {
+        Verb::Create { user, read_only, only, expires, new_user, same_accounts, confirmation } => {
+            if !(new_user || same_accounts)
+                && confirmation.is_needed(output)
+                && operator.get::<Name>(&format!("/api/names/{user}")).await?.only_on_legacy_hub
+            {
+                ask(&format!(
+                    "The legacy hub has an account {user}. This token would open its private \
+                     repositories, as with --same-accounts. Is it for that same {user}?"
+                ))?;
+            }
             let lifetime_seconds = expires.map(|lifetime| lifetime.as_secs());
             let new = NewToken {
                 user,

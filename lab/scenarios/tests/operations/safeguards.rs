@@ -40,6 +40,22 @@ async fn switching_everything_shows_the_plan_and_asks_on_a_terminal() -> Result<
 }
 
 #[tokio::test]
+async fn a_first_token_for_a_name_of_the_legacy_hub_asks_on_a_terminal() -> Result<()> {
+    let (_legacy, node) = hub_and_node().await?;
+    let (is_done, shown) = on_a_terminal(&node, "token create ada", "\n").await?;
+    ensure!(!is_done && shown.contains("[y/N]"), "{shown}");
+    ensure!(node.operator.json(&["token", "list"]).await?[0].is_null(), "a token was made");
+    for (words, answer) in
+        [("ada", "y\n"), ("ada", "\n"), ("bob --same-accounts", "\n"), ("dan", "\n")]
+    {
+        let (is_done, shown) =
+            on_a_terminal(&node, &format!("token create {words}"), answer).await?;
+        ensure!(is_done && shown.contains("hf_tsr"), "{words}: {shown}");
+    }
+    node.operator.create_token("cyd").await.map(drop)
+}
+
+#[tokio::test]
 async fn collecting_without_grace_asks_on_a_terminal() -> Result<()> {
     let node = Node::start().await?;
     let (is_done, shown) = on_a_terminal(&node, "gc run --grace 0s", "no\n").await?;
