@@ -66,11 +66,17 @@ pub struct Settings {
     pub url_lifetime: Duration,
     /// How much one account may have copied to the legacy hub each day, besides what it earns by sending.
     pub daily_copy_bytes: u64,
+    /// An uncopied file of up to this size is checked against its hash before any range of it is sent.
+    pub always_checked_bytes: u64,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { url_lifetime: Duration::from_secs(24 * 3600), daily_copy_bytes: 4 << 40 }
+        Self {
+            url_lifetime: Duration::from_secs(24 * 3600),
+            daily_copy_bytes: 4 << 40,
+            always_checked_bytes: 256 << 20,
+        }
     }
 }
 

@@ -105,7 +105,7 @@ impl Hub {
         let origin = Origin { hub: self.clone(), name, file, size: object.size, failed_hash };
         // The size that the bytes have is believed if their hash is going to be checked. Otherwise
         // the file may just as well have been cut short.
-        let is_small = object.size <= SMALL_FILE_BYTES;
+        let is_small = object.size <= SMALL_FILE_BYTES && origin.is_always_checked();
         let sizes = forwarding.sizes.clone();
         let explain = move |error| match error {
             Error::Legacy(legacy::Error::WrongSize { actual, .. }) if is_whole || is_small => {

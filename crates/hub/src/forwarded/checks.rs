@@ -27,10 +27,8 @@ use super::relay::{Body, Origin, Relay};
 use super::tally::{Parts, Tally};
 use crate::{Error, Result};
 
-/// A file up to this size is checked before any range of it is sent, however slow the hub is.
-const ALWAYS_CHECKED_BYTES: u64 = 256 << 20;
-/// A longer one is checked for a range of this length, which is a part of a download. Someone who
-/// reads a header or a footer does not wait.
+/// A file that is not [always checked](Origin::is_always_checked) is checked for a range of this
+/// length, which is a part of a download. Someone who reads a header or a footer does not wait.
 pub(super) const DOWNLOADED_PART_BYTES: u64 = 8 << 20;
 /// The least patient clients that fetch such parts give up after a minute and a half.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -81,7 +79,7 @@ impl Checks {
     /// A range that is neither empty nor the whole file.
     pub(super) async fn read(self: Arc<Self>, origin: Origin, range: Range<u64>) -> Result<Body> {
         let download = self.last_parts.count(&origin, &range);
-        if download.is_some() && origin.size > ALWAYS_CHECKED_BYTES {
+        if download.is_some() && !origin.is_always_checked() {
             Tally(&origin).add(Parts::Asked).await?;
         }
         let Some(check) = self.check_for(&origin, &range) else {
@@ -107,7 +105,7 @@ impl Checks {
     fn check_for(self: &Arc<Self>, origin: &Origin, range: &Range<u64>) -> Option<Check> {
         let (key, known) = ((origin.file, origin.size), self.known.lock());
         let is_wanted = origin.failed_hash
-            || origin.size <= ALWAYS_CHECKED_BYTES
+            || origin.is_always_checked()
             || origin.size <= LARGEST_CHECKED_BYTES
                 && range.end - range.start >= DOWNLOADED_PART_BYTES;
         let usable = known.get(&key).filter(|check| match check.peek() {
@@ -149,7 +147,7 @@ async fn hash_blocks(origin: &Origin, began: Instant) -> Result<Option<Vec<Hash>
         while whole.next().await?.is_some() {}
         return Ok(None);
     }
-    let may_give_up = origin.size > ALWAYS_CHECKED_BYTES && !origin.failed_hash;
+    let may_give_up = !origin.is_always_checked() && !origin.failed_hash;
     let (mut blocks, mut hashes) = (Blocks::new(whole, origin.size), Vec::new());
     let all = origin.size.div_ceil(block_bytes(origin.size)) as u32;
     while let Some(block) = blocks.next().await? {

@@ -31,6 +31,11 @@ pub(super) struct Origin {
 }
 
 impl Origin {
+    /// Whether the file is read whole before any range of it is sent, however slow the hub is.
+    pub(super) fn is_always_checked(&self) -> bool {
+        self.size <= self.hub.settings.always_checked_bytes
+    }
+
     pub(super) fn relay(&self, range: Range<u64>) -> Relay {
         Relay {
             origin: self.clone(),

@@ -67,6 +67,7 @@ impl Assembly {
             tessera_hub::Settings {
                 url_lifetime: settings.network.url_lifetime,
                 daily_copy_bytes: settings.migration.legacy_copy_allowance,
+                always_checked_bytes: settings.migration.legacy_check_size,
             },
         );
         let is_gateway = settings.roles.contains(&Role::Gateway);

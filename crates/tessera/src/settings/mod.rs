@@ -274,6 +274,11 @@ pub(crate) struct Migration {
     )]
     #[arg(value_parser = parse_bytes)]
     pub(crate) legacy_copy_allowance: u64,
+    /// A file of up to this size that has not been copied yet is read whole, and checked against its
+    /// hash, before any range of it is sent. A short range of a larger one is relayed unchecked
+    #[arg(long, env = "TESSERA_LEGACY_CHECK_SIZE", value_name = "SIZE", default_value = "256MiB")]
+    #[arg(value_parser = parse_bytes)]
+    pub(crate) legacy_check_size: u64,
     /// How many large files a worker copies at once, and how many repositories it imports besides
     /// [default: one for each core, and at least 16]
     #[arg(long, env = "TESSERA_MIGRATION_JOBS", value_name = "COUNT")]
