@@ -13,6 +13,7 @@ use lab_driver::{Client, Protocol};
 use crate::main_job::estate::{Estate, Model, TOKEN, path};
 use crate::main_job::load::pull;
 use crate::main_job::record::Outcome;
+use crate::main_job::workload::Shape;
 use crate::metrics::Metrics;
 use crate::site::{Site, SiteOptions};
 
@@ -38,9 +39,10 @@ pub struct Args {
 /// Tells the story on standard output. Any error or wrong byte that a client meets ends it.
 pub async fn run(args: Args) -> Result<()> {
     let estate = Estate::new(1, args.estate as f64, 0.0);
-    let (size, repositories) = (format_bytes(estate.bytes()), estate.0.len());
+    let (size, repositories) = (format_bytes(estate.bytes()), estate.models.len());
     println!("1. Filling a legacy hub with {size} of checkpoints, in {repositories} repositories.");
-    let mut site = Site::start(&estate, &args.site).await?;
+    let job = Shape { unscaled: true, ..Shape::default() };
+    let mut site = Site::start(&estate, job, &args.site).await?;
     let (gateway, operator) = (site.gateways[0].clone(), site.operators[0].clone());
     println!("2. Tessera now stands in front of it, at {gateway}. Clients keep their old tokens.");
 
@@ -70,7 +72,7 @@ pub async fn run(args: Args) -> Result<()> {
     let [logical, stored] = [logical, stored].map(format_bytes);
     println!("\n{logical} of files now take {stored}: a saving of {saving:.0}%.");
     if args.stay {
-        invite(&gateway, &operator, &estate.0[0]);
+        invite(&gateway, &operator, &estate.models[0]);
         tokio::signal::ctrl_c().await?;
     }
     Ok(())
@@ -91,7 +93,7 @@ async fn migrate(nodes: &[Operator], traffic: &Traffic<'_>) -> Result<()> {
         let share =
             (metrics.get("migration_copied_bytes") / traffic.estate.bytes() as f64).min(1.0);
         let bar = "#".repeat((share * BAR_COLUMNS as f64) as usize);
-        let (switched, all) = (metrics.get("migration_switches"), traffic.estate.0.len());
+        let (switched, all) = (metrics.get("migration_switches"), traffic.estate.models.len());
         let (pulls, pushes) = (traffic.pulls.load(Relaxed), traffic.pushes.load(Relaxed));
         let end = if is_terminal && !traffic.stop.load(Relaxed) { '\r' } else { '\n' };
         print!(
@@ -116,7 +118,8 @@ struct Traffic<'a> {
 
 impl<'a> Traffic<'a> {
     fn new(estate: &'a Estate) -> Self {
-        let versions = estate.0.iter().map(|model| (model.versions.len() as u64).into()).collect();
+        let versions =
+            estate.models.iter().map(|model| (model.versions.len() as u64).into()).collect();
         Self { estate, versions, pulls: 0.into(), pushes: 0.into(), stop: false.into() }
     }
 
@@ -126,7 +129,8 @@ impl<'a> Traffic<'a> {
         let mut pulls_since_push = 0;
         while !self.stop.load(Relaxed) {
             let number = dice.below(self.versions.len() as u64) as usize;
-            let (model, versions) = (&self.estate.0[number], self.versions[number].load(Relaxed));
+            let (model, versions) =
+                (&self.estate.models[number], self.versions[number].load(Relaxed));
             // Each client extends every other chain, so two never push the same version.
             if pulls_since_push >= PULLS_BETWEEN_PUSHES && number % 2 == parity {
                 let (path, next) = file(model, versions);
@@ -146,7 +150,7 @@ impl<'a> Traffic<'a> {
 
     async fn read_everything(&self, client: &Client) -> Result<u64> {
         let versions = self.versions.iter().map(|versions| versions.load(Relaxed));
-        let files = self.estate.0.iter().zip(versions.clone());
+        let files = self.estate.models.iter().zip(versions.clone());
         let files =
             files.flat_map(|(model, versions)| (0..versions).map(move |version| (model, version)));
         let reads = files.flat_map(|(model, version)| {

@@ -3,6 +3,7 @@
 //! All of them run real processes and speak to them only as clients and operators do, so they can
 //! measure any build of Tessera. `journal/main-job.md` says what the figures mean.
 
+mod build;
 mod metrics;
 mod nginx;
 mod processes;

@@ -3,9 +3,11 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use lab_cluster::{Cluster, LegacyHub, Node, Operator, Options, ProcessEntry, Shape};
+use lab_cluster::{Cluster, LegacyHub, Node, Operator, Options, ProcessEntry, Shape, binary};
 
+use crate::build::Build;
 use crate::main_job::estate::{Estate, USERS_FILE};
+use crate::main_job::workload::{self, CHECK_SETTING, CLUSTER_PARTITIONS};
 use crate::processes::{LEGACY_HUB, Processes, TESSERA, evict};
 
 const CACHE_SETTING: &str = "TESSERA_CACHE_MEMORY";
@@ -39,27 +41,43 @@ enum Store {
 }
 
 impl Site {
-    pub(crate) async fn start(estate: &Estate, options: &SiteOptions) -> Result<Self> {
-        options.tessera.as_deref().map(lab_cluster::choose_tessera).transpose()?;
+    pub(crate) async fn start(
+        estate: &Estate,
+        job: workload::Shape,
+        options: &SiteOptions,
+    ) -> Result<Self> {
+        options.build().await?;
         let legacy = seeded_legacy_hub(estate, &options.legacy_option).await?;
         if options.cluster {
-            return Self::cluster_before(legacy, estate, Shape::default()).await;
+            return Self::cluster_before(legacy, estate, job, Shape::default()).await;
         }
         let node = Node::options().legacy(&legacy.url);
+        let node = node.env(CHECK_SETTING, &format!("{}B", job.always_checked_bytes()));
         let node = node.env(CACHE_SETTING, &format!("{}B", estate.cache_bytes())).start().await?;
         let (gateways, operators) = (vec![node.url.clone()], vec![node.operator.clone()]);
         Ok(Self { gateways, operators, legacy, store: Store::Embedded(node.into()) })
     }
 
-    pub(crate) async fn start_cluster(estate: &Estate, shape: Shape) -> Result<Self> {
-        Self::cluster_before(seeded_legacy_hub(estate, &[]).await?, estate, shape).await
+    pub(crate) async fn start_cluster(
+        estate: &Estate,
+        job: workload::Shape,
+        shape: Shape,
+    ) -> Result<Self> {
+        Self::cluster_before(seeded_legacy_hub(estate, &[]).await?, estate, job, shape).await
     }
 
-    async fn cluster_before(legacy: LegacyHub, estate: &Estate, shape: Shape) -> Result<Self> {
+    async fn cluster_before(
+        legacy: LegacyHub,
+        estate: &Estate,
+        job: workload::Shape,
+        shape: Shape,
+    ) -> Result<Self> {
         let cache_bytes = estate.cache_bytes() / shape.nodes as u64;
+        let sizes = [(CACHE_SETTING, cache_bytes), (CHECK_SETTING, job.always_checked_bytes())];
         let options = Options {
             legacy: Some(legacy.url.clone()),
-            environment: [(CACHE_SETTING.into(), format!("{cache_bytes}B"))].into(),
+            partitions: CLUSTER_PARTITIONS,
+            environment: sizes.map(|(name, bytes)| (name.into(), format!("{bytes}B"))).into(),
             ..Options::default()
         };
         let cluster = Cluster::temporary(shape, options).await?;
@@ -130,6 +148,11 @@ async fn seeded_legacy_hub(estate: &Estate, options: &[String]) -> Result<Legacy
 }
 
 impl SiteOptions {
+    /// Chooses the build that is to be measured.
+    pub(crate) async fn build(&self) -> Result<Build> {
+        Build::choose(&self.tessera.clone().map_or_else(|| binary("tessera"), Ok)?).await
+    }
+
     /// How many times each stored byte is written to disk.
     pub(crate) fn copies(&self) -> f64 {
         if self.cluster { 3.0 } else { 1.0 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use reqwest::{Method, RequestBuilder, Response, header, redirect};
+use reqwest::{ClientBuilder, Method, RequestBuilder, Response, header, redirect};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
@@ -21,14 +21,18 @@ pub struct Client {
 impl Client {
     /// An anonymous client of the hub at `url`. It has no timeouts.
     pub fn new(url: &str) -> Self {
-        let http = connections();
+        let http = build(own_connections());
         Self { chunk_http: http.clone(), http, url: url.trim_end_matches('/').into(), token: None }
     }
 
     /// The same caller in a new process, which has no connections yet. As in `huggingface_hub`,
     /// the chunk protocol does not share those of the Hub API.
     pub fn in_new_process(&self) -> Self {
-        Self { http: connections(), chunk_http: connections(), ..self.clone() }
+        self.over(own_connections(), own_connections())
+    }
+
+    pub(crate) fn over(&self, for_hub: ClientBuilder, for_chunks: ClientBuilder) -> Self {
+        Self { http: build(for_hub), chunk_http: build(for_chunks), ..self.clone() }
     }
 
     /// The client of a chunk API at `url`.
@@ -121,11 +125,18 @@ impl Client {
     }
 }
 
-fn connections() -> reqwest::Client {
+pub(crate) fn connections() -> ClientBuilder {
     // The laboratory's gateways speak plain HTTP, and loading the system's roots takes milliseconds.
     let builder = reqwest::Client::builder().tls_certs_only([]).no_proxy();
-    let builder = builder.redirect(redirect::Policy::none()).retry(reqwest::retry::never());
-    builder.user_agent("tessera-lab").build().expect("these settings are valid")
+    builder.redirect(redirect::Policy::none()).retry(reqwest::retry::never())
+}
+
+fn own_connections() -> ClientBuilder {
+    connections().user_agent("tessera-lab")
+}
+
+fn build(builder: ClientBuilder) -> reqwest::Client {
+    builder.build().expect("these settings are valid")
 }
 
 /// Sends a request once. A status of 400 or more is an error.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use parking_lot::Mutex;
-use reqwest::Method;
+use reqwest::{Method, RequestBuilder};
 use serde::{Deserialize, Serialize};
 
 use crate::client::{link, send, text};
@@ -101,9 +101,20 @@ impl Repository {
 
     /// Asks what is at a path.
     pub async fn resolve(&self, revision: &str, path: &str) -> Result<Resolved> {
+        self.resolve_with(Method::HEAD, revision, path, |request| request).await
+    }
+
+    /// The same, with the headers that `ask` adds.
+    pub(crate) async fn resolve_with(
+        &self,
+        method: Method,
+        revision: &str,
+        path: &str,
+        ask: impl FnOnce(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Resolved> {
         let path = path.split('/').map(escape).collect::<Vec<_>>().join("/");
         let url = format!("{}{}/resolve/{}/{path}", self.client.url, self.web(), escape(revision));
-        let response = send(self.client.request(Method::HEAD, &url)).await?;
+        let response = send(ask(self.client.request(method, &url))).await?;
         let first = |names: &[&str]| {
             let value = names.iter().find_map(|name| text(&response, name));
             value.ok_or_else(|| Error::malformed(format!("resolve gave no {}", names[0])))

@@ -3,6 +3,7 @@
 //! The seed decides the bytes but not the shape, and a larger estate extends a smaller one. So the
 //! most popular repositories have the same sizes in every run, and runs can be compared.
 
+use std::io::Write;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -11,17 +12,20 @@ use lab_data::{Checkpoint, Dice, Overlap, Precision, Recipe};
 use lab_legacy_hub::{SeedFile, Seeder};
 use rayon::iter::{IntoParallelIterator, IntoParallelRefIterator, ParallelIterator};
 
+use super::users;
 use super::workload::{CACHE_SHARE, MIGRATION_SHARE, Workload};
 
-/// The one user, who belongs to every account. The legacy hub reads it from [`USERS_FILE`].
+/// A user who belongs to every account. The legacy hub reads all its users from [`USERS_FILE`].
 pub(crate) const TOKEN: &str = "laboratory-user-token";
 pub(crate) const USERS_FILE: &str = "users";
 
 const LEAST_FILE_BYTES: f64 = 1e6;
 const MAX_FILE_BYTES: f64 = 200e6;
-const GIANT: &str = "giant";
 const GIANT_SHARE: f64 = 1.0 / 3.0;
 const TEAMS: usize = 15;
+/// The accounts are numbered: the teams, and then the giant.
+const GIANT: usize = TEAMS;
+pub(crate) const OWNERS: usize = TEAMS + 1;
 const ONE_FORK_IN: usize = 7;
 /// The backlog is a little more than the run can migrate, so that migration lasts throughout.
 const BACKLOG_MARGIN: f64 = 1.05;
@@ -29,6 +33,9 @@ const BACKLOG_MARGIN: f64 = 1.05;
 /// One repository, with a chain of checkpoints at a path each.
 pub(crate) struct Model {
     pub(crate) id: String,
+    /// The number of its account.
+    pub(crate) owner: usize,
+    pub(crate) is_private: bool,
     pub(crate) chain: Recipe,
     pub(crate) versions: Vec<Arc<Checkpoint>>,
     /// Whether it migrates during the run. The rest have switched before it.
@@ -45,8 +52,11 @@ pub(crate) fn path(version: usize) -> String {
     format!("checkpoint-{version}/model.safetensors")
 }
 
-/// Every repository, the most popular first.
-pub(crate) struct Estate(pub(crate) Vec<Model>);
+pub(crate) struct Estate {
+    seed: u64,
+    /// Every repository, the most popular first.
+    pub(crate) models: Vec<Model>,
+}
 
 impl Estate {
     pub(crate) fn of(workload: &Workload) -> Self {
@@ -69,9 +79,11 @@ impl Estate {
             let versions =
                 (0..3 + dice.below(8) as u32).map(|version| chain.version(version).build());
             let is_giant = giant_bytes < bytes * GIANT_SHARE;
-            let owner = if is_giant { GIANT.into() } else { team(number % TEAMS) };
+            let account = if is_giant { GIANT } else { number % TEAMS };
             let model = Model {
-                id: format!("{owner}/run-{seed}-model-{number}"),
+                id: format!("{}/run-{seed}-model-{number}", owner(account)),
+                owner: account,
+                is_private: number % 3 == 1,
                 chain,
                 versions: versions.map(Arc::new).collect(),
                 // Popular and unpopular repositories alike have yet to move.
@@ -83,16 +95,16 @@ impl Estate {
             giant_bytes += if is_giant { size } else { 0.0 };
             models.push(model);
         }
-        Self(models)
+        Self { seed, models }
     }
 
     pub(crate) fn bytes(&self) -> u64 {
-        self.0.iter().map(Model::bytes).sum()
+        self.models.iter().map(Model::bytes).sum()
     }
 
     /// Caches are keyed by content, so their share is of the distinct bytes, not of all.
     pub(crate) fn cache_bytes(&self) -> u64 {
-        let checkpoints = self.0.iter().flat_map(|model| &model.versions).map(Arc::as_ref);
+        let checkpoints = self.models.iter().flat_map(|model| &model.versions).map(Arc::as_ref);
         (Checkpoint::distinct_bytes(checkpoints) as f64 * CACHE_SHARE) as u64
     }
 
@@ -102,10 +114,10 @@ impl Estate {
             let versions = (0..model.versions.len() as u32).into_par_iter();
             versions.map(|version| SeedFile::generated(model.chain.version(version))).collect()
         };
-        let hashed: Vec<_> = self.0.par_iter().map(hash).collect();
+        let hashed: Vec<_> = self.models.par_iter().map(hash).collect();
         let mut seeder = Seeder::open(legacy_data)?;
-        for (number, (model, files)) in self.0.iter().zip(hashed).enumerate() {
-            seeder.create(&model.id, number % 3 == 1)?;
+        for (model, files) in self.models.iter().zip(hashed) {
+            seeder.create(&model.id, model.is_private)?;
             for (version, file) in files.into_iter().enumerate() {
                 seeder.commit(
                     &model.id,
@@ -114,14 +126,19 @@ impl Estate {
                 )?;
             }
         }
-        let teams = (0..TEAMS).map(team).collect::<Vec<_>>().join(",");
-        std::fs::write(legacy_data.join(USERS_FILE), format!("user:{TOKEN}:{GIANT},{teams}\n"))?;
+        let owners = (0..OWNERS).map(owner).collect::<Vec<_>>().join(",");
+        let mut file = std::fs::File::options()
+            .create(true)
+            .append(true)
+            .open(legacy_data.join(USERS_FILE))?;
+        write!(file, "user:{TOKEN}:{owners}\n{}", users::list(self.seed))?;
         seeder.finish()
     }
 }
 
-fn team(number: usize) -> String {
-    format!("team-{number}")
+/// The name of an account.
+pub(crate) fn owner(number: usize) -> String {
+    if number == GIANT { "giant".into() } else { format!("team-{number}") }
 }
 
 fn chain(seed: u64, number: usize, dice: &mut Dice) -> Recipe {

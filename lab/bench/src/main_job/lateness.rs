@@ -8,6 +8,7 @@ use lab_driver::Exchange;
 use serde::{Deserialize, Serialize};
 
 use super::record::{Class, Sample};
+use super::users::Credential;
 use crate::quantile;
 
 /// The seconds that nodes say each request spent in each phase, by the request's id.
@@ -36,6 +37,7 @@ pub(crate) fn stages(exchanges: &[Exchange], end: Instant) -> Vec<Stage> {
         let is_in_body = stages.last().is_some_and(|last| last.name == "bytes");
         let name = match exchange.status {
             _ if is_in_body => "bytes",
+            _ if exchange.path.contains("/revision/") => "revision",
             _ if exchange.path.contains("/resolve/") => "resolve",
             _ if exchange.path.contains("/xet-") || exchange.path.contains("/reconstr") => {
                 "reconstruct"
@@ -52,6 +54,12 @@ pub(crate) fn stages(exchanges: &[Exchange], end: Instant) -> Vec<Stage> {
         stage.requests.extend(exchange.id.clone());
     }
     stages
+}
+
+/// Whether a pull was resolved and then fetched its bytes, with no reconstruction in between.
+pub(super) fn went_straight_to_bytes(stages: &[Stage]) -> bool {
+    let has = |name| stages.iter().any(|stage| stage.name == name);
+    has("resolve") && has("bytes") && !has("reconstruct")
 }
 
 impl Stage {
@@ -81,6 +89,8 @@ struct LatePull {
     bytes: u64,
     protocol: String,
     in_backlog: bool,
+    is_private: bool,
+    credential: Credential,
     milliseconds: f64,
     /// By `STAGE PHASE`.
     spent_ms: BTreeMap<String, f64>,
@@ -104,19 +114,23 @@ impl Lateness {
             bytes: pull.bytes,
             protocol: pull.protocol.to_string(),
             in_backlog: pull.in_backlog,
+            is_private: pull.is_private,
+            credential: pull.credential,
             milliseconds: pull.seconds * 1e3,
             spent_ms: spent_ms(pull, phases),
         });
         let short = pulls.filter(|pull| pull.bytes <= SHORT_BYTES);
         let short: Vec<_> = short.map(|pull| spent_ms(pull, phases)).collect();
+        let late: Vec<_> = late.collect();
         let mut short_pulls = BTreeMap::new();
-        for place in short.iter().flat_map(BTreeMap::keys) {
+        for place in short.iter().chain(late.iter().map(|it| &it.spent_ms)).flat_map(BTreeMap::keys)
+        {
             short_pulls.entry(place.clone()).or_insert_with(|| {
                 let all = || short.iter().map(|spent| spent.get(place).copied().unwrap_or(0.0));
                 (quantile(all(), 0.5), quantile(all(), 0.99))
             });
         }
-        Self { late: late.collect(), short_pulls }
+        Self { late, short_pulls }
     }
 }
 

@@ -9,14 +9,15 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::{StreamExt, stream};
 use lab_data::Checkpoint;
-use lab_driver::{Client, Content, Protocol, Repository, Resolved};
+use lab_driver::{Client, Content, Program, Protocol, Repository, Resolved};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::estate::{Estate, TOKEN, path};
+use super::estate::{Estate, path};
 use super::record::{Class, Outcome, Record, Sample};
 use super::retry::Balancer;
 use super::schedule::{Kind, Transfer, schedule};
+use super::users::programs;
 use super::workload::{Workload, allowed_seconds};
 use super::{lateness, push_times, waits};
 use crate::processes::{LOAD, Processes};
@@ -61,7 +62,7 @@ impl Share {
         for (place, transfer) in all.into_iter().enumerate() {
             let bytes = match &transfer.kind {
                 Kind::Pull(range) => range.end - range.start,
-                Kind::Push => estate.0[transfer.model].versions[0].size(),
+                Kind::Push => estate.models[transfer.model].versions[0].size(),
             };
             let machine = (0..self.count).min_by(|a, b| f64::total_cmp(&free_at[*a], &free_at[*b]));
             let machine = machine.expect("there is a machine");
@@ -83,18 +84,25 @@ pub(crate) async fn play(
     share: Share,
     start: Instant,
 ) -> Result<Record> {
-    let client = Client::new(&gateways[0]).token(TOKEN);
+    let client = Client::new(&gateways[0]);
     let mine = share.of(&workload, estate).into_iter();
     let balancer = share.retries.then(|| Balancer::start(gateways));
     // Clients know nothing of where data lives, so gateways simply take turns.
     let job = |(transfer, turn): (Transfer, usize)| {
-        let client = client.in_new_process().at(&gateways[turn % gateways.len()]);
-        let balancer = balancer.clone().map(|balancer| (balancer, turn));
-        Job {
-            balancer,
-            own_client: workload.shape.own_client,
-            ..Job::new(transfer, estate, client)
+        let is_xet_pull =
+            transfer.program.protocol() == Protocol::Xet && matches!(transfer.kind, Kind::Pull(_));
+        let own_client = workload.shape.own_client && is_xet_pull;
+        let mut client = client.at(&gateways[turn % gateways.len()]);
+        if let Some(token) = transfer.credential.token(workload.seed) {
+            client = client.token(&token);
         }
+        let client = if own_client {
+            client.in_new_process()
+        } else {
+            client.in_process_of(transfer.program)
+        };
+        let balancer = balancer.clone().map(|balancer| (balancer, turn));
+        Job { balancer, own_client, ..Job::new(transfer, estate, client) }
     };
     play_jobs(workload, mine.map(job).collect(), start).await
 }
@@ -146,12 +154,12 @@ async fn play_jobs(workload: Workload, jobs: Vec<Job>, start: Instant) -> Result
 struct Job {
     transfer: Transfer,
     repository: Repository,
-    client: Client,
     /// If the transfer is retried: where, and the number of the gateway that is tried first.
     balancer: Option<(Balancer, usize)>,
     checkpoint: Arc<Checkpoint>,
     in_backlog: bool,
-    /// Whether a Xet pull is made as `tessera pull` makes it.
+    is_private: bool,
+    /// Whether the pull is made as `tessera pull` makes it.
     own_client: bool,
     /// The file that is pulled in place of `checkpoint`, from a plain web server.
     reference: Option<Arc<Checkpoint>>,
@@ -159,15 +167,15 @@ struct Job {
 
 impl Job {
     fn new(transfer: Transfer, estate: &Estate, client: Client) -> Self {
-        let model = &estate.0[transfer.model];
+        let model = &estate.models[transfer.model];
         let checkpoint = model.versions.get(transfer.version).cloned();
         let new = || Arc::new(model.chain.version(transfer.version as u32).build());
         Self {
             checkpoint: checkpoint.unwrap_or_else(new),
             repository: client.model(&model.id),
-            client,
             balancer: None,
             in_backlog: model.in_backlog,
+            is_private: model.is_private,
             own_client: false,
             reference: None,
             transfer,
@@ -175,7 +183,7 @@ impl Job {
     }
 
     async fn run(&self, run_start: Instant) -> Sample {
-        let Transfer { start, protocol, version, ref kind, .. } = self.transfer;
+        let Transfer { start, program, credential, version, ref kind, .. } = self.transfer;
         let (due, size, path) = (run_start + start, self.checkpoint.size(), path(version));
         let lag_seconds = due.elapsed().as_secs_f64();
         let deadline = due + if self.balancer.is_some() { PATIENCE_WITH_RETRIES } else { PATIENCE };
@@ -183,7 +191,8 @@ impl Job {
         let stages;
         let (class, bytes, outcome) = match kind {
             Kind::Pull(range) => {
-                let pull = self.pull(protocol, range.clone());
+                let puller = if self.own_client { Puller::Own } else { Puller::Real(program) };
+                let pull = self.pull(&self.repository, puller, range.clone());
                 let class = if *range == (0..size) { Class::File } else { Class::Range };
                 let pull = waits::longest(due, until(deadline, pull));
                 let ((outcome, waited), exchanges) = lab_driver::traced(pull).await;
@@ -193,9 +202,9 @@ impl Job {
             }
             Kind::Push => {
                 let path = &path;
-                let push = self.attempt(|repository| async move {
+                let push = self.attempt(&self.repository, |repository| async move {
                     let content = Content::Generated(self.checkpoint.clone());
-                    repository.push(protocol, "main", path, content).await?;
+                    repository.push(program.protocol(), "main", path, content).await?;
                     Ok(Outcome::Verified)
                 });
                 let began = std::time::Instant::now();
@@ -204,9 +213,15 @@ impl Job {
                 (Class::Push, size, outcome)
             }
         };
+        let was_denied_xet = program.protocol() == Protocol::Xet
+            && !self.own_client
+            && lateness::went_straight_to_bytes(&stages);
         Sample {
             class,
-            protocol,
+            protocol: if was_denied_xet { Protocol::WholeFile } else { program.protocol() },
+            was_denied_xet,
+            credential,
+            is_private: self.is_private,
             in_backlog: self.in_backlog,
             bytes,
             start_seconds: start.as_secs_f64(),
@@ -220,20 +235,30 @@ impl Job {
 
     /// An acknowledged push must be **saved**, for the other kind of client too.
     async fn read_back(&self) -> Outcome {
-        let other = Protocol::BOTH[usize::from(self.transfer.protocol == Protocol::BOTH[0])];
-        until(Instant::now() + READ_BACK_PATIENCE, self.pull(other, 0..self.checkpoint.size()))
-            .await
+        let other = usize::from(self.transfer.program.protocol() == Protocol::BOTH[0]);
+        let program = programs(Protocol::BOTH[other])[0];
+        let repository =
+            self.repository.client().in_process_of(program).model(self.repository.id());
+        let pull = self.pull(&repository, Puller::Real(program), 0..self.checkpoint.size());
+        until(Instant::now() + READ_BACK_PATIENCE, pull).await
     }
 
-    async fn pull(&self, protocol: Protocol, range: Range<u64>) -> lab_driver::Result<Outcome> {
+    async fn pull(
+        &self,
+        repository: &Repository,
+        puller: Puller,
+        range: Range<u64>,
+    ) -> lab_driver::Result<Outcome> {
         if let Some(reference) = &self.reference {
-            return pull_reference(&self.repository, reference, range).await;
+            return pull_reference(repository, reference, range).await;
         }
-        let path = &path(self.transfer.version);
-        let is_own = self.own_client && protocol == Protocol::Xet;
-        let (puller, range) = (if is_own { Puller::Own } else { Puller::Stock(protocol) }, &range);
-        self.attempt(|repository| async move {
-            pull(&repository, puller, path, &self.checkpoint, range.clone()).await
+        let (path, range) = (&path(self.transfer.version), &range);
+        self.attempt(repository, |repository| async move {
+            let revision = match self.transfer.by_commit {
+                true => repository.commit_of("main").await?,
+                false => "main".into(),
+            };
+            pull_at(&repository, puller, (&revision, path), &self.checkpoint, range.clone()).await
         })
         .await
     }
@@ -241,28 +266,29 @@ impl Job {
     /// Runs `transfer` once, or until it succeeds if there is a balancer.
     async fn attempt<F: Future<Output = lab_driver::Result<Outcome>>>(
         &self,
+        repository: &Repository,
         transfer: impl Fn(Repository) -> F,
     ) -> lab_driver::Result<Outcome> {
         let Some((balancer, first)) = &self.balancer else {
-            return transfer(self.repository.clone()).await;
+            return transfer(repository.clone()).await;
         };
-        let at = |url| transfer(self.client.at(url).model(self.repository.id()));
-        Ok(balancer.insist(*first, at).await)
+        Ok(balancer.insist(*first, |url| transfer(repository.at(url))).await)
     }
 }
 
 /// The client that a pull imitates.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Puller {
-    /// `huggingface_hub`, with or without `hf_xet`.
-    Stock(Protocol),
+    /// The fewest requests of a protocol, by a client that gateways do not know.
+    Plain(Protocol),
+    Real(Program),
     /// `tessera pull`.
     Own,
 }
 
 impl From<Protocol> for Puller {
     fn from(protocol: Protocol) -> Self {
-        Self::Stock(protocol)
+        Self::Plain(protocol)
     }
 }
 
@@ -274,16 +300,32 @@ pub(crate) async fn pull(
     expected: &Checkpoint,
     range: Range<u64>,
 ) -> lab_driver::Result<Outcome> {
+    pull_at(repository, puller.into(), ("main", path), expected, range).await
+}
+
+async fn pull_at(
+    repository: &Repository,
+    puller: Puller,
+    (revision, path): (&str, &str),
+    expected: &Checkpoint,
+    range: Range<u64>,
+) -> lab_driver::Result<Outcome> {
     let wrong = |what: &str| Ok(Outcome::Wrong(format!("{}/{path} {what}", repository.id())));
-    let file = match repository.resolve("main", path).await {
+    let (file, needs_xet) = match puller {
+        Puller::Real(program) => {
+            let part = Some(&range).filter(|range| **range != (0..expected.size()));
+            (repository.resolve_as(program, revision, path, part).await, program.asks_for_xet())
+        }
+        _ => (repository.resolve(revision, path).await, puller == Protocol::Xet.into()),
+    };
+    let file = match file {
         Err(error) if error.status() == Some(404) => return wrong("is missing"),
         file => file?,
     };
     if file.size != expected.size() {
         return wrong("has the wrong size");
     }
-    let puller = puller.into();
-    if puller == Protocol::Xet.into() && file.xet.is_none() {
+    if needs_xet && file.xet.is_none() {
         return Ok(Outcome::Failed("the file is not offered as chunks".into()));
     }
     read(repository, puller, &file, expected, range).await
@@ -313,7 +355,8 @@ async fn read(
         differs.fetch_or(!expected.matches(offset, bytes), Ordering::Relaxed);
     };
     let streamed = match puller {
-        Puller::Stock(protocol) => repository.stream(protocol, file, range, &check).await,
+        Puller::Real(program) => repository.stream(program.protocol(), file, range, &check).await,
+        Puller::Plain(protocol) => repository.stream(protocol, file, range, &check).await,
         Puller::Own => repository.stream_as_own_client(file, range, &check).await,
     };
     if differs.into_inner() {
@@ -339,6 +382,7 @@ mod tests {
     use lab_legacy_hub::{LegacyHub, Options};
 
     use super::*;
+    use crate::main_job::estate::TOKEN;
 
     #[tokio::test]
     async fn one_flipped_bit_or_a_missing_file_is_a_wrong_answer() -> Result<()> {

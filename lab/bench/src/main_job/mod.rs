@@ -1,8 +1,8 @@
 //! The main job: people pull checkpoints at peak, through either protocol, while pushes continue
 //! and the estate migrates.
 //!
-//! A `workload` of a few numbers decides an `estate` and a `schedule`, so every machine works them
-//! out alike. `load` plays the users and `operate` the operator. Each makes a `record`; records
+//! A `workload` of a few numbers decides an `estate`, its `users` and a `schedule`, so every machine
+//! works them out alike. `load` plays the users and `operate` the operator. Each makes a `record`; records
 //! merge, and `report` judges them. `search` does all this on one machine, at rising loads, and
 //! `steps` offers each part as a command of its own, for many machines. `machines` runs all of them
 //! from one layout file.
@@ -21,6 +21,7 @@ mod saturate;
 pub(crate) mod schedule;
 mod search;
 mod steps;
+mod users;
 mod waits;
 pub(crate) mod workload;
 

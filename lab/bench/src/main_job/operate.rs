@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::estate::Estate;
 use super::lateness::Phases;
 use super::record::{Operations, Record};
+use super::users;
 use super::workload::Workload;
 use crate::metrics::Metrics;
 use crate::processes::Processes;
@@ -17,10 +18,24 @@ use crate::processes::Processes;
 /// How long the rest of the backlog may take once the load has ended, with no limit on its rate.
 const PATIENCE: Duration = Duration::from_secs(120);
 
-/// Migrates everything but the backlog, as fast as it will go.
-pub(crate) async fn prepare(estate: &Estate, operator: &Operator) -> Result<()> {
+/// Shows the store its users' tokens, and migrates everything but the backlog as fast as it will go.
+pub(crate) async fn prepare(
+    estate: &Estate,
+    gateways: &[String],
+    operator: &Operator,
+) -> Result<()> {
+    let began = Instant::now();
+    let tokens_are_stale = users::introduce(estate, gateways).await?;
+    let introduced = Instant::now();
     migrate(operator, &["start", "--rate", "unlimited"], estate, false).await?;
-    migrate(operator, &["wait"], estate, false).await
+    migrate(operator, &["wait"], estate, false).await?;
+    eprintln!(
+        "Showed the tokens in {:.1?}, and migrated in {:.1?}",
+        introduced - began,
+        introduced.elapsed()
+    );
+    tokens_are_stale.await;
+    Ok(())
 }
 
 /// Migrates the backlog from `start`, at its share of the load. `nodes` must list every node.
@@ -101,7 +116,7 @@ async fn migrate(
     estate: &Estate,
     backlog: bool,
 ) -> Result<()> {
-    let chosen = estate.0.iter().filter(|model| model.in_backlog == backlog);
+    let chosen = estate.models.iter().filter(|model| model.in_backlog == backlog);
     let chosen: Vec<_> = chosen.map(|model| format!("--repository=models/{}", model.id)).collect();
     let chosen: Vec<_> = chosen.iter().map(String::as_str).collect();
     // Naming no repository would mean all of them.

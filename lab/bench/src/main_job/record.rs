@@ -7,6 +7,7 @@ use lab_driver::Protocol;
 use serde::{Deserialize, Serialize};
 
 use super::lateness::{Phases, Stage};
+use super::users::Credential;
 use super::workload::{PUSH_ALLOWANCE, Workload, allowed_seconds};
 use crate::metrics::Metrics;
 use crate::processes::MachineUse;
@@ -26,7 +27,12 @@ pub(crate) struct Record {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Sample {
     pub(crate) class: Class,
+    /// The one that carried the bytes.
     pub(crate) protocol: Protocol,
+    /// Whether its client would have used Xet, and was not offered it.
+    pub(crate) was_denied_xet: bool,
+    pub(crate) credential: Credential,
+    pub(crate) is_private: bool,
     pub(crate) in_backlog: bool,
     pub(crate) bytes: u64,
     /// When it was due, from the start of the run.

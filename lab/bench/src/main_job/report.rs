@@ -13,6 +13,7 @@ use super::lateness::{Lateness, Phases};
 use super::push_times::PushTimes;
 use super::record::{Class, Operations, Outcome, Record, Sample};
 use super::schedule::schedule;
+use super::users::Credential;
 use super::workload::{LEAST_MIGRATION_SHARE, ON_TIME_SHARE, Workload, gigabits};
 use crate::processes::{GATEWAY, LEGACY_HUB, LOAD, MachineUse};
 use crate::quantile;
@@ -188,6 +189,18 @@ fn rows(samples: &[Sample]) -> Vec<Row> {
             rows.push(pulls(&format!("{name}, {part}"), &wanted));
         }
     }
+    rows.push(pulls("anonymous", &|it| it.credential == Credential::Anonymous));
+    for (part, is_private) in [("public", false), ("private", true)] {
+        let is_known = |it: &Sample| matches!(it.credential, Credential::Known(_));
+        let is_new = |it: &Sample| matches!(it.credential, Credential::New(_));
+        rows.push(pulls(&format!("{part}, old token"), &|it| {
+            it.is_private == is_private && is_known(it)
+        }));
+        rows.push(pulls(&format!("{part}, new token"), &|it| {
+            it.is_private == is_private && is_new(it)
+        }));
+    }
+    rows.push(pulls("xet not offered", &|it| it.was_denied_xet));
     for protocol in Protocol::BOTH {
         let wanted = |sample: &Sample| (sample.class, sample.protocol) == (Class::Push, protocol);
         rows.push(Row::new(format!("{protocol} pushes"), samples, wanted));
@@ -207,6 +220,9 @@ impl fmt::Display for Report {
             false => format!("NOT on time: {}", self.failures.join("; ")),
         };
         writeln!(out, "{gbps:.1} Gb/s for {} s, seed {seed}: {verdict}", shape.seconds)?;
+        let scale = if shape.unscaled { "unscaled" } else { "scaled as the files are" };
+        let checked = format_bytes(shape.always_checked_bytes());
+        writeln!(out, "  uncopied files of up to {checked} are checked before a range: {scale}")?;
         if shape.spare_legacy_hub {
             writeln!(out, "  no push went to the legacy hub, which is easier than the main job")?;
         }
@@ -294,7 +310,10 @@ mod tests {
         for transfer in schedule(&workload, &Estate::of(&workload)) {
             record.samples.push(Sample {
                 class: if matches!(transfer.kind, Kind::Push) { Class::Push } else { Class::File },
-                protocol: transfer.protocol,
+                protocol: transfer.program.protocol(),
+                was_denied_xet: false,
+                credential: transfer.credential,
+                is_private: false,
                 in_backlog: false,
                 bytes: 125_000_000,
                 start_seconds: 0.0,

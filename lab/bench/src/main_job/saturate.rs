@@ -40,7 +40,7 @@ pub(crate) async fn saturate(
     let transfers = schedule(&endless, &estate).into_iter();
     let pulls =
         transfers.zip(gateways.iter().cycle().skip(share.index)).filter_map(|(transfer, url)| {
-            let (Kind::Pull(range), model) = (transfer.kind, &estate.0[transfer.model]) else {
+            let (Kind::Pull(range), model) = (transfer.kind, &estate.models[transfer.model]) else {
                 return None;
             };
             let (repository, file) =
@@ -49,7 +49,8 @@ pub(crate) async fn saturate(
                 tokio::spawn(async move {
                     let path = path(transfer.version);
                     let outcome =
-                        pull(&repository, transfer.protocol, &path, &file, range.clone()).await;
+                        pull(&repository, transfer.program.protocol(), &path, &file, range.clone())
+                            .await;
                     (outcome, range.end - range.start)
                 })
             })

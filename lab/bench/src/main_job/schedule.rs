@@ -4,9 +4,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use lab_data::Dice;
-use lab_driver::Protocol;
+use lab_driver::{Program, Protocol};
 
 use super::estate::Estate;
+use super::users::{Credential, programs};
 use super::workload::{PUSH_SHARE, Workload};
 
 /// Ranges run from one tensor's worth to the piece that hf_transfer asks for.
@@ -16,7 +17,10 @@ const MAX_RANGE_BYTES: u64 = 10 << 20;
 #[derive(Debug, Clone)]
 pub(crate) struct Transfer {
     pub(crate) start: Duration,
-    pub(crate) protocol: Protocol,
+    pub(crate) program: Program,
+    pub(crate) credential: Credential,
+    /// Whether a pull first asks for the branch's commit, and then names that, as a snapshot does.
+    pub(crate) by_commit: bool,
     pub(crate) model: usize,
     pub(crate) version: usize,
     pub(crate) kind: Kind,
@@ -41,10 +45,10 @@ pub(crate) fn schedule(workload: &Workload, estate: &Estate) -> Vec<Transfer> {
 }
 
 /// Repositories are chosen by Zipf's law. Half the pulls want the newest checkpoint and half any,
-/// and half want a whole file and half a range.
+/// and half want a whole file and half a range. Half of the library's pulls are snapshots.
 fn pulls(workload: &Workload, estate: &Estate, dice: &mut Dice) -> Vec<Transfer> {
     let mut total_weight = 0.0;
-    let thresholds = (1..=estate.0.len()).map(|rank| {
+    let thresholds = (1..=estate.models.len()).map(|rank| {
         total_weight += 1.0 / rank as f64;
         total_weight
     });
@@ -55,7 +59,7 @@ fn pulls(workload: &Workload, estate: &Estate, dice: &mut Dice) -> Vec<Transfer>
         let drawn = dice.fraction() * total_weight;
         let is_hot = workload.shape.hot_file && dice.below(2) == 0;
         let model = if is_hot { 0 } else { thresholds.partition_point(|&it| it < drawn) };
-        let versions = &estate.0[model].versions;
+        let versions = &estate.models[model].versions;
         let drawn =
             if is_hot { usize::MAX } else { dice.below(2 * versions.len() as u64) as usize };
         let version = drawn.min(versions.len() - 1);
@@ -66,10 +70,14 @@ fn pulls(workload: &Workload, estate: &Estate, dice: &mut Dice) -> Vec<Transfer>
         };
         let offset = dice.below(size - length);
         bytes += length as f64;
+        let programs = programs(Protocol::BOTH[pulls.len() % 2]);
+        let program = programs[dice.below(programs.len() as u64) as usize];
         pulls.push(Transfer {
             // Independent uniform starts are a Poisson process with a known total.
             start: workload.duration().mul_f64(dice.fraction()),
-            protocol: Protocol::BOTH[pulls.len() % 2],
+            program,
+            credential: Credential::of_reader(&estate.models[model], dice),
+            by_commit: program != Program::Curl && dice.below(2) == 0,
             model,
             version,
             kind: Kind::Pull(offset..offset + length),
@@ -80,8 +88,9 @@ fn pulls(workload: &Workload, estate: &Estate, dice: &mut Dice) -> Vec<Transfer>
 
 /// Training runs save at their own steady pace, so repositories take turns.
 fn pushes(workload: &Workload, estate: &Estate, dice: &mut Dice) -> Vec<Transfer> {
-    let is_open = |model: &usize| !(workload.shape.spare_legacy_hub && estate.0[*model].in_backlog);
-    let mut models: Vec<usize> = (0..estate.0.len()).filter(is_open).collect();
+    let is_open =
+        |model: &usize| !(workload.shape.spare_legacy_hub && estate.models[*model].in_backlog);
+    let mut models: Vec<usize> = (0..estate.models.len()).filter(is_open).collect();
     dice.shuffle(&mut models);
     let wanted_bytes = workload.read_bytes() * PUSH_SHARE;
     let (mut pushes, mut bytes) = (Vec::new(), 0.0);
@@ -89,10 +98,12 @@ fn pushes(workload: &Workload, estate: &Estate, dice: &mut Dice) -> Vec<Transfer
         if bytes >= wanted_bytes {
             break;
         }
-        let versions = &estate.0[model].versions;
+        let versions = &estate.models[model].versions;
         pushes.push(Transfer {
             start: workload.duration().mul_f64(bytes / wanted_bytes),
-            protocol: Protocol::BOTH[turn % 2],
+            program: programs(Protocol::BOTH[turn % 2])[0],
+            credential: Credential::of_member(&estate.models[model], dice),
+            by_commit: false,
             model,
             version: versions.len() + turn / models.len(),
             kind: Kind::Push,
@@ -117,10 +128,10 @@ mod tests {
             for Transfer { model, kind, .. } in schedule(&workload, &estate) {
                 match kind {
                     Kind::Pull(range) => pulled += range.end - range.start,
-                    Kind::Push => pushed += estate.0[model].versions[0].size(),
+                    Kind::Push => pushed += estate.models[model].versions[0].size(),
                 }
             }
-            let backlog = estate.0.iter().filter(|model| model.in_backlog);
+            let backlog = estate.models.iter().filter(|model| model.in_backlog);
             let backlog: u64 = backlog.map(|model| model.bytes()).sum();
             for (bytes, share) in [(pulled, 1.0), (pushed, PUSH_SHARE), (backlog, MIGRATION_SHARE)]
             {

@@ -81,11 +81,12 @@ impl fmt::Display for Search {
 }
 
 pub(crate) async fn run(args: Args) -> Result<()> {
+    let shape = args.shape.on(&args.site.build().await?);
     let mut search = Search::default();
     let mut next = Some(args.gbps.unwrap_or(args.from));
     while let Some(gbps) = next {
         let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
-        let workload = Workload { seed, gbps, shape: args.shape };
+        let workload = Workload { seed, gbps, shape };
         let disk_bytes = workload.read_bytes() * DISK_PER_BYTE_READ * args.site.copies();
         if disk_bytes > free_disk_bytes()? as f64 {
             let advice = "set TMPDIR to a larger disk, or lower --seconds";
@@ -116,8 +117,8 @@ pub(crate) async fn run(args: Args) -> Result<()> {
 async fn run_once(workload: Workload, options: &SiteOptions) -> Result<Record> {
     let estate = Estate::of(&workload);
     eprintln!("Preparing {} for {:.1} Gb/s", lab_data::format_bytes(estate.bytes()), workload.gbps);
-    let mut site = Site::start(&estate, options).await?;
-    prepare(&estate, &site.operators[0]).await?;
+    let mut site = Site::start(&estate, workload.shape, options).await?;
+    prepare(&estate, &site.gateways, &site.operators[0]).await?;
     site.make_cold().await?;
 
     let (daemons, start) = (site.daemons(), Instant::now() + TIME_TO_PLAN);

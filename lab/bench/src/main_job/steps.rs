@@ -32,12 +32,15 @@ pub(crate) enum Step {
         #[arg(long, value_name = "DIR")]
         data: PathBuf,
     },
-    /// 2. Migrates the part that has switched before the run. Then restart the gateways.
+    /// 2. Shows the known tokens, and migrates what has switched before the run. Then restart the gateways.
     Prepare {
         #[command(flatten)]
         workload: Workload,
         #[command(flatten)]
         nodes: Nodes,
+        /// Every gateway.
+        #[arg(long, value_name = "URL,...", value_delimiter = ',', required = true)]
+        gateways: Vec<String>,
     },
     /// 3. On each load machine: plays its share of the users, and prints a record.
     Load {
@@ -128,15 +131,16 @@ impl Step {
                 let estate = Estate::of(&workload);
                 estate.seed(&data)?;
                 let summary = json!({
-                    "repositories": estate.0.len(),
+                    "repositories": estate.models.len(),
                     "estate_bytes": estate.bytes(),
                     "cache_bytes": estate.cache_bytes(),
+                    "legacy_check_size": workload.shape.always_checked_bytes(),
                     "users_file": data.join(USERS_FILE),
                 });
                 return crate::print(&summary, true);
             }
-            Self::Prepare { workload, nodes } => {
-                return prepare(&Estate::of(&workload), &nodes.operators()[0]).await;
+            Self::Prepare { workload, nodes, gateways } => {
+                return prepare(&Estate::of(&workload), &gateways, &nodes.operators()[0]).await;
             }
             Self::Load { run, share, gateways } => {
                 ensure!(share.index < share.count, "--index must be less than --count");

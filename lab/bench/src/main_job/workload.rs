@@ -5,6 +5,8 @@ use std::time::Duration;
 use lab_data::parse_bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::build::Build;
+
 /// The share of each protocol's pulls that must be on time.
 pub(crate) const ON_TIME_SHARE: f64 = 0.99;
 /// Pushed bytes for each byte read.
@@ -16,6 +18,13 @@ pub(crate) const LEAST_MIGRATION_SHARE: f64 = 0.22;
 pub(crate) const MIGRATION_SHARE: f64 = 0.25;
 /// The most that all caches together may hold, as a share of the estate's distinct bytes.
 pub(crate) const CACHE_SHARE: f64 = 0.25;
+/// Real files are so many times larger than the estate's.
+const SCALE: u64 = 1000;
+/// The variable of `--legacy-check-size`, and its default.
+pub(crate) const CHECK_SETTING: &str = "TESSERA_LEGACY_CHECK_SIZE";
+const ALWAYS_CHECKED_BYTES: u64 = 256 << 20;
+/// As many as a store on etcd has by default.
+pub(crate) const CLUSTER_PARTITIONS: u16 = 4096;
 
 /// A pull is on time within twice what 50 ms of latency and a link of 1 Gb/s would take.
 pub(crate) fn allowed_seconds(bytes: u64) -> f64 {
@@ -59,9 +68,25 @@ pub(crate) struct Shape {
     #[arg(long)]
     #[serde(default)]
     pub(crate) own_client: bool,
+    /// Leaves the nodes' --legacy-check-size at 256 MiB, which is more than any file here, instead of
+    /// shrinking it a thousandfold as the files are. A build without that setting is always unscaled.
+    #[arg(long)]
+    pub(crate) unscaled: bool,
     /// Leaves out the pushes and the migration, to show what they cost.
     #[arg(skip)]
     pub(crate) pulls_only: bool,
+}
+
+impl Shape {
+    /// The nodes' [`CHECK_SETTING`].
+    pub(crate) fn always_checked_bytes(&self) -> u64 {
+        if self.unscaled { ALWAYS_CHECKED_BYTES } else { ALWAYS_CHECKED_BYTES / SCALE }
+    }
+
+    /// What this becomes when it is run on `build`.
+    pub(crate) fn on(self, build: &Build) -> Self {
+        Self { unscaled: self.unscaled || !build.has_check_setting, ..self }
+    }
 }
 
 impl Workload {

@@ -57,8 +57,8 @@ pub(crate) async fn run(args: Args) -> Result<Table> {
 
 async fn pulls(workload: Workload, options: &SiteOptions, migrating: bool) -> Result<Vec<Sample>> {
     let estate = Estate::of(&workload);
-    let mut site = Site::start(&estate, options).await?;
-    prepare(&estate, &site.operators[0]).await?;
+    let mut site = Site::start(&estate, workload.shape, options).await?;
+    prepare(&estate, &site.gateways, &site.operators[0]).await?;
     site.make_cold().await?;
     let start = Instant::now() + Duration::from_millis(200);
     let migration = async {

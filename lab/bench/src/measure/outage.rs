@@ -87,8 +87,9 @@ async fn suffer(victim: Victim, gbps: f64, cells: usize) -> Result<Vec<Sample>> 
     let workload = Workload { seed: rand::random::<u32>().into(), gbps, shape };
     let estate = Estate::of(&workload);
     let mut site =
-        Site::start_cluster(&estate, Shape { workers: 1, cells, ..Shape::default() }).await?;
-    prepare(&estate, &site.operators[0]).await?;
+        Site::start_cluster(&estate, shape, Shape { workers: 1, cells, ..Shape::default() })
+            .await?;
+    prepare(&estate, &site.gateways, &site.operators[0]).await?;
     site.make_cold().await?;
 
     let (cluster, start) = (site.cluster().context("no cluster")?, Instant::now());

@@ -21,7 +21,7 @@ pub(super) async fn measure(
     (servers, reference): (&[String], &Checkpoint),
 ) -> Result<String> {
     let (long, short): (Vec<_>, Vec<_>) =
-        estate.0.iter().partition(|model| model.versions[0].size() >= LONG_BYTES);
+        estate.models.iter().partition(|model| model.versions[0].size() >= LONG_BYTES);
     let mut report = "idle and cold, one pull at a time\n".to_owned();
     for (name, models, most_bytes) in [("64 KiB", short, SHORT_BYTES), ("a file", long, u64::MAX)] {
         let (mut ours, mut resolves, mut theirs) = (Vec::new(), Vec::new(), Vec::new());

@@ -5,7 +5,6 @@
 //! the estate that has switched before the run, make the caches cold, play the load and report.
 
 mod barrier;
-mod build;
 mod fault;
 mod idle;
 mod layout;
@@ -22,7 +21,6 @@ use lab_cluster::{Cluster, Lifetime, Operator, Options, Plan, Process, binary};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use self::barrier::Barrier;
-use self::build::Build;
 use self::layout::{Layout, address_of};
 use self::run::{Kind, Run};
 use self::servers::{LEGACY_PORT, NGINX_PORT, urls};
@@ -31,7 +29,8 @@ use super::load::{Share, play, play_reference};
 use super::operate::{observe, operate, prepare, watch};
 use super::record::Record;
 use super::report::Report;
-use super::workload::{Shape, Workload};
+use super::workload::{CHECK_SETTING, CLUSTER_PARTITIONS, Shape, Workload};
+use crate::build::Build;
 use crate::processes::{MachineUse, Processes};
 
 const BARRIER_PORT: u16 = 7001;
@@ -164,6 +163,7 @@ impl Machine {
         }
         let options = Options {
             legacy: urls(&layout.legacy, LEGACY_PORT)?.into_iter().next(),
+            partitions: CLUSTER_PARTITIONS,
             osd_gib: layout.osd_gib,
             ceph_settings: layout.ceph_settings.clone(),
             osd_grace_seconds: layout.osd_grace_seconds,
@@ -184,6 +184,7 @@ impl Machine {
         workload: Workload,
     ) -> Result<()> {
         let build = Build::choose(run.program.as_ref().unwrap_or(&self.program)).await?;
+        let workload = Workload { shape: workload.shape.on(&build), ..workload };
         let fronts = if run.no_fronts || !build.has_fronts { 0 } else { self.layout.fronts };
         // A front gateway serves few bytes, so it gets a quarter of another's cache.
         let is_front = self.layout.gateways[..fronts].contains(&self.args.machine);
@@ -191,6 +192,8 @@ impl Machine {
         let cache_bytes = if is_front { quarter } else { 4 * quarter };
         let mut environment = run.environment.clone();
         environment.entry("TESSERA_CACHE_MEMORY".into()).or_insert(format!("{cache_bytes}B"));
+        environment
+            .insert(CHECK_SETTING.into(), format!("{}B", workload.shape.always_checked_bytes()));
         if is_front {
             environment.insert("TESSERA_LAB_STEERING".into(), "off".into());
             environment.insert("TESSERA_FRONT".into(), "true".into());
@@ -208,7 +211,11 @@ impl Machine {
         if run.kind == Kind::Main {
             self.restart_nodes(barrier, cluster).await?;
             let began = Instant::now();
-            let prepared = if self.is_operator { prepare(estate, &nodes[0]).await } else { Ok(()) };
+            let prepared = if self.is_operator {
+                prepare(estate, &description.gateways, &nodes[0]).await
+            } else {
+                Ok(())
+            };
             self.step(barrier, prepared).await?;
             eprintln!("prepared in {:.0?}", began.elapsed());
         }

@@ -8,18 +8,25 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use tokio::process::Command;
 
+use crate::main_job::workload::CHECK_SETTING;
+
 /// What the benchmark must know about a build.
-pub(super) struct Build {
+pub(crate) struct Build {
     /// Whether its gateways can redirect downloads. If not, every gateway must receive pulls.
-    pub(super) has_fronts: bool,
+    pub(crate) has_fronts: bool,
+    pub(crate) has_check_setting: bool,
 }
 
 impl Build {
     /// Makes `program` the `tessera` that this process runs from now on.
-    pub(super) async fn choose(program: &Path) -> Result<Self> {
+    pub(crate) async fn choose(program: &Path) -> Result<Self> {
         lab_cluster::choose_tessera(program)?;
         let help = Command::new(program).args(["serve", "--help"]).output().await;
         let help = help.with_context(|| format!("cannot run {}", program.display()))?;
-        Ok(Self { has_fronts: String::from_utf8_lossy(&help.stdout).contains("TESSERA_FRONT") })
+        let help = String::from_utf8_lossy(&help.stdout);
+        Ok(Self {
+            has_fronts: help.contains("TESSERA_FRONT"),
+            has_check_setting: help.contains(CHECK_SETTING),
+        })
     }
 }
