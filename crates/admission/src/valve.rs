@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
+use tessera_runtime::phase::{Phase, timed};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
@@ -74,7 +75,7 @@ impl Valve {
         };
         self.is_waiting.store(true, Relaxed);
         // It is boxed so that the streams which never wait stay small.
-        let is_open = Box::pin(timeout(longest, opening)).await.is_ok();
+        let is_open = Box::pin(timed(Phase::Admission, timeout(longest, opening))).await.is_ok();
         self.is_waiting.store(false, Relaxed);
         is_open
     }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tessera_runtime::phase::{Phase, timed};
 use tokio::sync::SetOnce;
 
 use crate::MemoryCache;
@@ -17,8 +18,10 @@ type Arrival<E> = Arc<SetOnce<Result<Bytes, E>>>;
 pub enum Promised<E> {
     /// They were in the cache.
     Here(Bytes),
-    /// Someone is fetching them.
+    /// The caller is to fetch them.
     Coming(Arrival<E>),
+    /// Someone was already fetching them.
+    Joined(Arrival<E>),
 }
 
 impl<E: Clone> Promised<E> {
@@ -27,6 +30,7 @@ impl<E: Clone> Promised<E> {
         match self {
             Self::Here(bytes) => Ok(bytes),
             Self::Coming(arrival) => arrival.wait().await.clone(),
+            Self::Joined(arrival) => timed(Phase::OtherRequest, arrival.wait()).await.clone(),
         }
     }
 }
@@ -56,7 +60,7 @@ impl<F: Eq + Hash, E, N> Flights<F, E, N> {
             Entry::Occupied(flight) => {
                 let (arrival, note) = flight.get();
                 joined(note);
-                Promised::Coming(arrival.clone())
+                Promised::Joined(arrival.clone())
             }
             // It may have landed just now.
             Entry::Vacant(flight) => cache.peek(key).map(Promised::Here).unwrap_or_else(|| {

@@ -13,6 +13,7 @@ use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, MAX_BYTES, Record, Transaction, Version, Versioned};
+use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{Timestamp, fault, random};
 use tessera_store::{Precedence, RepositoryId, Retired, Returning, Root, Unrooted, Witness};
 use tokio::time::Instant;
@@ -217,7 +218,7 @@ impl Catalog {
             race.lose(attempt, began.elapsed()).await;
             // Another node won. A random pause keeps the same one from winning every time.
             let longest_pause = Duration::from_millis(2 * u64::from(attempt));
-            tokio::time::sleep(longest_pause.mul_f64(random())).await;
+            timed(Phase::Backoff, tokio::time::sleep(longest_pause.mul_f64(random()))).await;
         }
         Err(Error::Contended)
     }

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Partition, Record};
+use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{ErrorKind, Timestamp, patiently};
 use tokio::time::{Instant, timeout};
 
@@ -125,7 +126,7 @@ impl Catalog {
         let write = tokio::spawn(async move {
             patiently(MINUTE, may_pass, || catalog.leave_memo(subject, number)).await
         });
-        timeout(LONGEST_WAIT_IN_PASSING, write).await.ok();
+        timed(Phase::Memo, timeout(LONGEST_WAIT_IN_PASSING, write)).await.ok();
     }
 
     /// Adds one to what is said of `subject`, unless that has reached `most`.

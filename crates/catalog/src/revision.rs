@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record, Transaction, Version};
+use tessera_runtime::phase::{Phase, timed};
 use tessera_store::{Purges, RepositoryId, Retired};
 
 use crate::{
@@ -92,7 +93,11 @@ impl Catalog {
         match repository.authority {
             Authority::Switched { legacy_id: Some(_) } => {
                 let read = self.conventions(repository.id);
-                self.memory.conventions.get_or_insert_async(&(repository.id, purges), read).await
+                timed(
+                    Phase::Metadata,
+                    self.memory.conventions.get_or_insert_async(&(repository.id, purges), read),
+                )
+                .await
             }
             // A duplicate is given its source's conventions after it has been made.
             _ => self.conventions(repository.id).await,

@@ -17,6 +17,7 @@ use tessera_catalog::{
 use tessera_metadata::Keys;
 use tessera_migration::Permit;
 use tessera_runtime::ErrorKind;
+use tessera_runtime::phase::{Phase, timed};
 use tessera_store::RepositoryId;
 
 use crate::forwarded::{Side, There};
@@ -33,7 +34,7 @@ impl Hub {
     pub async fn authenticate(&self, secret: Option<&str>) -> Result<Caller> {
         let Some(secret) = secret else { return Ok(Caller::anonymous()) };
         let caller = match self.migration() {
-            Some(migration) => hold(|| migration.authenticate(secret)).await?,
+            Some(migration) => timed(Phase::Token, hold(|| migration.authenticate(secret))).await?,
             None => hold(|| self.accounts.authenticate(secret)).await?,
         };
         Ok(caller.unwrap_or_else(Caller::with_bad_token))
@@ -44,7 +45,7 @@ impl Hub {
     pub async fn authenticate_if_known(&self, secret: Option<&str>) -> Result<Option<Caller>> {
         match (self.migration(), secret) {
             (Some(migration), Some(secret)) => {
-                hold(|| migration.authenticate_if_known(secret)).await
+                timed(Phase::Token, hold(|| migration.authenticate_if_known(secret))).await
             }
             _ => self.authenticate(secret).await.map(Some),
         }
@@ -299,7 +300,9 @@ impl Hub {
             (secret, _) => secret,
         };
         let caller = match self.migration().zip(secret) {
-            Some((migration, secret)) => hold(|| migration.authenticate(&secret)).await?,
+            Some((migration, secret)) => {
+                timed(Phase::Token, hold(|| migration.authenticate(&secret))).await?
+            }
             None => hold(|| self.accounts.caller(id)).await?,
         };
         caller.ok_or(Error::RightsEnded)

@@ -10,6 +10,7 @@ use quick_cache::sync::Cache;
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{CommitId, RepositoryName, Snapshot};
 use tessera_chunking::Sha256;
+use tessera_runtime::phase::{Phase, timed};
 use tokio::sync::Semaphore;
 
 use crate::forwarded::There;
@@ -74,7 +75,7 @@ impl Hub {
         commit: CommitId,
         path: &str,
     ) -> Result<Option<FileInfo>> {
-        let _turn = self.overwrites.turns.acquire().await;
+        let _turn = timed(Phase::OtherRequest, self.overwrites.turns.acquire()).await;
         let revision = &*commit.to_string();
         let there = |there| There::file_even_if_purged(there, revision, path);
         let here = |_, snapshot: Snapshot| async move {

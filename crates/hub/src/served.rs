@@ -19,6 +19,7 @@ use tessera_catalog::{CommitId, ProbablyDeleted, Repository, Snapshot, XetFile};
 use tessera_chunking::{Hash, Sha256};
 use tessera_metadata::Version;
 use tessera_migration::FailedHash;
+use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{Stopwatch, fault};
 use tessera_store::{FileId, Manifest, Purged, RepositoryId, Retired, Root};
 use tokio::time::{Instant, sleep};
@@ -102,7 +103,7 @@ impl Served {
     pub(crate) async fn forget_everywhere(&self, repository: RepositoryId) {
         self.forget(repository);
         if !(self.is_only_gateway)() {
-            sleep(DELETION_DELAY).await;
+            timed(Phase::Peer, sleep(DELETION_DELAY)).await;
         }
     }
 

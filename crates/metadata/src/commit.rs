@@ -67,11 +67,13 @@ impl Metadata {
         match timed(Phase::Metadata, attempt).await? {
             Verdict::Committed => Ok(Outcome::Committed(version)),
             Verdict::Conflict => Ok(Outcome::Conflict),
-            Verdict::Unknown => match self.settle(&transaction, version).await {
-                Ok(Some(version)) => Ok(Outcome::Committed(version)),
-                _ if transaction.is_repeatable() => Err(Error::Unsettled.repeatable()),
-                _ => Err(Error::Unsettled),
-            },
+            Verdict::Unknown => {
+                match timed(Phase::Metadata, self.settle(&transaction, version)).await {
+                    Ok(Some(version)) => Ok(Outcome::Committed(version)),
+                    _ if transaction.is_repeatable() => Err(Error::Unsettled.repeatable()),
+                    _ => Err(Error::Unsettled),
+                }
+            }
         }
     }
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use tessera_catalog::{Authority, Repository, RepositoryName, RepositoryRecord};
 use tessera_runtime::fault;
+use tessera_runtime::phase::{Phase, timed};
 use tokio::time::{Instant, sleep};
 
 use crate::{Error, Migration, Result};
@@ -68,7 +69,7 @@ impl Migration {
         loop {
             let waited = began.elapsed();
             if waited < self.patience_with(&sealed) {
-                sleep((waited / 8).clamp(SHORTEST_POLL, LONGEST_POLL)).await;
+                timed(Phase::Seal, sleep((waited / 8).clamp(SHORTEST_POLL, LONGEST_POLL))).await;
             } else if self.fall_back(&sealed, 1).await? {
                 tracing::info!(repository = %name, ?waited, "broke a seal");
                 self.metrics.broken_seals.inc();

@@ -21,6 +21,7 @@ use tessera_catalog::{
 };
 use tessera_legacy::{self as legacy, Absent, Credential, Write, all_pages};
 use tessera_metadata::Transaction;
+use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{ErrorKind, fault};
 use tokio::time::{Instant, sleep};
 
@@ -161,7 +162,7 @@ impl Migration {
 
     /// Frees a read that was sent on an old guess, to a hub that may have been turned off since.
     pub(crate) async fn found_ended(&self, name: &RepositoryName) -> Option<Repository> {
-        sleep(SECOND_THOUGHT).await;
+        timed(Phase::Backoff, sleep(SECOND_THOUGHT)).await;
         match self.catalog.lookup(name).await {
             Ok(Some(record)) if !is_legacy(&record) => Some(record),
             Ok(_) | Err(_) => std::future::pending().await,
@@ -351,7 +352,7 @@ impl Migration {
         if began.elapsed() >= self.settings.hold {
             return Err(error);
         }
-        sleep(RETRY_PAUSE).await;
+        timed(Phase::Backoff, sleep(RETRY_PAUSE)).await;
         Ok(())
     }
 

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use tessera_catalog::{AppliedAnew, CommitId, ForwardedCommit, Head, LateCommit, RefName};
 use tessera_metadata::Transaction;
+use tessera_runtime::phase::{Phase, timed};
 use tessera_store::RepositoryId;
 use tokio::time::{Instant, sleep};
 
@@ -61,7 +62,7 @@ impl Migration {
             && self.metadata.get(&LateCommit::key(repository, commit)).await?.is_none()
             && !self.was_applied_anew(repository, commit).await?
         {
-            sleep(POLL).await;
+            timed(Phase::OtherRequest, sleep(POLL)).await;
         }
         Ok(self.decide(repository, commit, LateCommit::Imported).await? == LateCommit::Imported)
     }

@@ -15,6 +15,7 @@ use tessera_catalog::RepositoryName;
 use tessera_chunking::Sha256;
 use tessera_legacy::{Absent, LegacyHub, Listed, Repository};
 use tessera_metadata::{Key, Metadata, Record};
+use tessera_runtime::phase::{Phase, timed};
 
 use crate::Result;
 use crate::first_pages::FirstPages;
@@ -65,7 +66,7 @@ impl Neighbours {
             let few = first_few(&earlier.repositories);
             return Ok(self.metadata.put(&self.key(&theirs.id), &few).await?);
         }
-        let listed = &self.first_pages.read().await?.repositories;
+        let listed = &timed(Phase::Legacy, self.first_pages.read()).await?.repositories;
         let mut few = first_few(listed);
         // The hub may have been emptied since it showed this one. Then these are not its neighbours.
         if !listed.iter().any(|it| it.id == theirs.id)

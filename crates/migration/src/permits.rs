@@ -15,6 +15,7 @@ use tessera_accounts::{Access, Caller, Origin, TokenId};
 use tessera_catalog::{Repository, RepositoryRecord};
 use tessera_legacy::Credential;
 use tessera_runtime::ErrorKind;
+use tessera_runtime::phase::{Phase, timed};
 use tessera_store::RepositoryId;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::Instant;
@@ -69,7 +70,7 @@ impl Permits {
         let Ok(lock) = self.asking.get_or_insert_with(&question, new_lock);
         let first = lock.clone().try_lock_owned().ok();
         if first.is_none() {
-            drop(lock.lock().await);
+            drop(timed(Phase::OtherRequest, lock.lock()).await);
         }
         first
     }

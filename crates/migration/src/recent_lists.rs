@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
 use tessera_catalog::{Kind, RepositoryName};
 use tessera_legacy::{LegacyHub, Listed, Result};
+use tessera_runtime::phase::{Phase, timed};
 use tokio::time::{Instant, sleep_until};
 
 use crate::sightings::Sightings;
@@ -53,8 +54,8 @@ impl RecentLists {
     /// A list that is being read, or was read within the lifetime. An empty one costs the hub little
     /// and may be false, so it is not used again.
     pub(crate) async fn recent(&self, kind: Kind, owner: Option<&str>) -> Result<Arc<List>> {
-        self.reading(kind, owner, |it| !it.is_empty && it.answered_at.elapsed() < self.lifetime)
-            .await
+        let will_do = |it: &List| !it.is_empty && it.answered_at.elapsed() < self.lifetime;
+        timed(Phase::Legacy, self.reading(kind, owner, will_do)).await
     }
 
     /// A list that the hub was asked for at `moment` or later.
@@ -69,7 +70,7 @@ impl RecentLists {
             return Ok(list);
         }
         // Whatever is being read now was asked for after that one had been answered.
-        self.reading(kind, owner, |it| it.asked_at >= moment).await
+        timed(Phase::Legacy, self.reading(kind, owner, |it| it.asked_at >= moment)).await
     }
 
     pub(crate) fn forget(&self, kind: Kind, owner: &str) {

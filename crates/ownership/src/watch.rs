@@ -11,6 +11,7 @@ use futures::future;
 use tessera_metadata::Metadata;
 use tessera_objects::{Cell, Objects};
 use tessera_runtime::ErrorKind;
+use tessera_runtime::phase::{Phase, timed};
 use tokio::sync::watch::Sender;
 use tokio::time::{
     Instant, MissedTickBehavior, interval_at, sleep, sleep_until, timeout, timeout_at,
@@ -76,7 +77,12 @@ impl Watch {
     pub async fn check(&self) -> Result<()> {
         if self.was_paused() {
             let mut awake_at = self.awake_at.subscribe();
-            timeout(NOTICE, awake_at.wait_for(|at| at.elapsed() < NOTICE)).await.ok();
+            timed(
+                Phase::ObjectStore,
+                timeout(NOTICE, awake_at.wait_for(|at| at.elapsed() < NOTICE)),
+            )
+            .await
+            .ok();
         }
         Ok(self.objects.check_not_taken_over()?)
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
+use crate::phase::{Phase, timed};
 use crate::random;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
@@ -26,7 +27,7 @@ pub async fn patiently<T, E: Display, F: Future<Output = Result<T, E>>>(
             outcome => return outcome,
         }
         // The random part keeps those who failed together from coming back together.
-        sleep(pause.mul_f64(0.5 + random::<f64>() / 2.0)).await;
+        timed(Phase::Backoff, sleep(pause.mul_f64(0.5 + random::<f64>() / 2.0))).await;
         pause = LONGEST_PAUSE.min(pause * 2);
     }
 }

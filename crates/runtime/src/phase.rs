@@ -5,16 +5,27 @@
 //! once: as [`Phase::Send`] if the answer was ready to go, and otherwise as the first phase, in the
 //! order of [`Phase::ALL`], that any of the request's tasks was in.
 
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use pin_project_lite::pin_project;
 use serde::{Deserialize, Serialize};
 
 /// What a request can be waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Phase {
+    /// What its token may do, whichever engine or hub that is asked of.
+    Token,
+    /// The outcome of its repository's switch.
+    Seal,
+    /// The reading of a whole uncopied file, before a range of it may be sent.
+    FileCheck,
+    /// The writing of a note about what its client was told.
+    Memo,
     /// The legacy hub.
     Legacy,
     /// A pack's table, which takes a read of metadata and then one of the object store.
@@ -25,7 +36,13 @@ pub enum Phase {
     Peer,
     /// The object store.
     ObjectStore,
-    /// This node: its processor, its memory, or a fetch that another request began.
+    /// A pause before it tries or looks again.
+    Backoff,
+    /// Its turn on a gateway that holds some downloads so that others are on time.
+    Admission,
+    /// Another request: for its turn to end, or for a result that they share.
+    OtherRequest,
+    /// This node's processor or memory.
     Queue,
     /// The client or the network, which had not yet taken the last bytes, or sent the next.
     Send,
@@ -33,19 +50,41 @@ pub enum Phase {
 
 impl Phase {
     /// Every phase.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 14] = [
+        Self::Token,
+        Self::Seal,
+        Self::FileCheck,
+        Self::Memo,
         Self::Legacy,
         Self::Table,
         Self::Metadata,
         Self::Peer,
         Self::ObjectStore,
+        Self::Backoff,
+        Self::Admission,
+        Self::OtherRequest,
         Self::Queue,
         Self::Send,
     ];
 
     /// Its name in metrics and reports.
     pub fn name(self) -> &'static str {
-        ["legacy", "table", "metadata", "peer", "object_store", "queue", "send"][self as usize]
+        match self {
+            Self::Token => "token",
+            Self::Seal => "seal",
+            Self::FileCheck => "file_check",
+            Self::Memo => "memo",
+            Self::Legacy => "legacy",
+            Self::Table => "table",
+            Self::Metadata => "metadata",
+            Self::Peer => "peer",
+            Self::ObjectStore => "object_store",
+            Self::Backoff => "backoff",
+            Self::Admission => "admission",
+            Self::OtherRequest => "other_request",
+            Self::Queue => "queue",
+            Self::Send => "send",
+        }
     }
 }
 
@@ -80,7 +119,7 @@ impl Timer {
 
     /// Polls the answer's body as part of this request. Once `poll` has given bytes, the request
     /// is sending until it is polled again.
-    pub fn poll_body<T>(&self, poll: impl FnOnce() -> std::task::Poll<T>) -> std::task::Poll<T> {
+    pub fn poll_body<T>(&self, poll: impl FnOnce() -> Poll<T>) -> Poll<T> {
         self.change(|state| state.is_sending = false);
         let polled = CURRENT.sync_scope(Some(self.clone()), poll);
         if polled.is_ready() {
@@ -109,18 +148,47 @@ impl Timer {
 }
 
 /// Counts the time that `wait` takes as `phase`, if it is part of a request.
-pub async fn timed<F: Future>(phase: Phase, wait: F) -> F::Output {
-    struct Waiting(Timer, Phase);
-    impl Drop for Waiting {
-        fn drop(&mut self) {
-            self.0.change(|state| state.waits[self.1 as usize] -= 1);
-        }
+pub fn timed<F: Future>(phase: Phase, wait: F) -> Timed<F> {
+    Timed { wait, phase, waiting: None }
+}
+
+pin_project! {
+    /// The future of [`timed`]. An `async fn` would take twice the memory of the one that it wraps.
+    pub struct Timed<F> {
+        #[pin]
+        wait: F,
+        phase: Phase,
+        waiting: Option<Waiting>,
     }
-    let _waiting = current().map(|timer| {
+}
+
+impl<F: Future> Future for Timed<F> {
+    type Output = F::Output;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<F::Output> {
+        let this = self.project();
+        if this.waiting.is_none() {
+            *this.waiting = current().map(|timer| Waiting::begin(timer, *this.phase));
+        }
+        let output = ready!(this.wait.poll(context));
+        *this.waiting = None;
+        Poll::Ready(output)
+    }
+}
+
+struct Waiting(Timer, Phase);
+
+impl Waiting {
+    fn begin(timer: Timer, phase: Phase) -> Self {
         timer.change(|state| state.waits[phase as usize] += 1);
-        Waiting(timer, phase)
-    });
-    wait.await
+        Self(timer, phase)
+    }
+}
+
+impl Drop for Waiting {
+    fn drop(&mut self) {
+        self.0.change(|state| state.waits[self.1 as usize] -= 1);
+    }
 }
 
 /// Makes a task that is about to be spawned part of the present request.
@@ -134,8 +202,6 @@ fn current() -> Option<Timer> {
 
 #[cfg(test)]
 mod tests {
-    use std::task::Poll;
-
     use super::*;
 
     const STEP: Duration = Duration::from_millis(5);

@@ -10,6 +10,8 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 
+use crate::phase::{Phase, timed};
+
 type Queue = tokio::sync::Mutex<()>;
 
 /// A queue for each key that somebody wants.
@@ -34,7 +36,7 @@ impl<K: Hash + Eq> Turns<K> {
             *known = Arc::downgrade(&queue);
             queue
         };
-        queue.lock_owned().await
+        timed(Phase::OtherRequest, queue.lock_owned()).await
     }
 
     /// Whether anybody has a turn at this key.

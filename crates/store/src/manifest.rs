@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tessera_chunking::{Hash, MAX_CHUNK_BYTES};
 use tessera_formats::{Built, ChunkSet, Index, ManifestBuilder, Pack, PackBuilder, Page, Run};
 use tessera_runtime::Timestamp;
+use tessera_runtime::phase::{Phase, timed};
 
 use crate::silence::Waiting;
 use crate::{Error, Result, Root, Store};
@@ -205,7 +206,7 @@ impl Store {
             let index = Index::parse(&self.chunk(pack, 0).await?);
             index.map(Arc::new).map_err(|error| Error::damaged(pack, error))
         };
-        self.0.reading.indexes.get_or_insert_async(pack, load).await
+        timed(Phase::OtherRequest, self.0.reading.indexes.get_or_insert_async(pack, load)).await
     }
 
     async fn page(&self, pack: &Hash, number: u32) -> Result<Arc<Page>> {
@@ -214,7 +215,8 @@ impl Store {
             let page = Page::parse(&self.chunk(pack, number).await?);
             page.map(Arc::new).map_err(|error| Error::damaged(pack, error))
         };
-        self.0.reading.pages.get_or_insert_async(&(*pack, number), load).await
+        timed(Phase::OtherRequest, self.0.reading.pages.get_or_insert_async(&(*pack, number), load))
+            .await
     }
 }
 

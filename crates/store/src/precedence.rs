@@ -12,6 +12,7 @@ use futures::TryStreamExt;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record, Transaction, Versioned};
+use tessera_runtime::phase::{Phase, timed};
 use tokio::time::{Instant, sleep};
 
 use crate::{RepositoryId, Result, Store};
@@ -71,7 +72,7 @@ impl Store {
     ) -> Result<()> {
         let until = Instant::now() + claim.value.wait;
         while Instant::now() < until {
-            sleep(POLL).await;
+            timed(Phase::OtherRequest, sleep(POLL)).await;
             if self.metadata().get(key).await?.is_none_or(|now| now.version != claim.version) {
                 return Ok(());
             }

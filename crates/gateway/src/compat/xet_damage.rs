@@ -12,6 +12,7 @@ use futures::{StreamExt, TryStreamExt, future};
 use tessera_catalog::{Subject, Topic};
 use tessera_chunking::Sha256;
 use tessera_hub::{ContentTicket, Error as HubError, Hub, hold};
+use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{ErrorKind, fault};
 use tokio::time::{Instant, sleep};
 
@@ -61,7 +62,7 @@ impl Fetch {
                 }
                 Err(_) => {
                     fault::gate("between-tries-of-damage").await;
-                    sleep(PAUSE).await;
+                    timed(Phase::Backoff, sleep(PAUSE)).await;
                 }
             }
         }

@@ -18,6 +18,7 @@ use quick_cache::sync::Cache;
 use tessera_catalog::{BlobId, CommitId, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_legacy::{self as legacy, Object};
+use tessera_runtime::phase::{Phase, timed};
 use tessera_store::{FileId, RepositoryId};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -133,7 +134,9 @@ impl Hub {
                 Ok(Bytes::from(content))
             };
             let content =
-                forwarding.checked.get_or_insert_async(&file, check).await.map_err(explain)?;
+                timed(Phase::FileCheck, forwarding.checked.get_or_insert_async(&file, check))
+                    .await
+                    .map_err(explain)?;
             return cut(ticket, &content, range);
         }
         if !is_whole && !range.is_empty() {

@@ -7,6 +7,7 @@ use std::hash::Hash;
 
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
+use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::unless_short_of_memory;
 
 /// The cached value, or else the one that `read` gives. That may be called twice.
@@ -20,7 +21,10 @@ where
     V: Clone,
     F: Future<Output = Result<V, E>>,
 {
-    if let Some(outcome) = unless_short_of_memory(cache.get_or_insert_async(key, read())).await {
+    if let Some(outcome) =
+        unless_short_of_memory(timed(Phase::OtherRequest, cache.get_or_insert_async(key, read())))
+            .await
+    {
         return outcome;
     }
     if let Some(value) = cache.get(key) {

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tessera_chunking::{Hash, Sha256};
 use tessera_legacy as legacy;
+use tessera_runtime::phase::{Phase, timed};
 use tessera_store::FileId;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
@@ -86,6 +87,7 @@ impl Checks {
             return Ok(self.last_parts.relay(download, origin, range));
         };
         let damaged = || Error::DamagedOnLegacy(origin.file.sha256.to_string());
+        let check = timed(Phase::FileCheck, check);
         let finding = match origin.failed_hash {
             true => timeout(PATIENCE, check).await.map_err(|_| damaged())?,
             false => check.await,

@@ -19,6 +19,7 @@ use futures::TryFutureExt;
 use tessera_catalog::{Change, CommitId, RefName, Repository};
 use tessera_legacy::{self as legacy, Credential, NewCommit, Write};
 use tessera_migration::{Condition, Forwarded};
+use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{ErrorKind, random};
 use tokio::time::{Instant, sleep};
 
@@ -92,7 +93,7 @@ impl Hub {
             let needed = attempt_began.elapsed() * ATTEMPTS_IN_A_TURN;
             turn_length = needed.clamp(turn_length, LONGEST_TURN);
             let pause = if refused.insert(overtaken) { RACE_PAUSE } else { STALE_PAUSE };
-            sleep(pause.mul_f64(random())).await;
+            timed(Phase::Backoff, sleep(pause.mul_f64(random()))).await;
         };
         if let (Some(turn), Ok(Forwarded::Done(Some(made)))) = (turn, &outcome) {
             turn.end_at(*made);
@@ -145,7 +146,7 @@ impl Forwarding {
         let began = Instant::now();
         loop {
             // However long the hub stalls, the checks stay few.
-            sleep(SWITCH_POLL.max(began.elapsed() / 16)).await;
+            timed(Phase::Seal, sleep(SWITCH_POLL.max(began.elapsed() / 16))).await;
             if let Ok(true) = self.migration.has_switched(repository).await {
                 return;
             }

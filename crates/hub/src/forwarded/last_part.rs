@@ -14,6 +14,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tessera_legacy as legacy;
+use tessera_runtime::phase::{Phase, timed};
 use tessera_store::FileId;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, timeout};
@@ -192,7 +193,10 @@ async fn drip(
         async move {
             let Some(sent) = sent else { return Ok(None) };
             *download.awaited_at.lock() = Some(Instant::now());
-            if timeout(DRIP, reading.wait_for(Option::is_some)).await.is_err() {
+            if timed(Phase::FileCheck, timeout(DRIP, reading.wait_for(Option::is_some)))
+                .await
+                .is_err()
+            {
                 let byte = start.slice(sent..start.len().min(sent + 1));
                 let sent = sent + byte.len();
                 return Ok(Some((stream::iter([Ok(byte)]).boxed(), Some(sent))));

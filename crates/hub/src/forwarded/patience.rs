@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use tessera_migration::Error::Contended;
+use tessera_runtime::phase::{Phase, timed};
 use tokio::time::{Instant, timeout};
 
 use crate::Result;
@@ -28,7 +29,9 @@ impl Patience {
     /// Waits for a turn. That time does not count as racing.
     pub(super) async fn wait_for<T>(&mut self, turn: impl Future<Output = T>) -> Result<T> {
         let began = Instant::now();
-        let turn = timeout(LONGEST_QUEUEING.saturating_sub(self.queued), turn).await;
+        let turn =
+            timed(Phase::OtherRequest, timeout(LONGEST_QUEUEING.saturating_sub(self.queued), turn))
+                .await;
         self.queued += began.elapsed();
         turn.map_err(|_| Contended.into())
     }

@@ -14,6 +14,7 @@ use tessera_chunking::Sha256;
 use tessera_legacy::{self as legacy, Absent, Credential, NewCommit, Write};
 use tessera_metadata::Error::Unsettled;
 use tessera_migration::{Condition, Error as MigrationError, Forwarded};
+use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{ErrorKind, charge, fault};
 use tokio::time::{Instant, sleep};
 
@@ -203,7 +204,7 @@ impl Hub {
                     if began.elapsed() >= LONGEST_BUSY {
                         return Err(legacy::Error::NotSent { reason: error.to_string() }.into());
                     }
-                    sleep(BUSY_PAUSE).await;
+                    timed(Phase::Backoff, sleep(BUSY_PAUSE)).await;
                 }
                 Err(error) => return Err(error),
             }

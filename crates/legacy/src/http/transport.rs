@@ -99,7 +99,8 @@ impl Attempts {
             return Err(error);
         }
         tracing::debug!(%error, "repeating a read of the legacy hub");
-        sleep(self.pause.mul_f64(0.5 + tessera_runtime::random::<f64>())).await;
+        timed(Phase::Legacy, sleep(self.pause.mul_f64(0.5 + tessera_runtime::random::<f64>())))
+            .await;
         self.pause = (self.pause * 2).min(Duration::from_millis(500));
         Ok(())
     }
@@ -174,7 +175,10 @@ pub(super) fn succeeded(reply: Response) -> Result<Response> {
 
 /// The next piece of a reply's body.
 pub(super) async fn piece(reply: &mut Response, silence: Duration) -> Result<Option<Bytes>> {
-    timeout(silence, reply.chunk()).await.map_err(|_| silent(silence))?.map_err(network)
+    timed(Phase::Legacy, timeout(silence, reply.chunk()))
+        .await
+        .map_err(|_| silent(silence))?
+        .map_err(network)
 }
 
 pub(super) async fn body(mut reply: Response, silence: Duration) -> Result<Bytes> {

@@ -11,6 +11,7 @@ use reqwest::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use reqwest::{Method, RequestBuilder, Response, Url};
 use serde_json::{Value, json};
 use tessera_catalog::RepositoryName;
+use tessera_runtime::phase::{Phase, timed};
 use tokio::time::timeout;
 
 use super::HttpHub;
@@ -107,14 +108,15 @@ impl HttpHub {
             while left > 0 {
                 let piece = source.take(left).await?;
                 left -= piece.len() as u64;
-                let taken = timeout(deadlines.write, pieces.send(piece)).await;
+                let taken =
+                    timed(Phase::Legacy, timeout(deadlines.write, pieces.send(piece))).await;
                 if taken.map_err(|_| transport::silent(deadlines.write))?.is_err() {
                     // The hub has hung up, and its reply will say why.
                     break;
                 }
             }
             pieces.close_channel();
-            tokio::time::sleep(deadlines.write).await;
+            timed(Phase::Legacy, tokio::time::sleep(deadlines.write)).await;
             Err(transport::silent(deadlines.write))
         };
         let reply = tokio::select! {

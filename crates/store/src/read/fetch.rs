@@ -10,7 +10,7 @@ use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 use tessera_cache::{Closed, Flights, Promised, Span};
 use tessera_chunking::Hash;
-use tessera_runtime::phase::inherit;
+use tessera_runtime::phase::{Phase, inherit, timed};
 use tokio::time::Instant;
 
 use super::due::Due;
@@ -182,8 +182,11 @@ impl Store {
         let span =
             Span { object: pack.object.clone(), object_bytes: pack.table.object_bytes(), range };
         let get = self.fetch_span(&span, route);
-        let fetched =
-            fetching.depth.run(pack.object.cell, last.end - first.start, due, get).await?;
+        let fetched = timed(
+            Phase::ObjectStore,
+            fetching.depth.run(pack.object.cell, last.end - first.start, due, get),
+        )
+        .await?;
         let (mut pieces, mut sound) = (Pieces(fetched.into()), Vec::with_capacity(places.len()));
         for (count, (number, place)) in (1..).zip(places) {
             let entry = &pack.table.entries()[number as usize];

@@ -138,7 +138,7 @@ impl Store {
                 Err(_) => self.find_table(&pack).await,
             }
         };
-        Box::pin(self.0.reading.packs.0.get_or_insert_async(&pack, load)).await
+        timed(Phase::Table, Box::pin(self.0.reading.packs.0.get_or_insert_async(&pack, load))).await
     }
 
     /// A table from an old record is no worse than one that has been in the cache for as long.

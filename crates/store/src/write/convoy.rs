@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tessera_chunking::Hash;
+use tessera_runtime::phase::{Phase, timed};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
@@ -79,8 +80,11 @@ impl<'a> Convoy<'a> {
         let earned = Duration::from_secs_f64(offset as f64 / SLOWEST_BYTES_PER_SECOND);
         let patience = (LONGEST_WAIT + earned).saturating_sub(self.waited).min(LONGEST_WAIT);
         let (began, ordinal) = (Instant::now(), lead.ordinal);
-        let stored =
-            timeout(patience, lead.stored.wait_for(|all| all.contains_key(&ordinal))).await;
+        let stored = timed(
+            Phase::OtherRequest,
+            timeout(patience, lead.stored.wait_for(|all| all.contains_key(&ordinal))),
+        )
+        .await;
         self.waited += began.elapsed();
         self.has_given_up |= stored.is_err();
         lead.ordinal += 1;
