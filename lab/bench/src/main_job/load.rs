@@ -314,7 +314,10 @@ async fn pull_at(
     let (file, needs_xet) = match puller {
         Puller::Real(program) => {
             let part = Some(&range).filter(|range| **range != (0..expected.size()));
-            (repository.resolve_as(program, revision, path, part).await, program.asks_for_xet())
+            // On a branch, a hub may keep Xet from releases that cannot say whether they will use it.
+            let needs_xet =
+                program.asks_for_xet() || program.protocol() == Protocol::Xet && revision != "main";
+            (repository.resolve_as(program, revision, path, part).await, needs_xet)
         }
         _ => (repository.resolve(revision, path).await, puller == Protocol::Xet.into()),
     };
