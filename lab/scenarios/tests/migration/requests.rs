@@ -220,3 +220,19 @@ async fn workers_together_keep_to_the_operators_limit_on_requests() -> Result<()
     world.migrate(&["request-rate", "unlimited"]).await?;
     world.wait().await
 }
+
+#[tokio::test]
+async fn a_range_costs_the_hub_the_whole_file_only_up_to_the_check_size() -> Result<()> {
+    let size = weights(0).len() as u64;
+    for (check_size, expected) in [(size, size), (size - 1, 100)] {
+        let setting = format!("--legacy-check-size={check_size}B");
+        let world = World::with(Setup { nodes: &[&setting], ..Setup::default() }).await?;
+        let model = world.old_model(ID).await?;
+        let range = model.pull_range(Protocol::WholeFile, "main", WEIGHTS, 100..200).await?;
+        ensure_same(&range, &weights(0)[100..200])?;
+        let relayed =
+            world.gateway.operator.counter("tessera_migration_relayed_bytes_total").await?;
+        assert_eq!(relayed, expected);
+    }
+    Ok(())
+}
