@@ -587,11 +587,18 @@ components:
         seconds:
           type: object
           properties:
+            token: { type: number }
+            seal: { type: number }
+            file_check: { type: number }
+            memo: { type: number }
             legacy: { type: number }
             table: { type: number }
             metadata: { type: number }
             peer: { type: number }
             object_store: { type: number }
+            backoff: { type: number }
+            admission: { type: number }
+            other_request: { type: number }
             queue: { type: number }
             send: { type: number }
     Point:
