@@ -17,6 +17,7 @@ pub(crate) struct Metrics {
     pub(crate) new_bytes: Counter,
     pub(crate) spooled_bytes: Counter,
     pub(crate) stored_bytes: Counter,
+    pub(crate) resumable_bytes: Counter,
     pub(crate) cached_bytes: Gauge,
 }
 
@@ -58,6 +59,11 @@ impl Store {
                 &metrics.spooled_bytes,
             ),
             ("stored_bytes", "Bytes of packs written to the object store", &metrics.stored_bytes),
+            (
+                "resumable_bytes",
+                "Bytes of long imports that another worker need not copy again",
+                &metrics.resumable_bytes,
+            ),
         ] {
             registry.register(name, help, counter.clone());
         }

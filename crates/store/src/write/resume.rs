@@ -165,8 +165,10 @@ impl Resumable {
                 }
                 self.hasher = hasher;
                 let runs = writer.packer.store_all(&mut writer.known).await?;
+                let progress = writer.offset - self.offset();
                 self.save(size, Draft::new(runs, writer.offset, writer.tree.file_hash(), false)?)
                     .await?;
+                store.0.metrics.resumable_bytes.inc_by(progress);
                 fault::gate("import-after-saving").await;
             }
         };
