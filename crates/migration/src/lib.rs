@@ -136,6 +136,8 @@ pub struct Settings {
     pub lease: Duration,
     /// How long anyone waits for a repository's first seal before breaking it.
     pub seal_patience: Duration,
+    /// The longest time for a user's read of the legacy hub that workers may come to take as usual.
+    pub tolerated_latency: Duration,
     /// How long a write is held while the legacy hub cannot be reached.
     pub hold: Duration,
     /// How long the legacy hub's word on a token is relied on before it is asked again.
@@ -148,6 +150,7 @@ impl Default for Settings {
             jobs: 16,
             lease: Duration::from_secs(10),
             seal_patience: Duration::from_secs(1),
+            tolerated_latency: Duration::from_millis(250),
             hold: Duration::from_secs(25),
             token_lifetime: Duration::from_secs(30),
         }

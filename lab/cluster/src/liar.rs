@@ -45,6 +45,8 @@ enum Falsehood {
     Edit(Box<dyn Fn(&mut Value) + Send + Sync>),
     /// The hub is asked with the second token in place of the first.
     SwapToken(String, String),
+    /// The hub is asked only after this time, however many requests there are.
+    Late(Duration),
 }
 
 impl Lie {
@@ -150,6 +152,11 @@ impl Lie {
     pub fn demoted(token: &str, lesser: &str) -> Self {
         let bearer = |token| format!("Bearer {token}");
         Self::new(Box::new(|_, _| true), Falsehood::SwapToken(bearer(token), bearer(lesser)))
+    }
+
+    /// Every answer is true, but takes this much longer.
+    pub fn late(delay: Duration) -> Self {
+        Self::new(Box::new(|_, _| true), Falsehood::Late(delay))
     }
 
     /// Tells this lie to the first request that it covers, and to no other.
@@ -286,6 +293,10 @@ async fn answer(State(shared): State<Arc<Shared>>, mut request: Request) -> Resp
         }
         Some(Falsehood::Disown(status)) => {
             relay(&shared, request).await.map(|_| status.into_response())
+        }
+        Some(Falsehood::Late(delay)) => {
+            sleep(*delay).await;
+            relay(&shared, request).await
         }
         Some(Falsehood::Answer(answer)) => Ok(axum::Json(answer.clone()).into_response()),
         Some(Falsehood::SwapToken(real, lesser)) => {

@@ -4,6 +4,9 @@
 //! longer time means a queue. A worker's own requests would be a poor signal, since one repository's
 //! history may take the hub a hundred times as long as another's.
 //!
+//! A hub that stays slow although workers ask the least of it is slow for another reason. Its time
+//! is then tolerated for a while, up to a limit that the operator sets.
+//!
 //! Workers may have no users of their own, so gateways tell them through one record. No promise
 //! depends on any of this.
 
@@ -25,6 +28,12 @@ const TOLERANCE: Duration = Duration::from_millis(15);
 /// What is usual doubles in this time unless the hub is seen to be faster. So a hub that has become
 /// slower for good is not taken to be overloaded for ever.
 const DOUBLING_TIME: Duration = Duration::from_secs(600);
+/// So many reports in a row halve the largest window to the smallest, and let a queue drain.
+const REPORTS_TO_CLOSE_A_WINDOW: u32 = 20;
+/// A window grows again after so many rounds without a report.
+const QUIET_ROUNDS: u32 = 2;
+/// For how long a time is tolerated. Workers then stand back again, in case that helps by now.
+const TOLERATED_ROUNDS: u32 = 600;
 
 /// When a gateway last found the hub slow. Workers only look whether it has changed.
 #[derive(Serialize, Deserialize)]
@@ -45,11 +54,15 @@ struct Times {
     /// The fastest single read would be too low a mark for a hub whose times vary.
     lowest_median: Option<(Duration, Instant)>,
     reported_at: Option<Instant>,
+    /// Since users' reads were last quick enough for windows to grow.
+    reports: u32,
+    /// A median that workers could not improve by asking less, and until when it counts as usual.
+    tolerated: Option<(Duration, Instant)>,
 }
 
 impl RoundTrips {
-    /// Adds one, and says whether that shows the hub to be slow. It says so once in `interval` at most.
-    fn add(&self, took: Duration, interval: Duration) -> bool {
+    /// Adds one, and says whether that shows the hub to be slow. It says so once in a `round` at most.
+    fn add(&self, took: Duration, round: Duration, longest_tolerated: Duration) -> bool {
         let (mut times, now) = (self.0.lock(), Instant::now());
         times.recent.push(took);
         if times.recent.len() < MEDIAN_OF {
@@ -64,12 +77,25 @@ impl RoundTrips {
         if median <= usual {
             times.lowest_median = Some((median, now));
         }
-        let is_news = median > 2 * usual + TOLERANCE
-            && times.reported_at.is_none_or(|at| now >= at + interval);
-        if is_news {
-            times.reported_at = Some(now);
+        let tolerated = times.tolerated.filter(|(_, until)| now < *until);
+        let usual = tolerated.map_or(usual, |(tolerated, _)| tolerated.max(usual));
+        let quiet_for = times.reported_at.map_or(Duration::MAX, |at| now - at);
+        if median <= 2 * usual + TOLERANCE {
+            if quiet_for > QUIET_ROUNDS * round {
+                times.reports = 0;
+            }
+            return false;
         }
-        is_news
+        if quiet_for < round {
+            return false;
+        }
+        times.reported_at = Some(now);
+        times.reports += 1;
+        if times.reports == REPORTS_TO_CLOSE_A_WINDOW {
+            times.reports = 0;
+            times.tolerated = Some((median.min(longest_tolerated), now + TOLERATED_ROUNDS * round));
+        }
+        true
     }
 }
 
@@ -77,7 +103,7 @@ impl Migration {
     /// Tells the migration how long a user waited for one cheap read of the legacy hub.
     pub fn note_round_trip(&self, took: Duration) {
         self.courtesy.note_round_trip(took);
-        if !self.round_trips.add(took, self.window.round()) {
+        if !self.round_trips.add(took, self.window.round(), self.settings.tolerated_latency) {
             return;
         }
         self.window.shrink();
@@ -121,7 +147,7 @@ mod tests {
     /// How often 900 round trips, which take `milliseconds(n)`, show the hub to be slow.
     fn complaints(trips: &RoundTrips, milliseconds: impl Fn(u64) -> u64) -> usize {
         let times = (0..900).map(|n| Duration::from_millis(milliseconds(n)));
-        times.filter(|took| trips.add(*took, Duration::ZERO)).count()
+        times.filter(|took| trips.add(*took, Duration::ZERO, Duration::ZERO)).count()
     }
 
     #[tokio::test(start_paused = true)]
@@ -131,5 +157,35 @@ mod tests {
         assert_eq!(complaints(&trips, |_| 400), 100);
         sleep(2 * DOUBLING_TIME).await;
         assert_eq!(complaints(&trips, |_| 400), 0);
+    }
+
+    /// How many of so many rounds bring a report, if users' reads take `milliseconds`.
+    async fn reports(trips: &RoundTrips, rounds: u32, milliseconds: u64) -> u32 {
+        let [took, round, limit] = [milliseconds, 200, 250].map(Duration::from_millis);
+        let mut reports = 0;
+        for _ in 0..rounds {
+            reports += (0..MEDIAN_OF).filter(|_| trips.add(took, round, limit)).count() as u32;
+            sleep(round).await;
+        }
+        reports
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_time_that_asking_less_does_not_improve_is_tolerated_for_a_while_and_up_to_the_limit()
+    {
+        let trips = RoundTrips::default();
+        assert_eq!(reports(&trips, 10, 2).await, 0);
+        assert_eq!(reports(&trips, TOLERATED_ROUNDS, 100).await, REPORTS_TO_CLOSE_A_WINDOW);
+        assert_eq!(reports(&trips, 100, 100).await, REPORTS_TO_CLOSE_A_WINDOW);
+        assert_eq!(reports(&trips, 100, 600).await, 100);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_queue_that_drains_whenever_workers_ask_less_is_never_tolerated() {
+        let trips = RoundTrips::default();
+        for _ in 0..50 {
+            assert_eq!(reports(&trips, 4, 2).await, 0);
+            assert_eq!(reports(&trips, 2, 100).await, 2);
+        }
     }
 }

@@ -36,6 +36,7 @@ impl Legacy {
             jobs: settings.migration_jobs.map_or(background_threads().max(LEAST_JOBS), usize::from),
             lease: settings.migration_lease,
             seal_patience: settings.seal_patience,
+            tolerated_latency: settings.legacy_tolerated_latency,
             token_lifetime: settings.legacy_token_lifetime,
             ..tessera_migration::Settings::default()
         };

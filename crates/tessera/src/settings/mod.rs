@@ -260,6 +260,11 @@ pub(crate) struct Migration {
     #[arg(long, env = "TESSERA_LEGACY_TIMEOUT", value_name = "TIME", default_value = "30s")]
     #[arg(value_parser = parse_duration)]
     pub(crate) legacy_timeout: Duration,
+    /// Workers ask less of the legacy hub while users' reads take over twice their usual time. If that
+    /// makes them no quicker, their time counts as usual, up to this limit
+    #[arg(long, env = "TESSERA_LEGACY_TOLERATED_LATENCY", value_name = "TIME")]
+    #[arg(default_value = "250ms", value_parser = parse_duration)]
+    pub(crate) legacy_tolerated_latency: Duration,
     /// How long the legacy hub's word on a user's token is relied on before it is asked again
     #[arg(long, env = "TESSERA_LEGACY_TOKEN_LIFETIME", value_name = "TIME", default_value = "30s")]
     #[arg(value_parser = parse_duration)]

@@ -1,6 +1,7 @@
 //! How much Tessera asks of the legacy hub, which is at its limit on the day of the cut-in.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
@@ -9,7 +10,7 @@ use lab_driver::{Client, Content, Protocol, XetSession};
 use lab_scenarios::eventually;
 use lab_scenarios::files::ensure_same;
 
-use crate::world::{BOB, NOTE, Setup, WEIGHTS, World, weights};
+use crate::world::{BOB, NOTE, Setup, WEIGHTS, World, weights, write_note};
 
 const ID: &str = "ada/model";
 /// With this, no step of a pull is late enough to make a gateway ask again.
@@ -235,4 +236,39 @@ async fn a_range_costs_the_hub_the_whole_file_only_up_to_the_check_size() -> Res
         assert_eq!(relayed, expected);
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn workers_go_on_beside_a_hub_that_is_slow_however_little_they_ask() -> Result<()> {
+    // A busy machine adds to every read's time.
+    let setup = Setup { nodes: &["--legacy-tolerated-latency=5s"], ..Setup::default() };
+    let (world, liar) = World::with_liar(setup).await?;
+    let popular = world.model("bob/popular").client().token(BOB).model("bob/popular");
+    popular.at(&world.legacy.url).create(false).await?;
+    write_note(&popular.at(&world.legacy.url), "popular").await?;
+    for number in 0..12 {
+        let model = world.direct(&format!("ada/model-{number}"));
+        model.create(false).await?;
+        for commit in 0..20 {
+            write_note(&model, &format!("{number} {commit}")).await?;
+        }
+    }
+    for _ in 0..100 {
+        popular.resolve("main", NOTE).await?;
+    }
+    let _slow = liar.tell(Lie::late(Duration::from_millis(100)));
+    let keep_reading = async |_| -> Result<()> {
+        loop {
+            popular.resolve("main", NOTE).await?;
+        }
+    };
+    // With half a request at a time, this would take over four minutes.
+    let migrate = async {
+        world.migrate(&["start", "--account=ada"]).await?;
+        world.migrate(&["wait", "--account=ada", "--timeout=2m"]).await
+    };
+    tokio::select! {
+        failed = try_join_all((0..8).map(keep_reading)) => failed.map(drop),
+        migrated = migrate => migrated.map(drop),
+    }
 }
