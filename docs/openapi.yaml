@@ -122,6 +122,37 @@ paths:
           description: Done
           content: { application/json: { schema: { type: object, properties: { only_on_legacy_hub: { type: boolean } } } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/keys:
+    get:
+      summary: List all access keys for S3
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/ListedKey" } } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      summary: Make an access key, and its user if need be. It is revoked as the token whose id is the key's last 16 digits
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/NewKey" } } }
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { $ref: "#/components/schemas/IssuedKey" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/keys/{key}/limits:
+    parameters:
+      - { name: key, in: path, required: true, schema: { type: string } }
+    post:
+      summary: Add to an access key's limits
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/KeyLimits" } } }
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { $ref: "#/components/schemas/ListedKey" } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/organisations:
     get:
       summary: List organisations
@@ -677,6 +708,36 @@ components:
         lifetime_seconds: { type: [integer, "null"] }
         new_user: { type: boolean }
         same_accounts: { type: boolean }
+    KeyLimits:
+      description: What an access key may not do.
+      type: object
+      properties:
+        read_only: { type: boolean }
+        buckets: { type: array, items: { type: string } }
+        lifetime_seconds: { type: [integer, "null"] }
+    NewKey:
+      type: object
+      required: [user]
+      properties:
+        user: { type: string }
+        limits: { $ref: "#/components/schemas/KeyLimits" }
+    IssuedKey:
+      description: A new access key. Its secret is not shown again.
+      type: object
+      properties:
+        access_key_id: { type: string }
+        secret_access_key: { type: string }
+    ListedKey:
+      description: What is known of an access key.
+      type: object
+      properties:
+        access_key_id: { type: string }
+        user: { type: string }
+        valid: { type: boolean }
+        read_only: { type: boolean }
+        buckets: { type: array, items: { type: string } }
+        created_at: { type: integer }
+        expires_at: { type: [integer, "null"] }
     IssuedToken:
       description: A new token. Its text cannot be had again.
       type: object

@@ -29,6 +29,7 @@ pub(crate) fn fetch_tools() -> Result<()> {
         for release in python::RELEASES {
             fetches.push(scope.spawn(move || release.environment().map(drop)));
         }
+        fetches.extend(lab_tools::s3::FETCHES.map(|fetch| scope.spawn(fetch)));
         fetches.into_iter().try_for_each(|fetch| fetch.join().expect("fetching does not panic"))
     })
 }

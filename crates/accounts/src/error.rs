@@ -18,6 +18,12 @@ pub enum Error {
     InvalidName(String),
     #[error("a token's id is 16 hex digits, as `tessera token list` shows it")]
     InvalidTokenId,
+    #[error("an access key's id is TSRA and 16 hex digits, as `tessera key list` shows it")]
+    InvalidKeyId,
+    #[error("there is no access key {0}: see `tessera key list`")]
+    KeyNotFound(String),
+    #[error("the key may not use one of these buckets, and no limit can be lifted: make a new key")]
+    WiderThanKey,
     #[error("{0:?} is not a limit: use OWNER, models/OWNER/NAME or datasets/OWNER/NAME")]
     InvalidLimit(String),
     #[error("a grant is written ID, ID:read or ID:none")]
@@ -62,6 +68,8 @@ impl Error {
         match self {
             Self::InvalidName(_)
             | Self::InvalidTokenId
+            | Self::InvalidKeyId
+            | Self::WiderThanKey
             | Self::InvalidLimit(_)
             | Self::InvalidGrant
             | Self::TooManyGrants => ErrorKind::Invalid,
@@ -72,7 +80,7 @@ impl Error {
             | Self::NameTaken(_) => ErrorKind::Conflict,
             // A client would take a conflict to mean that the repository exists.
             Self::NameUnsettled(_) => ErrorKind::Invalid,
-            Self::TokenNotFound(_) => ErrorKind::NotFound,
+            Self::TokenNotFound(_) | Self::KeyNotFound(_) => ErrorKind::NotFound,
             Self::BadSignature | Self::Expired => ErrorKind::Denied,
             Self::Contended => ErrorKind::Retry,
             Self::Metadata(error) => error.kind(),

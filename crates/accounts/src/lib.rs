@@ -5,6 +5,7 @@
 //! question of access without further reads. Requests that cannot carry a token carry a
 //! [`Signer`]'s signature instead.
 
+mod access_key;
 mod account;
 mod adoption;
 mod audit;

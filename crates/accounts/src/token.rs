@@ -106,11 +106,20 @@ impl Token {
 impl Accounts {
     /// Makes a token, and its user if need be. This is the only time that its text is known.
     pub async fn create_token(&self, user: &str, scope: Scope) -> Result<(TokenId, String)> {
-        self.create_user(user).await?;
         // The npm client and llama.cpp send a token only if it is `hf_` and then letters and digits.
         let secret = format!("hf_tsr{}", hex::encode(random::<[u8; 20]>()));
+        Ok((self.create_with_hash(user, scope, Sha256::of(secret.as_bytes())).await?, secret))
+    }
+
+    pub(crate) async fn create_with_hash(
+        &self,
+        user: &str,
+        scope: Scope,
+        hash: Sha256,
+    ) -> Result<TokenId> {
+        self.create_user(user).await?;
         let token = Token {
-            hash: Sha256::of(secret.as_bytes()),
+            hash,
             user: user.to_owned(),
             scope,
             created_at: Timestamp::now(),
@@ -123,7 +132,7 @@ impl Accounts {
         if stored.as_ref() != Some(&token) {
             return Err(Error::Contended);
         }
-        Ok((token.id(), secret))
+        Ok(token.id())
     }
 
     /// Ends a token and all that was signed for it: at once on this node, and within

@@ -29,6 +29,8 @@ pub enum Flaw {
         /// Its content.
         sha256: Sha256,
     },
+    /// Some of the keys, in the count of the file that this key of a bucket names.
+    Undercounted(String),
 }
 
 /// As much of a tree node as the check needs.
@@ -50,10 +52,17 @@ impl Catalog {
     pub async fn check(&self, partition: Partition) -> Result<Vec<(String, RefName, Flaw)>> {
         let mut records = self.metadata.scan_all(Key::<RepositoryRecord>::new(partition));
         let mut all = Vec::new();
-        while let Some((_, record)) = records.try_next().await? {
+        while let Some((name, record)) = records.try_next().await? {
             let RepositoryRecord { id, deleted: false, authority, .. } = record.value else {
                 continue;
             };
+            for (path, sha256, flaw) in self.keys(id).check().await? {
+                let flaw = match flaw {
+                    tessera_keyspace::Flaw::NoRoot => Flaw::NoRoot { path, sha256 },
+                    tessera_keyspace::Flaw::Undercounted => Flaw::Undercounted(path),
+                };
+                all.push((String::from_utf8_lossy(name.suffix()).into(), RefName::main(), flaw));
+            }
             let refs = self.refs(id).await?;
             for (name, flaw) in Stored::read(&self.metadata, id).await?.walk(id, refs) {
                 // Until the switch, the legacy hub answers for the files that have no root.

@@ -33,6 +33,8 @@ pub enum Error {
     FileAndFolder(String),
     #[error("the default branch cannot be deleted")]
     MainBranch,
+    #[error("this repository is a bucket's, which has no history, branches or tags")]
+    OnlyKeys,
     #[error(
         "{0:?} has not been uploaded to this repository, or was permanently deleted: upload it first"
     )]
@@ -82,6 +84,7 @@ impl Error {
             | Self::InvalidCursor
             | Self::FileAndFolder(_)
             | Self::MainBranch
+            | Self::OnlyKeys
             | Self::NotUploaded(_)
             | Self::TooManyReturns(_)
             | Self::WrongSize { .. } => ErrorKind::Invalid,

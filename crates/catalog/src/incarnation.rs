@@ -64,6 +64,7 @@ impl Catalog {
     /// If the incarnation has not been retired.
     pub async fn clear(&self, id: RepositoryId) -> Result<()> {
         assert!(self.metadata.get(&id.key::<Retired>()).await?.is_some(), "{id} is not deleted");
+        self.keys(id).clear().await?;
         self.metadata.delete_all(id.key::<Ref>()).await?;
         self.metadata.delete_all(id.key::<ImportedRef>()).await?;
         self.metadata.delete_all(id.key::<RefsWritten>()).await?;

@@ -20,6 +20,7 @@ mod history;
 mod id;
 mod imported;
 mod incarnation;
+mod keys;
 mod listing;
 mod locate;
 mod memos;

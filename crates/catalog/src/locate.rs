@@ -4,10 +4,12 @@
 //! request did. All that a cache supplies is immutable, or is a guess that the same call checks.
 
 use tessera_chunking::{Hash, Sha256};
+use tessera_keyspace::LastWrite;
 use tessera_metadata::{MAX_OPERATIONS, Version};
 use tessera_store::{Purged, Purges, RepositoryId, Root};
 use tokio::time::Instant;
 
+use crate::keys::head_at;
 use crate::{
     Catalog, CommitId, DEFAULT_BRANCH, Error, Head, MAX_ATTEMPTS, RefName, Repository,
     RepositoryName, Result,
@@ -84,8 +86,8 @@ impl Catalog {
                 continue;
             };
             let keys = (&name_key, &first.key(id), &second.key(id), &id.key::<Purges>());
-            let (record, first_found, second_found, purges) =
-                self.metadata.get_together(keys).await?;
+            let ((record, first_found, second_found, purges), last_write) =
+                self.metadata.get_together((keys, id.key::<LastWrite>())).await?;
             let Some(repository) = record.map(|record| Repository::read(name, record)) else {
                 return Ok(None);
             };
@@ -95,6 +97,14 @@ impl Catalog {
             }
             if repository.deleted || !repository.authority.is_switched() {
                 return Ok(Some(Located { repository, snapshot: None }));
+            }
+            if let Some(last) = last_write {
+                // Any write may take a root away, as a purge would.
+                let (head, purges) =
+                    (head_at(&repository, last.value, revision), Some(last.version));
+                let snapshot =
+                    head.map(|head| Snapshot { repository: id, head, purges, via: None });
+                return Ok(Some(Located { repository, snapshot }));
             }
             let purges = purges.map(|purges| purges.version);
             if means_default {
@@ -183,6 +193,11 @@ impl Catalog {
         shown: &[Sha256],
     ) -> Result<bool> {
         let Snapshot { repository, purges, head, via } = *snapshot;
+        if head.tree.is_of_keys() {
+            // A root that went without a purge went with its key, which has since been read.
+            let are_purged = self.store.purged(repository, hidden).await?;
+            return (!are_purged.contains(&false)).then_some(true).ok_or(Error::Contended);
+        }
         let shown = if snapshot.may_hide_files() { shown } else { &[] };
         // If that record has gone, so has the repository, as the caller will find.
         let is_unchanged = |now: Option<Version>| now.is_none() || now == purges;

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
+use tessera_keyspace::LastWrite;
 use tessera_metadata::{Key, Record, Transaction, Version};
 use tessera_runtime::phase::{Phase, timed};
 use tessera_store::{Purges, RepositoryId, Retired};
@@ -163,6 +164,9 @@ impl Catalog {
 
     /// A repository's refs as clients are shown them: an annotated tag has its own object's id.
     pub async fn listed_refs(&self, repository: RepositoryId) -> Result<Vec<(RefName, CommitId)>> {
+        if let Some(last) = self.metadata.get(&repository.key::<LastWrite>()).await? {
+            return Ok(vec![(RefName::main(), CommitId(last.value.0))]);
+        }
         let mut annotated = BTreeMap::new();
         for (id, TagObject { commit, tags }) in self.tag_objects(repository).await? {
             annotated.extend(tags.into_iter().map(|tag| ((tag, commit), id)));

@@ -10,7 +10,7 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Partition, Record};
 use tessera_runtime::Timestamp;
-use tessera_store::{FileEvent, FileId, Purged, Retired};
+use tessera_store::{Dropped, FileEvent, FileId, Purged, Retired};
 
 use crate::Result;
 use crate::references::repository_of;
@@ -50,6 +50,16 @@ impl Run<'_> {
         Ok(())
     }
 
+    /// Removes the notes of roots that went with their keys, once the next run would pass them over.
+    pub(crate) async fn forget_logged_drops(&self, partition: Partition) -> Result<()> {
+        if self.metadata().scan(&Key::<Dropped>::new(partition), None, 1).await?.is_empty() {
+            return Ok(());
+        }
+        let logged = self.metadata().get(&Key::<LoggedUntil>::new(Partition(0))).await?;
+        let until = logged.map(|logged| logged.value.0).unwrap_or_default();
+        self.drop_if(partition, |dropped: &Dropped| dropped.at + SLACK < until).await
+    }
+
     async fn removals_in(
         &self,
         partition: Partition,
@@ -61,6 +71,11 @@ impl Run<'_> {
         while let Some((key, purged)) = purges.try_next().await? {
             let file = FileId { repository: repository_of(&key), sha256: Purged::file_in(&key) };
             let at = purged.value.at;
+            events.extend(is_new(at).then_some(FileEvent::Purged(file, at)));
+        }
+        let mut drops = self.metadata().scan_all(Key::<Dropped>::new(partition));
+        while let Some((_, dropped)) = drops.try_next().await? {
+            let Dropped { file, at } = dropped.value;
             events.extend(is_new(at).then_some(FileEvent::Purged(file, at)));
         }
         let mut deletions = self.metadata().scan_all(Key::<Retired>::new(partition));

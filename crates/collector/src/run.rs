@@ -127,7 +127,14 @@ impl<'a> Run<'a> {
 
     async fn take_steps(&self) -> Result<()> {
         self.step(Step::ClearRepositories, |it| self.clear_deleted_repositories(it)).await?;
-        self.step(Step::EndUploads, |partition| self.end_abandoned_uploads(partition)).await?;
+        let end_uploads = |partition| async move {
+            self.end_abandoned_uploads(partition).await?;
+            if !self.options.dry_run {
+                tessera_keyspace::Upload::tidy(self.store, partition).await?;
+            }
+            Ok(())
+        };
+        self.step(Step::EndUploads, end_uploads).await?;
         self.collect_objects().await?;
         if !self.options.dry_run {
             self.forget_missing_files().await?;

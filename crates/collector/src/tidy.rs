@@ -108,13 +108,14 @@ impl Run<'_> {
 
     pub(crate) async fn drop_expired_records(&self, partition: Partition) -> Result<()> {
         self.drop_if(partition, |grant: &Grant| grant.renewed.age() >= Grant::LIFETIME).await?;
+        self.forget_logged_drops(partition).await?;
         self.drop_if(partition, PartialImport::is_abandoned).await
     }
 
-    async fn drop_if<R: Record + Send + Sync + 'static>(
+    pub(crate) async fn drop_if<R: Record + Send + Sync + 'static>(
         &self,
         partition: Partition,
-        is_expired: fn(&R) -> bool,
+        is_expired: impl Fn(&R) -> bool + Copy,
     ) -> Result<()> {
         let records = self.metadata().scan_all(Key::<R>::new(partition)).err_into();
         let drop_if_expired = |(key, record): (_, Versioned<R>)| async move {

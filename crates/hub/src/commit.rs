@@ -23,6 +23,7 @@ use tessera_store::{
 };
 use tokio::sync::Mutex;
 
+use crate::key_commit::KeyCommit;
 use crate::overtaken::leaves_doubt;
 use crate::{Error, Hub, Result, hold};
 
@@ -251,6 +252,11 @@ impl Hub {
     }
 
     pub(crate) async fn commit_here(&self, draft: &mut Draft) -> Result<CommitId> {
+        if hold(|| self.catalog.has_keys(&draft.repository.name, draft.repository.id)).await? {
+            self.settle_sizes(draft).await?;
+            let keys = self.catalog.keys(draft.repository.id);
+            return Box::pin(KeyCommit { hub: self, draft, keys }.make()).await;
+        }
         let is_inline = |change: &Change| matches!(change, Change::Put(_, File { lfs: false, .. }));
         let has_inline_files = draft.proposal.changes.iter().any(is_inline);
         if !draft.copies.is_empty() || has_inline_files {

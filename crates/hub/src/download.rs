@@ -56,7 +56,8 @@ pub(crate) fn if_unrecorded(repository: &Repository) -> Option<(RepositoryName, 
 }
 
 impl ContentTicket {
-    pub(crate) fn by_hash(repository: RepositoryId, sha256: Sha256, size: u64) -> Self {
+    /// One for a file that was not found by a path.
+    pub fn by_hash(repository: RepositoryId, sha256: Sha256, size: u64) -> Self {
         let (file_name, commit, blob, unhashed_path, legacy_url, holder) = Default::default();
         Self {
             repository,

@@ -76,6 +76,9 @@ impl Hub {
         private: Option<bool>,
     ) -> Result<(Repository, Option<Access>)> {
         let source = self.open_switched(caller, from, Access::Read).await?;
+        if hold(|| self.catalog.has_keys(&source.name, source.id)).await? {
+            return Err(CatalogError::OnlyKeys.into());
+        }
         if source.private && private == Some(false) {
             // This publishes the source as surely as a change of its settings would.
             self.confirm_token(caller, &source).await?;

@@ -77,6 +77,8 @@ pub enum Error {
         "this commit was overtaken after storing some of its files, and was then not made: {0}"
     )]
     Overtaken(String),
+    #[error("this commit changed only some of the bucket's keys, so send it again: {0}")]
+    PartlyMade(String),
     #[error("parentCommit must be 5 to 40 hex digits of a commit's id")]
     InvalidParent,
     #[error(
@@ -136,7 +138,7 @@ impl Error {
             | Self::TokenNotLetIn
             | Self::PurgedMeanwhile(_) => ErrorKind::Retry,
             Self::NotYetSwitched(_) | Self::InUseInline { .. } => ErrorKind::Conflict,
-            Self::Overtaken(_) => ErrorKind::OutcomeUnknown,
+            Self::Overtaken(_) | Self::PartlyMade(_) => ErrorKind::OutcomeUnknown,
             Self::TokenUnrecorded => ErrorKind::Full,
             Self::StillCopying(_) => ErrorKind::Retry,
             Self::InvalidRebase => ErrorKind::Invalid,

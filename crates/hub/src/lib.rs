@@ -22,6 +22,7 @@ mod error;
 mod forwarded;
 mod hold;
 mod ignored;
+mod key_commit;
 mod objects;
 mod overtaken;
 mod overwritten;

@@ -43,8 +43,12 @@ impl Hub {
         caller: &Caller,
         name: &RepositoryName,
         path: &str,
-        Resolved { commit, file, .. }: &Resolved,
+        Resolved { repository, commit, file, .. }: &Resolved,
     ) -> Result<bool> {
+        // Nothing shows that a bucket's key was not.
+        if hold(|| self.catalog.has_keys(name, *repository)).await? {
+            return Ok(true);
+        }
         let key = Sha256::of(format!("{name}\0{commit}\0{path}").as_bytes());
         if let Some(known) = self.overwrites.known.get(&key) {
             return Ok(known);

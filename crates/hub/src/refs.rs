@@ -5,8 +5,8 @@ use std::future::ready;
 
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{
-    Commit, CommitId, Error as CatalogError, HistoryCursor, RefName, Repository, RepositoryName,
-    Snapshot, TagMessage,
+    Commit, CommitId, Error as CatalogError, Head, HistoryCursor, RefName, Repository,
+    RepositoryName, Snapshot, TagMessage,
 };
 use tessera_legacy::Write;
 
@@ -82,6 +82,9 @@ impl Hub {
             .await?
             {
                 Side::There(commit) => commit,
+                Side::Here((_, snapshot)) if snapshot.head.tree.is_of_keys() => {
+                    return Err(CatalogError::OnlyKeys.into());
+                }
                 Side::Here((repository, snapshot)) => {
                     let create =
                         || self.catalog.create_ref_with(&repository, new, snapshot.head, message);
@@ -174,7 +177,12 @@ impl Hub {
         cursor: Option<HistoryCursor>,
         limit: usize,
     ) -> Result<Page<LogEntry>> {
-        let commit = snapshot.head.commit;
+        let Head { commit, date, tree, .. } = snapshot.head;
+        if tree.is_of_keys() {
+            let (title, message) = ("A bucket keeps no history".into(), String::new());
+            let only = LogEntry { id: commit, title, message, authors: Vec::new(), date };
+            return Ok(Page { items: vec![only], next: None });
+        }
         let from = cursor.map_or(commit.into(), |cursor| HistoryCursor { commit, ..cursor });
         let (commits, next) =
             self.catalog.history_within(snapshot.repository, from, limit, PAGE_TEXT_BYTES).await?;

@@ -92,6 +92,10 @@ impl Hub {
     /// Compares a commit with its branch, and with those that may be an earlier try of it.
     pub async fn effect_of(&self, draft: &Draft, earlier: &EarlierTry) -> Result<Effect> {
         let Some(outcomes) = outcomes(draft) else { return Ok(Effect::New) };
+        // Only its commit ends an upload's count as a key, and there is no history to find a try in.
+        if hold(|| self.catalog.has_keys(&draft.repository.name, draft.repository.id)).await? {
+            return Ok(Effect::New);
+        }
         let mut unconfirmed = None;
         for _ in 0..COMPARISONS {
             let head = self.head_for(draft).await?.filter(|head| Some(*head) != unconfirmed);

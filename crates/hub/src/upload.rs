@@ -239,7 +239,10 @@ impl Hub {
             self.store.require_room(repository, &sizes)
         )?;
         let roots: Vec<_> = first.into_iter().map(|root| Some(root?.value)).chain(rest).collect();
-        let mirrored = match roots.iter().any(Option::is_some) {
+        // A root that only keys keep may go at any moment. To be sent again makes it count the upload.
+        let may_skip = roots.iter().any(Option::is_some)
+            && !self.catalog.has_keys(&opened.name, opened.id).await?;
+        let mirrored = match may_skip {
             true => self.are_mirrored(&opened, objects).await?,
             false => vec![false; objects.len()],
         };

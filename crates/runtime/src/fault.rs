@@ -22,13 +22,16 @@ pub fn planted(bug: &'static str) -> bool {
 /// A named place between two steps of a protocol, where a test can hold a real process.
 ///
 /// While the folder `TESSERA_GATES` has a file called `name`, whoever arrives creates
-/// `name.reached` beside it and waits.
+/// `name.reached` beside it and waits. If that file says `first`, those who arrive later pass.
 #[inline]
 pub async fn gate(name: &'static str) {
     let Some(folder) = gates() else { return };
     let closed = folder.join(name);
     if closed.exists() {
-        std::fs::write(folder.join(format!("{name}.reached")), "").expect("gates are writable");
+        let is_first = std::fs::File::create_new(folder.join(format!("{name}.reached"))).is_ok();
+        if !is_first && std::fs::read(&closed).is_ok_and(|text| text == b"first") {
+            return;
+        }
     }
     while closed.exists() {
         tokio::time::sleep(Duration::from_millis(5)).await;

@@ -9,6 +9,7 @@
 //! | a read | `read/mod.rs` |
 //! | a write of a whole file | `write/mod.rs` |
 //! | a write of chunks | `chunked/mod.rs` |
+//! | a write in parts | `parts/mod.rs` |
 //! | why the collector cannot take what a write relies on | `rely.rs` |
 //! | why a late PUT or DELETE is harmless | `publish.rs` |
 //! | the only way in which an object is deleted | `trash.rs` |
@@ -17,6 +18,7 @@
 mod advertise;
 mod checked;
 mod chunked;
+mod counted;
 mod error;
 mod file_log;
 mod heal;
@@ -27,6 +29,7 @@ mod manifest;
 mod metrics;
 mod owners;
 mod pack;
+mod parts;
 mod patience;
 mod pin;
 mod precedence;
@@ -57,12 +60,14 @@ use tessera_objects::{NoDeleting, Objects};
 pub use chunked::{
     Expected, FileHashAlias, Grant, Grantee, Offer, OfferedPack, Reach, StatedFile, Term, Upload,
 };
+pub use counted::{Count, Counted, CountedRoots, Dropped, PinnedFile, Recount};
 pub use error::{Error, Result};
 pub use file_log::{FileEvent, Moment};
 pub use hint::{FileId, Hint};
 pub use holders::{Holder, IsPublic};
 pub use manifest::Manifest;
 pub use pack::PackRecord;
+pub use parts::{Chosen, Hashed, Part, Parts};
 pub use pin::{Pin, Pinned, UploadId};
 pub use precedence::{Claimed, Precedence, Queue};
 pub use publish::{Intent, Published, Staged};
@@ -99,6 +104,7 @@ struct Shared {
     verifying: chunked::Turns,
     partial_digests: chunked::PartialDigests,
     checked_uploads: chunked::CheckedUploads,
+    hashing_parts: tessera_runtime::Turns<UploadId>,
     leads: write::Leads,
     ledgers: quota::Ledgers,
     owners: owners::Owners,
@@ -133,6 +139,7 @@ impl Store {
             partial_digests: chunked::PartialDigests::new(1024),
             verifying: chunked::Turns::new(settings.upload_memory_bytes / 2),
             checked_uploads: chunked::CheckedUploads::default(),
+            hashing_parts: Default::default(),
             leads: write::Leads::default(),
             ledgers: quota::Ledgers::default(),
             owners: owners::Owners::default(),

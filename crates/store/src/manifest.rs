@@ -7,7 +7,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessera_chunking::{Hash, MAX_CHUNK_BYTES};
-use tessera_formats::{Built, ChunkSet, Index, ManifestBuilder, Pack, PackBuilder, Page, Run};
+use tessera_formats::{
+    Built, ChunkSet, Entry, Index, ManifestBuilder, Pack, PackBuilder, Page, Run,
+};
 use tessera_runtime::Timestamp;
 use tessera_runtime::phase::{Phase, timed};
 
@@ -191,6 +193,27 @@ impl Store {
             let Some(last) = runs.get(RUNS_AT_ONCE - 1) else { return Ok(()) };
             offset = last.end();
             tokio::task::coop::consume_budget().await;
+        }
+    }
+
+    /// Shows `visit` every chunk of a manifest in order: its pack, its number and its entry there.
+    pub(crate) async fn visit_chunks(
+        &self,
+        manifest: &Manifest,
+        mut visit: impl FnMut(Hash, u32, &Entry),
+    ) -> Result<()> {
+        let mut offset = 0;
+        loop {
+            let runs = self.first_runs(manifest, offset..u64::MAX, RUNS_AT_ONCE).await?;
+            let Some(last) = runs.last() else { return Ok(()) };
+            offset = last.end();
+            for placed in runs {
+                let pack = self.open_pack(&placed.run.pack).await?;
+                for number in (0..placed.run.repeat).flat_map(|_| placed.chunks()) {
+                    visit(pack.hash, number, &pack.table.entries()[number as usize]);
+                    tokio::task::coop::consume_budget().await;
+                }
+            }
         }
     }
 

@@ -168,9 +168,14 @@ impl Store {
     /// The files of a repository's record or, if it has none, its account's.
     pub(crate) async fn or_of_account(&self, repository: RepositoryId, own: Recent) -> Recent {
         match own.files.is_empty() {
-            true => self.glance_at_recent(self.account_key(repository)).await,
+            true => self.of_account(repository).await,
             false => own,
         }
+    }
+
+    /// The record of a repository's account.
+    pub(crate) async fn of_account(&self, repository: RepositoryId) -> Recent {
+        self.glance_at_recent(self.account_key(repository)).await
     }
 
     async fn glance_at_recent(&self, key: Key<Recent>) -> Recent {

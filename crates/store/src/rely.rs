@@ -27,8 +27,8 @@ use crate::publish::Announced;
 use crate::quota::Reservation;
 use crate::silence::Waiting;
 use crate::{
-    Error, FileHashAlias, FileId, Manifest, PackRecord, Pin, Pinned, Published, Purged, Purges,
-    Recent, RepositoryId, Result, Retired, Root, Store, UploadId,
+    Count, Counted, Error, FileHashAlias, FileId, Manifest, PackRecord, Pin, Pinned, Published,
+    Purged, Purges, Recent, RepositoryId, Result, Retired, Root, Store, UploadId,
 };
 
 /// How many records are rescued at once.
@@ -80,6 +80,10 @@ impl Secured {
         self.own_pin.clone().inspect(|pin| transaction.delete(pin))
     }
 
+    pub(crate) fn pin_keys(&self) -> Vec<Key<Pin>> {
+        self.pins.iter().map(|(key, _)| key.clone()).collect()
+    }
+
     /// Whether these records of its pins, in order, are the ones that it wrote.
     pub(crate) fn is_pinned_by(&self, now: &[Option<Versioned<Pin>>]) -> bool {
         self.pins.iter().zip(now).all(|((_, version), now)| version_of(now) == Some(*version))
@@ -88,10 +92,12 @@ impl Secured {
 
 /// The records on which the making of a root depends, as they were at one moment of its request.
 pub(crate) struct Outset {
-    earlier: Option<Versioned<Root>>,
+    pub(crate) earlier: Option<Versioned<Root>>,
     purged: Option<Versioned<Purged>>,
     pub(crate) is_deleted: bool,
     pub(crate) recent: Option<Versioned<Recent>>,
+    is_counted: bool,
+    pub(crate) count: Option<Versioned<Count>>,
     at: Instant,
 }
 
@@ -358,10 +364,13 @@ impl Store {
     ) -> Result<(Outset, K::Records)> {
         let (FileId { repository, sha256 }, at) = (file, Instant::now());
         let (root, tombstone) = (Root::key(repository, &sha256), Purged::key(repository, &sha256));
-        let keys =
-            (root, tombstone, repository.key::<Retired>(), repository.key::<Recent>(), others);
-        let (earlier, purged, retired, recent, others) = self.metadata().get_together(keys).await?;
-        Ok((Outset { earlier, purged, is_deleted: retired.is_some(), recent, at }, others))
+        let of_file = (root, tombstone, Count::key(file));
+        let of_repository =
+            (repository.key::<Retired>(), repository.key::<Recent>(), repository.key::<Counted>());
+        let ((earlier, purged, count), (retired, recent, counted), others) =
+            self.metadata().get_together((of_file, of_repository, others)).await?;
+        let (is_deleted, is_counted) = (retired.is_some(), counted.is_some());
+        Ok((Outset { earlier, purged, is_deleted, recent, is_counted, count, at }, others))
     }
 
     /// Step 3: makes a root, if the pins still stand. The caller has verified `sha256`.
@@ -428,9 +437,7 @@ impl Store {
         origin: Origin,
         ending: &Mutex<Ending>,
     ) -> Result<Root> {
-        let FileId { repository, ref sha256 } = file;
-        let (key, tombstone) = (Root::key(repository, sha256), Purged::key(repository, sha256));
-        let pins: Vec<_> = secured.pins.iter().map(|(key, _)| key.clone()).collect();
+        let pins = secured.pin_keys();
         // Only the usual case is tried on what was read earlier: a new file, which nothing refuses.
         let mut early = ending.lock().outset.take().filter(|outset| {
             outset.versions() == (None, None) && !outset.is_deleted && outset.at.elapsed() < RECENT
@@ -446,58 +453,14 @@ impl Store {
                     (outset, _) => outset,
                 },
             };
-            let (seen, Outset { earlier, purged, recent, .. }) = (outset.versions(), outset);
-            let mut room = Reservation::default();
-            if earlier.is_none() && origin != Origin::Import {
-                room = self.reserve(repository, &[(secured.root.size, Some(*sha256))]).await?;
-            }
-            if purged.is_some() && origin != Origin::User {
-                return Err(Error::Purged { sha256: *sha256 });
-            }
-            let mut root = secured.root.clone();
-            if let Some(Versioned { value: earlier, .. }) = &earlier {
-                if self.may_keep(earlier, secured).await? {
-                    root.manifest = earlier.manifest.clone();
-                    root.file_hash = earlier.file_hash;
-                    root.is_cut_here = earlier.is_cut_here;
-                } else if root.manifest.is_embedded() {
-                    return Err(Error::NeedsPack);
-                }
-                root.created = earlier.created;
-                root.inline &= earlier.inline;
-            }
-            root.locations = self.locate_runs(&root.manifest);
-            // The chunks that the file had until now will be swept, although it lives on.
-            if earlier.as_ref().map_or(purged.is_some(), |it| it.value.manifest != root.manifest) {
-                let tombstone = purged.as_ref().map(|it| &it.value);
-                self.log_replacement(file, &root, tombstone, origin).await?;
-            }
-            if purged.is_some() {
-                self.mark_return(file).await?;
-            }
-
-            let mut transaction = Transaction::new(repository.partition());
-            self.require_alive(&mut transaction, repository);
-            transaction.require(&key, seen.0);
-            transaction.require(&tombstone, seen.1);
-            transaction.put(&key, &root);
-            secured.consume_pins_in(&mut transaction);
+            let (mut transaction, root, mut room) =
+                self.root_transaction(secured, file, origin, &outset).await?;
             ending.lock().tidying.iter().for_each(|tidying| transaction.include(tidying));
-            Recent::note(&mut transaction, recent, (file, root.size), origin, attempt);
-            if purged.is_some() {
-                transaction.delete(&tombstone);
+            if outset.is_counted && origin != Origin::Draft {
+                Count::add_upload(&mut transaction, file, outset.count.as_ref(), outset.has_root());
             }
-            // Gateways remember a file's hash for as long as this record's version stands.
-            if purged.is_some() || earlier.is_some_and(|it| it.value.file_hash != root.file_hash) {
-                transaction.put(&repository.key(), &Purges);
-            }
-            if !root.inline {
-                // Old Xet clients cut differently, so the root that is kept may have another hash.
-                for file_hash in BTreeSet::from([root.file_hash, secured.root.file_hash]) {
-                    let alias = FileHashAlias::key(repository, &file_hash);
-                    transaction.put(&alias, &FileHashAlias { sha256: *sha256 });
-                }
-            }
+            let seen = outset.versions();
+            Recent::note(&mut transaction, outset.recent, (file, root.size), origin, attempt);
             room.stake();
             match self.commit(transaction).await {
                 Ok(Some(_)) => {
@@ -525,6 +488,72 @@ impl Store {
             }
         }
         unreachable!("the attempts never run out")
+    }
+
+    /// The transaction that gives a file its root on condition of `outset`, that root, and its room
+    /// in the quota.
+    pub(crate) async fn root_transaction(
+        &self,
+        secured: &Secured,
+        file: FileId,
+        origin: Origin,
+        outset: &Outset,
+    ) -> Result<(Transaction, Root, Reservation)> {
+        let FileId { repository, ref sha256 } = file;
+        let (key, tombstone) = (Root::key(repository, sha256), Purged::key(repository, sha256));
+        let (seen, Outset { earlier, purged, .. }) = (outset.versions(), outset);
+        let mut room = Reservation::default();
+        if earlier.is_none() && origin != Origin::Import {
+            room = self.reserve(repository, &[(secured.root.size, Some(*sha256))]).await?;
+        }
+        if purged.is_some() && origin != Origin::User {
+            return Err(Error::Purged { sha256: *sha256 });
+        }
+        let mut root = secured.root.clone();
+        if let Some(Versioned { value: earlier, .. }) = earlier {
+            if self.may_keep(earlier, secured).await? {
+                root.manifest = earlier.manifest.clone();
+                root.file_hash = earlier.file_hash;
+                root.is_cut_here = earlier.is_cut_here;
+            } else if root.manifest.is_embedded() {
+                return Err(Error::NeedsPack);
+            }
+            root.created = earlier.created;
+            root.inline &= earlier.inline;
+        }
+        root.locations = self.locate_runs(&root.manifest);
+        // The chunks that the file had until now will be swept, although it lives on.
+        if earlier.as_ref().map_or(purged.is_some(), |it| it.value.manifest != root.manifest) {
+            let tombstone = purged.as_ref().map(|it| &it.value);
+            self.log_replacement(file, &root, tombstone, origin).await?;
+        }
+        if purged.is_some() {
+            self.mark_return(file).await?;
+        }
+
+        let mut transaction = Transaction::new(repository.partition());
+        self.require_alive(&mut transaction, repository);
+        transaction.require(&key, seen.0);
+        transaction.require(&tombstone, seen.1);
+        transaction.put(&key, &root);
+        secured.consume_pins_in(&mut transaction);
+        if purged.is_some() {
+            transaction.delete(&tombstone);
+        }
+        // Gateways remember a file's hash for as long as this record's version stands.
+        if purged.is_some()
+            || earlier.as_ref().is_some_and(|it| it.value.file_hash != root.file_hash)
+        {
+            transaction.put(&repository.key(), &Purges);
+        }
+        if !root.inline {
+            // Old Xet clients cut differently, so the root that is kept may have another hash.
+            for file_hash in BTreeSet::from([root.file_hash, secured.root.file_hash]) {
+                let alias = FileHashAlias::key(repository, &file_hash);
+                transaction.put(&alias, &FileHashAlias { sha256: *sha256 });
+            }
+        }
+        Ok((transaction, root, room))
     }
 
     /// Whether a file's `earlier` root is known to be as good as the new one. It is healed if need be.

@@ -3,11 +3,14 @@
 //! Each tool is fetched on first use into `target/tools`, or `$TESSERA_TOOLS`. Any number of
 //! processes may ask for the same tool at once: one fetches it while the others wait.
 
+mod conda;
 mod debian;
 mod shelf;
 
 pub mod python;
+pub mod s3;
 
+pub use conda::conda_forge;
 pub use debian::{Debian, debian};
 pub use shelf::{directory, provide, run};
 

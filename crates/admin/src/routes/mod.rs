@@ -3,6 +3,7 @@
 pub mod accounts;
 pub mod audit;
 pub mod collection;
+pub mod keys;
 pub mod migration;
 pub mod quotas;
 pub mod status;
@@ -30,6 +31,7 @@ impl Admin {
             .merge(audit::routes())
             .merge(collection::routes())
             .merge(estate::routes())
+            .merge(keys::routes())
             .merge(migration::routes())
             .merge(quotas::routes())
             .merge(requests::routes())

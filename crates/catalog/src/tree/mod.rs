@@ -12,17 +12,39 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
+use tessera_runtime::Timestamp;
 use tessera_store::RepositoryId;
 
 pub use edit::Edit;
 pub(crate) use node::{ByWeight, Drafts, Node, NodeCache, NodeId};
 pub(crate) use save::is_half_full;
 
-use crate::{BlobId, Catalog, Error, Result, lfs_pointer};
+use crate::{BlobId, Catalog, Error, Result, keys, lfs_pointer};
 
 /// Names one immutable tree. The default is the empty tree.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TreeId(pub(crate) Option<NodeId>);
+
+impl TreeId {
+    /// Stands for the keys of a bucket's repository, as a reader may see them who began at `as_of`.
+    /// No node has a hash that ends in so many zeros.
+    pub(crate) fn of_keys(as_of: Timestamp) -> Self {
+        let mut id = [0; 32];
+        id[..8].copy_from_slice(&as_of.0.to_be_bytes());
+        Self(Some(NodeId(id)))
+    }
+
+    /// Whether it stands for the keys of a bucket, which do change.
+    pub fn is_of_keys(self) -> bool {
+        self.keys_as_of().is_some()
+    }
+
+    fn keys_as_of(self) -> Option<Timestamp> {
+        let NodeId(id) = self.0?;
+        let (time, rest) = id.split_first_chunk()?;
+        (rest == [0; 24]).then_some(Timestamp(u64::from_be_bytes(*time)))
+    }
+}
 
 /// What a path names. The bytes are the store's root for `sha256`, inline or not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,6 +116,9 @@ impl Tree<'_> {
 
     /// The file at `path`.
     pub async fn get(&self, path: &str) -> Result<Option<File>> {
+        if let Some(as_of) = self.id.keys_as_of() {
+            return Box::pin(keys::file(self.catalog.keys(self.repository), path, as_of)).await;
+        }
         let found = self.files("", path, 1).await?.pop();
         Ok(found.filter(|(found, _)| found == path).map(|(_, file)| file))
     }
@@ -110,6 +135,10 @@ impl Tree<'_> {
         from: &str,
         limit: usize,
     ) -> Result<Vec<(String, File)>> {
+        if self.id.is_of_keys() {
+            let keys = self.catalog.keys(self.repository);
+            return Box::pin(keys::files(keys, (prefix, from), limit)).await;
+        }
         // A large commit makes many lookups, and all of them may find their nodes in memory.
         tokio::task::coop::consume_budget().await;
         let from = from.max(prefix);

@@ -16,7 +16,7 @@ pub(super) const FANOUT: usize = 32;
 
 /// The BLAKE3 hash of a node's encoding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct NodeId([u8; 32]);
+pub(crate) struct NodeId(pub(super) [u8; 32]);
 
 /// Never empty, and sorted by path. All leaves of a tree are equally deep.
 #[derive(Clone, Debug, Serialize, Deserialize)]

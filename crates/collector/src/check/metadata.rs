@@ -40,6 +40,9 @@ impl Check<'_> {
             match flaw {
                 Flaw::NoCommit(commit) => broken(format!("commit {commit} is missing")),
                 Flaw::NoTree(commit) => broken(format!("the tree of {commit} is incomplete")),
+                Flaw::Undercounted(key) => {
+                    broken(format!("the file of {key:?} counts too few keys"))
+                }
                 Flaw::NoRoot { path, sha256 } => files.push(DamagedFile {
                     repository,
                     sha256,

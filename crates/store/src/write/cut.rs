@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::Stream;
-use tessera_chunking::{Hash, Predictor, Sha256, Sha256Hasher};
+use tessera_chunking::{Hash, Predictor, Sha256Hasher};
 use tessera_runtime::{background, background_threads};
 use tokio::sync::mpsc;
 
@@ -40,49 +40,33 @@ impl Chunk {
 /// The chunks that end in one block, and that block's memory.
 pub(super) type Cut = (Vec<Chunk>, Arc<Room>);
 
-/// Sends the chunks of a body that must be exactly `size` long, and returns its SHA-256.
+/// Sends the chunks of a body that must be exactly this `range` of a file, and returns the `hasher`
+/// once it has seen them.
 pub(super) async fn cut(
     store: &Store,
     body: impl Stream<Item = Result<Bytes>>,
-    (size, origin): (u64, Origin),
-    predecessor: Option<Root>,
+    (range, origin): (Range<u64>, Origin),
+    (predecessor, mut hasher): (Option<Root>, Option<Sha256Hasher>),
     chunks: mpsc::Sender<Cut>,
-) -> Result<Sha256> {
+) -> Result<Option<Sha256Hasher>> {
     let counted = store.0.bodies.clone();
     let bodies = Arc::strong_count(&counted) - 1;
-    let is_one_pass = 2 * bodies > background_threads();
+    let apart = hasher.take_if(|_| 2 * bodies <= background_threads());
 
     let (to_cutter, for_cutter) = mpsc::channel(QUEUE_BLOCKS);
-    let (to_digest, for_digest) = (!is_one_pass).then(|| mpsc::channel(QUEUE_BLOCKS)).unzip();
+    let (to_digest, for_digest) = apart.is_some().then(|| mpsc::channel(QUEUE_BLOCKS)).unzip();
     let stages = to_digest.into_iter().chain([to_cutter]).collect();
-    let cutter = Cutter { hasher: is_one_pass.then(Sha256Hasher::new), ..Cutter::default() };
+    let cutter = Cutter { hasher, offset: range.start, ..Cutter::default() };
     let ((), apart, together) = futures::try_join!(
-        gather(body, size, (&store.0.memory, origin), stages),
-        async { Ok(digest(for_digest).await) },
+        gather(body, range.end - range.start, (&store.0.memory, origin), stages),
+        async { Ok(digest(for_digest.zip(apart)).await) },
         async { Ok(cutter.run(store, predecessor, for_cutter, chunks).await) },
     )?;
-    Ok(apart.or(together).expect("one of them had a hasher").finish())
+    Ok(apart.or(together))
 }
 
-/// Sends the chunks of a body that holds the `rest` of an imported file, from the end of a chunk on.
-pub(super) async fn cut_without_sha256(
-    store: &Store,
-    body: impl Stream<Item = Result<Bytes>>,
-    rest: Range<u64>,
-    predecessor: Option<Root>,
-    chunks: mpsc::Sender<Cut>,
-) -> Result<()> {
-    let (_counted, (to_cutter, for_cutter)) = (store.0.bodies.clone(), mpsc::channel(QUEUE_BLOCKS));
-    let cutter = Cutter { offset: rest.start, ..Cutter::default() };
-    futures::try_join!(
-        gather(body, rest.end - rest.start, (&store.0.memory, Origin::Import), vec![to_cutter]),
-        async { Ok(cutter.run(store, predecessor, for_cutter, chunks).await) },
-    )
-    .map(drop)
-}
-
-async fn digest(queue: Option<mpsc::Receiver<Block>>) -> Option<Sha256Hasher> {
-    let (mut queue, mut hasher) = (queue?, Sha256Hasher::new());
+async fn digest(stage: Option<(mpsc::Receiver<Block>, Sha256Hasher)>) -> Option<Sha256Hasher> {
+    let (mut queue, mut hasher) = stage?;
     while let Some(first) = queue.recv().await {
         (hasher, queue) = background(move || {
             // It feeds itself, since a stream stands still whenever this waits for a thread to wake.

@@ -14,7 +14,7 @@ use tessera_formats::ChunkSet;
 
 use super::known::Known;
 use super::rivals::{Ended, Rivals};
-use super::{Chunk, WINDOW_BYTES};
+use super::{Chunk, Guess, WINDOW_BYTES};
 use crate::hint::SeenHint;
 use crate::manifest::chunks_of;
 use crate::pin::Pins;
@@ -47,6 +47,8 @@ pub(super) struct Finder<'a> {
     /// The repositories whose recent files have been tried.
     visited: BTreeSet<RepositoryId>,
     damaged: Vec<(Sha256, Root)>,
+    /// For a part, whose file's size is unknown: see [`Guess::candidates`].
+    candidates: Vec<FileId>,
 }
 
 struct Source {
@@ -76,6 +78,7 @@ impl<'a> Finder<'a> {
             sources: Vec::new(),
             visited: BTreeSet::new(),
             damaged: Vec::new(),
+            candidates: Vec::new(),
         }
     }
 
@@ -106,6 +109,21 @@ impl<'a> Finder<'a> {
             self.follow(0, known).await
         })
         .await
+    }
+
+    /// Starts in the middle of a file, for one of its parts.
+    pub(super) async fn begin_at(&mut self, guess: Guess, known: &mut Known) -> Result<()> {
+        self.visited.extend(guess.like.iter().chain(&guess.candidates).map(|it| it.repository));
+        self.candidates = guess.candidates;
+        within_limit(async {
+            self.open(guess.like, 0).await?;
+            self.follow(guess.offset, known).await
+        })
+        .await
+    }
+
+    pub(super) fn source_files(&self) -> Vec<FileId> {
+        self.sources.iter().map(|source| source.file).collect()
     }
 
     /// Adds to `known` whatever may hold the chunks of a window that starts at `offset`, and to
@@ -146,6 +164,10 @@ impl<'a> Finder<'a> {
         seen: &mut BTreeMap<Hash, SeenHint>,
     ) -> Result<()> {
         self.follow(offset, known).await?;
+        if let Some(best) = self.best_candidate(window, offset, known).await? {
+            self.open(vec![best], 0).await?;
+            self.follow(offset, known).await?;
+        }
         let (chunks, offsets): (Vec<_>, Vec<_>) =
             unknown_samples(window, offset, known).into_iter().unzip();
         seen.extend(chunks.iter().copied().zip(self.store.hints(&chunks).await));
@@ -161,6 +183,36 @@ impl<'a> Finder<'a> {
             }
         }
         Ok(())
+    }
+
+    /// The candidate that has the most of a window's unknown chunks at about the same offset. They
+    /// are compared once, with the first window that is mostly unknown.
+    async fn best_candidate(
+        &mut self,
+        window: &[Chunk],
+        offset: u64,
+        known: &Known,
+    ) -> Result<Option<FileId>> {
+        if self.candidates.is_empty() {
+            return Ok(None);
+        }
+        let hashes = window.iter().map(|chunk| chunk.hash);
+        let unknown = &BTreeSet::from_iter(hashes.filter(|it| known.place_of(it).is_none()));
+        if 2 * unknown.len() <= window.len() {
+            return Ok(None);
+        }
+        let (store, files) = (self.store, std::mem::take(&mut self.candidates));
+        let keys = Vec::from_iter(files.iter().map(|it| Root::key(it.repository, &it.sha256)));
+        let roots = files.into_iter().zip(store.metadata().get_many(&keys).await?);
+        let scores = Vec::from_iter(roots.map(|(file, root)| async move {
+            let root = root?.value;
+            let there = offset..root.size.min(offset + WINDOW_BYTES as u64);
+            let (_, chunks) = store.list_chunks(&root, there).await.ok()?;
+            let shared = chunks.iter().filter(|(hash, _)| unknown.contains(hash)).count();
+            (shared > 0).then_some((file, shared))
+        }));
+        let scores: Vec<_> = stream::iter(scores).buffered(TABLES_AT_ONCE).collect().await;
+        Ok(scores.into_iter().flatten().rev().max_by_key(|(_, shared)| *shared).map(|it| it.0))
     }
 
     /// Makes sources of those files that still exist. Only the first file to have a chunk gets its

@@ -22,6 +22,7 @@ mod inspector;
 mod known;
 mod memory;
 mod packer;
+mod part;
 mod predecessor;
 mod resume;
 mod rivals;
@@ -32,7 +33,7 @@ use std::convert::Infallible;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt, stream};
-use tessera_chunking::{Sha256, TreeHasher};
+use tessera_chunking::{Sha256, Sha256Hasher, TreeHasher};
 use tessera_formats::ChunkSet;
 use tessera_metadata::Transaction;
 use tokio::sync::mpsc;
@@ -48,6 +49,7 @@ use self::inspector::Inspector;
 use self::known::Known;
 pub(crate) use self::memory::Memory;
 use self::packer::Packer;
+pub(crate) use self::part::{Guess, WrittenPart, write_part};
 pub use self::resume::{PartialImport, Resumable};
 pub use self::rivals::Importing;
 use self::rivals::Rivals;
@@ -131,6 +133,25 @@ impl Store {
         Ok(self.write_with(Pins::new(repository), claim, options, None, body).await?.1)
     }
 
+    /// Stores a file of unknown hash, and stops short of its root.
+    pub(crate) async fn write_secured<E>(
+        &self,
+        repository: RepositoryId,
+        size: u64,
+        like: Vec<Sha256>,
+        body: impl Stream<Item = Result<Bytes, E>> + Send,
+    ) -> Result<(Sha256, Secured)>
+    where
+        E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
+    {
+        let (pins, claim) = (Pins::new(repository), Claim { size, sha256: None });
+        let options = WriteOptions { like, origin: Origin::Draft, inline: false };
+        match self.write_with(pins, claim, options, None, body).await? {
+            (sha256, Written::Secured(secured)) => Ok((sha256, secured)),
+            (_, Written::Rooted(_)) => unreachable!("a draft finds its root by the claimed hash"),
+        }
+    }
+
     async fn write_with<E>(
         &self,
         pins: Pins,
@@ -178,22 +199,7 @@ impl Store {
         body: impl Stream<Item = Result<Bytes>>,
     ) -> Result<(Sha256, Written)> {
         let stored = Stored::default();
-        let mut writer = Writer {
-            store: self,
-            inspector: self.0.settings.inspect_reused.then(Inspector::default),
-            convoy: (options.origin != Origin::Import).then(|| Convoy::new(&self.0.leads, &stored)),
-            known: Known::new(
-                (options.origin != Origin::Import)
-                    .then(|| self.0.memory.open_known(self.payer(pins.repository))),
-            ),
-            finder: Finder::new(self, pins, claim.size, rivals),
-            packer: Packer::new(self, pins, &stored),
-            tree: TreeHasher::new(),
-            samples: Samples::default(),
-            heritage: None,
-            size: claim.size,
-            offset: 0,
-        };
+        let mut writer = Writer::new(self, pins, &stored, (claim.size, options.origin), rivals);
         let (outset, like) = self.read_for_a_write(pins.repository, claim, &options.like).await?;
         let recent = outset.recent.clone().map(|recent| recent.value).unwrap_or_default();
         let novelty = Novelty::of(&recent, claim.size);
@@ -207,11 +213,12 @@ impl Store {
             }
             None => {
                 let (chunks, cut) = mpsc::channel(cut::MAX_BLOCKS_AHEAD);
-                let (sha256, ()) = futures::try_join!(
-                    cut::cut(self, body, (claim.size, options.origin), predecessor, chunks),
+                let start = (predecessor, Some(Sha256Hasher::new()));
+                let (hasher, ()) = futures::try_join!(
+                    cut::cut(self, body, (0..claim.size, options.origin), start, chunks),
                     writer.place_all(cut, Some(recent))
                 )?;
-                sha256
+                hasher.expect("it was given one").finish()
             }
         };
         claim.check_sha256(sha256)?;
@@ -308,7 +315,8 @@ impl Store {
         let upload = (pins.repository, pins.upload);
         let secured = self.secure(upload, Draft::of(root), &Checked::default()).await?;
         if options.origin == Origin::Draft
-            && self.patiently(|| self.root(pins.repository, &sha256)).await?.is_none()
+            && (claim.sha256.is_none()
+                || self.patiently(|| self.root(pins.repository, &sha256)).await?.is_none())
         {
             return Ok((sha256, Written::Secured(secured)));
         }
@@ -333,7 +341,32 @@ struct Writer<'a> {
     offset: u64,
 }
 
-impl Writer<'_> {
+impl<'a> Writer<'a> {
+    fn new(
+        store: &'a Store,
+        pins: &'a Pins,
+        stored: &'a Stored,
+        (size, origin): (u64, Origin),
+        rivals: Option<&'a Rivals<'a>>,
+    ) -> Self {
+        let has_sender = origin != Origin::Import;
+        Self {
+            store,
+            inspector: store.0.settings.inspect_reused.then(Inspector::default),
+            convoy: has_sender.then(|| Convoy::new(&store.0.leads, stored)),
+            known: Known::new(
+                has_sender.then(|| store.0.memory.open_known(store.payer(pins.repository))),
+            ),
+            finder: Finder::new(store, pins, size, rivals),
+            packer: Packer::new(store, pins, stored),
+            tree: TreeHasher::new(),
+            samples: Samples::default(),
+            heritage: None,
+            size,
+            offset: 0,
+        }
+    }
+
     /// The first call for a file is given its repository's `recent` files, to look among them.
     async fn place_all(
         &mut self,

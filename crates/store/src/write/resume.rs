@@ -172,7 +172,7 @@ impl Resumable {
                 fault::gate("import-after-saving").await;
             }
         };
-        let cutting = cut::cut_without_sha256(store, body, rest, predecessor, chunks);
+        let cutting = cut::cut(store, body, (rest, Origin::Import), (predecessor, None), chunks);
         Ok(futures::try_join!(cutting, place)?.1)
     }
 
@@ -215,26 +215,13 @@ impl Resumable {
 /// Brings a new writer to where it would be if it had placed the chunks of `prefix` itself. Only
 /// the manifest and the packs' tables are read.
 async fn replay(prefix: &Root, writer: &mut Writer<'_>) -> Result<()> {
-    const STRETCH_BYTES: u64 = 1 << 30;
-    let store = writer.store;
-    loop {
-        let stretch = writer.offset..writer.offset + STRETCH_BYTES;
-        let runs = store.runs(&prefix.manifest, stretch).await?;
-        if runs.is_empty() {
-            break;
-        }
-        for placed in runs {
-            let pack = store.open_pack(&placed.run.pack).await?;
-            for number in (0..placed.run.repeat).flat_map(|_| placed.chunks()) {
-                let entry = &pack.table.entries()[number as usize];
-                writer.packer.list(pack.hash, number, entry.plain_bytes);
-                writer.samples.consider(&entry.hash, writer.offset, Source::Foreign);
-                writer.tree.push(entry.hash, entry.plain_bytes.into());
-                writer.offset += u64::from(entry.plain_bytes);
-                tokio::task::coop::consume_budget().await;
-            }
-        }
-    }
+    let listing = writer.store.visit_chunks(&prefix.manifest, |pack, number, entry| {
+        writer.packer.list(pack, number, entry.plain_bytes);
+        writer.samples.consider(&entry.hash, writer.offset, Source::Foreign);
+        writer.tree.push(entry.hash, entry.plain_bytes.into());
+        writer.offset += u64::from(entry.plain_bytes);
+    });
+    listing.await?;
     // The saved SHA-256 state vouches only for the chunks that gave this file hash.
     match writer.tree.file_hash() {
         actual if actual == prefix.file_hash => Ok(()),

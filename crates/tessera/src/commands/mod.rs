@@ -8,6 +8,7 @@ mod config;
 mod default_branch;
 mod etcd;
 mod gc;
+mod key;
 mod log;
 mod ls;
 mod migrate;
@@ -43,6 +44,7 @@ pub(crate) enum Command {
     Check(check::Args),
     Scrub(scrub::Args),
     Token(token::Args),
+    Key(key::Args),
     Org(org::Args),
     Quota(quota::Args),
     Audit(audit::Args),
@@ -67,6 +69,7 @@ impl Command {
             Self::Check(args) => check::run(args, output).await,
             Self::Scrub(args) => scrub::run(args, output).await,
             Self::Token(args) => token::run(args, output).await,
+            Self::Key(args) => key::run(args, output).await,
             Self::Org(args) => org::run(args, output).await,
             Self::Quota(args) => quota::run(args, output).await,
             Self::Audit(args) => audit::run(args, output).await,

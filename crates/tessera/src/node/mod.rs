@@ -70,7 +70,14 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
     };
     let operators = bind(&network.admin_listen, "--admin-listen").await?;
     let clients = bind(&network.listen, "--listen").await?;
+    let s3_clients = match &network.s3_listen {
+        Some(address) if settings.roles.contains(&Role::Gateway) => {
+            Some(bind(address, "--s3-listen").await?)
+        }
+        _ => None,
+    };
     let (url, admin_url) = (clients.url(), operators.url());
+    let s3_url = s3_clients.as_ref().map(Listener::url);
 
     let default_name = || format!("{}:{}", process::host_name(), operators.address.port());
     let name = settings.name.clone().unwrap_or_else(default_name);
@@ -92,7 +99,7 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
     let serving = tokio::spawn(clients.serve(guarded, limits, stop.clone()));
 
     // A node must start on a full disk too, so that it can serve reads and be collected.
-    let Assembly { gateway, admin, mut workers, watch } =
+    let Assembly { gateway, s3, admin, mut workers, watch } =
         Reserve::open_to(Assembly::new(settings, node, &admin_token, probes)).await?;
 
     let for_operators = refuse_once_replaced(admin.router(), &watch);
@@ -105,10 +112,16 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
     // Operators can watch a node until it has drained, so their address is not told to stop.
     background.spawn(operators.serve(for_operators, limits, CancellationToken::new()));
     ready.set(gateway).expect("a node starts once");
+    let serving_s3 = s3_clients.map(|it| tokio::spawn(it.serve(s3, limits, stop.clone())));
+    let serving = futures::future::join_all(serving_s3.into_iter().chain([serving]));
 
-    tracing::info!(name, url, admin_url, "ready");
-    let text = format!("listening on {url}\noperators and the dashboard on {admin_url}");
-    output.result(&json!({ "name": name, "url": url, "admin_url": admin_url }), text);
+    tracing::info!(name, url, admin_url, s3_url, "ready");
+    let mut text = format!("listening on {url}\noperators and the dashboard on {admin_url}");
+    text.extend(s3_url.iter().map(|url| format!("\nS3 on {url}")));
+    output.result(
+        &json!({ "name": name, "url": url, "admin_url": admin_url, "s3_url": s3_url }),
+        text,
+    );
 
     // A worker that has panicked would otherwise leave a node that looks well and does nothing.
     let outcome = tokio::select! {

@@ -9,6 +9,7 @@ use prometheus_client::registry::Registry;
 use tessera_accounts::{Accounts, Signer};
 use tessera_admin::{Admin, Error as AdminError, Node, Role, Services, Upgrade};
 use tessera_admission::Admission;
+use tessera_buckets::Buckets;
 use tessera_cache::DiskCache;
 use tessera_collector::{BackupArchive, Backups, Collector};
 use tessera_hub::Hub;
@@ -30,6 +31,8 @@ use crate::settings::{Settings, secret};
 pub(super) struct Assembly {
     /// What clients reach. It has only probes, unless the node is a gateway.
     pub(super) gateway: Router,
+    /// What S3 clients reach.
+    pub(super) s3: Router,
     pub(super) admin: Admin,
     /// Background work, which is aborted when the node stops.
     pub(super) workers: JoinSet<()>,
@@ -154,6 +157,9 @@ impl Assembly {
             Router::new()
         };
 
+        let buckets = Buckets::new(hub.clone(), store.clone(), accounts.clone());
+        let s3 = tessera_s3::router(buckets, audit_log.clone(), settings.limits.request_memory);
+
         if engines.has_cells() {
             store.blocks().share_with(peers.clone());
         }
@@ -196,7 +202,8 @@ impl Assembly {
         }
         let [gateway, for_peers] = [gateway, for_peers].map(|it| refuse_once_replaced(it, &watch));
         let gateway = for_peers.merge(mark.refuse_own(admin.observe(gateway)));
-        Ok(Self { gateway, admin, workers, watch })
+        let s3 = admin.observe(refuse_once_replaced(s3, &watch));
+        Ok(Self { gateway, s3, admin, workers, watch })
     }
 }
 

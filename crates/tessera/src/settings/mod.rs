@@ -86,6 +86,11 @@ pub(crate) struct Network {
     #[arg(long, env = "TESSERA_ADMIN_LISTEN", value_name = "ADDR")]
     #[arg(default_value = default_of("127.0.0.1:8081", "0.0.0.0:8081"))]
     pub(crate) admin_listen: String,
+    /// Where S3 clients connect, path-style [default: nowhere]
+    // It lets applications that know only S3 use the store; there is no gain to measure. It is off
+    // because it opens another port. Set it on the gateways that they reach (journal/s3-bridge.md).
+    #[arg(long, env = "TESSERA_S3_LISTEN", value_name = "ADDR")]
+    pub(crate) s3_listen: Option<String>,
     /// The URL that clients are sent back to [default: the one that they used]
     #[arg(long, env = "TESSERA_PUBLIC_URL", value_name = "URL")]
     pub(crate) public_url: Option<reqwest::Url>,
@@ -122,7 +127,7 @@ pub(crate) struct Network {
     #[arg(long, env = "TESSERA_URL_LIFETIME", value_name = "TIME", default_value = "24h")]
     #[arg(value_parser = parse_duration)]
     pub(crate) url_lifetime: Duration,
-    /// A PEM certificate chain. With it, both addresses speak TLS. SIGHUP reloads it
+    /// A PEM certificate chain. With it, every address speaks TLS. SIGHUP reloads it
     // It keeps tokens and files from whoever is on the path. It is off because only the operator
     // has a certificate. Set it unless a proxy ends TLS or all clients are on this machine. Its
     // cost was not measured: the benchmarks use none (journal/main-job.md).

@@ -35,6 +35,7 @@ mod plan_accuracy;
 mod popular_base;
 mod programs;
 mod resuming;
+mod s3;
 mod slow_uploads;
 mod store;
 mod stream;
@@ -127,6 +128,8 @@ enum Benchmark {
     PopularBase(popular_base::Args),
     /// What a collection, a check or a restore reads in all, when it is killed and resumed.
     Resuming(resuming::Args),
+    /// The S3 bridge: the processor time of reads, and the space of uploads in parts.
+    S3(s3::Args),
     /// The node's memory, and one quick upload's speed, among many slow uploads.
     SlowUploads(slow_uploads::Args),
     /// The speed and cost of one pushed or migrated file, against one core's SHA-256.
@@ -178,6 +181,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::PopularBase(args) => popular_base::run(args).await?,
         Benchmark::Resuming(args) => resuming::run(args)?,
         Benchmark::SlowUploads(args) => slow_uploads::run(args).await?,
+        Benchmark::S3(args) => s3::run(args).await?,
         Benchmark::Stream(args) => stream::run(args).await?,
         Benchmark::Switch(args) => switch::run(args).await?,
         Benchmark::Verification(args) => verification::run(args).await?,

@@ -159,6 +159,7 @@ async fn every_route_needs_the_token_and_answers_as_specified() -> Result<()> {
     operator.run(&["org", "add", "lab", "ada", "--same-accounts"]).await?;
     operator.run(&["org", "add", "lab", "bob", "--role", "read", "--same-accounts"]).await?;
     let token = operator.json(&["token", "create", "ada"]).await?;
+    let key = operator.json(&["key", "create", "ada"]).await?;
     operator.status().await?;
 
     let specification = specification()?;
@@ -174,12 +175,13 @@ async fn every_route_needs_the_token_and_answers_as_specified() -> Result<()> {
             ("{job}", "scrub"),
             ("{round}", "1"),
             ("{id}", id),
+            ("{key}", key["access_key_id"].as_str().context("no key")?),
         ]
         .iter()
         .fold(format!("{}{path}", operator.admin_url), |url, (from, to)| url.replace(from, to));
         let body = match path.as_str() {
             "/api/quotas/{account}" => json!({"limit_bytes": 1}),
-            "/api/tokens" => json!({"user": "ada"}),
+            "/api/tokens" | "/api/keys" => json!({"user": "ada"}),
             "/api/migration/start" => json!({"goal": "switch"}),
             "/api/migration/tokens" => json!({"tokens": []}),
             "/api/migration/waivers" => json!({"repository": "*", "reason": "space"}),

@@ -1,0 +1,70 @@
+//! S3's access keys. Each is a token that has no text, so it is limited and revoked as one.
+//!
+//! A signature can be checked only with the secret itself. That is derived, and never stored.
+
+use tessera_chunking::Sha256;
+use tessera_runtime::random;
+
+use crate::{Accounts, Error, Result, Scope, Signer, Token, TokenId};
+
+const ID_PREFIX: &str = "TSRA";
+
+impl TokenId {
+    /// How S3 clients name the key that has this id.
+    pub fn access_key_id(self) -> String {
+        format!("{ID_PREFIX}{}", hex::encode_upper(self.0))
+    }
+
+    /// The inverse of [`Self::access_key_id`].
+    pub fn of_access_key(text: &str) -> Result<Self> {
+        let id = text.strip_prefix(ID_PREFIX).and_then(|digits| digits.parse().ok());
+        id.ok_or(Error::InvalidKeyId)
+    }
+}
+
+impl Token {
+    /// Whether it is an access key. Its hash is then its id and zeros, which no text has.
+    pub fn is_access_key(&self) -> bool {
+        self.hash.0[size_of::<TokenId>()..] == [0; 24]
+    }
+}
+
+impl Signer {
+    /// The secret of the access key with this id.
+    pub fn secret_access_key(&self, id: TokenId) -> String {
+        hex::encode(&self.derive_key(&format!("secret of access key {id}"))[..20])
+    }
+}
+
+impl Accounts {
+    /// Makes an access key, and its user if need be.
+    pub async fn create_access_key(&self, user: &str, scope: Scope) -> Result<TokenId> {
+        let mut hash = Sha256(random());
+        hash.0[size_of::<TokenId>()..].fill(0);
+        self.create_with_hash(user, scope, hash).await
+    }
+
+    /// Takes from an access key whatever `most` lacks.
+    pub async fn limit_access_key(&self, id: TokenId, most: &Scope) -> Result<Token> {
+        let is_wider = |key: &Token| {
+            let limits = &key.scope.limits;
+            !limits.is_empty() && !most.limits.iter().all(|it| limits.contains(it))
+        };
+        let limit = |old: Option<Token>| {
+            let mut key = old.filter(Token::is_access_key)?;
+            if !is_wider(&key) {
+                key.scope.access = key.scope.access.min(most.access);
+                key.scope.expires = key.scope.expires.into_iter().chain(most.expires).min();
+                if !most.limits.is_empty() {
+                    key.scope.limits.clone_from(&most.limits);
+                }
+            }
+            Some(key)
+        };
+        match self.change_token(id, limit).await? {
+            None => Err(Error::KeyNotFound(id.access_key_id())),
+            Some(key) if is_wider(&key) => Err(Error::WiderThanKey),
+            Some(key) => Ok(key),
+        }
+    }
+}

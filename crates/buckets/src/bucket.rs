@@ -1,0 +1,193 @@
+//! Making, finding, listing and deleting buckets.
+//!
+//! All users share one set of names. A name's record leads to a repository, and the bucket exists for
+//! as long as that does. So the repository is made first, and to delete it is to delete the bucket.
+//!
+//! Invariant (saved): a bucket is deleted only on condition that no key was written since it was
+//! seen to have none.
+
+use serde::{Deserialize, Serialize};
+use tessera_accounts::{Access, Caller, Origin};
+use tessera_catalog::{Error as CatalogError, Repository, RepositoryName, RepositoryRecord};
+use tessera_keyspace::{Keyspace, Selection};
+use tessera_metadata::{FormatLevel, Key, Record, Version};
+use tessera_runtime::{Timestamp, fault};
+use tessera_store::RepositoryId;
+
+use crate::{Buckets, Error, Requester, Result, hold};
+
+/// What a bucket's name stands for, or last stood for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BucketRecord {
+    owner: String,
+    /// The repository of the keys that have no more than `depth` parts; at depth 0, of all keys.
+    repository: RepositoryId,
+    /// How many parts of a longer key name its repository.
+    depth: u8,
+}
+
+impl Record for BucketRecord {
+    const TABLE: &'static str = "s3-bucket";
+}
+
+/// A bucket that one request has been let into.
+#[derive(Clone)]
+pub struct Bucket {
+    pub(crate) buckets: Buckets,
+    pub(crate) requester: Requester,
+    /// The name of its repository.
+    pub name: RepositoryName,
+    pub(crate) keys: Keyspace,
+}
+
+impl Buckets {
+    /// The bucket of this name, if the requester has this access to it.
+    pub async fn open(&self, requester: &Requester, name: &str, access: Access) -> Result<Bucket> {
+        let is_alive = |keys: Keyspace| async move { keys.last_write().await };
+        Ok(self.open_with(requester, (name, access), is_alive).await?.0)
+    }
+
+    /// Opens a bucket and makes a `read` of it, usually in one call. That read must notice a deletion.
+    pub(crate) async fn open_with<T, F: Future<Output = tessera_keyspace::Result<T>>>(
+        &self,
+        requester: &Requester,
+        (name, access): (&str, Access),
+        read: impl Fn(Keyspace) -> F,
+    ) -> Result<(Bucket, T)> {
+        let mut guess = self.0.likely.get(name);
+        loop {
+            let (is_guess, record) = match guess.take() {
+                Some(record) => (true, record),
+                None => (false, hold(|| self.find(name)).await?.1.ok_or(Error::NoSuchBucket)?),
+            };
+            let bucket = Bucket {
+                buckets: self.clone(),
+                requester: requester.clone(),
+                name: RepositoryName::of_bucket(&record.owner, name)?,
+                keys: Keyspace::new(&self.0.store, record.repository),
+            };
+            let found = match admit(&requester.caller, access, &bucket.name) {
+                Ok(()) => hold(|| read(bucket.keys.clone())).await,
+                Err(refusal) => Err(refusal),
+            };
+            match found {
+                Err(Error::NoSuchBucket | Error::AccessDenied) if is_guess => {}
+                found => return Ok((bucket, found?)),
+            }
+        }
+    }
+
+    /// Makes a bucket, which belongs to the requester's user.
+    pub async fn create(&self, requester: &Requester, name: &str) -> Result<()> {
+        let (owner, metadata) = (requester.caller.name(), self.0.store.metadata());
+        let repository_name = &RepositoryName::of_bucket(owner, name)?;
+        admit(&requester.caller, Access::Write, repository_name)?;
+        metadata.require_format(FormatLevel::TWO).await?;
+        loop {
+            let seen = match hold(|| self.find(name)).await? {
+                (_, Some(bucket)) if bucket.owner == owner => return Err(Error::AlreadyYours),
+                (_, Some(_)) => return Err(Error::NameTaken),
+                (seen, None) => seen,
+            };
+            let repository = hold(|| self.repository_for(repository_name)).await?;
+            let (key, record) =
+                (self.key(name), BucketRecord { owner: owner.into(), repository, depth: 0 });
+            requester.may_have_written.set(true);
+            if hold(|| metadata.put_if(&key, seen, &record)).await?.is_committed() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// The buckets of the requester's user that the key may read, by name, and when each was made.
+    pub async fn list(
+        &self,
+        Requester { caller, .. }: &Requester,
+    ) -> Result<Vec<(String, Timestamp)>> {
+        let is_wanted = |it: &Repository| {
+            !it.deleted
+                && it.name.bucket().is_some()
+                && admit(caller, Access::Read, &it.name).is_ok()
+        };
+        let catalog = self.0.hub.catalog();
+        let found = hold(|| catalog.select(caller.name(), usize::MAX, is_wanted)).await?;
+        let names = Vec::from_iter(found.iter().filter_map(|it| it.name.bucket()));
+        let keys = Vec::from_iter(names.iter().map(|name| self.key(name)));
+        let records = hold(|| self.0.store.metadata().get_many(&keys)).await?;
+        let mut buckets = Vec::new();
+        for ((name, repository), record) in names.into_iter().zip(found).zip(records) {
+            if record.is_some_and(|record| record.value.repository == repository.id) {
+                buckets.push((name, repository.created_at));
+            }
+        }
+        buckets.sort();
+        Ok(buckets)
+    }
+
+    /// Makes a bucket's repository, unless an earlier request did, and then failed to take the name.
+    async fn repository_for(&self, name: &RepositoryName) -> Result<RepositoryId> {
+        let catalog = self.0.hub.catalog();
+        match catalog.lookup(name).await?.filter(|found| !found.deleted) {
+            Some(found) if catalog.has_keys(&found.name, found.id).await? => Ok(found.id),
+            Some(_) => Err(CatalogError::RepositoryExists(name.clone()).into()),
+            None => match catalog.create_for_keys(name, catalog.new_id(name)).await {
+                Err(CatalogError::RepositoryExists(_)) => Err(Error::Contended),
+                made => Ok(made?.id),
+            },
+        }
+    }
+
+    /// The version of a name's record, and that record unless its repository has gone.
+    async fn find(&self, name: &str) -> Result<(Option<Version>, Option<BucketRecord>)> {
+        let Some(found) = self.0.store.metadata().get(&self.key(name)).await? else {
+            return Ok((None, None));
+        };
+        let record = found.value;
+        if record.depth > 0 {
+            return Err(Error::Invalid("a later release made this bucket: upgrade this node"));
+        }
+        let repository = RepositoryName::of_bucket(&record.owner, name)?;
+        let repository = self.0.hub.catalog().lookup(&repository).await?;
+        let is_alive = repository.is_some_and(|it| it.id == record.repository && !it.deleted);
+        let record = is_alive.then_some(record);
+        record.iter().for_each(|record| self.0.likely.insert(name.into(), record.clone()));
+        Ok((Some(found.version), record))
+    }
+
+    fn key(&self, name: &str) -> Key<BucketRecord> {
+        Key::new(self.0.store.metadata().partition_of(name.as_bytes())).with(name)
+    }
+}
+
+impl Bucket {
+    /// Deletes it, and with it any open uploads, unless it has a key.
+    pub async fn delete(&self) -> Result<()> {
+        let (catalog, metadata) = (self.buckets.0.hub.catalog(), self.buckets.0.store.metadata());
+        hold(|| async {
+            let last = self.keys.last_write().await?;
+            if !self.keys.list(Selection::default(), 1).await?.is_empty() {
+                return Err(Error::NotEmpty);
+            }
+            let seen = catalog.find(self.keys.repository()).await?.ok_or(Error::NoSuchBucket)?;
+            let tombstone = RepositoryRecord { deleted: true, ..seen.record.clone() };
+            let mut transaction = catalog.replacing(&self.name, Some(&seen), &tombstone);
+            transaction.require(&seen.id.key::<tessera_keyspace::LastWrite>(), Some(last.version));
+            fault::gate("bucket-before-deleting").await;
+            self.require_writer().await?;
+            self.requester.may_have_written.set(true);
+            metadata.commit(transaction).await?.is_committed().then_some(()).ok_or(Error::Contended)
+        })
+        .await
+    }
+
+    /// Refuses unless the key may still write here. A client decides how long its request takes.
+    pub(crate) async fn require_writer(&self) -> Result<()> {
+        let caller = self.buckets.0.accounts.caller(self.requester.caller.token_id()).await?;
+        admit(&caller.ok_or(Error::AccessDenied)?, Access::Write, &self.name)
+    }
+}
+
+fn admit(caller: &Caller, access: Access, repository: &RepositoryName) -> Result<()> {
+    let may = caller.may(access, &repository.to_string(), Origin::Here);
+    may.then_some(()).ok_or(Error::AccessDenied)
+}

@@ -1,0 +1,110 @@
+//! Why an operation was refused or failed.
+
+use tessera_keyspace::Error as KeyspaceError;
+use tessera_runtime::ErrorKind;
+use tessera_store::Error as StoreError;
+
+/// The result of an operation.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Each message is fit to show to the caller.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says what its variant and fields mean")]
+pub enum Error {
+    #[error("this access key may not do that in this bucket")]
+    AccessDenied,
+    #[error("there is no such bucket")]
+    NoSuchBucket,
+    #[error("someone else has a bucket of this name: choose another")]
+    NameTaken,
+    #[error("you have this bucket already")]
+    AlreadyYours,
+    #[error("the bucket has keys: delete them first")]
+    NotEmpty,
+    #[error("the bucket has no such key")]
+    NoSuchKey,
+    #[error(
+        "there is no such upload: it may have been completed, aborted or left idle for too long"
+    )]
+    NoSuchUpload,
+    #[error("the key is not as the request's condition demands")]
+    ConditionFailed,
+    #[error("the object has not changed")]
+    NotModified(Box<tessera_keyspace::Object>),
+    #[error("the range lies outside the object, which has {size} bytes")]
+    InvalidRange { size: u64 },
+    #[error("the {0} that was stated is not that of the bytes which arrived")]
+    WrongDigest(&'static str),
+    #[error("part {0} has not been uploaded, or has another ETag or checksum")]
+    InvalidPart(u32),
+    #[error("parts must be listed in the order of their numbers")]
+    InvalidPartOrder,
+    #[error("part {0} has less than 5 MiB, and is not the last")]
+    PartTooSmall(u32),
+    #[error("{0}")]
+    Invalid(&'static str),
+    #[error(transparent)]
+    Accounts(#[from] tessera_accounts::Error),
+    #[error(transparent)]
+    Catalog(#[from] tessera_catalog::Error),
+    #[error(transparent)]
+    Hub(#[from] tessera_hub::Error),
+    #[error(transparent)]
+    Store(StoreError),
+    #[error("too many writers are changing this key at once: try again")]
+    Contended,
+}
+
+impl Error {
+    /// What the caller should do next.
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            Self::AccessDenied => ErrorKind::Denied,
+            Self::NoSuchBucket | Self::NoSuchKey | Self::NoSuchUpload => ErrorKind::NotFound,
+            Self::NameTaken
+            | Self::AlreadyYours
+            | Self::NotEmpty
+            | Self::ConditionFailed
+            | Self::NotModified(_) => ErrorKind::Conflict,
+            Self::InvalidRange { .. }
+            | Self::WrongDigest(_)
+            | Self::InvalidPart(_)
+            | Self::InvalidPartOrder
+            | Self::PartTooSmall(_)
+            | Self::Invalid(_) => ErrorKind::Invalid,
+            Self::Contended => ErrorKind::Retry,
+            Self::Accounts(error) => error.kind(),
+            Self::Catalog(error) => error.kind(),
+            Self::Hub(error) => error.kind(),
+            Self::Store(error) => error.kind(),
+        }
+    }
+
+    /// Whether it is no use to wait, although a new request may succeed.
+    pub(crate) fn needs_bytes_again(&self) -> bool {
+        matches!(self, Self::Store(StoreError::UploadEnded | StoreError::Gone { .. }))
+    }
+}
+
+impl From<StoreError> for Error {
+    fn from(error: StoreError) -> Self {
+        if matches!(error, StoreError::Retired) { Self::NoSuchBucket } else { Self::Store(error) }
+    }
+}
+
+impl From<tessera_metadata::Error> for Error {
+    fn from(error: tessera_metadata::Error) -> Self {
+        Self::Store(error.into())
+    }
+}
+
+impl From<KeyspaceError> for Error {
+    fn from(error: KeyspaceError) -> Self {
+        match error {
+            KeyspaceError::NoSuchKey => Self::NoSuchKey,
+            KeyspaceError::ConditionFailed => Self::ConditionFailed,
+            KeyspaceError::Contended => Self::Contended,
+            KeyspaceError::Store(error) => error.into(),
+        }
+    }
+}

@@ -1,0 +1,383 @@
+//! Uploads in parts, by S3's rules. [`tessera_store::Parts`] stores, hashes and joins the bytes.
+
+use std::ops::Range;
+use std::pin::pin;
+
+use futures::{StreamExt, TryStreamExt};
+use md5::{Digest, Md5};
+use tessera_accounts::Access;
+use tessera_keyspace::{
+    Algorithm, Checksum, Completion, Condition, Headers, Keyspace, Listed, Object, Selection,
+    Upload,
+};
+use tessera_runtime::{Reserve, Timestamp, charge};
+use tessera_store::{Chosen, Error as StoreError, FileId, Hashed, Part, Parts, UploadId};
+
+use crate::write::as_copy_refusal;
+use crate::{
+    Body, Bucket, Buckets, Claims, Digests, Error, Requester, Result, Source, checksum, hold,
+};
+
+/// The highest number that a part may have.
+pub const MAX_PARTS: u32 = 10_000;
+const SMALLEST_PART_BYTES: u64 = 5 << 20;
+/// The most that the store takes for one file.
+const LARGEST_OBJECT_BYTES: u64 = 2 << 40;
+/// The most that a listed upload takes on the way to a reply.
+const LISTED_UPLOAD_BYTES: usize = 8 << 10;
+
+/// An upload that one request has been let into. It may have been completed.
+#[derive(Clone)]
+pub struct OpenUpload {
+    /// Its bucket.
+    pub bucket: Bucket,
+    key: String,
+    id: UploadId,
+    /// Its record when it was opened.
+    pub record: Upload,
+}
+
+/// What is known of a stored part.
+#[derive(Clone, Debug)]
+pub struct PartInfo {
+    /// Its number.
+    pub number: u32,
+    /// Its length in bytes.
+    pub size: u64,
+    /// When it was stored.
+    pub modified: Timestamp,
+    /// Its MD5 and its checksum.
+    pub digests: Digests,
+}
+
+/// What a request to complete an upload says of a part.
+#[derive(Clone, Debug)]
+pub struct ChosenPart {
+    /// Its number.
+    pub number: u32,
+    /// Its MD5.
+    pub md5: [u8; 16],
+    /// Its checksum.
+    pub checksum: Option<Checksum>,
+}
+
+/// What such a request says.
+#[derive(Clone, Debug)]
+pub struct Choice {
+    /// The parts that make the object.
+    pub parts: Vec<ChosenPart>,
+    /// The object's length.
+    pub size: Option<u64>,
+    /// The object's checksum.
+    pub checksum: Option<Checksum>,
+    /// What the key must be.
+    pub condition: Condition,
+}
+
+/// An upload that is being completed. Its parts are [`Chosen`], and then [`Hashed`].
+pub struct Completing<P> {
+    upload: OpenUpload,
+    condition: Condition,
+    completion: Completion,
+    /// `None` if another request has completed it.
+    parts: Option<P>,
+}
+
+impl PartInfo {
+    fn of(part: &Part) -> Self {
+        let digests = postcard::from_bytes(&part.label).expect("`put_part` wrote it");
+        Self { number: part.number, size: part.size(), modified: part.created(), digests }
+    }
+}
+
+impl Buckets {
+    /// An upload to a key of a bucket.
+    pub async fn upload(
+        &self,
+        requester: &Requester,
+        (bucket, key): (&str, &str),
+        id: UploadId,
+        access: Access,
+    ) -> Result<OpenUpload> {
+        let read = |keys: Keyspace| async move { keys.upload(key, id).await };
+        let (bucket, found) = self.open_with(requester, (bucket, access), read).await?;
+        Ok(OpenUpload {
+            bucket,
+            key: key.into(),
+            id,
+            record: found.ok_or(Error::NoSuchUpload)?.value,
+        })
+    }
+}
+
+impl Bucket {
+    /// Opens an upload. With an algorithm comes whether its object's checksum is to be one of its
+    /// parts' checksums.
+    pub async fn begin_upload(
+        &self,
+        key: &str,
+        headers: Headers,
+        checksum: Option<(Algorithm, bool)>,
+    ) -> Result<UploadId> {
+        if checksum.is_some_and(|(it, of_parts)| !of_parts && checksum::as_crc(it).is_none()) {
+            return Err(Error::Invalid(
+                "only a CRC can be taken of a whole object that comes in parts",
+            ));
+        }
+        let upload = Upload { opened: Timestamp::now(), headers, checksum, completion: None };
+        hold(|| self.keys.open_upload(key, &upload)).await
+    }
+
+    /// The first `limit` entries of a listing of open uploads, which begins after the upload `after`
+    /// of the selection's key, if that is given. Each has its id and the time at which it was opened.
+    pub async fn uploads(
+        &self,
+        (selection, after): (Selection<'_>, Option<UploadId>),
+        limit: usize,
+    ) -> Result<Vec<Listed<(UploadId, Timestamp)>>> {
+        hold(|| async {
+            let mut uploads =
+                pin!(self.keys.open_uploads(selection.prefix, (selection.after, after)));
+            let mut entries = Vec::<Listed<_>>::new();
+            while entries.len() < limit
+                && let Some((key, id, upload)) = uploads.try_next().await?
+            {
+                let last = entries.last().map_or(selection.after, |last| &last.name);
+                entries.push(match selection.common_prefix(&key) {
+                    Some(common) if common <= last => continue,
+                    Some(common) => Listed { name: common.into(), item: None },
+                    None => Listed { name: key, item: Some((id, upload.opened)) },
+                });
+                charge(LISTED_UPLOAD_BYTES).await;
+            }
+            Ok::<_, Error>(entries)
+        })
+        .await
+    }
+}
+
+impl OpenUpload {
+    /// Stores a part, whose number is from 1 to [`MAX_PARTS`].
+    pub async fn put_part(&self, number: u32, body: Body) -> Result<PartInfo> {
+        let keys = &self.bucket.keys;
+        let earlier = hold(|| keys.get(&self.key)).await?;
+        let like = earlier.map(|it| FileId { repository: keys.repository(), sha256: it.sha256 });
+        self.store_part(number, like, body).await
+    }
+
+    /// Makes a part of an object or a range of it. Its bytes are read for their MD5, and their chunks
+    /// are shared.
+    pub async fn copy_part(
+        &self,
+        number: u32,
+        source: &Source,
+        range: Option<Range<u64>>,
+    ) -> Result<PartInfo> {
+        let choose =
+            |size| Some(range.clone().unwrap_or(0..size)).filter(|range| range.end <= size);
+        let read = self.bucket.buckets.read(&self.bucket.requester, source, choose);
+        let (from, object, range, pieces) = read.await.map_err(as_copy_refusal)?;
+        let (size, pieces) = (range.end - range.start, pieces.err_into().boxed());
+        let like = FileId { repository: from.keys.repository(), sha256: object.sha256 };
+        self.store_part(number, Some(like), Body { size, claims: Claims::default(), pieces }).await
+    }
+
+    /// The first `limit` parts whose numbers are greater than `after`.
+    pub async fn list_parts(&self, after: u32, limit: usize) -> Result<Vec<PartInfo>> {
+        self.require_open()?;
+        hold(|| self.parts().list(after).take(limit).map_ok(|it| PartInfo::of(&it)).try_collect())
+            .await
+    }
+
+    /// Ends the upload, and gives up its parts.
+    pub async fn abort(&self) -> Result<()> {
+        let abort = || async {
+            let transaction = self.ending(None).await?;
+            self.bucket.requester.may_have_written.set(true);
+            let outcome = self.bucket.buckets.0.store.metadata().commit(transaction).await?;
+            outcome.is_committed().then_some(()).ok_or(Error::Contended)
+        };
+        Reserve::open_to(hold(abort)).await?;
+        self.clear_parts().await;
+        Ok(())
+    }
+
+    /// The first step of completing the upload.
+    pub async fn check(self, choice: Choice) -> Result<Completing<Chosen>> {
+        if !choice.parts.is_sorted_by(|left, right| left.number < right.number) {
+            return Err(Error::InvalidPartOrder);
+        }
+        let md5s = Vec::from_iter(choice.parts.iter().map(|part| part.md5));
+        let etag = format!("{}-{}", hex::encode(Md5::digest(md5s.as_flattened())), md5s.len());
+        let mut completion = Completion { etag, checksum: None, at: Timestamp::now() };
+        let choose = |stored: &[&Part]| {
+            completion.checksum = self.judge(&choice, stored)?;
+            Ok::<_, Error>(choice.parts.iter().map(|part| part.number).collect())
+        };
+        let chosen = self.parts().choose(choose).await;
+        Completing::after(chosen, self, choice.condition, completion).await
+    }
+
+    /// Refuses a choice that does not fit the `stored` parts. Returns the object's checksum.
+    fn judge(&self, choice: &Choice, stored: &[&Part]) -> Result<Option<Checksum>> {
+        let find = |chosen: &ChosenPart| {
+            let at = stored.binary_search_by_key(&chosen.number, |part| part.number);
+            let part = at.ok().map(|at| PartInfo::of(stored[at])).filter(
+                |PartInfo { digests, .. }| {
+                    digests.md5 == chosen.md5
+                        && (chosen.checksum.is_none() || chosen.checksum == digests.checksum)
+                },
+            );
+            part.ok_or(Error::InvalidPart(chosen.number))
+        };
+        let parts = choice.parts.iter().map(find).collect::<Result<Vec<_>>>()?;
+        let (_, leading) = parts.split_last().ok_or(Error::Invalid("list at least one part"))?;
+        if let Some(small) = leading.iter().find(|part| part.size < SMALLEST_PART_BYTES) {
+            return Err(Error::PartTooSmall(small.number));
+        }
+        match parts.iter().map(|part| part.size).sum::<u64>() {
+            size if size > LARGEST_OBJECT_BYTES => return Err(StoreError::TooLarge.into()),
+            size if choice.size.is_some_and(|stated| stated != size) => {
+                return Err(Error::Invalid("the parts do not add up to the size that was stated"));
+            }
+            _ => {}
+        }
+        let stated = choice.checksum.as_ref();
+        let Some((algorithm, is_of_parts)) =
+            self.record.checksum.or(stated.map(|it| (it.algorithm, it.parts.is_some())))
+        else {
+            return Ok(None);
+        };
+        let checksums = parts.iter().map(|part| {
+            let checksum = part.digests.checksum.as_ref().filter(|it| it.algorithm == algorithm);
+            checksum.map(|it| (it, part.size)).ok_or(Error::InvalidPart(part.number))
+        });
+        let whole =
+            checksum::combine(algorithm, is_of_parts, &checksums.collect::<Result<Vec<_>>>()?);
+        match stated.is_none_or(|it| (it.algorithm, &it.digest) == (algorithm, &whole.digest)) {
+            true => Ok(Some(whole)),
+            false => Err(Error::WrongDigest("checksum")),
+        }
+    }
+
+    async fn store_part(
+        &self,
+        number: u32,
+        like: Option<FileId>,
+        mut body: Body,
+    ) -> Result<PartInfo> {
+        self.require_open()?;
+        match (self.record.checksum, &body.claims.checksum) {
+            (Some((wanted, _)), None) => {
+                body.claims.checksum = Claims::taking(Some(wanted)).checksum
+            }
+            (Some((wanted, _)), Some((stated, _))) if wanted != *stated => {
+                return Err(Error::Invalid("the upload was opened with another kind of checksum"));
+            }
+            _ => {}
+        }
+        let (size, (pieces, seen)) = (body.size, body.checked());
+        let label =
+            || postcard::to_stdvec(seen.get().expect("the body has ended")).expect("it serializes");
+        match self.parts().write((number, size), like, pieces, label).await {
+            Err(StoreError::UploadEnded) => Err(Error::NoSuchUpload),
+            part => Ok(PartInfo::of(&part?)),
+        }
+    }
+
+    /// A transaction that ends the upload, unless it has ended.
+    async fn ending(
+        &self,
+        completion: Option<Completion>,
+    ) -> Result<tessera_metadata::Transaction> {
+        let seen = self.bucket.keys.upload(&self.key, self.id).await?;
+        let seen = seen.filter(|it| it.value.completion.is_none()).ok_or(Error::NoSuchUpload)?;
+        Ok(self.bucket.keys.ending_upload((&self.key, self.id), &seen, completion))
+    }
+
+    /// What another request was told, if it has completed the upload with the same parts. That would
+    /// explain any `refusal`.
+    async fn completed_alike(&self, ours: &Completion, refusal: Error) -> Result<Completion> {
+        let upload = hold(|| self.bucket.keys.upload(&self.key, self.id)).await?;
+        match upload.map(|upload| upload.value.completion) {
+            Some(None) => Err(refusal),
+            Some(Some(theirs)) if theirs.etag == ours.etag => {
+                self.bucket.buckets.0.store.exclude_clones().await?;
+                Ok(theirs)
+            }
+            _ => Err(Error::NoSuchUpload),
+        }
+    }
+
+    /// What this has no time for, or fails to do, goes on by itself or is left to the collector.
+    async fn clear_parts(&self) {
+        let parts = self.parts();
+        let clearing = tokio::spawn(Reserve::open_to(async move { parts.clear().await }));
+        tokio::time::timeout(std::time::Duration::from_secs(1), clearing).await.ok();
+    }
+
+    fn require_open(&self) -> Result<()> {
+        self.record.completion.is_none().then_some(()).ok_or(Error::NoSuchUpload)
+    }
+
+    fn parts(&self) -> Parts {
+        self.bucket.keys.parts(self.id)
+    }
+}
+
+impl<P> Completing<P> {
+    /// Goes on after a `step`, unless that failed for a reason of its own.
+    async fn after(
+        step: Result<P>,
+        upload: OpenUpload,
+        condition: Condition,
+        completion: Completion,
+    ) -> Result<Self> {
+        let (parts, completion) = match step {
+            Ok(parts) => (Some(parts), completion),
+            Err(refusal) => (None, upload.completed_alike(&completion, refusal).await?),
+        };
+        Ok(Self { upload, condition, completion, parts })
+    }
+}
+
+impl Completing<Chosen> {
+    /// The second step. It waits for nothing if the parts came in order, and is long only if many
+    /// came long before an earlier one.
+    pub async fn hash(self) -> Result<Completing<Hashed>> {
+        let Self { upload, condition, completion, parts } = self;
+        let Some(chosen) = parts else {
+            return Ok(Completing { upload, condition, completion, parts: None });
+        };
+        let hashed = upload.parts().hash(chosen).await.map_err(Error::from);
+        Completing::after(hashed, upload, condition, completion).await
+    }
+}
+
+impl Completing<Hashed> {
+    /// The last step, and the only one that changes anything: it makes the object.
+    pub async fn finish(self) -> Result<Completion> {
+        let Self { upload, condition, completion, parts } = self;
+        let Some(hashed) = parts else { return Ok(completion) };
+        let finish = async {
+            let file = upload.parts().join(hashed).await?;
+            let Completion { etag, checksum, .. } = completion.clone();
+            let (headers, modified) = (upload.record.headers.clone(), Timestamp::now());
+            let object = Object {
+                sha256: file.sha256(),
+                size: file.size(),
+                etag,
+                modified,
+                headers,
+                checksum,
+            };
+            let ending = || async { upload.ending(Some(completion.clone())).await.map(Some) };
+            upload.bucket.name_file((&upload.key, &condition), &object, file, ending).await
+        };
+        if let Err(refusal) = finish.await {
+            return upload.completed_alike(&completion, refusal).await;
+        }
+        upload.clear_parts().await;
+        Ok(completion)
+    }
+}

@@ -1,0 +1,80 @@
+//! The keys of one repository of a bucket: names for files, in byte order and without history.
+//!
+//! ```text
+//! key -> KeyRecord -> Object -> the store's root, which counts its keys
+//! ```
+//!
+//! All of a repository's records share a partition. It knows nothing of who is asking, or of S3.
+//!
+//! | To follow | Start at |
+//! |---|---|
+//! | a write | `change.rs` |
+//! | a read or a listing | `read.rs` |
+//! | an upload in parts | `upload.rs` |
+
+mod change;
+mod check;
+mod error;
+mod read;
+mod records;
+mod upload;
+
+use tessera_metadata::{Metadata, Transaction};
+use tessera_store::{Count, Counted, CountedRoots, Part, RepositoryId, Store};
+
+pub use change::{Change, Condition, Content, MayHaveWritten};
+pub use check::Flaw;
+pub use error::{Error, Result};
+pub use read::{Listed, Selection};
+pub use records::{Algorithm, Checksum, Headers, KeyRecord, LastWrite, MAX_KEY_BYTES, Object};
+pub use upload::{Completion, Upload};
+
+/// The keys of one repository.
+#[derive(Clone)]
+pub struct Keyspace {
+    store: Store,
+    repository: RepositoryId,
+}
+
+impl Keyspace {
+    /// Those of this repository.
+    pub fn new(store: &Store, repository: RepositoryId) -> Self {
+        Self { store: store.clone(), repository }
+    }
+
+    /// The repository.
+    pub fn repository(&self) -> RepositoryId {
+        self.repository
+    }
+
+    /// Where files are stored before they get their keys.
+    pub fn roots(&self) -> CountedRoots {
+        CountedRoots::new(&self.store, self.repository)
+    }
+
+    /// Makes the `transaction` that creates the repository give it keys in place of commits.
+    pub fn create_in(&self, transaction: &mut Transaction) {
+        transaction.put(&self.repository.key(), &Counted);
+        transaction.put(&self.repository.key(), &LastWrite::now());
+    }
+
+    /// Removes the records of a repository that has been deleted.
+    pub async fn clear(&self) -> tessera_metadata::Result<()> {
+        let (metadata, repository) = (self.metadata(), self.repository);
+        if metadata.get(&repository.key::<Counted>()).await?.is_none() {
+            return Ok(());
+        }
+        futures::try_join!(
+            metadata.delete_all(repository.key::<KeyRecord>()),
+            metadata.delete_all(repository.key::<Count>()),
+            metadata.delete_all(repository.key::<Upload>()),
+            metadata.delete_all(repository.key::<Part>()),
+            metadata.delete_all(repository.key::<LastWrite>()),
+        )?;
+        metadata.delete(&repository.key::<Counted>()).await
+    }
+
+    fn metadata(&self) -> &Metadata {
+        self.store.metadata()
+    }
+}

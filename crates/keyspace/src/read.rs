@@ -1,0 +1,151 @@
+//! Reading and listing keys. One whose file has been purged is left out of every answer.
+//!
+//! Invariant (fresh): every read is linearizable, and nothing is cached.
+
+use tessera_metadata::{Version, Versioned};
+use tessera_runtime::charge;
+use tessera_store::{Error as StoreError, Purges, Retired};
+
+use crate::{KeyRecord, Keyspace, LastWrite, Object, Result};
+
+/// A scan that follows a leap reads so many records, and each after it twice as many.
+const FIRST_RECORDS: usize = 16;
+const MOST_RECORDS: usize = 512;
+/// What an entry takes apart from its text, and how often that is copied, on the way to a reply.
+const ENTRY_BYTES: usize = 1024;
+const COPIES_OF_TEXT: usize = 8;
+
+/// Which keys to list.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Selection<'a> {
+    /// Only those that begin with this.
+    pub prefix: &'a str,
+    /// Unless it is empty, keys that have it after the prefix are listed as one, up to and with it.
+    pub delimiter: &'a str,
+    /// Only entries that sort after this.
+    pub after: &'a str,
+}
+
+impl Selection<'_> {
+    /// The common prefix under which a key that begins with [`Self::prefix`] is listed, if any.
+    pub fn common_prefix<'k>(&self, key: &'k str) -> Option<&'k str> {
+        let rest = key.strip_prefix(self.prefix).filter(|_| !self.delimiter.is_empty())?;
+        Some(&key[..self.prefix.len() + rest.find(self.delimiter)? + self.delimiter.len()])
+    }
+}
+
+/// One entry of a listing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listed<T = Object> {
+    /// A key, or a common prefix.
+    pub name: String,
+    /// `None` for a common prefix.
+    pub item: Option<T>,
+}
+
+/// A key as it was read.
+pub(crate) struct Seen {
+    pub(crate) version: Option<Version>,
+    /// What its record names, which counts for that file's root whether or not it `is_purged`.
+    pub(crate) named: Option<Object>,
+    pub(crate) is_purged: bool,
+}
+
+impl Seen {
+    pub(crate) fn object(&self) -> Option<&Object> {
+        self.named.as_ref().filter(|_| !self.is_purged)
+    }
+}
+
+impl Keyspace {
+    /// What a key names.
+    pub async fn get(&self, key: &str) -> Result<Option<Object>> {
+        let seen = self.read(&[key]).await?.remove(0);
+        Ok(seen.named.filter(|_| !seen.is_purged))
+    }
+
+    /// The last change of any key.
+    pub async fn last_write(&self) -> Result<Versioned<LastWrite>> {
+        let keys = (self.repository.key::<LastWrite>(), self.repository.key::<Retired>());
+        match self.metadata().get_together(keys).await? {
+            (Some(last), None) => Ok(last),
+            _ => Err(StoreError::Retired.into()),
+        }
+    }
+
+    pub(crate) async fn read(&self, keys: &[&str]) -> Result<Vec<Seen>> {
+        let (records, has_purges) = self.read_records(keys).await?;
+        let objects = records.iter().map(|record| record.as_ref()?.value.0.as_ref());
+        let purged = self.are_purged(Vec::from_iter(objects), has_purges).await?;
+        let seen = records.into_iter().zip(purged).map(|(record, is_purged)| {
+            let (version, named) = record.map(|it| (it.version, it.value.0)).unzip();
+            Seen { version, named: named.flatten(), is_purged }
+        });
+        Ok(seen.collect())
+    }
+
+    /// The first `limit` entries. Fewer means that there are no more.
+    pub async fn list(&self, selection: Selection<'_>, limit: usize) -> Result<Vec<Listed>> {
+        let key = |name: &str| KeyRecord::key(self.repository, name);
+        // No text holds this byte, so this sorts after every key that begins with the prefix.
+        let beyond = |common: &str| key(common).with([0xff]);
+        let prefix = key(selection.prefix);
+        let mut after =
+            selection.common_prefix(selection.after).map_or(key(selection.after), beyond);
+        let mut wanted = if selection.delimiter.is_empty() { limit } else { FIRST_RECORDS };
+        let mut entries = Vec::<Listed>::new();
+        while entries.len() < limit {
+            wanted = wanted.min(MOST_RECORDS);
+            let page = self.metadata().scan(&prefix, Some(&after), wanted).await?;
+            // This comes second, since the records of a deleted repository may be cleared at once.
+            let (_, has_purges) = self.read_records(&[]).await?;
+            let objects = Vec::from_iter(page.iter().map(|(_, record)| record.value.0.as_ref()));
+            let purged = self.are_purged(objects, has_purges).await?;
+            let (is_last, before) = (page.len() < wanted, entries.len());
+            for ((place, record), is_purged) in page.into_iter().zip(purged) {
+                if place <= after || entries.len() == limit {
+                    continue;
+                }
+                let name = KeyRecord::name_in(&place);
+                after = place;
+                let Some(object) = record.value.0.filter(|_| !is_purged) else { continue };
+                charge(ENTRY_BYTES + COPIES_OF_TEXT * name.len()).await;
+                entries.push(match selection.common_prefix(&name) {
+                    Some(common) => {
+                        after = beyond(common);
+                        Listed { name: common.to_owned(), item: None }
+                    }
+                    // No listing shows the headers, which may be long.
+                    None => Listed { name, item: Some(Object { headers: [].into(), ..object }) },
+                });
+            }
+            if is_last {
+                break;
+            }
+            wanted = FIRST_RECORDS.max(2 * (entries.len() - before));
+        }
+        Ok(entries)
+    }
+
+    /// These keys' records, and whether any file of the repository has ever been purged.
+    async fn read_records(
+        &self,
+        keys: &[&str],
+    ) -> Result<(Vec<Option<Versioned<KeyRecord>>>, bool)> {
+        let repository = self.repository;
+        let keys = Vec::from_iter(keys.iter().map(|key| KeyRecord::key(repository, key)));
+        let keys = (keys, repository.key::<Purges>(), repository.key::<Retired>());
+        match self.metadata().get_together(keys).await? {
+            (records, purges, None) => Ok((records, purges.is_some())),
+            _ => Err(StoreError::Retired.into()),
+        }
+    }
+
+    async fn are_purged(&self, objects: Vec<Option<&Object>>, any: bool) -> Result<Vec<bool>> {
+        if !any {
+            return Ok(vec![false; objects.len()]);
+        }
+        let files = objects.iter().map(|object| object.map(|it| it.sha256).unwrap_or_default());
+        Ok(self.store.purged(self.repository, &Vec::from_iter(files)).await?)
+    }
+}

@@ -1,0 +1,103 @@
+//! What is stored for each key, and for all of a repository's keys together.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tessera_chunking::Sha256;
+use tessera_metadata::{Key, Record};
+use tessera_runtime::{Timestamp, random};
+use tessera_store::RepositoryId;
+
+/// The longest key, as in S3.
+pub const MAX_KEY_BYTES: usize = 1024;
+
+/// The headers that an object is served with, user metadata included, by their names in lower case.
+pub type Headers = BTreeMap<String, String>;
+
+/// What a key names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Object {
+    /// The hash of its bytes, under which the repository has their root.
+    pub sha256: Sha256,
+    /// Its length in bytes.
+    pub size: u64,
+    /// Without quotes. It is kept as text, so that another store's can be.
+    pub etag: String,
+    /// When it was written.
+    pub modified: Timestamp,
+    /// What its writer said of it.
+    pub headers: Headers,
+    /// The one that its writer asked for.
+    pub checksum: Option<Checksum>,
+}
+
+impl Object {
+    /// A file that was not written by S3, so that its MD5 is unknown. The `-` in its ETag says so.
+    pub fn without_md5(sha256: Sha256, size: u64) -> Self {
+        let (etag, modified) = (format!("{sha256:.32}-1"), Timestamp::now());
+        Self { sha256, size, etag, modified, headers: Headers::new(), checksum: None }
+    }
+}
+
+/// A checksum of an object or a part.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checksum {
+    /// How it was taken.
+    pub algorithm: Algorithm,
+    /// Its value, with the most significant byte first.
+    pub digest: Vec<u8>,
+    /// If it was taken over the checksums of parts, and not over the bytes, how many those were.
+    pub parts: Option<u32>,
+}
+
+/// The checksums that S3 keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "these are their names")]
+pub enum Algorithm {
+    Crc32,
+    Crc32c,
+    Crc64Nvme,
+    Sha1,
+    Sha256,
+}
+
+/// The record under a key. `None` is a tombstone, which readers take for no record.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeyRecord(pub Option<Object>);
+
+impl Record for KeyRecord {
+    const TABLE: &'static str = "key";
+}
+
+impl KeyRecord {
+    /// Where a key's record is. The whole key is there, whichever prefix its repository holds.
+    pub fn key(repository: RepositoryId, key: &str) -> Key<Self> {
+        repository.key().with(key)
+    }
+
+    pub(crate) fn name_in(key: &Key<Self>) -> String {
+        String::from_utf8_lossy(&key.suffix()[size_of::<RepositoryId>()..]).into_owned()
+    }
+}
+
+/// Rewritten with every change of a key, on no condition, so that writers do not conflict over it.
+/// While its version stands, all keys do. To clients of the Hub API it is the id of a commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastWrite(pub [u8; 20]);
+
+impl Record for LastWrite {
+    const TABLE: &'static str = "last-key-write";
+}
+
+impl LastWrite {
+    pub(crate) fn now() -> Self {
+        let mut id: [u8; 20] = random();
+        id[12..].copy_from_slice(&Timestamp::now().0.to_be_bytes());
+        Self(id)
+    }
+
+    /// When it was made.
+    pub fn at(&self) -> Timestamp {
+        Timestamp(u64::from_be_bytes(*self.0.last_chunk().expect("an id is longer")))
+    }
+}

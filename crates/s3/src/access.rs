@@ -1,0 +1,83 @@
+//! Who is asking. `s3s` checks the signature, and this sees to it that the signature covers the request.
+
+use async_trait::async_trait;
+use axum::http::header::AUTHORIZATION;
+use axum::http::{HeaderMap, Uri};
+use s3s::access::{S3Access, S3AccessContext};
+use s3s::auth::{S3Auth, SecretKey};
+use s3s::{S3Request, S3Result, s3_error};
+use tessera_accounts::Caller;
+use tessera_buckets::{Buckets, Requester};
+use tessera_runtime::{Holder, identify};
+
+use crate::error::refusal;
+use crate::options::{Options, query, query_names};
+
+pub(crate) struct Keys(pub(crate) Buckets);
+
+impl Keys {
+    async fn find(&self, access_key_id: &str) -> S3Result<(Caller, String)> {
+        let unknown =
+            || s3_error!(InvalidAccessKeyId, "this access key is unknown, revoked or expired");
+        self.0.access_key(access_key_id).await.map_err(refusal)?.ok_or_else(unknown)
+    }
+}
+
+#[async_trait]
+impl S3Auth for Keys {
+    async fn get_secret_key(&self, access_key_id: &str) -> S3Result<SecretKey> {
+        Ok(self.find(access_key_id).await?.1.into())
+    }
+}
+
+#[async_trait]
+impl S3Access for Keys {
+    async fn check(&self, context: &mut S3AccessContext<'_>) -> S3Result<()> {
+        let unsigned = || s3_error!(AccessDenied, "every bucket is private: sign the request");
+        let (caller, _) =
+            self.find(&context.credentials().ok_or_else(unsigned)?.access_key).await?;
+        identify(Holder::account(caller.name()));
+        require_signed_headers(context.headers(), context.uri())?;
+        let options = Options::of(context.headers(), context.uri())?;
+        options.refuse_unknown(context.s3_op().name(), context.uri())?;
+        let extensions = context.extensions_mut();
+        let may_have_written = extensions.remove().expect("`serve` put it there");
+        extensions.insert(Requester { caller, may_have_written });
+        extensions.insert(options);
+        Ok(())
+    }
+}
+
+/// Who sent a request that has been let in, and its options.
+pub(crate) fn admitted<T>(request: &mut S3Request<T>) -> (Requester, Options) {
+    let extensions = &mut request.extensions;
+    extensions.remove().zip(extensions.remove()).expect("every request passes `Keys::check`")
+}
+
+/// Otherwise whoever holds a presigned PUT could add `x-amz-copy-source`, and so read any object.
+fn require_signed_headers(headers: &HeaderMap, uri: &Uri) -> S3Result<()> {
+    // A URL of version 2 signs all such headers.
+    if query_names(uri).any(|name| name == "Signature") {
+        return Ok(());
+    }
+    let authorization = headers.get(AUTHORIZATION).and_then(|it| it.to_str().ok()).unwrap_or("");
+    // `s3s` never compares the date of such a signature with the time.
+    if authorization.starts_with("AWS ") {
+        return Err(s3_error!(InvalidRequest, "sign requests with AWS4-HMAC-SHA256"));
+    }
+    let signed = match query_names(uri).any(|name| name == "X-Amz-Signature") {
+        true => query(uri).find(|(name, _)| name == "X-Amz-SignedHeaders").map(|(_, list)| list),
+        false => authorization
+            .split_once("SignedHeaders=")
+            .and_then(|it| it.1.split(',').next())
+            .map(Into::into),
+    };
+    let is_signed =
+        |name: &str| signed.iter().flat_map(|list| list.split(';')).any(|it| it == name);
+    let mut names =
+        headers.keys().map(|name| name.as_str()).filter(|name| name.starts_with("x-amz-"));
+    match names.find(|name| *name != "x-amz-content-sha256" && !is_signed(name)) {
+        Some(name) => Err(s3_error!(AccessDenied, "the header {name} was not signed")),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,49 @@
+//! The S3 protocol, path-style. `s3s` routes, parses and checks signatures; [`Buckets`] decides everything.
+//!
+//! A request passes through these files in turn:
+//!
+//! | File | Sees to it that |
+//! |---|---|
+//! | `serve.rs` | its memory is charged, and it is not held for long |
+//! | `incoming.rs`, `frames.rs` | its body is bounded, and ends cleanly |
+//! | `access.rs` | its key works, and has signed all that it asks for |
+//! | `options.rs` | nothing that it asks for is ignored |
+//! | `operations.rs` | it reaches `objects.rs`, `listings.rs` or `uploads.rs` |
+
+mod access;
+mod checksums;
+mod error;
+mod frames;
+mod incoming;
+mod listings;
+mod objects;
+mod operations;
+mod options;
+mod serve;
+mod uploads;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::routing::any;
+use s3s::service::S3ServiceBuilder;
+use tessera_accounts::AuditLog;
+use tessera_buckets::Buckets;
+use tessera_runtime::Budget;
+
+/// Everything that S3 clients use. The bodies and replies of all their requests, apart from the bytes
+/// of objects, may take `request_memory_bytes` together.
+pub fn router(buckets: Buckets, audit_log: AuditLog, request_memory_bytes: u64) -> Router {
+    let mut service =
+        S3ServiceBuilder::new(operations::Operations { buckets: buckets.clone(), audit_log });
+    service.set_auth(access::Keys(buckets.clone()));
+    service.set_access(access::Keys(buckets));
+    let server =
+        serve::Server { service: service.build(), memory: Budget::new(request_memory_bytes) };
+    // The routes differ only in how they are counted.
+    let routes = ["/", "/{bucket}", "/{bucket}/", "/{bucket}/{*key}"].into_iter();
+    routes
+        .fold(Router::new(), |router, path| router.route(path, any(serve::serve)))
+        .fallback(serve::serve)
+        .with_state(Arc::new(server))
+}

@@ -1,0 +1,214 @@
+//! Reading, putting and copying objects.
+
+use std::time::{Duration, SystemTime};
+
+use axum::http::header::{
+    ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE, ETAG, LAST_MODIFIED,
+    X_CONTENT_TYPE_OPTIONS,
+};
+use axum::http::{HeaderMap, HeaderName, HeaderValue};
+use futures::{StreamExt, TryStreamExt, stream};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use s3s::dto::{
+    CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopySource, ETag, GetObjectInput,
+    GetObjectOutput, PutObjectInput, PutObjectOutput, Range,
+};
+use s3s::{S3Request, S3Response, S3Result, s3_error};
+use tessera_accounts::Access;
+use tessera_buckets::{Buckets, Error, Pieces, Precondition, Source};
+use tessera_catalog::check_path;
+use tessera_keyspace::Object;
+use tessera_runtime::Timestamp;
+
+use crate::access::admitted;
+use crate::checksums::{self, checksum_fields};
+use crate::error::refusal;
+use crate::options::{KEPT_HEADERS, Options, query};
+
+/// Waiting for the first bytes lets damage be reported with a status and a message. But some clients
+/// hang up after four silent seconds.
+const WAIT_FOR_FIRST_BYTES: Duration = Duration::from_secs(2);
+
+const ESCAPED: &AsciiSet =
+    &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~').remove(b'/');
+
+pub(crate) async fn get(
+    buckets: &Buckets,
+    request: S3Request<GetObjectInput>,
+) -> S3Result<S3Response<GetObjectOutput>> {
+    let GetObjectInput { bucket, key, range, .. } = request.input.clone();
+    let (headers, pieces) = read(buckets, request, (bucket, key), range).await?;
+    let mut pieces = pieces.fuse();
+    let first = tokio::time::timeout(WAIT_FOR_FIRST_BYTES, pieces.try_next()).await;
+    let first = first.unwrap_or(Ok(None)).map_err(|error| refusal(error.into()))?;
+    let rest = pieces.inspect_err(|error| tracing::warn!(%error, "a download was cut short"));
+    let body = axum::body::Body::from_stream(stream::iter(first.map(Ok)).chain(rest));
+    let body = Some(s3s::Body::http_body_unsync(body).into());
+    Ok(S3Response::with_headers(GetObjectOutput { body, ..Default::default() }, headers))
+}
+
+/// The headers of the answer to a GET or a HEAD, and the bytes for a GET.
+pub(crate) async fn read<T>(
+    buckets: &Buckets,
+    mut request: S3Request<T>,
+    (bucket, key): (String, String),
+    mut range: Option<Range>,
+) -> S3Result<(HeaderMap, Pieces)> {
+    let (requester, options) = admitted(&mut request);
+    let source = Source { bucket, key, precondition: precondition(&options, "") };
+    let (bucket, object, span, pieces) = loop {
+        let choose = |size| {
+            range.map_or(Some(0..size), |it| it.check(size).ok().filter(|it| !it.is_empty()))
+        };
+        let found = buckets.read(&requester, &source, choose).await;
+        let is_another = |validator: &str| match &found {
+            Ok((_, object, ..)) => !validators(object).values().any(|it| it == validator),
+            Err(error) => matches!(error, Error::InvalidRange { .. }),
+        };
+        // A client that resumes another version gets all of this one.
+        if range.take_if(|_| options.get("if-range").is_some_and(is_another)).is_none() {
+            break found.map_err(refusal)?;
+        }
+    };
+    let mut headers = validators(&object);
+    headers.insert(CONTENT_LENGTH, (span.end - span.start).into());
+    headers.insert(ACCEPT_RANGES, HeaderValue::from_static("bytes"));
+    headers.insert(CONTENT_TYPE, HeaderValue::from_static("binary/octet-stream"));
+    headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    if range.is_some() {
+        headers.insert(
+            CONTENT_RANGE,
+            ascii(format!("bytes {}-{}/{}", span.start, span.end - 1, object.size)),
+        );
+    } else if options.get("x-amz-checksum-mode").is_some() {
+        headers.extend(checksums::as_headers(object.checksum.as_ref()));
+    }
+    if check_path(&source.key).is_ok() {
+        let path =
+            format!("/{}/resolve/main/{}", bucket.name.owner_and_name(), escape(&source.key));
+        headers.insert("x-tessera-resolve", ascii(path));
+    }
+    let mut served = object.headers;
+    for (name, value) in query(&request.uri) {
+        match name.strip_prefix("response-").filter(|name| KEPT_HEADERS.contains(name)) {
+            Some(name) => drop(served.insert(name.into(), value.into())),
+            None if name == "partNumber"
+                && object.etag.rsplit_once('-').is_some_and(|it| it.1 != "1") =>
+            {
+                return Err(s3_error!(
+                    NotImplemented,
+                    "the sizes of parts are not kept: ask for a range"
+                ));
+            }
+            None => {}
+        }
+    }
+    for (name, value) in served {
+        let header = HeaderName::try_from(&name).ok().zip(HeaderValue::try_from(value).ok());
+        let (name, value) =
+            header.ok_or_else(|| s3_error!(InvalidArgument, "{name} cannot be a header"))?;
+        headers.insert(name, value);
+    }
+    Ok((headers, pieces))
+}
+
+pub(crate) async fn put(
+    buckets: &Buckets,
+    mut request: S3Request<PutObjectInput>,
+) -> S3Result<S3Response<PutObjectOutput>> {
+    let (requester, options) = admitted(&mut request);
+    let blob = (request.input.body.take(), request.input.content_length);
+    let body = checksums::body_of(&request, &options, blob)?;
+    let (input, described) = (&request.input, (options.object_headers()?, &options.condition()?));
+    let put = buckets.put(&requester, (&input.bucket, &input.key), described, body);
+    let Object { etag, checksum, .. } = put.await.map_err(refusal)?;
+    let output = PutObjectOutput { e_tag: Some(ETag::Strong(etag)), ..Default::default() };
+    Ok(S3Response::with_headers(output, checksums::as_headers(checksum.as_ref())))
+}
+
+pub(crate) async fn copy(
+    buckets: &Buckets,
+    mut request: S3Request<CopyObjectInput>,
+) -> S3Result<S3Response<CopyObjectOutput>> {
+    let ((requester, options), input) = (admitted(&mut request), request.input);
+    let source = copy_source(input.copy_source, &options)?;
+    let replaces = options
+        .get("x-amz-metadata-directive")
+        .is_some_and(|it| it.eq_ignore_ascii_case("REPLACE"));
+    let changes = (
+        replaces.then(|| options.object_headers()).transpose()?,
+        checksums::named_algorithm(&options)?,
+    );
+    if (&source.bucket, &source.key) == (&input.bucket, &input.key) && changes == (None, None) {
+        return Err(s3_error!(
+            InvalidRequest,
+            "a copy of an object onto itself must replace its metadata"
+        ));
+    }
+    let bucket = buckets.open(&requester, &input.bucket, Access::Write).await.map_err(refusal)?;
+    let object = bucket
+        .copy(&source, (&input.key, &options.condition()?), changes)
+        .await
+        .map_err(refusal)?;
+    let mut result = CopyObjectResult {
+        e_tag: Some(ETag::Strong(object.etag)),
+        last_modified: time(object.modified),
+        ..Default::default()
+    };
+    checksums::write_fields(checksum_fields!(result), object.checksum.as_ref());
+    Ok(S3Response::new(CopyObjectOutput { copy_object_result: Some(result), ..Default::default() }))
+}
+
+pub(crate) fn copy_source(source: CopySource, options: &Options) -> S3Result<Source> {
+    match source {
+        CopySource::Bucket { bucket, key, version_id }
+            if version_id.as_deref().is_none_or(|it| it == "null") =>
+        {
+            let precondition = precondition(options, "x-amz-copy-source-");
+            Ok(Source { bucket: bucket.into(), key: key.into(), precondition })
+        }
+        _ => Err(s3_error!(
+            InvalidArgument,
+            "the source of a copy is BUCKET/KEY, with no version but null"
+        )),
+    }
+}
+
+/// The conditions in the headers whose names begin with `start`. HTTP ignores a date that is malformed.
+fn precondition(options: &Options, start: &str) -> Precondition {
+    let header = |name| options.get(&format!("{start}{name}"));
+    let etag = |text: &str| text.trim_matches('"').to_owned();
+    let seconds = |name| {
+        let time = httpdate::parse_http_date(header(name)?).ok()?;
+        Some(time.duration_since(SystemTime::UNIX_EPOCH).ok()?.as_secs())
+    };
+    Precondition {
+        if_match: header("if-match").map(etag),
+        if_none_match: header("if-none-match").map(|text| etag(text.trim_start_matches("W/"))),
+        if_modified_since: seconds("if-modified-since"),
+        if_unmodified_since: seconds("if-unmodified-since"),
+    }
+}
+
+/// The headers by which a client tells one version of an object from another.
+pub(crate) fn validators(object: &Object) -> HeaderMap {
+    let modified = httpdate::fmt_http_date(object.modified.into());
+    HeaderMap::from_iter([
+        (ETAG, ascii(format!("\"{}\"", object.etag))),
+        (LAST_MODIFIED, ascii(modified)),
+    ])
+}
+
+/// A time for XML. It is in whole seconds, so that it agrees with the header.
+pub(crate) fn time(time: Timestamp) -> Option<s3s::dto::Timestamp> {
+    Some((SystemTime::UNIX_EPOCH + Duration::from_secs(time.seconds())).into())
+}
+
+/// A key as it stands in a URL.
+pub(crate) fn escape(key: &str) -> String {
+    utf8_percent_encode(key, ESCAPED).to_string()
+}
+
+fn ascii(text: String) -> HeaderValue {
+    text.try_into().expect("it is printable ASCII")
+}

@@ -1,0 +1,120 @@
+//! What is done around every request.
+//!
+//! Invariant: no request waits for us for 20 s. If it would, it is dropped, and told truly whether it
+//! may have been applied. After a longer hold, or two that end in a 503, Gitea forgets a push that it
+//! has acknowledged (`journal/s3-bridge.md`).
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::http::header::{CONNECTION, CONTENT_RANGE, CONTENT_TYPE};
+use axum::http::{HeaderValue, Method, StatusCode};
+use axum::response::Response;
+use futures::StreamExt;
+use s3s::service::S3Service;
+use s3s::{HttpResponse, S3Error, S3Result, s3_error};
+use tessera_keyspace::MayHaveWritten;
+use tessera_runtime::phase::inherit;
+use tessera_runtime::{Budget, Meter, OverBudget, SharedHolder};
+use tracing::Instrument;
+
+use crate::incoming::Incoming;
+
+pub(crate) struct Server {
+    pub(crate) service: S3Service,
+    pub(crate) memory: Budget,
+}
+
+pub(crate) async fn serve(State(server): State<Arc<Server>>, request: Request) -> Response {
+    if request.method().is_safe() {
+        return server.answer(request).await;
+    }
+    // A write whose client hangs up must still drop its pins.
+    let answer = async move { server.answer(request).await };
+    tokio::spawn(inherit(answer.in_current_span())).await.expect("a request does not panic")
+}
+
+impl Server {
+    async fn answer(&self, request: Request) -> Response {
+        let (mut head, body) = request.into_parts();
+        let holder = head.extensions.get::<SharedHolder>().cloned().unwrap_or_default();
+        let (meter, incoming) =
+            (Meter::new(self.memory.clone(), holder), Incoming::new(&head, body));
+        let (may_have_written, is_read) = (MayHaveWritten::default(), head.method.is_safe());
+        head.extensions.insert(may_have_written.clone());
+        let call = async {
+            refuse_form(&head.method, head.headers.get(CONTENT_TYPE))?;
+            let body = incoming.body(&head)?;
+            let response = self.service.call(Request::from_parts(head, body)).await;
+            response.map_err(|error| s3_error!(InternalError, "{error:?}"))
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = meter.run(Box::pin(call)) => outcome.unwrap_or_else(|it| Err(over_budget(it))),
+            () = incoming.held_too_long() => Err(give_up(is_read, may_have_written.get())),
+        };
+        // `s3s` hides why a body failed.
+        let outcome = incoming.take_refusal().map_or(outcome, Err);
+        let response = outcome.or_else(S3Error::to_http_response).expect("an error can be written");
+        let mut response = keep_charged(response, meter);
+        if response.status() == StatusCode::OK && response.headers().contains_key(CONTENT_RANGE) {
+            *response.status_mut() = StatusCode::PARTIAL_CONTENT;
+        }
+        if !incoming.drain() {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        response
+    }
+}
+
+/// `s3s` would read a whole form into memory before asking whether we take one.
+fn refuse_form(method: &Method, content_type: Option<&HeaderValue>) -> S3Result<()> {
+    let kind = content_type.map(|it| it.as_bytes().to_ascii_lowercase()).unwrap_or_default();
+    match method == Method::POST && kind.starts_with(b"multipart/") {
+        true => {
+            Err(s3_error!(NotImplemented, "uploads by a form are not supported: presign a PUT"))
+        }
+        false => Ok(()),
+    }
+}
+
+fn give_up(is_read: bool, may_have_written: bool) -> S3Error {
+    match (is_read, may_have_written) {
+        (true, _) => s3_error!(ServiceUnavailable, "the store did not answer in time: try again"),
+        (_, true) => {
+            s3_error!(ServiceUnavailable, "the store did not say in time whether this took effect")
+        }
+        _ => s3_error!(
+            OperationAborted,
+            "the store did not answer in time, and nothing was changed: try again"
+        ),
+    }
+}
+
+fn over_budget(refusal: OverBudget) -> S3Error {
+    match refusal {
+        OverBudget::TooLarge => s3_error!(
+            MaxMessageLengthExceeded,
+            "this request needs more memory than one may have: send or ask for less at a time"
+        ),
+        OverBudget::Busy => {
+            s3_error!(SlowDown, "there is no memory to spare for this account: try again")
+        }
+    }
+}
+
+/// Keeps what a long listing took charged until it has been sent.
+fn keep_charged(response: HttpResponse, meter: Meter) -> Response {
+    const PIECE_BYTES: usize = 32 << 10;
+    response.map(|body| match body.bytes().filter(|text| text.len() as u64 > Meter::FREE_BYTES) {
+        None => Body::new(body),
+        Some(text) => {
+            let starts = futures::stream::iter((0..text.len()).step_by(PIECE_BYTES));
+            Body::from_stream(starts.map(move |start| {
+                let _charged = &meter;
+                Ok::<_, S3Error>(text[start..text.len().min(start + PIECE_BYTES)].to_vec())
+            }))
+        }
+    })
+}

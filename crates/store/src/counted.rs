@@ -1,0 +1,250 @@
+//! Roots that count the keys which name them, for repositories without history (`models/roots.pml`).
+//!
+//! Invariant (reachable): a count changes in the transaction that changes a key, on condition of the
+//! count and the root as they were read, and the root goes only when its count comes to nothing.
+//!
+//! Invariant (saved): an upload that was acknowledged without a key counts as one until it gets one.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use futures::{FutureExt, Stream, stream};
+use serde::{Deserialize, Serialize};
+use tessera_chunking::Sha256;
+use tessera_metadata::{Key, Record, Transaction, Versioned};
+use tessera_runtime::{Timestamp, fault};
+
+use crate::checked::Checked;
+use crate::manifest::Draft;
+use crate::rely::Secured;
+use crate::{
+    Error, FileHashAlias, FileId, Origin, RepositoryId, Reservation, Result, Root, Store, UploadId,
+};
+
+/// Says that a repository's roots are counted. It is written with the repository, and never changes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Counted;
+
+impl Record for Counted {
+    const TABLE: &'static str = "counted";
+}
+
+/// What keeps one root. It outlasts a purge, as the keys do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Count {
+    /// The keys that name the file.
+    pub keys: u64,
+    /// Its acknowledged uploads that have no key yet.
+    pub uploads: u64,
+}
+
+impl Record for Count {
+    const TABLE: &'static str = "root-count";
+}
+
+impl Count {
+    /// The key of a file's count.
+    pub fn key(file: FileId) -> Key<Self> {
+        file.repository.key().with(file.sha256)
+    }
+
+    /// Makes the `transaction` that writes a root count one more upload.
+    pub(crate) fn add_upload(
+        transaction: &mut Transaction,
+        file: FileId,
+        seen: Option<&Versioned<Self>>,
+        had_root: bool,
+    ) {
+        let Self { keys, uploads } = Self::require(transaction, file, seen, had_root);
+        transaction.put(&Self::key(file), &Self { keys, uploads: uploads + 1 });
+    }
+
+    /// Makes `transaction` depend on the count that was `seen`, and returns it.
+    fn require(
+        transaction: &mut Transaction,
+        file: FileId,
+        seen: Option<&Versioned<Self>>,
+        has_root: bool,
+    ) -> Self {
+        transaction.require(&Self::key(file), seen.map(|seen| seen.version));
+        let count = seen.map(|seen| seen.value).unwrap_or_default();
+        // A purge ends the uploads that were waiting.
+        Self { uploads: if has_root { count.uploads } else { 0 }, ..count }
+    }
+}
+
+/// Says that a root went with its last key. The collector moves this to the file log, by which a
+/// restore tells a deleted file from a lost one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Dropped {
+    /// The file.
+    pub file: FileId,
+    /// When its root went.
+    pub at: Timestamp,
+}
+
+impl Record for Dropped {
+    const TABLE: &'static str = "dropped-root";
+    const REPEATABLE: bool = true;
+}
+
+/// A file that is stored, pinned and checked, and waits for its key.
+#[derive(Clone, Debug)]
+pub struct PinnedFile {
+    pub(crate) sha256: Sha256,
+    pub(crate) secured: Secured,
+}
+
+impl PinnedFile {
+    /// The hash that its bytes were seen to have.
+    pub fn sha256(&self) -> Sha256 {
+        self.sha256
+    }
+
+    /// Its length in bytes.
+    pub fn size(&self) -> u64 {
+        self.secured.root.size
+    }
+}
+
+/// What one transaction does to the keys of one file.
+#[derive(Clone, Copy, Default)]
+pub struct Recount<'a> {
+    /// How many keys come to name it.
+    pub gained: u64,
+    /// How many cease to.
+    pub lost: u64,
+    /// Its bytes, if they have just been stored. Otherwise it can gain keys only if it has a root.
+    pub pinned: Option<&'a PinnedFile>,
+    /// Whether an upload that was waiting for a key gets it.
+    pub ends_upload: bool,
+}
+
+/// The roots of one repository that is [`Counted`].
+#[derive(Clone)]
+pub struct CountedRoots {
+    store: Store,
+    repository: RepositoryId,
+}
+
+impl CountedRoots {
+    /// Those of this repository.
+    pub fn new(store: &Store, repository: RepositoryId) -> Self {
+        Self { store: store.clone(), repository }
+    }
+
+    /// Stores a file of this `size`, which probably resembles the files `like`.
+    pub async fn write<E>(
+        &self,
+        size: u64,
+        like: Vec<Sha256>,
+        body: impl Stream<Item = Result<Bytes, E>> + Send,
+    ) -> Result<PinnedFile>
+    where
+        E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
+    {
+        let (sha256, secured) = self.store.write_secured(self.repository, size, like, body).await?;
+        Ok(PinnedFile { sha256, secured })
+    }
+
+    /// Shares the chunks of another repository's file, once they have been read back.
+    pub async fn copy(&self, FileId { repository: from, sha256 }: FileId) -> Result<PinnedFile> {
+        let store = &self.store;
+        let source = store.patiently(|| store.root(from, &sha256)).await?;
+        let source = source.ok_or(Error::NoRoot { sha256 })?;
+        let files = stream::iter([Ok((sha256, source.clone()))]);
+        store.inspect_before_copying(from, self.repository, files).boxed().await?;
+        let draft = Draft::of(Root { created: Timestamp::now(), ..source });
+        let (upload, draft) =
+            ((self.repository, UploadId::random()), Draft { is_a_copy: true, ..draft });
+        Ok(PinnedFile { sha256, secured: store.secure(upload, draft, &Checked::default()).await? })
+    }
+
+    /// Gives up a file that will get no key.
+    pub async fn abandon(&self, file: PinnedFile) {
+        self.store.abandon(file.secured).await;
+    }
+
+    /// Commits `keys` together with the counts and roots that follow. Returns `false` after a conflict.
+    pub async fn commit(
+        &self,
+        mut keys: Transaction,
+        files: &BTreeMap<Sha256, Recount<'_>>,
+        before_sending: impl FnOnce(),
+    ) -> Result<bool> {
+        let recounts = Vec::from_iter(files.iter().map(|(sha256, it)| self.recount(*sha256, it)));
+        let (recounts, mut rooms): (Vec<_>, Vec<_>) =
+            try_join_all(recounts).await?.into_iter().unzip();
+        recounts.iter().for_each(|recount| keys.include(recount));
+        self.store.require_alive(&mut keys, self.repository);
+        fault::gate("keys-before-commit").await;
+        rooms.iter_mut().for_each(Reservation::stake);
+        before_sending();
+        let is_committed = self.store.commit(keys).await?.is_some();
+        join_all(rooms.into_iter().map(|room| room.settle(is_committed))).await;
+        if is_committed && files.values().any(|file| file.gained > 0) {
+            // The keys stand, so a failure must not look as if it could be repeated.
+            self.store.exclude_clones().await.map_err(|_| tessera_metadata::Error::Unsettled)?;
+        }
+        Ok(is_committed)
+    }
+
+    async fn recount(
+        &self,
+        sha256: Sha256,
+        change: &Recount<'_>,
+    ) -> Result<(Transaction, Reservation)> {
+        let Self { store, repository } = self;
+        let (file, key) =
+            (FileId { repository: *repository, sha256 }, Root::key(*repository, &sha256));
+        let secured = change.pinned.map(|pinned| &pinned.secured);
+        let (outset, pins) = store.outset(file, secured.map(Secured::pin_keys)).await?;
+        if outset.is_deleted {
+            return Err(Error::Retired);
+        }
+        let (mut transaction, room) = match secured.zip(pins) {
+            Some((secured, pins)) if !secured.is_pinned_by(&pins) => {
+                return Err(Error::UploadEnded);
+            }
+            Some((secured, _)) => {
+                let rooting = store.root_transaction(secured, file, Origin::User, &outset);
+                rooting.boxed().await.map(|(transaction, _, room)| (transaction, room))?
+            }
+            None if change.gained > 0 && !outset.has_root() => {
+                return Err(Error::NoRoot { sha256 });
+            }
+            None => (Transaction::new(repository.partition()), Reservation::default()),
+        };
+        transaction.require(&key, outset.earlier.as_ref().map(|root| root.version));
+        let before =
+            Count::require(&mut transaction, file, outset.count.as_ref(), outset.has_root());
+        // The keys were read earlier. If they are out of date, the transaction will conflict.
+        let count = Count {
+            keys: (before.keys + change.gained).saturating_sub(change.lost),
+            uploads: before.uploads.saturating_sub(change.ends_upload.into()),
+        };
+        if count != Count::default() {
+            transaction.put(&Count::key(file), &count);
+            return Ok((transaction, room));
+        }
+        transaction.delete(&Count::key(file));
+        if let Some(Versioned { value: root, .. }) = outset.earlier {
+            transaction.delete(&key);
+            transaction.delete(&FileHashAlias::key(*repository, &root.file_hash));
+            if !root.manifest.is_embedded() {
+                let dropped = Dropped { file, at: Timestamp::now() };
+                transaction.put(&repository.key().with(sha256), &dropped);
+            }
+        }
+        Ok((transaction, room))
+    }
+
+    /// Pins a file again after [`Error::UploadEnded`], or in a pack after [`Error::NeedsPack`].
+    pub async fn pin_again(&self, file: &PinnedFile) -> Result<PinnedFile> {
+        let (upload, draft) =
+            ((self.repository, UploadId::random()), Draft::packed(file.secured.root.clone())?);
+        let secured = self.store.secure(upload, draft, &Checked::default()).await?;
+        Ok(PinnedFile { sha256: file.sha256, secured })
+    }
+}

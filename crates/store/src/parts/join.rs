@@ -1,0 +1,108 @@
+//! Makes one file of some parts. Only their manifests and their packs' tables are read.
+//!
+//! Invariant (saved): the hash and the manifest come from the same records, which are read once.
+
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use tessera_chunking::{Sha256, TreeHasher};
+use tessera_formats::ManifestBuilder;
+use tessera_metadata::Versioned;
+use tessera_runtime::charge;
+
+use super::digest::Digest;
+use super::{Part, Parts};
+use crate::advertise::Novelty;
+use crate::checked::Checked;
+use crate::hint::{Samples, Source};
+use crate::manifest::Draft;
+use crate::{Error, FileId, PinnedFile, Result, Root, UploadId};
+
+const PARTS_AT_ONCE: usize = 32;
+/// The most that a part's record takes in memory.
+const PART_BYTES: usize = 8 << 10;
+
+/// The parts that are to make a file.
+pub struct Chosen(Vec<Versioned<Part>>);
+
+/// The same, once their SHA-256 together is known.
+pub struct Hashed {
+    parts: Vec<Part>,
+    sha256: Sha256,
+}
+
+impl Parts {
+    /// The parts whose numbers `choose` returns, in order, when it is shown them all.
+    pub async fn choose<E: From<Error>>(
+        &self,
+        choose: impl FnOnce(&[&Part]) -> Result<Vec<u32>, E>,
+    ) -> Result<Chosen, E> {
+        let charged = async |part| {
+            charge(PART_BYTES).await;
+            Ok(part)
+        };
+        let read = || self.records(0).and_then(charged).try_collect::<Vec<_>>().boxed();
+        let mut records = self.store.patiently(read).await?;
+        let chosen = choose(&Vec::from_iter(records.iter().map(|part| &part.value)))?;
+        records.retain(|part| chosen.binary_search(&part.value.number).is_ok());
+        assert_eq!(records.len(), chosen.len(), "parts are chosen in order, from those shown");
+        Ok(Chosen(records))
+    }
+
+    /// Usually the parts have been hashed already, and this waits for nothing. If not, it may take
+    /// long, and what it has done is kept if it is dropped.
+    pub async fn hash(&self, Chosen(mut parts): Chosen) -> Result<Hashed> {
+        let (store, mut digest, mut turn) = (&self.store, Digest::of_nothing(), None);
+        for part in &mut parts {
+            if digest.saved_with(&part.value).is_none() {
+                // A task of this node is probably at it.
+                if turn.is_none() {
+                    turn = Some(store.0.hashing_parts.take(self.upload).await);
+                }
+                let key = self.key(part.value.number);
+                let now = store.patiently(|| store.metadata().get(&key)).await?;
+                if let Some(now) = now.filter(|now| now.value.id == part.value.id) {
+                    *part = now;
+                }
+            }
+            digest = self.digest_after(&digest, part).await?;
+        }
+        let sha256 = digest.hasher().expect("only a digest that can be read is built on").finish();
+        Ok(Hashed { parts: parts.into_iter().map(|part| part.value).collect(), sha256 })
+    }
+
+    /// Pins and checks the file that the parts make.
+    pub async fn join(&self, Hashed { parts, sha256 }: Hashed) -> Result<PinnedFile> {
+        let store = &self.store;
+        let with_tables = parts.into_iter().map(|part| async move {
+            for pack in store.listed_chunks(&part.root.manifest).await?.keys() {
+                store.open_pack(pack).await?;
+            }
+            Ok::<_, Error>(part)
+        });
+        let mut parts = stream::iter(with_tables).buffered(PARTS_AT_ONCE).boxed();
+        let (mut runs, mut tree) = (ManifestBuilder::new(), TreeHasher::new());
+        let (mut samples, mut size) = (Samples::default(), 0);
+        while let Some(part) = parts.try_next().await? {
+            let listing = store.visit_chunks(&part.root.manifest, |pack, number, entry| {
+                runs.push(pack, number, entry.plain_bytes);
+                samples.consider(&entry.hash, size, Source::Foreign);
+                tree.push(entry.hash, entry.plain_bytes.into());
+                size += u64::from(entry.plain_bytes);
+            });
+            listing.await?;
+        }
+        let draft = match size {
+            0 => Draft::of(Root::embedding(Default::default(), false)),
+            _ => Draft::new(runs, size, tree.file_hash(), false)?,
+        };
+        let (upload, file) =
+            ((self.repository, UploadId::random()), FileId { repository: self.repository, sha256 });
+        let novelty = Novelty::of(&store.recent(self.repository).await, size);
+        let unchecked = Checked::default();
+        let (secured, (), ()) = futures::join!(
+            store.secure(upload, draft, &unchecked),
+            store.advertise((file, size), samples, novelty),
+            store.note_recent(file, size),
+        );
+        Ok(PinnedFile { sha256, secured: secured? })
+    }
+}

@@ -1,0 +1,172 @@
+//! Files that arrive in parts: in any order, at once, more than once, and through any nodes.
+//!
+//! Each part takes the usual write path, and ends as a pinned manifest with a [`Part`] record.
+//! `digest.rs` takes the file's SHA-256 as the parts arrive, and `join.rs` makes one manifest of
+//! theirs. No byte is stored again, so a chunk ends wherever a part does (`journal/parts.md`).
+//!
+//! Invariant (reachable): nothing rests on a part's pin, which only makes it likely that its chunks
+//! are still there. The joined file is pinned and checked like any other (`rely.rs`).
+
+mod digest;
+mod guess;
+mod join;
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use serde::{Deserialize, Serialize};
+use tessera_metadata::{Key, Record, Transaction, Versioned};
+use tessera_runtime::{Timestamp, random};
+
+use self::digest::Digest;
+pub use self::join::{Chosen, Hashed};
+use crate::pin::Pins;
+use crate::write::{WrittenPart, write_part};
+use crate::{Error, FileId, Manifest, Pin, Pinned, RepositoryId, Result, Root, Store, UploadId};
+
+/// Twice as many parts as usual clients send at once, so that one of them has probably been stored.
+const NEIGHBOURS: u32 = 32;
+
+/// One stored part.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part {
+    /// Parts are joined in the order of their numbers, which begin at 1 and may have gaps.
+    pub number: u32,
+    /// What the protocol wants to remember of it.
+    pub label: Vec<u8>,
+    /// Its bytes, as if they were a file.
+    root: Root,
+    /// Tells it from any other that was sent under its number.
+    id: [u8; 16],
+    /// The files in which it looked for its chunks.
+    sources: Vec<FileId>,
+    digest: Option<Digest>,
+}
+
+impl Record for Part {
+    const TABLE: &'static str = "part";
+}
+
+impl Part {
+    /// Its length in bytes.
+    pub fn size(&self) -> u64 {
+        self.root.size
+    }
+
+    /// When it was stored.
+    pub fn created(&self) -> Timestamp {
+        self.root.created
+    }
+}
+
+/// One upload in parts. It is open while its first pin stands, so the collector ends it like any other.
+#[derive(Clone)]
+pub struct Parts {
+    store: Store,
+    repository: RepositoryId,
+    upload: UploadId,
+}
+
+impl Parts {
+    /// The upload with this id.
+    pub fn new(store: &Store, repository: RepositoryId, upload: UploadId) -> Self {
+        Self { store: store.clone(), repository, upload }
+    }
+
+    /// Makes `transaction` open the upload.
+    pub fn open_in(&self, transaction: &mut Transaction) {
+        self.store.require_alive(transaction, self.repository);
+        let nothing = Pinned::Manifest(Manifest::Embedded(Bytes::new()));
+        transaction.put(&self.first_pin(), &Pin::of(nothing));
+    }
+
+    /// Makes `transaction` end it, so that it takes no more parts. Then call [`Self::clear`].
+    pub fn end_in(&self, transaction: &mut Transaction) {
+        transaction.delete(&self.first_pin());
+    }
+
+    /// The record that stands while the upload is open.
+    pub fn first_pin(&self) -> Key<Pin> {
+        Pin::key(self.repository, self.upload, &[0; 32])
+    }
+
+    /// Removes the parts and pins of an upload that has ended.
+    pub async fn clear(&self) -> Result<()> {
+        self.store.metadata().delete_all(self.prefix()).await?;
+        Ok(self.store.metadata().delete_all(Pin::prefix(self.repository, self.upload)).await?)
+    }
+
+    /// Stores a part, in place of any with its number. `label` is called once the body has ended.
+    /// The file probably resembles the one `like`.
+    pub async fn write<E>(
+        &self,
+        (number, size): (u32, u64),
+        like: Option<FileId>,
+        body: impl Stream<Item = Result<Bytes, E>> + Send,
+        label: impl FnOnce() -> Vec<u8>,
+    ) -> Result<Part>
+    where
+        E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
+    {
+        assert!(number > 0, "parts are numbered from 1");
+        let store = &self.store;
+        let earlier = (number.saturating_sub(NEIGHBOURS).max(1)..number).map(|it| self.key(it));
+        let keys = (self.first_pin(), Vec::from_iter(earlier));
+        let (open, earlier) = store.patiently(|| store.metadata().get_together(&keys)).await?;
+        open.ok_or(Error::UploadEnded)?;
+        let nearest = earlier.into_iter().flatten().next_back().map(|part| part.value);
+        let before = Digest::before(number, nearest.as_ref());
+        let guess = self.guess((number, size), like, nearest.as_ref()).await;
+        // No file has this hash, so none is taken for this one.
+        let so_far = (before.as_ref().map_or(0, |it| it.bytes) + size, Some(Default::default()));
+        store.require_room(self.repository, &[so_far]).await?;
+
+        let (pins, id) = (Pins::of(self.repository, self.upload), random());
+        let hasher = before.as_ref().and_then(Digest::hasher);
+        let body = body.map_err(|error| Error::Body(error.into().into()));
+        let written = Box::pin(write_part(store, &pins, (size, guess), hasher, body)).await;
+        store.unpin(&pins.take_keys()).await;
+        let WrittenPart { secured, hasher, sources } = written?;
+        let digest = before.zip(hasher).map(|(before, hasher)| before.then(id, size, &hasher));
+        let part = Part { number, label: label(), root: secured.root, id, sources, digest };
+        store.patiently(|| self.record(&part)).await?;
+        self.keep_hashing(&part).await;
+        Ok(part)
+    }
+
+    /// The parts whose numbers are greater than `after`, in order.
+    pub fn list(&self, after: u32) -> impl Stream<Item = Result<Part>> + Send + use<> {
+        self.records(after).map_ok(|part| part.value)
+    }
+
+    fn records(&self, after: u32) -> impl Stream<Item = Result<Versioned<Part>>> + Send + use<> {
+        let parts = self.store.metadata().scan_all_after(self.prefix(), Some(self.key(after)));
+        parts.map_ok(|(_, part)| part).err_into()
+    }
+
+    async fn record(&self, part: &Part) -> Result<()> {
+        let (first_pin, key) = (self.first_pin(), self.key(part.number));
+        loop {
+            let keys = (&first_pin, &key, self.repository.key::<crate::Retired>());
+            let (Some(open), earlier, None) = self.store.metadata().get_together(keys).await?
+            else {
+                return Err(Error::UploadEnded);
+            };
+            let mut transaction = Transaction::new(key.partition());
+            self.store.require_alive(&mut transaction, self.repository);
+            transaction.require(&first_pin, Some(open.version));
+            transaction.require(&key, earlier.map(|earlier| earlier.version));
+            transaction.put(&key, part);
+            if self.store.commit(transaction).await?.is_some() {
+                return Ok(());
+            }
+        }
+    }
+
+    fn prefix(&self) -> Key<Part> {
+        self.repository.key().with(self.upload.0)
+    }
+
+    fn key(&self, number: u32) -> Key<Part> {
+        self.prefix().with(number.to_be_bytes())
+    }
+}

@@ -1,0 +1,63 @@
+//! The write path for one part of a file. It is cut and placed as a file is, but gets no root.
+
+use bytes::Bytes;
+use futures::Stream;
+use tessera_chunking::Sha256Hasher;
+use tokio::sync::mpsc;
+
+use super::convoy::Stored;
+use super::{Writer, cut};
+use crate::checked::Checked;
+use crate::manifest::Draft;
+use crate::pin::Pins;
+use crate::rely::Secured;
+use crate::{FileId, Origin, Result, Store};
+
+/// Where in its file a part is thought to lie, and what that file resembles. A wrong guess costs space.
+pub(crate) struct Guess {
+    pub(crate) offset: u64,
+    /// How far from there to look in other files.
+    pub(crate) reach_bytes: u64,
+    pub(crate) like: Vec<FileId>,
+    /// Files to be compared with the part's first chunks, if those `like` lack them.
+    pub(crate) candidates: Vec<FileId>,
+}
+
+pub(crate) struct WrittenPart {
+    pub(crate) secured: Secured,
+    /// The hasher that was given, once it has seen the part too.
+    pub(crate) hasher: Option<Sha256Hasher>,
+    /// The files in which the next parts should look.
+    pub(crate) sources: Vec<FileId>,
+}
+
+/// Stores `size` bytes under a pin of their own, in the upload of `pins`.
+pub(crate) async fn write_part(
+    store: &Store,
+    pins: &Pins,
+    (size, guess): (u64, Guess),
+    hasher: Option<Sha256Hasher>,
+    body: impl Stream<Item = Result<Bytes>>,
+) -> Result<WrittenPart> {
+    let stored = Stored::default();
+    let mut writer = Writer::new(store, pins, &stored, (guess.reach_bytes, Origin::User), None);
+    writer.offset = guess.offset;
+    writer.finder.begin_at(guess, &mut writer.known).await?;
+    let (chunks, cut) = mpsc::channel(cut::MAX_BLOCKS_AHEAD);
+    let (hasher, ()) = futures::try_join!(
+        cut::cut(store, body, (0..size, Origin::User), (None, hasher), chunks),
+        writer.place_all(cut, None)
+    )?;
+
+    let Writer { mut known, inspector, finder, packer, tree, .. } = writer;
+    let ordinal = packer.flushed;
+    let (runs, last) = packer.finish(&mut known).await?;
+    let (last_pack, _memory) = last.unzip();
+    let last_hash = last_pack.as_ref().map(|pack| (ordinal, pack.hash));
+    let draft = Draft { last_pack, ..Draft::new(runs, size, tree.file_hash(), false)? };
+    let secured = store.secure((pins.repository, pins.upload), draft, &Checked::default()).await?;
+    stored.send_modify(|all| all.extend(last_hash));
+    store.inspect(&inspector.unwrap_or_default().suspects).await.ok();
+    store.0.metrics.written_bytes.inc_by(size);
+    Ok(WrittenPart { secured, hasher, sources: finder.source_files() })
+}

@@ -1,0 +1,115 @@
+//! The S3 bridge, with real clients. Most scenarios are functions of the Python files beside this one.
+
+mod clients;
+mod gitea;
+mod operating;
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use lab_cluster::{Node, NodeOptions, binary, free_address};
+use tokio::process::Command;
+
+/// A node that speaks S3, and a key of the user `ada`.
+struct Site {
+    node: Node,
+    endpoint: String,
+    key: [String; 2],
+    home: tempfile::TempDir,
+}
+
+impl Site {
+    async fn start() -> Result<Self> {
+        Self::with(Node::options()).await
+    }
+
+    async fn with(options: NodeOptions) -> Result<Self> {
+        let address = free_address()?.to_string();
+        let node = options.args(&["--s3-listen", &address]).start().await?;
+        let key = node.operator.json(&["key", "create", "ada"]).await?;
+        let field = |name| key[name].as_str().map(String::from).context("a field is missing");
+        let key = [field("access_key_id")?, field("secret_access_key")?];
+        Ok(Self { node, endpoint: format!("http://{address}"), key, home: tempfile::tempdir()? })
+    }
+
+    /// Runs a client with this site's key and nothing of the user's, and returns what it printed.
+    async fn run(&self, command: impl Into<Command>, arguments: &[&str]) -> Result<String> {
+        let mut command: Command = command.into();
+        let names = std::env::vars_os().map(|(name, _)| name);
+        for name in names.filter(|name| name.to_string_lossy().starts_with("AWS_")) {
+            command.env_remove(name);
+        }
+        command.args(arguments).current_dir(&self.home).env("HOME", self.home.path());
+        command.env("AWS_ACCESS_KEY_ID", &self.key[0]).env("AWS_SECRET_ACCESS_KEY", &self.key[1]);
+        command.env("AWS_ENDPOINT_URL", &self.endpoint).env("AWS_EC2_METADATA_DISABLED", "true");
+        command.env("AWS_REGION", "us-east-1").env("AWS_DEFAULT_REGION", "us-east-1");
+        command.env("AWS_MAX_ATTEMPTS", "1");
+        let output = command.kill_on_drop(true).output().await?;
+        let [stdout, stderr] =
+            [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+        ensure!(
+            output.status.success(),
+            "{arguments:?} ended with {}\n{stdout}{stderr}",
+            output.status
+        );
+        Ok(stdout.into_owned())
+    }
+
+    /// Calls a function of one of the Python files.
+    async fn call(&self, module: &str, function: &str) -> Result<()> {
+        let (mut python, node) = (lab_tools::s3::boto3()?.python(), &self.node);
+        python.env("PYTHONPATH", Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/s3"));
+        python.env("TESSERA", binary("tessera")?).env("TESSERA_URL", &node.url);
+        python.env("TESSERA_ADMIN_URL", &node.operator.admin_url);
+        python.env("TESSERA_ADMIN_TOKEN", &node.operator.token).env("GATES", node.gates.folder());
+        let program = format!("import {module}; {module}.{function}()");
+        self.run(python, &["-B", "-c", &program]).await.map(drop)
+    }
+}
+
+/// A test for each of these functions, on a node of its own.
+macro_rules! python_tests {
+    ($($module:ident { $($function:ident,)* })*) => {$(
+        mod $module {$(
+            #[tokio::test]
+            async fn $function() -> anyhow::Result<()> {
+                super::Site::start().await?.call(stringify!($module), stringify!($function)).await
+            }
+        )*}
+    )*};
+}
+
+python_tests! {
+    objects {
+        buckets_are_made_listed_and_deleted,
+        an_object_keeps_its_bytes_and_its_headers,
+        an_empty_body_that_awaits_no_continue_spoils_no_later_request,
+        conditions_are_judged,
+        every_listing_agrees_with_a_sorted_list,
+        a_copy_stores_no_bytes,
+        a_body_that_is_not_as_stated_changes_nothing,
+        what_we_lack_is_refused,
+        a_presigned_url_does_only_what_was_signed,
+    }
+    parts {
+        parts_in_order_are_never_read_again,
+        parts_may_come_in_any_order_twice_or_in_vain,
+        an_upload_is_completed_once_and_only_as_it_was_sent,
+        uploads_are_listed_until_they_are_aborted_or_idle,
+        a_completion_that_must_hash_for_long_is_kept_alive,
+        parts_find_the_chunks_of_an_earlier_shard,
+    }
+    races {
+        a_file_goes_with_its_last_key,
+        a_deletion_spares_a_file_that_has_just_got_another_key,
+        a_read_or_a_copy_that_is_overtaken_gets_the_new_object,
+        a_bucket_is_not_deleted_under_a_write,
+        a_write_that_stalls_is_refused_within_twenty_seconds,
+        counts_stay_true_under_writers_and_a_collector,
+    }
+    users {
+        a_key_has_only_its_users_rights_and_can_lose_them,
+        a_quota_counts_buckets_and_the_audit_log_their_deletions,
+        our_own_client_pulls_and_pushes_keys,
+    }
+}

@@ -1,0 +1,124 @@
+"""Requests that meet each other, the collector, or a store that stalls."""
+
+import random
+import time
+
+from site_under_test import (
+    BUCKET,
+    MIB,
+    at,
+    collect,
+    get,
+    held,
+    keys,
+    noise,
+    put,
+    refused,
+    s3,
+    tessera,
+    threads,
+)
+
+
+def a_file_goes_with_its_last_key():
+    body = noise(1, MIB)
+    put("one", body)
+    put("two", body)
+    s3.copy_object(**at("three"), CopySource=at("one"))
+    s3.delete_object(**at("one"))
+    put("two", b"")
+    collect()
+    assert get("three") == body and tessera("status")["logical_bytes"] == MIB
+    s3.delete_object(**at("three"))
+    collect()
+    assert tessera("status")["stored_bytes"] == 0
+
+
+def a_deletion_spares_a_file_that_has_just_got_another_key():
+    body = noise(1, MIB)
+    put("one", body)
+    with held("keys-before-commit", lambda: s3.delete_object(**at("one"))) as deletion:
+        put("two", body)
+    deletion.result()
+    with held("keys-before-commit", lambda: put("three", body)) as write:
+        s3.delete_object(**at("two"))
+        collect()
+    write.result()
+    collect()
+    assert keys() == ["three"] and get("three") == body
+    tessera("check", "--read-data")
+
+
+def a_read_or_a_copy_that_is_overtaken_gets_the_new_object():
+    put("key", noise(1, MIB))
+    with held("key-after-reading", lambda: get("key")) as read:
+        put("key", noise(2, MIB))
+    assert read.result() == noise(2, MIB)
+    with held(
+        "keys-before-commit", lambda: s3.copy_object(**at("copy"), CopySource=at("key"))
+    ) as copy:
+        put("key", noise(3, MIB))
+        collect()
+    copy.result()
+    assert get("copy") == noise(3, MIB)
+
+
+def a_bucket_is_not_deleted_under_a_write():
+    with held("bucket-before-deleting", lambda: s3.delete_bucket(Bucket=BUCKET)) as deletion:
+        put("key", b"kept")
+    with refused("BucketNotEmpty"):
+        deletion.result()
+    s3.delete_object(**at("key"))
+    with held("keys-before-commit", lambda: put("key")) as write:
+        s3.delete_bucket(Bucket=BUCKET)
+    with refused("NoSuchBucket"):
+        write.result()
+
+
+def a_write_that_stalls_is_refused_within_twenty_seconds():
+    began = time.monotonic()
+    with (
+        held("keys-before-commit", lambda: put("key", b"late")) as write,
+        refused("OperationAborted"),
+    ):
+        write.result()
+    # git-lfs gives up on Gitea after 30 s, and 25 was seen to be safe.
+    assert 15 < time.monotonic() - began < 25
+    put("other")
+    assert keys() == ["other"]
+
+
+def counts_stay_true_under_writers_and_a_collector():
+    bodies, names = [noise(seed, 100_000) for seed in range(3)], "abcde"
+
+    def churn(seed):
+        dice = random.Random(seed)
+        for _ in range(40):
+            key, other = dice.sample(names, 2)
+            try:
+                match dice.randrange(4):
+                    case 0:
+                        put(key, dice.choice(bodies))
+                    case 1:
+                        s3.delete_objects(
+                            Bucket=BUCKET, Delete={"Objects": [{"Key": key}, {"Key": other}]}
+                        )
+                    case 2:
+                        s3.copy_object(**at(key), CopySource=at(other))
+                    case 3:
+                        assert s3.head_object(**at(key))["ContentLength"] == 100_000
+            except s3.exceptions.ClientError as error:
+                assert error.response["Error"]["Code"] in ("NoSuchKey", "404"), error
+
+    writers = [threads.submit(churn, seed) for seed in range(8)]
+    while not all(writer.done() for writer in writers):
+        collect()
+        tessera("check")
+    for writer in writers:
+        writer.result()
+    tessera("check", "--read-data")
+    for key in keys():
+        assert get(key) in bodies
+        s3.delete_object(**at(key))
+    collect()
+    assert tessera("status")["stored_bytes"] == 0

@@ -1,0 +1,101 @@
+"""Keys, quotas, the audit log, and the same files through the Hub API."""
+
+import os
+from pathlib import Path
+
+from site_under_test import (
+    BUCKET,
+    MIB,
+    at,
+    client,
+    collect,
+    fetch,
+    get,
+    held,
+    keys,
+    noise,
+    put,
+    refused,
+    s3,
+    tessera,
+)
+
+
+def a_key_has_only_its_users_rights_and_can_lose_them():
+    put("key", b"secret")
+    s3.create_bucket(Bucket="other")
+    bob = client(tessera("key", "create", "bob"))
+    bob.create_bucket(Bucket="bobs")
+    with refused("BucketAlreadyExists"):
+        bob.create_bucket(Bucket=BUCKET)
+    for call in (
+        lambda: bob.get_object(**at("key")),
+        lambda: bob.list_objects_v2(Bucket=BUCKET),
+        lambda: bob.copy_object(**at("copy", "bobs"), CopySource=at("key")),
+    ):
+        with refused("AccessDenied"):
+            call()
+
+    key = tessera("key", "create", "ada", "--bucket", BUCKET)
+    limited, name = client(key), key["access_key_id"]
+    assert [it["Name"] for it in limited.list_buckets()["Buckets"]] == [BUCKET]
+    with held("after-check", lambda: limited.put_object(**at("key"), Body=noise(1, MIB))) as write:
+        tessera("key", "limit", name, "--read-only")
+    for call in (
+        write.result,
+        lambda: limited.list_objects_v2(Bucket="other"),
+        lambda: limited.delete_object(**at("key")),
+        lambda: limited.create_multipart_upload(**at("key")),
+    ):
+        with refused("AccessDenied"):
+            call()
+    (listed,) = (it for it in tessera("key", "list", "ada") if it["access_key_id"] == name)
+    assert listed["read_only"] and listed["buckets"] == [BUCKET]
+    url = limited.generate_presigned_url("get_object", at("key"))
+    assert fetch("GET", url)[2] == b"secret"
+    tessera("key", "revoke", name)
+    assert b"InvalidAccessKeyId" in fetch("GET", url)[2]
+
+
+def a_quota_counts_buckets_and_the_audit_log_their_deletions():
+    tessera("quota", "set", "ada", "3MiB")
+    put("one", noise(1, 2 * MIB))
+    upload = s3.create_multipart_upload(**at("two"))["UploadId"]
+    for call in (
+        lambda: put("two", noise(2, 2 * MIB)),
+        lambda: s3.upload_part(**at("two"), UploadId=upload, PartNumber=1, Body=noise(2, 2 * MIB)),
+    ):
+        with refused("QuotaExceeded"):
+            call()
+    s3.delete_object(**at("one"))
+    put("two", noise(2, 2 * MIB))
+    (entry,) = (it for it in tessera("audit") if it["actor"] == "ada")
+    assert entry["action"] == f"DELETE s3://{BUCKET}" and '"one"' in entry["detail"]
+
+
+def our_own_client_pulls_and_pushes_keys():
+    token = {"TESSERA_TOKEN": tessera("token", "create", "ada")["token"]}
+    files = {"a b/large.bin": noise(1, 3 * MIB), "small.txt": b"text", "empty": b""}
+    for name, body in (files | {"folder/": b"", "a//b": b"no path"}).items():
+        put(name, body)
+    headers = [
+        s3.head_object(**at(key))["ResponseMetadata"]["HTTPHeaders"]
+        for key in ("a b/large.bin", "a//b")
+    ]
+    paths = [it.get("x-tessera-resolve") for it in headers]
+    assert paths == [f"/ada/{BUCKET}.s3/resolve/main/a%20b/large.bin", None]
+    tessera("pull", f"ada/{BUCKET}.s3", "--to", "pulled", **token)
+    pulled = (path for path in Path("pulled").rglob("*") if path.is_file())
+    assert {
+        str(it.relative_to("pulled")): it.read_bytes() for it in pulled if ".tessera" not in str(it)
+    } == files
+
+    pushed = {f"{n}.txt": b"%d" % (n % 7) for n in range(120)} | {"new.bin": noise(2, 3 * MIB)}
+    os.mkdir("pushed")
+    for name, body in pushed.items():
+        Path("pushed", name).write_bytes(body)
+    tessera("push", f"ada/{BUCKET}.s3", "pushed", **token)
+    assert all(get(name) == body for name, body in pushed.items())
+    s3.delete_objects(Bucket=BUCKET, Delete={"Objects": [{"Key": key} for key in keys()]})
+    collect()
+    assert tessera("status")["logical_bytes"] == 0
