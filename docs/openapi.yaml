@@ -558,6 +558,7 @@ components:
         packs: { type: integer }
         damaged_packs: { type: integer }
         repositories: { $ref: "#/components/schemas/Repositories" }
+        format_level: { type: integer }
         backups: { $ref: "#/components/schemas/Backups" }
         nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
         problems: { type: array, items: { type: string } }

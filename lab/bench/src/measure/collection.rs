@@ -81,7 +81,8 @@ async fn measure_space(table: &mut Table, case: &str, chain: Recipe, versions: u
     let stored = async |node: &Node| figure(&node.operator.status().await?, "stored_bytes");
     let (before, least) = (stored(&used).await?, stored(&fresh).await?);
     let sizes_before = pack_sizes(&used)?;
-    let report = used.operator.json(&["gc", "run", "--grace", "0s"]).await?;
+    let report =
+        used.operator.json(&["gc", "run", "--grace", "0s", "--upload-timeout", "0s"]).await?;
     let uncompacted: u64 = pack_sizes(&used)?.keys().map(|pack| sizes_before[pack]).sum();
     for (path, checkpoint) in &kept {
         let whole = 0..checkpoint.size();

@@ -246,7 +246,7 @@ async fn create(node: &Node, name: &str, private: bool) -> Result<(Repository, S
 
 /// Collects all garbage, and returns what is stored then.
 async fn collect(node: &Node) -> Result<f64> {
-    node.operator.run(&["gc", "run", "--grace", "0s"]).await?;
+    node.operator.run(&["gc", "run", "--grace", "0s", "--upload-timeout", "0s"]).await?;
     stored_bytes(node)
 }
 
