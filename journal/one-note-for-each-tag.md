@@ -19,3 +19,7 @@ The message's record is unchanged, with one field unused. A gateway of 020d30f d
 
 **Cost.** After a gateway dies in a write, the next write to that tag waits up to 10 s. A write that was outwaited, by another or by the switch, gets a 503 although it has landed, and its tag may lack
 its message. A scan of the tag's changes and a transaction are saved in each write. Not measured.
+
+**What remains.** Only an acknowledged creation is sure of its words. If a deletion and a creation are both outwaited and then land, at the same commit, the tag shows the earlier words, and both senders get a 503.
+Erasing the words would be wrong in the order that looks the same. So two of the three scripts do not hold as they were written, since they demand the new words for a creation that was held for over 10 s.
+In `failed_deletion_keeps_deleted_words` it now gets a 503 and the tag says "Old". In `one_late_answer_replaces_words` it gets a 503 and the tag has no words.
