@@ -1,5 +1,6 @@
 //! Collection against thousands of uploads, and a chunk that is in 50,000 files.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
@@ -24,12 +25,22 @@ const XET_UPLOADS: usize = 2_000;
 /// These race with the purges themselves.
 const RACING_UPLOADS: usize = 1_000;
 
+/// No promise keeps these further sources, so they are compacted while uploads are open.
+const UNPROMISED_SOURCES: Range<usize> = 1_000_000..1_000_020;
+
+/// Whole files that are derived from those. Each source has its first before it is purged.
+const UNPROMISED_UPLOADS: Range<usize> = 10_000..10_200;
+
 /// What a run of uploads leaves to be read back.
 type Acknowledged<'a> = (&'a Repository, Pointer, usize);
 
 /// Half of a source, and something new.
 fn derived(number: usize) -> Vec<u8> {
-    let source = noise((number % SOURCES) as u64, SOURCE_BYTES / 2);
+    let seed = match UNPROMISED_UPLOADS.contains(&number) {
+        true => UNPROMISED_SOURCES.start + number % UNPROMISED_SOURCES.len(),
+        false => number % SOURCES,
+    };
+    let source = noise(seed as u64, SOURCE_BYTES / 2);
     [source, noise((SOURCES + number) as u64, 4_096)].concat()
 }
 
@@ -47,6 +58,7 @@ async fn sweeping_in_a_loop_harms_none_of_thousands_of_uploads() -> Result<()> {
         site.model_with(&format!("source-{number}"), &noise(number as u64, SOURCE_BYTES)).await
     };
     let sources = try_join_all((0..SOURCES).map(source)).await?;
+    let unpromised = try_join_all(UNPROMISED_SOURCES.map(source)).await?;
     let target = async |number| site.model(&format!("target-{number}")).await;
     let targets = try_join_all((0..SOURCES).map(target)).await?;
 
@@ -68,6 +80,8 @@ async fn sweeping_in_a_loop_harms_none_of_thousands_of_uploads() -> Result<()> {
     let racing = async |number: usize| -> Result<Acknowledged<'_>> {
         let (model, content) = (&targets[number % SOURCES], Content::from(derived(number)));
         let (pointer, protocol) = (content.pointer().await, Protocol::BOTH[number / SOURCES % 2]);
+        let protocol =
+            if UNPROMISED_UPLOADS.contains(&number) { Protocol::WholeFile } else { protocol };
         model.upload(protocol, "main", &pointer, &content).await?;
         commit(model, number, &pointer).await?;
         Ok((model, pointer, number))
@@ -82,9 +96,20 @@ async fn sweeping_in_a_loop_harms_none_of_thousands_of_uploads() -> Result<()> {
             }
             anyhow::Ok(())
         };
-        let (raced, ()) = tokio::try_join!(try_join_all(racers.map(racing)), purges)?;
+        let compacted = UNPROMISED_UPLOADS.zip(&unpromised).map(async |(first, (source, file))| {
+            let mut done = vec![racing(first).await?];
+            source.purge(&file.sha256).await?;
+            for number in (first..UNPROMISED_UPLOADS.end).step_by(unpromised.len()).skip(1) {
+                done.push(racing(number).await?);
+            }
+            anyhow::Ok(done)
+        });
+        let (mut raced, more, ()) =
+            tokio::try_join!(try_join_all(racers.map(racing)), try_join_all(compacted), purges)?;
+        raced.extend(more.concat());
         let enough = runs.load(Relaxed) + 2;
         eventually("a whole collection has run", async || Ok(runs.load(Relaxed) >= enough)).await?;
+        ensure!(reclaimed.load(Relaxed) > 0, "no pack was compacted under the open uploads");
         purged.wait().await;
         anyhow::Ok(raced)
     };
@@ -111,7 +136,10 @@ async fn sweeping_in_a_loop_harms_none_of_thousands_of_uploads() -> Result<()> {
 
     let (deduplicated, reclaimed) = (deduplicated.into_inner(), reclaimed.into_inner());
     ensure!(deduplicated >= XET_UPLOADS as u64, "only {deduplicated} uploads relied on a source");
-    ensure!(reclaimed >= SOURCES as u64, "only {reclaimed} packs were compacted");
+    ensure!(
+        reclaimed >= (SOURCES + unpromised.len()) as u64,
+        "only {reclaimed} packs were compacted"
+    );
     let read = async |(model, pointer, number): Acknowledged<'_>| {
         let file = model.batch_download(&pointer).await?;
         ensure_same(
