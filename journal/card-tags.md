@@ -16,6 +16,7 @@ The commonest was to iterate `model_info().tags`, which had become `None` for an
 A gateway reads each version of a card once, and keeps its tags in 16 MiB of memory. A snapshot begins with the same request, so it waits for that one read, for at most two seconds. Before the switch
 that read goes to the legacy hub. We did not time it. A listing would need a thousand such reads for a page, so its `tags` stay `null`.
 The YAML library's defaults read the tag `no` as `false`, which a test caught. Its limits on depth and aliases are why we chose it.
+A second reader got a false empty list from three valid cards: one with 150 aliases of one anchor, one with a tag like `1e999`, and one with over a MiB of YAML. The first two are now read, and the third gives `null`.
 
 ## The rest
 

@@ -7,7 +7,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use serde::Deserialize;
 use serde_json::Value;
-use serde_saphyr::DuplicateKeyPolicy;
+use serde_saphyr::{DuplicateKeyPolicy, NonFiniteFloatPolicy};
 use tessera_catalog::BlobId;
 use tessera_hub::{Caller, Error as HubError, Hub, Info};
 use tessera_runtime::{charge, compute};
@@ -23,15 +23,18 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// A repository's `_id`, and its card.
 type Key = (String, BlobId);
 
+/// `None` if they are unknown.
+type Tags = Option<Vec<String>>;
+
 /// The tags of the cards that have been read lately.
-pub(crate) struct Cards(Cache<Key, Vec<String>, ByBytes>);
+pub(crate) struct Cards(Cache<Key, Tags, ByBytes>);
 
 #[derive(Clone)]
 struct ByBytes;
 
-impl Weighter<Key, Vec<String>> for ByBytes {
-    fn weight(&self, _: &Key, tags: &Vec<String>) -> u64 {
-        tags.iter().map(|tag| (size_of::<String>() + tag.len()) as u64).sum::<u64>() + 128
+impl Weighter<Key, Tags> for ByBytes {
+    fn weight(&self, _: &Key, tags: &Tags) -> u64 {
+        tags.iter().flatten().map(|tag| (size_of::<String>() + tag.len()) as u64).sum::<u64>() + 128
     }
 }
 
@@ -41,12 +44,7 @@ impl Cards {
     }
 
     /// The tags of a repository whose files are in `info`. `None` if its card cannot be read now.
-    pub(super) async fn tags(
-        &self,
-        hub: &Hub,
-        caller: &Caller,
-        info: &Info,
-    ) -> Option<Vec<String>> {
+    pub(super) async fn tags(&self, hub: &Hub, caller: &Caller, info: &Info) -> Tags {
         let Info { summary, files } = info;
         let card = files.iter().find(|(path, _)| path == CARD);
         let Some(((_, card), commit)) = card.zip(summary.commit) else { return Some(Vec::new()) };
@@ -56,10 +54,12 @@ impl Cards {
             let length = ticket.size.min(READ_BYTES);
             charge(length as usize).await;
             let bytes = hub.read(&ticket, 0..length).await?.map_ok(Vec::from).try_concat().await?;
-            Ok::<_, HubError>(compute(move || tags_in(&String::from_utf8_lossy(&bytes))).await)
+            let is_whole = length == ticket.size;
+            let parse = move || tags_in(&String::from_utf8_lossy(&bytes), is_whole);
+            Ok::<_, HubError>(compute(parse).await)
         };
         let key = (summary.incarnation.clone(), card.blob);
-        timeout(PATIENCE, self.0.get_or_insert_async(&key, Box::pin(read))).await.ok()?.ok()
+        timeout(PATIENCE, self.0.get_or_insert_async(&key, Box::pin(read))).await.ok()?.ok()?
     }
 }
 
@@ -73,21 +73,31 @@ struct Metadata {
     license: Value,
 }
 
-/// A card without valid YAML has none.
-fn tags_in(card: &str) -> Vec<String> {
+/// A card without valid YAML has none. They are unknown if the YAML is longer than what was read.
+fn tags_in(card: &str, is_whole: bool) -> Tags {
     let mut lines = card.trim_start_matches('\u{feff}').trim_start().lines();
     let is_fence = |line: &str| line.trim_end() == "---";
     if !lines.next().is_some_and(is_fence) {
-        return Vec::new();
+        return Some(Vec::new());
+    }
+    if !is_whole && !lines.clone().any(is_fence) {
+        return None;
     }
     let yaml = Vec::from_iter(lines.take_while(|line| !is_fence(line))).join("\n");
-    let options = serde_saphyr::options! { strict_booleans: true, duplicate_keys: DuplicateKeyPolicy::LastWins };
+    let options = serde_saphyr::options! {
+        strict_booleans: true,
+        duplicate_keys: DuplicateKeyPolicy::LastWins,
+        // A short hash, such as 12e4567, looks like too large a number.
+        non_finite_float_policy: NonFiniteFloatPolicy::PassThrough,
+        // PyYAML writes an alias for each repeat of a list. The other limits bound what they cost.
+        budget: serde_saphyr::budget! { enforce_alias_anchor_ratio: false },
+    };
     let Metadata { library_name, tags, pipeline_tag, license } =
         serde_saphyr::from_str_with_options(&yaml, options).unwrap_or_default();
     let plain = [library_name, tags, pipeline_tag].into_iter().flat_map(words);
     let mut seen = std::collections::HashSet::new();
     let all = plain.chain(words(license).map(|name| format!("license:{name}")));
-    all.filter(|tag| seen.insert(tag.clone())).collect()
+    Some(all.filter(|tag| seen.insert(tag.clone())).collect())
 }
 
 fn words(field: Value) -> impl Iterator<Item = String> {
@@ -101,7 +111,9 @@ fn words(field: Value) -> impl Iterator<Item = String> {
 
 #[cfg(test)]
 mod tests {
-    use super::tags_in;
+    fn tags_in(card: &str) -> Vec<String> {
+        super::tags_in(card, true).unwrap()
+    }
 
     #[test]
     fn a_card_is_read_as_people_save_it() {

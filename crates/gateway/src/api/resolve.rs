@@ -71,7 +71,8 @@ pub(super) async fn resolve(
         let token_url = format!("{}/api/{name}/xet-read-token/{commit}{query}", base.0);
         [("x-xet-hash", hash.to_string()), ("link", format!("<{token_url}>; rel=\"xet-auth\""))]
     });
-    let fixed = [("accept-ranges", "bytes")];
+    // The reply to wget is that of the signed URL, which may be cached. A path's content can change.
+    let fixed = [("cache-control", "no-store"), ("accept-ranges", "bytes")];
     let response = if method == Method::HEAD && Client::of(&headers) == Some(Client::Wget) {
         // Only a GET has a range. After a 416, wget would send none, and keep whatever file it has.
         headers.remove(RANGE);

@@ -40,5 +40,8 @@ async fn every_reply_says_whether_it_may_be_cached() -> Result<()> {
     ] {
         assert_eq!(ask(&url).await?, (status, "no-store".into()), "{url}");
     }
+    let head = http.head(format!("{gateway}/{id}/resolve/main/weights")).bearer_auth(ADMIN_TOKEN);
+    let in_place = head.header("user-agent", "Wget/1.21").send().await?.error_for_status()?;
+    assert_eq!(in_place.headers()["cache-control"], "no-store");
     Ok(())
 }

@@ -17,6 +17,12 @@ first = describe(b'---\nlicense: mit\ntags: [keep]\n---\n')
 assert tags() == tags(expand=['tags']) == ['keep', 'license:mit']
 describe(b'---\ntags: [scratch]\n---\n')
 assert (tags(), tags(revision=first)) == (['scratch'], ['keep', 'license:mit'])
+describe(b'---\na: &id001 [x]\nb:\n' + b'- *id001\n' * 150 + b'tags: [keep]\n---\n')
+assert tags() == ['keep']
+describe(b'---\ntags: [keep, 12e4567]\n---\n' + b'Text. ' * 200_000)
+assert 'keep' in tags()
+describe(b'---\nresults:\n' + b'- 0.123456\n' * 100_000 + b'tags: [keep]\n---\n')
+assert tags() is None
 ";
     let user = on.user().await?;
     let repository = user.create_repository("model").await?;
