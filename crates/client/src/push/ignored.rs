@@ -1,17 +1,19 @@
 //! Keeps out of a push the files that its user probably did not mean to publish.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use ignore::gitignore::{Gitignore, GitignoreBuilder};
 
 use super::commit::head;
-use super::selection::LocalFile;
+use super::selection::{LocalFile, is_left_out};
 use crate::{Client, Error, Push, Repository, Result};
 
 /// This holds secrets. A `.gitignore` can bring it back with `!.env`.
 const ALWAYS_IGNORED: &str = ".env";
 
-/// Splits the files of a folder into those to push and those that its `.gitignore` names. As in git,
+/// Splits the files of a folder into those to push and those that a `.gitignore` names. As in git,
 /// no rule applies to a path that the branch has, which could otherwise never be brought up to date.
 pub(super) async fn split(
     client: &Client,
@@ -22,12 +24,16 @@ pub(super) async fn split(
     if push.no_ignore || !push.source.is_dir() {
         return Ok((files, Vec::new()));
     }
-    let rules = rules(push)?;
-    let is_named = |file: &&LocalFile| {
-        let below = file.source.strip_prefix(&push.source).expect("it is below");
-        rules.matched_path_or_any_parents(below, false).is_ignore()
-    };
-    let named: Vec<&str> = files.iter().filter(is_named).map(|file| &*file.path).collect();
+    let top = push.source.canonicalize().map_err(Error::file(&push.source))?;
+    let (mut rules, mut named) = (Rules { top: &top, by_folder: HashMap::new() }, Vec::new());
+    for LocalFile { source, path, .. } in &files {
+        // A link must not publish an ignored file under another name.
+        let real = source.canonicalize().map_err(Error::file(source))?;
+        let below = source.strip_prefix(&push.source).expect("it is below");
+        if rules.ignore(below)? || rules.ignore(real.strip_prefix(&top).unwrap_or(below))? {
+            named.push(path.as_str());
+        }
+    }
     let mut ignored: HashSet<String> = named.iter().map(|&path| path.to_owned()).collect();
     if !named.is_empty() {
         let head = head(client, repository, &push.branch).await?;
@@ -41,12 +47,48 @@ pub(super) async fn split(
     Ok(files.into_iter().partition(|file| !ignored.contains(&file.path)))
 }
 
-fn rules(push: &Push) -> Result<Gitignore> {
-    let (mut rules, path) = (GitignoreBuilder::new(""), push.source.join(".gitignore"));
-    rules.add_line(None, ALWAYS_IGNORED).expect("it is a valid rule");
-    let failure = path.exists().then(|| rules.add(&path)).flatten();
-    let built = failure.map_or_else(|| rules.build(), Err);
-    built.map_err(|error| Error::File { path, cause: std::io::Error::other(error) })
+/// The `.gitignore` files in and below a folder, each read when it is first needed.
+struct Rules<'a> {
+    top: &'a Path,
+    by_folder: HashMap<PathBuf, Gitignore>,
+}
+
+impl Rules<'_> {
+    /// As in git, the nearest rule decides, but none brings back what is in an ignored folder.
+    fn ignore(&mut self, file: &Path) -> Result<bool> {
+        let mut path = PathBuf::new();
+        for name in file {
+            if !self.by_folder.contains_key(&path) {
+                let source = self.top.join(&path).join(".gitignore");
+                let rules = read_rules(&source).map_err(Error::file(&source))?;
+                self.by_folder.insert(path.clone(), rules);
+            }
+            path.push(name);
+            let nearest = path.ancestors().skip(1).find_map(|folder| {
+                let below = path.strip_prefix(folder).expect("it is below");
+                let found = self.by_folder[folder].matched(below, path != file);
+                (!found.is_none()).then(|| found.is_ignore())
+            });
+            if is_left_out(name) || nearest.unwrap_or(name == ALWAYS_IGNORED) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+fn read_rules(file: &Path) -> io::Result<Gitignore> {
+    let bytes = if file.is_file() { fs::read(file)? } else { Vec::new() };
+    let (text, _, is_malformed) = encoding_rs::UTF_8.decode(&bytes);
+    // PowerShell's `>>` appends UTF-16 to any file, and such a rule would match nothing.
+    if is_malformed || text.contains('\0') {
+        return Err(io::Error::other("it is not UTF-8; save it as that, or pass --no-ignore"));
+    }
+    let mut rules = GitignoreBuilder::new("");
+    for line in text.lines() {
+        rules.add_line(None, line).map_err(io::Error::other)?;
+    }
+    rules.build().map_err(io::Error::other)
 }
 
 /// Fails if a link has led the push to a file outside its folder.

@@ -54,3 +54,40 @@ async fn a_link_that_leads_out_of_the_folder_is_followed_only_when_told() -> Res
     desk.run("pull --to in").await?;
     desk.holds("in/link/notes", b"private")
 }
+
+#[tokio::test]
+async fn rules_combine_as_in_git() -> Result<()> {
+    let desk = Desk::new().await?;
+    desk.write("out/.gitignore", b"private/\n*.bin\n!*.json\n")?;
+    desk.write("out/run/.gitignore", b"/key\n!best.bin\n")?;
+    for path in ["private/key.json", "run/key", "run/deep/key", "run/best.bin", "run/last.bin"] {
+        desk.write(&format!("out/{path}"), b"bytes")?;
+    }
+    let ignored = json!(["private/key.json", "run/key", "run/last.bin"]);
+    assert_eq!(desk.run("push out").await?.result["ignored"], ignored);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_link_does_not_publish_what_is_left_out() -> Result<()> {
+    let desk = Desk::new().await?;
+    for path in ["out/.env", "out/.git/config", "out/weights"] {
+        desk.write(path, b"bytes")?;
+    }
+    symlink(".env", desk.path("out/compose.env"))?;
+    symlink(".git", desk.path("out/git"))?;
+    let ignored = json!([".env", "compose.env", "git/config"]);
+    assert_eq!(desk.run("push out").await?.result["ignored"], ignored);
+    Ok(())
+}
+
+#[tokio::test]
+async fn rules_that_powershell_wrote_are_obeyed_or_refused() -> Result<()> {
+    let desk = Desk::new().await?;
+    desk.write("out/key", b"secret")?;
+    desk.write("out/.gitignore", b"*.log\nk\0e\0y\0\r\0\n\0")?;
+    desk.fails("push out", 2, "not UTF-8").await?;
+    desk.write("out/.gitignore", b"\xff\xfek\0e\0y\0\r\0\n\0")?;
+    assert_eq!(desk.run("push out").await?.result["ignored"], json!(["key"]));
+    Ok(())
+}
