@@ -44,3 +44,16 @@ A bare `migrate start` and `gc run --grace 0s` ask first, but only on a terminal
 
 A node on a disk that was not mounted made an empty store and called itself ready. `--expect-store` could have taken the store's id, but the cells' claims already
 catch a *wrong* store. Only a missing one was unguarded, and a yes or no can stand in a file that is written before the store exists.
+
+## What a second reader found
+
+| Found | Now |
+|---|---|
+| `private/` followed by `!*.json` published `private/key.json`. The library's `matched_path_or_any_parents` lets a file's own rule win; git does not. | A path is judged from the top down. |
+| A `.gitignore` in a subfolder was not read, and a link to `.env` or `.git` published those under its own name. | Both count. So `latest -> checkpoints/100` is left out, and named, if `checkpoints/` is ignored. |
+| A rule that PowerShell's `>>` had appended in UTF-16 matched nothing. | Refused. A whole file in UTF-16 is read. |
+| `NULL ada`, from a database's export, made `NULL` a token of ada's. So did the heading `api_key username`, and swapped columns with a token of 40 hex digits. | Refused. A list of words cannot catch every heading; a least length would, but a hub may have short tokens. |
+| An empty inventory checked nothing, and the hub was released. | Refused. |
+| `--expect-store` left a new operator's token on the mount point. | It looks first. |
+
+A dangling link or a name that is not UTF-8 still stops a push inside an ignored folder, since the walk must look there for paths that the branch has.

@@ -108,11 +108,19 @@ impl Engines {
         })
     }
 
+    /// Fails if an embedded store is expected and has no file. It leaves nothing on the mount point.
+    pub(super) fn check_mounted(&self) -> Result<(), AdminError> {
+        let is_absent = self.is_embedded() && !self.data.join(METADATA).exists();
+        if self.expect_store && is_absent { Err(self.no_store()) } else { Ok(()) }
+    }
+
+    fn no_store(&self) -> AdminError {
+        let fix = "is its disk mounted? To make one, start once with --expect-store=false";
+        AdminError::new(ErrorKind::NotFound, format!("there is no store in {self}; {fix}"))
+    }
+
     async fn has_store(&self) -> Result<bool, AdminError> {
-        // Opening SQLite would leave a file on the mount point.
-        if self.is_embedded() && !self.data.join(METADATA).exists() {
-            return Ok(false);
-        }
+        self.check_mounted()?;
         Ok(Metadata::new(self.metadata_engine().await?, self.partitions).has_store().await?)
     }
 
@@ -174,9 +182,7 @@ impl Engines {
     ) -> Result<(Metadata, Objects), AdminError> {
         let (metadata, identity) = until_answered(&tell, || async {
             if self.expect_store && !self.has_store().await? {
-                let fix = "is its disk mounted? To make one, start once with --expect-store=false";
-                let message = format!("there is no store in {self}; {fix}");
-                return Err(AdminError::new(ErrorKind::NotFound, message));
+                return Err(self.no_store());
             }
             Ok(Metadata::open(self.metadata_engine().await?, self.partitions).await?)
         })

@@ -55,6 +55,7 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
     process::arrange_memory(&settings.limits);
     tessera_runtime::set_background_niceness(settings.limits.upload_niceness);
     let (network, data) = (&settings.network, &settings.data);
+    Engines::configured(settings)?.check_mounted()?;
     // It may come to hold users' private files, in objects and in the disk cache.
     std::fs::DirBuilder::new()
         .recursive(true)

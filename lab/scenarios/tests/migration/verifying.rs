@@ -89,6 +89,7 @@ async fn a_token_that_sees_only_its_own_needs_an_inventory_to_end_the_migration(
     let legacy = LegacyHub::start_with(&["--user=ada:hf_ada", "--user=bob:hf_bob"]).await?;
     Client::new(&legacy.url).token(ADA).model("ada/secret").create(true).await?;
     Client::new(&legacy.url).token(BOB).model("bob/own").create(false).await?;
+    Client::new(&legacy.url).token(BOB).model("bob/more").create(false).await?;
     let node = Node::options().legacy(&legacy.url).env("TESSERA_LEGACY_TOKEN", BOB).start().await?;
     node.operator.migrate().await?;
     let verify =
@@ -98,9 +99,11 @@ async fn a_token_that_sees_only_its_own_needs_an_inventory_to_end_the_migration(
     ensure!(!text.contains("can be turned off") && text.contains("token of bob"), "{text}");
     ensure!(node.operator.json(&["migrate", "verify"]).await?["legacy_can_be_turned_off"] == false);
     ensure!(node.operator.json(&["migrate", "status"]).await?["phase"] == "switched");
-    let (_file, too_short) = inventory("")?;
+    let (_file, empty) = inventory("")?;
+    ensure_refused(verify(&[&empty]).await, &["names no repository"])?;
+    let (_file, too_short) = inventory("bob/own\n")?;
     ensure!(!verify(&[&too_short]).await?.contains("can be turned off"));
-    let (_file, whole) = inventory("# From the database.\nmodels/bob/own\nada/secret\n")?;
+    let (_file, whole) = inventory("# From the database.\nmodels/bob/own\nbob/more\nada/secret\n")?;
     ensure_refused(verify(&[&whole]).await, &["models/ada/secret: not-found"])?;
 
     node.operator.run(&["migrate", "waive", "ada/secret", "not-found"]).await?;

@@ -76,7 +76,7 @@ async fn a_node_that_expects_a_store_makes_none_on_an_empty_disk() -> Result<()>
     let output = serve.arg("--data").arg(mount_point.path()).kill_on_drop(true).output().await?;
     let said = String::from_utf8(output.stderr)?;
     ensure!(output.status.code() == Some(3) && said.contains("there is no store"), "{said}");
-    assert!(!mount_point.path().join("metadata.sqlite").exists());
+    assert_eq!(mount_point.path().read_dir()?.count(), 0);
 
     let first = Node::start().await?;
     Node::options().beside(&first).args(&["--expect-store"]).start().await.map(drop)

@@ -60,6 +60,11 @@ async fn a_saved_file_of_tokens_is_read_rightly_or_imports_nothing() -> Result<(
         ("token\tuser\nhf_ada\tada\n", "line 1 looks like a heading"),
         ("Exported tokens\nhf_ada ada\n", "line 1 looks like a heading"),
         ("ada hf_0123456789abcdefghij\n", "line 1 seems to have the user first"),
+        ("ada 0123456789abcdef0123456789abcdef01234567\n", "line 1 seems to have the user first"),
+        ("api_key username\n", "line 1 looks like a heading"),
+        ("hf_ada ada\nNULL bob\n", "line 2 has a placeholder"),
+        ("\\N\tbob\n", "line 1 has a placeholder"),
+        ("- bob\n", "line 1 has a placeholder"),
         ("hf_ada ada\nhf_bob bob@lab\n", "line 2 has a name"),
         ("hf_ada ada\nhf_ada bob\n", "line 2 gives an earlier line's token to another user"),
     ] {
@@ -76,7 +81,17 @@ async fn a_saved_file_of_tokens_is_read_rightly_or_imports_nothing() -> Result<(
         let tokens = node.operator.json(&["token", "list", "--all"]).await?;
         assert_eq!(tokens.as_array().map(Vec::len), Some(1), "it is the same token");
     }
-    Ok(())
+    std::fs::write(&file, "hf_0123456789abcdefghij secret\n")?;
+    node.operator.run(&import).await.map(drop)
+}
+
+#[tokio::test]
+async fn an_empty_inventory_does_not_release_the_hub() -> Result<()> {
+    let (_legacy, node) = hub_and_node().await?;
+    node.operator.migrate().await?;
+    let file = tempfile::NamedTempFile::new()?;
+    let verify = ["migrate", "verify", "--inventory", &file.path().to_string_lossy()];
+    is_refused(&node, &verify, "names no repository").await
 }
 
 #[tokio::test]

@@ -17,9 +17,11 @@ use tessera_admin::routes::migration::{
     StatusQuery, VerifyRequest, Waiver,
 };
 use tessera_migration::{Goal, Plan, Reason, RepositoryStatus, Salvaged, SetAside, Status};
+use tessera_runtime::ErrorKind;
 
 use self::grants::Granted;
 use crate::confirm::{Confirmation, ask};
+use crate::exit::failure;
 use crate::operator::Operator;
 use crate::output::Output;
 use crate::text;
@@ -332,7 +334,12 @@ fn parse_request_limit(text: &str) -> Result<RequestLimit, String> {
 /// The names in a file, without its blank lines and those that start with `#`.
 fn read_inventory(file: &Path) -> Result<Vec<String>> {
     let text = text::read(file).with_context(|| format!("cannot read {}", file.display()))?;
-    Ok(text::entries(&text).map(|(_, name)| name.to_owned()).collect())
+    let names = Vec::from_iter(text::entries(&text).map(|(_, name)| name.to_owned()));
+    // A failed export leaves such a file, and it would check nothing.
+    if names.is_empty() {
+        return Err(failure(ErrorKind::Invalid, format!("{} names no repository", file.display())));
+    }
+    Ok(names)
 }
 
 async fn plan(operator: &Operator, request: &PlanRequest, output: Output) -> Result<Plan> {

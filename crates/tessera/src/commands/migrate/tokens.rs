@@ -16,7 +16,14 @@ use crate::output::Output;
 use crate::text;
 
 const TOKENS_PER_REQUEST: usize = 1000;
-const HEADINGS: [&str; 5] = ["token", "tokens", "access_token", "secret", "sha256"];
+const HEADINGS: &str =
+    "token tokens access_token secret sha256 user username user_name login name owner account";
+/// What an export writes for a user who has no token.
+const PLACEHOLDERS: &str = r"null none nan n/a \n";
+/// A token of this length is no heading.
+const LONG_TOKEN: usize = 20;
+/// A word of this length is more likely a token than a user's name.
+const LONG_NAME: usize = 32;
 const MALFORMED: &str = "is not `TOKEN USER [ORG,ORG:read]`";
 
 /// What holds for every token in the file.
@@ -102,12 +109,17 @@ fn parse(line: &str, terms: &Terms) -> Result<ImportedToken, &'static str> {
 
 /// A wrong token would lock its user out once the legacy hub is off, or be one that anyone can guess.
 fn check_columns(token: &str, user: &str) -> Result<(), &'static str> {
-    let is_heading = |word: &str| HEADINGS.contains(&&*word.to_lowercase());
+    let is_in = |list: &str, word| list.split(' ').any(|it| it.eq_ignore_ascii_case(word));
+    let is_short = token.len() < LONG_TOKEN;
+    let user_is_like_a_token =
+        user.len() >= if user.starts_with("hf_") { LONG_TOKEN } else { LONG_NAME };
     if token.contains(|c: char| !c.is_ascii_graphic() || "\"',;".contains(c)) {
         Err("has a quote, a comma or another stray character in its token; separate with spaces")
-    } else if is_heading(token) || is_heading(user) {
+    } else if is_short && (is_in(HEADINGS, token) || is_in(HEADINGS, user)) {
         Err("looks like a heading; remove it, or begin it with #")
-    } else if user.starts_with("hf_") && user.len() > 20 && !token.starts_with("hf_") {
+    } else if is_in(PLACEHOLDERS, token) || !token.contains(char::is_alphanumeric) {
+        Err("has a placeholder instead of a token; remove that line")
+    } else if user_is_like_a_token && token.len() < LONG_NAME && !token.starts_with("hf_") {
         Err("seems to have the user first; put the token first")
     } else {
         Ok(())
