@@ -1411,6 +1411,12 @@ These runs did not meet the breach of P21 that seed 9301 found, though this comm
 
 Two small changes to the product came after this commit: that fix, and fewer checks for the switch while the legacy hub stalls.
 
+### Commit 75c3f77
+
+Once Xet's headers were [withheld on branches](xet-on-branches.md), the load's short files no longer reached an old hf_xet, although they were counted as its reads. Now a read counts only if it used Xet,
+a snapshot follows one that did not, and two more clients overwrite, download and resume a path of two segments. `load` on the embedded store, seed 381002, development build: **passed**, with 66,659 requests,
+24 faults, and 39 downloads and 25 snapshots of a branch by an old hf_xet. Five resumes of an unchanged path were refused (P10, weakened).
+
 ## On separate machines
 
 There were 8 nodes, each with an S3 gateway for each of two cells; 6 machines that each had an etcd

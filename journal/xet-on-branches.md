@@ -37,6 +37,16 @@ We killed `snapshot_download` as soon as its partial file was not empty, and the
 Our first guess was that the line lies at 1.8, which needs a newer hf_xet. That was wrong: environments share a cache, and 1.8 finishes what 0.36 has left. Bisecting the library's source
 showed that 1.18 is the first to give each partial file a new name. A file of one segment, 16 MiB, is one fetch and cannot have holes. That argument fails if segments ever grow, for partial files from before the change.
 
+A kill can miss a short window, so a second reader traced every write, seek, truncation and mapping of the partial file with `strace`. Segments have had this size in every release, and are cut
+at fixed offsets, whatever the real packs are. The files were 16 MiB of new bytes, 16 MiB made of 32 pieces of four other files, 16 MiB that only the legacy hub had, and 8 MiB of repeats and zeros.
+
+| hf_xet | Each of those four | 17 MiB, as a control |
+|---|---|---|
+| 1.0.0, 1.0.5, 1.1.0, 1.1.3, 1.1.5, 1.1.10, 1.2.0 | One write of the whole file, at offset 0 | The last MiB first, in all seven |
+| 1.3.0, 1.4.3, 1.5.2 | The same | In order |
+
+So only another hub's Xet could leave holes in so short a file, in a cache that is then used with Tessera for the same repository and content.
+
 So the headers are withheld from 1.18 to 2.8 up to 50 GB, and from earlier releases up to 16 MiB. Releases 1.30 to 2.5 now get them at a commit, where they had been withheld for no reason.
 
 ## What it costs
@@ -60,8 +70,8 @@ for single large files in 1.18 to 1.29 and 2.6 to 2.8. That took about twice as 
 
 ## What remains
 
-With Xet off, on a branch, and for a file of over 16 MiB: the refusal before 1.18, the second thread before 1.8, and lost cookies before 1.0. Real checkpoints are that large, and the
-recorder's files on branches are not, so its passing says nothing of this. A release from 2.9 on that lacks hf_xet asks for Xet all the same, and can be refused too.
+With Xet off, on a branch, and for a file of over 16 MiB: the refusal before 1.18, the second thread before 1.8, and lost cookies before 1.0. Real checkpoints are that large. The
+recorder overwrites and downloads one such path, so it can still fail by that refusal. A release from 2.9 on that lacks hf_xet asks for Xet all the same, and can be refused too.
 
 The memos of HEADs therefore stay, for 0.30 to 0.36 and such files. Releases 1.33 to 2.8 no longer write any. The table has three other users: damage, repeated commits and huge downloads.
 

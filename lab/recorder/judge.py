@@ -304,6 +304,8 @@ class Judge:
         for e in self.requests:
             if "tool" in e and ok(e):
                 self.counts[f"P11 {e['tool']} " + ("writes" if e["op"] in ("commit", "put") else "reads")] += 1
+            if e.get("by_xet") and e["release"].startswith("0."):
+                self.counts[f"P11 {e['action']}s of a branch by an old hf_xet"] += 1
             turned_away = e.get("resumed") and not ok(e) and re.search(r"\b412\b", e["error"])
             self.counts["P4 downloads resumed across an overwrite"] += bool(e.get("overwritten") and (ok(e) or turned_away))
             if turned_away:
@@ -490,6 +492,7 @@ class Judge:
                  "P29 runs of verify that ended": 3, "P30 reads of a branch": 5, "P35 runs of gc that ended well": 5, "P36 packs swept or compacted": 10, "P37 runs of check that ended well": 2,
                  "P43 intrusions refused": 20, "P45 requests of revoked or read-only tokens refused": 5, "P46 uploads refused for the quota": 2, "P12 requests that a fault left unanswered": 1,
                  **{f"acknowledged {op}": 10 for op in ("put", "purge", "make-ref", "drop-ref", "create", "delete")},
+                 **{f"P11 {action}s of a branch by an old hf_xet": 2 for action in ("download", "snapshot")},
                  **{f"P11 {tool} {way}": 2 for tool in ("tessera", "hf_xet", "git-lfs") for way in ("reads", "writes")}}
         short = [f"{name}: {counts[name]}, of at least {number}" for name, number in least.items() if counts[name] < number]
         for words in ["node kill", "node pause|node frozen", "node cut"] + ([] if embedded else ["etcd", "osd|mon|rgw", "disk"]):

@@ -21,7 +21,8 @@ CAST = [{stories.write: 6, stories.move_refs: 4},
         {stories.purge_pool: 4, stories.churn: 6, stories.fill_quota: 1, stories.upload_falsely: 1, stories.read_legacy_hub: 1},
         {stories.write_to_phoenix: 4, stories.burn_phoenix: 2, stories.duplicate_shelf: 1, stories.duplicate_and_delete: 2, stories.intrude: 1, stories.show_and_hide: 3},
         {programs.push: 2, programs.pull: 2, programs.use_library: 2, programs.use_git_lfs: 1, programs.resume_with_tool: 2, programs.resume_with_library: 1},
-        {programs.move_long_file: 2}]
+        {programs.move_long_file: 2},
+        {programs.share_long_path: 2}]
 
 
 def finish(estate, operator, record):

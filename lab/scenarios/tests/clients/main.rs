@@ -2,6 +2,7 @@
 
 mod caching;
 mod cards;
+mod damage;
 mod deduplication;
 mod errors;
 mod matrix;
