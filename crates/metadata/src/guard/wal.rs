@@ -29,15 +29,22 @@ struct Record {
     data: Vec<u8>,
 }
 
-/// The start of an entry or of a snapshot, which number their fields differently.
+/// The fields of an entry that say where it is.
 #[derive(Message)]
-struct Position {
-    #[prost(uint64, tag = "1")]
-    snapshot_index: u64,
+struct Entry {
     #[prost(uint64, tag = "2")]
     term: u64,
     #[prost(uint64, tag = "3")]
-    entry_index: u64,
+    index: u64,
+}
+
+/// The same for a snapshot. Since etcd 3.5 its third field is a message, which lists the members.
+#[derive(Message)]
+struct Snapshot {
+    #[prost(uint64, tag = "1")]
+    index: u64,
+    #[prost(uint64, tag = "2")]
+    term: u64,
 }
 
 /// `None` if there is no log. A torn or damaged record ends the log, as it does for etcd.
@@ -60,13 +67,15 @@ pub(super) fn log_end(folder: &Path) -> io::Result<Option<LogEnd>> {
             if checksum != record.checksum {
                 return Ok(end);
             }
-            match (record.kind, Position::decode(&record.data[..])) {
+            if record.kind == ENTRY
+                && let Ok(Entry { term, index }) = Entry::decode(&record.data[..])
+            {
                 // A new leader may overwrite entries, so the last written counts, not the greatest.
-                (ENTRY, Ok(at)) => end = Some(LogEnd { term: at.term, index: at.entry_index }),
-                (SNAPSHOT, Ok(at)) if at.term > 0 => {
-                    end = end.max(Some(LogEnd { term: at.term, index: at.snapshot_index }));
-                }
-                _ => {}
+                end = Some(LogEnd { term, index });
+            } else if record.kind == SNAPSHOT
+                && let Ok(Snapshot { term: term @ 1.., index }) = Snapshot::decode(&record.data[..])
+            {
+                end = end.max(Some(LogEnd { term, index }));
             }
         }
     }
@@ -87,10 +96,16 @@ mod tests {
     use super::*;
 
     fn file_of(records: &[(i64, u64, u64)]) -> Vec<u8> {
+        file_with(records, &[])
+    }
+
+    fn file_with(records: &[(i64, u64, u64)], members: &[u8]) -> Vec<u8> {
         let (mut bytes, mut checksum) = (Vec::new(), 0);
         for &(kind, term, index) in records {
-            let (snapshot_index, entry_index) = if kind == ENTRY { (0, index) } else { (index, 0) };
-            let data = Position { snapshot_index, term, entry_index }.encode_to_vec();
+            let data = match kind {
+                ENTRY => Entry { term, index }.encode_to_vec(),
+                _ => [&Snapshot { term, index }.encode_to_vec(), members].concat(),
+            };
             checksum = crc32c::crc32c_append(checksum, &data);
             let record = Record { kind, checksum, data }.encode_to_vec();
             let padding = record.len().next_multiple_of(8) - record.len();
@@ -113,6 +128,13 @@ mod tests {
         assert_eq!(end_of(&file_of(&[(ENTRY, 1, 8), (ENTRY, 1, 9), (ENTRY, 2, 8)])), Some((2, 8)));
         assert_eq!(end_of(&file_of(&[(ENTRY, 1, 9), (SNAPSHOT, 1, 5)])), Some((1, 9)));
         assert_eq!(end_of(&file_of(&[(ENTRY, 1, 9), (SNAPSHOT, 3, 70)])), Some((3, 70)));
+    }
+
+    #[test]
+    fn a_snapshot_counts_although_it_lists_the_members() {
+        let three_voters = [0x1a, 6, 0x08, 1, 0x08, 2, 0x08, 3];
+        let file = file_with(&[(ENTRY, 1, 9), (SNAPSHOT, 3, 70)], &three_voters);
+        assert_eq!(end_of(&file), Some((3, 70)));
     }
 
     #[test]
