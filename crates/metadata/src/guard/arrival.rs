@@ -1,7 +1,7 @@
 //! Keeps a member from taking a damaged database in place of its own.
 //!
 //! etcd checks nothing that its leader sends, and does not wait for any guard. But it renames the
-//! file once it has all of it, and before it uses it. So a [`Tripwire`] stops etcd at every
+//! file once it has all of it, and before it uses it. So a [tripwire](super::tripwire) stops etcd at every
 //! rename in that folder. It goes on only when its guard has read the file, however late that is.
 //!
 //! A member that was sent a damaged database is ended where it stands. It then starts like any
@@ -18,10 +18,8 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tessera_runtime::{compute, fault};
 use tokio::time::sleep;
-use tracing::warn;
 
 use super::bolt;
-use super::tripwire::Tripwire;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -48,14 +46,8 @@ pub(super) async fn until_unsound(
     may_take: impl AsyncFn() -> bool,
 ) {
     fault::gate("guard.watch").await;
-    let mut tripwire = Tripwire::new(folder, etcd);
-    if let Err(error) = tripwire.renew() {
-        warn!(%error, "the kernel cannot stop etcd, which may take a database before it is read");
-    }
     loop {
         sleep(LOOK_INTERVAL).await;
-        // If it fails, the next look tries again.
-        let _ = tripwire.renew();
         if !renamed(folder).is_ok_and(|present| !present.is_subset(&known)) {
             continue;
         }

@@ -9,7 +9,6 @@ use tessera_runtime::fault;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, ChildStderr, Command};
 use tokio::time::timeout;
-use tracing::warn;
 
 use super::{Error, Guard, Peer, Result, tripwire};
 use crate::MAX_BYTES;
@@ -102,16 +101,10 @@ impl Daemon {
             command.pre_exec(before_exec);
         }
         let spawned = match fault::planted("BUG_SKIP_COMPARISON") {
-            true => command.spawn().map(|child| (child, false)),
+            true => command.spawn(),
             false => tripwire::spawn(command, guard.disk.database_folder()),
         };
-        let (mut child, are_renames_held) =
-            spawned.map_err(Error::io(format!("run {}", guard.etcd.display())))?;
-        if !are_renames_held {
-            warn!(
-                "the kernel cannot hold etcd's renames, so etcd may stop too late to refuse a database"
-            );
-        }
+        let mut child = spawned.map_err(Error::io(format!("run {}", guard.etcd.display())))?;
         let log = BufReader::new(child.stderr.take().expect("it is piped"));
         Ok(Self { child, log })
     }

@@ -62,6 +62,7 @@ use self::error::Result;
 use self::membership::Membership;
 pub use self::peer::Peer;
 use self::peer::Url;
+use self::renames::Renames;
 use self::report::{Report, Reporter, Stage};
 use self::suspicion::Suspicion;
 use crate::EtcdTls;
@@ -136,6 +137,12 @@ impl Guard {
     /// this on the main thread: etcd dies with the thread that started it.
     pub async fn run(&self, stop: impl Future<Output = ()>) -> Result<()> {
         let membership = Membership::new(self)?;
+        Renames::check_allowed().map_err(|cause| {
+            Error::invalid(format!(
+                "the kernel refuses the seccomp filter that keeps a damaged database out of etcd \
+                 ({cause}); use Linux 5.7 or later, and let the sandbox allow `seccomp`"
+            ))
+        })?;
         let (mut stop, mut suspicion, mut failed_starts) = (pin!(stop), Suspicion::default(), 0);
         let mut refusals = 0;
         loop {

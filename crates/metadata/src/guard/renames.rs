@@ -20,10 +20,16 @@ use rustix::thread::set_no_new_privs;
 pub(super) struct Renames(OwnedFd);
 
 impl Renames {
-    /// Holds the renames of this process, and sends them to `parent`. If the kernel cannot hold them,
-    /// it sends nothing. It makes only system calls, so it may run between fork and exec.
+    /// Fails if the kernel refuses the filter. It is tried on a thread of its own, and ends with that.
+    pub(super) fn check_allowed() -> io::Result<()> {
+        let trial = std::thread::Builder::new().spawn(|| Self::hold_own().map(drop))?;
+        trial.join().expect("it only makes system calls")
+    }
+
+    /// Holds the renames of this process, and sends them to `parent`. It makes only system calls, so
+    /// it may run between fork and exec.
     pub(super) fn send_own(parent: &UnixDatagram) -> io::Result<()> {
-        let Some(renames) = Self::hold_own() else { return Ok(()) };
+        let renames = Self::hold_own()?;
         let files = [renames.0.as_fd()];
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let mut enclosed = SendAncillaryBuffer::new(&mut space);
@@ -44,8 +50,9 @@ impl Renames {
         files.next().map(Self)
     }
 
-    /// Lets each rename go on once `prepare` has been given its thread. Blocks until the program ends.
-    pub(super) fn serve(self, mut prepare: impl FnMut(c_int)) {
+    /// Lets each rename go on once `prepare` has been given its thread, or fails it if that fails.
+    /// Blocks until the program ends.
+    pub(super) fn serve(self, mut prepare: impl FnMut(c_int) -> io::Result<()>) {
         loop {
             let mut polled = [PollFd::new(&self.0, PollFlags::IN)];
             let is_waiting = poll(&mut polled, None).is_ok();
@@ -60,22 +67,27 @@ impl Renames {
 
     /// Either call fails if a signal has interrupted the rename, which is then made again.
     #[allow(unsafe_code, reason = "rustix has no seccomp")]
-    fn serve_one(&self, prepare: impl FnOnce(c_int)) {
+    fn serve_one(&self, prepare: impl FnOnce(c_int) -> io::Result<()>) {
         let data = seccomp_data { nr: 0, arch: 0, instruction_pointer: 0, args: [0; 6] };
         let mut rename = seccomp_notif { id: 0, pid: 0, flags: 0, data };
         let file = self.0.as_raw_fd();
         // SAFETY: the file is open, and the command writes one value of this type.
         if unsafe { libc::ioctl(file, libc::SECCOMP_IOCTL_NOTIF_RECV, &raw mut rename) } == 0 {
-            prepare(rename.pid as c_int);
-            let flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32;
-            let answer = seccomp_notif_resp { id: rename.id, val: 0, error: 0, flags };
+            let (error, flags) = match prepare(rename.pid as c_int) {
+                Ok(()) => (0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32),
+                Err(error) => {
+                    tracing::error!(%error, "etcd cannot be stopped at a rename, so that is refused");
+                    (-libc::EIO, 0)
+                }
+            };
+            let answer = seccomp_notif_resp { id: rename.id, val: 0, error, flags };
             // SAFETY: the file is open, and the command reads one value of this type.
             unsafe { libc::ioctl(file, libc::SECCOMP_IOCTL_NOTIF_SEND, &raw const answer) };
         }
     }
 
     #[allow(unsafe_code, reason = "rustix has no seccomp")]
-    fn hold_own() -> Option<Self> {
+    fn hold_own() -> io::Result<Self> {
         let step = |code: u32, k, skipped| sock_filter { code: code as u16, jt: skipped, jf: 0, k };
         let skip_if_equal = libc::BPF_JMP | libc::BPF_JEQ | libc::BPF_K;
         let mut steps = [
@@ -92,12 +104,42 @@ impl Renames {
             | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW
             // This does nothing here. But a kernel that could not let a held call go on refuses it.
             | libc::SECCOMP_FILTER_FLAG_TSYNC_ESRCH;
-        set_no_new_privs(true).ok()?;
+        set_no_new_privs(true)?;
         // SAFETY: the call only reads the filter and its steps, and returns a new file or -1.
         unsafe {
             let mode = libc::SECCOMP_SET_MODE_FILTER;
             let file = libc::syscall(libc::SYS_seccomp, mode, flags, &raw const filter);
-            (file >= 0).then(|| Self(OwnedFd::from_raw_fd(file as c_int)))
+            if file < 0 {
+                return Err(io::Error::last_os_error());
+            }
+            Ok(Self(OwnedFd::from_raw_fd(file as c_int)))
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::guard::{Disk, Guard};
+
+    #[tokio::test]
+    async fn a_guard_that_is_refused_its_filter_does_not_start() {
+        // The kernel refuses a second filter of this kind.
+        let _first = Renames::hold_own().unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        let member =
+            |name| format!("{name}=http://127.0.0.1:0,http://127.0.0.1:0").parse().unwrap();
+        let guard = Guard {
+            group: "group".into(),
+            members: ["a", "b", "c"].map(member).into(),
+            name: "a".into(),
+            disk: Disk(folder.path().into()),
+            etcd: "false".into(),
+            flags: Vec::new(),
+            tls: None,
+            pid_file: None,
+        };
+        let refusal = guard.run(std::future::ready(())).await.unwrap_err();
+        assert!(refusal.to_string().contains("seccomp"), "{refusal}");
     }
 }

@@ -3,83 +3,45 @@
 //! A signal to a process wakes one thread, and the others run on until that one has had its turn. So
 //! each thread is sent its own, and the one that has renamed the file stops before its next step.
 //! A thread may be too new for us to have seen, so [its rename is held](super::renames) until it is covered.
-//!
-//! Where the kernel cannot hold a rename, such a thread stops a moment late: by the request that the
-//! process has [made itself](inherit), or by those for the threads that we have [seen](Tripwire).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ffi::c_int;
-use std::fs::{self, File};
+use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixDatagram;
 use std::path::{Path, PathBuf};
 use std::{io, thread};
 
-use rustix::io::{FdFlags, fcntl_setfd};
-use rustix::process::{Pid, Signal, getpid};
+use rustix::process::Signal;
 use tokio::process::{Child, Command};
 
 use super::renames::Renames;
 
-pub(super) struct Tripwire<'a> {
-    folder: &'a Path,
-    process: Pid,
-    /// The request for each thread stands for as long as its file is open.
-    requests: BTreeMap<c_int, File>,
-}
-
-impl<'a> Tripwire<'a> {
-    /// It stops nothing until it is [renewed](Self::renew).
-    pub(super) fn new(folder: &'a Path, process: Pid) -> Self {
-        Self { folder, process, requests: BTreeMap::new() }
-    }
-
-    /// Covers the threads that the process has now.
-    pub(super) fn renew(&mut self) -> io::Result<()> {
-        let entries = fs::read_dir(format!("/proc/{}/task", self.process.as_raw_pid()))?.flatten();
-        let threads: BTreeSet<c_int> =
-            entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect();
-        self.requests.retain(|thread, _| threads.contains(thread));
-        for thread in &threads - &self.requests.keys().copied().collect() {
-            self.requests.insert(thread, request(self.folder, thread)?);
-        }
-        Ok(())
-    }
-}
-
-/// Starts a program that stops at every rename in `folder`, and says whether its renames are held.
-pub(super) fn spawn(mut command: Command, folder: PathBuf) -> io::Result<(Child, bool)> {
-    let (opened, (to_child, to_parent)) = (File::open(&folder)?, UnixDatagram::pair()?);
-    let before_exec = move || {
-        // If the kernel cannot do that, the guard's own request fails too, and it warns.
-        let _ = inherit(&opened);
-        Renames::send_own(&to_parent)
-    };
+/// Starts a program that stops at every rename in `folder`.
+pub(super) fn spawn(mut command: Command, folder: PathBuf) -> io::Result<Child> {
+    let (to_child, to_parent) = UnixDatagram::pair()?;
+    let before_exec = move || Renames::send_own(&to_parent);
     #[allow(unsafe_code, reason = "only the child can act before its program runs")]
     // SAFETY: between fork and exec this makes system calls, and neither locks nor allocates.
     unsafe {
         command.pre_exec(before_exec);
     }
     let child = command.spawn()?;
-    let Some(renames) = Renames::receive(&to_child) else { return Ok((child, false)) };
+    let renames =
+        Renames::receive(&to_child).ok_or(io::Error::other("its filter did not arrive"))?;
+    // The request for each thread stands for as long as its file is open.
     let mut requests = BTreeMap::new();
-    let cover = move |thread| drop(requests.insert(thread, request(&folder, thread)));
+    let cover =
+        move |thread| request(&folder, thread).map(|file| drop(requests.insert(thread, file)));
     // etcd also renames each new file of its log, which must not wait for the guard's other work.
     thread::Builder::new().name("renames".into()).spawn(|| renames.serve(cover))?;
-    Ok((child, true))
+    Ok(child)
 }
 
 fn request(folder: &Path, thread: c_int) -> io::Result<File> {
     let folder = File::open(folder)?;
     stop_at_renames(&folder, thread)?;
     Ok(folder)
-}
-
-/// Covers the first thread of the program that this process is about to become, for all its life.
-/// It makes only system calls, so it may run between fork and exec.
-fn inherit(folder: &File) -> io::Result<()> {
-    fcntl_setfd(folder, FdFlags::empty())?;
-    stop_at_renames(folder, getpid().as_raw_pid())
 }
 
 #[allow(unsafe_code, reason = "no other call has the kernel signal another process of a rename")]
@@ -107,10 +69,11 @@ fn stop_at_renames(folder: &File, thread: c_int) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
     use std::process::Stdio;
     use std::time::Duration;
 
-    use rustix::process::kill_process;
+    use rustix::process::{Pid, kill_process};
     use tokio::io::{AsyncBufReadExt, BufReader};
 
     use super::*;
@@ -123,10 +86,7 @@ mod tests {
         let mut command = Command::new("sh");
         command.args(["-c", "sh -c 'echo $$; exec mv sent arrived'; exit"]);
         command.current_dir(&folder).stdout(Stdio::piped()).kill_on_drop(true);
-        let (mut child, are_held) = spawn(command, folder.path().into()).unwrap();
-        if !are_held {
-            return eprintln!("this kernel cannot hold a rename");
-        }
+        let mut child = spawn(command, folder.path().into()).unwrap();
         let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
         let renamer = lines.next_line().await.unwrap().unwrap();
         loop {
