@@ -6,6 +6,7 @@
 //! conditions of the request itself. So a group that was wiped, swapped or put back to old disks
 //! applies no write, and gives errors and never "no such record".
 
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -212,10 +213,19 @@ async fn labels(
     };
     let calls = members.iter().map(|member| timeout(patience, member.txn(request.clone())));
     let (mut answers, mut cause) = (Vec::new(), "no member answered".to_owned());
+    let mut urls = HashMap::new();
     for (place, call) in future::join_all(calls).await.into_iter().enumerate() {
         match call {
             Ok(Ok(response)) => {
                 let answer = Answer::new(place, response);
+                let url = members[place].url();
+                // No second member would ever confirm a read, so waiting could not help.
+                if let Some(other) = urls.insert((answer.cluster_id, answer.member_id), url) {
+                    let cause = format!(
+                        "{other} and {url} lead to the same member of etcd; name each member once"
+                    );
+                    return Err(Error::Misconfigured { cause });
+                }
                 let label = answer.first_value().map(|label| String::from_utf8_lossy(label).into());
                 answers.push((answer.cluster_id, label));
             }

@@ -35,6 +35,7 @@ mod runs;
 mod unanimous;
 pub(crate) mod wire;
 
+use std::collections::HashSet;
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -92,10 +93,15 @@ pub struct EtcdSettings {
 }
 
 impl EtcdSettings {
-    /// Fails if a group is empty, or a URL or a TLS file cannot be used. It sends nothing.
+    /// Fails if a group is empty, a URL is repeated, or a URL or a TLS file cannot be used. It sends nothing.
     pub fn check(&self) -> Result<()> {
         if self.groups.is_empty() || self.groups.iter().any(Vec::is_empty) {
             let cause = "name at least one etcd group, and a member of each".into();
+            return Err(Error::Misconfigured { cause });
+        }
+        let mut seen = HashSet::new();
+        if let Some(url) = self.groups.iter().flatten().find(|url| !seen.insert(*url)) {
+            let cause = format!("the etcd groups name {url} more than once; name each member once");
             return Err(Error::Misconfigured { cause });
         }
         let mut urls = self.groups.iter().flatten();

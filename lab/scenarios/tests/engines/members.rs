@@ -69,6 +69,21 @@ async fn a_fourth_member_is_reported_and_keeps_new_nodes_out_until_it_is_removed
 }
 
 #[tokio::test]
+async fn a_list_that_names_one_member_three_times_is_refused_however_it_is_spelt() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let mut settings = cluster.etcd_config();
+    let url = settings.groups[0][0].clone();
+    let (host, port) = url.rsplit_once(':').context("no port")?;
+    for zeros in [["", "", ""], ["", "0", "00"]] {
+        settings.groups[0] = zeros.map(|zeros| format!("{host}:{zeros}{port}")).into();
+        let refusal = EtcdEngine::connect(settings.clone()).await.err().context("it joined")?;
+        ensure!(matches!(refusal, Error::Misconfigured { .. }), "{refusal}");
+        ensure!(refusal.to_string().contains("name each member once"), "{refusal}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_url_that_leads_to_a_restored_copy_is_reported_and_never_believed() -> Result<()> {
     let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
     let urls = cluster.etcd_config().groups.remove(0);
