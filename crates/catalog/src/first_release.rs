@@ -1,6 +1,4 @@
-//! The trace that gateways of version 0.1 leave, since one may still run beside this node.
-//!
-//! Such a gateway keeps no index of paths, and takes none of the locks by which ours find each other.
+//! Tells what version 0.1 has stored, which lacks some records: the index of paths, for one.
 
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Partition, Record};
@@ -8,13 +6,9 @@ use tessera_store::RepositoryId;
 
 use crate::{Catalog, IndexedFromStart, Result};
 
-/// Who has ever served this store, as version 0.1 recorded it. A purge through one of its gateways
-/// outwaits what the others remember only if there are several.
+/// Every gateway of version 0.1 wrote this record. Only its presence is read.
 #[derive(Serialize, Deserialize)]
-enum Gateways {
-    Only(String),
-    Several,
-}
+struct Gateways;
 
 impl Record for Gateways {
     const TABLE: &'static str = "gateways";
@@ -29,18 +23,6 @@ impl Catalog {
     pub async fn was_made_by_first_release(&self, repository: RepositoryId) -> Result<bool> {
         Ok(self.was_served_by_first_release().await?
             && self.metadata.get(&repository.key::<IndexedFromStart>()).await?.is_none())
-    }
-
-    /// Makes the gateway of this name known to any others of version 0.1, and returns whether there
-    /// may be some. Call it before the gateway serves clients.
-    pub async fn enlist_with_first_release(&self, node: &str) -> Result<bool> {
-        match self.metadata.get(&key()).await?.map(|found| found.value) {
-            None => return Ok(false),
-            Some(Gateways::Only(name)) if name == node => return Ok(false),
-            Some(Gateways::Only(_)) => self.metadata.put(&key(), &Gateways::Several).await?,
-            Some(Gateways::Several) => {}
-        }
-        Ok(true)
     }
 
     /// Whether a gateway of version 0.1 has ever served this store.

@@ -294,12 +294,7 @@ impl Hub {
     /// The present rights of the token for which something was signed. A legacy token is checked
     /// with the legacy hub just as if the request had shown it.
     pub(crate) async fn recognise(&self, Holder(id, sealed): Holder<'_>) -> Result<Caller> {
-        let secret = match (self.signer.unseal(id, sealed), self.migration()) {
-            // Version 0.1 sealed no token into what it signed.
-            (None, Some(migration)) => Box::pin(hold(|| migration.kept_text(id))).await?,
-            (secret, _) => secret,
-        };
-        let caller = match self.migration().zip(secret) {
+        let caller = match self.migration().zip(self.signer.unseal(id, sealed)) {
             Some((migration, secret)) => {
                 timed(Phase::Token, hold(|| migration.authenticate(&secret))).await?
             }

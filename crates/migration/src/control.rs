@@ -43,9 +43,8 @@ pub(crate) struct Control {
     pub(crate) verified: Option<Timestamp>,
     /// When any of this last changed. Time that was lost before then is not made up for.
     pub(crate) changed: Timestamp,
-    /// Whether the last `verify` had no evidence that the token sees every owner's repositories.
-    /// Only nodes of an earlier release read this.
-    pub(crate) is_token_unproved: bool,
+    /// Unused. It keeps its place, since records are positional.
+    pub(crate) _unused: bool,
     /// Whether every listing that ran to its end was empty, as that of a hub without its disk is.
     pub(crate) listed_nothing: bool,
     /// To the legacy hub's API, for all workers together.

@@ -49,6 +49,11 @@ impl Migration {
         health
     }
 
+    /// Whether the legacy hub answers within a few seconds, needed or not.
+    pub(crate) async fn answers_promptly(&self) -> bool {
+        matches!(timeout(PATIENCE, self.greet()).await, Ok(Ok(())))
+    }
+
     /// Asks the cheapest question that needs the operator's token.
     async fn greet(&self) -> Result<()> {
         if self.legacy.operator().await?.is_none() {

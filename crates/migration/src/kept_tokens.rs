@@ -66,12 +66,6 @@ impl KeptTokens {
         Ok(entries.map_ok(|(_, entry)| entry.value).try_collect().await?)
     }
 
-    /// The text of one token that is listed under this owner, if this node can decrypt it.
-    pub(crate) async fn text(&self, owner: &str, token: TokenId) -> Result<Option<String>> {
-        let entry = self.metadata.get(&self.list(owner).with(token)).await?;
-        Ok(entry.and_then(|entry| self.accounts.recall(&entry.value.token)))
-    }
-
     /// The text of every token that this node can decrypt. This reads every partition.
     pub(crate) async fn all(&self) -> Result<BTreeMap<TokenId, String>> {
         let partitions = stream::iter(self.metadata.partitions());

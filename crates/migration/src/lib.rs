@@ -29,6 +29,7 @@ mod after_loss;
 mod aliases;
 mod attachment;
 mod authority;
+mod backfill;
 mod backwards;
 mod bounds;
 mod control;
@@ -104,6 +105,7 @@ use tokio::time::Instant;
 
 pub use after_loss::{mend_after_loss, withdraw_release};
 pub use attachment::Attachment;
+pub use backfill::Backfill;
 pub use control::{Goal, Selection};
 pub use error::{Error, Result};
 pub use failed_hash::FailedHash;

@@ -48,16 +48,6 @@ impl Migration {
         self.after_trials(self.revalidate(caller, secret).await?).await
     }
 
-    /// The text of a legacy token that works, if it has been kept. An id proves nothing, so it must come
-    /// from something that we signed.
-    pub async fn kept_text(&self, id: TokenId) -> Result<Option<String>> {
-        let caller = self.accounts.caller(id).await?;
-        match caller.as_ref().and_then(Caller::token).filter(|token| token.adoption.is_some()) {
-            Some(token) => self.kept_tokens.text(&token.user, id).await,
-            None => Ok(None),
-        }
-    }
-
     async fn authenticate_stranger(&self, secret: &str) -> Result<Option<Caller>> {
         if is_made_here(secret) {
             return Ok(None);

@@ -1,53 +1,37 @@
 //! Enters the purges that version 0.1 made in the index (`purge_index.rs`), which it did not keep.
 //!
-//! Nothing leads from a new name to a copy of that version's, so this cannot wait for a rename. Each
-//! node does it when it starts. The last node to be upgraded therefore finds all such purges.
+//! Nothing leads from a new name to a copy of that version's, so this cannot wait for a rename.
 //!
 //! Invariant (saved): a purge is entered only while the legacy hub shows its copy's name. A copy under
 //! a later name has not inherited it, so the index would not learn of an upload there that has ended it.
-
-use std::collections::BTreeSet;
-use std::time::Duration;
 
 use futures::TryStreamExt;
 use tessera_catalog::Repository;
 use tessera_chunking::Sha256;
 use tessera_metadata::Key;
 use tessera_store::{Purges, RepositoryId};
-use tokio::time::sleep;
 
 use crate::authority::is_legacy;
 use crate::purge_index::PurgeIndex;
 use crate::{Error, Migration, Result};
 
-const RETRY: Duration = Duration::from_secs(30);
-
 impl Migration {
-    /// Makes the purges of version 0.1 outlast a rename. It returns when that is done for all.
-    pub async fn index_earlier_purges(&self) {
-        let mut partitions = Vec::from_iter(self.metadata.partitions());
-        let mut copies = BTreeSet::new();
-        loop {
-            // One that fails holds up no other.
-            for partition in std::mem::take(&mut partitions) {
-                let records = self.metadata.scan_all(Key::<Purges>::new(partition));
-                let ids = records.map_ok(|(key, _)| RepositoryId::leading(key.suffix()));
-                match ids.try_collect::<Vec<_>>().await {
-                    Ok(ids) => copies.extend(ids.into_iter().flatten()),
-                    Err(_) => partitions.push(partition),
-                }
-            }
-            for copy in std::mem::take(&mut copies) {
-                if let Err(error) = self.index_if_latest(copy).await {
+    /// Makes the purges of version 0.1 outlast a rename. Returns whether that is done for all.
+    pub(crate) async fn index_earlier_purges(&self) -> Result<bool> {
+        let mut is_done = true;
+        for partition in self.metadata.partitions() {
+            let mut records = self.metadata.scan_all(Key::<Purges>::new(partition));
+            while let Some((key, _)) = records.try_next().await? {
+                // One that fails holds up no other.
+                if let Some(copy) = RepositoryId::leading(key.suffix())
+                    && let Err(error) = self.index_if_latest(copy).await
+                {
                     tracing::warn!(%error, %copy, "its earlier purges are not yet indexed");
-                    copies.insert(copy);
+                    is_done = false;
                 }
             }
-            if partitions.is_empty() && copies.is_empty() {
-                return;
-            }
-            sleep(RETRY).await;
         }
+        Ok(is_done)
     }
 
     async fn index_if_latest(&self, copy: RepositoryId) -> Result<()> {

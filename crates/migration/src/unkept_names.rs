@@ -1,44 +1,30 @@
 //! Keeps the names under which the operator made repositories with version 0.1, which did not keep them.
 //!
 //! Such a name is ours unless the legacy hub has an older repository under it. But whoever registers the
-//! name can move one there, date and all. So each node settles them all when it starts.
+//! name can move one there, date and all. So they are all settled at the upgrade.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use futures::TryStreamExt;
 use tessera_catalog::{RepositoryName, RepositoryRecord};
 use tessera_metadata::Key;
 use tessera_runtime::Timestamp;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::absence::CLAIM_TIMEOUT;
 use crate::{Migration, Result};
 
-const RETRY: Duration = Duration::from_secs(30);
-
 impl Migration {
-    /// Keeps every name that was ours first. It returns when that is done for all.
-    pub async fn keep_earlier_names(&self) {
-        let mut names = loop {
-            match self.unsettled_names().await {
-                Ok(names) => break names,
-                Err(error) => tracing::warn!(%error, "cannot look for names to keep"),
+    /// Keeps every name that was ours first. Returns whether that is done for all.
+    pub(crate) async fn keep_earlier_names(&self) -> Result<bool> {
+        let mut is_done = true;
+        for name in self.unsettled_names().await? {
+            if let Err(error) = self.keep_if_ours_first(&name).await {
+                tracing::warn!(%error, name, "cannot tell yet whose name this is");
+                is_done = false;
             }
-            sleep(RETRY).await;
-        };
-        loop {
-            for name in std::mem::take(&mut names) {
-                if let Err(error) = self.keep_if_ours_first(&name).await {
-                    tracing::debug!(%error, name, "cannot tell yet whose name this is");
-                    names.insert(name);
-                }
-            }
-            if names.is_empty() {
-                return;
-            }
-            sleep(RETRY).await;
         }
+        Ok(is_done)
     }
 
     /// Keeps one name if it was ours first. A token may come with it before the rest are done.

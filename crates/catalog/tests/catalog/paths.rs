@@ -111,13 +111,3 @@ async fn a_file_that_version_0_1_committed_to_a_newer_repository_has_its_path() 
     world.store.metadata().delete_all(id.key::<IndexEntry>()).await.unwrap();
     assert_eq!(path_of(&world, id, file).await.as_deref(), Some("main:a"));
 }
-
-#[tokio::test]
-async fn a_gateway_and_one_of_version_0_1_learn_of_each_other() {
-    let (world, key) = (World::new().await, Key::new(Partition(0)));
-    let enlist = async |name| world.catalog.enlist_with_first_release(name).await.unwrap();
-    assert!(!enlist("new").await);
-    world.store.metadata().put(&key, &Gateways::Only("old".into())).await.unwrap();
-    assert!(!enlist("old").await && enlist("new").await);
-    assert_eq!(world.store.metadata().get(&key).await.unwrap().unwrap().value, Gateways::Several);
-}

@@ -33,7 +33,7 @@ enum Place {
 /// How much of a page has been shown.
 #[derive(Default, Serialize, Deserialize)]
 struct After {
-    /// The last repository that was shown, which is all that release 0.1 writes or reads.
+    /// Never written. It keeps its place, and a cursor that has nothing else is refused.
     last: Option<(RepositoryName, Timestamp)>,
     bookmark: Option<Bookmark>,
 }
@@ -46,14 +46,11 @@ impl After {
         cursor: Option<legacy::Cursor>,
     ) -> Result<Option<(TheirPage, usize)>> {
         let page = list.read(cursor).await?;
-        Ok(match (&self.bookmark, &self.last) {
-            (Some(bookmark), _) => bookmark.find(list, page).await?,
-            (None, Some((name, created))) => {
-                let is_it = |it: &legacy::Repository| it.name == *name && it.created == *created;
-                page.repositories.iter().position(is_it).map(|at| (page, at + 1))
-            }
-            (None, None) => Some((page, 0)),
-        })
+        match &self.bookmark {
+            Some(bookmark) => bookmark.find(list, page).await,
+            None if self.last.is_some() => Ok(None),
+            None => Ok(Some((page, 0))),
+        }
     }
 }
 
@@ -124,14 +121,13 @@ impl Hub {
         loop {
             let rest = &page.repositories[passed..];
             if let Some(last) = self.add_listed(list, caller, rest, limit, items).await? {
-                let passed =
-                    page.repositories.iter().take_while(|it| it.name != last.0).count() + 1;
+                let passed = page.repositories.iter().take_while(|it| it.name != last).count() + 1;
                 let following = match Bookmark::reaches_beyond(&page, passed) {
                     true => list.following(&page).await?,
                     false => None,
                 };
                 let bookmark = Some(Bookmark::new(&page, passed, following.as_ref()));
-                let after = After { last: Some(last), bookmark };
+                let after = After { last: None, bookmark };
                 return Ok(Place::There { page: page.cursor, after });
             }
             if page.next.is_none() {
@@ -156,7 +152,7 @@ impl Hub {
         theirs: &[legacy::Repository],
         limit: usize,
         items: &mut Vec<Summary>,
-    ) -> Result<Option<(RepositoryName, Timestamp)>> {
+    ) -> Result<Option<RepositoryName>> {
         let theirs =
             Vec::from_iter(theirs.iter().filter(|it| list.filter.finds(&it.name)).cloned());
 
@@ -164,7 +160,7 @@ impl Hub {
         let names: Vec<_> = theirs.iter().map(|it| &it.name).collect();
         let records = list.migration.records_after_listing(&names).await?;
         for (theirs, record) in theirs.into_iter().zip(records) {
-            let last = (theirs.name.clone(), theirs.created);
+            let last = theirs.name.clone();
             let mut summary = summarise(theirs);
             let same = record.as_ref();
             let same = same.filter(|ours| ours.authority.legacy_id() == Some(&summary.incarnation));

@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use tessera_catalog::{CommitId, Conventions, Head, RefName, Repository, RepositoryName};
 use tessera_legacy::{self as legacy, Credential, LegacyHub};
 use tessera_metadata::Transaction;
-use tessera_store::Purges;
 
 use crate::{Error, Migration, Obstacle, Reason, Result};
 
@@ -26,32 +25,6 @@ impl Migration {
         let theirs = self.incarnation_there(&ours.name).await?;
         let theirs = theirs.filter(|it| ours.authority.legacy_id() == Some(&it.id));
         keep_conventions(self, ours, &theirs.ok_or(Error::Overtaken)?, heads).await
-    }
-
-    /// Makes a branch the default of a repository that version 0.1 has switched, which knew of none
-    /// but `main`. Returns what the operator should know.
-    pub(crate) async fn keep_missed_default(
-        &self,
-        ours: &Repository,
-        branch: String,
-    ) -> Result<String> {
-        let name = RefName::Branch(branch.clone());
-        let here = self.metadata.get(&name.key(ours.id)).await?;
-        if here.is_none_or(|it| it.value.0.is_none()) {
-            return Ok(format!(
-                "{name} is the default branch on the legacy hub, but has been deleted here"
-            ));
-        }
-        let key = ours.id.key::<Conventions>();
-        let mut transaction = Transaction::new(ours.id.partition());
-        self.store.require_alive(&mut transaction, ours.id);
-        transaction.require(&key, None);
-        transaction.put(&key, &Conventions { default_branch: Some(branch), tags_first: false });
-        // Nodes cache them only for as long as this record keeps its version.
-        transaction.put(&ours.id.key(), &Purges);
-        let note = format!("made {name} the default branch, as it is on the legacy hub");
-        let outcome = self.metadata.commit(transaction).await?;
-        outcome.is_committed().then_some(note).ok_or(Error::Contended)
     }
 }
 

@@ -27,19 +27,18 @@ impl Migration {
         if !verdict.is_unswitched
             && self.metadata.get(&ours.id.key::<Conventions>()).await?.is_none()
         {
-            obstacles.extend(self.check_default(ours, head, refs, verdict).await?);
+            obstacles.extend(self.check_default(ours, head, refs).await?);
         }
         verdict.add(self.apply_waivers(&ours.name.to_string(), obstacles).await?);
         Ok(())
     }
 
-    /// Takes the default that git names twice, if that branch stands at the `head`.
+    /// Version 0.1 knew of no default branch but `main`.
     async fn check_default(
         &self,
         ours: &Repository,
         head: Option<CommitId>,
         refs: &[(RefName, CommitId)],
-        verdict: &mut Verdict,
     ) -> Result<Option<Obstacle>> {
         let main = RefName::main();
         let branches = || refs.iter().filter(|(name, _)| matches!(name, RefName::Branch(_)));
@@ -51,15 +50,7 @@ impl Migration {
             return Ok(None);
         }
         let doubt = match self.legacy.default_branch(&ours.name).await {
-            Ok(Some(named)) if named != main.short() => {
-                if standing.contains(&named.as_str())
-                    && self.legacy.default_branch(&ours.name).await?.as_ref() == Some(&named)
-                {
-                    verdict.notes.push(self.keep_missed_default(ours, named).await?);
-                    return Ok(None);
-                }
-                format!("it seems to be {named}")
-            }
+            Ok(Some(named)) if named != main.short() => format!("it seems to be {named}"),
             Ok(_) if may_be_main => return Ok(None),
             Ok(_) if standing.is_empty() => "no branch stands at its default commit".to_owned(),
             Ok(_) => format!("it seems to be {}", standing.join(" or ")),
@@ -68,7 +59,8 @@ impl Migration {
             Err(error) => format!("git did not say ({error})"),
         };
         let detail = format!(
-            "its default branch on the legacy hub is not certain: {doubt}. Our guess is still main"
+            "its default branch on the legacy hub is not certain: {doubt}. Our guess is still main; \
+             `tessera default-branch` sets another"
         );
         Ok(Some(Obstacle::new(Reason::DefaultBranch, detail)))
     }

@@ -127,7 +127,6 @@ impl Migration {
             if control.rounds_asked == round && decides {
                 control.verified = is_finished.then(Timestamp::now);
                 control.is_released = report.legacy_can_be_turned_off;
-                control.is_token_unproved = !report.basis.covers_every_owner();
             }
         });
         // A later round overwrites verdicts, so this one's may have been missed.

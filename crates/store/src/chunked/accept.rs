@@ -15,7 +15,6 @@ use tessera_metadata::{Key, Transaction};
 use tessera_runtime::{background, charge, fault};
 
 use super::excerpt::{Excerpt, Sources};
-use super::first_release::packs_without_offer;
 use super::inspection::Inspection;
 use super::{FileHashAlias, Upload};
 use crate::advertise::Novelty;
@@ -85,7 +84,6 @@ struct Shard<'a> {
     checked: Checked,
     /// The keys of the upload's pins. Each pack that it has sent has one.
     pins: &'a BTreeSet<Key<Pin>>,
-    packs_without_offer: BTreeSet<Hash>,
     inspection: Inspection<'a>,
 }
 
@@ -144,7 +142,6 @@ impl Store {
             sources: self.sources((upload, &pins), files, may_read).await?,
             checked: self.0.checked_uploads.of(upload, &pins),
             pins: keys,
-            packs_without_offer: packs_without_offer(&pins),
             inspection: Inspection::new(self, upload, keys),
         };
         let (mut spent, keeps_pins) = self.spent_pins(pins, files).await;
@@ -235,13 +232,7 @@ impl Store {
             sources.find(pack).is_none()
                 && !checked.has(&upload.pin_key(pack.as_bytes()), pack, chunks)
         });
-        let mut granted = self.require_grants(upload.grantee, &named).await;
-        if let Err(Error::NotGranted { .. }) = granted {
-            let pinned = &shard.packs_without_offer;
-            Box::pin(self.honour_first_release(upload, pinned, &mut named)).await?;
-            granted = self.require_grants(upload.grantee, &named).await;
-        }
-        granted.map_err(|error| match error {
+        self.require_grants(upload.grantee, &named).await.map_err(|error| match error {
             Error::NotGranted { pack } if Excerpt::parse(&pack).is_some() => Error::Gone { pack },
             error => error,
         })?;

@@ -49,20 +49,10 @@ impl Grant {
 
     /// It lies beside the pack's record, and its suffix starts with the pack's hash.
     fn key(metadata: &Metadata, pack: &Hash, grantee: Grantee) -> Key<Self> {
-        Self::prefix(metadata, pack).with(grantee.0).with("sent")
-    }
-
-    /// Where version 0.1 kept a grant, which it also gave for offers. Its grantee was the token alone.
-    pub(super) fn first_release_key(
-        metadata: &Metadata,
-        pack: &Hash,
-        grantee: Grantee,
-    ) -> Key<Self> {
-        Self::prefix(metadata, pack).with(&grantee.0[..8]).with([0; 8])
-    }
-
-    fn prefix(metadata: &Metadata, pack: &Hash) -> Key<Self> {
-        Key::new(metadata.partition_of(pack.as_bytes())).with(pack.as_bytes())
+        Key::new(metadata.partition_of(pack.as_bytes()))
+            .with(pack.as_bytes())
+            .with(grantee.0)
+            .with("sent")
     }
 }
 

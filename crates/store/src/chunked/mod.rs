@@ -7,7 +7,6 @@
 mod accept;
 mod excerpt;
 mod expected;
-mod first_release;
 mod grant;
 mod guess;
 mod inspection;
@@ -162,7 +161,6 @@ impl Store {
                     Some(terms) => self.are_all_of(sent, terms).await,
                     None => false,
                 },
-                // This is an offer of version 0.1.
                 _ => false,
             };
             spent.extend(is_spent.then_some(key));

@@ -6,7 +6,6 @@ mod damage;
 mod deduplication;
 mod earlier_checks;
 mod fingerprints;
-mod first_release;
 mod fixture;
 mod glances;
 mod late_answers;

@@ -13,7 +13,7 @@ use tessera_buckets::Buckets;
 use tessera_cache::DiskCache;
 use tessera_collector::{BackupArchive, Backups, Collector};
 use tessera_hub::Hub;
-use tessera_migration::{Attachment, Migration};
+use tessera_migration::{Attachment, Backfill};
 use tessera_ownership::Watch;
 use tessera_peers::{Peers, Steering};
 use tessera_store::Store;
@@ -74,13 +74,10 @@ impl Assembly {
             },
         );
         let is_gateway = settings.roles.contains(&Role::Gateway);
-        // If that cannot be found out, there may be some.
-        let has_older_gateways =
-            is_gateway && hub.catalog().enlist_with_first_release(&node.name).await.unwrap_or(true);
         if engines.is_embedded() && is_gateway {
             let locks =
                 GatewayLocks::take(&settings.data).context("cannot lock the data directory")?;
-            hub = hub.alone_when(move || !has_older_gateways && locks.is_alone());
+            hub = hub.alone_when(move || locks.is_alone());
         }
         let own = legacy.as_ref().map(|legacy| (&*legacy.address, legacy.hub.clone()));
         let attachment = Arc::new(Attachment::new(store.clone(), hub.catalog().clone(), own));
@@ -117,7 +114,10 @@ impl Assembly {
         }
         if let Some(migration) = migration.clone() {
             migration.register_metrics(&mut registry);
-            workers.spawn(catch_up_after_upgrade(migration.clone(), attachment.clone()));
+            let backfill = Backfill::new(migration.clone(), attachment.clone());
+            if !backfill.run().await {
+                workers.spawn(backfill.keep_trying());
+            }
             if settings.roles.contains(&Role::Worker) {
                 let attachment = attachment.clone();
                 workers.spawn(async move {
@@ -241,13 +241,4 @@ fn store_settings(settings: &Settings, engines: &Engines) -> Result<tessera_stor
         patience: limits.patience,
         ..tessera_store::Settings::default()
     })
-}
-
-/// Records what version 0.1 did not. It asks the legacy hub, so it waits until that is known to be this store's.
-async fn catch_up_after_upgrade(migration: Migration, attachment: Arc<Attachment>) {
-    let once = || async {
-        tokio::join!(migration.index_earlier_purges(), migration.keep_earlier_names());
-        std::future::pending().await
-    };
-    attachment.while_admitted(once).await
 }

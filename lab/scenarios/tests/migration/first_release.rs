@@ -1,6 +1,4 @@
-//! Nodes beside or after those of version 0.1, which are known only by the records that they leave.
-
-use std::time::{Duration, Instant};
+//! Stores that version 0.1 has served, which is known only by the records that it leaves.
 
 use anyhow::{Result, ensure};
 use futures::TryStreamExt;
@@ -27,21 +25,6 @@ enum Gateways {
 
 impl Record for Gateways {
     const TABLE: &'static str = "gateways";
-}
-
-#[tokio::test]
-async fn a_purge_outwaits_what_a_gateway_of_version_0_1_remembers() -> Result<()> {
-    let mut world = World::start().await?;
-    let model = world.old_model("ada/model").await?;
-    world.switch_all().await?;
-    let older = Gateways::Only("older".to_owned());
-    metadata_of(&world).await?.put(&Key::new(Partition(0)), &older).await?;
-    world.gateway.process.restart().await?;
-
-    let (sha256, began) = (first_large_file(&model).await?, Instant::now());
-    model.purge(&sha256).await?;
-    ensure!(began.elapsed() >= Duration::from_secs(1), "the other may still serve the file");
-    Ok(())
 }
 
 #[tokio::test]
@@ -101,7 +84,7 @@ async fn the_operator_is_told_the_truth_about_a_purge_of_version_0_1() -> Result
 }
 
 /// Leaves only those records of a copy that version 0.1 would have written.
-async fn as_if_copied_by_first_release(node: &Node) -> Result<Metadata> {
+pub(crate) async fn as_if_copied_by_first_release(node: &Node) -> Result<Metadata> {
     let metadata = metadata_at(node).await?;
     metadata.put(&Key::new(Partition(0)), &Gateways::Only("older".to_owned())).await?;
     for partition in metadata.partitions() {
@@ -110,6 +93,17 @@ async fn as_if_copied_by_first_release(node: &Node) -> Result<Metadata> {
         metadata.delete_all(Key::<RefsWritten>::new(partition)).await?;
     }
     Ok(metadata)
+}
+
+/// `verify` names `master` and changes nothing, since a stale replica could have given that answer.
+async fn follow_advice_on_default(site: &Site) -> Result<()> {
+    ensure_refused(site.migrate(&["verify"]).await, &["to be master", "tessera default-branch"])?;
+    ensure_file(&site.model, "HEAD", "a", b"old").await?;
+    let Node { operator, url, .. } = &site.node;
+    operator
+        .run(&["default-branch", ID, "master", "--url", url, "--token", &operator.token])
+        .await?;
+    site.migrate(&["verify"]).await.map(drop)
 }
 
 #[tokio::test]
@@ -125,7 +119,7 @@ async fn verify_finds_the_default_branch_of_what_version_0_1_switched() -> Resul
     // The node now remembers the wrong default.
     ensure_file(&site.model, "HEAD", "a", b"old").await?;
 
-    site.migrate(&["verify"]).await?;
+    follow_advice_on_default(&site).await?;
     site.hub.turn_off();
     ensure_file(&site.model, "HEAD", "a", b"new").await
 }
@@ -248,7 +242,7 @@ async fn a_stale_description_does_not_let_verify_pass_a_wrong_default_branch() -
         ensure_refused(site.migrate(&["verify"]).await, &["default-branch: "])?;
     }
 
-    site.migrate(&["verify"]).await?;
+    follow_advice_on_default(&site).await?;
     ensure_file(&site.model, "HEAD", "a", b"new").await
 }
 

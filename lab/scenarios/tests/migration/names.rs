@@ -2,7 +2,6 @@
 
 use anyhow::{Result, ensure};
 use lab_cluster::{ADMIN_TOKEN, Liar, Lie, Lying};
-use lab_scenarios::eventually;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tessera_metadata::{Key, Record};
@@ -150,10 +149,8 @@ fn date_bait(liar: &Liar, date: &'static str) -> Lying {
 #[tokio::test]
 async fn nor_to_one_who_moves_an_older_repository_there_once_a_node_has_started() -> Result<()> {
     let (mut world, liar) = with_unkept_name().await?;
+    crate::first_release::as_if_copied_by_first_release(&world.worker).await?;
     world.worker.process.restart().await?;
-    let metadata = metadata_of(&world).await?;
-    let key = Key::<KeptName>::new(metadata.partition_of(b"acme")).with("acme");
-    eventually("the name is kept", async || Ok(metadata.get(&key).await?.is_some())).await?;
     let _moved = date_bait(&liar, "2020-01-01T00:00:00.000Z");
     through(&world, "hf_acme", "acme/bait").at(&world.legacy.url).create(false).await?;
     ensure!(is_refused(through(&world, "hf_acme", "acme/secret").refs().await));

@@ -5,11 +5,10 @@ use std::sync::Arc;
 use anyhow::Result;
 use lab_driver::Protocol;
 use lab_legacy_hub::Quirks;
-use lab_scenarios::eventually;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Metadata, Record, SqliteEngine};
 
-use crate::real_hub::{ID, Site, ensure_purged, redirect};
+use crate::real_hub::{ID, Site, redirect};
 use crate::world::{WEIGHTS, ensure_file, first_large_file, weights};
 
 #[derive(Serialize, Deserialize)]
@@ -64,26 +63,4 @@ async fn a_purge_that_an_upload_has_ended_under_version_0_1_stays_ended() -> Res
         ensure_file(&site.ada.model("ada/third"), "main", "again", &weights(0)).await
     })
     .await
-}
-
-#[tokio::test]
-async fn a_purge_of_version_0_1_follows_any_rename_once_a_node_has_started() -> Result<()> {
-    let (mut site, metadata) = purged_as_of_old().await?;
-    site.node.process.restart().await?;
-    eventually("the purge is indexed", async || {
-        for partition in metadata.partitions() {
-            if !metadata.scan(&Key::<PurgedIn>::new(partition), None, 1).await?.is_empty() {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    })
-    .await?;
-    site.hub.rename(ID, "ada/second")?;
-    let second = site.ada.model("ada/second");
-    ensure_purged(&second).await?;
-
-    second.push(Protocol::WholeFile, "main", "again", weights(0)).await?;
-    site.hub.rename("ada/second", "ada/third")?;
-    ensure_file(&site.ada.model("ada/third"), "main", "again", &weights(0)).await
 }

@@ -24,7 +24,7 @@ const OLD_STATEMENTS: [&str; 3] = [
     "SELECT count FROM commits",
 ];
 
-fn metadata_of(node: &Node) -> Result<Metadata> {
+pub(crate) fn metadata_of(node: &Node) -> Result<Metadata> {
     Ok(Metadata::new(Arc::new(SqliteEngine::open(node.data().join("metadata.sqlite"))?), 16))
 }
 

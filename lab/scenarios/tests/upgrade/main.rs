@@ -2,5 +2,6 @@
 //!
 //! Rolling upgrades need etcd, and are in `engines/format.rs`.
 
+mod backfill;
 mod embedded;
 mod stores;

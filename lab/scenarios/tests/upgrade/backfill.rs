@@ -1,0 +1,71 @@
+//! The records that version 0.1 did not keep are written once, before a node serves.
+
+use anyhow::{Result, ensure};
+use lab_cluster::ADMIN_TOKEN;
+use lab_driver::{Client, Protocol};
+use lab_scenarios::fixture::{self, Fixture};
+use lab_scenarios::{ensure_file, eventually};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use tessera_metadata::{Key, Record};
+
+use crate::embedded::metadata_of;
+
+#[derive(Serialize, Deserialize)]
+struct KeptName;
+
+impl Record for KeptName {
+    const TABLE: &'static str = "kept-name";
+}
+
+#[tokio::test]
+async fn a_purge_of_version_0_1_follows_any_rename_once_a_node_has_started() -> Result<()> {
+    let fixture = Fixture::unpack(fixture::FIRST, &[]).await?;
+    let hub = Client::new(&fixture.legacy.url).token("hf_ada");
+    let rename = async |from, to| {
+        hub.post("/api/repos/move", &json!({ "fromRepo": from, "toRepo": to })).await
+    };
+    let bytes = hub.model("ada/waiting").pull(Protocol::WholeFile, "main", "purged.bin").await?;
+    let node = fixture.node().start().await?;
+
+    rename("ada/waiting", "ada/second").await?;
+    let second = hub.at(&node.url).model("ada/second");
+    for protocol in Protocol::BOTH {
+        let pulled = second.pull(protocol, "main", "purged.bin").await;
+        ensure!(pulled.is_err_and(|error| error.status() == Some(404)), "it has come back");
+    }
+    ensure!(second.tree("main").await?.iter().all(|entry| entry["path"] != "purged.bin"));
+
+    second.push(Protocol::WholeFile, "main", "again.bin", bytes.clone()).await?;
+    rename("ada/second", "ada/third").await?;
+    ensure_file(&hub.at(&node.url).model("ada/third"), "main", "again.bin", &bytes).await
+}
+
+#[tokio::test]
+async fn it_is_done_before_the_first_node_is_ready_and_never_again() -> Result<()> {
+    let fixture = Fixture::unpack(fixture::FIRST, &[]).await?;
+    let mut node = fixture.node().start().await?;
+    let metadata = metadata_of(&node)?;
+    let key = Key::<KeptName>::new(metadata.partition_of(b"acme")).with("acme");
+    ensure!(metadata.get(&key).await?.is_some(), "the name is not kept");
+
+    metadata.delete(&key).await?;
+    node.process.restart().await?;
+    fixture.ensure_whole(&node.url).await?;
+    ensure!(metadata.get(&key).await?.is_none(), "it was done again");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_node_serves_while_the_hub_is_down_and_does_it_afterwards() -> Result<()> {
+    let mut fixture = Fixture::unpack(fixture::FIRST, &[]).await?;
+    fixture.legacy.process.kill();
+    let node = fixture.node().start().await?;
+    let switched = Client::new(&node.url).token(ADMIN_TOKEN).model("ada/switched");
+    ensure_file(&switched, "main", "README.md", b"README.md of ada/switched").await?;
+
+    fixture.legacy.process.restart().await?;
+    let metadata = metadata_of(&node)?;
+    let key = Key::<KeptName>::new(metadata.partition_of(b"acme")).with("acme");
+    eventually("the name is kept", async || Ok(metadata.get(&key).await?.is_some())).await
+}
