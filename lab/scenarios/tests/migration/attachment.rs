@@ -140,18 +140,18 @@ async fn a_node_that_is_not_ready_says_so_and_stands_in_for_no_other() -> Result
 }
 
 #[tokio::test]
-async fn an_unready_node_is_described_in_words_that_earlier_commands_know() -> Result<()> {
+async fn an_unready_node_is_called_unready_by_the_command_and_the_api() -> Result<()> {
     let legacy = LegacyHub::start().await?;
     let mut node = in_front_of(&legacy).start().await?;
     restart_with(&mut node, None).await?;
     let operator = &node.operator;
     let is_shown = async || Ok(operator.run(&["status", "--json"]).await?.contains("\"unready\""));
-    eventually("this release's command calls it unready", is_shown).await?;
+    eventually("the command calls it unready", is_shown).await?;
 
     let http = reqwest::Client::builder().no_proxy().build()?;
     let request = http.get(format!("{}/api/status", operator.admin_url));
     let sent = request.bearer_auth(&operator.token).send().await?.text().await?;
-    ensure!(!sent.contains("\"unready\"") && sent.contains("is not ready: "), "{sent}");
+    ensure!(sent.contains("\"unready\"") && sent.contains("is not ready: "), "{sent}");
     Ok(())
 }
 
