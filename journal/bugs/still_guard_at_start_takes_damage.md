@@ -1,4 +1,4 @@
-# A guard that stalled as it started etcd let a damaged database in (open without seccomp)
+# A guard that stalled as it started etcd let a damaged database in
 
 **How it showed.** The leader's database was damaged, and its followers were restarted in turn, far behind. The other two guards were paused, and so was the member's own, as soon as it had started etcd.
 Both followers took the damage, and a file read 404.
@@ -29,3 +29,5 @@ To be short, it ends once one follower has taken the damage. It is a race, and d
 A thread of the guard's own answers at once, but if the whole guard is frozen, its member stands still there until it wakes. With one follower held so, the other two went on taking writes.
 A frozen guard could already hold its member up, by not reading its messages.
 etcd can no longer gain privileges from its program's file, which the systemd unit already forbade. The filter's cost for each system call was not measured.
+
+**Closed.** A guard that is refused its filter [no longer starts](../format-level.md#the-guards-filter), and the earlier tripwires and the script are gone. The test is `a_guard_that_is_refused_its_filter_does_not_start`.
