@@ -13,7 +13,7 @@ that 0.1 has not just shown, and ends with the upload. Such chunks are read back
 
 **What remains, and why.** A shard that reaches a node of version 0.1 is refused if it names what this release has offered or received. That node cannot be changed, and accepts only
 its own grants of real packs. To give those for offers would bring the leak back. To give them for packs that were sent would not, but it would double the grants of every store for good,
-and save only uploads that use no offer. That has not been tried. So the balancer must [send no client back to it](../../docs/production.md#rolling-upgrades). What a client remembers
+and save only uploads that use no offer. That has not been tried. So the balancer must [send no client back to it](../../docs/upgrading.md). What a client remembers
 from an earlier upload is not honoured either, but this release gives it another memory.
 
 **Test.** `what_version_0_1_promised_to_an_upload_holds_for_that_upload_and_no_other` writes the records that 0.1 wrote. What remains is shown by the script
