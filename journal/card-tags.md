@@ -17,6 +17,8 @@ A gateway reads each version of a card once, and keeps its tags in 16 MiB of mem
 that read goes to the legacy hub. We did not time it. A listing would need a thousand such reads for a page, so its `tags` stay `null`.
 The YAML library's defaults read the tag `no` as `false`, which a test caught. Its limits on depth and aliases are why we chose it.
 A second reader got a false empty list from three valid cards: one with 150 aliases of one anchor, one with a tag like `1e999`, and one with over a MiB of YAML. The first two are now read, and the third gives `null`.
+Those limits were also too wide: a card of 2 kB whose aliases multiply raised a node's peak memory from 78 to 418 MB. Aliases may now repeat a twentieth as much.
+A crafted `tags` of 200,000 maps, in 800 kB, still takes 200 MB for half a second, which no budget counts.
 
 ## The rest
 

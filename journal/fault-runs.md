@@ -1416,6 +1416,7 @@ Two small changes to the product came after this commit: that fix, and fewer che
 Once Xet's headers were [withheld on branches](xet-on-branches.md), the load's short files no longer reached an old hf_xet, although they were counted as its reads. Now a read counts only if it used Xet,
 a snapshot follows one that did not, and two more clients overwrite, download and resume a path of two segments. `load` on the embedded store, seed 381002, development build: **passed**, with 66,659 requests,
 24 faults, and 39 downloads and 25 snapshots of a branch by an old hf_xet. Five resumes of an unchanged path were refused (P10, weakened).
+Seed 381018, on 18790d1 with the fixes up to e8b2cbb: **passed**, with 92,217 requests, 27 faults, 63 such downloads and 33 snapshots, and eight such refusals.
 
 ## On separate machines
 

@@ -16,6 +16,8 @@ use tokio::time::timeout;
 const CARD: &str = "README.md";
 /// Only so much of a card is read.
 const READ_BYTES: u64 = 1 << 20;
+/// How much a card's aliases may repeat. With the library's default, 2 kB of YAML take 340 MB.
+const REPEATED_EVENTS: usize = 50_000;
 const CACHE_BYTES: u64 = 16 << 20;
 /// Every snapshot begins with a description, and may not want the card at all.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -90,7 +92,11 @@ fn tags_in(card: &str, is_whole: bool) -> Tags {
         // A short hash, such as 12e4567, looks like too large a number.
         non_finite_float_policy: NonFiniteFloatPolicy::PassThrough,
         // PyYAML writes an alias for each repeat of a list. The other limits bound what they cost.
-        budget: serde_saphyr::budget! { enforce_alias_anchor_ratio: false },
+        budget: serde_saphyr::budget! {
+            enforce_alias_anchor_ratio: false,
+            max_total_scalar_bytes: 4 * READ_BYTES as usize,
+        },
+        alias_limits: serde_saphyr::alias_limits! { max_total_replayed_events: REPEATED_EVENTS },
     };
     let Metadata { library_name, tags, pipeline_tag, license } =
         serde_saphyr::from_str_with_options(&yaml, options).unwrap_or_default();
@@ -132,6 +138,11 @@ mod tests {
         let level = |n: u32| format!("a{}: &a{0} [{}]\n", n + 1, format!("*a{n},").repeat(9));
         let levels = String::from_iter((0..30).map(level));
         assert!(tags_in(&format!("---\na0: &a0 x\n{levels}tags: *a30\n---")).is_empty());
+        let (few, long) = (String::from_iter((0..5).map(level)), "x".repeat(1 << 19));
+        assert!(tags_in(&format!("---\na0: &a0 x\n{few}tags: [a, *a5]\n---")).is_empty());
+        assert!(
+            tags_in(&format!("---\na: &a {long}\ntags: [{}]\n---", "*a,".repeat(9))).is_empty()
+        );
         assert!(tags_in(&format!("---\ntags: {}\n---", "[".repeat(1 << 20))).is_empty());
         assert!(tags_in(&format!("---\ntags:\n{}\n---", "- ".repeat(1 << 19))).is_empty());
     }
