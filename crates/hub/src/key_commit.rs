@@ -2,8 +2,10 @@
 //!
 //! It is checked whole, and then made a few dozen keys at a time, since a bucket has no transactions
 //! beyond that. Only a commit that fits in one may name a parent.
+//!
+//! Invariant (saved): no step takes a file's last key before a later one has given it another.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 
 use futures::stream;
@@ -32,13 +34,13 @@ impl KeyCommit<'_> {
         if proposal.branch != "main" {
             return Err(CatalogError::RevisionNotFound(proposal.branch.clone()).into());
         }
-        let edit = Vec::from_iter(hold(|| self.edit()).await?);
-        if proposal.parent.is_some() && edit.len() > KeyChange::AT_ONCE {
-            return Err(too_large(
-                "a commit to a bucket that names a parent",
-                "48 keys",
-                "split it",
-            ));
+        let mut edit = Vec::from_iter(hold(|| self.edit()).await?);
+        edit.sort_by_key(|(_, file)| file.is_none());
+        if edit.len() > KeyChange::AT_ONCE
+            && (proposal.parent.is_some() || hold(|| self.overwrites_a_source(&edit)).await?)
+        {
+            let what = "a commit to a bucket that names a parent, or overwrites what it copies,";
+            return Err(too_large(what, "48 keys", "split it"));
         }
         let (mut batches, may_have_written) =
             (edit.chunks(KeyChange::AT_ONCE), MayHaveWritten::default());
@@ -76,6 +78,23 @@ impl KeyCommit<'_> {
             edit.extend(deleted.into_iter().map(|key| (key, None)));
         }
         Ok(edit)
+    }
+
+    /// Whether it replaces a large file at one key, and puts it at another.
+    async fn overwrites_a_source(
+        &self,
+        edit: &[(String, Option<File>)],
+    ) -> Result<bool, CatalogError> {
+        let puts =
+            Vec::from_iter(edit.iter().filter_map(|(key, file)| Some((key.as_str(), (*file)?))));
+        let needed = BTreeSet::from_iter(puts.iter().filter(|it| it.1.lfs).map(|it| it.1.sha256));
+        for (key, file) in puts {
+            let earlier = self.keys.get(key).await?.map(|object| object.sha256);
+            if earlier.is_some_and(|earlier| earlier != file.sha256 && needed.contains(&earlier)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     async fn apply(

@@ -111,5 +111,6 @@ python_tests! {
         a_key_has_only_its_users_rights_and_can_lose_them,
         a_quota_counts_buckets_and_the_audit_log_their_deletions,
         our_own_client_pulls_and_pushes_keys,
+        a_long_commit_that_moves_keys_loses_none,
     }
 }

@@ -1,5 +1,7 @@
 """Keys, quotas, the audit log, and the same files through the Hub API."""
 
+import hashlib
+import json
 import os
 from pathlib import Path
 
@@ -99,3 +101,26 @@ def our_own_client_pulls_and_pushes_keys():
     s3.delete_objects(Bucket=BUCKET, Delete={"Objects": [{"Key": key} for key in keys()]})
     collect()
     assert tessera("status")["logical_bytes"] == 0
+
+
+def a_long_commit_that_moves_keys_loses_none():
+    def commit(copies, deletions):
+        lines = [("header", {"summary": "Move"})]
+        lines += [
+            ("lfsFile", {"path": path, "algo": "sha256", "oid": hashlib.sha256(body).hexdigest()})
+            for path, body in copies
+        ]
+        lines += [("deletedFile", {"path": path}) for path in deletions]
+        text = "".join(json.dumps({"key": key, "value": value}) + "\n" for key, value in lines)
+        url = f"{os.environ['TESSERA_URL']}/api/models/ada/{BUCKET}.s3/commit/main"
+        headers = {"Authorization": f"Bearer {os.environ['TESSERA_ADMIN_TOKEN']}"}
+        return fetch("POST", url, text, headers | {"Content-Type": "application/x-ndjson"})
+
+    bodies = {f"{n:02}": noise(n, 5000) for n in range(60)}
+    for name, body in bodies.items():
+        put(f"a/{name}", body)
+    rotated = [(f"a/{(int(name) + 1) % 60:02}", body) for name, body in bodies.items()]
+    assert b"split it" in commit(rotated, [])[2]
+    moved = [(f"b/{name}", body) for name, body in bodies.items()]
+    assert commit(moved, keys())[0] == 200
+    assert [(key, get(key)) for key in keys()] == moved
