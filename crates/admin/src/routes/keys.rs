@@ -10,6 +10,7 @@ use tessera_accounts::{Access, Error as AccountsError, Limit, Scope, Token, Toke
 use tessera_catalog::RepositoryName;
 use tessera_runtime::{ErrorKind, Timestamp};
 
+use super::tokens::is_only_the_hubs;
 use crate::{Admin, Error, Result};
 
 /// What a key may not do. Each limit is added to those that it has.
@@ -83,9 +84,7 @@ impl KeyLimits {
     fn scope(&self, user: &str) -> Result<Scope> {
         let limit = |bucket: &String| {
             let name = RepositoryName::of_bucket(user, bucket)?;
-            if name.bucket() != Some(bucket.to_lowercase())
-                || name.bucket().as_ref() != Some(bucket)
-            {
+            if bucket.contains(|letter: char| letter == '_' || letter.is_ascii_uppercase()) {
                 return Err(Error::new(
                     ErrorKind::Invalid,
                     format!("{bucket:?} cannot name a bucket"),
@@ -108,6 +107,12 @@ pub(super) fn routes() -> Router<Admin> {
 }
 
 async fn create(State(admin): State<Admin>, Json(new): Json<NewKey>) -> Result<Json<IssuedKey>> {
+    // Whether the two are one person decides who may read the buckets.
+    if is_only_the_hubs(&admin, &new.user).await? {
+        let fix = "the legacy hub has an account of this name: if it is the same person's, run \
+                   `tessera token create --same-accounts` first";
+        return Err(Error::new(ErrorKind::Conflict, fix));
+    }
     let id = admin.accounts.create_access_key(&new.user, new.limits.scope(&new.user)?).await?;
     let secret_access_key = admin.hub.signer().secret_access_key(id);
     Ok(Json(IssuedKey { access_key_id: id.access_key_id(), secret_access_key }))

@@ -107,7 +107,7 @@ async fn describe_name(State(admin): State<Admin>, Path(name): Path<String>) -> 
     Ok(Json(Name { only_on_legacy_hub: is_only_the_hubs(&admin, &name).await? }))
 }
 
-async fn is_only_the_hubs(admin: &Admin, name: &str) -> Result<bool> {
+pub(super) async fn is_only_the_hubs(admin: &Admin, name: &str) -> Result<bool> {
     Ok(admin.accounts.account(name).await?.is_none() && hub_has(admin, name).await?)
 }
 
