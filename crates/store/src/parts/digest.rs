@@ -114,7 +114,7 @@ impl Parts {
         }
         fault::gate("part-before-hashing").await;
         let mut hasher = before.hasher().expect("only a digest that can be read is built on");
-        let mut batches = self.store.read_to_hash(&part.root, 0).ready_chunks(PIECES_PER_TURN);
+        let mut batches = self.store.read(&part.root, part.span()).ready_chunks(PIECES_PER_TURN);
         while let Some(pieces) = batches.next().await {
             let pieces = pieces.into_iter().collect::<Result<Vec<_>>>()?;
             hasher = background(move || {

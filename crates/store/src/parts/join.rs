@@ -1,4 +1,4 @@
-//! Makes one file of some parts. Only their manifests and their packs' tables are read.
+//! Makes one file of some parts. It reads their manifests, their packs' tables, and a few of their ends.
 //!
 //! Invariant (saved): the hash and the manifest come from the same records, which are read once.
 
@@ -9,6 +9,7 @@ use tessera_metadata::Versioned;
 use tessera_runtime::charge;
 
 use super::digest::Digest;
+use super::ends::{End, Listing};
 use super::{Part, Parts};
 use crate::advertise::Novelty;
 use crate::checked::Checked;
@@ -72,24 +73,36 @@ impl Parts {
     /// Pins and checks the file that the parts make.
     pub async fn join(&self, Hashed { parts, sha256 }: Hashed) -> Result<PinnedFile> {
         let store = &self.store;
-        let with_tables = parts.into_iter().map(|part| async move {
+        let (ends, sent_bytes) =
+            (self.settle_ends(&parts).boxed().await?, parts.iter().map(Part::size).sum::<u64>());
+        let with_tables = parts.into_iter().zip(ends).map(|(part, ends)| async move {
             for pack in store.listed_chunks(&part.root.manifest).await?.keys() {
                 store.open_pack(pack).await?;
             }
-            Ok::<_, Error>(part)
+            Ok::<_, Error>((part, ends))
         });
         let mut parts = stream::iter(with_tables).buffered(PARTS_AT_ONCE).boxed();
         let (mut runs, mut tree) = (ManifestBuilder::new(), TreeHasher::new());
         let (mut samples, mut size) = (Samples::default(), 0);
-        while let Some(part) = parts.try_next().await? {
+        while let Some((part, [first, last])) = parts.try_next().await? {
+            let mut offset = 0;
             let listing = store.visit_chunks(&part.root.manifest, |pack, number, entry| {
-                runs.push(pack, number, entry.plain_bytes);
-                samples.consider(&entry.hash, size, Source::Foreign);
-                tree.push(entry.hash, entry.plain_bytes.into());
-                size += u64::from(entry.plain_bytes);
+                let (hash, bytes, is_first) = (entry.hash, entry.plain_bytes, offset == 0);
+                offset += u64::from(bytes);
+                let chunk =
+                    match (is_first.then_some(first), (offset == part.root.size).then_some(last)) {
+                        (Some(End::Skipped), _) => return,
+                        (Some(End::Replaced(chunk)), _) | (_, Some(End::Replaced(chunk))) => chunk,
+                        _ => Listing { pack, number, hash, bytes },
+                    };
+                runs.push(chunk.pack, chunk.number, chunk.bytes);
+                samples.consider(&chunk.hash, size, Source::Foreign);
+                tree.push(chunk.hash, chunk.bytes.into());
+                size += u64::from(chunk.bytes);
             });
             listing.await?;
         }
+        assert_eq!(size, sent_bytes, "every overhang is shared or cut off");
         let draft = match size {
             0 => Draft::of(Root::embedding(Default::default(), false)),
             _ => Draft::new(runs, size, tree.file_hash(), false)?,

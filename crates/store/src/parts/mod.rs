@@ -2,14 +2,17 @@
 //!
 //! Each part takes the usual write path, and ends as a pinned manifest with a [`Part`] record.
 //! `digest.rs` takes the file's SHA-256 as the parts arrive, and `join.rs` makes one manifest of
-//! theirs. No byte is stored again, so a chunk ends wherever a part does (`journal/parts.md`).
+//! theirs. Where a part ends in new bytes, so does a chunk (`journal/parts.md`).
 //!
 //! Invariant (reachable): nothing rests on a part's pin, which only makes it likely that its chunks
 //! are still there. The joined file is pinned and checked like any other (`rely.rs`).
 
 mod digest;
+mod ends;
 mod guess;
 mod join;
+
+use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
@@ -20,7 +23,7 @@ use tessera_runtime::{Timestamp, random};
 use self::digest::Digest;
 pub use self::join::{Chosen, Hashed};
 use crate::pin::Pins;
-use crate::write::{WrittenPart, write_part};
+use crate::write::{Overhang, WrittenPart, write_part};
 use crate::{Error, FileId, Manifest, Pin, Pinned, RepositoryId, Result, Root, Store, UploadId};
 
 /// Twice as many parts as usual clients send at once, so that one of them has probably been stored.
@@ -33,13 +36,15 @@ pub struct Part {
     pub number: u32,
     /// What the protocol wants to remember of it.
     pub label: Vec<u8>,
-    /// Its bytes, as if they were a file.
+    /// Its chunks, as if they were a file.
     root: Root,
     /// Tells it from any other that was sent under its number.
     id: [u8; 16],
     /// The files in which it looked for its chunks.
     sources: Vec<FileId>,
     digest: Option<Digest>,
+    /// At its start, and at its end.
+    overhangs: [Option<Overhang>; 2],
 }
 
 impl Record for Part {
@@ -49,7 +54,13 @@ impl Record for Part {
 impl Part {
     /// Its length in bytes.
     pub fn size(&self) -> u64 {
-        self.root.size
+        self.span().end - self.span().start
+    }
+
+    /// Where its bytes lie among those of its chunks.
+    fn span(&self) -> Range<u64> {
+        let [before, after] = self.overhangs.map(|end| end.map_or(0, |it| it.outside_bytes));
+        before..self.root.size - after
     }
 
     /// When it was stored.
@@ -125,9 +136,10 @@ impl Parts {
         let body = body.map_err(|error| Error::Body(error.into().into()));
         let written = Box::pin(write_part(store, &pins, (size, guess), hasher, body)).await;
         store.unpin(&pins.take_keys()).await;
-        let WrittenPart { secured, hasher, sources } = written?;
+        let WrittenPart { secured, overhangs, hasher, sources } = written?;
         let digest = before.zip(hasher).map(|(before, hasher)| before.then(id, size, &hasher));
-        let part = Part { number, label: label(), root: secured.root, id, sources, digest };
+        let part =
+            Part { number, label: label(), root: secured.root, id, sources, digest, overhangs };
         store.patiently(|| self.record(&part)).await?;
         self.keep_hashing(&part).await;
         Ok(part)

@@ -122,6 +122,12 @@ impl<'a> Finder<'a> {
         .await
     }
 
+    /// Each source, newest first, with the range of it that has been learned.
+    pub(super) fn learned(&self) -> Vec<(&Root, Range<u64>)> {
+        let sources = self.sources.iter().rev();
+        sources.map(|it| (&it.root, it.learned.start..it.learned.end.min(it.root.size))).collect()
+    }
+
     pub(super) fn source_files(&self) -> Vec<FileId> {
         self.sources.iter().map(|source| source.file).collect()
     }

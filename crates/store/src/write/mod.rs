@@ -26,13 +26,14 @@ mod part;
 mod predecessor;
 mod resume;
 mod rivals;
+mod seams;
 mod shelf;
 mod spool;
 
 use std::convert::Infallible;
 
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt, stream};
+use futures::{FutureExt, Stream, TryStreamExt, stream};
 use tessera_chunking::{Sha256, Sha256Hasher, TreeHasher};
 use tessera_formats::ChunkSet;
 use tessera_metadata::Transaction;
@@ -53,6 +54,8 @@ pub(crate) use self::part::{Guess, WrittenPart, write_part};
 pub use self::resume::{PartialImport, Resumable};
 pub use self::rivals::Importing;
 use self::rivals::Rivals;
+pub(crate) use self::seams::Overhang;
+use self::seams::Seams;
 pub use self::shelf::Shelf;
 use crate::advertise::Novelty;
 use crate::checked::Checked;
@@ -337,6 +340,8 @@ struct Writer<'a> {
     samples: Samples,
     /// From the first window on.
     heritage: Option<Heritage>,
+    /// Present for a part.
+    seams: Option<Seams>,
     size: u64,
     offset: u64,
 }
@@ -362,6 +367,7 @@ impl<'a> Writer<'a> {
             tree: TreeHasher::new(),
             samples: Samples::default(),
             heritage: None,
+            seams: None,
             size,
             offset: 0,
         }
@@ -390,7 +396,7 @@ impl<'a> Writer<'a> {
         self.place(window).await
     }
 
-    async fn place(&mut self, window: Vec<Chunk>) -> Result<()> {
+    async fn place(&mut self, mut window: Vec<Chunk>) -> Result<()> {
         if window.is_empty() {
             return Ok(());
         }
@@ -400,6 +406,10 @@ impl<'a> Writer<'a> {
         self.finder
             .look_for((&window, self.offset), &mut self.known, &mut self.samples.seen)
             .await?;
+        if let Some(seams) = &mut self.seams {
+            let sources = self.finder.learned();
+            seams.mend(self.store, &mut window, sources, &self.known).boxed().await;
+        }
         self.follow_others(&window).await?;
         if let Some(inspector) = &mut self.inspector {
             inspector.look_at(self.store, &window, &mut self.known).await;

@@ -6,6 +6,7 @@ use tessera_chunking::Sha256Hasher;
 use tokio::sync::mpsc;
 
 use super::convoy::Stored;
+use super::seams::{Overhang, Seams};
 use super::{Writer, cut};
 use crate::checked::Checked;
 use crate::manifest::Draft;
@@ -24,7 +25,9 @@ pub(crate) struct Guess {
 }
 
 pub(crate) struct WrittenPart {
+    /// Its chunks, which are longer than it by the `overhangs`.
     pub(crate) secured: Secured,
+    pub(crate) overhangs: [Option<Overhang>; 2],
     /// The hasher that was given, once it has seen the part too.
     pub(crate) hasher: Option<Sha256Hasher>,
     /// The files in which the next parts should look.
@@ -41,7 +44,7 @@ pub(crate) async fn write_part(
 ) -> Result<WrittenPart> {
     let stored = Stored::default();
     let mut writer = Writer::new(store, pins, &stored, (guess.reach_bytes, Origin::User), None);
-    writer.offset = guess.offset;
+    (writer.offset, writer.seams) = (guess.offset, Some(Seams::new(size)));
     writer.finder.begin_at(guess, &mut writer.known).await?;
     let (chunks, cut) = mpsc::channel(cut::MAX_BLOCKS_AHEAD);
     let (hasher, ()) = futures::try_join!(
@@ -49,15 +52,17 @@ pub(crate) async fn write_part(
         writer.place_all(cut, None)
     )?;
 
-    let Writer { mut known, inspector, finder, packer, tree, .. } = writer;
+    let Writer { mut known, inspector, finder, packer, tree, seams, .. } = writer;
+    let overhangs = seams.expect("it was set above").overhangs;
+    let listed_bytes = size + overhangs.iter().flatten().map(|it| it.outside_bytes).sum::<u64>();
     let ordinal = packer.flushed;
     let (runs, last) = packer.finish(&mut known).await?;
     let (last_pack, _memory) = last.unzip();
     let last_hash = last_pack.as_ref().map(|pack| (ordinal, pack.hash));
-    let draft = Draft { last_pack, ..Draft::new(runs, size, tree.file_hash(), false)? };
+    let draft = Draft { last_pack, ..Draft::new(runs, listed_bytes, tree.file_hash(), false)? };
     let secured = store.secure((pins.repository, pins.upload), draft, &Checked::default()).await?;
     stored.send_modify(|all| all.extend(last_hash));
     store.inspect(&inspector.unwrap_or_default().suspects).await.ok();
     store.0.metrics.written_bytes.inc_by(size);
-    Ok(WrittenPart { secured, hasher, sources: finder.source_files() })
+    Ok(WrittenPart { secured, overhangs, hasher, sources: finder.source_files() })
 }

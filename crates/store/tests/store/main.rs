@@ -10,6 +10,7 @@ mod fixture;
 mod glances;
 mod late_answers;
 mod lost_replies;
+mod parts;
 mod quotas;
 mod ranges;
 mod read_back;

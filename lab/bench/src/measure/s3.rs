@@ -41,11 +41,9 @@ pub(crate) async fn run(args: Args) -> Result<Table> {
         let (whole, _) = store_chain(chain, args.versions, None).await?;
         let (parts, memory_bytes) = store_chain(chain, args.versions, Some(PART_BYTES)).await?;
         table.add(case, "space / the same sent whole", parts[1] / whole[1]).at_most(1.05);
-        table.add(
-            case,
-            "the last checkpoint's alone",
-            (parts[1] - parts[0]) / (whole[1] - whole[0]),
-        );
+        table
+            .add(case, "the last checkpoint's alone", (parts[1] - parts[0]) / (whole[1] - whole[0]))
+            .at_most(1.05);
         table.add(case, "the node's peak memory, MB", memory_bytes as f64 / 1e6);
     }
     let (bucket, file) = (Bucket::start().await?, recipe.build());

@@ -163,5 +163,5 @@ def parts_find_the_chunks_of_an_earlier_shard():
         s3.upload_fileobj(io.BytesIO(shard), BUCKET, f"step-1/{number}")
     before, shifted = counter("store_new_bytes"), b"a longer header" + shards[0]
     s3.upload_fileobj(io.BytesIO(shifted), BUCKET, "step-2/0")
-    assert counter("store_new_bytes") - before < len(shifted) // 20
+    assert counter("store_new_bytes") - before < MIB // 4
     assert holds("step-2/0", shifted)

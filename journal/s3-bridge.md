@@ -1,0 +1,48 @@
+# The S3 bridge
+
+## The problem
+
+A real site keeps its large files in a bucket, and a Gitea on MinIO could not use Tessera at all. The bridge had to serve stock S3 clients, share its files with chunk clients, and
+leave room for taking over a legacy bucket.
+
+## A bucket is a repository with keys in place of commits
+
+| Option | Why not |
+|---|---|
+| Keys as paths of a commit's tree | Trees keep history, one branch serialises all writers, and they refuse keys such as `a/`, `a//b`, or `f` beside `f/g`, which real clients write. |
+| A separate store, with its own routes for chunk clients | Rights, passes, tickets, quotas, deletion, `status` and backups would all be written twice. |
+| A repository whose "tree" reads key records | Chosen. Every tree operation rests on two functions, so the Hub API needed a branch in each, and a commit of its own. |
+
+`huggingface_hub` returns a cached file whenever the commit id is one that it knows. So every write of a key also rewrites one record, whose random id stands for the commit. That
+write has no condition, so writers do not conflict over it. Its version also tells the deletion of a bucket that no key has come since it looked.
+
+For a takeover, a bucket's record has a depth, a key's record holds the whole key and may be a tombstone, and ETags, times and headers are kept as given.
+
+## A root counts its keys
+
+The count is a record beside the root, written in the key's transaction (`models/roots.pml`). Purge tombstones were the obvious way to tell a restore that a file went on purpose. But they
+never expire, and each return of a file writes a lasting object, which an empty `_SUCCESS` would do for ever. So a dropped root leaves a note that the collector logs and removes.
+
+An upload by the Hub API counts as a key until its commit, and "already exists" is never said in a bucket. The price is that an upload which is never committed stays until it is purged.
+That includes an unchanged file that `huggingface_hub` sends by Xet and then leaves out of its commit.
+
+One transaction has room for 48 keys, so a longer commit is made in steps. The first version took them in the order of their keys. A commit that moved 60 keys could then take a file's last
+key in one step, and fail in the next. Deletions now come last, and a long commit that overwrites what it copies is refused.
+
+## Holding a request
+
+Measured with Gitea 1.25.5 and git-lfs 3.3: a write that was held for 25 s was safe. After 30 s, or two holds of 20 s that ended in 503, Gitea forgot a push that it had acknowledged.
+Ending in 409 was safe. boto3 gives up after 2 s of 503s, so refusing at once is no good either. One timer therefore runs whenever the client is waiting for us, drops the work after 19 s,
+and answers 409 unless a commit has been sent.
+
+## What `s3s` leaves to us
+
+It takes half a framed body, or a double one, compares no MD5 or trailer, and buffered a 512 MiB frame whole. Gitea says that bytes are wrong only by leaving out the last frame. Reading its
+source showed two more gaps: it accepts `x-amz-` headers that a signature does not cover, so a presigned PUT could be made a copy, and it never checks the date of a version 2 header.
+
+It parses every option and would let a handler ignore any. So one table lists what each operation takes, and all else is refused before a handler runs.
+
+## A surprise
+
+The first run of the aws command passed, and took 60 s. It sends `Expect: 100-continue` with an empty file. hyper sends no `100` for an empty body, and the next request on that
+connection hung until its timeout. Such an answer now closes its connection, and the tests allow that command no second attempt.
