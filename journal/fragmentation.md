@@ -60,8 +60,22 @@ longer the default with S3; [the results](../docs/space.md) have later ones.
 We expected to need one, and shipped short stretches at 3% for half an hour. But its gain in time is
 within the noise, and its cost is not: chains of only ten checkpoints grew by 0.8 to 2.4%, to save a
 tenth of the requests for cold reads late in long ones. Two percent of an estate buys far more than
-the few cores that those requests take. It stays as `rewrite_percent`, for an object store whose
-requests are dearer than its space, since it cannot cost more than it is given.
+the few cores that those requests take.
+
+## And then no cap at all
+
+It stayed for a while as `rewrite_percent`, for an object store whose requests are dearer than its space. We compared it once more on `020d30f`, with
+a new chain of sixty checkpoints of 128 MB (`measure fragmentation --size 128MB --seed 4417`). These are counts, so one run of each suffices.
+
+| Edits | Cap | Space, over exact | Requests per GB of the sixtieth: whole | In ranges of 10 MiB |
+|---|---|---|---|---|
+| 1 to 4 MiB | none | 1.000 | 1,242 | 1,812 |
+| | 3% | 1.012 | 1,125 | 1,717 |
+| 128 to 512 KiB | none | 1.000 | 4,781 | 5,817 |
+| | 3% | 1.025 | 4,008 | 5,078 |
+
+The first checkpoint takes 344. So the cap does save 5 to 16% of the requests for the worst file of a chain, but leaves it at 3 to 12 times the first's, charges every file
+for that in space, and has never made a read measurably quicker. We deleted it with its setting.
 
 ## What else we learnt
 

@@ -33,8 +33,6 @@ pub struct Settings {
     pub pack_bytes: u64,
     /// An import saves its progress after this much, or after a 32nd of its file if that is more.
     pub resume_bytes: u64,
-    /// The fragmentation cap may store chunks again, up to this share of a whole file's new bytes.
-    pub rewrite_percent: u8,
     /// Whether an upload, a copy or an import reads back the stored chunks that it reuses.
     pub inspect_reused: bool,
     /// How much of its predecessors one dedup answer describes to a client that sends chunks.
@@ -57,7 +55,6 @@ impl Default for Settings {
             upload_disk_bytes: 32768 * MIB,
             pack_bytes: 64 * MIB,
             resume_bytes: 256 * MIB,
-            rewrite_percent: 0,
             inspect_reused: true,
             instalment_bytes: 4096 * MIB,
             patience: Duration::from_secs(120),

@@ -68,8 +68,8 @@ impl Known {
         self.young.packs.contains_key(pack)
     }
 
-    /// Learns the usable chunks of an earlier pack. Of two copies, one that is `in_use` wins: the
-    /// other was left behind by the fragmentation cap.
+    /// Learns the usable chunks of an earlier pack. Of two copies, one that is `in_use` wins, so that
+    /// the file stays in the same packs as its predecessor.
     pub(super) fn learn(&mut self, pack: Hash, chunks: Vec<(Hash, u32)>, in_use: &ChunkSet) {
         if !self.make_room(chunks.len() + 2) {
             return;

@@ -12,7 +12,6 @@
 //! ```
 
 mod body;
-mod cap;
 mod convoy;
 mod cut;
 mod filling;

@@ -10,7 +10,6 @@ use tessera_runtime::phase::inherit;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Chunk;
-use super::cap::Cap;
 use super::convoy::Stored;
 use super::filling::{Filling, Held};
 use super::known::{Known, Place, Slot};
@@ -25,7 +24,6 @@ const MAX_UNLISTED: usize = 512 << 10;
 pub(super) struct Packer<'a> {
     store: &'a Store,
     pins: &'a Pins,
-    cap: Cap,
     open: Option<(Slot, Filling)>,
     /// Chunks, with their lengths, that wait for the open pack's hash before they can be listed.
     unlisted: Vec<(Place, u32)>,
@@ -39,15 +37,13 @@ pub(super) struct Packer<'a> {
 impl<'a> Packer<'a> {
     pub(super) fn new(store: &'a Store, pins: &'a Pins, stored: &'a Stored) -> Self {
         let runs = ManifestBuilder::new();
-        let cap = Cap::new(store.0.settings.rewrite_percent);
         let (open, unlisted, storing, flushed) = Default::default();
-        Self { store, pins, cap, open, unlisted, runs, storing, flushed, stored }
+        Self { store, pins, open, unlisted, runs, storing, flushed, stored }
     }
 
     /// Lists a window's chunks, packing those that have no place yet.
     pub(super) async fn place(&mut self, window: Vec<Chunk>, known: &mut Known) -> Result<()> {
-        let mut places: Vec<_> = window.iter().map(|chunk| known.place_of(&chunk.hash)).collect();
-        self.cap.apply(&window, &mut places);
+        let places: Vec<_> = window.iter().map(|chunk| known.place_of(&chunk.hash)).collect();
         let new = window.iter().zip(&places).filter(|(_, place)| place.is_none());
         let mut encoded = encode_all(new.map(|(chunk, _)| chunk)).await;
 

@@ -9,8 +9,8 @@ use tessera_chunking::Sha256;
 use tessera_store::{Pin, Settings, WriteOptions};
 
 use crate::fixture::{
-    MIB, assert_reads, claim, cold, counter, edited, noise, read, records, repository, store,
-    store_with, unique_bytes, write,
+    MIB, assert_reads, claim, cold, counter, edited, noise, records, repository, store, store_with,
+    unique_bytes, write,
 };
 
 #[tokio::test]
@@ -88,26 +88,4 @@ async fn a_run_of_zeros_is_one_chunk() {
     let root = write(&store, repository("a"), &file).await;
     assert_reads(&store, &root, &file).await;
     assert_eq!(unique_bytes(&store).await, 128 << 10);
-}
-
-/// The chunk bytes that a chain with scattered edits takes, and the fetches that its last file needs.
-async fn chain(rewrite_percent: u8) -> (usize, usize) {
-    let store = store_with(Settings { rewrite_percent, ..Settings::default() });
-    let (repository, mut file) = (repository("a"), noise(0, 8 * MIB));
-    let mut root = write(&store, repository, &file).await;
-    for version in 1..30 {
-        let start = version * 2_654_435 % (7 * MIB);
-        file = edited(&file, start..start + 300_000, version as u64);
-        root = write(&store, repository, &file).await;
-    }
-    let reader = cold(&store);
-    assert!(read(&reader, &root, 0..root.size).await.unwrap() == file);
-    (unique_bytes(&store).await, counter(&reader, "fetches"))
-}
-
-#[tokio::test]
-async fn the_cap_saves_readers_requests_and_keeps_to_its_allowance() {
-    let ((exact_bytes, most_fetches), (bytes, fetches)) = (chain(0).await, chain(30).await);
-    assert!(fetches < most_fetches * 9 / 10, "{fetches} fetches, against {most_fetches}");
-    assert!(bytes - exact_bytes <= (exact_bytes - 8 * MIB) * 30 / 100);
 }

@@ -42,7 +42,7 @@ proptest! {
         pack_bytes in 1..2_000_000_u64,
     ) {
         tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
-            let store = store_with(Settings { pack_bytes, rewrite_percent: 100, ..Settings::default() });
+            let store = store_with(Settings { pack_bytes, ..Settings::default() });
             for file in files.iter().map(|stretches| stretches.concat()) {
                 let root = write(&store, repository("a"), &file).await;
                 let size = root.size;

@@ -234,7 +234,6 @@ fn store_settings(settings: &Settings, engines: &Engines) -> Result<tessera_stor
         }),
         upload_memory_bytes: limits.upload_memory,
         resume_bytes: limits.resume_interval.max(1 << 20),
-        rewrite_percent: limits.rewrite_percent,
         inspect_reused: limits.inspect_reused,
         upload_disk_bytes: limits.upload_disk,
         spool_directory: settings.data.clone(),

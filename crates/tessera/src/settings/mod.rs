@@ -230,13 +230,6 @@ pub(crate) struct Limits {
     #[arg(long, env = "TESSERA_RESUME_INTERVAL", value_name = "SIZE", default_value = "256MiB")]
     #[arg(value_parser = parse_bytes)]
     pub(crate) resume_interval: u64,
-    /// How much a whole-file upload may add to its new bytes by storing scattered chunks again, so
-    /// that it is read in fewer requests
-    // 3 saves a tenth of the requests for cold reads late in a long chain. It is off because the
-    // gain in time was within the noise, and chains of ten checkpoints grew by 0.8 to 2.4%. Set it
-    // if the object store's requests are dearer than its space (journal/fragmentation.md).
-    #[arg(long, env = "TESSERA_REWRITE_PERCENT", value_name = "PERCENT", default_value = "0")]
-    pub(crate) rewrite_percent: u8,
     /// Whether uploads, copies and imports read back the stored chunks that they reuse. Without that,
     /// one can be acknowledged on damage that nobody has found yet
     #[arg(long, env = "TESSERA_INSPECT_REUSED", value_name = "BOOL", default_value_t = true)]
