@@ -214,7 +214,6 @@ pub struct Shared {
     /// For requests to the legacy hub that no user is waiting for.
     window: Arc<Window>,
     round_trips: work::RoundTrips,
-    courtesy: work::Courtesy,
     standstill: report::Standstill,
     census: Mutex<Option<report::Census>>,
     census_turn: Arc<tokio::sync::Mutex<()>>,
@@ -283,7 +282,6 @@ impl Migration {
             request_credit: Default::default(),
             window: Arc::default(),
             round_trips: work::RoundTrips::default(),
-            courtesy: work::Courtesy::new(settings.jobs.max(1)),
             standstill: report::Standstill::default(),
             census: Mutex::new(None),
             census_turn: Arc::default(),
@@ -305,11 +303,6 @@ impl Migration {
     /// How long the legacy hub's word on a token is relied on.
     pub fn token_lifetime(&self) -> Duration {
         self.settings.token_lifetime
-    }
-
-    /// Tells this node's copies that a user is about, so that they may give way.
-    pub fn note_user(&self) {
-        self.courtesy.note_user();
     }
 
     fn partition_of(&self, name: &RepositoryName) -> Partition {

@@ -165,7 +165,6 @@ impl Hub {
     ) -> Result<Option<&Forwarding>> {
         match (&self.forwarding, record) {
             (Some(forwarding), _) => {
-                forwarding.migration.note_user();
                 Ok(forwarding.migration.must_ask(record).then_some(forwarding))
             }
             // What has been imported of it may be out of date, so it must not be served.

@@ -73,10 +73,7 @@ impl Migration {
             };
         let body =
             stream::try_unfold((self.clone(), download), |(migration, mut download)| async move {
-                let turn = migration.courtesy.turn().await;
-                let piece = download.try_next().await?;
-                drop(turn);
-                let Some(piece) = piece else { return Ok(None) };
+                let Some(piece) = download.try_next().await? else { return Ok(None) };
                 migration.metrics.copied_bytes.inc_by(piece.len() as u64);
                 migration.pace(piece.len() as u64, haste()).await;
                 fault::gate("worker-mid-copy").await;

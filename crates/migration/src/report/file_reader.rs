@@ -124,7 +124,6 @@ impl<'a> FileReader<'a> {
         let (mut blocks, mut saved_at) = (self.cold.read(root, offset..root.size), offset);
         let mut inline = Vec::new();
         loop {
-            let turn = self.migration.courtesy.turn().await;
             let block = match blocks.try_next().await {
                 Ok(Some(block)) => block,
                 Ok(None) => break,
@@ -141,7 +140,6 @@ impl<'a> FileReader<'a> {
                 hasher
             })
             .await;
-            drop(turn);
             // An inline file's blob id needs all its bytes, so it is never resumed.
             if file.lfs && offset - saved_at >= interval && offset < root.size {
                 let progress = ReadProgress::Part { bytes: offset, hasher: hasher.state() };

@@ -5,12 +5,11 @@
 //!
 //! `queue` holds the jobs, `board` says where, and `search` picks one for which there is `room`.
 //! `demand` puts first what users are pulling. `pace` keeps to the operator's limits. Below them,
-//! `courtesy` makes copies give way to users, and `slowdown` does the same for requests.
+//! `slowdown` makes requests to the legacy hub give way to users.
 //! `reach` makes a worker stand back while the legacy hub does not answer it.
 
 mod board;
 mod contested;
-mod courtesy;
 mod demand;
 mod enrol;
 mod overload;
@@ -32,7 +31,6 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 pub(crate) use self::overload::OverloadLimit;
-pub(crate) use courtesy::Courtesy;
 pub(crate) use enrol::Purpose;
 pub(crate) use pace::{Credit, Haste};
 pub(crate) use queue::{Job, Lease, MAX_PASSING_FAILURES, Task};
@@ -69,7 +67,6 @@ impl Migration {
     pub async fn work(&self) {
         tokio::select! {
             biased;
-            _ = self.courtesy.govern() => {}
             _ = self.follow_slowdowns() => {}
             _ = self.dispatch() => {}
             _ = self.patrol() => {}

@@ -102,7 +102,6 @@ impl RoundTrips {
 impl Migration {
     /// Tells the migration how long a user waited for one cheap read of the legacy hub.
     pub fn note_round_trip(&self, took: Duration) {
-        self.courtesy.note_round_trip(took);
         if !self.round_trips.add(took, self.window.round(), self.settings.tolerated_latency) {
             return;
         }
