@@ -35,6 +35,11 @@ def may_have_acted(e):
     return ok(e) or unknown(e)
 
 
+def put_off(e):
+    """A purge that was refused because its repository has not switched."""
+    return e["op"] == "purge" and e["status"] == 409 and e.get("code") == "NotYetSwitched"
+
+
 def end(e):
     """The last moment at which a write may have taken effect."""
     return e["t1"] if ok(e) else math.inf
@@ -78,6 +83,10 @@ class Judge:
             self.removals[e["repo"], e.get("etag")].append(e)
         for check in self.checks():
             check()
+
+    def known_switched(self, purge):
+        """When the operator was first told that its repository had switched, or that all had."""
+        return min([self.switched.get(purge["repo"], math.inf), *(e["t1"] for e in self.by_op["migrated"])])
 
     def checks(self):
         return self.histories, self.files, self.bodies, self.programs, self.refs, self.phoenixes, self.duplicates, self.privacy, self.quota, self.operator, self.failures
@@ -235,6 +244,8 @@ class Judge:
             if op == "give" and e["status"] == 404:
                 steps[e["source"], e["etag"]].append(self.step(e, NOTHING))
             if op == "give" and e["status"] == 409 and e["t0"] < max(self.switched.get(e[side], math.inf) for side in ("source", "repo")):
+                self.allow(e)
+            if put_off(e) and e["t0"] < self.known_switched(e):
                 self.allow(e)
             if op in ("put", "duplicate", "give") and key[1] and may_have_acted(e):
                 steps[key].append(self.step(e, put=FOUND))

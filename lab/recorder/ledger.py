@@ -2,7 +2,7 @@
 import collections
 import json
 
-from judge import Judge, digest_of, may_have_acted, ok, original
+from judge import Judge, digest_of, may_have_acted, ok, original, put_off
 
 THERE, GONE = "there", "gone"
 
@@ -176,6 +176,8 @@ class Ledger(Judge):
         self.counts["P32 lies told"] = len(self.by_op["lie"])
         for e in self.requests:
             self.counts[f"acknowledged {e['op']}"] += ok(e) and e["op"] in ("rename", "purge", "delete")
+            if put_off(e) and e["t0"] < self.known_switched(e):
+                self.allow(e)
             if e["status"] in e.get("tolerated", ()) and e.get("tolerated_code") in (None, e.get("code")):
                 self.allow(e)
                 self.counts["refusals that were fair"] += 1

@@ -17,6 +17,7 @@ class Owner(Client):
         super().__init__(record, name, estate.gateways, token, seed)
         self.hub, self.notes = estate.legacy, dict(promise=promise)
         self.holders, self.names, self.saved = {}, {}, []  # who has each name now; each one's last name
+        self.put_off = []  # the purges that wait for a switch, by identity and file
 
     def op(self, op, **entry):
         return super().op(op, **{"identity": self.holders.get(entry["repo"]), **self.notes, **entry})
@@ -64,6 +65,17 @@ class Owner(Client):
         status = self.delete(repo)
         del self.holders[repo]
         return status == 200
+
+    def purge_now_or_later(self, repo, etag):
+        """A refusal counts too. She then asks again in `purge_again`."""
+        if (status := self.ask_to_purge(repo, etag)) == 409:
+            self.put_off.append((self.holders[repo], etag))
+        return status in (200, 409)
+
+    def purge_again(self):
+        asked = [(repo, etag) for identity, etag in self.put_off for repo, holder in self.holders.items() if holder == identity]
+        self.put_off = []
+        return all([self.purge_now_or_later(repo, etag) for repo, etag in asked]) and not self.put_off
 
     def rename(self, old, new):
         """Only the legacy hub can."""

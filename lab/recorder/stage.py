@@ -98,7 +98,9 @@ class Stage:
 
     def migrate(self):
         self.start_migration()
-        self.must("P27", "migrate", "wait", "--timeout", "80s")
+        if not (waited := self.must("P27", "migrate", "wait", "--timeout", "80s"))["exit"]:
+            for record in (self.shared, self.record):
+                record.add(op="migrated", t0=waited["t0"], t1=waited["t1"])
 
     def await_switches(self, repos, blocked={}):
         """Those that have switched. One that never does is a breach, and holds up nothing else. `blocked` has the reason why some must not."""

@@ -190,8 +190,11 @@ class Client:
                 entry.update(whole=answer.whole, parts=[[*span, len(data), content.digest(data)] for span, data in parts_of(answer, size)])
 
     def purge(self, repo, etag):
+        return self.ask_to_purge(repo, etag) == 200
+
+    def ask_to_purge(self, repo, etag):
         with self.op("purge", repo=repo, etag=etag) as entry:
-            return self.ask(entry, "POST", f"/api/models/{repo}/lfs-files/batch", {"deletions": {"sha": [etag], "rewriteHistory": False}}).status == 200
+            return self.ask(entry, "POST", f"/api/models/{repo}/lfs-files/batch", {"deletions": {"sha": [etag], "rewriteHistory": False}}).status
 
     def listing(self, repo, watched):
         with self.op("listing", repo=repo, watched=watched) as entry:

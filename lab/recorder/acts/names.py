@@ -34,6 +34,7 @@ def play(stage):
 
     stage.start_migration()
     with stage.meanwhile(stage.strike_a_node, stage.sweep):
+        stage.together(lambda owner: owner.purge_again(), owners)
         stage.command("migrate", "wait", "--timeout", "45s")
     stage.await_switches([repo for owner in owners for repo in owner.holders])
     stage.stop_load()
@@ -66,7 +67,7 @@ def shuffle_names(owner, habit):
     """All her repositories hold the same weights. She stops at a write that goes unanswered, since she then does not know where each name leads."""
     shared = owner.weights()
     writes = {"make": lambda repo: owner.make(repo) and owner.save(repo, owner.text(), "who.txt") and owner.save(repo, shared),
-              "purge": lambda repo: owner.purge(repo, shared.etag), "delete": owner.remove, "branch": lambda repo: commit_to_brief_branch(owner, repo)}
+              "purge": lambda repo: owner.purge_now_or_later(repo, shared.etag), "delete": owner.remove, "branch": lambda repo: commit_to_brief_branch(owner, repo)}
     others = {"rename": owner.rename, "upload": lambda old, new: upload_across_rename(owner, old, new), "look": lambda repo: look(owner, repo),
               "wait": lambda: time.sleep(2.1)}  # so that the next repository is not made in the same second
     for step in habit.split(", ") if habit else random_walk(owner):

@@ -40,6 +40,7 @@ def play(stage):
     with stage.meanwhile(stage.sweep):
         for repo, legacy_id in ids.items():
             stage.must("P32", "migrate", "salvage", f"models/{repo}", legacy_id, GRANT)
+        assert owner.purge_again()
         shadowed = {repo: owner.holders[repo] for repo in hidden}
         for repo in hidden:
             write_history(owner, repo)
@@ -68,7 +69,7 @@ def write_history(owner, repo):
     owner.attempt(repo, "POST", f"/api/models/{repo}/branch/side", {})
     assert owner.save(repo, owner.weights(), branch="side", by_branch=True)
     if owner.gateways != [owner.hub]:
-        assert owner.purge(repo, purged.etag)
+        assert owner.purge_now_or_later(repo, purged.etag)
 
 
 def lose(stage, owner, repo):

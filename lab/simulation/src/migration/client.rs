@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tessera_catalog::RefName;
-use tessera_hub::{Operation, Result};
+use tessera_hub::{Error, Operation, Result};
 use tessera_runtime::{ErrorKind, random};
 
 use super::Plot;
@@ -149,7 +149,16 @@ async fn purge(node: &Node, ledger: &Ledger) -> Result<()> {
     let Some(content) = owed.objects.into_values().flatten().next() else { return Ok(()) };
     node.note(format_args!("purges {content}"));
     ledger.enter(era, |owed| owed.objects.remove(&content.sha256));
-    node.hub.purge(&node.caller, &ledger.name, &[content.sha256]).await?;
+    let was_switched =
+        node.world().record_of(&ledger.name).is_some_and(|it| it.authority.is_switched());
+    let outcome = node.hub.purge(&node.caller, &ledger.name, &[content.sha256]).await;
+    if let Err(refusal @ Error::NotYetSwitched(_)) = &outcome {
+        if was_switched {
+            node.world().violate(Promise::Saved, format!("after the switch, {refusal}"));
+        }
+        ledger.enter(era, |owed| owed.objects.insert(content.sha256, Some(content.clone())));
+    }
+    outcome?;
     ledger.enter(era, |owed| owed.objects.insert(content.sha256, None));
     Ok(())
 }

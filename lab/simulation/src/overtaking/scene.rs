@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessera_catalog::{CommitId, Kind, RefName, RepositoryName};
+use tessera_catalog::{CommitId, EarlyPurge, Kind, RefName, RepositoryName};
 use tessera_hub::{Operation, Result};
 use tessera_legacy::Write;
 use tessera_migration::{Goal, Left, Selection, Settings};
@@ -104,7 +104,11 @@ impl Scene {
             self.head = commit(node, name, put).await?;
         }
         hub.create_ref(caller, name, &self.tag, "main").await?;
-        hub.purge(caller, name, &[self.purged.sha256]).await?;
+        // A store may hold such a tombstone, although no request can make one before the switch.
+        let id = self.world.record_of(name).expect("it has been made").id;
+        let (key, metadata) = (EarlyPurge::key(id, &self.purged.sha256), node.store.metadata());
+        metadata.put(&key, &EarlyPurge(None)).await.expect("there are no faults");
+        node.store.purge(id, &[self.purged.sha256]).await?;
         if beginning != Beginning::NotStarted {
             migrate(node, &self.other, Goal::Switch).await?;
         }

@@ -85,6 +85,12 @@ fn judge(
         (Call::Commit(commit), Answer::Refused { status: 412, .. }) if commit.parent.is_some() => {
             None
         }
+        // The registers then owe the file as if nobody had asked.
+        (Call::Purge { .. }, Answer::Refused { status: 409, message })
+            if !was_switched && message.contains("has been migrated") =>
+        {
+            None
+        }
         (_, Answer::Refused { .. }) if !expired() => {
             Some((Promise::Served, "an honest request was refused in a way that nobody retries"))
         }

@@ -175,6 +175,20 @@ fn only_a_gateway_that_cannot_speak_may_leave_a_client_to_its_cache() {
 }
 
 #[test]
+fn a_purge_may_be_put_off_only_until_the_switch_and_then_takes_nothing() {
+    let message = "this cannot be done until ada/model has been migrated".into();
+    let put_off = with(Answer::Refused { status: 409, message }, purge(1));
+    assert_eq!(broken(&[upload(1), put_off.clone(), locate(1)]), []);
+    let missing = with(Answer::NoEntry, locate(1));
+    assert_eq!(broken(&[upload(1), put_off.clone(), missing]), [Promise::Saved]);
+    assert_eq!(broken(&[upload(1), refused(409, purge(1))]), [Promise::Served]);
+
+    let mut history = history_under(None, &[upload(1), put_off]);
+    history.switches.push(Switch { repository: String::new(), legacy_us: None, switched_us: 7 });
+    assert_eq!(check(&history)[0].promise, Promise::Served);
+}
+
+#[test]
 fn a_purge_hides_its_own_file_and_no_other() {
     let absent = with(Answer::NoEntry, read(1));
     assert_eq!(broken(&[upload(1), commit(1), purge(1), absent.clone()]), []);
