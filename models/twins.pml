@@ -6,11 +6,9 @@
  *
  * In the commit's place there may be a new branch at an old commit that has the file, or the upload
  * of the object, where until then those bytes were only inline. Or the branch has both the inline file
- * and the object, and a commit deletes the object. That is one step after the switch, and three before it. */
+ * and the object, and a commit deletes the object. */
 bool is_on_branch, is_purged, is_acknowledged;
 bool is_object = true, has_begun;
-bool is_noted;            /* a branch is on its way to the legacy hub; no timer ends that here */
-bool is_sent;             /* likewise the commit that deletes the object */
 bool is_used;             /* the branch has the object as a large file */
 byte commits;             /* the version of the record that such a commit rewrites */
 byte added;               /* the version of the record that the commit rewrites */
@@ -27,22 +25,6 @@ active proctype commit() {
        commits++
 #endif
      }
-  :: /* The legacy hub makes that commit. */
-     atomic { !has_begun -> is_used = true; is_on_branch = true };
-     atomic {
-       is_sent = true;
-#ifndef BUG_DELETION_NOTED_LATE
-       commits++
-#endif
-     };
-     atomic { if :: is_purged -> goto done :: else -> is_used = false fi };
-     /* Its gateway is told, or else its note expires. */
-     atomic {
-       is_sent = false;
-#ifndef BUG_DELETION_ENDS_UNNOTED
-       commits++
-#endif
-     }
   :: /* A branch that is made after the purge never has the file. */
      atomic {
        !is_purged -> is_on_branch = true;
@@ -50,23 +32,8 @@ active proctype commit() {
        added++
 #endif
      }
-  :: /* The legacy hub makes such a branch. */
-     atomic { is_noted = true; added++ };
-     atomic { if :: !is_purged -> is_on_branch = true :: else -> goto done fi };
-     atomic { is_noted = false; added++ }
-  :: /* After the switch, one transaction does it all. */
+  :: /* One transaction does it all. */
      atomic { is_on_branch = true; is_purged = false; added++ }
-  :: /* Before it, the legacy hub makes the commit. */
-     is_on_branch = true;
-#ifndef BUG_LOOK_BEFORE_WRITING
-     added++;
-#endif
-#ifndef BUG_NO_LOOK_FOR_TOMBSTONES
-     if :: is_purged -> is_purged = false :: else fi;
-#endif
-#ifdef BUG_LOOK_BEFORE_WRITING
-     added++;
-#endif
   fi;
   is_acknowledged = true;
 done: skip
@@ -90,13 +57,7 @@ search:
 #ifndef BUG_SEARCH_BEFORE_VERSION
   seen = added;
 #endif
-#ifndef BUG_BRANCH_UNAWAITED
-  !is_noted;
-#endif
   atomic { if :: is_on_branch && !is_used -> goto done :: else -> is_beside_object = is_on_branch fi };
-#ifndef BUG_DELETION_UNAWAITED
-  !is_beside_object || !is_sent;
-#endif
 #ifdef BUG_SEARCH_BEFORE_VERSION
   seen = added;
 #endif

@@ -74,8 +74,7 @@ pub struct Proposal {
 /// its version.
 ///
 /// There is one for each size, so that a stream of other files does not hold a purge up, and one
-/// that stands for all sizes. Another is for [every commit that is made here](Self::key_of_commits), and
-/// the rest are for [the paths of forwarded ones](crate::PathGroups).
+/// that stands for all sizes. Another is for [every commit that is made here](Self::key_of_commits).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct InlineAdded;
 

@@ -131,49 +131,37 @@ impl BranchQueue {
     }
 }
 
-/// A commit that a gateway has sent to the legacy hub, and whose id it has not been told. It is known
-/// by the hash of its title, and is recorded only in a repository that has an [`EarlyPurge`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SentCommit(Sha256);
-
-impl Record for SentCommit {
-    const TABLE: &'static str = "sent-commit";
-}
-
-impl SentCommit {
-    /// The record for a commit with this title. A hub may trim the title, or keep only one line.
-    pub fn of(title: &str) -> Self {
-        Self(Sha256::of(title.trim().lines().next().unwrap_or("").trim().as_bytes()))
-    }
-}
-
-/// A purged file that a forwarded commit carries inline, and how to tell that the commit has landed.
+/// Marks a purged file that a forwarded commit may have carried to the legacy hub. It is only read.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ExpectedReturn {
-    /// The commit's branch.
-    pub branch: String,
-    /// Where that stood before the commit was sent.
+    branch: String,
+    /// Where its branch stood before it was sent.
     pub head: Option<CommitId>,
-    /// Always `None` now. An earlier release looks for a commit of this title, which may be another.
-    pub title: Option<SentCommit>,
-    /// Where the commit puts the file.
-    pub path: String,
-    /// The file, as git knows it.
-    pub blob: BlobId,
-    /// The file, as a purge knows it.
+    title: Option<Sha256>,
+    path: String,
+    blob: BlobId,
+    /// The file.
     pub sha256: Sha256,
-    /// The mark that the commit is sent with. An earlier release gave it none.
-    pub mark: Option<CommitId>,
+    mark: Option<CommitId>,
 }
 
 impl Record for ExpectedReturn {
     const TABLE: &'static str = "expected-return";
 }
 
-impl ExpectedReturn {
-    /// What the keys of one proposal's files start with. A SHA-256 completes each.
-    pub fn prefix(repository: RepositoryId, proposal: CommitId) -> Key<Self> {
-        repository.key().with(proposal.0)
+/// Marks a large file that the legacy hub could not give, and that the operator has given up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MissingFile(pub Sha256);
+
+impl Record for MissingFile {
+    const TABLE: &'static str = "missing-file";
+    const REPEATABLE: bool = true;
+}
+
+impl MissingFile {
+    /// Where its record is.
+    pub fn key(repository: RepositoryId, sha256: &Sha256) -> Key<Self> {
+        repository.key().with(sha256.as_bytes())
     }
 }
 

@@ -9,11 +9,11 @@ use crate::paths::{IndexedFromStart, LastAdded, LastForwarded};
 use crate::pushed::Pushed;
 use crate::tree::{Node, is_half_full};
 use crate::{
-    Acknowledged, AppliedAnew, BranchQueue, Catalog, Commit, CommitUnderWay, Conventions,
-    DroppedCommit, EarlyPurge, ExpectedReturn, FewestDigits, ForwardedCommit, ImportedRef,
-    InlineAdded, LateCommit, Pending, PinnedCommit, PointerLength, ProbablyDeleted, ReadBack, Ref,
-    RefChange, RefsWritten, RepositoryName, RepositoryRecord, Result, RevivedRef, SentCommit,
-    Spoiled, TagMessage, TagObject,
+    Acknowledged, AppliedAnew, BranchQueue, Catalog, Commit, Conventions, DroppedCommit,
+    EarlyPurge, ExpectedReturn, FewestDigits, ForwardedCommit, ImportedRef, InlineAdded,
+    LateCommit, MissingFile, Pending, PinnedCommit, PointerLength, ProbablyDeleted, ReadBack, Ref,
+    RefChange, RefsWritten, RepositoryName, RepositoryRecord, Result, RevivedRef, Spoiled,
+    TagMessage, TagObject,
 };
 
 /// Leads from an id back to its name, which never changes.
@@ -23,6 +23,20 @@ pub(crate) struct Incarnation(pub(crate) RepositoryName);
 impl Record for Incarnation {
     const TABLE: &'static str = "incarnation";
 }
+
+/// Declares tables that a store may hold, and that are only ever cleared.
+macro_rules! unused_tables {
+    ($($record:ident = $table:literal),*) => {$(
+        #[derive(Serialize, Deserialize)]
+        struct $record;
+
+        impl Record for $record {
+            const TABLE: &'static str = $table;
+        }
+    )*};
+}
+
+unused_tables!(SentCommit = "sent-commit", CommitUnderWay = "commit-under-way");
 
 impl Catalog {
     /// The name that an incarnation has, or had until it was cleared.
@@ -88,6 +102,7 @@ impl Catalog {
         self.metadata.delete_all(id.key::<BranchQueue>()).await?;
         self.metadata.delete_all(id.key::<RefChange>()).await?;
         self.metadata.delete_all(id.key::<EarlyPurge>()).await?;
+        self.metadata.delete_all(id.key::<MissingFile>()).await?;
         self.metadata.delete_all(id.key::<ExpectedReturn>()).await?;
         self.metadata.delete_all(id.key::<InlineAdded>()).await?;
         self.metadata.delete_all(id.key::<IndexedFromStart>()).await?;

@@ -9,7 +9,6 @@
 //! mutable in one call. The catalog knows nothing of who is asking, and never reads an object.
 
 mod alias;
-mod changed_paths;
 mod check;
 mod commit;
 mod copied_refs;
@@ -49,7 +48,6 @@ use tessera_runtime::Turns;
 use tessera_store::{RepositoryId, Store};
 
 pub use alias::{Alias, AliasState, Case, StoredAliases};
-pub use changed_paths::{CommitUnderWay, PathGroups};
 pub use check::Flaw;
 pub use commit::{Change, InlineAdded, Proposal};
 pub use copied_refs::CopiedRefs;
@@ -59,8 +57,8 @@ pub use history::{Commit, HistoryCursor, Merge, Run};
 pub use id::{BlobId, CommitId, lfs_pointer};
 pub use imported::{
     Acknowledged, AppliedAnew, BranchQueue, DroppedCommit, EarlyPurge, ExpectedReturn,
-    ForwardedCommit, ImportedRef, LateCommit, PinnedCommit, Place, ReadBack, ReadProgress,
-    RefChange, RefsWritten, RevivedRef, SentCommit,
+    ForwardedCommit, ImportedRef, LateCommit, MissingFile, PinnedCommit, Place, ReadBack,
+    ReadProgress, RefChange, RefsWritten, RevivedRef,
 };
 pub use locate::{Located, Snapshot, XetFile};
 pub use memos::{Subject, Topic};

@@ -15,7 +15,7 @@ use tessera_runtime::Timestamp;
 use tessera_store::RepositoryId;
 
 use crate::tree::is_half_full;
-use crate::{Catalog, CommitId, Edit, Head, PathGroups, RefName, Result};
+use crate::{Catalog, CommitId, Edit, Head, RefName, Result};
 
 /// How many commits and tree nodes the short search reads.
 const SHORT_SEARCH_RECORDS: usize = 128;
@@ -77,9 +77,8 @@ pub struct Twin {
 pub enum Twins {
     /// No branch has one.
     None,
-    /// Each branch that has one has its object too, until a commit takes that away. A forwarded commit
-    /// can do so only by naming one of these paths.
-    BesideObjects(PathGroups),
+    /// Each branch that has one has its object too, until a commit takes that away.
+    BesideObjects,
     /// This one's branch has its bytes nowhere as a large file.
     Alone(Twin),
 }
@@ -149,7 +148,7 @@ impl Catalog {
             if let Some((sha256, path)) = inline.pop_first() {
                 return Ok(Twins::Alone(Twin { sha256, branch: name, path }));
             }
-            found = Twins::BesideObjects(PathGroups::default());
+            found = Twins::BesideObjects;
             // A later branch may share the part that has the twin, and lack the large file.
             seen.clear();
         }

@@ -115,6 +115,9 @@ impl From<HubError> for Error {
                 reply.status = if anonymous { StatusCode::UNAUTHORIZED } else { reply.status };
                 reply.code = Some("GatedRepo");
             }
+            HubError::NotYetSwitched(_) | HubError::PurgedUntilSwitched(_) => {
+                reply.code = Some("NotYetSwitched")
+            }
             HubError::WrongObjectSize { stored, .. } => reply.true_size = Some(stored),
             HubError::TokenNeeded | HubError::BadToken => reply.status = StatusCode::UNAUTHORIZED,
             HubError::StillCopying(bytes) => {

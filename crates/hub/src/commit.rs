@@ -4,11 +4,10 @@
 //! on disk, until it seems sound. Then they are stored, but only the commit itself gives them roots.
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::{Bytes, BytesMut};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{
     Change, CommitId, Error as CatalogError, File, Proposal, Rebase, Repository, RepositoryName,
@@ -18,9 +17,7 @@ use tessera_chunking::Sha256;
 use tessera_legacy::fits_a_url;
 use tessera_metadata::Error::Unsettled;
 use tessera_runtime::{background, charge};
-use tessera_store::{
-    Claim, Error as StoreError, Origin, Reservation, Rooting, Shelf, Unrooted, WriteOptions,
-};
+use tessera_store::{Error as StoreError, Reservation, Rooting, Shelf, Unrooted};
 use tokio::sync::Mutex;
 
 use crate::key_commit::KeyCommit;
@@ -34,8 +31,6 @@ const MAX_OPERATIONS: usize = 100_000;
 pub(crate) const MAX_MESSAGE_BYTES: usize = 128 << 10;
 const MAX_PATHS_BYTES: usize = 16 << 20;
 const BUFFER_BYTES: usize = 16 << 20;
-const MAX_PURGED_BYTES: usize = 64 << 20;
-const WRITES_AT_ONCE: usize = 32;
 /// What one operation takes in all the steps of a commit, apart from its path and content.
 const OPERATION_BYTES: usize = 1024;
 const ROOTS_AT_ONCE: usize = 1000;
@@ -76,12 +71,7 @@ pub struct Draft {
     unstored: BTreeMap<Sha256, Bytes>,
     /// Inline files that are not stored either, and that memory had no room for.
     shelf: Shelf,
-    /// Inline files of a forwarded commit that have been purged. They come back once it has landed.
-    pub(crate) purged: BTreeMap<Sha256, Bytes>,
-    /// Their chunks, which are stored before that, since no cell may have room afterwards.
-    returning: Unrooted,
     unstored_bytes: usize,
-    purged_bytes: usize,
     /// The most that the inline files in memory have come to.
     charged_bytes: usize,
     paths_bytes: usize,
@@ -123,27 +113,10 @@ impl Draft {
         self.proposal.inline.rooting.clone()
     }
 
-    /// Keeps an inline file that has turned out to be purged.
-    pub(crate) fn keep_purged(&mut self, sha256: Sha256, content: Bytes) -> Result<()> {
-        let length = content.len();
-        if self.purged.insert(sha256, content).is_none() {
-            self.purged_bytes += length;
-        }
-        if self.purged_bytes > MAX_PURGED_BYTES {
-            return Err(too_large(
-                "a commit",
-                "64 MiB of inline files that were purged",
-                "split it",
-            ));
-        }
-        Ok(())
-    }
-
     async fn keep_unstored(&mut self, sha256: Sha256, content: Bytes) {
         self.unstored_bytes += content.len();
-        let kept_bytes = self.unstored_bytes + self.purged_bytes;
-        charge(kept_bytes.saturating_sub(self.charged_bytes)).await;
-        self.charged_bytes = self.charged_bytes.max(kept_bytes);
+        charge(self.unstored_bytes.saturating_sub(self.charged_bytes)).await;
+        self.charged_bytes = self.charged_bytes.max(self.unstored_bytes);
         self.unstored.insert(sha256, content);
     }
 
@@ -194,10 +167,7 @@ impl Hub {
             proposal,
             copies: Vec::new(),
             unstored: BTreeMap::new(),
-            purged: BTreeMap::new(),
-            returning: Unrooted::default(),
             unstored_bytes: 0,
-            purged_bytes: 0,
             charged_bytes: 0,
             paths_bytes: 0,
         })
@@ -247,7 +217,6 @@ impl Hub {
             None => self.commit_here(&mut draft).await,
         };
         self.store.release(draft.proposal.inline).await;
-        self.store.release(draft.returning).await;
         self.believe_refusal(&repository, made).await
     }
 
@@ -358,20 +327,13 @@ impl Hub {
             .await
     }
 
-    /// Stores the chunks of the purged files that a forwarded commit is to bring back.
-    pub(crate) async fn store_purged(&self, draft: &mut Draft) -> Result<()> {
-        let (files, id) = (&draft.purged, draft.repository.id);
-        let pinned = &Mutex::new(&mut draft.returning);
-        hold(|| async { self.store.store_for_return(id, *pinned.lock().await, files).await }).await
-    }
-
     /// An inline file's bytes. `None` if it had to be stored early, and has been purged and swept since.
     pub(crate) async fn inline_content(
         &self,
         draft: &Draft,
         sha256: &Sha256,
     ) -> Result<Option<Bytes>> {
-        if let Some(content) = draft.unstored.get(sha256).or(draft.purged.get(sha256)) {
+        if let Some(content) = draft.unstored.get(sha256) {
             return Ok(Some(content.clone()));
         }
         let Some(root) = draft.proposal.inline.get(sha256) else {
@@ -380,25 +342,6 @@ impl Hub {
         match self.store.read(root, 0..root.size).try_collect::<BytesMut>().await {
             Err(StoreError::Gone { .. }) => Ok(None),
             content => Ok(Some(content?.freeze())),
-        }
-    }
-
-    /// To commit a purged file inline is to upload it again.
-    pub(crate) async fn bring_back_purged(&self, draft: &mut Draft) -> Result<()> {
-        let (files, id) = (std::mem::take(&mut draft.purged), draft.repository.id);
-        let writes = files.into_iter().map(|(sha256, content)| async move {
-            let write = || {
-                let claim = Claim { size: content.len() as u64, sha256: Some(sha256) };
-                let options = WriteOptions { like: Vec::new(), origin: Origin::User, inline: true };
-                let body = stream::iter([Ok::<_, Infallible>(content.clone())]);
-                self.store.write(id, claim, options, body)
-            };
-            hold(write).await.map(drop)
-        });
-        match stream::iter(writes).buffered(WRITES_AT_ONCE).boxed().try_collect().await {
-            // The repository has been deleted, and it is for the commit to say whether it came first.
-            Ok(()) | Err(Error::Store(StoreError::Retired)) => Ok(()),
-            Err(error) => Err(error),
         }
     }
 

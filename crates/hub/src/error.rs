@@ -74,6 +74,10 @@ pub enum Error {
     )]
     PurgedMeanwhile(String),
     #[error(
+        "{0:?} has the bytes of a purged file, which a commit cannot bring back until the repository has been migrated: upload it with Git LFS or Xet, or try again later"
+    )]
+    PurgedUntilSwitched(String),
+    #[error(
         "this commit was overtaken after storing some of its files, and was then not made: {0}"
     )]
     Overtaken(String),
@@ -87,7 +91,7 @@ pub enum Error {
     InvalidRebase,
     #[error("{what} is limited to {limit}: {advice}")]
     TooLarge { what: &'static str, limit: &'static str, advice: &'static str },
-    #[error("this cannot be done until {} has been migrated: ask an operator to take it next", .0.owner_and_name())]
+    #[error("this cannot be done until {} has been migrated: try again later, or ask an operator to take it next", .0.owner_and_name())]
     NotYetSwitched(RepositoryName),
     #[error(
         "this repository is still on the legacy hub, and this node was started without --legacy"
@@ -137,7 +141,9 @@ impl Error {
             | Self::TokenUntried
             | Self::TokenNotLetIn
             | Self::PurgedMeanwhile(_) => ErrorKind::Retry,
-            Self::NotYetSwitched(_) | Self::InUseInline { .. } => ErrorKind::Conflict,
+            Self::NotYetSwitched(_) | Self::PurgedUntilSwitched(_) | Self::InUseInline { .. } => {
+                ErrorKind::Conflict
+            }
             Self::Overtaken(_) | Self::PartlyMade(_) => ErrorKind::OutcomeUnknown,
             Self::TokenUnrecorded => ErrorKind::Full,
             Self::StillCopying(_) => ErrorKind::Retry,

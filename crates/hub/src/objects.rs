@@ -9,11 +9,10 @@ use tessera_store::RepositoryId;
 
 use crate::forwarded::There;
 use crate::twins::WithoutTwins;
-use crate::{Hub, LfsFile, Page, Result, hold};
+use crate::{Error, Hub, LfsFile, Page, Result, hold};
 
 /// A purge that nothing has refused so far.
 pub struct Purge<'a> {
-    caller: &'a Caller,
     repository: Repository,
     files: &'a [Sha256],
     small: WithoutTwins,
@@ -77,49 +76,46 @@ impl Hub {
         self.carry_out(self.admit_purge(caller, name, files).await?).await
     }
 
-    /// The first half of [`Self::purge`], which changes nothing.
+    /// The first half of [`Self::purge`], which takes no file.
     pub async fn admit_purge<'a>(
         &self,
-        caller: &'a Caller,
+        caller: &Caller,
         name: &RepositoryName,
         files: &'a [Sha256],
     ) -> Result<Purge<'a>> {
-        let repository = self.open_irrevocably(caller, name).await?;
-        if let Some(forwarding) = self.forwarding_for(Some(&repository))? {
-            hold(|| forwarding.migration.settle_returns(&repository, files)).await?;
-        }
-        let small = self.spare_twins(caller, &repository, files).await;
+        let repository = self.open_to_purge(caller, name).await?;
+        let small = self.spare_twins(repository.id, files).await;
         let small = self.believe_refusal(&repository, small).await?;
-        Ok(Purge { caller, repository, files, small })
+        Ok(Purge { repository, files, small })
+    }
+
+    /// Until the switch the legacy hub orders the commits, and nothing could order a purge among them
+    /// (`models/takeover.pml`). So a purge waits for the switch.
+    async fn open_to_purge(&self, caller: &Caller, name: &RepositoryName) -> Result<Repository> {
+        let mut opened = self.open_irrevocably(caller, name).await?;
+        if let Some(forwarding) = self.forwarding_for(Some(&opened))? {
+            let meant = opened.id;
+            Box::pin(forwarding.migration.hasten_switch(&opened)).await;
+            opened = self.open_irrevocably(caller, name).await?;
+            if opened.id != meant {
+                return Err(CatalogError::RepositoryNotFound(opened.name).into());
+            }
+        }
+        match opened.authority.is_switched() {
+            true => Ok(opened),
+            false => Err(Error::NotYetSwitched(opened.name)),
+        }
     }
 
     /// The second half, which may have taken files however it ends.
     pub async fn carry_out(&self, purge: Purge<'_>) -> Result<()> {
-        let Purge { caller, repository, files, small } = purge;
-        let migration = self.forwarding_for(Some(&repository))?.map(|it| &it.migration);
-        if let Some(migration) = migration {
-            hold(|| migration.prepare_to_purge(&repository, files)).await?;
-            // If a twin refuses this purge, a commit of these brings them back as twins too.
-            let small = Vec::from_iter(small.objects.keys().copied());
-            hold(|| migration.cancel_returns(repository.id, &small)).await?;
-        }
+        let Purge { repository, files, small } = purge;
         let others = files.iter().copied().filter(|it| !small.objects.contains_key(it));
         let others: Vec<_> = others.collect();
         fault::gate("purge-before-tombstones").await;
-        let purged = self.purge_without_twins(caller, &repository, small).await;
+        let purged = self.purge_without_twins(repository.id, small).await;
         self.believe_refusal(&repository, purged).await?;
-        if let Some(migration) = migration {
-            hold(|| migration.cancel_returns(repository.id, &others)).await?;
-        }
-        self.purge_unsearched(caller, &repository, &others).await?;
-        if let Some(migration) = migration {
-            // It may have left every file, as uploaded since. Only a copy that has purged can say so.
-            self.store.mark_as_purged_in(repository.id).await?;
-            for copy in hold(|| migration.prepare_other_copies(&repository, files)).await? {
-                self.store.purge(copy, files).await?;
-                self.served.forget(copy);
-            }
-        }
+        self.purge_unsearched(repository.id, &others).await?;
         let old_copies = self.purge_old_copies(&repository, files).await;
         self.served.forget_everywhere(repository.id).await;
         let old_copies = old_copies?;
@@ -140,10 +136,6 @@ impl Hub {
         }
         let finder = OldCopies::new(&self.store, &self.catalog);
         let copies = hold(|| finder.of(repository)).await?;
-        if let Some(migration) = self.migration().filter(|_| !copies.is_empty()) {
-            // Otherwise the copy that is set aside might be the one that is about to return.
-            hold(|| migration.require_not_renamed(repository)).await?;
-        }
         for &copy in &copies {
             self.store.purge(copy, files).await?;
             self.served.forget(copy);

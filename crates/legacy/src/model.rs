@@ -207,8 +207,6 @@ pub struct Commit {
     pub title: String,
     /// The rest.
     pub message: String,
-    /// The [mark](NewCommit::mark) that a gateway gave it.
-    pub mark: Option<CommitId>,
     /// When it was made, to the second.
     pub date: Timestamp,
     /// Users' names.
@@ -283,8 +281,6 @@ pub struct NewCommit {
     pub title: String,
     /// The rest.
     pub message: String,
-    /// Something by which the commit can be found in the log, if its id never comes back.
-    pub mark: Option<CommitId>,
     /// The branch must be at a commit whose id starts with this.
     pub parent: Option<String>,
     /// Applied in order.

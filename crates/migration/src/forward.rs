@@ -59,8 +59,7 @@ pub enum Condition {
     Gateways,
 }
 
-/// One attempt at a write, which has nothing left to wait for. [Send](Migration::send) it or
-/// [call it off](Migration::call_off).
+/// One attempt at a write, which has nothing left to wait for. [Send](Migration::send) it.
 #[must_use]
 pub struct Attempt {
     /// The name's record just before the write is sent.
@@ -212,9 +211,7 @@ impl Migration {
                 }
             }
             let mut note = None;
-            if let Write::Commit(_) = write {
-                patiently(|| self.note_commit(&entry)).await?;
-            } else {
+            if !matches!(write, Write::Commit(_)) {
                 note = patiently(|| self.note_write(&seen, &entry, write.tag())).await?;
                 if note.is_none() {
                     continue;
@@ -229,7 +226,7 @@ impl Migration {
     }
 
     /// Gives up an attempt that has not reached the legacy hub.
-    pub async fn call_off(&self, attempt: Attempt) {
+    async fn call_off(&self, attempt: Attempt) {
         self.withdraw(&attempt.entry).await;
         self.drop_note(attempt.note).await;
     }

@@ -15,13 +15,13 @@
 //! | a rename on the legacy hub | `rename.rs`, `aliases.rs`, `purge_index.rs`, `old_copies.rs` |
 //! | what a legacy token may do, and when that ends | `tokens.rs`, `trials.rs`, `late_trials.rs`, `permits.rs`, `revocations.rs`, `namesakes.rs` |
 //! | how reads go on while the metadata is full | `unrecorded.rs` |
-//! | purges, and how a purged file comes back | `purges.rs`, `returns.rs` |
+//! | purges, and files that the hub has lost | `work/hasten.rs`, `purges.rs`, `missing_files.rs` |
 //! | which legacy hub a node must have | `attachment.rs`, `leftovers.rs` |
 //! | copying files and history | `import/mod.rs` |
 //! | jobs, fairness, demand and the rate limit | `work/mod.rs` |
 //! | plan, status and verify | `report/mod.rs` |
 //!
-//! The first three keep the promises, and are modelled in `models/switch.pml` and `import.pml`.
+//! The first three keep the promises, and are modelled in `models/takeover.pml`, `switch.pml` and `import.pml`.
 
 mod absence;
 mod adopt;
@@ -49,6 +49,7 @@ mod listing;
 mod many_refs;
 mod metrics;
 mod missed;
+mod missing_files;
 mod namesakes;
 mod neighbours;
 mod obstacle;
@@ -65,7 +66,6 @@ mod refusals;
 mod rename;
 mod report;
 mod restored;
-mod returns;
 mod revocations;
 mod salvage;
 mod sample;

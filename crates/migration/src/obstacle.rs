@@ -46,7 +46,7 @@ pub enum Reason {
     NotFound,
     /// A ref vanished or moved back, and no write through a gateway explains it.
     WentBackwards,
-    /// A file was purged through a gateway, and then pushed to the legacy hub directly.
+    /// A file was purged through a gateway, and a later commit on the legacy hub has it.
     PushedAfterPurge,
     /// The legacy hub gives some token rights in the repository that Tessera cannot express.
     UnknownRights,
@@ -64,6 +64,8 @@ pub enum Reason {
     LongMessage,
     /// A commit has a path that is too long for a tree.
     LongPath,
+    /// The legacy hub has lost a large file, or gives wrong bytes for it.
+    MissingFile,
 }
 
 /// How much one waiver can cover.
@@ -102,6 +104,7 @@ impl Reason {
         Self::Hidden,
         Self::LongMessage,
         Self::LongPath,
+        Self::MissingFile,
     ];
 
     /// How commands and reports spell it. Waivers are stored under this, so it never changes.
@@ -174,6 +177,7 @@ impl Reason {
             Self::LongMessage => {
                 ("long-message", AnyRepositories, "such messages lose their middles")
             }
+            Self::MissingFile => ("missing-file", AsShown, "the file is left behind, as if purged"),
             Self::LongPath => {
                 ("long-path", OneRepository, "such paths are left out of its commits")
             }

@@ -4,13 +4,10 @@
 //! deletion. Its answer to a read does not say which repository gave it, and to ask would double the
 //! requests. So the read may be made under the record of the one that had the name before.
 //!
-//! That changes the answer only for a file that one of the two has purged. So every hash that is
+//! That changes the answer only for a file that one of the two has purged. So every hash that was
 //! purged in a repository that has not switched is marked, and a read that meets a marked hash
 //! confirms its record. A mark is never removed: a needless one costs one request.
 
-use std::collections::BTreeSet;
-
-use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Repository, RepositoryName};
 use tessera_chunking::Sha256;
@@ -18,8 +15,6 @@ use tessera_metadata::{Key, Record};
 use tessera_store::RepositoryId;
 
 use crate::{Error, Migration, Result};
-
-const WRITES_AT_ONCE: usize = 32;
 
 /// Says that some repository has purged the file with this hash, or was about to.
 #[derive(Serialize, Deserialize)]
@@ -31,14 +26,6 @@ impl Record for PurgedHash {
 }
 
 impl Migration {
-    pub(crate) async fn note_purged_hashes(&self, files: &[Sha256]) -> Result<()> {
-        let keys: Vec<_> =
-            BTreeSet::from_iter(files).into_iter().map(|it| self.purged_hash_key(it)).collect();
-        let writes =
-            stream::iter(keys).map(|key| async move { self.metadata.put(&key, &PurgedHash).await });
-        Ok(writes.buffered(WRITES_AT_ONCE).boxed().try_collect().await?)
-    }
-
     /// Fails if a purge may concern one of these files, which the legacy hub has just shown, and the
     /// name now stands for another repository. The record has then been corrected for the next try.
     pub async fn confirm_if_purged(&self, seen: &Repository, files: &[Sha256]) -> Result<()> {

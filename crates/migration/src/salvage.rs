@@ -236,7 +236,7 @@ impl Migration {
         Ok(copies)
     }
 
-    async fn uncopied_files(&self, repository: RepositoryId) -> Result<Vec<Wanted>> {
+    pub(crate) async fn uncopied_files(&self, repository: RepositoryId) -> Result<Vec<Wanted>> {
         let strands = self.metadata.scan_all(repository.key::<Strand>());
         self.lacking(repository, strands.map_ok(|(_, it)| it.value.files).try_concat().await?).await
     }

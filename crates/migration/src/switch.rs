@@ -1,8 +1,8 @@
 //! Takes one repository to its goal: import until little is left, seal, import the rest, switch.
 //!
 //! Invariant (kept): the refs that a switch makes final were listed after its seal was made, belong
-//! to the incarnation that was sealed, and reach only files that have a root or were purged. They
-//! have also lost nothing that was imported or acknowledged before (`backwards.rs`).
+//! to the incarnation that was sealed, and reach only files that have a root, or were purged or given up.
+//! They have also lost nothing that was imported or acknowledged before (`backwards.rs`).
 
 use std::pin::pin;
 
@@ -11,10 +11,11 @@ use tessera_catalog::{CommitId, RefName, Repository, RepositoryName};
 use tessera_legacy::{Credential, pacing};
 use tessera_runtime::fault;
 
-use crate::authority::{Seal, is_legacy, is_sealed, is_switched};
+use crate::authority::{Seal, is_legacy, is_sealed};
 use crate::backwards::Listing;
 use crate::import::{Import, Occasion, keep_conventions};
 use crate::many_refs::{EarlyRefs, MANY_REFS, divide};
+use crate::missing_files::MissingFiles;
 use crate::progress::Progress;
 use crate::trials::Tried;
 use crate::unsupported::{broken_refs, unsupported};
@@ -59,7 +60,8 @@ impl Migration {
             Err(Error::OtherIncarnation(_)) => None,
             seen => seen?,
         };
-        if is_switched(&seen) {
+        if let Some(switched) = seen.as_ref().filter(|it| it.authority.is_switched()) {
+            MissingFiles::of(self, switched.id).bury().await?;
             return Ok(Left::Finished);
         }
         let Some(seen) = seen.filter(is_legacy) else {
@@ -212,6 +214,8 @@ impl Migration {
                 tracing::info!(repository = %seen.name, "switched");
                 self.metrics.switches.inc();
                 self.forget_failed_hashes(seen.id).await;
+                fault::gate("worker-after-switch").await;
+                MissingFiles::of(self, seen.id).bury().await?;
                 return left;
             }
             self.release(seal).await?;
@@ -302,7 +306,6 @@ impl Migration {
         if self.has_strands(sealed.id).await? {
             return Ok(Left::Copying);
         }
-        self.settle_returns_for_good(sealed, &heads).await?;
         keep_conventions(self, sealed, &there, &heads).await?;
         self.write_refs(sealed, &listing, heads).await?;
         if there.gated {

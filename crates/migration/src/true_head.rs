@@ -66,7 +66,6 @@ impl Migration {
             branch: branch.to_owned(),
             title: "Check where this branch stands".to_owned(),
             message: String::new(),
-            mark: None,
             parent: Some(parent.to_string()),
             changes: vec![
                 Change::DeleteFile { path: format!("{sha256}.absent") },

@@ -10,15 +10,12 @@
 //! Invariant (saved): a tag whose creation was acknowledged has that creation's message. All writes
 //! to a tag share one note's key, and one is acknowledged only if its message was recorded by the
 //! transaction that deleted its note (`models/tags.pml`).
-//!
-//! A commit has a note of another kind, for which only a purge waits (`hub/src/twins.rs`). The records
-//! of its paths are rewritten when it is noted, and again when it lands or its note expires.
 
 use std::time::Duration;
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{CommitUnderWay, PathGroups, Repository, RepositoryName};
+use tessera_catalog::{Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_legacy::Write;
 use tessera_metadata::{Key, Record, Transaction, Version, Versioned};
@@ -31,7 +28,7 @@ use crate::write_log::LogEntry;
 use crate::{Migration, Result};
 
 /// After this, a note is taken to be of a gateway that has died.
-pub(crate) const LIFETIME: Duration = Duration::from_secs(10);
+const LIFETIME: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(10);
 
 /// The note of a write that is on its way to the legacy hub.
@@ -141,7 +138,7 @@ impl Migration {
     }
 
     /// Waits for the writes that have been noted until now.
-    pub async fn await_noted_writes(&self, name: &RepositoryName) -> Result<()> {
+    pub(crate) async fn await_noted_writes(&self, name: &RepositoryName) -> Result<()> {
         let began = Instant::now();
         let notes: Vec<_> =
             self.metadata.scan_all(self.by_name::<UnderWay>(name)).try_collect().await?;
@@ -149,40 +146,5 @@ impl Migration {
             self.await_note(&key, &note, began).await?;
         }
         Ok(())
-    }
-
-    /// Waits for the commits that have been noted until now, and that may change one of these paths.
-    pub async fn await_commits_to(&self, id: RepositoryId, paths: &PathGroups) -> Result<()> {
-        let began = Instant::now();
-        let notes: Vec<_> =
-            self.metadata.scan_all(id.key::<CommitUnderWay>()).try_collect().await?;
-        for (key, note) in notes.into_iter().filter(|(_, note)| note.value.paths.overlaps(paths)) {
-            if self.wait_until_expired(&key, note.value.until, began).await? {
-                // It may have landed, although its gateway has not been told or has died.
-                let mut transaction = Transaction::new(id.partition());
-                self.store.require_alive(&mut transaction, id);
-                transaction.delete(&key);
-                note.value.paths.note(&mut transaction, id);
-                let _deleted_if_it_conflicts = self.metadata.commit(transaction).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns false as soon as the note is gone.
-    async fn wait_until_expired<R: Record>(
-        &self,
-        note: &Key<R>,
-        until: Timestamp,
-        began: Instant,
-    ) -> Result<bool> {
-        fault::gate("noted-write-before-wait").await;
-        while self.metadata.get(note).await?.is_some() {
-            if Timestamp::now() >= until || began.elapsed() >= LIFETIME {
-                return Ok(true);
-            }
-            sleep(POLL).await;
-        }
-        Ok(false)
     }
 }

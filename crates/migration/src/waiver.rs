@@ -11,6 +11,7 @@ use tessera_metadata::{Key, Record};
 
 use crate::bounds::first_lines;
 use crate::control::HOME;
+use crate::missing_files::MissingFiles;
 use crate::obstacle::Extent;
 use crate::sightings::Sighting;
 use crate::{Error, Migration, Obstacle, Reason, Result};
@@ -101,6 +102,12 @@ impl Migration {
         let mut shown = Vec::new();
         if let Some(name) = name.as_ref().filter(|_| reason.extent() == Extent::AsShown) {
             shown = self.problems_of(name).await?;
+            if reason == Reason::MissingFile
+                && let Some(ours) = self.catalog.lookup(name).await?
+                && MissingFiles::of(self, ours.id).give_up(std::mem::take(&mut shown)).await?
+            {
+                return self.retry_strands(name).await;
+            }
             shown.retain(|problem| problem.starts_with(&format!("{reason}: ")));
             if shown.is_empty() {
                 let fix = format!("see `tessera migrate status {name}`");
@@ -129,6 +136,10 @@ impl Migration {
 
     /// Takes a waiver back. A repository that has switched meanwhile stays switched.
     pub async fn withdraw_waiver(&self, repository: &str, reason: Reason) -> Result<()> {
+        if reason == Reason::MissingFile {
+            let fix = "upload the file through a gateway, which brings it back";
+            return Err(Error::BadWaiver(format!("{reason} cannot be withdrawn: {fix}")));
+        }
         let key = self.waiver_key(&subject(repository, reason)?, reason);
         Ok(self.metadata.set_in_turn(&key, None).await?)
     }

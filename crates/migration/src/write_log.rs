@@ -10,18 +10,14 @@
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{
-    Acknowledged, CommitId, CommitUnderWay, EarlyPurge, ForwardedCommit, InlineAdded, PathGroups,
-    RefChange, RefName, Repository, SentCommit,
-};
-use tessera_legacy::{Change, Write};
+use tessera_catalog::{Acknowledged, CommitId, ForwardedCommit, RefChange, RefName, Repository};
+use tessera_legacy::Write;
 use tessera_metadata::{Key, Record, Transaction, Version};
-use tessera_runtime::{Timestamp, fault, random};
+use tessera_runtime::{fault, random};
 use tessera_store::RepositoryId;
 
 use crate::forward::patiently;
 use crate::set_aside::Deletion;
-use crate::under_way::LIFETIME;
 use crate::{Migration, Result};
 
 /// Rewritten whenever the record of a deletion under one name is withdrawn.
@@ -47,12 +43,6 @@ pub(crate) struct LogEntry {
     deletion: Option<(Key<Deletion>, Deletion)>,
     /// Set if it deletes that or a ref. Its records are written on condition of this version.
     withdrawals: Option<(Key<Withdrawals>, Option<Version>)>,
-    /// Set for a commit that could block the switch if it were taken for a direct push (`purges.rs`).
-    sent: Option<(Key<SentCommit>, SentCommit)>,
-    /// The sizes of the inline files that it carries, if it is a commit.
-    inline_sizes: Vec<u64>,
-    /// Set for a commit: its note, and the paths that it names.
-    under_way: Option<(Key<CommitUnderWay>, PathGroups)>,
 }
 
 impl Migration {
@@ -66,9 +56,6 @@ impl Migration {
             commit: None,
             deletion: None,
             withdrawals: None,
-            sent: None,
-            inline_sizes: Vec::new(),
-            under_way: None,
         };
         if matches!(write, Write::Delete | Write::DeleteRef(_)) {
             let key = self.by_name(&to.name);
@@ -80,41 +67,15 @@ impl Migration {
             Write::Delete => {
                 return Ok(LogEntry { deletion: Some(self.new_deletion(to).await?), ..entry });
             }
-            Write::Commit(new) => {
-                entry.inline_sizes.extend(new.changes.iter().filter_map(|change| match change {
-                    Change::Inline { content, .. } => Some(content.len() as u64),
-                    _ => None,
-                }));
-                let mut paths = PathGroups::default();
-                for change in &new.changes {
-                    paths.add(match change {
-                        Change::Large { path, .. }
-                        | Change::Inline { path, .. }
-                        | Change::DeleteFile { path } => path,
-                        Change::DeleteFolder { path } => path.trim_end_matches('/'),
-                    });
-                }
-                entry.under_way = Some((to.id.key().with(random::<u64>().to_be_bytes()), paths));
-                (RefName::Branch(new.branch.clone()), None)
-            }
+            Write::Commit(new) => (RefName::Branch(new.branch.clone()), None),
             Write::CreateRef { name, revision, .. } => {
                 entry.commit = revision.parse().ok();
                 (name.clone(), Some(true))
             }
             Write::DeleteRef(name) => (name.clone(), Some(false)),
         };
-        let purges = to.id.key::<EarlyPurge>();
-        let (is_started, changes, purges) = tokio::try_join!(biased;
-            self.is_started(),
-            self.ref_changes(to.id, Some(&name)),
-            async { Ok(self.metadata.scan(&purges, None, 1).await?) },
-        )?;
-        if let Write::Commit(new) = write
-            && !purges.is_empty()
-        {
-            let key = to.id.key().with(random::<u64>().to_be_bytes());
-            entry.sent = Some((key, SentCommit::of(&new.title)));
-        }
+        let (is_started, changes) =
+            tokio::try_join!(biased; self.is_started(), self.ref_changes(to.id, Some(&name)))?;
         // A deletion is undone by a creation, and the others by a deletion.
         let undoes = |change: &&RefChange| change.creates == (creates == Some(false));
         let ended = changes.iter().filter(undoes).filter(|change| change.ended).count() as u64;
@@ -122,19 +83,6 @@ impl Migration {
         entry.change = creates.map(|creates| (key, creates));
         entry.reference = Some((name, is_started.then_some(ended)));
         Ok(entry)
-    }
-
-    /// Records a commit before it is sent.
-    pub(crate) async fn note_commit(&self, entry: &LogEntry) -> Result<()> {
-        let Some((key, paths)) = &entry.under_way else { return Ok(()) };
-        let mut transaction = Transaction::new(key.partition());
-        self.store.require_alive(&mut transaction, entry.repository);
-        entry.sent.iter().for_each(|(key, sent)| transaction.put(key, sent));
-        let until = Timestamp::now() + LIFETIME;
-        transaction.put(key, &CommitUnderWay { until, paths: paths.clone() });
-        paths.note(&mut transaction, entry.repository);
-        let _deleted_if_it_conflicts = self.metadata.commit(transaction).await?;
-        Ok(())
     }
 
     /// The creations and deletions that were forwarded for one ref, or for all of them.
@@ -185,8 +133,6 @@ impl LogEntry {
         let mut transaction = Transaction::new(self.repository.partition());
         self.change.iter().for_each(|(key, _)| transaction.delete(key));
         self.deletion.iter().for_each(|(key, _)| transaction.delete(key));
-        self.sent.iter().for_each(|(key, _)| transaction.delete(key));
-        self.under_way.iter().for_each(|(key, _)| transaction.delete(key));
         self.withdrawals.iter().for_each(|(key, _)| transaction.put(key, &Withdrawals));
         transaction
     }
@@ -209,14 +155,8 @@ impl LogEntry {
     pub(crate) fn after_landing(&self, made: Option<CommitId>) -> Transaction {
         let mut transaction = Transaction::new(self.repository.partition());
         self.put_change(&mut transaction, true);
-        InlineAdded::note(&mut transaction, self.repository, self.inline_sizes.iter().copied());
         if let Some(made) = made {
             transaction.put(&ForwardedCommit::key(self.repository, made), &ForwardedCommit);
-            self.sent.iter().for_each(|(key, _)| transaction.delete(key));
-        }
-        if let Some((key, paths)) = &self.under_way {
-            transaction.delete(key);
-            paths.note(&mut transaction, self.repository);
         }
         if let (Some((name, ended)), None | Some((_, true)), Some(commit)) =
             (&self.reference, &self.change, made.or(self.commit))
@@ -235,9 +175,6 @@ impl LogEntry {
             let creations_ended = undoings_ended.filter(|_| !creates);
             let (commit, epoch) = (self.commit, self.epoch);
             let change = RefChange { name, creates, ended, creations_ended, commit, epoch };
-            if creates && matches!(change.name, RefName::Branch(_)) {
-                InlineAdded::note_any(transaction, self.repository);
-            }
             transaction.put(key, &change);
         }
     }
@@ -273,9 +210,6 @@ mod tests {
             commit: None,
             deletion: Some((Key::new(partition), Deletion::default())),
             withdrawals: Some((Key::new(partition), None)),
-            sent: None,
-            inline_sizes: Vec::new(),
-            under_way: None,
         };
         let mut attempt = Transaction::new(partition);
         entry.before_sending(&mut attempt);

@@ -18,7 +18,7 @@ use tessera_objects::{Cell, Error as ObjectsError, Markers};
 use tessera_runtime::{Timestamp, random};
 
 use crate::read::whole::ATTEMPTS;
-use crate::{FileHashAlias, FileId, Origin, Purged, RepositoryId, Result, Root, Store};
+use crate::{FileHashAlias, FileId, Purged, RepositoryId, Result, Root, Store};
 
 /// How the name of an entry ends that never expires.
 const LASTING: &str = "-lasting";
@@ -35,8 +35,7 @@ pub enum FileEvent {
     /// The file was brought back from its purge of this time, and from all that earlier epochs logged.
     Revived(FileId, Timestamp),
     /// The file was brought back from its purge of this time, in a root that holds its bytes. That
-    /// root is not logged, so the purge still excuses the file's earlier chunks. This also stands for
-    /// a file that the legacy hub is about to bring back, whose root is not yet known.
+    /// root is not logged, so the purge still excuses the file's earlier chunks.
     RevivedInRoot(FileId, Timestamp),
 }
 
@@ -104,26 +103,12 @@ impl Store {
         Ok(())
     }
 
-    /// Logs purged files that a commit is about to take to the legacy hub, while it can still be refused.
-    pub async fn log_expected_returns(&self, id: RepositoryId, files: &[Sha256]) -> Result<()> {
-        let keys = Vec::from_iter(files.iter().map(|sha256| Purged::key(id, sha256)));
-        let tombstones = files.iter().zip(self.metadata().get_many(&keys).await?);
-        let events = Vec::from_iter(tombstones.filter_map(|(&sha256, purged)| {
-            Some(FileEvent::RevivedInRoot(FileId { repository: id, sha256 }, purged?.value.at))
-        }));
-        if !events.is_empty() {
-            self.log_entry(&events, LASTING).await?;
-        }
-        Ok(())
-    }
-
     /// Logs the root that is about to take the place of a damaged one, or of a `tombstone`.
     pub(crate) async fn log_replacement(
         &self,
         file: FileId,
         root: &Root,
         tombstone: Option<&Purged>,
-        origin: Origin,
     ) -> Result<()> {
         let mut events = Vec::new();
         if root.manifest.is_embedded() {
@@ -135,8 +120,7 @@ impl Store {
             events.extend(tombstone.map(|purged| FileEvent::Revived(file, purged.at)));
         }
         match self.log_entry(&events, if tombstone.is_some() { LASTING } else { "" }).await {
-            // A return that the legacy hub has made cannot be refused, and was logged beforehand.
-            Err(ObjectsError::Full) if tombstone.is_none() || origin == Origin::Import => Ok(()),
+            Err(ObjectsError::Full) if tombstone.is_none() => Ok(()),
             written => Ok(written?),
         }
     }

@@ -208,17 +208,6 @@ impl Store {
         Ok(left)
     }
 
-    /// Leaves the trace of a purge, unless there is one already. It takes no file.
-    pub async fn mark_as_purged_in(&self, repository: RepositoryId) -> Result<()> {
-        self.patiently(|| async {
-            match self.purges_version(repository).await? {
-                Some(_) => Ok(()),
-                None => self.purge_batch(repository, &[]).await,
-            }
-        })
-        .await
-    }
-
     async fn purge_batch(&self, repository: RepositoryId, files: &[Sha256]) -> Result<()> {
         // If it has been deleted, that has done it, and tombstones would never be cleared.
         while let Some(transaction) = self.purging(repository, files).await? {

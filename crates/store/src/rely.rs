@@ -525,7 +525,7 @@ impl Store {
         // The chunks that the file had until now will be swept, although it lives on.
         if earlier.as_ref().map_or(purged.is_some(), |it| it.value.manifest != root.manifest) {
             let tombstone = purged.as_ref().map(|it| &it.value);
-            self.log_replacement(file, &root, tombstone, origin).await?;
+            self.log_replacement(file, &root, tombstone).await?;
         }
         if purged.is_some() {
             self.mark_return(file).await?;

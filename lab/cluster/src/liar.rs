@@ -43,6 +43,8 @@ enum Falsehood {
     Answer(Value),
     /// The hub's answer is changed, if it is a success with a JSON body.
     Edit(Box<dyn Fn(&mut Value) + Send + Sync>),
+    /// The hub's answer loses its second half.
+    Halve,
     /// The hub is asked with the second token in place of the first.
     SwapToken(String, String),
     /// The hub is asked only after this time, however many requests there are.
@@ -86,6 +88,11 @@ impl Lie {
         edit: impl Fn(&mut Value) + Send + Sync + 'static,
     ) -> Self {
         Self::new(Box::new(covers), Falsehood::Edit(Box::new(edit)))
+    }
+
+    /// Gives each such request only the first half of its answer, as if that were all.
+    pub fn halve(covers: impl Fn(&Method, &str) -> bool + Send + Sync + 'static) -> Self {
+        Self::new(Box::new(covers), Falsehood::Halve)
     }
 
     /// Every request whose path names this repository gets `RepoNotFound`.
@@ -307,6 +314,7 @@ async fn answer(State(shared): State<Arc<Shared>>, mut request: Request) -> Resp
             }
             relay(&shared, request).await
         }
+        Some(Falsehood::Halve) => halved(&shared, request).await,
         Some(Falsehood::Edit(edit)) => match relay(&shared, request).await {
             Ok(response) => edited(response, edit).await,
             failed => failed,
@@ -323,6 +331,14 @@ async fn relay(shared: &Shared, request: Request) -> Result<Response> {
         request = request.body(reqwest::Body::wrap_stream(body.into_data_stream()));
     }
     Ok(axum::http::Response::from(request.send().await?).map(Body::new))
+}
+
+async fn halved(shared: &Shared, request: Request) -> Result<Response> {
+    let (mut parts, body) = relay(shared, request).await?.into_parts();
+    let bytes = axum::body::to_bytes(body, usize::MAX).await?;
+    parts.headers.remove(header::CONTENT_LENGTH);
+    parts.headers.remove(header::TRANSFER_ENCODING);
+    Ok(Response::from_parts(parts, bytes.slice(..bytes.len() / 2).into()))
 }
 
 async fn edited(response: Response, edit: impl Fn(&mut Value)) -> Result<Response> {

@@ -127,8 +127,7 @@ async fn make_call(hub: &HttpHub, call: u8) -> Result<()> {
         8 => _ = hub.resolve(who, name, "main", "a").await?,
         9 => {
             let (branch, (title, message)) = ("main".into(), Default::default());
-            let commit =
-                NewCommit { branch, title, mark: None, message, parent: None, changes: Vec::new() };
+            let commit = NewCommit { branch, title, message, parent: None, changes: Vec::new() };
             assert!(hub.write(who, name, &Write::Commit(commit)).await?.is_some());
         }
         10 => assert_eq!(hub.has(name, &[OBJECT]).await?.len(), 1),

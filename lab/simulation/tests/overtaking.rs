@@ -45,6 +45,11 @@ fn a_purge_may_overtake_any_request() {
 }
 
 #[test]
+fn a_switch_and_then_a_purge_may_overtake_any_request() {
+    assert_answers_rightly(Rival::SwitchAndPurge);
+}
+
+#[test]
 fn a_deletion_that_was_refused_frees_no_name_whichever_call_fails() {
     assert_eq!(failures_that_free_a_name(None), [0; 0]);
     assert!(!failures_that_free_a_name(Some("BUG_FAILED_WITHDRAWAL_IGNORED")).is_empty());

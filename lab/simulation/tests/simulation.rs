@@ -56,8 +56,15 @@ fn collection_keeps_every_promise() {
 
 #[test]
 fn migration_keeps_every_promise() {
-    let deeds =
-        ["commits", "reads", "tags", "uploads", "repositories deleted", "late arrivals noted"];
+    let deeds = [
+        "commits",
+        "reads",
+        "tags",
+        "uploads",
+        "purges",
+        "repositories deleted",
+        "late arrivals noted",
+    ];
     assert_keeps_every_promise(Story::Migration, &deeds);
 }
 

@@ -64,7 +64,7 @@ impl Hub {
                 queues.let_turn_pass(&branch).await;
                 self.require_writer(caller, repository).await?;
             }
-            return self.write_commit(forwarding, draft, write, Condition::Senders).await;
+            return forwarding.write(caller, repository, write, Condition::Senders).await;
         }
         let outcome = loop {
             // The commits up to here have been checked, so each attempt has only the newest left.
@@ -85,7 +85,7 @@ impl Hub {
             if let Write::Commit(new) = write {
                 new.parent = head.map(|head| head.to_string());
             }
-            let outcome = self.write_commit(forwarding, draft, write, Condition::Gateways).await;
+            let outcome = forwarding.write(caller, repository, write, Condition::Gateways).await;
             let has_lost = matches!(&outcome, Err(Error::Legacy(it)) if it.status() == Some(412));
             let Some(overtaken) = head.filter(|_| has_lost) else { break outcome };
             patience.bear_loss()?;
@@ -251,11 +251,13 @@ impl Forwarding {
             branch: draft.proposal.branch.clone(),
             title: "initial commit".to_owned(),
             message: String::new(),
-            mark: None,
             parent: None,
             changes: Vec::new(),
         };
-        match self.write(&draft.caller, &draft.repository, &Write::Commit(empty)).await {
+        match self
+            .write(&draft.caller, &draft.repository, &Write::Commit(empty), Condition::Senders)
+            .await
+        {
             Err(Error::Legacy(refusal)) if refusal.status() == Some(400) => Ok(()),
             outcome => outcome.map(drop),
         }

@@ -50,7 +50,7 @@ use tessera_legacy::{Absent, Credential, LegacyHub};
 use tessera_metadata::Version;
 use tessera_migration::Migration;
 use tessera_runtime::{Budget, ErrorKind};
-use tessera_store::FileId;
+use tessera_store::{FileId, RepositoryId};
 use tokio::time::Instant;
 
 pub(crate) use early_copy::EarlyCopy;
@@ -86,8 +86,8 @@ pub(crate) struct Forwarding {
     queues: queue::Queues,
     /// The SHA-256 of inline files that this node has read.
     inline_hashes: Arc<Cache<BlobId, Sha256>>,
-    /// When this node first saw each record that hides a file of the legacy hub's, or shows one again.
-    tombstones_seen: Arc<Cache<(FileId, Option<Version>), Instant>>,
+    /// When this node first saw each root that has taken a tombstone's place.
+    returns_seen: Arc<Cache<(RepositoryId, Version), Instant>>,
     /// Files that are being sent from the store to the legacy hub.
     copies: Budget,
     fetches: Arc<fetches::Fetches>,
@@ -137,7 +137,7 @@ impl Hub {
             lasting_copies: lasting_copy::LastingCopies::new(),
             allowances: allowance::Allowances::new(self.settings.daily_copy_bytes),
             inline_hashes: Cache::new(CACHED_FILES).into(),
-            tombstones_seen: Cache::new(CACHED_FILES).into(),
+            returns_seen: Cache::new(CACHED_FILES).into(),
             migration,
             sizes: Cache::new(CACHED_FILES).into(),
             checked: bytes::checked_files().into(),

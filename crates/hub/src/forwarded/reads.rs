@@ -56,12 +56,12 @@ impl Hub {
             Content::Inline { blob, size } => {
                 let file = vec![(path.to_owned(), blob)];
                 if !self.purged_in((&repository, commit), file, &[]).await?.0.is_empty() {
-                    let hidden = [there.hash_of_hidden_inline(blob)];
-                    there.confirm_files((revision, commit), &hidden, &[]).await?;
+                    there.confirm_files((revision, commit), &[]).await?;
                     return self.believe_refusal(&repository, Err(missing())).await;
                 }
-                let shown = there.forwarding.inline_hashes.get(&blob);
-                there.confirm_files((revision, commit), &[], shown.as_slice()).await?;
+                if let Some(shown) = there.forwarding.inline_hashes.get(&blob) {
+                    there.confirm_files((revision, commit), &[shown]).await?;
+                }
                 FileInfo { size, blob, lfs: None, xet_hash: None, pointer_bytes: None }
             }
             Content::Large(legacy::Object { sha256, size }) => {
@@ -73,10 +73,7 @@ impl Hub {
                     ([sha256], self.expect_legacy_download(file, known, sighting));
                 let (xet_hash, ()) =
                     futures::try_join!(xet_hash, self.confirm_if_purged(&repository, &files))?;
-                match xet_hash {
-                    None => there.confirm_files((revision, commit), &files, &[]).await?,
-                    Some(_) => there.confirm_files((revision, commit), &[], &files).await?,
-                }
+                there.confirm_files((revision, commit), &files).await?;
                 let xet_hash = xet_hash.ok_or_else(missing);
                 let xet_hash = self.believe_refusal(&repository, xet_hash).await?;
                 // A pass of the chunk API names its repository only by the id in its record.
@@ -189,10 +186,10 @@ impl<'a> There<'a> {
             None => !purged_inline.contains(&file.blob),
         });
         if let Some(commit) = theirs.commit {
-            let inline = purged_inline.iter().map(|blob| self.hash_of_hidden_inline(*blob));
-            let hidden = Vec::from_iter(inline.chain(purged.iter().copied()));
             let shown = Vec::from_iter(files.iter().filter_map(|(_, it)| self.hash_of_shown(it)));
-            self.confirm_files((revision, commit), &hidden, &shown).await?;
+            if shown.len() + purged.len() + purged_inline.len() > 0 {
+                self.confirm_files((revision, commit), &shown).await?;
+            }
         }
         let files = files.into_iter().map(|(path, file)| (path, describe(file, None))).collect();
         Ok(Info { summary: summarise(theirs), files })
@@ -267,15 +264,11 @@ impl<'a> There<'a> {
     ) -> Result<Vec<TreeEntry>> {
         let shown = self.entries(Some(commit), entries.clone()).await?;
         let paths = BTreeSet::from_iter(shown.iter().map(|entry| &entry.path));
-        let (mut hidden, mut present) = (Vec::new(), Vec::new());
-        for legacy::Entry { path, file, .. } in &entries {
-            match file {
-                Some(file) if paths.contains(path) => present.extend(self.hash_of_shown(file)),
-                Some(file) => hidden.push(self.hash_of_hidden(file)),
-                None => {}
-            }
+        let present = entries.iter().filter(|entry| paths.contains(&entry.path));
+        let present = Vec::from_iter(present.filter_map(|entry| self.hash_of_shown(&entry.file?)));
+        if !present.is_empty() || shown.len() < entries.len() {
+            self.confirm_files((revision, commit), &present).await?;
         }
-        self.confirm_files((revision, commit), &hidden, &present).await?;
         Ok(shown)
     }
 

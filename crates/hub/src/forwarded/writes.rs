@@ -1,18 +1,15 @@
 //! Forwarded writes. One that finds its repository switched is made locally after all.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::TryFutureExt;
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{
-    BlobId, Change, CommitId, Error as CatalogError, ExpectedReturn, File, RefName, Repository,
-    RepositoryName,
+    Change, CommitId, Error as CatalogError, File, RefName, Repository, RepositoryName,
 };
 use tessera_chunking::Sha256;
 use tessera_legacy::{self as legacy, Absent, Credential, NewCommit, Write};
-use tessera_metadata::Error::Unsettled;
 use tessera_migration::{Condition, Error as MigrationError, Forwarded};
 use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{ErrorKind, charge, fault};
@@ -36,11 +33,12 @@ impl Forwarding {
         caller: &Caller,
         to: &Repository,
         write: &Write,
+        condition: Condition,
     ) -> Result<Forwarded> {
         let (migration, credential) = (&self.migration, credential_of(caller));
         let (began, told) = (Instant::now(), |error| as_told_to(caller, to, error));
         while let Some(attempt) = migration.prepare_attempt(to, write, began).await.map_err(told)? {
-            let sent = migration.send(attempt, &credential, write, Condition::Senders).await;
+            let sent = migration.send(attempt, &credential, write, condition).await;
             if let Some(outcome) = sent.map_err(told)? {
                 return Ok(outcome);
             }
@@ -77,60 +75,6 @@ impl Forwarding {
     ) -> Result<Option<Repository>> {
         self.hold_before_writing(|| self.migration.prepare_to_create(creator, name).err_into())
             .await
-    }
-
-    /// Notes a commit's purged files, so that they come back if it lands, whatever becomes of this node.
-    async fn expect_returns(&self, draft: &Draft) -> Result<()> {
-        let Draft { caller, repository, proposal, purged, .. } = draft;
-        let (sender, branch) = ((repository.id, proposal.id), &proposal.branch);
-        // An earlier attempt may have made them. But they are deleted if the files are purged again.
-        if self.migration.expects_returns(sender, purged).await? {
-            return Ok(());
-        }
-        let Some(theirs) = self.branch_there(caller, repository, branch).await? else {
-            return Ok(());
-        };
-        let files = puts(draft).filter(|(_, file)| purged.contains_key(&file.sha256));
-        let notes = files.map(|(path, file)| ExpectedReturn {
-            branch: branch.clone(),
-            head: theirs.commit,
-            title: None,
-            path: path.to_owned(),
-            blob: BlobId::of(&purged[&file.sha256]),
-            sha256: file.sha256,
-            mark: Some(proposal.id),
-        });
-        let notes: Vec<_> = notes.collect();
-        Ok(self.migration.expect_returns(sender, &notes).await?)
-    }
-
-    /// Deletes those notes, since the commit does not count. But a hub may make a commit after `head`
-    /// and yet refuse it. Then its files come back, and its outcome is called unknown.
-    async fn withdraw_returns(
-        &self,
-        draft: &Draft,
-        head: Option<CommitId>,
-        outcome: &Result<Forwarded>,
-    ) -> Result<()> {
-        let Draft { repository, proposal, purged, .. } = draft;
-        let made = match outcome {
-            Ok(_) | Err(Error::Legacy(legacy::Error::NotSent { .. })) => Ok(None),
-            Err(_) => {
-                let (name, branch) = (&repository.name, &proposal.branch);
-                self.migration.find_marked(name, branch, head, proposal.id).await
-            }
-        };
-        // A note that stays does no harm: it is of this commit alone, and others will look for that.
-        match made {
-            Ok(Some(_)) => {
-                let files = Vec::from_iter(purged.keys().copied());
-                Box::pin(self.migration.settle_returns(repository, &files)).await.ok();
-                return Err(CatalogError::from(Unsettled).into());
-            }
-            Ok(None) => _ = self.migration.withdraw_returns((repository.id, proposal.id)).await,
-            Err(_) => {}
-        }
-        Ok(())
     }
 
     /// The incarnation with the branch's head, or with no commit if it is empty. `None` if it has switched.
@@ -193,7 +137,10 @@ impl Hub {
         let Some(forwarding) = &self.forwarding else { return Ok(None) };
         let (creator, began) = (credential_of(caller), Instant::now());
         while let Some(to) = forwarding.prepare_to_create(&creator, name).await? {
-            match forwarding.write(caller, &to, &Write::Create { private }).await {
+            match forwarding
+                .write(caller, &to, &Write::Create { private }, Condition::Senders)
+                .await
+            {
                 Ok(Forwarded::Done(_)) => return hold(|| self.catalog.lookup(name)).await,
                 // It is sent back only once the name is ours to give.
                 Ok(_) => {}
@@ -223,7 +170,7 @@ impl Hub {
         let Some(forwarding) = self.forwarding_for(Some(&repository))? else {
             return Ok(Some(repository));
         };
-        match forwarding.write(caller, &repository, &write).await? {
+        match forwarding.write(caller, &repository, &write, Condition::Senders).await? {
             Forwarded::Done(_) => Ok(None),
             Forwarded::Ours | Forwarded::Missed(_) => {
                 self.open(caller, &repository.name, Access::Write).await.map(Some)
@@ -240,26 +187,19 @@ impl Hub {
         fault::gate("commit-before-head").await;
         let head = forwarding.fitting_head(draft, &BTreeSet::new()).await?;
         let mut write = Write::Commit(self.spell_commit(draft).await?);
+        if let Some(refusal) = self.refusal_for_purged(draft).await? {
+            return match hold(|| forwarding.migration.has_switched(&draft.repository)).await? {
+                true => self.commit_here_after_all(draft).await,
+                false => Err(refusal),
+            };
+        }
         // The import will store these files, and is never refused.
         let inline = puts(draft).filter(|(_, file)| !file.lfs);
         let sizes = Vec::from_iter(inline.map(|(_, file)| (file.size, Some(file.sha256))));
         hold(|| self.store.require_room(id, &sizes)).await?;
-        // This may take long, so it is not left until the commit has its turn.
-        Box::pin(self.store_purged(draft)).await?;
         let outcome = self.send_commit(forwarding, draft, &mut write, head).await;
-        let may_count = match &outcome {
-            Ok(forwarded) => matches!(forwarded, Forwarded::Done(_)),
-            Err(Error::Legacy(legacy::Error::NotSent { .. })) => false,
-            Err(error) => leaves_doubt(error),
-        };
-        if !may_count && !draft.purged.is_empty() {
-            forwarding.withdraw_returns(draft, head, &outcome).await?;
-        }
         let missed = match outcome? {
             Forwarded::Done(commit) => {
-                // The commit stands, so a failure must not look like a refusal.
-                let returned = Box::pin(self.return_files(forwarding, draft, &write)).await;
-                returned.map_err(|_| CatalogError::from(Unsettled))?;
                 return Ok(commit.expect("a commit that landed has an id"));
             }
             Forwarded::Missed(commit) => Some(commit),
@@ -335,88 +275,19 @@ impl Hub {
         Ok(kept.map(|(sha256, _)| sha256).collect())
     }
 
-    /// Brings back the inline files of a commit that has landed, if they were purged before it.
-    async fn return_files(
-        &self,
-        forwarding: &Forwarding,
-        draft: &mut Draft,
-        write: &Write,
-    ) -> Result<()> {
-        let Write::Commit(new) = write else { unreachable!("only a commit carries files") };
-        let sender = (draft.repository.id, draft.proposal.id);
-        let purged = std::mem::take(&mut draft.purged);
-        hold(|| forwarding.migration.complete_returns(sender, &purged)).await?;
-        let inline = inline_files(draft, new);
-        self.bring_back_twins(forwarding, draft, inline).await
-    }
-
-    /// Like [`Forwarding::write`], for a commit that has its parent. Each attempt looks for purges last
-    /// of all, since it may have been held for long.
-    pub(super) async fn write_commit(
-        &self,
-        forwarding: &Forwarding,
-        draft: &mut Draft,
-        write: &mut Write,
-        condition: Condition,
-    ) -> Result<Forwarded> {
-        let (caller, to) = (&draft.caller.clone(), &draft.repository.clone());
-        let (migration, credential) = (&forwarding.migration, credential_of(caller));
-        let (began, told) = (Instant::now(), |error| as_told_to(caller, to, error));
-        while let Some(attempt) = migration.prepare_attempt(to, write, began).await.map_err(told)? {
-            let may_send = async {
-                self.heed_purges(forwarding, draft, write).await?;
-                // To note purged files can take long enough for a switch.
-                Ok(draft.purged.is_empty() || !hold(|| migration.has_switched(to)).await?)
-            };
-            match Box::pin(may_send).await {
-                Ok(true) => {}
-                stopped => {
-                    migration.call_off(attempt).await;
-                    return stopped.map(|_| Forwarded::Ours);
-                }
-            }
-            let sent = migration.send(attempt, &credential, write, condition).await;
-            if let Some(outcome) = sent.map_err(told)? {
-                return Ok(outcome);
-            }
-        }
-        Ok(Forwarded::Ours)
-    }
-
-    /// The legacy hub knows nothing of purges, so they are enforced here.
-    async fn heed_purges(
-        &self,
-        forwarding: &Forwarding,
-        draft: &mut Draft,
-        write: &mut Write,
-    ) -> Result<()> {
-        let Write::Commit(new) = write else { unreachable!("only a commit carries files") };
-        self.find_purged(draft, new).await?;
-        if !draft.purged.is_empty() {
-            new.mark = Some(draft.proposal.id);
-            self.store_purged(draft).await?;
-            forwarding.hold_before_writing(|| forwarding.expect_returns(draft)).await?;
-            fault::gate("commit-notes-purged-files").await;
-        }
-        Ok(())
-    }
-
-    /// Refuses a commit with a large file that is purged, and keeps the inline ones that are.
-    async fn find_purged(&self, draft: &mut Draft, new: &NewCommit) -> Result<()> {
+    /// Why a commit may not go to the legacy hub, if one of its files is purged. The hub knows nothing
+    /// of that, and no transaction could both make the commit there and bring the file back here.
+    async fn refusal_for_purged(&self, draft: &Draft) -> Result<Option<Error>> {
         let hashes: Vec<_> = puts(draft).map(|(_, file)| file.sha256).collect();
         let are_purged = hold(|| self.store.purged(draft.repository.id, &hashes)).await?;
-        let purged = hashes.into_iter().zip(are_purged).filter_map(|(it, is)| is.then_some(it));
-        let purged = BTreeSet::from_iter(purged);
-        if let Some((path, _)) =
-            puts(draft).find(|(_, file)| file.lfs && purged.contains(&file.sha256))
-        {
-            return Err(not_uploaded(path));
-        }
-        let mut inline = inline_files(draft, new).into_iter().filter(|(it, _)| purged.contains(it));
-        inline.try_for_each(|(sha256, content)| draft.keep_purged(sha256, content))
+        let purged = puts(draft).zip(are_purged).find(|(_, is_purged)| *is_purged);
+        Ok(purged.map(|((path, file), _)| match file.lfs {
+            true => not_uploaded(path),
+            false => Error::PurgedUntilSwitched(path.to_owned()),
+        }))
     }
 
-    async fn spell_commit(&self, draft: &mut Draft) -> Result<NewCommit> {
+    async fn spell_commit(&self, draft: &Draft) -> Result<NewCommit> {
         let inline = puts(draft).filter(|(_, file)| !file.lfs);
         let inline_bytes: u64 = inline.map(|(_, file)| file.size).sum();
         if inline_bytes > MAX_INLINE_BYTES {
@@ -451,17 +322,13 @@ impl Hub {
             });
         }
         let proposal = &draft.proposal;
-        let new = NewCommit {
+        Ok(NewCommit {
             branch: proposal.branch.clone(),
             title: proposal.title.clone(),
             message: proposal.message.clone(),
-            mark: None,
             parent: proposal.parent.clone(),
             changes,
-        };
-        // What can be refused already does not wait for a turn.
-        self.find_purged(draft, &new).await?;
-        Ok(new)
+        })
     }
 }
 
@@ -470,17 +337,6 @@ fn puts(draft: &Draft) -> impl Iterator<Item = (&str, &File)> {
         Change::Put(path, file) => Some((&**path, file)),
         Change::DeleteFile(_) | Change::DeleteFolder(_) => None,
     })
-}
-
-/// The bytes of the inline files in `new`, which was spelt from `draft`.
-fn inline_files(draft: &Draft, new: &NewCommit) -> BTreeMap<Sha256, Bytes> {
-    let files = draft.proposal.changes.iter().zip(&new.changes).filter_map(|both| match both {
-        (Change::Put(_, file), legacy::Change::Inline { content, .. }) => {
-            Some((file.sha256, content.clone()))
-        }
-        _ => None,
-    });
-    files.collect()
 }
 
 fn large_files(draft: &Draft) -> Vec<Sha256> {

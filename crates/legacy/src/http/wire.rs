@@ -10,7 +10,7 @@ use tessera_catalog::{BlobId, Kind, RefName, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_runtime::Timestamp;
 
-use super::marks::{split_mark, with_mark};
+use super::marks::{escaped, without_mark};
 use crate::{self as model, Change, Error, Listed, NewCommit, Result, Role};
 
 #[derive(Deserialize)]
@@ -244,12 +244,11 @@ impl TryFrom<Commit> for model::Commit {
     type Error = Error;
 
     fn try_from(commit: Commit) -> Result<Self> {
-        let (message, mark) = split_mark(commit.message.as_deref().unwrap_or_default());
+        let message = without_mark(commit.message.as_deref().unwrap_or_default());
         Ok(Self {
             id: parse(&commit.id)?,
             title: commit.title.unwrap_or_default(),
             message: message.to_owned(),
-            mark,
             date: date(commit.date),
             authors: commit.authors.into_iter().filter_map(|author| author.user).collect(),
         })
@@ -285,7 +284,7 @@ pub(super) struct Committed {
 
 /// A commit as the hub takes it: one JSON object a line.
 pub(super) fn commit_lines(commit: &NewCommit) -> String {
-    let description = with_mark(&commit.message, commit.mark);
+    let description = escaped(&commit.message);
     let mut header = json!({ "summary": commit.title, "description": description });
     if let Some(parent) = &commit.parent {
         header["parentCommit"] = parent.as_str().into();

@@ -1,7 +1,7 @@
 //! Moves the bytes of one file from the legacy hub into the store, by the path that uploads take.
 //!
 //! Invariant (saved): a file gets a root only if its bytes have the hash that the legacy hub gave.
-//! One that is missing or different is reported by name, and never skipped.
+//! One that is missing or different is reported by name, and skipped only if the operator gives it up.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{BlobId, CommitId, File, Repository, RepositoryName};
@@ -11,6 +11,7 @@ use tessera_runtime::fault;
 use tessera_store::{self as store, Claim, FileId, Origin, RepositoryId, Resumable, WriteOptions};
 
 use super::{Course, REQUESTS_AT_ONCE, Strand, Wanted};
+use crate::missing_files::MissingFiles;
 use crate::work::Haste;
 use crate::{Error, Migration, Obstacle, Reason, Result};
 
@@ -89,6 +90,7 @@ impl Migration {
             }
         };
         let path = if file.path.is_empty() { "an uncommitted object" } else { &file.path };
+        let named = format!("{path} (SHA-256 {sha256})");
         let reason = match written {
             Ok(_) | Err(store::Error::Purged { .. }) => return Ok(()),
             // The wrong bytes may have been sent long ago. The store has forgotten them, and the hub
@@ -96,15 +98,23 @@ impl Migration {
             Err(store::Error::WrongSha256 { .. }) if offset > 0 => return Err(Error::Contended),
             Err(store::Error::WrongSha256 { actual, .. }) => {
                 self.note_hash(FileId { repository, sha256 }, false).await?;
-                format!("the legacy hub's bytes have another hash, {actual}")
+                Ok(format!("the legacy hub's bytes have another hash, {actual}"))
             }
             Err(store::Error::Body(cause)) => match cause.downcast_ref() {
-                Some(Error::Legacy(error)) => self.blame(name, path, error.clone()).await?,
+                Some(Error::Legacy(error)) => self.blame(name, &named, error.clone()).await,
                 _ => return Err(store::Error::Body(cause).into()),
             },
             Err(error) => return Err(error.into()),
         };
-        Err(Error::BadFiles(vec![format!("{path} (SHA-256 {sha256}): {reason}")]))
+        if matches!(reason, Ok(_) | Err(Error::NotServed(..)))
+            && MissingFiles::of(self, repository).contains(&sha256).await?
+        {
+            return Ok(());
+        }
+        // It is not shortened, since a waiver finds the file by its hash.
+        let detail = format!("{named}: {}", reason?);
+        let obstacle = Obstacle { reason: Reason::MissingFile, detail, legacy_id: None };
+        Err(Error::BadFiles(vec![obstacle.to_string()]))
     }
 
     /// The whole of a large file, and its true size. A pointer that someone wrote by hand may have

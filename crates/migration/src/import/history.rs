@@ -144,7 +144,7 @@ impl Import<'_> {
             let files = catalog.tree(repository.id, head.tree).files("", "", usize::MAX).await?;
             before.extend(files.into_iter().map(|(path, file)| (path, file.into())));
         }
-        let commit = legacy::Commit { id, title, message, mark: None, date, authors };
+        let commit = legacy::Commit { id, title, message, date, authors };
         let (lineage, changes) = (Lineage { parent, height, merge }, self.compare(&before, files));
         self.store_batch(vec![Pending { commit, lineage, reached_by: None, changes }], &mut stored)
             .await

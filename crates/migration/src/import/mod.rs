@@ -5,7 +5,7 @@
 //!
 //! Invariant (kept): a commit is stored only after its ancestors, and only once each of its files has
 //! a root, or a tombstone, or a place in a stored strand. A strand is removed only when each of its
-//! files has one of the first two, or a place in a shorter strand.
+//! files has one of the first two, or a place in a shorter strand, or has been given up (`missing_files.rs`).
 
 mod ancestry;
 mod conventions;

@@ -21,8 +21,10 @@ use tokio::time::{Instant, sleep};
 use super::file_reader::{FileReader, Reading};
 use super::verdict::{Round, Verdict};
 use crate::import::Wanted;
+use crate::missing_files::MissingFiles;
+use crate::waiver::Judged;
 use crate::work::{QUEUED_AT_ONCE, Task};
-use crate::{Error, Migration, Result};
+use crate::{Error, Migration, Obstacle, Reason, Result};
 
 const FILES_AT_ONCE: usize = 4;
 /// The most files in one job, and for one [`FileReader`].
@@ -178,6 +180,13 @@ impl Migration {
         for (file, reading) in files.iter().zip(readings) {
             match reading {
                 Reading::Sound(read_in, at) => verdict.add_file(file.size, round, read_in, at),
+                Reading::Faulty(_)
+                    if MissingFiles::of(self, ours.id).contains(&file.sha256).await? =>
+                {
+                    let detail = format!("the file with SHA-256 {} was not copied", file.sha256);
+                    let waived = vec![Obstacle::new(Reason::MissingFile, detail)];
+                    verdict.add(Judged { standing: Vec::new(), waived });
+                }
                 // A purge may come at any time, so it is looked for last.
                 Reading::Faulty(_) if self.store.purged(ours.id, &[file.sha256]).await?[0] => {}
                 Reading::Faulty(fault) => _ = faults.insert(file.sha256, fault),

@@ -25,7 +25,7 @@ const LIFETIME: Duration = Duration::from_secs(3);
 const RENEWAL: Duration = Duration::from_secs(1);
 /// A gateway looks at a repository's jobs at most this often, however many pull from it.
 const LOOKING: Duration = Duration::from_millis(500);
-const MAX_JOBS_MARKED: usize = 32;
+pub(super) const MAX_JOBS_MARKED: usize = 32;
 
 /// A pull that had to be relayed.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -63,7 +63,7 @@ impl Migration {
         });
     }
 
-    async fn mark(&self, name: RepositoryName, file: Sha256) -> Result<()> {
+    pub(super) async fn mark(&self, name: RepositoryName, file: Sha256) -> Result<()> {
         if !self.recent_control().await?.is_working() {
             return Ok(());
         }

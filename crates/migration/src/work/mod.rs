@@ -12,6 +12,7 @@ mod board;
 mod contested;
 mod demand;
 mod enrol;
+mod hasten;
 mod overload;
 mod pace;
 mod queue;

@@ -7,6 +7,7 @@ use lab_scenarios::eventually;
 
 use crate::denials::collect;
 use crate::grants::GRANT_ADA;
+use crate::old_purges::purge_as_of_old;
 use crate::rights::{ensure_readable, secret};
 use crate::salvage::legacy_id;
 use crate::world::{
@@ -159,7 +160,7 @@ async fn an_unready_node_is_called_unready_by_the_command_and_the_api() -> Resul
 async fn a_purge_outlives_a_copy_that_is_dropped_while_the_hub_is_detached() -> Result<()> {
     let mut world = World::start().await?;
     let model = world.old_model(ID).await?;
-    model.purge(&first_large_file(&model).await?).await?;
+    purge_as_of_old(&world.gateway, &model, &first_large_file(&model).await?).await?;
     world.worker.process.terminate().await?;
     restart_with(&mut world.gateway, None).await?;
     world.migrate(&["detach"]).await?;

@@ -409,19 +409,19 @@ async fn two_stale_replicas_are_not_taken_for_a_busy_branch() -> Result<()> {
 
 #[tokio::test]
 async fn the_library_is_told_of_a_file_that_was_replaced_and_purged_as_it_asked() -> Result<()> {
-    let (world, liar) = World::with_liar(Setup::default()).await?;
-    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    let world = World::start().await?;
+    let (model, elsewhere) = (world.old_model(ID).await?, world.another_gateway().await?);
     let old = model.push(Protocol::WholeFile, "main", NOTE, weights(1)).await?.pointer;
-    let earlier = direct.info("main").await?;
-    model.push(Protocol::WholeFile, "main", NOTE, weights(2)).await?;
-    model.purge(&old.sha256).await?;
-    let _from_before_both = [
-        Lie::answer("/api/models/ada/model/revision/main", earlier).once(),
-        Lie::refuse(|_, path| path.contains("/commit/"), 500, "Busy"),
-    ]
-    .map(|lie| liar.tell(lie));
-    let truth = &describe_note(&direct, "main").await?[0]["oid"];
-    assert_eq!(&describe_note(&model, "main").await?[0]["oid"], truth);
+    let replace = async {
+        world.switch_all().await?;
+        model.push(Protocol::WholeFile, "main", NOTE, weights(2)).await?;
+        Ok(model.purge(&old.sha256).await?)
+    };
+    let (reader, answered) =
+        (model.at(&elsewhere.url), elsewhere.gates.close("read-after-forward")?);
+    let told = overtake(answered, describe_note(&reader, "main"), replace).await?.0?;
+    let truth = &describe_note(&model, "main").await?[0]["oid"];
+    assert!(truth.is_string() && told[0]["oid"] == *truth, "{told:?}");
     Ok(())
 }
 

@@ -53,7 +53,9 @@ async fn a_missing_or_corrupt_file_blocks_only_its_own_repository_and_is_named()
 
     // One is uploaded again by its owner, and the other is given up.
     world.model("ada/corrupt").push(Protocol::WholeFile, "main", "bad.bin", weights(1)).await?;
-    world.model("ada/missing").purge(&damaged[1].1).await?;
+    let refusal = world.model("ada/missing").purge(&damaged[1].1).await.unwrap_err();
+    assert_eq!(refusal.code(), Some("NotYetSwitched"));
+    world.migrate(&["waive", "ada/missing", "missing-file"]).await?;
     world.switch_all().await?;
     world.turn_off().await?;
     ensure_file(&world.model("ada/corrupt"), "main", "bad.bin", &weights(1)).await?;
@@ -225,5 +227,47 @@ async fn a_stuck_repository_switches_when_its_file_is_uploaded_again_and_it_is_r
     world.migrate(&["start", "--repository", ID]).await?;
     world.migrate(&["wait", "--timeout=2m"]).await?;
     eventually("the status lists none", async || Ok(!is_named().await?)).await?;
+    ensure_file(&model, "main", WEIGHTS, &weights(0)).await
+}
+
+#[tokio::test]
+async fn a_waiver_gives_up_only_the_missing_files_that_were_named() -> Result<()> {
+    let mut world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    ensure!(world.migrate(&["waive", ID, "missing-file"]).await.is_err(), "nothing is missing");
+    let lose = async |seed: u64| {
+        let (direct, path) = (world.direct(ID), format!("{seed}.bin"));
+        let pointer = direct.push(Protocol::WholeFile, "main", &path, weights(seed)).await?.pointer;
+        std::fs::remove_file(world.legacy.file(&pointer.sha256))?;
+        world.migrate(&["start", "--no-switch", "--repository", ID]).await?;
+        // An order to start tries each job afresh, and meanwhile nothing is named.
+        eventually("it is named, and then waived", async || {
+            Ok(world.migrate(&["status", ID]).await?.to_string().contains(&pointer.sha256)
+                && world.migrate(&["waive", ID, "missing-file"]).await.is_ok())
+        })
+        .await?;
+        world.wait().await?;
+        // Until the switch the legacy hub answers for it.
+        model.resolve("main", &path).await?;
+        anyhow::Ok(pointer.sha256)
+    };
+    let lost = [lose(1).await?, lose(2).await?];
+
+    let switched = world.worker.gates.close("worker-after-switch")?;
+    world.migrate(&["start"]).await?;
+    switched.reached().await?;
+    world.worker.process.kill();
+    switched.open();
+    world.worker.process.restart().await?;
+    eventually("they have tombstones", async || {
+        Ok(world.gateway.operator.run(&["check"]).await.is_ok())
+    })
+    .await?;
+    let waived = world.migrate(&["verify"]).await?["waived"].to_string();
+    ensure!(lost.iter().all(|sha256| waived.contains(sha256)), "{waived}");
+    world.turn_off().await?;
+    ensure!(model.tree("main").await?.iter().all(|entry| entry["path"] != "1.bin"));
+    model.push(Protocol::Xet, "main", "found.bin", weights(1)).await?;
+    ensure_file(&model, "main", "1.bin", &weights(1)).await?;
     ensure_file(&model, "main", WEIGHTS, &weights(0)).await
 }

@@ -8,6 +8,7 @@ use lab_scenarios::{eventually, overtake};
 use reqwest::Method;
 use serde_json::Value;
 
+use crate::old_purges::purge_as_of_old;
 use crate::salvage::legacy_id;
 use crate::world::{
     BOB, NOTE, Setup, WEIGHTS, World, catching, ensure_file, ensure_refused, status, texts,
@@ -22,7 +23,7 @@ async fn used_model(world: &World) -> Result<Repository> {
     let model = world.old_model(ID).await?;
     model.push(Protocol::WholeFile, "main", WEIGHTS, weights(1)).await?;
     let secret = model.push(Protocol::WholeFile, "main", SECRET, weights(2)).await?;
-    model.purge(&secret.pointer.sha256).await?;
+    purge_as_of_old(&world.gateway, &model, &secret.pointer.sha256).await?;
     Ok(model)
 }
 
@@ -76,15 +77,18 @@ async fn a_denied_repository_keeps_its_files_and_its_purges_and_returns(
 }
 
 #[tokio::test]
-async fn a_purge_made_while_the_hub_shows_a_false_id_still_holds_afterwards() -> Result<()> {
+async fn a_purge_while_the_hub_shows_a_false_id_takes_nothing_and_can_be_made_afterwards()
+-> Result<()> {
     let (world, liar) = World::with_liar(Setup::default()).await?;
     let model = world.old_model(ID).await?;
     let secret = model.push(Protocol::WholeFile, "main", SECRET, weights(2)).await?;
     let lying = liar.tell(Lie::other_incarnation(ID));
-    model.purge(&secret.pointer.sha256).await?;
+    assert_eq!(status(model.purge(&secret.pointer.sha256).await), 409);
     model.push(Protocol::WholeFile, "main", WEIGHTS, weights(1)).await?;
     lying.end();
     world.switch_all().await?;
+    ensure_file(&model, "main", SECRET, &weights(2)).await?;
+    model.purge(&secret.pointer.sha256).await?;
     ensure_as_it_was(&model).await
 }
 

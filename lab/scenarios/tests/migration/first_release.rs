@@ -64,7 +64,7 @@ async fn the_operator_is_told_the_truth_about_a_purge_of_version_0_1() -> Result
     let mut world = World::start().await?;
     let model = world.old_model("ada/model").await?;
     let sha256 = first_large_file(&model).await?;
-    model.purge(&sha256).await?;
+    crate::old_purges::purge_as_of_old(&world.gateway, &model, &sha256).await?;
     model.commit("main", &[Edit::Inline("later", b"later")]).await?;
     let metadata = metadata_of(&world).await?;
     for partition in metadata.partitions() {
@@ -79,7 +79,7 @@ async fn the_operator_is_told_the_truth_about_a_purge_of_version_0_1() -> Result
     world.wait().await?;
     let notes = world.turn_off().await?.concat();
     let is_named = notes.contains(&format!("{sha256} was purged before the start"));
-    ensure!(is_named && status.contains("forwarded by version 0.1"), "{status} {notes}");
+    ensure!(is_named && !status.contains("directly"), "{status} {notes}");
     Ok(())
 }
 

@@ -7,6 +7,7 @@ use lab_driver::{Client, Content, Edit, Protocol};
 use lab_scenarios::overtake;
 use serde_json::json;
 
+use crate::old_purges::purge_as_of_old;
 use crate::world::{
     BOB, Setup, WEIGHTS, World, ensure_file, ensure_refused, weights, write_note,
     write_note_meanwhile,
@@ -94,7 +95,7 @@ async fn nor_a_private_repository_that_vanished_with_the_tokens_role() -> Result
 async fn a_purge_that_is_followed_by_commits_through_a_gateway() -> Result<()> {
     let world = World::start().await?;
     let model = world.old_model(ID).await?;
-    model.purge(&sha256_of(weights(0)).await).await?;
+    purge_as_of_old(&world.gateway, &model, &sha256_of(weights(0)).await).await?;
     // A script that pushes every hour often has nothing new, and then makes an empty commit.
     write_note(&model, "first").await?;
     world.migrate(&["start", "--no-switch"]).await?;
@@ -111,9 +112,13 @@ async fn a_purge_that_overtakes_a_commit_of_its_file() -> Result<()> {
     let model = world.old_model(ID).await?;
     let pointer = Content::from(weights(0)).pointer().await;
     let on_its_way = world.gateway.gates.close("write-before-forward")?;
-    let purge = async { Ok(model.purge(&pointer.sha256).await?) };
+    let purge = async {
+        world.migrate(&["start"]).await?;
+        Ok(model.purge(&pointer.sha256).await?)
+    };
     let edits = [Edit::Large("copy.bin", &pointer)];
-    overtake(on_its_way, model.commit("main", &edits), purge).await?.0?;
+    let (commit, ()) = overtake(on_its_way, model.commit("main", &edits), purge).await?;
+    ensure!(commit.is_err_and(|error| error.status() == Some(400)), "it lacks its file");
     migrate_to_the_end(&world).await
 }
 
@@ -126,7 +131,8 @@ async fn a_purge_of_a_file_whose_branch_was_deleted_and_is_made_again() -> Resul
         direct.push(Protocol::WholeFile, "side", "side.bin", weights(1)).await?;
         let head = direct.resolve("side", "side.bin").await?.commit;
         if is_deleted_directly { &direct } else { &model }.delete_branch("side").await?;
-        model.purge(&sha256_of(weights(1)).await).await?;
+        world.migrate(&["start", "--no-switch"]).await?;
+        purge_as_of_old(&world.gateway, &model, &sha256_of(weights(1)).await).await?;
         model.create_branch("side", &head).await?;
         model.push(Protocol::WholeFile, "side", WEIGHTS, weights(2)).await?;
         migrate_to_the_end(&world).await?;

@@ -8,6 +8,7 @@ use lab_legacy_hub::{GitRepository, Quirks};
 use lab_scenarios::overtake;
 use serde_json::json;
 
+use crate::old_purges::purge_as_of_old;
 use crate::real_hub::{ID, Site};
 use crate::salvage::legacy_id;
 use crate::world::{Setup, WEIGHTS, World, ensure_file, ensure_refused, first_large_file, weights};
@@ -35,7 +36,7 @@ async fn a_clone_that_takes_a_name_inherits_no_purge() -> Result<()> {
         let (mut site, _) = Site::start(Quirks::real_hub()).await?;
         let [first, second] = clones(&site, in_one_second).await?;
         let model = site.ada.model(&first);
-        model.purge(&first_large_file(&model).await?).await?;
+        purge_as_of_old(&site.node, &model, &first_large_file(&model).await?).await?;
         match in_one_second {
             true => site.hub.rename(&first, "ada/old")?,
             false => model.at(&site.hub.url).delete().await?,
@@ -56,7 +57,7 @@ async fn a_purge_does_not_reach_the_repository_that_had_the_name_before() -> Res
         let sha256 = first_large_file(&model).await?;
         site.hub.rename(&first, "ada/old")?;
         site.hub.rename(&second, &first)?;
-        model.purge(&sha256).await?;
+        purge_as_of_old(&site.node, &model, &sha256).await?;
         model.delete().await?;
         site.hub.rename("ada/old", &first)?;
         site.before_and_after(async |_| ensure_file(&model, "main", WEIGHTS, &weights(0)).await)
@@ -72,7 +73,7 @@ async fn a_purge_outlives_the_copy_in_which_it_was_made() -> Result<()> {
         let [first, _] = clones(&site, false).await?;
         let (model, renamed) = (site.ada.model(&first), site.ada.model("ada/old"));
         let id = model.info("main").await?["_id"].as_str().unwrap_or_default().to_owned();
-        model.purge(&first_large_file(&model).await?).await?;
+        purge_as_of_old(&site.node, &model, &first_large_file(&model).await?).await?;
         if is_uploaded_again {
             model.push(Protocol::WholeFile, "main", "again", weights(0)).await?;
         }
@@ -96,6 +97,7 @@ async fn a_purge_that_a_rename_overtakes_stays_in_the_audit_log() -> Result<()> 
     let (site, git) = Site::start(Quirks::real_hub()).await?;
     git.commit("main").large(WEIGHTS, &weights(0)).make()?;
     let sha256 = first_large_file(&site.model).await?;
+    site.migrate(&["start"]).await?;
     let held = site.node.gates.close("purge-before-tombstones")?;
     let rename = async { site.hub.rename(ID, "ada/new") };
     overtake(held, site.model.purge(&sha256), rename).await?.0.ok();
@@ -331,18 +333,21 @@ async fn a_drop_waits_until_a_repository_that_has_swapped_names_has_a_copy() -> 
 }
 
 #[tokio::test]
-async fn a_drop_makes_no_direct_push_of_a_commit_that_was_forwarded_under_the_old_name()
--> Result<()> {
-    let world = World::with(Setup { legacy: &["--git"], ..Setup::default() }).await?;
-    let model = world.old_model(ID).await?;
-    let old = legacy_id(&model).await?;
-    model.purge(&first_large_file(&model).await?).await?;
-    model.commit("main", &[Edit::Inline("a", b"a")]).await?;
-    let names = json!({ "fromRepo": ID, "toRepo": "ada/new" });
-    world.direct(ID).client().post("/api/repos/move", &names).await?;
-
-    world.migrate(&["drop", ID, &old]).await?;
-    world.switch_all().await
+async fn a_purge_after_the_switch_does_not_reach_the_repository_that_had_the_name() -> Result<()> {
+    for in_one_second in [false, true] {
+        let (mut site, _) = Site::start(Quirks::real_hub()).await?;
+        let [first, second] = clones(&site, in_one_second).await?;
+        let (model, old) = (site.ada.model(&first), site.ada.model("ada/old"));
+        let sha256 = first_large_file(&model).await?;
+        site.hub.rename(&first, old.id())?;
+        site.hub.rename(&second, &first)?;
+        model.large_files().await?;
+        site.migrate(&["start", "--repository", &first]).await?;
+        model.purge(&sha256).await?;
+        site.before_and_after(async |_| ensure_file(&old, "main", WEIGHTS, &weights(0)).await)
+            .await?;
+    }
+    Ok(())
 }
 
 #[tokio::test]

@@ -4,6 +4,7 @@ use anyhow::{Context, Result};
 use lab_driver::{Client, Content, Edit, Protocol, XetSession};
 use lab_scenarios::{eventually, overtake};
 
+use crate::old_purges::purge_as_of_old;
 use crate::world::{
     BOB, NOTE, WEIGHTS, World, counted, ensure_file, first_large_file, status, texts, weights,
 };
@@ -40,7 +41,7 @@ async fn a_purged_inline_file_is_as_absent_before_the_switch_as_after() -> Resul
     let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
     let large = direct.push(Protocol::WholeFile, "main", "old.bin", text.clone()).await?.pointer;
     direct.commit("main", &[Edit::Inline("tokenizer.json", &text)]).await?;
-    model.purge(&large.sha256).await?;
+    purge_as_of_old(&world.gateway, &model, &large.sha256).await?;
 
     // A client that is given the file's id leaves the file out of its commit, and reports success.
     let placed = model.preupload("main", "tokenizer.json", &Content::from(text.clone())).await?;
@@ -50,25 +51,31 @@ async fn a_purged_inline_file_is_as_absent_before_the_switch_as_after() -> Resul
     let siblings = texts(&model.info("main").await?["siblings"], "rfilename");
     assert!(tree == siblings && !tree.contains(&"tokenizer.json".into()), "{tree:?} {siblings:?}");
 
-    model.commit("main", &[Edit::Inline("tokenizer.json", &text)]).await?;
+    let edits = [Edit::Inline("tokenizer.json", &text)];
+    assert_eq!(status(model.commit("main", &edits).await), 409);
+    world.switch_all().await?;
+    model.commit("main", &edits).await?;
     ensure_file(&model, "main", "tokenizer.json", &text).await
 }
 
 #[tokio::test]
 async fn a_file_that_is_replaced_and_purged_while_the_legacy_hub_answers_is_found() -> Result<()> {
-    let world = World::start().await?;
-    let model = world.old_model(ID).await?;
-    let elsewhere = world.another_gateway().await?;
-    let (old, answered) =
-        (first_large_file(&model).await?, elsewhere.gates.close("read-after-forward")?);
-    let replace = async {
-        let new = model.push(Protocol::WholeFile, "main", WEIGHTS, weights(7)).await?;
-        model.purge(&old).await?;
-        Ok(new.pointer)
-    };
-    let reader = model.at(&elsewhere.url);
-    let (found, new) = overtake(answered, reader.resolve("main", WEIGHTS), replace).await?;
-    assert_eq!(found?.etag, new.sha256);
+    // At the second gate the reader has already seen that the repository is not sealed.
+    for gate in ["read-after-forward", "download-before-recheck"] {
+        let world = World::start().await?;
+        let model = world.old_model(ID).await?;
+        let elsewhere = world.another_gateway().await?;
+        let (old, answered) = (first_large_file(&model).await?, elsewhere.gates.close(gate)?);
+        let replace = async {
+            world.switch_all().await?;
+            let new = model.push(Protocol::WholeFile, "main", WEIGHTS, weights(7)).await?;
+            model.purge(&old).await?;
+            Ok(new.pointer)
+        };
+        let reader = model.at(&elsewhere.url);
+        let (found, new) = overtake(answered, reader.resolve("main", WEIGHTS), replace).await?;
+        assert_eq!(found?.etag, new.sha256);
+    }
     Ok(())
 }
 
@@ -77,14 +84,12 @@ async fn a_file_that_was_purged_long_ago_makes_no_read_begin_anew() -> Result<()
     let world = World::start().await?;
     let (model, elsewhere) = (world.old_model(ID).await?, world.another_gateway().await?);
     let reader = model.at(&elsewhere.url);
-    model.purge(&first_large_file(&model).await?).await?;
+    purge_as_of_old(&world.gateway, &model, &first_large_file(&model).await?).await?;
     assert_eq!(status(reader.resolve("main", WEIGHTS).await), 404);
 
     let before = counted(&elsewhere, "forwarded_reads").await?;
-    let rotate = async {
-        let other = model.push(Protocol::WholeFile, "main", "other.bin", weights(7)).await?;
-        Ok(model.purge(&other.pointer.sha256).await?)
-    };
+    let rotate =
+        async { Ok(model.push(Protocol::WholeFile, "main", "other.bin", weights(7)).await?) };
     let answered = elsewhere.gates.close("read-after-forward")?;
     assert_eq!(status(overtake(answered, reader.resolve("main", WEIGHTS), rotate).await?.0), 404);
     assert_eq!(counted(&elsewhere, "forwarded_reads").await?, before + 1);
@@ -97,14 +102,25 @@ async fn a_purged_file_that_is_replaced_and_comes_back_elsewhere_is_not_served()
     let (model, elsewhere) = (world.old_model(ID).await?, world.another_gateway().await?);
     let reader = model.at(&elsewhere.url);
     for gate in ["read-after-forward", "download-before-recheck"] {
-        if gate == "download-before-recheck" {
-            world.switch_all().await?;
-        }
-        let bad = gate.as_bytes();
+        let (bad, is_switched) = (gate.as_bytes(), gate == "download-before-recheck");
         model.commit("main", &[Edit::Inline(NOTE, bad)]).await?;
-        model.purge(&Content::from(bad).pointer().await.sha256).await?;
+        let sha256 = Content::from(bad).pointer().await.sha256;
+        if is_switched {
+            world.switch_all().await?;
+            model.purge(&sha256).await?;
+        } else {
+            purge_as_of_old(&world.gateway, &model, &sha256).await?;
+        }
         let edits = [Edit::Inline(NOTE, b"good"), Edit::Inline("old", bad)];
-        let replace = async { Ok(model.commit("main", &edits).await?) };
+        let replace = async {
+            if is_switched {
+                model.commit("main", &edits).await?;
+            } else {
+                model.commit("main", &edits[..1]).await?;
+                model.push(Protocol::WholeFile, "main", "old", bad).await?;
+            }
+            Ok(())
+        };
         let has_head = elsewhere.gates.close(gate)?;
         let (found, _) = overtake(has_head, reader.resolve("main", NOTE), replace).await?;
         assert_eq!(found?.etag, model.resolve("main", NOTE).await?.etag);
@@ -114,15 +130,16 @@ async fn a_purged_file_that_is_replaced_and_comes_back_elsewhere_is_not_served()
 
 #[tokio::test]
 async fn a_listing_judges_its_large_and_its_inline_files_at_one_moment() -> Result<()> {
-    let world = World::start().await?;
-    let (model, elsewhere) = (world.old_model(ID).await?, world.another_gateway().await?);
-    let (reader, large) = (model.at(&elsewhere.url), Content::from(weights(0)));
-    let (object, small) = (large.pointer().await, Content::from(&b"small"[..]).pointer().await);
     for is_tree in [true, false] {
+        let world = World::start().await?;
+        let (model, elsewhere) = (world.old_model(ID).await?, world.another_gateway().await?);
+        let (reader, large) = (model.at(&elsewhere.url), Content::from(weights(0)));
+        let (object, small) = (large.pointer().await, Content::from(&b"small"[..]).pointer().await);
         model.commit("main", &[Edit::Inline(NOTE, b"small")]).await?;
-        model.purge(&object.sha256).await?;
+        purge_as_of_old(&world.gateway, &model, &object.sha256).await?;
         let swap = async {
             model.upload(Protocol::WholeFile, "main", &object, &large).await?;
+            world.switch_all().await?;
             Ok(model.purge(&small.sha256).await?)
         };
         let list = async {

@@ -5,9 +5,8 @@ use lab_driver::{Content, Edit, Protocol};
 use lab_legacy_hub::Quirks;
 use lab_scenarios::eventually;
 use lab_scenarios::files::noise;
-use reqwest::Method;
-use serde_json::json;
 
+use crate::old_purges::purge_all_as_of_old;
 use crate::real_hub::{ID, Site};
 use crate::world::{World, ensure_file, ensure_refused, texts, write_note};
 
@@ -109,11 +108,7 @@ async fn thousands_of_obstacles_are_shown_and_waived_as_one() -> Result<()> {
         commit = commit.pointer(&format!("{path}/{number}"), &hashes[number as usize], 100);
     }
     commit.make()?;
-    for batch in hashes.chunks(400) {
-        let request = site.ada.request(Method::POST, &format!("/api/models/{ID}/lfs-files/batch"));
-        let body = json!({ "deletions": { "sha": batch, "rewriteHistory": false } });
-        request.json(&body).send().await?.error_for_status()?;
-    }
+    purge_all_as_of_old(&site.node, &site.model, &hashes).await?;
     git.commit("main").text("README.md", "pushed directly").make()?;
     site.migrate(&["start"]).await?;
     until_status_says(&site, "pushed-after-purge: there are 1200").await?;

@@ -1,13 +1,77 @@
-//! Files that are purged while the legacy hub, which knows nothing of purges, still holds them.
+//! A purge waits for the switch, and a tombstone that a store has from before one still holds.
 
 use anyhow::{Result, ensure};
+use lab_cluster::Lie;
 use lab_driver::{Content, Edit, Protocol};
 use lab_scenarios::files::{MIB, noise};
 use lab_scenarios::overtake;
 
-use crate::world::{NOTE, WEIGHTS, World, ensure_file, weights, write_note_meanwhile};
+use crate::old_purges::{expect_return_as_of_old, purge_as_of_old};
+use crate::world::{
+    NOTE, Setup, WEIGHTS, World, ensure_file, first_large_file, weights, write_note_meanwhile,
+};
 
 const ID: &str = "ada/model";
+
+fn ensure_put_off<T: std::fmt::Debug>(outcome: lab_driver::Result<T>) -> Result<()> {
+    let refusal = outcome.as_ref().err().map(|error| (error.status(), error.code()));
+    ensure!(refusal == Some((Some(409), Some("NotYetSwitched"))), "{outcome:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_purge_takes_nothing_and_switches_nothing_without_an_order_to_switch() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    world.old_model("ada/other").await?;
+    let sha256 = first_large_file(&model).await?;
+    for order in [&["status"][..], &["start", "--repository=ada/other"], &["start", "--no-switch"]]
+    {
+        world.migrate(order).await?;
+        ensure_put_off(model.purge(&sha256).await)?;
+    }
+    world.migrate(&["pause"]).await?;
+    world.migrate(&["start"]).await?;
+    ensure_put_off(model.purge(&sha256).await)?;
+    ensure!(world.stage(ID).await? != "switched");
+    ensure!(!world.gateway.operator.json(&["audit"]).await?.to_string().contains(&sha256));
+    world.migrate(&["resume"]).await?;
+    world.wait().await?;
+    ensure_file(&model, "main", WEIGHTS, &weights(0)).await
+}
+
+#[tokio::test]
+async fn a_purge_brings_forward_a_switch_that_no_worker_has_come_to() -> Result<()> {
+    let (mut world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, _) = (world.old_model(ID).await?, world.old_model("ada/other").await?);
+    let sha256 = first_large_file(&model).await?;
+    world.worker.process.kill();
+    world.migrate(&["start"]).await?;
+    let is_the_estate = |_: &_, path: &str| path == "/api/models";
+    let _endless = liar.tell(Lie::refuse(is_the_estate, 400, "Refused"));
+    world.worker.process.restart().await?;
+
+    model.purge(&sha256).await?;
+    ensure!(world.stage(ID).await? == "switched");
+    ensure!(world.migrate(&["status"]).await?["repositories"]["switched"] != 2);
+    ensure!(model.resolve("main", WEIGHTS).await.is_err());
+    ensure!(world.gateway.operator.json(&["audit"]).await?.to_string().contains(&sha256));
+    // The legacy hub would have refused this, since the file is still in its tree.
+    model.commit("main", &[Edit::Inline(&format!("{WEIGHTS}/part"), b"part")]).await?;
+    ensure_file(&model, "main", NOTE, b"first").await
+}
+
+#[tokio::test]
+async fn a_purge_whose_switch_does_not_come_is_refused_and_never_takes_effect() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    let slow = world.worker.gates.close("worker-before-seal")?;
+    world.migrate(&["start"]).await?;
+    ensure_put_off(model.purge(&first_large_file(&model).await?).await)?;
+    slow.open();
+    world.wait().await?;
+    ensure_file(&model, "main", WEIGHTS, &weights(0)).await
+}
 
 #[tokio::test]
 async fn a_purged_file_that_is_pushed_again_directly_blocks_the_switch() -> Result<()> {
@@ -17,14 +81,14 @@ async fn a_purged_file_that_is_pushed_again_directly_blocks_the_switch() -> Resu
         let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
         let content = Content::from(weights(0));
         let pointer = content.pointer().await;
-        model.purge(&pointer.sha256).await?;
+        purge_as_of_old(&world.gateway, &model, &pointer.sha256).await?;
         direct.commit("main", &[Edit::Large(path, &pointer), Edit::Inline(NOTE, b"new")]).await?;
         world.migrate(&["start"]).await?;
         world.blocked_by("pushed-after-purge").await?;
 
         match is_wanted {
             true => drop(model.upload(Protocol::WholeFile, "main", &pointer, &content).await?),
-            false => model.purge(&pointer.sha256).await?,
+            false => drop(world.migrate(&["waive", ID, "pushed-after-purge"]).await?),
         }
         world.wait().await?;
         world.turn_off().await?;
@@ -38,7 +102,7 @@ async fn direct_commits_without_the_purged_file_block_nothing_and_verify_names_i
     let mut world = World::start().await?;
     let model = world.old_model(ID).await?;
     let sha256 = Content::from(weights(0)).pointer().await.sha256;
-    model.purge(&sha256).await?;
+    purge_as_of_old(&world.gateway, &model, &sha256).await?;
     world.direct(ID).push(Protocol::WholeFile, "main", WEIGHTS, weights(1)).await?;
     world.switch_all().await?;
     ensure!(world.turn_off().await?.iter().any(|note| note.contains(&sha256)));
@@ -49,7 +113,9 @@ async fn direct_commits_without_the_purged_file_block_nothing_and_verify_names_i
 async fn a_commit_whose_gateway_died_is_not_taken_for_a_direct_push() -> Result<()> {
     let mut world = World::start().await?;
     let model = world.old_model(ID).await?;
-    model.purge(&Content::from(weights(0)).pointer().await.sha256).await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    purge_as_of_old(&world.gateway, &model, &Content::from(weights(0)).pointer().await.sha256)
+        .await?;
     let landed = world.gateway.gates.close("write-after-forward")?;
     let commit = write_note_meanwhile(&model, "second");
     landed.reached().await?;
@@ -66,7 +132,8 @@ async fn a_commit_whose_gateway_died_is_not_taken_for_a_direct_push() -> Result<
 async fn a_repository_that_is_made_again_directly_inherits_no_purge() -> Result<()> {
     let world = World::start().await?;
     let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
-    model.purge(&Content::from(weights(0)).pointer().await.sha256).await?;
+    purge_as_of_old(&world.gateway, &model, &Content::from(weights(0)).pointer().await.sha256)
+        .await?;
     let born = direct.info("main").await?["createdAt"].clone();
     // The hub's dates are whole seconds.
     while direct.info("main").await?["createdAt"] == born {
@@ -83,7 +150,8 @@ async fn a_commit_that_is_refused_brings_no_purged_file_back() -> Result<()> {
     let model = world.old_model(ID).await?;
     let (secret, bulk) = (weights(0), [noise(1, 9 * MIB), noise(2, 9 * MIB)]);
     let old = model.commits("main").await?[1]["id"].as_str().unwrap_or_default().to_owned();
-    model.purge(&Content::from(secret.clone()).pointer().await.sha256).await?;
+    purge_as_of_old(&world.gateway, &model, &Content::from(secret.clone()).pointer().await.sha256)
+        .await?;
     // The longer commit is more than a gateway holds in memory, so it is stored as it arrives.
     let edits =
         [Edit::Inline("copy", &secret), Edit::Inline("a", &bulk[0]), Edit::Inline("b", &bulk[1])];
@@ -93,7 +161,7 @@ async fn a_commit_that_is_refused_brings_no_purged_file_back() -> Result<()> {
         }
         for edits in [&edits[..1], &edits] {
             let refused = model.commit_after("main", Some(&old), "Stale", edits).await;
-            ensure!(refused.is_err_and(|error| error.status() == Some(412)));
+            ensure!(refused.is_err_and(|error| error.status() == Some(if is_switched { 412 } else { 409 })));
             ensure!(model.resolve("main", WEIGHTS).await.is_err(), "it came back");
         }
     }
@@ -108,11 +176,29 @@ async fn a_commit_that_is_refused_brings_no_purged_file_back() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_forwarded_commit_that_carries_a_purged_file_brings_it_back() -> Result<()> {
+async fn a_commit_brings_a_purged_file_back_only_after_the_switch() -> Result<()> {
+    let world = World::start().await?;
+    let (model, direct, bytes) = (world.old_model(ID).await?, world.direct(ID), weights(0));
+    purge_as_of_old(&world.gateway, &model, &first_large_file(&model).await?).await?;
+    let (edits, before) = ([Edit::Inline("copy", &bytes)], direct.refs().await?);
+    ensure_put_off(model.commit("main", &edits).await)?;
+    ensure!(direct.refs().await? == before, "the legacy hub was sent the commit");
+    world.switch_all().await?;
+    ensure!(model.resolve("main", WEIGHTS).await.is_err(), "it came back");
+    model.commit("main", &edits).await?;
+    ensure_file(&model, "main", "copy", &bytes).await
+}
+
+#[tokio::test]
+async fn a_file_that_an_unanswered_commit_may_have_brought_back_blocks_the_switch() -> Result<()> {
     let world = World::start().await?;
     let model = world.old_model(ID).await?;
-    model.purge(&Content::from(weights(0)).pointer().await.sha256).await?;
-    model.commit("main", &[Edit::Inline("copy", &weights(0))]).await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    purge_as_of_old(&world.gateway, &model, &first_large_file(&model).await?).await?;
+    expect_return_as_of_old(&world.gateway, &model, &weights(0)).await?;
+    world.migrate(&["start"]).await?;
+    world.blocked_by("pushed-after-purge").await?;
+    model.push(Protocol::WholeFile, "main", "again", weights(0)).await?;
     world.switch_all().await?;
-    ensure_file(&model, "main", "copy", &weights(0)).await
+    ensure_file(&model, "main", WEIGHTS, &weights(0)).await
 }

@@ -15,6 +15,7 @@ use rand::{Rng, SeedableRng};
 use reqwest::{Method, StatusCode};
 use serde_json::{Value, json};
 
+use crate::old_purges::purge_as_of_old;
 use crate::world::{ADA, BOB, WEIGHTS, ensure_file, first_large_file, texts, weights};
 
 pub(crate) const ID: &str = "ada/model";
@@ -475,7 +476,7 @@ pub(crate) async fn ensure_purged(model: &Repository) -> Result<()> {
 async fn a_rename_does_not_undo_a_purge() -> Result<()> {
     let (mut site, git) = Site::start(Quirks::real_hub()).await?;
     git.commit("main").large(WEIGHTS, &weights(0)).make()?;
-    site.model.purge(&first_large_file(&site.model).await?).await?;
+    purge_as_of_old(&site.node, &site.model, &first_large_file(&site.model).await?).await?;
     site.hub.rename(ID, "ada/new")?;
     site.before_and_after(async |site| ensure_purged(&site.ada.model("ada/new")).await).await?;
     let found = redirect(&site.ada, Method::GET, &format!("/api/models/{ID}")).await?;
@@ -498,6 +499,7 @@ async fn a_purge_under_a_name_that_has_just_become_old_is_sent_on_to_the_new_one
     let purge = site.ada.request(Method::POST, &format!("/api/models/{ID}/lfs-files/batch"));
     let reply = purge.json(&json!({ "deletions": { "sha": [sha256] } })).send().await?;
     ensure!(reply.status() == StatusCode::TEMPORARY_REDIRECT, "{reply:?}");
+    site.migrate(&["start"]).await?;
     new.purge(&sha256).await?;
     ensure_purged(&new).await
 }
@@ -506,7 +508,7 @@ async fn a_purge_under_a_name_that_has_just_become_old_is_sent_on_to_the_new_one
 async fn a_file_that_was_uploaded_again_is_not_purged_by_the_next_rename() -> Result<()> {
     let (mut site, git) = Site::start(Quirks::real_hub()).await?;
     git.commit("main").large(WEIGHTS, &weights(0)).make()?;
-    site.model.purge(&first_large_file(&site.model).await?).await?;
+    purge_as_of_old(&site.node, &site.model, &first_large_file(&site.model).await?).await?;
     site.hub.rename(ID, "ada/second")?;
     site.ada.model("ada/second").push(Protocol::WholeFile, "main", "again", weights(0)).await?;
     site.hub.rename("ada/second", "ada/third")?;
@@ -630,6 +632,9 @@ async fn a_purge_or_deletion_under_the_new_name_reaches_the_copy_under_the_old_o
         if deletes {
             new.delete().await?
         } else {
+            if !is_switched {
+                site.migrate(&["start"]).await?;
+            }
             new.purge(&file.etag).await?
         }
         let read = site.model.read(Protocol::WholeFile, &file, 0..1).await;
@@ -644,7 +649,7 @@ async fn a_purge_or_deletion_under_the_new_name_reaches_the_copy_under_the_old_o
 async fn a_file_that_was_uploaded_again_is_not_lost_when_a_rename_is_undone() -> Result<()> {
     let (mut site, git) = Site::start(Quirks::real_hub()).await?;
     git.commit("main").large(WEIGHTS, &weights(0)).make()?;
-    site.model.purge(&first_large_file(&site.model).await?).await?;
+    purge_as_of_old(&site.node, &site.model, &first_large_file(&site.model).await?).await?;
     site.hub.rename(ID, "ada/second")?;
     ensure!(redirect(&site.ada, Method::GET, &format!("/api/models/{ID}")).await?.is_some());
     site.ada.model("ada/second").push(Protocol::WholeFile, "main", "again", weights(0)).await?;
@@ -657,7 +662,7 @@ async fn a_file_that_was_uploaded_again_is_not_lost_when_a_rename_is_undone() ->
 async fn a_rename_does_not_hide_that_a_purged_file_was_pushed_again_directly() -> Result<()> {
     let (site, git) = Site::start(Quirks::real_hub()).await?;
     git.commit("main").large(WEIGHTS, &weights(0)).make()?;
-    site.model.purge(&first_large_file(&site.model).await?).await?;
+    purge_as_of_old(&site.node, &site.model, &first_large_file(&site.model).await?).await?;
     git.commit("main").large("again", &weights(0)).make()?;
     site.hub.rename(ID, "ada/new")?;
     site.migrate(&["start"]).await?;

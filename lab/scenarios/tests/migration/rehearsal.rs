@@ -8,6 +8,7 @@ use tessera_catalog::Conventions;
 use tessera_metadata::Key;
 
 use crate::kept_tokens::metadata_at;
+use crate::old_purges::purge_as_of_old;
 use crate::real_hub::{ID, Site};
 use crate::rights::{ensure_readable, is_refused, secret, through};
 use crate::salvage::legacy_id;
@@ -37,11 +38,11 @@ async fn it_names_a_file_that_was_pushed_after_its_purge() -> Result<()> {
     let world = World::start().await?;
     let model = world.old_model(ID).await?;
     let pointer = Content::from(weights(0)).pointer().await;
-    model.purge(&pointer.sha256).await?;
+    purge_as_of_old(&world.gateway, &model, &pointer.sha256).await?;
     world.direct(ID).commit("main", &[Edit::Large("again.bin", &pointer)]).await?;
     copy_all(&world).await?;
     ensure_refused(world.migrate(&["verify"]).await, &["pushed-after-purge: "])?;
-    model.purge(&pointer.sha256).await?;
+    model.upload(lab_driver::Protocol::WholeFile, "main", &pointer, &weights(0).into()).await?;
     world.migrate(&["verify"]).await.map(drop)
 }
 

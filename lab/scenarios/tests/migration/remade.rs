@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use lab_driver::{Client, Content, Edit, Protocol, XetSession};
 use lab_scenarios::files::ensure_same;
 
+use crate::old_purges::purge_as_of_old;
 use crate::world::{
     BOB, NOTE, WEIGHTS, World, counted, ensure_file, ensure_head, texts, weights, write_note,
     write_note_meanwhile,
@@ -178,7 +179,7 @@ async fn a_file_purged_before_the_move_is_neither_served_nor_imported() -> Resul
     let model = world.old_model(ID).await?;
     let (purged, url) =
         (Content::from(weights(0)).pointer().await, model.resolve("main", WEIGHTS).await?);
-    model.purge(&purged.sha256).await?;
+    purge_as_of_old(&world.gateway, &model, &purged.sha256).await?;
     let is_gone = async || {
         ensure!(
             model

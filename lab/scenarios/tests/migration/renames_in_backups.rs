@@ -10,6 +10,7 @@ use lab_legacy_hub::Quirks;
 use tessera_chunking::Sha256;
 use tessera_metadata::{Metadata, Partition};
 
+use crate::old_purges::purge_all_as_of_old;
 use crate::real_hub::{Site, ensure_purged};
 use crate::salvage::legacy_id;
 use crate::world::{WEIGHTS, ensure_file, first_large_file, weights};
@@ -37,7 +38,7 @@ async fn restored(is_the_index_first: bool, earlier: usize) -> Result<(Site, Rep
     git.commit("main").large(WEIGHTS, &weights(0)).make()?;
     let mut files = Vec::from_iter((0..earlier).map(|number| format!("{number:064x}")));
     files.push(first_large_file(&old).await?);
-    old.purge_all(&files).await?;
+    purge_all_as_of_old(&site.node, &old, &files).await?;
     let is_wanted =
         |name: &String| is_copied_first(format!("models/{name}").as_bytes()) != is_the_index_first;
     let new = site.ada.model(&names.find(is_wanted).expect("they never end"));

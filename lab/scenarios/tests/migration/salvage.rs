@@ -8,6 +8,7 @@ use lab_scenarios::files::{MIB, noise};
 use lab_scenarios::{eventually, overtake};
 
 use crate::grants::GRANT_ADA;
+use crate::old_purges::purge_as_of_old;
 use crate::real_hub::Site;
 use crate::world::{
     NOTE, Setup, WEIGHTS, World, ensure_file, ensure_refused, first_large_file, status, weights,
@@ -222,7 +223,7 @@ async fn a_salvage_that_stalls_can_be_finished_and_then_takes_no_upload() -> Res
 
 #[tokio::test]
 async fn what_was_purged_before_a_salvage_is_not_recovered() -> Result<()> {
-    ensure_stays_purged(&["purge", "salvage"]).await
+    ensure_stays_purged(&["old purge", "salvage"]).await
 }
 
 #[tokio::test]
@@ -232,7 +233,7 @@ async fn what_was_purged_since_a_salvage_is_not_recovered() -> Result<()> {
 
 #[tokio::test]
 async fn what_was_purged_in_a_salvaged_copy_is_not_recovered_after_its_deletion() -> Result<()> {
-    ensure_stays_purged(&["purge", "salvage", "delete"]).await?;
+    ensure_stays_purged(&["old purge", "salvage", "delete"]).await?;
     ensure_stays_purged(&["salvage", "purge", "delete"]).await
 }
 
@@ -247,6 +248,9 @@ async fn ensure_stays_purged(steps: &[&str]) -> Result<()> {
     world.wait().await?;
     for step in steps {
         match *step {
+            "old purge" => {
+                purge_as_of_old(&world.gateway, &model, &first_large_file(&model).await?).await?
+            }
             "purge" => model.purge(&first_large_file(&model).await?).await?,
             "salvage" => {
                 let _lies = [Lie::no_repository(ID), Lie::unlisted(ID)].map(|it| liar.tell(it));

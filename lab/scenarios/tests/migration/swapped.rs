@@ -8,6 +8,7 @@ use lab_cluster::{LEGACY_TOKEN, Node};
 use lab_driver::{Client, Content, Protocol, Repository};
 use lab_legacy_hub::{GitBackedHub, Quirks};
 
+use crate::old_purges::purge_as_of_old;
 use crate::world::{ADA, NOTE, WEIGHTS, texts, weights};
 
 const TEXT: &[u8] = b"a password";
@@ -72,7 +73,8 @@ async fn purges_follow_two_repositories_that_swap_their_names() -> Result<()> {
     for read in Read::ALL {
         let (one, other) = (name_of(read, "one"), name_of(read, "other"));
         for bytes in [weights(0), TEXT.to_vec()] {
-            ada.model(&one).purge(&Content::from(bytes).pointer().await.sha256).await?;
+            purge_as_of_old(&node, &ada.model(&one), &Content::from(bytes).pointer().await.sha256)
+                .await?;
         }
         for (from, to) in [(&*one, "ada/spare"), (&other, &one), ("ada/spare", &other)] {
             hub.rename(from, to)?;

@@ -8,6 +8,7 @@ use lab_legacy_hub::Quirks;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Metadata, Record, SqliteEngine};
 
+use crate::old_purges::purge_as_of_old;
 use crate::real_hub::{ID, Site, redirect};
 use crate::world::{WEIGHTS, ensure_file, first_large_file, weights};
 
@@ -35,7 +36,7 @@ impl Record for KnownAs {
 async fn purged_as_of_old() -> Result<(Site, Metadata)> {
     let (site, git) = Site::start(Quirks::real_hub()).await?;
     git.commit("main").date(1000).large(WEIGHTS, &weights(0)).make()?;
-    site.model.purge(&first_large_file(&site.model).await?).await?;
+    purge_as_of_old(&site.node, &site.model, &first_large_file(&site.model).await?).await?;
     let engine = SqliteEngine::open(site.node.data().join("metadata.sqlite"))?;
     let metadata = Metadata::open(Arc::new(engine), 16).await?.0;
     forget_what_is_new(&metadata).await?;

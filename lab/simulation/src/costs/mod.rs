@@ -106,7 +106,7 @@ fn seed(
         legacy.open(name)?.objects.insert(sha256, bytes);
         let (branch, title, message) = ("main".into(), path.clone(), String::new());
         let changes = vec![Change::Large { path, sha256, size: None }];
-        let commit = NewCommit { branch, title, message, mark: None, parent: None, changes };
+        let commit = NewCommit { branch, title, message, parent: None, changes };
         legacy.write(name, Write::Commit(commit))?;
     }
     Ok(())

@@ -108,8 +108,7 @@ impl Plot {
             Change::Large { path: path.clone(), sha256: content.sha256, size: None }
         };
         let (branch, title, message) = ("main".into(), path.clone(), String::new());
-        let new =
-            NewCommit { branch, title, message, mark: None, parent: None, changes: vec![change] };
+        let new = NewCommit { branch, title, message, parent: None, changes: vec![change] };
         let commit = estate.write(name, Write::Commit(new)).expect("it has the file");
         let sent = self.history.send(place, Step::Set);
         self.history.end(world, place, sent, Ending::Applied);

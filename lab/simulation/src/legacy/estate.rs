@@ -90,7 +90,7 @@ impl Incarnation {
         let (id, created) = (hex::encode(random::<[u8; 12]>()), Timestamp::now());
         let (refs, earlier_refs, versions, objects) = Default::default();
         let mut new = Self { id, private, created, refs, earlier_refs, versions, objects };
-        new.advance(RefName::main(), ("initial commit".into(), None), BTreeMap::new());
+        new.advance(RefName::main(), "initial commit".into(), BTreeMap::new());
         new
     }
 
@@ -136,18 +136,18 @@ impl Incarnation {
                 (File { blob: file.blob, size: file.size, sha256, pointer_bytes: None }, bytes),
             );
         }
-        Ok(self.advance(branch, (new.title, new.mark), files))
+        Ok(self.advance(branch, new.title, files))
     }
 
     fn advance(
         &mut self,
         branch: RefName,
-        (title, mark): (String, Option<CommitId>),
+        title: String,
         files: BTreeMap<String, (File, Bytes)>,
     ) -> CommitId {
         let (id, date) = (CommitId::random(), Timestamp::now());
         let commit =
-            Commit { id, title, message: String::new(), mark, date, authors: vec!["ada".into()] };
+            Commit { id, title, message: String::new(), date, authors: vec!["ada".into()] };
         let parent = self.refs.insert(branch, id);
         self.versions.insert(id, Version { commit, parent, files });
         id

@@ -145,7 +145,7 @@ impl Plot {
             }
             let changes = vec![Change::Large { path: path.clone(), sha256, size: None }];
             let (branch, title, message) = ("main".into(), path.clone(), String::new());
-            let new = NewCommit { branch, title, message, mark: None, parent: None, changes };
+            let new = NewCommit { branch, title, message, parent: None, changes };
             let commit = estate.write(name, Write::Commit(new))?;
             ledger.enter(era, |owed| {
                 owed.commits.extend(commit);

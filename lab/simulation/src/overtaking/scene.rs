@@ -49,6 +49,8 @@ pub enum Rival {
     SwitchAndRebirth,
     /// Purges a file that it has.
     Purge,
+    /// Switches, and then purges that file.
+    SwitchAndPurge,
 }
 
 pub(super) struct Scene {
@@ -140,7 +142,7 @@ impl Scene {
 
 impl Rival {
     pub(super) fn deletes(self) -> bool {
-        !matches!(self, Self::Switch | Self::UndoingAndSwitch | Self::Purge)
+        !matches!(self, Self::Switch | Self::UndoingAndSwitch | Self::Purge | Self::SwitchAndPurge)
     }
 
     /// A step may be refused, if the request has already done the same.
@@ -151,7 +153,10 @@ impl Rival {
             hub.create_ref(caller, name, &scene.tag, &scene.head.to_string()).await.ok();
             hub.delete_ref(caller, name, &RefName::Branch("side".into())).await.ok();
         }
-        if matches!(self, Self::Switch | Self::UndoingAndSwitch | Self::SwitchAndRebirth) {
+        if matches!(
+            self,
+            Self::Switch | Self::UndoingAndSwitch | Self::SwitchAndRebirth | Self::SwitchAndPurge
+        ) {
             migrate(node, name, Goal::Switch).await.ok();
             if scene.beginning == Beginning::Unborn {
                 hub.create_repository(caller, name, Some(false)).await.ok();
@@ -164,7 +169,9 @@ impl Rival {
                 hub.delete_repository(caller, name).await.ok();
                 hub.create_repository(caller, name, Some(false)).await.ok();
             }
-            Self::Purge => drop(hub.purge(caller, name, &[scene.kept.sha256]).await),
+            Self::Purge | Self::SwitchAndPurge => {
+                drop(hub.purge(caller, name, &[scene.kept.sha256]).await)
+            }
             Self::Switch | Self::UndoingAndSwitch => {}
         }
         collect(node, Duration::ZERO, Duration::MAX).await;

@@ -1,0 +1,65 @@
+//! Large files that the legacy hub cannot give, and that the operator gives up by waiving `missing-file`.
+//!
+//! Invariant (kept): a waiver covers only the files that were being named when it was given. Each is
+//! tried once more, and gets its tombstone only after the switch. Until then the hub may find it again.
+
+use std::collections::BTreeSet;
+
+use futures::TryStreamExt;
+use tessera_catalog::MissingFile;
+use tessera_chunking::Sha256;
+use tessera_metadata::{FormatLevel, MAX_OPERATIONS, Transaction};
+use tessera_store::{RepositoryId, Root};
+
+use crate::{Migration, Reason, Result};
+
+/// Those of one repository.
+pub(crate) struct MissingFiles<'a> {
+    migration: &'a Migration,
+    repository: RepositoryId,
+}
+
+impl<'a> MissingFiles<'a> {
+    pub(crate) fn of(migration: &'a Migration, repository: RepositoryId) -> Self {
+        Self { migration, repository }
+    }
+
+    /// Gives up the uncopied files that these problems name. Returns whether there were any.
+    pub(crate) async fn give_up(&self, mut problems: Vec<String>) -> Result<bool> {
+        let Self { migration, repository } = *self;
+        migration.metadata.require_format(FormatLevel::TWO).await?;
+        // The others may be a passing outage, so they are meant only if nothing else can be.
+        let is_missing = |problem: &String| problem.starts_with(Reason::MissingFile.name());
+        if problems.iter().any(is_missing) {
+            problems.retain(is_missing);
+        }
+        let named = problems.concat();
+        let uncopied = migration.uncopied_files(repository).await?;
+        let files = uncopied.iter().map(|file| file.object.sha256);
+        let files =
+            BTreeSet::from_iter(files.filter(|it| named.contains(&format!("(SHA-256 {it})"))));
+        for batch in Vec::from_iter(&files).chunks(MAX_OPERATIONS) {
+            let mut transaction = Transaction::new(repository.partition());
+            migration.store.require_alive(&mut transaction, repository);
+            for sha256 in batch {
+                transaction.put(&MissingFile::key(repository, sha256), &MissingFile(**sha256));
+            }
+            let _deleted_if_it_conflicts = migration.metadata.commit(transaction).await?;
+        }
+        Ok(!files.is_empty())
+    }
+
+    /// Whether this file was given up, and has been neither copied nor uploaded since.
+    pub(crate) async fn contains(&self, sha256: &Sha256) -> Result<bool> {
+        let keys = (MissingFile::key(self.repository, sha256), Root::key(self.repository, sha256));
+        Ok(matches!(self.migration.metadata.get_together(keys).await?, (Some(_), None)))
+    }
+
+    /// Gives them tombstones, as if they had been purged. Call it only after the switch.
+    pub(crate) async fn bury(&self) -> Result<()> {
+        let Self { migration, repository } = *self;
+        let files = migration.metadata.scan_all(repository.key::<MissingFile>());
+        let files: Vec<_> = files.map_ok(|(_, file)| file.value.0).try_collect().await?;
+        Ok(migration.store.purge_unless_stored(repository, &files).await?)
+    }
+}
