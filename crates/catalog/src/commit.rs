@@ -69,20 +69,19 @@ pub struct Proposal {
     pub inline: Unrooted,
 }
 
-/// Rewritten by every commit that adds an inline file, and for every new branch, before that is
-/// acknowledged. A purge that has searched the branches for inline files is made on condition of
-/// its version.
+/// Rewritten by every commit that adds a file, and for every new branch or tag. A purge that has
+/// searched those for [twins](crate::Twin) is made on condition of its version.
 ///
 /// There is one for each size, so that a stream of other files does not hold a purge up, and one
-/// that stands for all sizes. Another is for [every commit that is made here](Self::key_of_commits).
+/// that stands for all sizes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct InlineAdded;
+pub struct FileAdded;
 
-impl Record for InlineAdded {
+impl Record for FileAdded {
     const TABLE: &'static str = "inline-added";
 }
 
-impl InlineAdded {
+impl FileAdded {
     /// A commit's transaction has room for this many.
     const MAX_SIZES: usize = 32;
 
@@ -91,18 +90,12 @@ impl InlineAdded {
         size.map_or(repository.key(), |size| repository.key().with(size.to_be_bytes()))
     }
 
-    /// Where the record is that every commit here rewrites, since it may delete or replace a large file,
-    /// and so leave an inline one alone. Only a purge that has found the two together depends on it.
-    pub fn key_of_commits(repository: RepositoryId) -> Key<Self> {
-        repository.key().with([0])
-    }
-
-    /// Makes `transaction` say that any inline file may have been added, as by a new branch.
+    /// Makes `transaction` say that any file may have been added, as by a new branch.
     pub fn note_any(transaction: &mut Transaction, repository: RepositoryId) {
         transaction.put(&Self::key(repository, None), &Self);
     }
 
-    /// Makes `transaction` say that inline files of these sizes have been added.
+    /// Makes `transaction` say that files of these sizes have been added.
     pub fn note(
         transaction: &mut Transaction,
         repository: RepositoryId,
@@ -198,9 +191,8 @@ impl Catalog {
             }
             transaction.include(&conditions);
             transaction.include(&race.conditions_now(own_claim).await?);
-            let inline = edit.puts("").filter(|(_, file)| !file.lfs).map(|(_, file)| file.size);
-            InlineAdded::note(&mut transaction, repository.id, inline);
-            transaction.put(&InlineAdded::key_of_commits(repository.id), &InlineAdded);
+            let sizes = edit.puts("").map(|(_, file)| file.size);
+            FileAdded::note(&mut transaction, repository.id, sizes);
             let head = commit.put(&mut transaction, repository.id, proposal.id);
             branch.put(&mut transaction, repository.id, Some(head));
             if own_claim.is_some() {

@@ -10,10 +10,10 @@ use crate::pushed::Pushed;
 use crate::tree::{Node, is_half_full};
 use crate::{
     Acknowledged, AppliedAnew, BranchQueue, Catalog, Commit, Conventions, DroppedCommit,
-    EarlyPurge, ExpectedReturn, FewestDigits, ForwardedCommit, ImportedRef, InlineAdded,
-    LateCommit, MissingFile, Pending, PinnedCommit, PointerLength, ProbablyDeleted, ReadBack, Ref,
-    RefChange, RefsWritten, RepositoryName, RepositoryRecord, Result, RevivedRef, Spoiled,
-    TagMessage, TagObject,
+    EarlyPurge, ExpectedReturn, FewestDigits, FileAdded, ForwardedCommit, ImportedRef, LateCommit,
+    MissingFile, Pending, PinnedCommit, PointerLength, ProbablyDeleted, ReadBack, Ref, RefChange,
+    RefsWritten, RepositoryName, RepositoryRecord, Result, RevivedRef, Spoiled, TagMessage,
+    TagObject,
 };
 
 /// Leads from an id back to its name, which never changes.
@@ -104,7 +104,7 @@ impl Catalog {
         self.metadata.delete_all(id.key::<EarlyPurge>()).await?;
         self.metadata.delete_all(id.key::<MissingFile>()).await?;
         self.metadata.delete_all(id.key::<ExpectedReturn>()).await?;
-        self.metadata.delete_all(id.key::<InlineAdded>()).await?;
+        self.metadata.delete_all(id.key::<FileAdded>()).await?;
         self.metadata.delete_all(id.key::<IndexedFromStart>()).await?;
         self.metadata.delete_all(id.key::<LastAdded>()).await?;
         self.metadata.delete_all(id.key::<LastForwarded>()).await?;

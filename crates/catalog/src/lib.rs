@@ -49,7 +49,7 @@ use tessera_store::{RepositoryId, Store};
 
 pub use alias::{Alias, AliasState, Case, StoredAliases};
 pub use check::Flaw;
-pub use commit::{Change, InlineAdded, Proposal};
+pub use commit::{Change, FileAdded, Proposal};
 pub use copied_refs::CopiedRefs;
 pub use downloaded::Download;
 pub use error::{Error, Result};
@@ -63,7 +63,7 @@ pub use imported::{
 pub use locate::{Located, Snapshot, XetFile};
 pub use memos::{Subject, Topic};
 pub use name::{Kind, MAX_PATH_BYTES, RefName, RepositoryName, check_path};
-pub use paths::{IndexedFromStart, Twin, Twins};
+pub use paths::{IndexedFromStart, Twin};
 pub use pending::Pending;
 pub use pointer::PointerLength;
 pub use rebase::Rebase;

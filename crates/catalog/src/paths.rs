@@ -63,24 +63,17 @@ impl Record for IndexedFromStart {
     const REPEATABLE: bool = true;
 }
 
-/// An inline file that has the bytes of an object.
+/// A file at the head of a branch or at a tag, which has the bytes of an object and is not what
+/// `lfs-files` shows for it.
 pub struct Twin {
     /// The hash of both.
     pub sha256: Sha256,
-    /// The branch whose head has the file.
-    pub branch: RefName,
+    /// The branch or tag.
+    pub reference: RefName,
     /// Where it is there.
     pub path: String,
-}
-
-/// What a search of the branches for twins has found.
-pub enum Twins {
-    /// No branch has one.
-    None,
-    /// Each branch that has one has its object too, until a commit takes that away.
-    BesideObjects,
-    /// This one's branch has its bytes nowhere as a large file.
-    Alone(Twin),
+    /// Whether a commit carried its bytes.
+    pub is_inline: bool,
 }
 
 impl Catalog {
@@ -110,7 +103,15 @@ impl Catalog {
     /// The newest versions are tried first, and the default branch before other refs. A file that is
     /// not among them gets the path at which it was last added.
     pub async fn paths_of(&self, repository: RepositoryId, files: &[Sha256]) -> Result<Paths> {
-        let refs = self.refs_default_first(repository).await?;
+        self.paths_from(repository, self.refs_default_first(repository).await?, files).await
+    }
+
+    async fn paths_from(
+        &self,
+        repository: RepositoryId,
+        refs: Vec<(RefName, Head)>,
+        files: &[Sha256],
+    ) -> Result<Paths> {
         let wanted = files.iter().copied().collect();
         let mut search = Search { catalog: self, repository, refs, wanted, paths: Paths::new() };
         if !search.walk(SHORT_SEARCH_RECORDS).await? {
@@ -120,39 +121,32 @@ impl Catalog {
         Ok(search.paths)
     }
 
-    /// Looks for one of these files that the head of a branch has inline, and nowhere as a large file.
-    pub async fn find_only_inline(
+    /// The twins of these objects: files at another path than [`Self::paths_of`] gives, and inline
+    /// files of a branch.
+    pub async fn find_twins(
         &self,
         repository: RepositoryId,
-        files: &BTreeSet<Sha256>,
-    ) -> Result<Twins> {
-        let (mut seen, mut found) = (BTreeSet::new(), Twins::None);
-        for (name, head) in self.refs_default_first(repository).await? {
-            let RefName::Branch(_) = name else { break };
-            let (tree, mut inline) = (self.tree(repository, head.tree), BTreeMap::new());
+        objects: &BTreeSet<Sha256>,
+    ) -> Result<Vec<Twin>> {
+        let refs = self.refs_default_first(repository).await?;
+        let (mut seen, mut held) = (BTreeSet::new(), BTreeMap::new());
+        for (name, head) in refs.iter().filter(|(name, _)| !matches!(name, RefName::Other(_))) {
+            let tree = self.tree(repository, head.tree);
             tree.visit_unseen(&mut seen, usize::MAX, |path, file| {
-                if !file.lfs && files.contains(&file.sha256) {
-                    inline.insert(file.sha256, path.to_owned());
+                if objects.contains(&file.sha256) {
+                    held.entry((file.sha256, path.to_owned(), !file.lfs)).or_insert(name.clone());
                 }
             })
             .await?;
-            if inline.is_empty() {
-                continue;
-            }
-            tree.visit_unseen(&mut BTreeSet::new(), usize::MAX, |_, file| {
-                if file.lfs {
-                    inline.remove(&file.sha256);
-                }
-            })
-            .await?;
-            if let Some((sha256, path)) = inline.pop_first() {
-                return Ok(Twins::Alone(Twin { sha256, branch: name, path }));
-            }
-            found = Twins::BesideObjects;
-            // A later branch may share the part that has the twin, and lack the large file.
-            seen.clear();
         }
-        Ok(found)
+        let in_use = Vec::from_iter(held.keys().map(|(sha256, ..)| *sha256));
+        let listed = self.paths_from(repository, refs, &in_use).await?;
+        let twins = held.into_iter().filter_map(|((sha256, path, is_inline), reference)| {
+            let is_listed = listed.get(&sha256).is_some_and(|(_, listed)| *listed == path);
+            let is_twin = !is_listed || is_inline && matches!(reference, RefName::Branch(_));
+            is_twin.then_some(Twin { sha256, reference, path, is_inline })
+        });
+        Ok(twins.collect())
     }
 
     /// The default branch, then the other branches, then the rest.

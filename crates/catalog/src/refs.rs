@@ -10,7 +10,7 @@ use tessera_runtime::Timestamp;
 use tessera_store::{Precedence, RepositoryId, Retired};
 
 use crate::{
-    Catalog, CommitId, Conventions, Error, InlineAdded, MAX_ATTEMPTS, RefName, Repository, Result,
+    Catalog, CommitId, Conventions, Error, FileAdded, MAX_ATTEMPTS, RefName, Repository, Result,
     TagMessage, TreeId,
 };
 
@@ -155,8 +155,8 @@ impl Catalog {
             if let RefName::Tag(tag) = name {
                 TagMessage::set(&mut transaction, repository.id, tag, commit, message);
             }
-            if is_branch && head.is_some() {
-                InlineAdded::note_any(&mut transaction, repository.id);
+            if head.is_some() {
+                FileAdded::note_any(&mut transaction, repository.id);
             }
             if self.metadata.commit(transaction).await?.is_committed() {
                 return Ok(());

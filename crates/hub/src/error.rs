@@ -66,9 +66,13 @@ pub enum Error {
     )]
     ResemblesAPointer(String),
     #[error(
-        "nothing was deleted, because {path:?} on {branch} has the bytes of one of these objects, and would go with it: leave that object out, or delete the file from the branch first"
+        "nothing was deleted, because {path:?} on {reference} has the same bytes as object {sha256}, and would go with it: leave that object out, or first delete that file, branch or tag"
     )]
-    InUseInline { branch: String, path: String },
+    HasTwin { reference: String, path: String, sha256: Sha256 },
+    #[error(
+        "only some of these objects were deleted, because {path:?} on {reference} has meanwhile been given the bytes of another: list them again"
+    )]
+    PurgeStopped { reference: String, path: String },
     #[error(
         "{0:?} was purged while this commit was under way, so nothing was committed: send it again"
     )]
@@ -141,10 +145,12 @@ impl Error {
             | Self::TokenUntried
             | Self::TokenNotLetIn
             | Self::PurgedMeanwhile(_) => ErrorKind::Retry,
-            Self::NotYetSwitched(_) | Self::PurgedUntilSwitched(_) | Self::InUseInline { .. } => {
+            Self::NotYetSwitched(_) | Self::PurgedUntilSwitched(_) | Self::HasTwin { .. } => {
                 ErrorKind::Conflict
             }
-            Self::Overtaken(_) | Self::PartlyMade(_) => ErrorKind::OutcomeUnknown,
+            Self::Overtaken(_) | Self::PartlyMade(_) | Self::PurgeStopped { .. } => {
+                ErrorKind::OutcomeUnknown
+            }
             Self::TokenUnrecorded => ErrorKind::Full,
             Self::StillCopying(_) => ErrorKind::Retry,
             Self::InvalidRebase => ErrorKind::Invalid,

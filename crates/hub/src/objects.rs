@@ -15,7 +15,7 @@ use crate::{Error, Hub, LfsFile, Page, Result, hold};
 pub struct Purge<'a> {
     repository: Repository,
     files: &'a [Sha256],
-    small: WithoutTwins,
+    searched: WithoutTwins,
 }
 
 impl Hub {
@@ -84,9 +84,9 @@ impl Hub {
         files: &'a [Sha256],
     ) -> Result<Purge<'a>> {
         let repository = self.open_to_purge(caller, name).await?;
-        let small = self.spare_twins(repository.id, files).await;
-        let small = self.believe_refusal(&repository, small).await?;
-        Ok(Purge { repository, files, small })
+        let searched = self.spare_twins(repository.id, files).await;
+        let searched = self.believe_refusal(&repository, searched).await?;
+        Ok(Purge { repository, files, searched })
     }
 
     /// Until the switch the legacy hub orders the commits, and nothing could order a purge among them
@@ -109,11 +109,11 @@ impl Hub {
 
     /// The second half, which may have taken files however it ends.
     pub async fn carry_out(&self, purge: Purge<'_>) -> Result<()> {
-        let Purge { repository, files, small } = purge;
-        let others = files.iter().copied().filter(|it| !small.objects.contains_key(it));
+        let Purge { repository, files, searched } = purge;
+        let others = files.iter().copied().filter(|it| !searched.objects.contains_key(it));
         let others: Vec<_> = others.collect();
         fault::gate("purge-before-tombstones").await;
-        let purged = self.purge_without_twins(repository.id, small).await;
+        let purged = self.purge_without_twins(repository.id, searched).await;
         self.believe_refusal(&repository, purged).await?;
         self.purge_unsearched(repository.id, &others).await?;
         let old_copies = self.purge_old_copies(&repository, files).await;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::try_join_all;
 use tessera_catalog::{
-    Change, Commit, CommitId, Error, File, Flaw, InlineAdded, Merge, Proposal, RefName, Run,
+    Change, Commit, CommitId, Error, File, FileAdded, Flaw, Merge, Proposal, RefName, Run,
 };
 use tessera_chunking::Sha256;
 use tessera_store::Queue;
@@ -314,7 +314,7 @@ async fn a_purge_ends_although_some_branch_always_has_a_claim() {
 async fn a_purge_ends_although_each_commit_that_it_waits_for_breaks_its_fence() {
     let world = World::new().await;
     let (id, files) = (world.repository.id, [world.upload("x").await.sha256]);
-    let (fence, queue) = (InlineAdded::key(id, Some(200)), Queue::default());
+    let (fence, queue) = (FileAdded::key(id, Some(200)), Queue::default());
     let purge = async {
         loop {
             let seen = world.store.metadata().get(&fence).await.unwrap().map(|seen| seen.version);

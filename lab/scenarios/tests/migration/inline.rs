@@ -113,29 +113,6 @@ async fn a_purge_finds_a_twin_on_a_branch_that_is_made_after_its_search() -> Res
 }
 
 #[tokio::test]
-async fn a_purge_finds_a_twin_whose_large_file_goes_after_its_search() -> Result<()> {
-    let world = World::start().await?;
-    let model = world.old_model(ID).await?;
-    world.switch_all().await?;
-    let side = "twin";
-    let purge_during = async |text: &str, edit| {
-        write_note(&model, text).await?;
-        let object = model.push(Protocol::WholeFile, "main", "old", text.as_bytes()).await?.pointer;
-        let commit = async { Ok(model.commit("main", &[edit]).await?) };
-        let searched = world.gateway.gates.close("purge-before-tombstones")?;
-        anyhow::Ok(status(overtake(searched, model.purge(&object.sha256), commit).await?.0))
-    };
-    for (how, edit) in [("deleted", Edit::Delete("old")), ("replaced", Edit::Inline("old", b"x"))] {
-        let text = format!("{side} and {how}");
-        assert_eq!(purge_during(&text, edit).await?, 409);
-        ensure_file(&model, "main", NOTE, text.as_bytes()).await?;
-    }
-    assert_eq!(purge_during(side, Edit::Inline("other", b"x")).await?, 200);
-    ensure!(model.resolve("main", NOTE).await.is_err());
-    Ok(())
-}
-
-#[tokio::test]
 async fn a_purge_heeds_a_stalled_commit_that_has_deleted_a_twins_large_file() -> Result<()> {
     let world = World::start().await?;
     let model = world.old_model(ID).await?;
@@ -408,10 +385,12 @@ async fn an_object_that_looks_unused_is_not_purged_while_a_branch_has_it_inline(
         ensure!(model.purge(&object.sha256).await.is_err_and(|error| error.status() == Some(409)));
         ensure_file(&model, "main", "new.json", &text).await?;
 
-        // Whoever purges an object that the branch does use means its bytes to go.
         model.push(Protocol::WholeFile, "main", "old.json", &text[..]).await?;
+        assert_eq!(status(model.purge(&object.sha256).await), 409);
+        let both = model.resolve("main", "new.json").await?.commit;
+        model.commit("main", &[Edit::Delete("new.json")]).await?;
         model.purge(&object.sha256).await?;
-        ensure!(model.resolve("main", "new.json").await.is_err());
+        ensure!(model.resolve(&both, "new.json").await.is_err());
     }
     Ok(())
 }

@@ -55,6 +55,7 @@ mod switch;
 mod tag_messages;
 mod tokens;
 mod trials;
+mod twins;
 mod unfetched;
 mod unindexed_purges;
 mod unsupported;

@@ -1,6 +1,8 @@
 //! Checks answers that are wrong whatever the order of operations: wrong bytes, leaks, refusals
 //! that nothing justifies, and errors that no fault excuses.
 
+use std::collections::BTreeSet;
+
 use super::excuses::{CLOCK_SLACK_US, Circumstances};
 use super::{Promise, Repository, UPLOAD_TIMEOUT, Violation, overlaps};
 use crate::history::{Answer, Call, Fault, Id, Operation, Protocol};
@@ -86,8 +88,9 @@ fn judge(
             None
         }
         // The registers then owe the file as if nobody had asked.
-        (Call::Purge { .. }, Answer::Refused { status: 409, message })
-            if !was_switched && message.contains("has been migrated") =>
+        (Call::Purge { content }, Answer::Refused { status: 409, message })
+            if !was_switched && message.contains("has been migrated")
+                || names_a_twin(repository, operation, *content, message) =>
         {
             None
         }
@@ -99,6 +102,26 @@ fn judge(
         }
         _ => None,
     }
+}
+
+/// Whether a purge's refusal names a path to which its file had been committed, as one of several.
+fn names_a_twin(
+    repository: &Repository<'_>,
+    purge: &Operation,
+    content: Id,
+    message: &str,
+) -> bool {
+    let mut paths = BTreeSet::new();
+    for operation in &repository.operations {
+        if let Call::Commit(commit) = &operation.call
+            && operation.effect_us().is_some_and(|span| span.start <= purge.end_us)
+        {
+            let puts = commit.changes.iter().filter(|(_, put)| *put == Some(content));
+            paths.extend(puts.map(|(path, _)| path));
+        }
+    }
+    let names = |path: &&String| message.contains(&format!("deleted, because {path:?} on "));
+    paths.len() > 1 && paths.iter().any(names)
 }
 
 /// Whether an upload may have named chunks whose only copy was damaged, and which it had not sent

@@ -189,6 +189,17 @@ fn a_purge_may_be_put_off_only_until_the_switch_and_then_takes_nothing() {
 }
 
 #[test]
+fn a_purge_may_be_refused_only_for_a_second_path_that_its_file_was_given() {
+    let spared = |path: &str| {
+        let message = format!("nothing was deleted, because {path:?} on main has the same bytes");
+        with(Answer::Refused { status: 409, message }, purge(1))
+    };
+    assert_eq!(broken(&[upload(1), commit(1), spared("b"), read(1)]), []);
+    assert_eq!(broken(&[upload(1), commit(1), spared("c")]), [Promise::Served]);
+    assert_eq!(broken(&[upload(1), spared("b"), commit(1)]), [Promise::Served]);
+}
+
+#[test]
 fn a_purge_hides_its_own_file_and_no_other() {
     let absent = with(Answer::NoEntry, read(1));
     assert_eq!(broken(&[upload(1), commit(1), purge(1), absent.clone()]), []);
