@@ -188,6 +188,40 @@ paths:
       responses:
         "200": { description: Done }
         default: { $ref: "#/components/responses/Error" }
+  /api/blocks:
+    get:
+      summary: List the blocked files
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    sha256: { type: string }
+                    blocked_at: { type: integer, description: Milliseconds since 1970 }
+                    reason: { type: string }
+                    complete: { type: boolean, description: False if a change was interrupted and must be repeated }
+        default: { $ref: "#/components/responses/Error" }
+  /api/blocks/{sha256}:
+    parameters:
+      - { name: sha256, in: path, required: true, schema: { type: string } }
+    put:
+      summary: Refuse every download of a file, in every repository
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, properties: { reason: { type: string, maxLength: 200 } } } } }
+      responses:
+        "200": { description: Done }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      summary: Serve a file again
+      responses:
+        "200": { description: Done }
+        default: { $ref: "#/components/responses/Error" }
   /api/quotas:
     get:
       summary: List the quotas, each with an estimate of its use

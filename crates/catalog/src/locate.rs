@@ -5,8 +5,8 @@
 
 use tessera_chunking::{Hash, Sha256};
 use tessera_keyspace::LastWrite;
-use tessera_metadata::{MAX_OPERATIONS, Version};
-use tessera_store::{Purged, Purges, RepositoryId, Root};
+use tessera_metadata::{Key, MAX_OPERATIONS, Version};
+use tessera_store::{BlocklistChanged, Purged, Purges, RepositoryId, Root};
 use tokio::time::Instant;
 
 use crate::keys::head_at;
@@ -33,6 +33,8 @@ pub struct Snapshot {
     pub head: Head,
     /// The version of the repository's [`Purges`] at that instant.
     pub purges: Option<Version>,
+    /// That of its partition's [`BlocklistChanged`].
+    pub blocklist: Option<Version>,
     /// If a branch or a tag led to the commit, its [`fingerprint`] and a moment before it was read.
     via: Option<(Sha256, Instant)>,
 }
@@ -86,8 +88,10 @@ impl Catalog {
                 continue;
             };
             let keys = (&name_key, &first.key(id), &second.key(id), &id.key::<Purges>());
-            let ((record, first_found, second_found, purges), last_write) =
-                self.metadata.get_together((keys, id.key::<LastWrite>())).await?;
+            let blocklist = Key::<BlocklistChanged>::new(id.partition());
+            let ((record, first_found, second_found, purges), last_write, blocklist) =
+                self.metadata.get_together((keys, id.key::<LastWrite>(), blocklist)).await?;
+            let blocklist = blocklist.map(|changed| changed.version);
             let Some(repository) = record.map(|record| Repository::read(name, record)) else {
                 return Ok(None);
             };
@@ -102,8 +106,13 @@ impl Catalog {
                 // Any write may take a root away, as a purge would.
                 let (head, purges) =
                     (head_at(&repository, last.value, revision), Some(last.version));
-                let snapshot =
-                    head.map(|head| Snapshot { repository: id, head, purges, via: None });
+                let snapshot = head.map(|head| Snapshot {
+                    repository: id,
+                    head,
+                    purges,
+                    blocklist,
+                    via: None,
+                });
                 return Ok(Some(Located { repository, snapshot }));
             }
             let purges = purges.map(|purges| purges.version);
@@ -140,7 +149,8 @@ impl Catalog {
             };
             let leading = if named[0] == head { &first } else { &second };
             let via = is_by_ref.then(|| (fingerprint(leading), began));
-            let snapshot = head.map(|head| Snapshot { repository: id, head, purges, via });
+            let snapshot =
+                head.map(|head| Snapshot { repository: id, head, purges, blocklist, via });
             return Ok(Some(Located { repository, snapshot }));
         }
         Err(Error::Contended)
@@ -192,7 +202,7 @@ impl Catalog {
         hidden: &[Sha256],
         shown: &[Sha256],
     ) -> Result<bool> {
-        let Snapshot { repository, purges, head, via } = *snapshot;
+        let Snapshot { repository, purges, head, via, .. } = *snapshot;
         if head.tree.is_of_keys() {
             // A root that went without a purge went with its key, which has since been read.
             let are_purged = self.store.purged(repository, hidden).await?;

@@ -11,7 +11,7 @@ use serde::Serialize;
 use tessera_catalog::{CommitId, Error as CatalogError};
 use tessera_hub::{Absent, Error as HubError, LegacyError};
 use tessera_runtime::ErrorKind;
-use tessera_store::Error::Retired;
+use tessera_store::Error::{Blocked, Retired};
 
 /// Messages quote what clients sent, and must still fit in a header.
 const MAX_MESSAGE_CHARACTERS: usize = 600;
@@ -117,6 +117,10 @@ impl From<HubError> for Error {
             }
             HubError::NotYetSwitched(_) | HubError::PurgedUntilSwitched(_) => {
                 reply.code = Some("NotYetSwitched")
+            }
+            HubError::Store(Blocked { .. })
+            | HubError::Catalog(CatalogError::Store(Blocked { .. })) => {
+                reply.code = Some("Blocked")
             }
             HubError::WrongObjectSize { stored, .. } => reply.true_size = Some(stored),
             HubError::TokenNeeded | HubError::BadToken => reply.status = StatusCode::UNAUTHORIZED,

@@ -3,7 +3,7 @@
 //! A download has resolved its path with a linearizable read, and from then on names content, which
 //! never changes. What is remembered here is read again only to notice deletions.
 //!
-//! Invariant: once a purge, a deletion or the hiding of a repository is acknowledged, no gateway
+//! Invariant: once a purge, a block, a deletion or the hiding of a repository is acknowledged, no gateway
 //! starts to serve what it took away. A gateway trusts a read for [`DELETION_DELAY`] from the moment
 //! before it began, and those requests wait that long before they are answered.
 
@@ -21,7 +21,7 @@ use tessera_metadata::Version;
 use tessera_migration::FailedHash;
 use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{Stopwatch, fault};
-use tessera_store::{FileId, Manifest, Purged, RepositoryId, Retired, Root};
+use tessera_store::{Blocked, Blocklist, FileId, Manifest, Purged, RepositoryId, Retired, Root};
 use tokio::time::{Instant, sleep};
 
 use crate::{ContentTicket, Hub, Result, hold};
@@ -53,8 +53,8 @@ pub struct RecentRoot(FileId, Arc<Root>);
 
 pub(crate) struct Served {
     roots: Cache<FileId, (Arc<Root>, Sighting)>,
-    /// The version of its repository's purges under which a resolve last read each of those roots.
-    resolved: Cache<FileId, Option<Version>>,
+    /// The versions of the purges and the blocklist under which a resolve last read each of those roots.
+    resolved: Cache<FileId, [Option<Version>; 2]>,
     /// Files that the legacy hub has just named, and whether each has failed its hash.
     rootless: Cache<FileId, (bool, Sighting)>,
     /// Who has been let into which incarnation.
@@ -93,15 +93,23 @@ impl Served {
 
     /// Makes a deletion, or a change of visibility, through this node take effect here at once.
     pub(crate) fn forget(&self, repository: RepositoryId) {
+        self.distrust_sightings();
+        self.roots.retain(|file, _| file.repository != repository);
+    }
+
+    fn distrust_sightings(&self) {
         *self.deleted_at.lock() = Some(Instant::now());
         self.deletions.fetch_add(1, Ordering::SeqCst);
-        self.roots.retain(|file, _| file.repository != repository);
     }
 
     /// Returns once no gateway trusts what it read before this call. Deletions are rare, so they
     /// wait, and no download has to.
     pub(crate) async fn forget_everywhere(&self, repository: RepositoryId) {
         self.forget(repository);
+        self.await_other_gateways().await;
+    }
+
+    async fn await_other_gateways(&self) {
         if !(self.is_only_gateway)() {
             timed(Phase::Peer, sleep(DELETION_DELAY)).await;
         }
@@ -148,6 +156,14 @@ impl Served {
 }
 
 impl Hub {
+    /// Blocks a file in every repository, and returns once no gateway starts to serve it.
+    pub async fn block(&self, sha256: Sha256, reason: String) -> Result<(), tessera_store::Error> {
+        Blocklist(self.store.metadata()).set(sha256, Some(reason)).await?;
+        self.served.distrust_sightings();
+        self.served.await_other_gateways().await;
+        Ok(())
+    }
+
     /// The root of a ticket's file if this node trusts one, and for how much longer it does.
     pub fn recent_root(&self, ticket: &ContentTicket) -> Option<(RecentRoot, Duration)> {
         let file = FileId { repository: ticket.repository, sha256: ticket.sha256 };
@@ -182,9 +198,10 @@ impl Hub {
         let cached =
             self.catalog.cached_file_hash(snapshot, sha256).zip(self.served.roots.get(&file));
         // A listing caches hashes too, and leaves an older root where it is.
-        let is_current = self.served.resolved.get(&file) == Some(snapshot.purges);
+        let versions = [snapshot.purges, snapshot.blocklist];
+        let is_current = self.served.resolved.get(&file) == Some(versions);
         let root = match cached {
-            // The snapshot shows that nothing has been purged since the root was read.
+            // The snapshot shows that nothing has been purged or blocked since the root was read.
             Some((hash, (root, _))) if is_current && hash == XetFile::of(&root, sha256) => {
                 self.served.roots.insert(file, (root.clone(), sighting));
                 self.served.rootless.remove(&file);
@@ -196,7 +213,7 @@ impl Hub {
                     return Ok(None);
                 };
                 if self.catalog.confirm_files(snapshot, &[], &[sha256]).await? {
-                    self.served.resolved.insert(file, snapshot.purges);
+                    self.served.resolved.insert(file, versions);
                     self.catalog.cache_file_hash(snapshot, sha256, XetFile::of(&root, sha256));
                 }
                 let (store, expected) = (self.store.clone(), root.clone());
@@ -275,7 +292,7 @@ impl Hub {
         }
     }
 
-    /// A file's standing as it is now.
+    /// A file's standing as it is now. Every download comes by here, so this is where a block holds.
     pub(crate) async fn check(&self, file: FileId) -> Result<Standing, tessera_catalog::Error> {
         let (FileId { repository, sha256 }, sighting) = (file, self.served.now());
         fault::gate("download-before-recheck").await;
@@ -285,8 +302,12 @@ impl Hub {
             &Purged::key(repository, &sha256),
             &FailedHash::key(repository, sha256),
         );
-        let keys = (keys, &repository.key::<ProbablyDeleted>());
-        let (records, doubt) = self.store.metadata().get_together(keys).await?;
+        let keys = (
+            keys,
+            &repository.key::<ProbablyDeleted>(),
+            &Blocked::key(repository.partition(), &sha256),
+        );
+        let (records, doubt, blocked) = self.store.metadata().get_together(keys).await?;
         let is_withheld = doubt.is_some() && self.catalog.find(repository).await?.is_none();
         let standing = match records {
             _ if is_withheld => Standing::Deleted,
@@ -298,6 +319,9 @@ impl Hub {
             }
             _ => Standing::Deleted,
         };
+        if blocked.is_some() && !matches!(standing, Standing::Deleted) {
+            return Err(tessera_store::Error::Blocked { sha256 }.into());
+        }
         match &standing {
             Standing::Rooted(root) => self.served.roots.insert(file, (root.clone(), sighting)),
             _ => drop(self.served.roots.remove(&file)),

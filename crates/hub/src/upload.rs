@@ -326,8 +326,8 @@ impl Hub {
         let repository =
             self.reopen_to_upload(ticket.holder(), ticket.repository, is_switched).await?;
         let file = FileId { repository: repository.id, sha256: ticket.object.sha256 };
-        let root = self.check(file).await?.root();
-        self.believe_refusal(&repository, check_against(ticket.object, root.as_deref())).await?;
+        let root = self.store.live_root(file).await?.map(|root| root.value);
+        self.believe_refusal(&repository, check_against(ticket.object, root.as_ref())).await?;
         if self.are_mirrored(&repository, &[ticket.object]).await.is_ok_and(|held| held[0]) {
             return Ok(());
         }

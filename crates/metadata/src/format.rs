@@ -23,6 +23,7 @@ impl FormatLevel {
     /// It adds:
     /// - the level itself, in the engine and in backups
     /// - grants in the record of a repository that was salvaged or recovered
+    /// - blocked files, and those that a waiver of `missing-file` has given up
     pub const TWO: Self = Self(2);
 
     /// The highest level that this release knows.

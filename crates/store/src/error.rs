@@ -45,6 +45,8 @@ pub enum Error {
     NoRoot { sha256: Sha256 },
     #[error("the file with SHA-256 {sha256} was permanently deleted")]
     Purged { sha256: Sha256 },
+    #[error("an operator has blocked the file with SHA-256 {sha256}")]
+    Blocked { sha256: Sha256 },
     #[error(
         "storage quota exceeded: {account} stores {used} of {limit} bytes, and this needs {needed} more. Delete files or repositories for good, or ask an operator to raise the quota"
     )]
@@ -85,6 +87,7 @@ impl Error {
             | Self::WrongTerm { .. }
             | Self::NotGranted { .. }
             | Self::TooFragmented(_) => ErrorKind::Invalid,
+            Self::Blocked { .. } => ErrorKind::Denied,
             Self::NoRoot { .. } | Self::Purged { .. } | Self::Retired => ErrorKind::NotFound,
             Self::Spool(error) if error.kind() == io::ErrorKind::StorageFull => ErrorKind::Full,
             Self::Spool(_)

@@ -16,6 +16,7 @@
 //! | how damage is repaired | `heal.rs` and `repair.rs` |
 
 mod advertise;
+mod blocklist;
 mod checked;
 mod chunked;
 mod counted;
@@ -57,6 +58,7 @@ use tessera_cache::BlockCache;
 use tessera_metadata::Metadata;
 use tessera_objects::{NoDeleting, Objects};
 
+pub use blocklist::{Blocked, Blocklist, BlocklistChanged};
 pub use chunked::{
     Expected, FileHashAlias, Grant, Grantee, Offer, OfferedPack, Reach, StatedFile, Term, Upload,
 };

@@ -77,7 +77,7 @@ impl Store {
     }
 
     /// A file's root, unless its repository has been deleted. Such roots stay until they are collected.
-    pub(crate) async fn live_root(&self, file: FileId) -> Result<Option<Versioned<Root>>> {
+    pub async fn live_root(&self, file: FileId) -> Result<Option<Versioned<Root>>> {
         let keys = (&Root::key(file.repository, &file.sha256), &file.repository.key::<Retired>());
         let (root, retired) = self.metadata().get_together(keys).await?;
         Ok(root.filter(|_| retired.is_none()))

@@ -2,6 +2,7 @@
 
 pub mod accounts;
 pub mod audit;
+pub mod blocks;
 pub mod collection;
 pub mod keys;
 pub mod migration;
@@ -29,6 +30,7 @@ impl Admin {
         let api = Router::new()
             .merge(accounts::routes())
             .merge(audit::routes())
+            .merge(blocks::routes())
             .merge(collection::routes())
             .merge(estate::routes())
             .merge(keys::routes())

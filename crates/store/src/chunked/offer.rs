@@ -21,7 +21,9 @@ use super::guess::{Guess, Stretch};
 use crate::manifest::PlacedRun;
 use crate::read::OpenPack;
 use crate::silence::Waiting;
-use crate::{FileId, Manifest, PackRecord, Pin, Pinned, RepositoryId, Result, Root, Store};
+use crate::{
+    Blocked, FileId, Manifest, PackRecord, Pin, Pinned, RepositoryId, Result, Root, Store,
+};
 
 /// Each takes 48 bytes of the answer.
 const MAX_LISTED_CHUNKS: usize = 512 << 10;
@@ -101,11 +103,27 @@ impl Store {
 
     /// The runs of as many of `stretches`, in order, as one answer can list. A run whose chunks
     /// have all been chosen before is left out, so that its table need not be read.
-    async fn choose(&self, own: RepositoryId, stretches: Vec<Stretch>) -> Result<Vec<Candidate>> {
+    async fn choose(
+        &self,
+        own: RepositoryId,
+        mut stretches: Vec<Stretch>,
+    ) -> Result<Vec<Candidate>> {
         let files = stretches.iter().map(|stretch| stretch.file);
         let files: Vec<_> =
             files.filter(|file| file.repository == own).map(|file| file.sha256).collect();
-        let roots = files.iter().zip(self.patiently(|| self.roots(own, &files)).await?);
+        // Otherwise anyone could make another file of a blocked one's chunks, and download that.
+        let keys = stretches
+            .iter()
+            .map(|it| Blocked::key(it.file.repository.partition(), &it.file.sha256));
+        let keys = Vec::from_iter(keys);
+        let (roots, blocked) = futures::try_join!(
+            self.patiently(|| self.roots(own, &files)),
+            self.patiently(|| self.metadata().get_many(&keys)),
+        )?;
+        stretches.retain(|it| {
+            blocked.iter().flatten().all(|entry| entry.value.sha256 != it.file.sha256)
+        });
+        let roots = files.iter().zip(roots);
         let mut own_roots = BTreeMap::new();
         for (&sha256, root) in roots {
             let file = FileId { repository: own, sha256 };

@@ -8,8 +8,8 @@ use futures::{StreamExt, stream};
 use tessera_chunking::{Chunker, Hash, Sha256, TreeHasher, verification_hash};
 use tessera_runtime::{Budget, Meter, OverBudget, SharedHolder};
 use tessera_store::{
-    Error, Grantee, Hint, Pin, Pinned, Reach, RepositoryId, Root, Settings, StatedFile, Store,
-    Term, Upload, UploadId, WriteOptions,
+    Blocklist, Error, Grantee, Hint, Pin, Pinned, Reach, RepositoryId, Root, Settings, StatedFile,
+    Store, Term, Upload, UploadId, WriteOptions,
 };
 
 use crate::fixture::{
@@ -56,6 +56,18 @@ pub(crate) async fn send(
     chunks: &[Bytes],
 ) -> Result<(), Error> {
     store.receive_pack(upload, name, stream::iter([Ok::<_, Infallible>(chunks.to_vec())])).await
+}
+
+#[tokio::test]
+async fn a_blocked_file_is_not_offered() {
+    let (store, home, file) = (store(), repository("a"), noise(1, 2 * MIB));
+    write(&store, home, &file).await;
+    let first = Hash::of_chunk(&chunks(&file)[0]);
+    for reason in [Some("leaked".to_owned()), None] {
+        Blocklist(store.metadata()).set(Sha256::of(&file), reason.clone()).await.unwrap();
+        let offered = store.offer(&upload(home, 1), &first, async |_| true).await.unwrap();
+        assert_eq!(offered.is_empty(), reason.is_some());
+    }
 }
 
 #[tokio::test]

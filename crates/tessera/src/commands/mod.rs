@@ -2,6 +2,7 @@
 
 mod audit;
 pub(crate) mod backup;
+mod block;
 mod check;
 mod completions;
 mod config;
@@ -47,6 +48,7 @@ pub(crate) enum Command {
     Key(key::Args),
     Org(org::Args),
     Quota(quota::Args),
+    Block(block::Args),
     Audit(audit::Args),
     Backup(backup::Args),
     Etcd(etcd::Args),
@@ -72,6 +74,7 @@ impl Command {
             Self::Key(args) => key::run(args, output).await,
             Self::Org(args) => org::run(args, output).await,
             Self::Quota(args) => quota::run(args, output).await,
+            Self::Block(args) => block::run(args, output).await,
             Self::Audit(args) => audit::run(args, output).await,
             Self::Backup(args) => backup::run(args, output).await,
             Self::Etcd(args) => etcd::run(args, output).await,

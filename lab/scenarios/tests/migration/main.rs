@@ -2,6 +2,7 @@
 
 mod attachment;
 mod backwards;
+mod blocks;
 mod ceilings;
 mod commits;
 mod comparison;

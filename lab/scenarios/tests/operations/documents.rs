@@ -174,6 +174,7 @@ async fn every_route_needs_the_token_and_answers_as_specified() -> Result<()> {
             ("{account}", "ada"),
             ("{job}", "scrub"),
             ("{round}", "1"),
+            ("{sha256}", &"1".repeat(64)),
             ("{id}", id),
             ("{key}", key["access_key_id"].as_str().context("no key")?),
         ]

@@ -39,3 +39,8 @@ async fn no_bucket_is_made_while_an_older_release_may_run() -> Result<()> {
     ensure!(refusal.contains("(ServiceUnavailable) when calling the CreateBucket"), "{refusal}");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_block_holds_for_keys_and_for_presigned_urls() -> Result<()> {
+    Site::with(Node::options()).await?.call("steps", "block_a_file").await
+}

@@ -1,6 +1,8 @@
 """Steps of the scenarios in the Rust files."""
 
-from site_under_test import MIB, at, collect, get, keys, noise, put, s3, tessera
+from hashlib import sha256
+
+from site_under_test import MIB, at, client, collect, fetch, get, keys, noise, put, refused, s3, tessera
 
 
 def make_the_bucket():
@@ -27,3 +29,18 @@ def find_the_third_alone():
     put("deleted", b"again", IfNoneMatch="*")
     assert get("deleted") == b"again"
     tessera("check", "--read-data")
+
+
+def block_a_file():
+    leaked = noise("leaked", MIB)
+    put("leaked", leaked)
+    url = client(signature_version="s3v4").generate_presigned_url("get_object", at("leaked"))
+    assert get("leaked") == leaked
+    tessera("block", "add", sha256(leaked).hexdigest())
+    put("again", leaked)
+    for name in ("leaked", "again"):
+        with refused("AccessDenied"):
+            get(name)
+    assert fetch("GET", url)[0] == 403
+    tessera("block", "remove", sha256(leaked).hexdigest())
+    assert fetch("GET", url)[2] == leaked
