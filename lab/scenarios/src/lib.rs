@@ -11,6 +11,7 @@ mod user;
 
 pub mod files;
 pub mod fixture;
+pub mod old_purges;
 
 pub use deployment::Deployment;
 pub use real_client::{Kind, RealClient};

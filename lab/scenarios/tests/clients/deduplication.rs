@@ -70,10 +70,13 @@ pub(crate) async fn a_copy_in_another_repository_is_stored_once(on: &Deployment)
         .await
 }
 
-async fn run_with_a_kept_pass(program: &str) -> Result<()> {
+async fn run_with_a_kept_pass(program: &str, migrates: bool) -> Result<()> {
     for on in [Deployment::embedded().await?, Deployment::before_migration().await?] {
         let user = on.user().await?;
         let arguments = json!({ "id": user.create_repository("model").await? });
+        if migrates && on.legacy.is_some() {
+            on.operator.run(&["migrate", "start"]).await?;
+        }
         RealClient::new(Kind::Python(XET_1_4), &user)?.python(program, arguments).await?;
     }
     Ok(())
@@ -101,7 +104,7 @@ save(step(4), '4.bin')
 for number in (3, 4):
     assert open(hub.hf_hub_download(id, f'{number}.bin'), 'rb').read() == step(number)
 ";
-    run_with_a_kept_pass(PROGRAM).await
+    run_with_a_kept_pass(PROGRAM, true).await
 }
 
 #[tokio::test]
@@ -119,5 +122,5 @@ except Exception:
     save(bytes(2000))
 assert open(hub.hf_hub_download(id, 'a.bin'), 'rb').read() == bytes(2000)
 ";
-    run_with_a_kept_pass(PROGRAM).await
+    run_with_a_kept_pass(PROGRAM, false).await
 }

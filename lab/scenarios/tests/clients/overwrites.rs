@@ -5,6 +5,7 @@ use futures::future::try_join_all;
 use lab_cluster::Node;
 use lab_driver::{Edit, Protocol, Repository};
 use lab_scenarios::files::{MIB, ensure_same, noise};
+use lab_scenarios::old_purges::purge_as_of_old;
 use lab_scenarios::{Deployment, Direction, Fault, Kind, RealClient, Relay, User};
 use lab_tools::python::{RELEASES, Release, XET_1_2, XET_1_4, XET_1_5, XET_1_7, XET_1_8, XET_1_9};
 use reqwest::Method;
@@ -169,7 +170,10 @@ async fn curl_cannot_continue_an_earlier_version_that_it_got_elsewhere() -> Resu
         let purged = model.resolve("main", PATH).await?.etag;
         model.push(Protocol::WholeFile, "main", "steady.bin", noise(3, SIZE)).await?;
         push(&model, 2).await?;
-        model.purge(&purged).await?;
+        match on.node().filter(|_| on.legacy.is_some()) {
+            Some(node) => purge_as_of_old(node, &model, &purged).await?,
+            None => model.purge(&purged).await?,
+        }
         // The old version is then on the second page of the history.
         for note in 0..101 {
             model.push(Protocol::WholeFile, "main", "note.bin", noise(note, 100)).await?;

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
+use lab_scenarios::old_purges::purge_as_of_old;
 use lab_scenarios::{Deployment, Kind, RealClient};
 use lab_tools::python::{HUB_0_25, Release, XET_1_2, XET_1_5, XET_1_8, XET_1_9};
 use serde_json::json;
@@ -38,9 +39,26 @@ def upload(files, meanwhile, suffix='txt'):
 ";
 
 async fn run_in(releases: &[Release], on: &Deployment, program: &str) -> Result<()> {
+    run_with(releases, on, program, false).await
+}
+
+async fn run_with(
+    releases: &[Release],
+    on: &Deployment,
+    program: &str,
+    has_old_purge: bool,
+) -> Result<()> {
     let runs = releases.iter().map(async |release| {
         let (kind, user) = (Kind::Python(*release), on.user().await?);
-        let arguments = json!({ "id": user.create_repository("model").await? });
+        let id = user.create_repository("model").await?;
+        if has_old_purge {
+            let model = lab_driver::Client::new(&user.endpoint).token(&user.token).model(&id);
+            let other = model
+                .push(lab_driver::Protocol::WholeFile, "main", "other.bin", vec![0; 1000])
+                .await?;
+            purge_as_of_old(on.node().context("no node")?, &model, &other.pointer.sha256).await?;
+        }
+        let arguments = json!({ "id": id });
         let client = RealClient::new(kind, &user)?;
         client.python(&format!("{PRELUDE}{program}"), arguments).await.context(kind)
     });
@@ -151,23 +169,19 @@ assert [upload(2, lambda: heads.append(api.repo_info(id).sha)).oid] == heads
 #[tokio::test]
 async fn it_is_made_once_before_the_switch_although_another_file_was_purged() -> Result<()> {
     const PROGRAM: &str = "\
-commit(Add('other.bin', bytes(1000)))
-api.permanently_delete_lfs_files(id, api.list_lfs_files(id))
 for files in range(1, 7):
     heads = []
     made = upload(files, lambda: heads.append(api.repo_info(id).sha), suffix='bin')
     assert [made.oid] == heads, 'it was made twice'
 ";
     let on = Deployment::before_migration().await?;
-    run_in(&RETRYING, &on, &format!("{LOSSY_UPLOAD}{PROGRAM}")).await
+    run_with(&RETRYING, &on, &format!("{LOSSY_UPLOAD}{PROGRAM}"), true).await
 }
 
 #[tokio::test]
 async fn it_is_made_once_although_the_migration_has_imported_its_first_try() -> Result<()> {
     const PROGRAM: &str = "\
 import time
-commit(Add('other.bin', bytes(1000)))
-api.permanently_delete_lfs_files(id, api.list_lfs_files(id))
 heads = []
 def let_it_be_imported():
     heads.append(api.repo_info(id).sha)
@@ -181,7 +195,7 @@ assert [upload(2, let_it_be_imported).oid] == heads, 'it was made twice'
     let operator =
         json!({ "TESSERA_ADMIN_URL": operator.admin_url, "TESSERA_ADMIN_TOKEN": operator.token });
     let program = format!("tessera, operator = {tessera}, {operator}\n{LOSSY_UPLOAD}{PROGRAM}");
-    run_in(&[XET_1_8], &on, &program).await
+    run_with(&[XET_1_8], &on, &program, true).await
 }
 
 pub(crate) async fn the_same_commit_can_be_made_again_on_purpose(on: &Deployment) -> Result<()> {

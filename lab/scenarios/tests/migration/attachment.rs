@@ -4,10 +4,10 @@ use anyhow::{Context, Result, ensure};
 use lab_cluster::{ADMIN_TOKEN, LegacyHub, Liar, Node, NodeOptions, Ready};
 use lab_driver::{Client, Edit, Protocol};
 use lab_scenarios::eventually;
+use lab_scenarios::old_purges::purge_as_of_old;
 
 use crate::denials::collect;
 use crate::grants::GRANT_ADA;
-use crate::old_purges::purge_as_of_old;
 use crate::rights::{ensure_readable, secret};
 use crate::salvage::legacy_id;
 use crate::world::{

@@ -4,11 +4,11 @@ use anyhow::{Context, Result, ensure};
 use lab_cluster::{ADMIN_TOKEN, LEGACY_TOKEN, Lie};
 use lab_driver::{Client, Content, Edit, Protocol, Repository};
 use lab_scenarios::files::{MIB, noise};
+use lab_scenarios::old_purges::purge_as_of_old;
 use lab_scenarios::{eventually, overtake};
 use reqwest::Method;
 use serde_json::Value;
 
-use crate::old_purges::purge_as_of_old;
 use crate::salvage::legacy_id;
 use crate::world::{
     BOB, NOTE, Setup, WEIGHTS, World, catching, ensure_file, ensure_refused, status, texts,

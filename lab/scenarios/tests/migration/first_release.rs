@@ -64,7 +64,7 @@ async fn the_operator_is_told_the_truth_about_a_purge_of_version_0_1() -> Result
     let mut world = World::start().await?;
     let model = world.old_model("ada/model").await?;
     let sha256 = first_large_file(&model).await?;
-    crate::old_purges::purge_as_of_old(&world.gateway, &model, &sha256).await?;
+    lab_scenarios::old_purges::purge_as_of_old(&world.gateway, &model, &sha256).await?;
     model.commit("main", &[Edit::Inline("later", b"later")]).await?;
     let metadata = metadata_of(&world).await?;
     for partition in metadata.partitions() {

@@ -4,10 +4,10 @@
 use anyhow::{Result, ensure};
 use lab_cluster::{LEGACY_TOKEN, Lie};
 use lab_driver::{Client, Content, Edit, Protocol};
+use lab_scenarios::old_purges::purge_as_of_old;
 use lab_scenarios::overtake;
 use serde_json::json;
 
-use crate::old_purges::purge_as_of_old;
 use crate::world::{
     BOB, Setup, WEIGHTS, World, ensure_file, ensure_refused, weights, write_note,
     write_note_meanwhile,

@@ -5,10 +5,10 @@ use anyhow::{Result, ensure};
 use lab_cluster::Lie;
 use lab_driver::{Content, Edit, Protocol};
 use lab_legacy_hub::{GitRepository, Quirks};
+use lab_scenarios::old_purges::purge_as_of_old;
 use lab_scenarios::overtake;
 use serde_json::json;
 
-use crate::old_purges::purge_as_of_old;
 use crate::real_hub::{ID, Site};
 use crate::salvage::legacy_id;
 use crate::world::{Setup, WEIGHTS, World, ensure_file, ensure_refused, first_large_file, weights};

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use lab_cluster::Lie;
 use lab_driver::{Content, Edit, Protocol};
+use lab_scenarios::old_purges::purge_as_of_old;
 use lab_scenarios::overtake;
 
-use crate::old_purges::purge_as_of_old;
 use crate::world::{NOTE, Setup, WEIGHTS, World, ensure_file, status, weights, write_note};
 
 const ID: &str = "ada/model";

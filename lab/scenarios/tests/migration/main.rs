@@ -29,7 +29,6 @@ mod odd_paths;
 mod oddities;
 mod old_names;
 mod old_paths;
-mod old_purges;
 mod one_lie;
 mod operating;
 mod oversized;

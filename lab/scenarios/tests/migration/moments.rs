@@ -2,9 +2,9 @@
 
 use anyhow::{Context, Result};
 use lab_driver::{Client, Content, Edit, Protocol, XetSession};
+use lab_scenarios::old_purges::purge_as_of_old;
 use lab_scenarios::{eventually, overtake};
 
-use crate::old_purges::purge_as_of_old;
 use crate::world::{
     BOB, NOTE, WEIGHTS, World, counted, ensure_file, first_large_file, status, texts, weights,
 };

@@ -8,10 +8,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lab_cluster::{ADMIN_TOKEN, Lie};
 use lab_driver::{Client, Protocol};
 use lab_scenarios::files::noise;
+use lab_scenarios::old_purges::purge_as_of_old;
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use crate::old_purges::purge_as_of_old;
 use crate::world::{NOTE, Setup, WEIGHTS, World, ensure_file, status, write_note};
 
 const KINDS: [&str; 5] = ["denied", "empty", "stale", "half", "failed"];

@@ -5,8 +5,8 @@ use lab_driver::{Content, Edit, Protocol};
 use lab_legacy_hub::Quirks;
 use lab_scenarios::eventually;
 use lab_scenarios::files::noise;
+use lab_scenarios::old_purges::purge_all_as_of_old;
 
-use crate::old_purges::purge_all_as_of_old;
 use crate::real_hub::{ID, Site};
 use crate::world::{World, ensure_file, ensure_refused, texts, write_note};
 

@@ -2,13 +2,14 @@
 
 use anyhow::{Result, ensure};
 use lab_cluster::Lie;
-use lab_driver::{Content, Edit, Protocol};
+use lab_driver::{Client, Content, Edit, Protocol};
 use lab_scenarios::files::{MIB, noise};
+use lab_scenarios::fixture::{self, Fixture};
+use lab_scenarios::old_purges::{expect_return_as_of_old, purge_as_of_old};
 use lab_scenarios::overtake;
 
-use crate::old_purges::{expect_return_as_of_old, purge_as_of_old};
 use crate::world::{
-    NOTE, Setup, WEIGHTS, World, ensure_file, first_large_file, weights, write_note_meanwhile,
+    ADA, NOTE, Setup, WEIGHTS, World, ensure_file, first_large_file, weights, write_note_meanwhile,
 };
 
 const ID: &str = "ada/model";
@@ -201,4 +202,32 @@ async fn a_file_that_an_unanswered_commit_may_have_brought_back_blocks_the_switc
     model.push(Protocol::WholeFile, "main", "again", weights(0)).await?;
     world.switch_all().await?;
     ensure_file(&model, "main", WEIGHTS, &weights(0)).await
+}
+
+#[tokio::test]
+async fn a_released_stores_purges_follow_another_rename_and_outlast_the_switch() -> Result<()> {
+    let fixture = Fixture::unpack(fixture::THIRD, &[]).await?;
+    let node = fixture.node().start().await?;
+    let ada = Client::new(&node.url).token(ADA);
+    for old in ["ada/parked", "ada/waiting", "ada/renamed"] {
+        let model = ada.model(&format!("{old}-again"));
+        let direct = model.at(&fixture.legacy.url);
+        let names = serde_json::json!({ "fromRepo": old, "toRepo": model.id() });
+        direct.client().post("/api/repos/move", &names).await?;
+        let bytes = direct.pull(Protocol::WholeFile, "main", "purged.bin").await?;
+        let is_hidden = async || {
+            model
+                .resolve("main", "purged.bin")
+                .await
+                .is_err_and(|it| it.code() == Some("EntryNotFound"))
+        };
+        ensure_put_off(model.commit("main", &[Edit::Inline("copy", &bytes)]).await)?;
+        ensure!(is_hidden().await, "it is back in {old}");
+
+        let new = model.push(Protocol::WholeFile, "main", "new.bin", weights(0)).await?.pointer;
+        node.operator.run(&["migrate", "start", "--repository", model.id()]).await?;
+        model.purge(&new.sha256).await?;
+        ensure!(is_hidden().await, "the switch has brought it back in {old}");
+    }
+    Ok(())
 }

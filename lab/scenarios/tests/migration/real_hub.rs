@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use lab_cluster::{LEGACY_TOKEN, Liar, Lie, Node};
 use lab_driver::{Client, Content, Edit, Protocol, Repository, XetSession};
 use lab_legacy_hub::{GitBackedHub, GitRepository, Options, Quirks};
+use lab_scenarios::old_purges::purge_as_of_old;
 use lab_scenarios::{Kind, RealClient, User, eventually};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -15,7 +16,6 @@ use rand::{Rng, SeedableRng};
 use reqwest::{Method, StatusCode};
 use serde_json::{Value, json};
 
-use crate::old_purges::purge_as_of_old;
 use crate::world::{ADA, BOB, WEIGHTS, ensure_file, first_large_file, texts, weights};
 
 pub(crate) const ID: &str = "ada/model";

@@ -4,11 +4,11 @@ use anyhow::{Result, ensure};
 use lab_cluster::{LEGACY_TOKEN, Liar, Lie};
 use lab_driver::{Content, Edit};
 use lab_legacy_hub::{GitBackedHub, Quirks};
+use lab_scenarios::old_purges::purge_as_of_old;
 use tessera_catalog::Conventions;
 use tessera_metadata::Key;
 
 use crate::kept_tokens::metadata_at;
-use crate::old_purges::purge_as_of_old;
 use crate::real_hub::{ID, Site};
 use crate::rights::{ensure_readable, is_refused, secret, through};
 use crate::salvage::legacy_id;

@@ -3,8 +3,8 @@
 use anyhow::{Result, ensure};
 use lab_driver::{Client, Content, Edit, Protocol, XetSession};
 use lab_scenarios::files::ensure_same;
+use lab_scenarios::old_purges::purge_as_of_old;
 
-use crate::old_purges::purge_as_of_old;
 use crate::world::{
     BOB, NOTE, WEIGHTS, World, counted, ensure_file, ensure_head, texts, weights, write_note,
     write_note_meanwhile,

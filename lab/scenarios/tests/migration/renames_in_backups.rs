@@ -7,10 +7,10 @@ use anyhow::{Result, ensure};
 use lab_cluster::Gates;
 use lab_driver::{Protocol, Repository};
 use lab_legacy_hub::Quirks;
+use lab_scenarios::old_purges::purge_all_as_of_old;
 use tessera_chunking::Sha256;
 use tessera_metadata::{Metadata, Partition};
 
-use crate::old_purges::purge_all_as_of_old;
 use crate::real_hub::{Site, ensure_purged};
 use crate::salvage::legacy_id;
 use crate::world::{WEIGHTS, ensure_file, first_large_file, weights};

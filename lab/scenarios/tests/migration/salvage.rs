@@ -5,10 +5,10 @@ use lab_cluster::{ADMIN_TOKEN, Gate, Liar, Lie};
 use lab_driver::{Client, Protocol, Repository};
 use lab_legacy_hub::Quirks;
 use lab_scenarios::files::{MIB, noise};
+use lab_scenarios::old_purges::purge_as_of_old;
 use lab_scenarios::{eventually, overtake};
 
 use crate::grants::GRANT_ADA;
-use crate::old_purges::purge_as_of_old;
 use crate::real_hub::Site;
 use crate::world::{
     NOTE, Setup, WEIGHTS, World, ensure_file, ensure_refused, first_large_file, status, weights,

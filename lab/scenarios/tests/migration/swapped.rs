@@ -7,8 +7,8 @@ use anyhow::{Context, Result, ensure};
 use lab_cluster::{LEGACY_TOKEN, Node};
 use lab_driver::{Client, Content, Protocol, Repository};
 use lab_legacy_hub::{GitBackedHub, Quirks};
+use lab_scenarios::old_purges::purge_as_of_old;
 
-use crate::old_purges::purge_as_of_old;
 use crate::world::{ADA, NOTE, WEIGHTS, texts, weights};
 
 const TEXT: &[u8] = b"a password";

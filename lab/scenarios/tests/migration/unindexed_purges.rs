@@ -5,10 +5,10 @@ use std::sync::Arc;
 use anyhow::Result;
 use lab_driver::Protocol;
 use lab_legacy_hub::Quirks;
+use lab_scenarios::old_purges::purge_as_of_old;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Metadata, Record, SqliteEngine};
 
-use crate::old_purges::purge_as_of_old;
 use crate::real_hub::{ID, Site, redirect};
 use crate::world::{WEIGHTS, ensure_file, first_large_file, weights};
 

@@ -16,8 +16,6 @@ use tessera_metadata::{Key, Metadata, Record, SqliteEngine};
 use tessera_objects::Objects;
 use tessera_store::{RepositoryId, Store};
 
-use crate::world::texts;
-
 #[derive(Serialize, Deserialize)]
 struct PurgedIn(Vec<RepositoryId>);
 
@@ -48,15 +46,13 @@ impl Record for ExpectedReturn {
     const TABLE: &'static str = "expected-return";
 }
 
-pub(crate) async fn purge_as_of_old(node: &Node, model: &Repository, sha256: &str) -> Result<()> {
+/// Purges one file of a repository that has not switched.
+pub async fn purge_as_of_old(node: &Node, model: &Repository, sha256: &str) -> Result<()> {
     purge_all_as_of_old(node, model, &[sha256.to_owned()]).await
 }
 
-pub(crate) async fn purge_all_as_of_old(
-    node: &Node,
-    model: &Repository,
-    files: &[String],
-) -> Result<()> {
+/// The same for many.
+pub async fn purge_all_as_of_old(node: &Node, model: &Repository, files: &[String]) -> Result<()> {
     // Like a purge, this makes the name's record agree with the legacy hub.
     model.large_files().await?;
     let (store, ours) = open(node, model).await?;
@@ -66,8 +62,9 @@ pub(crate) async fn purge_all_as_of_old(
     let mut early = EarlyPurge(None);
     if node.operator.json(&["migrate", "status"]).await?["phase"] == "not_started" {
         let refs = model.refs().await?;
-        let heads = ["branches", "tags"].map(|kind| texts(&refs[kind], "targetCommit")).concat();
-        early.0 = Some(heads.iter().map(|id| id.parse::<CommitId>()).collect::<Result<_, _>>()?);
+        let refs = ["branches", "tags"].iter().filter_map(|kind| refs[kind].as_array()).flatten();
+        let heads = refs.filter_map(|it| it["targetCommit"].as_str()).map(str::parse);
+        early.0 = Some(heads.collect::<Result<_, _>>()?);
     }
     let files: Vec<Sha256> = files.iter().map(|it| it.parse()).collect::<Result<_, _>>()?;
     let legacy_id = Sha256::of(ours.authority.legacy_id().context("no legacy id")?.as_bytes());
@@ -84,11 +81,7 @@ pub(crate) async fn purge_all_as_of_old(
 }
 
 /// Leaves the note of a commit that carries a purged file, as a gateway did that then died.
-pub(crate) async fn expect_return_as_of_old(
-    node: &Node,
-    model: &Repository,
-    file: &[u8],
-) -> Result<()> {
+pub async fn expect_return_as_of_old(node: &Node, model: &Repository, file: &[u8]) -> Result<()> {
     let ((store, ours), sha256) = (open(node, model).await?, Sha256::of(file));
     let mark = CommitId::random();
     let note = ExpectedReturn(
