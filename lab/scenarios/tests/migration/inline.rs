@@ -197,27 +197,26 @@ async fn an_inline_commit_that_races_the_purge_of_an_unused_twin_keeps_its_file(
 
 #[tokio::test]
 async fn a_large_commit_has_all_its_files_although_one_is_purged_again_meanwhile() -> Result<()> {
-    purge_again_at("commit-before-ref", 69).await
+    purge_again_at("commit-before-ref", 139).await
 }
 
 #[tokio::test]
-async fn a_large_commit_has_all_its_files_although_one_that_it_brought_back_is_purged_again()
--> Result<()> {
+async fn a_large_commit_has_all_its_files_although_one_that_it_has_saved_is_purged() -> Result<()> {
     purge_again_at("commit-between-roots", 0).await
 }
 
-/// Holds a commit of 70 purged files at `gate`, and purges the one whose hash has that `rank`.
+/// Holds a commit of 140 files, 61 of them purged, at `gate`, and purges the one whose hash has that `rank`.
 async fn purge_again_at(gate: &'static str, rank: usize) -> Result<()> {
     let world = World::start().await?;
     let model = world.old_model(ID).await?;
     world.switch_all().await?;
-    let (texts, mut hashes) = (Vec::from_iter((0..70).map(|n| format!("text-{n}"))), Vec::new());
+    let (texts, mut hashes) = (Vec::from_iter((0..140).map(|n| format!("text-{n}"))), Vec::new());
     for text in &texts {
         hashes.push(Content::from(text.as_bytes()).pointer().await.sha256);
     }
-    futures::future::try_join_all(hashes.iter().map(|sha256| model.purge(sha256))).await?;
-    // Those with the highest hashes do not fit in the commit's first transaction.
     hashes.sort();
+    // The others get their roots ahead of the commit, in two transactions.
+    model.purge_all(&hashes[79..]).await?;
     let edits = Vec::from_iter(texts.iter().map(|text| Edit::Inline(text, text.as_bytes())));
     let held = world.gateway.gates.close(gate)?;
     let purge = async { Ok(model.purge(&hashes[rank]).await?) };
@@ -233,7 +232,7 @@ async fn a_large_commit_that_is_refused_at_its_last_step_brings_nothing_back() -
     let world = World::start().await?;
     let model = world.old_model(ID).await?;
     world.switch_all().await?;
-    let texts = Vec::from_iter((0..63).map(|n| format!("text-{n}")));
+    let texts = Vec::from_iter((0..62).map(|n| format!("text-{n}")));
     let edits = Vec::from_iter(texts.iter().map(|text| Edit::Inline(text, text.as_bytes())));
     model.create_branch("side", &model.commit("main", &edits).await?).await?;
     let purge = async |text: &String| {
@@ -266,8 +265,8 @@ async fn purged_files_are_back_by_the_time_that_their_branch_moves() -> Result<(
     let world = World::start().await?;
     let model = world.old_model(ID).await?;
     world.switch_all().await?;
-    // The second commit has more of them than one transaction holds.
-    for count in [1, 300] {
+    // The second commit has as many of them as one may.
+    for count in [1, 61] {
         let mut files = vec![(format!("large-{count}"), weights(0))];
         files.extend((0..count).map(|n| (format!("{count}/{n}"), format!("text {n}").into())));
         let mut hashes = Vec::new();
