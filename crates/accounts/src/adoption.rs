@@ -36,10 +36,12 @@ pub struct Adoption {
     pub untried: Untried,
     /// When it came by each name that it did not have when it was first seen.
     pub(crate) gained_at: BTreeMap<String, Timestamp>,
-    /// Its keys are the names under which it has no rights in what was rescued without grants, since it
-    /// may be a later holder's. Nothing adds to it.
-    pub(crate) doubted_in_rescued: BTreeMap<String, BTreeSet<String>>,
+    /// The names that it has just come by, and under which a salvage may have missed it.
+    pub second_looks: SecondLooks,
 }
+
+/// For some names, the salvages under each that were over before a token was judged to have it.
+pub type SecondLooks = BTreeMap<String, BTreeSet<String>>;
 
 /// How well an adopted token's scope and roles describe what the legacy hub lets it do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +82,8 @@ pub struct Vouched {
     pub namesakes: BTreeMap<String, Option<String>>,
     /// See [`Adoption::was_tried`].
     pub was_tried: bool,
+    /// What is to be added to [`Adoption::second_looks`].
+    pub second_looks: SecondLooks,
 }
 
 impl Adoption {
@@ -164,8 +168,9 @@ impl Vouched {
         let mut gained_at = before.map(|before| before.gained_at.clone()).unwrap_or_default();
         let is_new = |name: &&str| old.is_some_and(|old| old.access_under(name).is_none());
         gained_at.extend(self.names().filter(is_new).map(|name| (name.to_owned(), now)));
-        // An import is the operator's word, and ends these doubts.
-        let doubted = before.filter(|_| self.was_tried).map(|it| it.doubted_in_rescued.clone());
+        // An import is the operator's word, and no salvage doubts it.
+        let owed = before.filter(|_| self.was_tried).map(|before| before.second_looks.clone());
+        let second_looks = owed.into_iter().flatten().chain(self.second_looks.clone()).collect();
         let adoption = Adoption {
             writes,
             checked_at: now,
@@ -179,7 +184,7 @@ impl Vouched {
             was_tried: self.was_tried,
             untried: before.map(|before| before.untried.clone()).unwrap_or_default(),
             gained_at,
-            doubted_in_rescued: doubted.unwrap_or_default(),
+            second_looks,
         };
         Token {
             hash,

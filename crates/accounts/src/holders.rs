@@ -36,6 +36,11 @@ impl Accounts {
         Ok(self.metadata.get(&self.holder_key(name)).await?.map(|found| found.value.id))
     }
 
+    /// When that id was recorded, if that is known.
+    pub async fn held_since(&self, name: &str) -> Result<Option<Timestamp>> {
+        Ok(self.metadata.get(&self.holder_key(name)).await?.and_then(|found| found.value.since))
+    }
+
     /// Gives a name to the account with this id, unless its holder is no longer the one that was `seen`.
     pub async fn pass_name(&self, name: &str, seen: Option<&str>, id: &str) -> Result<()> {
         let key = self.holder_key(name);
@@ -61,6 +66,32 @@ impl Accounts {
             }
         }
         Ok(())
+    }
+
+    /// Takes these tokens for a namesake's, and forgets the id that they gave for the name.
+    pub async fn take_name_from(&self, name: &str, tokens: &[Token]) -> Result<()> {
+        let holder = self.holder_of(name).await?.unwrap_or_default();
+        self.metadata.delete(&self.holder_key(name)).await?;
+        for token in tokens {
+            self.change_adoption(token.id(), |adoption| {
+                adoption.namesakes.insert(name.to_owned(), holder.clone());
+            })
+            .await?;
+        }
+        // Until then, a gateway may go by the earlier records.
+        tokio::time::sleep(crate::REVOCATION_DELAY).await;
+        Ok(())
+    }
+
+    /// Records that a token has had the second looks that it was owed when its record was as `seen`.
+    pub async fn note_second_looks(&self, seen: &Token) -> Result<()> {
+        let owed = seen.adoption.as_ref().map(|it| &it.second_looks);
+        self.change_adoption(seen.id(), |now| {
+            if now.untried.gains == seen.gains() && Some(&now.second_looks) == owed {
+                now.second_looks.clear();
+            }
+        })
+        .await
     }
 
     fn holder_key(&self, name: &str) -> Key<Holder> {

@@ -31,7 +31,7 @@ use tessera_chunking::Sha256;
 use tessera_metadata::{Metadata, Record};
 
 pub use account::Account;
-pub use adoption::{Adoption, Extent, Vouched};
+pub use adoption::{Adoption, Extent, SecondLooks, Vouched};
 pub use audit::{AuditEntry, AuditLog};
 pub use authenticate::REVOCATION_DELAY;
 pub use caller::{Access, Caller, Limit, Origin, Scope};

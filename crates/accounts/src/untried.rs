@@ -59,9 +59,8 @@ impl Token {
     /// The most that it may do in a repository of this owner's that was rescued without grants.
     pub(crate) fn limit_after_rescue(&self, owner: &str) -> Option<Access> {
         let adoption = self.adoption.as_ref().filter(|it| it.extent != Extent::Stated);
-        let is_doubted = adoption.is_some_and(|it| it.doubted_in_rescued.contains_key(owner));
         let limit = adoption.and_then(|it| it.untried.in_rescued.get(owner));
-        limit.copied().unwrap_or(Some(Access::Write)).filter(|_| !is_doubted)
+        limit.copied().unwrap_or(Some(Access::Write))
     }
 
     /// See [`Untried::gains`].

@@ -92,7 +92,7 @@ impl Migration {
 
     /// Makes every trial that a token's record calls for. Fails if the hub left one unanswered.
     pub(crate) async fn try_where_untried(&self, id: TokenId, secret: &str) -> Result<()> {
-        let Some(token) = self.accounts.token(id).await? else { return Ok(()) };
+        let Some(token) = Box::pin(self.after_second_looks(id)).await? else { return Ok(()) };
         let Some(untried) = token.untried() else { return Ok(()) };
         let named = untried.repositories.keys().filter_map(|name| name.split('/').nth(1));
         let owners: BTreeSet<_> = named.chain(untried.owners.keys().map(String::as_str)).collect();

@@ -68,6 +68,7 @@ mod report;
 mod restored;
 mod revocations;
 mod salvage;
+mod salvages_begun;
 mod sample;
 mod set_aside;
 mod shadowed;

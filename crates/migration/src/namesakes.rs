@@ -9,18 +9,21 @@
 use std::collections::BTreeMap;
 use std::iter::once;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt, stream};
 use tessera_accounts::Token;
 use tessera_catalog::{Kind, Repository};
 use tessera_legacy::{Identity, Listed};
 use tessera_runtime::Timestamp;
 
+use crate::authority::is_legacy;
 use crate::sample::{SAMPLE_SIZE, holds};
+use crate::set_aside::Former;
 use crate::{Migration, Result};
 
 /// How far an owner's listing is searched for a repository that shows the account's age.
 const MOST_PAGES: usize = 16;
+const COPIES_AT_ONCE: usize = 16;
 
 impl Migration {
     /// For each of a token's names, its id if it is a namesake's. That is empty if the hub gives none.
@@ -34,7 +37,13 @@ impl Migration {
             let (id, holder) = (identity.ids.get(name), self.accounts.holder_of(name).await?);
             let is_rightful = match holder.as_ref().zip(id) {
                 Some((holder, id)) => holder == id || !self.holds_anything_of(name).await?,
-                None if record.is_some_and(|it| has_had(it, name)) => true,
+                None if record.is_some_and(|it| has_had(it, name)) => {
+                    // A salvage may have taken this very id away since the record was read.
+                    if id.is_some() && self.came_after_a_loss(record, name).await? {
+                        continue;
+                    }
+                    true
+                }
                 // An answer without an id does not undo what an id has shown.
                 None if holder.is_some() && record.is_some_and(|it| it.is_namesake_of(name)) => {
                     continue;
@@ -47,6 +56,37 @@ impl Migration {
             found.insert(name.clone(), (!is_rightful).then(|| id.cloned().unwrap_or_default()));
         }
         Ok(found)
+    }
+
+    async fn came_after_a_loss(&self, token: Option<&Token>, name: &str) -> Result<bool> {
+        // An import is the operator's word, and no salvage doubts it.
+        let token = token.filter(|it| it.adoption.as_ref().is_some_and(|it| it.was_tried));
+        let is_earlier =
+            |lost: &Former| token.is_some_and(|it| it.first_seen_under(name) >= lost.since);
+        Ok(self.salvages_under(name).await?.iter().any(is_earlier))
+    }
+
+    /// To be called before a copy is salvaged. A token that came by its owner's name after the loss may
+    /// be a namesake's, and so may the id that came with it.
+    pub(crate) async fn doubt_late_holders(&self, lost: &Former, hub_is_gone: bool) -> Result<()> {
+        let (name, mut tokens) = (lost.name.owner(), self.accounts.tokens().await?);
+        tokens.retain(|it| it.adoption.is_some() && has_had(it, name));
+        let is_late = |it: &Token| it.first_seen_under(name) >= lost.since;
+        let id_since = self.accounts.held_since(name).await?;
+        // The tokens that showed an id may all have left the organisation since.
+        let has_true_id = id_since.is_some_and(|since| since < lost.since)
+            || !tokens.iter().all(is_late) && self.accounts.holder_of(name).await?.is_some();
+        // An id is recorded before its token, whose examination may have got no further.
+        let has_stray_id = id_since.is_some() && tokens.is_empty();
+        // An import is the operator's word.
+        tokens.retain(|it| is_late(it) && it.adoption.as_ref().is_some_and(|it| it.was_tried));
+        if has_true_id
+            || tokens.is_empty() && !has_stray_id
+            || !hub_is_gone && self.lists_older(name, lost.record.created_at).await?
+        {
+            return Ok(());
+        }
+        Ok(self.accounts.take_name_from(name, &tokens).await?)
     }
 
     /// Whether we have an account or a repository under this name that the hub's present holder of it
@@ -71,10 +111,17 @@ impl Migration {
     /// Without an id to compare, only its repositories show that an account is the one that had the name.
     /// The hub keeps them after their switch, so if it has lost those, their owner may well have closed it.
     async fn seems_to_have_left(&self, name: &str) -> Result<bool> {
+        // In this order, a copy that gets its name meanwhile is found in one place or the other.
+        let mut rescued = Vec::new();
+        for lost in self.salvages_under(name).await? {
+            rescued.extend(self.is_still_aside(&lost).await?.then_some(lost.record.created_at));
+        }
         let mut records = self.catalog.select(name, usize::MAX, |it| !it.deleted).await?;
         records.sort_by_key(|it| it.created_at);
-        if let Some(oldest) = records.iter().find(|it| it.is_rescued) {
-            return Ok(!self.lists_older(name, oldest.created_at).await?);
+        self.notice_losses(&records).await?;
+        rescued.extend(records.iter().filter(|it| it.is_rescued).map(|it| it.created_at));
+        if let Some(oldest) = rescued.into_iter().min() {
+            return Ok(!self.lists_older(name, oldest).await?);
         }
         let mut switched =
             records.iter().filter(|it| is_ours(it) && it.authority.legacy_id().is_some());
@@ -93,6 +140,30 @@ impl Migration {
             }
         }
         has_left
+    }
+
+    /// Sets aside the copies that the hub has lost, if the oldest is one, so that a salvage can tell
+    /// that the token which is being examined came after the loss.
+    async fn notice_losses(&self, oldest_first: &[Repository]) -> Result<()> {
+        let mut copies = oldest_first.to_vec();
+        copies.retain(|it| is_legacy(it) && it.seen_since_start);
+        // The hub's dates are whole seconds, and of two with the same date neither is the older.
+        for coevals in copies.chunk_by(|one, other| one.created_at == other.created_at) {
+            let answers = stream::iter(coevals.to_vec()).map(|copy| async move {
+                // A repository in which the hub fails has not been lost.
+                let is_held = holds(&*self.legacy, &copy).await.unwrap_or(true);
+                if !is_held {
+                    self.reconcile(&copy.name).await?;
+                }
+                Result::<_>::Ok(is_held)
+            });
+            let held: Vec<_> =
+                answers.buffer_unordered(COPIES_AT_ONCE).boxed().try_collect().await?;
+            if held.contains(&true) {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Whether the hub's present holder of a name has a repository from before this time, and so had

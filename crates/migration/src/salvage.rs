@@ -112,6 +112,9 @@ impl Migration {
             return Err(Error::Incomplete(salvaged));
         }
 
+        // Grants guard only this repository, and a later holder of the name could use what is made under it.
+        self.note_salvage(&former).await?;
+        self.doubt_late_holders(&former, hub_is_gone).await?;
         let authority = Authority::Switched { legacy_id: None };
         // As in a switch, a gated repository becomes private.
         let private = former.record.private || former.record.gated;

@@ -137,6 +137,7 @@ impl Migration {
         for name in &new_names {
             Box::pin(self.keep_if_ours_first(name)).await?;
         }
+        vouched.second_looks = self.ended_salvages(&new_names).await?;
         vouched.namesakes = self.find_namesakes(&identity, record).await?;
         if vouched.is_limited {
             let tried = || probes.iter().flat_map(|(_, probe, _)| &probe.tried);
@@ -168,6 +169,7 @@ impl Migration {
         fault::gate("token-before-adoption").await;
         self.accounts.adopt_as_of(before, hash, &vouched).await?;
         fault::gate("token-after-adoption").await;
+        Box::pin(self.after_second_looks(id)).await?;
         let mut untried = BTreeSet::new();
         for (owner, probe, is_fresh) in probes {
             match probe.role {

@@ -4,15 +4,21 @@ use anyhow::{Context, Result, ensure};
 use lab_cluster::{ADMIN_TOKEN, Liar, Lie, Lying};
 use lab_driver::{Client, Protocol, Repository};
 use lab_scenarios::eventually;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use tessera_metadata::{Key, Record};
 
 use crate::grants::grant;
+use crate::kept_tokens::metadata_of;
 use crate::rights::{
     SHORT_MEMORY, ensure_closed, ensure_readable, import, is_refused, secret, through,
 };
 use crate::salvage::legacy_id;
 use crate::withdrawn::is_whoami;
 use crate::world::{BOB, Setup, WEIGHTS, World, weights, write_note};
+
+/// Nothing can be made while the hub lists none of the repositories that it had, so it keeps this one.
+const BYSTANDER: &str = "lab/bystander";
 
 /// Makes a local `bob`, before any gateway has seen the hub's. Returns his token.
 async fn our_bob(world: &World) -> Result<String> {
@@ -33,6 +39,7 @@ async fn fill(model: &Repository) -> Result<()> {
 
 /// Copies a private repository of Bob's, with no gateway seeing his token. Returns the hub's id for it.
 async fn copy_diary(world: &World) -> Result<String> {
+    secret(world, BYSTANDER).await?;
     let info = bobs_secret(world, "bob/diary").await?.info("main").await?;
     world.migrate(&["start", "--no-switch"]).await?;
     world.wait().await?;
@@ -47,6 +54,16 @@ async fn salvage_diary(world: &World, id: &str) -> Result<()> {
     world.migrate(&["start", "--repository=bob/diary"]).await?;
     world.blocked_by("denied").await?;
     world.migrate(&["salvage", "bob/diary", id]).await.map(drop)
+}
+
+/// Insists that a token gets neither into a salvaged repository, nor into one made under its owner since.
+async fn ensure_no_heir(world: &World, salvaged: &Repository) -> Result<()> {
+    ensure_closed(salvaged).await?;
+    let copy = format!("{}-copy", salvaged.id());
+    if through(world, ADMIN_TOKEN, &copy).refs().await.is_err() {
+        through(world, ADMIN_TOKEN, salvaged.id()).duplicate(&copy).await?;
+    }
+    ensure_closed(&salvaged.client().model(&copy)).await
 }
 
 #[tokio::test]
@@ -79,7 +96,7 @@ async fn a_holder_who_is_first_seen_after_the_loss_gets_it_only_on_the_operators
         ensure_readable(&through(&world, "hf_first", "bob/bait")).await?;
         salvage_diary(&world, &id).await?;
         for token in ["hf_first", "hf_second"] {
-            ensure_closed(&through(&world, token, "bob/diary")).await?;
+            ensure_no_heir(&world, &through(&world, token, "bob/diary")).await?;
         }
         grant(&world, "bob/diary", "hf_second").await?;
         ensure_closed(&through(&world, "hf_first", "bob/diary")).await?;
@@ -166,6 +183,7 @@ async fn a_salvage_keeps_the_id_of_an_organisation_whose_members_have_all_left()
     let first_era = with_id(&liar, "first");
     let direct = through(&world, "hf_first", "acme/secret").at(&world.legacy.url);
     fill(&direct).await?;
+    secret(&world, BYSTANDER).await?;
     let id = direct.info("main").await?["_id"].as_str().context("no id")?.to_owned();
     show(&world, "hf_first").await?;
     world.migrate(&["start", "--no-switch"]).await?;
@@ -184,7 +202,30 @@ async fn a_salvage_keeps_the_id_of_an_organisation_whose_members_have_all_left()
     let _second_era = with_id(&liar, "second");
     let _moved_in = with_date(&liar, LONG_AGO, |id| id == "acme/old");
     fill(&through(&world, "hf_second", "acme/old").at(&world.legacy.url)).await?;
-    ensure_closed(&through(&world, "hf_second", "acme/secret")).await
+    ensure_no_heir(&world, &through(&world, "hf_second", "acme/secret")).await
+}
+
+#[tokio::test]
+async fn an_id_that_an_earlier_release_recorded_is_not_taken_for_older_than_a_loss() -> Result<()> {
+    #[derive(Serialize, Deserialize)]
+    struct UndatedHolder(String);
+
+    impl Record for UndatedHolder {
+        const TABLE: &'static str = "name-holder";
+    }
+
+    let (world, liar) = with_bobs_tokens().await?;
+    let _ids = with_id(&liar, "second");
+    let id = copy_diary(&world).await?;
+    lose_diary(&world).await?;
+    show(&world, "hf_first").await?;
+    let metadata = metadata_of(&world).await?;
+    let key = Key::<UndatedHolder>::new(metadata.partition_of(b"bob")).with("bob");
+    let recorded = metadata.get(&key).await?.context("no id was recorded")?;
+    metadata.put(&key, &recorded.value).await?;
+    world.migrate(&["salvage", "bob/diary", &id]).await?;
+    show(&world, "hf_first").await?;
+    ensure_no_heir(&world, &through(&world, "hf_first", "bob/diary")).await
 }
 
 #[tokio::test]
@@ -230,7 +271,7 @@ async fn a_newcomer_who_is_examined_while_a_salvage_ends_does_not_get_it() -> Re
         let command = ["salvage", "bob/diary", &id];
         tokio::try_join!(world.migrate(&command), meanwhile)?;
         for token in ["hf_first", "hf_second"] {
-            ensure_closed(&through(&world, token, "bob/diary")).await?;
+            ensure_no_heir(&world, &through(&world, token, "bob/diary")).await?;
         }
     }
     Ok(())
@@ -249,7 +290,7 @@ async fn nor_does_one_who_is_judged_before_the_salvage_and_recorded_after_it() -
         Ok(())
     };
     tokio::try_join!(show(&world, "hf_first"), meanwhile)?;
-    ensure_closed(&through(&world, "hf_first", "bob/diary")).await
+    ensure_no_heir(&world, &through(&world, "hf_first", "bob/diary")).await
 }
 
 #[tokio::test]
@@ -278,7 +319,7 @@ async fn nor_does_one_whose_gateway_dies_just_before_or_after_recording_him() ->
         last.open();
         world.gateway.process.restart().await?;
         let model = through(&world, "hf_first", "bob/diary");
-        ensure_closed(&model).await?;
+        ensure_no_heir(&world, &model).await?;
         grant(&world, "bob/diary", "hf_first").await?;
         ensure_readable(&model).await?;
     }
@@ -292,6 +333,7 @@ async fn nor_does_a_known_token_that_comes_by_the_owners_name_after_the_loss() -
     let outsider = liar.tell(Lie::demoted("hf_first", BOB));
     let direct = through(&world, "hf_second", "acme/plans").at(&world.legacy.url);
     fill(&direct).await?;
+    secret(&world, BYSTANDER).await?;
     let id = legacy_id(&direct).await?;
     show(&world, "hf_first").await?;
     world.migrate(&["start", "--no-switch"]).await?;
@@ -302,7 +344,7 @@ async fn nor_does_a_known_token_that_comes_by_the_owners_name_after_the_loss() -
     let whoami = || model.client().get("/api/whoami-v2");
     eventually("he has acme", async || Ok(whoami().await?.to_string().contains("acme"))).await?;
     world.migrate(&["salvage", "acme/plans", &id]).await?;
-    ensure_closed(&model).await
+    ensure_no_heir(&world, &model).await
 }
 
 #[tokio::test]
