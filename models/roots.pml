@@ -5,7 +5,9 @@
 byte named = 1;           /* bit k: key k names the file */
 byte awaited;             /* acknowledged uploads of the Hub API that have no key yet */
 byte keys = 1, uploads;   /* the count */
-bool root = true;
+bool root = true, wasNamed = true;
+bool neverNamed;          /* in truth, no key has named the file since it got its root */
+bool timedOut;            /* the timer has ended some uploads, which are then promised nothing */
 byte current;             /* bit r: the keys and the count are as request r read them */
 byte pins;                /* bit r: request r has pinned the pack */
 bool present = true, noted;
@@ -23,7 +25,9 @@ inline secure() { pins = pins | r; atomic { present = true; noted = false } }
 #define GAINED ((sawNamed & k) == 0)
 
 inline commit(newNamed, newKeys, newUploads) {
-  named = newNamed; keys = newKeys; uploads = newUploads; root = keys + uploads > 0;
+  named = newNamed; keys = newKeys; uploads = newUploads;
+  neverNamed = (neverNamed || !root) && !named;
+  root = keys + uploads > 0; wasNamed = root && (wasNamed || keys > 0);
   current = 0; pins = pins & ~r
 }
 
@@ -85,7 +89,11 @@ proctype request(byte r) {
      do
      :: read();
         atomic {
-          if :: AS_READ -> commit(named | k, sawKeys + GAINED, sawUploads - (sawUploads > 0)); awaited--; break :: else fi }
+          if
+          :: AS_READ && !root -> break
+          :: AS_READ && root -> commit(named | k, sawKeys + GAINED, sawUploads - (sawUploads > 0)); awaited--; break
+          :: else
+          fi }
      od
   fi;
   atomic { k = 0; sawNamed = 0; sawKeys = 0; sawUploads = 0; current = current & ~r }
@@ -104,6 +112,17 @@ proctype collector() {
   od
 }
 
-active proctype invariant() { end: atomic { (named || awaited) && !(root && present) -> assert(false) } }
+active proctype timer() {
+  byte r;
+  end: atomic {
+#ifdef BUG_ANY_UPLOAD_TIMES_OUT
+    uploads > 0 ->
+#else
+    uploads > 0 && wasNamed ->
+#endif
+    assert(!neverNamed); commit(named, keys, 0); timedOut = true }
+}
+
+active proctype invariant() { end: atomic { (named || awaited && !timedOut) && !(root && present) -> assert(false) } }
 
 init { atomic { run collector(); run request(1); run request(2); run request(4) } }

@@ -131,6 +131,8 @@ impl<'a> Run<'a> {
             self.end_abandoned_uploads(partition).await?;
             if !self.options.dry_run {
                 tessera_keyspace::Upload::tidy(self.store, partition).await?;
+                let is_idle = |since: Timestamp| since.age() >= self.options.upload_timeout;
+                tessera_store::Count::end_needless_uploads(self.store, partition, is_idle).await?;
             }
             Ok(())
         };

@@ -109,7 +109,7 @@ impl Keyspace {
             match content {
                 Content::Pinned(pinned) => file.pinned = Some(pinned),
                 Content::Shared => {}
-                Content::Uploaded => file.ends_upload = true,
+                Content::Uploaded => file.ended_uploads = 1,
             }
         }
         let (last, had_written) = (LastWrite::now(), may_have_written.get());

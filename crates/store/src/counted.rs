@@ -4,15 +4,16 @@
 //! count and the root as they were read, and the root goes only when its count comes to nothing.
 //!
 //! Invariant (saved): an upload that was acknowledged without a key counts as one until it gets one.
+//! Clients also upload files that have keys already, and then commit nothing. A timer ends only those.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use futures::{FutureExt, Stream, stream};
+use futures::{FutureExt, Stream, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
-use tessera_metadata::{Key, Record, Transaction, Versioned};
+use tessera_metadata::{Key, Partition, Record, Transaction, Versioned};
 use tessera_runtime::{Timestamp, fault};
 
 use crate::checked::Checked;
@@ -37,6 +38,10 @@ pub struct Count {
     pub keys: u64,
     /// Its acknowledged uploads that have no key yet.
     pub uploads: u64,
+    /// When the last upload was acknowledged.
+    pub uploaded_at: Timestamp,
+    /// Whether any key has named it.
+    pub was_named: bool,
 }
 
 impl Record for Count {
@@ -56,8 +61,30 @@ impl Count {
         seen: Option<&Versioned<Self>>,
         had_root: bool,
     ) {
-        let Self { keys, uploads } = Self::require(transaction, file, seen, had_root);
-        transaction.put(&Self::key(file), &Self { keys, uploads: uploads + 1 });
+        let count = Self::require(transaction, file, seen, had_root);
+        let count = Self { uploads: count.uploads + 1, uploaded_at: Timestamp::now(), ..count };
+        transaction.put(&Self::key(file), &count);
+    }
+
+    /// Ends the uploads of a partition's files that have had keys, if the last of them `is_idle`.
+    pub async fn end_needless_uploads(
+        store: &Store,
+        partition: Partition,
+        is_idle: impl Fn(Timestamp) -> bool,
+    ) -> Result<()> {
+        let mut counts = store.metadata().scan_all(Key::<Self>::new(partition));
+        while let Some((key, Versioned { value: count, version })) = counts.try_next().await? {
+            if count.uploads > 0 && count.was_named && is_idle(count.uploaded_at) {
+                let (repository, sha256) = Root::identify(&Key::new(partition).with(key.suffix()));
+                let ending = Recount { ended_uploads: count.uploads, ..Recount::default() };
+                let mut as_read = Transaction::new(partition);
+                as_read.require(&key, Some(version));
+                // After a conflict or a failure, the next collection looks again.
+                let roots = CountedRoots::new(store, repository);
+                roots.commit(as_read, &[(sha256, ending)].into(), || ()).await.ok();
+            }
+        }
+        Ok(())
     }
 
     /// Makes `transaction` depend on the count that was `seen`, and returns it.
@@ -117,8 +144,8 @@ pub struct Recount<'a> {
     pub lost: u64,
     /// Its bytes, if they have just been stored. Otherwise it can gain keys only if it has a root.
     pub pinned: Option<&'a PinnedFile>,
-    /// Whether an upload that was waiting for a key gets it.
-    pub ends_upload: bool,
+    /// How many uploads cease to wait for a key.
+    pub ended_uploads: u64,
 }
 
 /// The roots of one repository that is [`Counted`].
@@ -222,9 +249,11 @@ impl CountedRoots {
         // The keys were read earlier. If they are out of date, the transaction will conflict.
         let count = Count {
             keys: (before.keys + change.gained).saturating_sub(change.lost),
-            uploads: before.uploads.saturating_sub(change.ends_upload.into()),
+            uploads: before.uploads.saturating_sub(change.ended_uploads),
+            was_named: true,
+            ..before
         };
-        if count != Count::default() {
+        if count.keys + count.uploads > 0 {
             transaction.put(&Count::key(file), &count);
             return Ok((transaction, room));
         }
