@@ -14,7 +14,8 @@ leave room for taking over a legacy bucket.
 | A repository whose "tree" reads key records | Chosen. Every tree operation rests on two functions, so the Hub API needed a branch in each, and a commit of its own. |
 
 `huggingface_hub` returns a cached file whenever the commit id is one that it knows. So every write of a key also rewrites one record, whose random id stands for the commit. That
-write has no condition, so writers do not conflict over it. Its version also tells the deletion of a bucket that no key has come since it looked.
+write has no condition, so writers do not conflict over it. Its version also tells the deletion of a bucket that no key has come since it looked. The price is that writes have no order, so whether a key is newer than a
+pinned id is judged by the clock. A counter would make that exact, and would let only one write of a bucket commit at a time.
 
 For a takeover, a bucket's record has a depth, a key's record holds the whole key and may be a tombstone, and ETags, times and headers are kept as given.
 
@@ -23,11 +24,13 @@ For a takeover, a bucket's record has a depth, a key's record holds the whole ke
 The count is a record beside the root, written in the key's transaction (`models/roots.pml`). Purge tombstones were the obvious way to tell a restore that a file went on purpose. But they
 never expire, and each return of a file writes a lasting object, which an empty `_SUCCESS` would do for ever. So a dropped root leaves a note that the collector logs and removes.
 
-An upload by the Hub API counts as a key until its commit, and "already exists" is never said in a bucket. The price is that an upload which is never committed stays until it is purged.
-That includes an unchanged file that `huggingface_hub` sends by Xet and then leaves out of its commit.
+An upload by the Hub API counts as a key until its commit, and "already exists" is never said in a bucket. That alone leaked: clients upload an unchanged file, and then leave it out of their commit,
+so deleting every key freed nothing. The collector now ends idle uploads of a file that a key has named. An upload of any other file stays, as in every repository.
 
 One transaction has room for 48 keys, so a longer commit is made in steps. The first version took them in the order of their keys. A commit that moved 60 keys could then take a file's last
 key in one step, and fail in the next. Deletions now come last, and a long commit that overwrites what it copies is refused.
+
+A copy is a read and then a write. Onto itself, as rclone sets a time, that could bring back bytes over an acknowledged PUT, so there it is conditional on what it read.
 
 ## Holding a request
 

@@ -9,6 +9,7 @@
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Caller, Origin};
 use tessera_catalog::{Error as CatalogError, Repository, RepositoryName, RepositoryRecord};
+use tessera_hub::Error as HubError;
 use tessera_keyspace::{Keyspace, Selection};
 use tessera_metadata::{FormatLevel, Key, Record, Version};
 use tessera_runtime::{Timestamp, fault};
@@ -129,9 +130,14 @@ impl Buckets {
         let catalog = self.0.hub.catalog();
         match catalog.lookup(name).await?.filter(|found| !found.deleted) {
             Some(found) if catalog.has_keys(&found.name, found.id).await? => Ok(found.id),
-            Some(_) => Err(CatalogError::RepositoryExists(name.clone()).into()),
-            None => match catalog.create_for_keys(name, catalog.new_id(name)).await {
-                Err(CatalogError::RepositoryExists(_)) => Err(Error::Contended),
+            Some(_) => Err(Error::NameOfRepository(name.owner_and_name())),
+            None => match Box::pin(self.0.hub.create_for_keys(name)).await {
+                Err(HubError::Catalog(CatalogError::RepositoryExists(other))) => {
+                    match other == *name {
+                        true => Err(Error::Contended),
+                        false => Err(Error::NameOfRepository(other.owner_and_name())),
+                    }
+                }
                 made => Ok(made?.id),
             },
         }

@@ -17,6 +17,8 @@ pub enum Error {
     NoSuchBucket,
     #[error("someone else has a bucket of this name: choose another")]
     NameTaken,
+    #[error("this bucket would need the name of the repository {0}: choose another")]
+    NameOfRepository(String),
     #[error("you have this bucket already")]
     AlreadyYours,
     #[error("the bucket has keys: delete them first")]
@@ -62,6 +64,7 @@ impl Error {
             Self::AccessDenied => ErrorKind::Denied,
             Self::NoSuchBucket | Self::NoSuchKey | Self::NoSuchUpload => ErrorKind::NotFound,
             Self::NameTaken
+            | Self::NameOfRepository(_)
             | Self::AlreadyYours
             | Self::NotEmpty
             | Self::ConditionFailed

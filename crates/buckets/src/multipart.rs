@@ -173,8 +173,9 @@ impl OpenUpload {
         source: &Source,
         range: Option<Range<u64>>,
     ) -> Result<PartInfo> {
-        let choose =
-            |size| Some(range.clone().unwrap_or(0..size)).filter(|range| range.end <= size);
+        let choose = |&Object { size, .. }: &Object| {
+            Some(range.clone().unwrap_or(0..size)).filter(|range| range.end <= size)
+        };
         let read = self.bucket.buckets.read(&self.bucket.requester, source, choose);
         let (from, object, range, pieces) = read.await.map_err(as_copy_refusal)?;
         let (size, pieces) = (range.end - range.start, pieces.err_into().boxed());

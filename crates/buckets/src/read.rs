@@ -57,13 +57,13 @@ pub struct Source {
 }
 
 impl Buckets {
-    /// An object, and the bytes of the range that `choose` picks for its size. None is fetched until
+    /// An object, and the bytes of the range that `choose` picks for it. None is fetched until
     /// they are polled.
     pub async fn read(
         &self,
         requester: &Requester,
         Source { bucket, key, precondition }: &Source,
-        choose: impl Fn(u64) -> Option<Range<u64>>,
+        choose: impl Fn(&Object) -> Option<Range<u64>>,
     ) -> Result<(Bucket, Object, Range<u64>, Pieces)> {
         hold(|| async {
             let get = |keys: Keyspace| async move { keys.get(key).await };
@@ -71,7 +71,7 @@ impl Buckets {
             let object @ Object { sha256, size, .. } = object.ok_or(Error::NoSuchKey)?;
             fault::gate("key-after-reading").await;
             precondition.judge(&object)?;
-            let range = choose(size).ok_or(Error::InvalidRange { size })?;
+            let range = choose(&object).ok_or(Error::InvalidRange { size })?;
             let ticket = ContentTicket::by_hash(bucket.keys.repository(), sha256, size);
             match self.0.hub.read(&ticket, range.clone()).await {
                 // The key has changed since it was read, and the file has gone with it.

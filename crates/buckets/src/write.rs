@@ -49,7 +49,7 @@ impl Bucket {
         (headers, algorithm): (Option<Headers>, Option<Algorithm>),
     ) -> Result<Object> {
         loop {
-            let read = self.buckets.read(&self.requester, source, |size| Some(0..size));
+            let read = self.buckets.read(&self.requester, source, |object| Some(0..object.size));
             let (from, mut object, _, pieces) = read.await.map_err(as_copy_refusal)?;
             if algorithm.is_some() && algorithm != object.checksum.as_ref().map(|it| it.algorithm) {
                 let (claims, pieces) = (Claims::taking(algorithm), Box::pin(pieces.err_into()));
@@ -60,6 +60,13 @@ impl Bucket {
             }
             object.headers = headers.clone().unwrap_or(object.headers);
             let file = FileId { repository: from.keys.repository(), sha256: object.sha256 };
+            // A change of metadata must not bring back bytes that have since been overwritten.
+            let is_onto_itself = file.repository == self.keys.repository() && source.key == key;
+            let as_read = Condition::Present(Some(object.etag.clone()));
+            let condition = match is_onto_itself {
+                true => condition.judge(Some(&object)).map(|()| &as_read)?,
+                false => condition,
+            };
             let copied = async {
                 if file.repository == self.keys.repository() {
                     object.modified = Timestamp::now();
@@ -76,6 +83,7 @@ impl Bucket {
             match copied.await {
                 // The source has been overwritten or deleted since it was read.
                 Err(Error::Store(StoreError::NoRoot { .. })) => {}
+                Err(Error::ConditionFailed) if is_onto_itself => {}
                 copied => return copied.map(|()| object),
             }
         }

@@ -33,7 +33,9 @@ pub enum Error {
     FileAndFolder(String),
     #[error("the default branch cannot be deleted")]
     MainBranch,
-    #[error("this repository is a bucket's, which has no history, branches or tags")]
+    #[error(
+        "this repository is a bucket's, which is private, and has no history, branches or tags"
+    )]
     OnlyKeys,
     #[error(
         "{0:?} has not been uploaded to this repository, or was permanently deleted: upload it first"

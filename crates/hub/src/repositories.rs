@@ -63,16 +63,7 @@ impl Hub {
             return Ok(repository);
         }
         admit_writer(caller, name)?;
-        // An old name may be used again, but another spelling of a name that is in use may not.
-        if let Some(other) = self.other_spelling(name).await? {
-            return Err(CatalogError::RepositoryExists(other).into());
-        }
-        // It would hide a legacy repository of this name, if the store has just been given a hub.
-        if self.migration().is_none()
-            && hold(|| Attachment::is_needed(self.store.metadata())).await?
-        {
-            return Err(Error::NoLegacyHub);
-        }
+        self.refuse_to_hide(name).await?;
         self.settle_owner(caller, name.owner()).await?;
         let id = self.catalog.new_id(name);
         let private = match private {
@@ -83,6 +74,32 @@ impl Hub {
         // If this fails, the repository hides the old name, and its deletion ends it.
         self.catalog.reuse_old_name(name).await.ok();
         Ok(made)
+    }
+
+    /// Makes the repository of a bucket, which the legacy hub never hears of. It checks nobody's rights.
+    pub async fn create_for_keys(&self, name: &RepositoryName) -> Result<Repository> {
+        let seen = self.catalog.lookup(name).await?;
+        if let Some(forwarding) = self.forwarding_for(seen.as_ref())? {
+            // If the legacy hub has the name, this records that.
+            forwarding.migration.confirm(name, seen).await?;
+        }
+        self.refuse_to_hide(name).await?;
+        Ok(self.catalog.create_for_keys(name, self.catalog.new_id(name)).await?)
+    }
+
+    /// Refuses a name for a new repository if it might hide another.
+    async fn refuse_to_hide(&self, name: &RepositoryName) -> Result<()> {
+        // An old name may be used again, but another spelling of a name that is in use may not.
+        if let Some(other) = self.other_spelling(name).await? {
+            return Err(CatalogError::RepositoryExists(other).into());
+        }
+        // It would hide a legacy repository of this name, if the store has just been given a hub.
+        if self.migration().is_none()
+            && hold(|| Attachment::is_needed(self.store.metadata())).await?
+        {
+            return Err(Error::NoLegacyHub);
+        }
+        Ok(())
     }
 
     /// Deletes a repository and all its files.
@@ -111,6 +128,9 @@ impl Hub {
     ) -> Result<()> {
         let mut repository = self.open_switched(caller, name, Access::Write).await?;
         if !private {
+            if hold(|| self.catalog.has_keys(name, repository.id)).await? {
+                return Err(CatalogError::OnlyKeys.into());
+            }
             repository = self.open_irrevocably(caller, name).await?;
         }
         hold(|| self.catalog.set_private(&repository, private)).await?;

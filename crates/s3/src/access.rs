@@ -5,6 +5,7 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, Uri};
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::auth::{S3Auth, SecretKey};
+use s3s::dto::GetObjectInput;
 use s3s::{S3Request, S3Result, s3_error};
 use tessera_accounts::Caller;
 use tessera_buckets::{Buckets, Requester};
@@ -44,6 +45,12 @@ impl S3Access for Keys {
         let may_have_written = extensions.remove().expect("`serve` put it there");
         extensions.insert(Requester { caller, may_have_written });
         extensions.insert(options);
+        Ok(())
+    }
+
+    /// `s3s` would refuse a file name that is not ASCII. `objects.rs` takes it from the query.
+    async fn get_object(&self, request: &mut S3Request<GetObjectInput>) -> S3Result<()> {
+        request.input.response_content_disposition = None;
         Ok(())
     }
 }

@@ -19,7 +19,7 @@ fn spell(error: &Error) -> S3Error {
     let (mut status, mut headers) = (None, HeaderMap::new());
     let code = match error {
         Error::NoSuchBucket => Code::NoSuchBucket,
-        Error::NameTaken => Code::BucketAlreadyExists,
+        Error::NameTaken | Error::NameOfRepository(_) => Code::BucketAlreadyExists,
         Error::AlreadyYours => Code::BucketAlreadyOwnedByYou,
         Error::NotEmpty => Code::BucketNotEmpty,
         Error::NoSuchUpload => Code::NoSuchUpload,

@@ -15,7 +15,7 @@ use s3s::dto::{
 };
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 use tessera_accounts::Access;
-use tessera_buckets::{Buckets, Error, Pieces, Precondition, Source};
+use tessera_buckets::{Buckets, Pieces, Precondition, Source};
 use tessera_catalog::check_path;
 use tessera_keyspace::Object;
 use tessera_runtime::Timestamp;
@@ -52,30 +52,27 @@ pub(crate) async fn read<T>(
     buckets: &Buckets,
     mut request: S3Request<T>,
     (bucket, key): (String, String),
-    mut range: Option<Range>,
+    range: Option<Range>,
 ) -> S3Result<(HeaderMap, Pieces)> {
     let (requester, options) = admitted(&mut request);
     let source = Source { bucket, key, precondition: precondition(&options, "") };
-    let (bucket, object, span, pieces) = loop {
-        let choose = |size| {
-            range.map_or(Some(0..size), |it| it.check(size).ok().filter(|it| !it.is_empty()))
-        };
-        let found = buckets.read(&requester, &source, choose).await;
-        let is_another = |validator: &str| match &found {
-            Ok((_, object, ..)) => !validators(object).values().any(|it| it == validator),
-            Err(error) => matches!(error, Error::InvalidRange { .. }),
-        };
-        // A client that resumes another version gets all of this one.
-        if range.take_if(|_| options.get("if-range").is_some_and(is_another)).is_none() {
-            break found.map_err(refusal)?;
-        }
+    // A client that resumes another version gets all of this one.
+    let range_of = |object: &Object| {
+        let is_current = |validator: &str| validators(object).values().any(|it| it == validator);
+        range.filter(|_| options.get("if-range").is_none_or(is_current))
     };
+    let choose = |object: &Object| match range_of(object) {
+        Some(range) => range.check(object.size).ok().filter(|span| !span.is_empty()),
+        None => Some(0..object.size),
+    };
+    let (bucket, object, span, pieces) =
+        buckets.read(&requester, &source, choose).await.map_err(refusal)?;
     let mut headers = validators(&object);
     headers.insert(CONTENT_LENGTH, (span.end - span.start).into());
     headers.insert(ACCEPT_RANGES, HeaderValue::from_static("bytes"));
     headers.insert(CONTENT_TYPE, HeaderValue::from_static("binary/octet-stream"));
     headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
-    if range.is_some() {
+    if range_of(&object).is_some() {
         headers.insert(
             CONTENT_RANGE,
             ascii(format!("bytes {}-{}/{}", span.start, span.end - 1, object.size)),
@@ -104,7 +101,8 @@ pub(crate) async fn read<T>(
         }
     }
     for (name, value) in served {
-        let header = HeaderName::try_from(&name).ok().zip(HeaderValue::try_from(value).ok());
+        let header =
+            HeaderName::try_from(&name).ok().zip(HeaderValue::from_bytes(value.as_bytes()).ok());
         let (name, value) =
             header.ok_or_else(|| s3_error!(InvalidArgument, "{name} cannot be a header"))?;
         headers.insert(name, value);

@@ -144,7 +144,9 @@ impl Options {
         }
         let (mut all_bytes, mut metadata_bytes) = (0, 0);
         for (name, value) in &headers {
-            if HeaderName::try_from(name).is_err() || HeaderValue::try_from(value).is_err() {
+            if HeaderName::try_from(name).is_err()
+                || HeaderValue::from_bytes(value.as_bytes()).is_err()
+            {
                 return Err(s3_error!(InvalidArgument, "{name:?} could not be served as a header"));
             }
             all_bytes += name.len() + value.len();

@@ -57,7 +57,7 @@ impl Server {
         // `s3s` hides why a body failed.
         let outcome = incoming.take_refusal().map_or(outcome, Err);
         let response = outcome.or_else(S3Error::to_http_response).expect("an error can be written");
-        let mut response = keep_charged(response, meter);
+        let mut response = keep_charged(response.map(escape_returns), meter);
         if response.status() == StatusCode::OK && response.headers().contains_key(CONTENT_RANGE) {
             *response.status_mut() = StatusCode::PARTIAL_CONTENT;
         }
@@ -71,7 +71,7 @@ impl Server {
 /// `s3s` would read a whole form into memory before asking whether we take one.
 fn refuse_form(method: &Method, content_type: Option<&HeaderValue>) -> S3Result<()> {
     let kind = content_type.map(|it| it.as_bytes().to_ascii_lowercase()).unwrap_or_default();
-    match method == Method::POST && kind.starts_with(b"multipart/") {
+    match method == Method::POST && kind.starts_with(b"multipart/form-data") {
         true => {
             Err(s3_error!(NotImplemented, "uploads by a form are not supported: presign a PUT"))
         }
@@ -101,6 +101,14 @@ fn over_budget(refusal: OverBudget) -> S3Error {
         OverBudget::Busy => {
             s3_error!(SlowDown, "there is no memory to spare for this account: try again")
         }
+    }
+}
+
+/// A parser would take a bare carriage return in a key for a line feed. Only XML is sent in one piece.
+fn escape_returns(body: s3s::Body) -> s3s::Body {
+    match body.bytes().filter(|xml| xml.contains(&b'\r')) {
+        Some(xml) => String::from_utf8_lossy(&xml).replace('\r', "&#13;").into(),
+        None => body,
     }
 }
 

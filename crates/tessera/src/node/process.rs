@@ -13,7 +13,8 @@ use crate::exit::failure;
 use crate::settings::{Limits, LogFormat, Logging};
 
 pub(super) fn log_filter(logging: &Logging) -> Result<EnvFilter> {
-    EnvFilter::try_new(&logging.log)
+    // `s3s` logs every refusal as an error. The setting can turn that on again.
+    EnvFilter::try_new(format!("s3s=off,{}", logging.log))
         .map_err(|error| failure(ErrorKind::Invalid, format!("the log filter is wrong: {error}")))
 }
 

@@ -85,6 +85,7 @@ python_tests! {
         an_object_keeps_its_bytes_and_its_headers,
         an_empty_body_that_awaits_no_continue_spoils_no_later_request,
         conditions_are_judged,
+        users_text_stays_as_it_was,
         every_listing_agrees_with_a_sorted_list,
         a_copy_stores_no_bytes,
         a_body_that_is_not_as_stated_changes_nothing,
@@ -101,6 +102,7 @@ python_tests! {
     }
     races {
         a_file_goes_with_its_last_key,
+        a_change_of_metadata_brings_back_no_older_bytes,
         a_deletion_spares_a_file_that_has_just_got_another_key,
         a_read_or_a_copy_that_is_overtaken_gets_the_new_object,
         a_bucket_is_not_deleted_under_a_write,

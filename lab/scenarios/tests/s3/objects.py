@@ -237,3 +237,12 @@ def a_presigned_url_does_only_what_was_signed():
         assert fetch("GET", url.replace("a%20b", "secret"))[0] == 403
         assert fetch("GET", url.partition("?")[0])[0] == 403
         assert fetch("GET", presign("get_object", at("secret"), ExpiresIn=-5))[0] in (400, 403)
+
+
+def users_text_stays_as_it_was():
+    etag = put("Icon\r", b"x")["ETag"]
+    assert b"<Key>Icon&#13;</Key>" in signed("GET", "")[2]
+    named = s3.get_object(**at("Icon\r"), ResponseContentDisposition="attachment; filename=é")
+    assert named["ContentDisposition"].encode("latin-1").decode() == "attachment; filename=é"
+    assert signed("GET", "/Icon%0D", headers={"Range": "bytes=5-", "If-Range": etag})[0] == 416
+    s3.create_multipart_upload(**at("mail"), ContentType="multipart/related")

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use lab_cluster::Node;
+use lab_cluster::{LegacyHub, Node};
+use lab_driver::Client;
 
 use crate::Site;
 
@@ -43,4 +44,14 @@ async fn no_bucket_is_made_while_an_older_release_may_run() -> Result<()> {
 #[tokio::test]
 async fn a_block_holds_for_keys_and_for_presigned_urls() -> Result<()> {
     Site::with(Node::options()).await?.call("steps", "block_a_file").await
+}
+
+#[tokio::test]
+async fn a_bucket_hides_no_repository_of_the_legacy_hub() -> Result<()> {
+    let legacy = LegacyHub::start_with(&["--user=ada:hf_ada"]).await?;
+    let site = Site::with(Node::options().legacy(&legacy.url)).await?;
+    Client::new(&legacy.url).token("hf_ada").model("ada/weights.s3").create(false).await?;
+    let refusal = site.call("steps", "make_the_bucket").await.unwrap_err().to_string();
+    ensure!(refusal.contains("(BucketAlreadyExists)"), "{refusal}");
+    site.run(lab_tools::s3::boto3()?.command("aws"), &["s3", "mb", "s3://other"]).await.map(drop)
 }

@@ -122,3 +122,13 @@ def counts_stay_true_under_writers_and_a_collector():
         s3.delete_object(**at(key))
     collect()
     assert tessera("status")["stored_bytes"] == 0
+
+
+def a_change_of_metadata_brings_back_no_older_bytes():
+    put("key", b"old")
+    put("twin", b"old")
+    change = {"CopySource": at("key"), "MetadataDirective": "REPLACE", "Metadata": {"a": "b"}}
+    with held("key-after-reading", lambda: s3.copy_object(**at("key"), **change)) as copy:
+        put("key", b"new")
+    copy.result()
+    assert get("key") == b"new"

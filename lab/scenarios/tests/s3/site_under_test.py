@@ -12,7 +12,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 import boto3
-from botocore.auth import SigV4Auth
+from botocore.auth import S3SigV4Auth
 from botocore.awsrequest import AWSRequest
 from botocore.config import Config
 from botocore.exceptions import ClientError
@@ -87,7 +87,9 @@ def signed(method, path, body=None, headers=None):
     """Like fetch, for a request that boto3 would not send."""
     headers = {"X-Amz-Content-SHA256": "UNSIGNED-PAYLOAD"} | (headers or {})
     request = AWSRequest(method, f"{ENDPOINT}/{BUCKET}{path}", headers)
-    SigV4Auth(boto3.Session().get_credentials(), "s3", "us-east-1").add_auth(request)
+    signer = S3SigV4Auth(boto3.Session().get_credentials(), "s3", "us-east-1")
+    signer.payload = lambda _: headers["X-Amz-Content-SHA256"]
+    signer.add_auth(request)
     return fetch(method, request.url, body, dict(request.headers))
 
 

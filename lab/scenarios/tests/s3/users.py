@@ -102,6 +102,17 @@ def our_own_client_pulls_and_pushes_keys():
     collect()
     assert tessera("status")["logical_bytes"] == 0
 
+    # The second push uploads the file, finds it unchanged, and commits nothing.
+    for _ in range(2):
+        tessera("push", f"ada/{BUCKET}.s3", "pushed/new.bin", **token)
+    s3.delete_object(**at("new.bin"))
+    tessera("gc", "run", "--grace", "0s", "--upload-timeout", "0s")
+    assert tessera("status")["logical_bytes"] == 0
+
+    url = f"{os.environ['TESSERA_URL']}/api/models/ada/{BUCKET}.s3/settings"
+    bearer = {"Authorization": f"Bearer {token['TESSERA_TOKEN']}"}
+    assert b"is private" in fetch("PUT", url, '{"private": false}', bearer)[2]
+
 
 def a_long_commit_that_moves_keys_loses_none():
     def commit(copies, deletions):
