@@ -86,7 +86,8 @@ class Judge:
 
     def known_switched(self, purge):
         """When the operator was first told that its repository had switched, or that all had."""
-        return min([self.switched.get(purge["repo"], math.inf), *(e["t1"] for e in self.by_op["migrated"])])
+        told = [e["t1"] for e in self.by_op["migrated"] if e.get("repo") in (None, purge["repo"])]
+        return min([self.switched.get(purge["repo"], math.inf), *told])
 
     def checks(self):
         return self.histories, self.files, self.bodies, self.programs, self.refs, self.phoenixes, self.duplicates, self.privacy, self.quota, self.operator, self.failures

@@ -99,17 +99,23 @@ class Stage:
     def migrate(self):
         self.start_migration()
         if not (waited := self.must("P27", "migrate", "wait", "--timeout", "80s"))["exit"]:
-            for record in (self.shared, self.record):
-                record.add(op="migrated", t0=waited["t0"], t1=waited["t1"])
+            self.note_migrated(waited)
+
+    def note_migrated(self, command, **which):
+        """After this command, no purge may be put off."""
+        for record in (self.shared, self.record):
+            record.add(op="migrated", t0=command["t0"], t1=command["t1"], **which)
 
     def await_switches(self, repos, blocked={}):
         """Those that have switched. One that never does is a breach, and holds up nothing else. `blocked` has the reason why some must not."""
         self.command("migrate", "wait", "--timeout", "45s")
         switched = set()
         for repo in [*repos, *self.plan.shelves()]:
-            status = self.command("migrate", "status", f"models/{repo}")["result"]
+            status = (asked := self.command("migrate", "status", f"models/{repo}"))["result"]
             self.record.add(op="outcome", repo=repo, result=status, blocked_by=blocked.get(repo))
-            switched |= {repo} if status.get("stage") == "switched" else set()
+            if status.get("stage") == "switched":
+                switched.add(repo)
+                self.note_migrated(asked, repo=repo)
         return switched
 
     def verify(self):

@@ -37,6 +37,7 @@ def play(stage):
         stage.together(lambda owner: owner.purge_again(), owners)
         stage.command("migrate", "wait", "--timeout", "45s")
     stage.await_switches([repo for owner in owners for repo in owner.holders])
+    stage.together(lambda owner: owner.purge_again(), owners)
     stage.stop_load()
     verdict = stage.verify()["result"]
     stage.collect("--grace", "0s")

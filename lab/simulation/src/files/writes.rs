@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 
-use futures::stream;
+use futures::{TryFutureExt, stream};
 use tessera_catalog::{Error as CatalogError, RepositoryName};
 use tessera_hub::{Access, Announced, Error, Object, Operation, Result};
 use tessera_runtime::ErrorKind;
@@ -81,7 +81,13 @@ impl History {
 
     pub(super) async fn purge(&self, node: &Node, place: Place<'_>) {
         let files = [place.file.content.sha256];
-        let purge = node.hub.purge(&node.caller, place.name, &files);
+        let world = node.world();
+        let was_switched = world.record_of(place.name).is_some_and(|it| it.authority.is_switched());
+        let purge = node.hub.purge(&node.caller, place.name, &files).inspect_err(|error| {
+            if was_switched && matches!(error, Error::NotYetSwitched(_)) {
+                world.violate(Promise::Saved, format!("after the switch, {error}"));
+            }
+        });
         self.write(node, place, ("purges", Step::Clear), purge).await;
     }
 
