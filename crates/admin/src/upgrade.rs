@@ -1,7 +1,7 @@
 //! Decides when the store's [format level](FormatLevel) rises.
 //!
 //! Raising it is safe at any moment, since that shuts older nodes out. Heartbeats only choose a moment
-//! at which nobody misses them, so that a cluster can be upgraded one node at a time.
+//! at which nobody misses them, so that a store can be upgraded one node at a time.
 
 use std::time::Duration;
 
@@ -28,18 +28,12 @@ pub struct Upgrade {
 }
 
 impl Upgrade {
-    /// Raises the level if the node called `name`, which is starting, has nobody to wait for. The
-    /// nodes of an embedded store wait for nobody.
-    pub async fn begin(
-        metadata: &Metadata,
-        objects: &Objects,
-        name: &str,
-        is_embedded: bool,
-    ) -> Result<Self> {
+    /// Raises the level if the node called `name`, which is starting, has nobody to wait for.
+    pub async fn begin(metadata: &Metadata, objects: &Objects, name: &str) -> Result<Self> {
         let (heartbeats, unchanged_since) = (Vec::new(), Instant::now());
         let mut upgrade = Self { metadata: metadata.clone(), heartbeats, unchanged_since };
         let mut others = Vec::new();
-        if !is_embedded && !metadata.has_format(FormatLevel::NEWEST).await? {
+        if !metadata.has_format(FormatLevel::NEWEST).await? {
             others =
                 metadata.scan_all(Node::keys()).map_ok(|(_, it)| it.value).try_collect().await?;
             others.retain(|node: &Node| node.name != name);

@@ -3,16 +3,20 @@
 //! An older node is played by its heartbeats. It is shut out once the groups' labels have changed, since
 //! each of its requests demands the label that it joined with.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lab_cluster::{Cluster, Options, Shape};
 use lab_s3::S3;
 use lab_scenarios::eventually;
+use lab_scenarios::fixture::{self, Fixture};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tessera_admin::{NodeState, Role, Sample};
-use tessera_metadata::{Error, EtcdEngine, FormatLevel, Key, Metadata, Partition, Record};
+use tessera_metadata::{
+    Error, EtcdEngine, FormatLevel, Key, Metadata, Partition, Record, SqliteEngine,
+};
 use tessera_runtime::Timestamp;
 
 use crate::{Notebook, ONE_ETCD_GROUP, etcdctl, node_on};
@@ -88,6 +92,22 @@ async fn the_level_rises_when_the_last_older_node_has_left() -> Result<()> {
     leave(&notebook.0, "third").await?;
     until_risen(&cluster, &notebook).await?;
     node.operator.create_token("ada").await.map(drop)
+}
+
+#[tokio::test]
+async fn an_embedded_store_waits_for_its_older_nodes_too() -> Result<()> {
+    let fixture = Fixture::unpack(fixture::THIRD, &[]).await?;
+    let engine = SqliteEngine::open(fixture.data.path().join("metadata.sqlite"))?;
+    let metadata = Metadata::new(Arc::new(engine), 16);
+    beat::<ThirdRelease>(&metadata, "third").await?;
+    let node = fixture.node().start().await?;
+    fixture.ensure_whole(&node.url).await?;
+    ensure!(!metadata.has_format(FormatLevel::TWO).await?, "a live node was shut out");
+
+    leave(&metadata, "third").await?;
+    eventually("the level rises", async || Ok(metadata.has_format(FormatLevel::TWO).await?))
+        .await?;
+    fixture.ensure_whole(&node.url).await
 }
 
 #[tokio::test]
