@@ -55,11 +55,18 @@ impl<'a> MissingFiles<'a> {
         Ok(matches!(self.migration.metadata.get_together(keys).await?, (Some(_), None)))
     }
 
+    /// Every file of which that is true.
+    pub(crate) async fn all(&self) -> Result<Vec<Sha256>> {
+        let marks = self.migration.metadata.scan_all(self.repository.key::<MissingFile>());
+        let mut files = Vec::new();
+        for sha256 in marks.map_ok(|(_, file)| file.value.0).try_collect::<Vec<_>>().await? {
+            files.extend(self.contains(&sha256).await?.then_some(sha256));
+        }
+        Ok(files)
+    }
+
     /// Gives them tombstones, as if they had been purged. Call it only after the switch.
     pub(crate) async fn bury(&self) -> Result<()> {
-        let Self { migration, repository } = *self;
-        let files = migration.metadata.scan_all(repository.key::<MissingFile>());
-        let files: Vec<_> = files.map_ok(|(_, file)| file.value.0).try_collect().await?;
-        Ok(migration.store.purge_unless_stored(repository, &files).await?)
+        Ok(self.migration.store.purge_unless_stored(self.repository, &self.all().await?).await?)
     }
 }

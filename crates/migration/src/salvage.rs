@@ -30,6 +30,7 @@ use tessera_store::{RepositoryId, Store};
 use crate::backwards::label;
 use crate::import::{Strand, Wanted};
 use crate::many_refs::scan_imported;
+use crate::missing_files::MissingFiles;
 use crate::purge_index::PurgeIndex;
 use crate::{Error, Migration, OldCopies, Result};
 
@@ -194,8 +195,7 @@ impl Migration {
     }
 
     async fn finish_salvage(&self, name: &RepositoryName, id: RepositoryId) -> Result<()> {
-        let uncopied = self.uncopied_files(id).await?.into_iter().map(|it| it.object.sha256);
-        self.store.purge_unless_stored(id, &Vec::from_iter(uncopied)).await?;
+        self.store.purge_unless_stored(id, &Vec::from_iter(self.lost_files(id).await?)).await?;
         self.clear_work_of(name, id).await;
         self.look_again(name).await
     }
@@ -218,7 +218,7 @@ impl Migration {
             has_history: !self.catalog.refs(repository).await?.is_empty(),
             lost_commits: self.count_unimported(repository, &others).await?,
             stale_refs: unwritten.max(stale_refs.len() as u64),
-            lost_files: self.uncopied_files(repository).await?.len() as u64,
+            lost_files: self.lost_files(repository).await?.len() as u64,
             may_lack_more: self.catalog.was_served_by_first_release().await?,
         })
     }
@@ -237,6 +237,13 @@ impl Migration {
             copies.extend(same.map(|it| it.id));
         }
         Ok(copies)
+    }
+
+    /// The large files that are still to be copied, and those that the operator has given up.
+    async fn lost_files(&self, repository: RepositoryId) -> Result<BTreeSet<Sha256>> {
+        let given_up = MissingFiles::of(self, repository).all().await?;
+        let uncopied = self.uncopied_files(repository).await?;
+        Ok(uncopied.iter().map(|it| it.object.sha256).chain(given_up).collect())
     }
 
     pub(crate) async fn uncopied_files(&self, repository: RepositoryId) -> Result<Vec<Wanted>> {

@@ -271,3 +271,19 @@ async fn a_waiver_gives_up_only_the_missing_files_that_were_named() -> Result<()
     ensure_file(&model, "main", "1.bin", &weights(1)).await?;
     ensure_file(&model, "main", WEIGHTS, &weights(0)).await
 }
+
+#[tokio::test]
+async fn a_salvage_counts_the_files_that_were_given_up() -> Result<()> {
+    let world = World::start().await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    std::fs::remove_file(world.legacy.file(&model.resolve("main", WEIGHTS).await?.etag))?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    let waive = async || Ok(world.migrate(&["waive", ID, "missing-file"]).await.is_ok());
+    eventually("it is named, and then waived", waive).await?;
+    world.wait().await?;
+    let id = crate::salvage::legacy_id(&direct).await?;
+    direct.delete().await?;
+    ensure!(world.migrate(&["salvage", ID, &id]).await.is_err(), "it is called whole");
+    ensure!(world.migrate(&["salvage", ID, &id, "--accept-loss"]).await?["lost_files"] == 1);
+    world.gateway.operator.run(&["check"]).await.map(drop)
+}
