@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use futures::TryStreamExt;
 use tessera_catalog::{
-    Acknowledged, Catalog, Commit, CommitId, RefName, Repository, RepositoryName,
+    Acknowledged, Catalog, Commit, CommitId, ForwardedCommit, RefName, Repository, RepositoryName,
 };
 use tessera_chunking::Sha256;
 use tessera_metadata::{MAX_OPERATIONS, Metadata, Transaction, Versioned};
@@ -82,7 +82,24 @@ impl Migration {
             }
         }
         let Some(new) = self.renamed_copy(old).await?.filter(is_legacy) else { return Ok(()) };
-        self.carry_over(old.record.id, &new).await
+        self.carry_over(old.record.id, &new).await?;
+        self.inherit_forwarded_marks(old.record.id, new.id).await
+    }
+
+    /// Without its mark, a commit would count as a direct push (`purges.rs`).
+    async fn inherit_forwarded_marks(&self, old: RepositoryId, heir: RepositoryId) -> Result<()> {
+        let marks = self.metadata.scan_all(old.key::<ForwardedCommit>());
+        let keys: Vec<_> = marks.map_ok(|(key, _)| key).try_collect().await?;
+        for batch in keys.chunks(MAX_OPERATIONS) {
+            let mut transaction = Transaction::new(heir.partition());
+            self.store.require_alive(&mut transaction, heir);
+            for key in batch {
+                let commit = &key.suffix()[size_of::<RepositoryId>()..];
+                transaction.put(&heir.key().with(commit), &ForwardedCommit);
+            }
+            let _deleted_if_it_conflicts = self.metadata.commit(transaction).await?;
+        }
+        Ok(())
     }
 
     /// The live repository that has a copy's `_id` under another name.

@@ -333,6 +333,21 @@ async fn a_drop_waits_until_a_repository_that_has_swapped_names_has_a_copy() -> 
 }
 
 #[tokio::test]
+async fn a_drop_makes_no_direct_push_of_a_commit_that_was_forwarded_under_the_old_name()
+-> Result<()> {
+    let world = World::with(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+    let model = world.old_model(ID).await?;
+    let old = legacy_id(&model).await?;
+    purge_as_of_old(&world.gateway, &model, &first_large_file(&model).await?).await?;
+    model.commit("main", &[Edit::Inline("a", b"a")]).await?;
+    let names = json!({ "fromRepo": ID, "toRepo": "ada/new" });
+    world.direct(ID).client().post("/api/repos/move", &names).await?;
+
+    world.migrate(&["drop", ID, &old]).await?;
+    world.switch_all().await
+}
+
+#[tokio::test]
 async fn a_purge_after_the_switch_does_not_reach_the_repository_that_had_the_name() -> Result<()> {
     for in_one_second in [false, true] {
         let (mut site, _) = Site::start(Quirks::real_hub()).await?;

@@ -111,22 +111,32 @@ async fn direct_commits_without_the_purged_file_block_nothing_and_verify_names_i
 }
 
 #[tokio::test]
-async fn a_commit_whose_gateway_died_is_not_taken_for_a_direct_push() -> Result<()> {
-    let mut world = World::start().await?;
-    let model = world.old_model(ID).await?;
-    world.migrate(&["start", "--no-switch"]).await?;
-    purge_as_of_old(&world.gateway, &model, &Content::from(weights(0)).pointer().await.sha256)
-        .await?;
-    let landed = world.gateway.gates.close("write-after-forward")?;
-    let commit = write_note_meanwhile(&model, "second");
-    landed.reached().await?;
-    world.gateway.process.kill();
-    landed.open();
-    ensure!(commit.await?.is_err());
-    world.gateway.process.restart().await?;
-    world.switch_all().await?;
-    ensure!(model.resolve("main", WEIGHTS).await.is_err());
-    ensure_file(&model, "main", NOTE, b"second").await
+async fn a_commit_whose_gateway_died_is_kept_and_undoes_no_purge() -> Result<()> {
+    for is_started in [true, false] {
+        let mut world = World::start().await?;
+        let model = world.old_model(ID).await?;
+        if is_started {
+            world.migrate(&["start", "--no-switch"]).await?;
+        }
+        purge_as_of_old(&world.gateway, &model, &first_large_file(&model).await?).await?;
+        let landed = world.gateway.gates.close("write-after-forward")?;
+        let commit = write_note_meanwhile(&model, "second");
+        landed.reached().await?;
+        world.gateway.process.kill();
+        landed.open();
+        ensure!(commit.await?.is_err());
+        world.gateway.process.restart().await?;
+        if !is_started {
+            // Nothing tells this commit from a direct push.
+            world.migrate(&["start"]).await?;
+            world.blocked_by("pushed-after-purge").await?;
+            world.migrate(&["waive", ID, "pushed-after-purge"]).await?;
+        }
+        world.switch_all().await?;
+        ensure!(model.resolve("main", WEIGHTS).await.is_err());
+        ensure_file(&model, "main", NOTE, b"second").await?;
+    }
+    Ok(())
 }
 
 #[tokio::test]
