@@ -6,12 +6,14 @@
 //! Each file of [`routes`] holds a few routes with their request and answer types, which the
 //! command line shares.
 
+mod block_log;
 mod census;
 mod dashboard;
 mod error;
 mod estate_gauges;
 mod health;
 mod history;
+mod lasting_log;
 mod legacy_gauges;
 mod phases;
 mod presence;
@@ -30,6 +32,7 @@ use tessera_catalog::Catalog;
 use tessera_collector::{Collector, Options};
 use tessera_store::Store;
 
+pub use block_log::BlockLog;
 pub use census::{Census, CensusTaker, Repositories};
 pub use error::{Error, Result};
 pub use phases::SlowRequest;

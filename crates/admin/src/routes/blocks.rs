@@ -8,7 +8,7 @@ use tessera_chunking::Sha256;
 use tessera_runtime::{ErrorKind, Timestamp};
 use tessera_store::{Blocked, Blocklist};
 
-use crate::{Admin, Error, Result};
+use crate::{Admin, BlockLog, Error, Result};
 
 /// Every partition keeps a copy.
 const MAX_REASON_BYTES: usize = 200;
@@ -61,11 +61,23 @@ async fn add(
         let limit = format!("a reason is one line of at most {MAX_REASON_BYTES} bytes");
         return Err(Error::new(ErrorKind::Invalid, limit));
     }
-    Ok(Json(admin.hub.block(file(&sha256)?, reason).await?))
+    let sha256 = file(&sha256)?;
+    admin.hub.block(sha256, reason.clone()).await?;
+    Ok(Json(BlockLog(&admin.store).add(sha256, &reason).await?))
 }
 
 async fn remove(State(admin): State<Admin>, Path(sha256): Path<String>) -> Result<Json<()>> {
-    Ok(Json(Blocklist(admin.store.metadata()).set(file(&sha256)?, None).await?))
+    let sha256 = file(&sha256)?;
+    // In this order, a block that is added meanwhile cannot stand without its entry.
+    let unlogged = BlockLog(&admin.store).remove(sha256).await;
+    Blocklist(admin.store.metadata()).set(sha256, None).await?;
+    unlogged.map(Json).map_err(|cause| {
+        let fix = format!(
+            "the block is lifted, but a cell may still log it ({cause}), so a restore would bring \
+             it back; remove it again"
+        );
+        Error::new(ErrorKind::Retry, fix)
+    })
 }
 
 fn file(text: &str) -> Result<Sha256> {

@@ -183,7 +183,9 @@ impl Hub {
         let sha256 = Sha256::of(&content);
         // Only now is its hash known, and the ticket may be for a repository that has lost the name.
         let holder = forwarding.migration.holder_if_purged(name, sha256).err_into();
-        let (is_purged, holder) = futures::try_join!(self.is_purged(repository, sha256), holder)?;
+        let unless_blocked = self.standing(repository, sha256);
+        let (is_purged, holder, _) =
+            futures::try_join!(self.is_purged(repository, sha256), holder, unless_blocked)?;
         let other = holder.filter(|holder| *holder != repository);
         if is_purged || matches!(other, Some(other) if self.is_purged(other, sha256).await?) {
             return Err(Error::ObjectNotFound(sha256));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde_json::{Value, json};
 use tessera_accounts::Accounts;
-use tessera_admin::{Error, Result, RevocationLog};
+use tessera_admin::{BlockLog, Error, Result, RevocationLog};
 use tessera_catalog::Catalog;
 use tessera_chunking::Sha256;
 use tessera_collector::{Collector, DamagedFile, TakeoverProgress, relink};
@@ -90,6 +90,7 @@ pub(super) async fn run(
     }
     let accounts = Accounts::new(store.metadata().clone(), []);
     let revoked = RevocationLog(store.objects()).replay(&accounts).await?;
+    let blocked = BlockLog(&store).replay().await?;
     taking_over.finish().await?;
 
     output.note(format!(
@@ -108,6 +109,10 @@ pub(super) async fn run(
         output
             .note(format!("{revoked} token(s) had been revoked since. They are revoked here too."));
     }
+    if blocked > 0 {
+        output
+            .note(format!("{blocked} file(s) had been blocked since. They are blocked here too."));
+    }
     output.note("Start the nodes, and run `tessera check`.");
     output.note("Collection is on hold until `tessera backup release`.");
     Ok(json!({
@@ -117,6 +122,7 @@ pub(super) async fn run(
         "recovered_files": files.recovered,
         "purged_files": removed,
         "revoked_tokens": revoked,
+        "blocked_files": blocked,
         "given_up": lost,
     }))
 }

@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use lab_cluster::Node;
 use lab_driver::{Client, Content, Protocol, Repository, Resolved};
 
+use crate::restores::{backup, restore};
 use crate::world::{NOTE, WEIGHTS, World, ensure_file, ensure_refused, weights};
 
 async fn ensure_blocked(model: &Repository, issued: &Resolved) -> Result<()> {
@@ -68,6 +69,34 @@ async fn a_block_outlasts_the_switch_a_duplicate_a_purge_and_a_restart() -> Resu
     ensure_blocked(&copy, &issued).await?;
     world.gateway.operator.run(&["block", "remove", &issued.etag]).await?;
     ensure_file(&copy, "main", WEIGHTS, &weights(0)).await
+}
+
+#[tokio::test]
+async fn a_block_holds_for_an_inline_file_that_only_the_legacy_hub_has() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model("ada/model").await?;
+    ensure_file(&model, "main", NOTE, b"first").await?;
+    let sha256 = Content::from(&b"first"[..]).pointer().await.sha256;
+    world.gateway.operator.run(&["block", "add", &sha256]).await?;
+    let pulled = model.pull(Protocol::WholeFile, "main", NOTE).await;
+    ensure!(pulled.is_err_and(|error| error.code() == Some("Blocked")), "it is not refused");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_restore_repeats_the_later_blocks_that_still_stood() -> Result<()> {
+    let mut world = World::start().await?;
+    let model = world.old_model("ada/model").await?;
+    let spared = model.push(Protocol::WholeFile, "main", "spared", weights(1)).await?.pointer;
+    let issued = model.resolve("main", WEIGHTS).await?;
+    backup(&world, "create", &world.gateway.data()).await?;
+    for (verb, file) in [("add", &issued.etag), ("add", &spared.sha256), ("remove", &spared.sha256)]
+    {
+        world.gateway.operator.run(&["block", verb, file]).await?;
+    }
+    restore(&mut world).await?;
+    ensure_blocked(&model, &issued).await?;
+    ensure_file(&model, "main", "spared", &weights(1)).await
 }
 
 #[tokio::test]

@@ -26,7 +26,7 @@ async fn park(world: &World) -> Result<()> {
 }
 
 /// Runs `tessera backup VERB` for the store in `data`, always with the same file.
-async fn backup(world: &World, verb: &str, data: &std::path::Path) -> Result<()> {
+pub(crate) async fn backup(world: &World, verb: &str, data: &std::path::Path) -> Result<()> {
     let file = world.gateway.data().join("backup");
     let (file, data) = (file.to_string_lossy(), data.to_string_lossy());
     world.gateway.operator.run(&["backup", verb, &file, "--data", &data]).await.map(drop)
@@ -49,7 +49,7 @@ fn lose_metadata(world: &mut World) -> Result<()> {
 }
 
 /// Leaves the worker stopped.
-async fn restore(world: &mut World) -> Result<()> {
+pub(crate) async fn restore(world: &mut World) -> Result<()> {
     lose_metadata(world)?;
     backup(world, "restore", &world.gateway.data()).await?;
     world.gateway.process.restart().await
