@@ -104,7 +104,7 @@ class Stage:
     def note_migrated(self, command, **which):
         """After this command, no purge may be put off."""
         for record in (self.shared, self.record):
-            record.add(op="migrated", t0=command["t0"], t1=command["t1"], **which)
+            record.add(op="migrated", t0=command["t0"], t1=now(), **which)
 
     def await_switches(self, repos, blocked={}):
         """Those that have switched. One that never does is a breach, and holds up nothing else. `blocked` has the reason why some must not."""
