@@ -21,3 +21,9 @@ Two ways round it were found while writing it:
   blocked files out. That is one more read for each offer, made beside that of the roots.
 
 The answer is a 403. With a 404, `huggingface_hub` would remember the absence for that commit after the block was lifted.
+
+Two more were at first only written down as limits. An independent test got a 200 for a blocked file by each, so both were closed:
+
+- An inline file that only the legacy hub has. Its hash is known once it has been read, and the block is looked up then, beside the tombstone.
+- A restore of an earlier backup. Blocks are now logged in the cells, as revoked tokens are. A removal deletes its entries, and is not logged itself:
+  that would need an order among entries, and a block that comes back does no harm.

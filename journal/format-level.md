@@ -34,6 +34,10 @@ There is no record of the level besides these. A second copy would have needed i
 Any moment is safe, so heartbeats may choose one. Every node already lists them, which is why this adds no polling. It rises when no older node is listed, or when
 none has beaten for 45 s. Heartbeats are compared with their own earlier values, since one fast clock would otherwise shut out a whole cluster.
 
+At first an embedded store waited for nobody, on the guess that its processes are upgraded together. The recorder's `upgrade` and `mixed` acts, begun on 020d30f
+(seed 930110), then failed with 454 and 17,864 breaches: the older processes still had clients, and told them that the store was damaged. Both engines now have one rule.
+The price is a wait of 45 s for new formats, if an older process was killed and its successor has another name.
+
 Every release calls itself 0.1.0, so the version in a heartbeat says nothing. But 0.1's is shorter than the others'. If one is seen, the level rises at once,
 and takes any 020d30f nodes with it. While the level waits, 0.1 is kept from starting by a second spelling of the cell's claim, which only it takes for a later epoch.
 
