@@ -17,3 +17,5 @@ can be enough. A tester of the fix starved a purge with two writers of 300 files
 
 **Cost.** That of [the fix for twins by deletion](purge_misses_twin_by_deletion.md). A forwarded commit no longer rewrites the record on which the first form of that fix relied.
 So a purge on a node of that form, beside a commit on a newer one, can take a twin again, as a tester showed with dd5d9dd. No release had that form, and earlier ones have the bug anyway.
+
+**Closed.** [A purge now waits for the switch](../purge-after-the-switch.md), and that script has gone.

@@ -20,3 +20,5 @@ before its creation is acknowledged. Nothing can call back a request to the lega
 
 **Cost.** A branch writes one more record. If branches are made for two minutes without a gap in which to search, the purge of an object of up to 10 MiB [gets a 503](inline_commits_starve_purge.md).
 A purge makes one more read for each 100 other files. Before the switch, a search makes one more scan, and waits up to ten seconds for a forwarded write to a branch or tag. Not measured.
+
+**Closed.** [A purge now waits for the switch](../purge-after-the-switch.md), and that script has gone.

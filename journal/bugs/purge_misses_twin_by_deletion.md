@@ -24,3 +24,5 @@ That explains every answer but that of a reader in the same gap. Nothing can cal
 There is a new table, `commit-under-way`, in which the note of a commit without an answer stays until such a purge or the repository's deletion. A search before the switch reads 256 more keys.
 The purge of bytes that a branch has in both forms gets a 503 if such commits leave it no gap in which to search for two minutes. It is free of that once both files have been deleted from the branch.
 By `tessera-lab measure metadata-calls`, a whole-file push before the switch went from 37.9 calls to 38.9, and from 361 ms to 381. The limits in `lab/simulation/tests/costs.rs` rose by that one transaction.
+
+**Closed.** [A purge now waits for the switch](../purge-after-the-switch.md), and that script has gone.

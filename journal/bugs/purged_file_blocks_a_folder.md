@@ -19,3 +19,5 @@ A folder whose files have all been purged is still listed, as an empty one.
 `lab/scenarios/known-issues/stuck/purged_file_blocks_a_folder.py`, which is expected to fail.
 
 **Cost.** One more read for a commit that would have been refused.
+
+**Closed.** [A purge now waits for the switch](../purge-after-the-switch.md), and that script has gone.

@@ -28,3 +28,5 @@ A commit also used to miss a purge that came [while it was held](held_commit_mis
 **Test.** `a_commit_that_is_sent_again_heeds_a_purge_that_has_come_meanwhile`. `known-issues/lost/purge_passes_commit_on_its_way.py` shows what remains, and is expected to fail.
 
 **Cost.** Each attempt reads its files' tombstones, and the notes of the purged ones, while its branch has to stand still. Not measured.
+
+**Closed.** [A purge now waits for the switch](../purge-after-the-switch.md), and that script has gone.

@@ -13,3 +13,5 @@ and undone, since [an import then had a retry committed twice](import_makes_a_re
 **Test.** `it_gets_one_although_a_commit_with_its_title_lands_before_its_bytes`. For what is left, `lab/scenarios/known-issues/wrong/same_title_hides_returned_file.py`, which is expected to fail.
 
 **Cost.** In a repository that has had a purge, a retry can make a second, empty commit if the first try was dated by a clock that is behind, or if its repository was imported and switched in between.
+
+**Closed.** [A purge now waits for the switch](../purge-after-the-switch.md), and that script has gone.
