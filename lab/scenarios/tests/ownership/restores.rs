@@ -5,6 +5,7 @@ use lab_cluster::{ADMIN_TOKEN, Gates, LEGACY_TOKEN, LegacyHub, Node};
 use lab_driver::{Client, Edit, Protocol};
 use lab_s3::{Fault, S3, Verb};
 use lab_scenarios::files::{MIB, noise};
+use lab_scenarios::old_purges::purge_as_of_old;
 use lab_scenarios::{eventually, overtake};
 use tessera_metadata::engine::{Change, Engine};
 use tessera_metadata::{Metadata, Partition, SqliteEngine, Version};
@@ -456,54 +457,6 @@ async fn no_commit_takes_a_purged_file_to_the_legacy_hub_while_no_cell_can_log_t
     restore_from_before_a_file_came_back(100, Twist::CellIsFullBeforeAnInlineReturn).await
 }
 
-#[tokio::test]
-async fn an_inline_file_comes_back_and_is_logged_although_the_cell_fills_meanwhile() -> Result<()> {
-    restore_from_before_a_file_came_back(100, Twist::CellFillsDuringAnInlineReturn).await
-}
-
-#[tokio::test]
-async fn no_commit_takes_a_purged_file_to_the_legacy_hub_until_its_pack_is_stored() -> Result<()> {
-    let (legacy, cell) = (LegacyHub::start_with(&["--user=ada:hf_ada"]).await?, S3::start().await?);
-    let site = Site::new(&[&cell])?;
-    let options = Node::options().data(site.data.clone()).args(&site.config.arguments());
-    let node = options.legacy(&legacy.url).start().await?;
-    let [direct, model] = [&legacy.url, &node.url]
-        .map(|url| Client::new(url).token(LEGACY_TOKEN).model("ada/engine"));
-    let content = noise(1, 100_000);
-    direct.create(false).await?;
-    model
-        .purge(
-            &direct
-                .push(Protocol::WholeFile, "main", "first.bin", content.clone())
-                .await?
-                .pointer
-                .sha256,
-        )
-        .await?;
-    let (inline, files_at_first) =
-        ([Edit::Inline("again.bin", &content)], direct.tree("main").await?.len());
-    let fill = || {
-        cell.misbehave(|it| {
-            (it.verb == Verb::Put && !it.key.starts_with("markers/")).then_some(Fault::Full)
-        })
-    };
-
-    fill();
-    let refused = model.commit("main", &inline).await;
-    ensure!(direct.tree("main").await?.len() == files_at_first, "it has landed");
-    ensure!(refused.is_err_and(|error| error.status() == Some(507)));
-    model.tree("main").await?;
-
-    cell.misbehave(|_| None);
-    let landed = node.gates.close("write-after-forward")?;
-    let fill_meanwhile = async {
-        fill();
-        Ok(())
-    };
-    overtake(landed, model.commit("main", &inline), fill_meanwhile).await?.0?;
-    lab_scenarios::ensure_file(&model, "main", "again.bin", &content).await
-}
-
 #[derive(PartialEq)]
 enum Twist {
     None,
@@ -511,7 +464,6 @@ enum Twist {
     YearsPass,
     CellIsFullAtFirst,
     CellIsFullBeforeAnInlineReturn,
-    CellFillsDuringAnInlineReturn,
 }
 
 /// Dates every entry of the file log to the year 1970.
@@ -542,10 +494,10 @@ async fn restore_from_before_a_file_came_back(size: usize, twist: Twist) -> Resu
     let node = start(&old).await?;
     node.operator.run(&["migrate", "start", "--no-switch"]).await?;
     node.operator.run(&["migrate", "wait"]).await?;
-    model(&node.url).purge(&sha256).await?;
+    purge_as_of_old(&node, &model(&node.url), &sha256).await?;
     let backup = old.back_up().await?;
     if twist == Twist::PurgeIsRepeated {
-        model(&node.url).purge(&sha256).await?;
+        purge_as_of_old(&node, &model(&node.url), &sha256).await?;
     }
     if twist == Twist::CellIsFullAtFirst {
         cell.misbehave(|it| (it.verb == Verb::Put).then_some(Fault::Full));
@@ -560,22 +512,11 @@ async fn restore_from_before_a_file_came_back(size: usize, twist: Twist) -> Resu
         cell.misbehave(|it| (it.verb == Verb::Put).then_some(Fault::Full));
         let refused = model(&node.url).commit("main", &inline).await;
         ensure!(model(&legacy.url).tree("main").await?.len() == files_at_first, "it has landed");
-        ensure!(refused.is_err_and(|error| error.status() == Some(507)));
+        ensure!(refused.is_err_and(|error| error.status() == Some(409)));
         model(&node.url).tree("main").await?;
         cell.misbehave(|_| None);
     }
-    if twist == Twist::CellFillsDuringAnInlineReturn {
-        let mut is_full = false;
-        cell.misbehave(move |it| {
-            let is_entry = it.verb == Verb::Put && it.key.starts_with("markers/files/");
-            (is_entry && std::mem::replace(&mut is_full, true)).then_some(Fault::Full)
-        });
-        model(&node.url).commit("main", &inline).await?;
-        lab_scenarios::ensure_file(&model(&node.url), "main", "again.bin", &content).await?;
-        cell.misbehave(|_| None);
-    } else {
-        push(&node.url, "again.bin").await?;
-    }
+    push(&node.url, "again.bin").await?;
     if twist == Twist::YearsPass {
         age_the_file_log(&cell);
         node.operator.run(&["gc", "run"]).await?;

@@ -1,14 +1,25 @@
 //! Knowing a hash grants nothing.
 
 use anyhow::Result;
-use lab_driver::{Edit, Protocol, XetSession};
+use lab_driver::{Edit, Protocol, Repository, XetSession};
 use lab_scenarios::files::MIB;
+use lab_scenarios::old_purges::purge_as_of_old;
 use reqwest::Method;
 use tessera_chunking::{Hash, TreeHasher, verification_hash};
 use tessera_xet::{ListedFile, Shard, Term};
 
 use super::Heist;
 use crate::{Scene, assert_refused, file};
+
+/// Before the switch that is refused, so the file then gets the tombstone that a store may have.
+async fn purge(scene: &Scene, repository: &Repository, sha256: &str) -> Result<()> {
+    match repository.purge(sha256).await {
+        Err(error) if error.code() == Some("NotYetSwitched") => {
+            purge_as_of_old(&scene.node, repository, sha256).await
+        }
+        outcome => Ok(outcome?),
+    }
+}
 
 #[tokio::test]
 async fn a_sha256_or_file_hash_opens_nothing_from_another_repository() -> Result<()> {
@@ -40,7 +51,7 @@ async fn show_every_hash(heist: Heist) -> Result<()> {
         }
     }
     // Purging it at home does not reach Ada's either.
-    den.purge(&pointer.sha256).await?;
+    purge(&scene, &den, &pointer.sha256).await?;
     scene.model.pull(Protocol::Xet, "main", "secret").await?;
     Ok(())
 }
@@ -139,11 +150,11 @@ async fn replay_a_committed_upload(Heist { scene, den, .. }: Heist) -> Result<()
     // The grace keeps every chunk, so only the end of the offer can refuse a shard.
     let collect = || scene.node.operator.run(&["gc", "run"]);
 
-    public.purge(&pointer.sha256).await?;
+    purge(&scene, &public, &pointer.sha256).await?;
     collect().await?;
     upload.session.send_shard(&upload.shard).await?;
     den.commit("main", &[Edit::Large("copy", &pointer)]).await?;
-    den.purge(&pointer.sha256).await?;
+    purge(&scene, &den, &pointer.sha256).await?;
     let another = den.xet_upload("main").await?.session;
     assert_refused(another.send_shard(&upload.shard).await, 400, "not here");
     scene.node.operator.run(&["gc", "run", "--upload-timeout", "0s"]).await?;
