@@ -71,10 +71,7 @@ impl Hub {
 
     /// The repository whose name differs from this one only in case, if case does not matter to it.
     /// This leaves the record of `name` itself alone, since a creation has just relied on it.
-    pub(crate) async fn other_spelling(
-        &self,
-        name: &RepositoryName,
-    ) -> Result<Option<RepositoryName>> {
+    async fn other_spelling(&self, name: &RepositoryName) -> Result<Option<RepositoryName>> {
         let alias = self.alias(name, self.migration()).await?;
         let is_a_spelling = |alias: &Alias| alias.to.is_spelling_of(name);
         let Some(Alias { to, legacy_id, .. }) = alias.filter(is_a_spelling) else {

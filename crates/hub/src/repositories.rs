@@ -87,12 +87,11 @@ impl Hub {
         Ok(self.catalog.create_for_keys(name, self.catalog.new_id(name)).await?)
     }
 
-    /// Refuses a name for a new repository if it might hide another.
+    /// Refuses a name for a new repository if it is in use, or might hide another.
     async fn refuse_to_hide(&self, name: &RepositoryName) -> Result<()> {
-        // An old name may be used again, but another spelling of a name that is in use may not.
-        if let Some(other) = self.other_spelling(name).await? {
-            return Err(CatalogError::RepositoryExists(other).into());
-        }
+        // Clients create a repository before each upload, and go on only after this refusal. So it
+        // comes before the others, and before anything is decided about the owner's name.
+        self.require_unused(name).await?;
         // It would hide a legacy repository of this name, if the store has just been given a hub.
         if self.migration().is_none()
             && hold(|| Attachment::is_needed(self.store.metadata())).await?

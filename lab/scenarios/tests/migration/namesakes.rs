@@ -417,6 +417,22 @@ async fn the_operator_must_say_whose_name_it_is_to_remake_its_only_repository() 
     fill(&through(&world, BOB, "bob/new")).await
 }
 
+#[tokio::test]
+async fn a_repository_is_said_to_exist_although_its_owners_name_is_unsettled() -> Result<()> {
+    let world = World::start().await?;
+    bobs_secret(&world, "bob/notes").await?;
+    copy_diary(&world).await?;
+    let [diary, notes] = ["bob/diary", "bob/notes"].map(|id| through(&world, ADMIN_TOKEN, id));
+    diary.delete().await?;
+    fill(&diary).await?;
+    notes.delete().await?;
+    for (model, status) in [(&notes, 400), (&diary, 409)] {
+        let refusal = model.create(true).await.err().context("it was made")?;
+        ensure!(refusal.status() == Some(status), "{refusal}");
+    }
+    Ok(())
+}
+
 /// Bob has two tokens that no gateway has seen, and they make him a member of `acme`.
 const BOBS_TOKENS: &[&str] = &["--user=bob:hf_first:acme", "--user=bob:hf_second:acme"];
 
