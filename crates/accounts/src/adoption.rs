@@ -38,6 +38,8 @@ pub struct Adoption {
     pub(crate) gained_at: BTreeMap<String, Timestamp>,
     /// The names that it has just come by, and under which a salvage may have missed it.
     pub second_looks: SecondLooks,
+    /// A digest of the hub's answer from which this record was made, unless an import made it.
+    pub identity: Option<Sha256>,
 }
 
 /// For some names, the salvages under each that were over before a token was judged to have it.
@@ -84,6 +86,8 @@ pub struct Vouched {
     pub was_tried: bool,
     /// What is to be added to [`Adoption::second_looks`].
     pub second_looks: SecondLooks,
+    /// See [`Adoption::identity`].
+    pub identity: Option<Sha256>,
 }
 
 impl Adoption {
@@ -185,6 +189,7 @@ impl Vouched {
             untried: before.map(|before| before.untried.clone()).unwrap_or_default(),
             gained_at,
             second_looks,
+            identity: self.identity,
         };
         Token {
             hash,

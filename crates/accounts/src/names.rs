@@ -19,6 +19,7 @@
 
 use std::collections::BTreeSet;
 
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record, Transaction};
 
@@ -130,13 +131,10 @@ impl Accounts {
     ) -> Result<BTreeSet<String>> {
         // Version 0.1 shared every name, and recorded none of them.
         let was_shared = |name: &str| old.is_some_and(|old| old.shares(name));
-        let mut unshared = BTreeSet::new();
-        for name in vouched.names() {
-            if !self.reserve(name, was_shared(name)).await? {
-                unshared.insert(name.to_owned());
-            }
-        }
-        Ok(unshared)
+        let reservations =
+            Vec::from_iter(vouched.names().map(|it| self.reserve(it, was_shared(it))));
+        let names = try_join_all(reservations).await?.into_iter().zip(vouched.names());
+        Ok(names.filter(|(is_shared, _)| !is_shared).map(|(_, name)| name.to_owned()).collect())
     }
 
     /// Whether the hub's tokens have rights under this name, as they do if it is not ours.

@@ -53,7 +53,13 @@ impl FromRequestParts<Shared> for Asking {
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Shared) -> Result<Self> {
         refuse_forgery(parts)?;
-        let caller = gateway.hub.authenticate(shown_token(&parts.headers).as_deref()).await?;
+        let token = shown_token(&parts.headers);
+        // Only the routes of one repository have parameters.
+        let parameters = axum::extract::RawPathParams::from_request_parts(parts, gateway).await;
+        let caller = match parameters.is_ok_and(|it| it.iter().next().is_some()) {
+            true => gateway.hub.authenticate_for(token.as_deref(), None).await?,
+            false => gateway.hub.authenticate(token.as_deref()).await?,
+        };
         count_against(&caller);
         Ok(Self(caller))
     }
@@ -61,7 +67,7 @@ impl FromRequestParts<Shared> for Asking {
 
 /// Who is asking, for a read whose answer is the same for everyone who may have it.
 ///
-/// Examining a token that is new to us costs the legacy hub several requests. So the read is first
+/// Examining a token that is new to us, or was last seen long ago, takes time. So the read is first
 /// tried without the token, and only a refusal makes it wait for that.
 pub(crate) enum Reader {
     Known(Caller),
@@ -86,6 +92,7 @@ impl Reader {
     pub(crate) async fn read<T, F: Future<Output = Result<T, HubError>>>(
         self,
         hub: &Hub,
+        name: &RepositoryName,
         read: impl Fn(Caller) -> F,
     ) -> Result<(T, Caller), HubError> {
         if matches!(self, Self::New { .. }) {
@@ -95,7 +102,12 @@ impl Reader {
                 Err(_) => {}
             }
         }
-        let caller = self.identify(hub).await?;
+        let caller = match self {
+            Self::Known(caller) => caller,
+            Self::New { token } => {
+                hub.authenticate_for(token.as_deref(), Some(name)).await.inspect(count_against)?
+            }
+        };
         Ok((hold(|| read(caller.clone())).await?, caller))
     }
 }

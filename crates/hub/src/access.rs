@@ -31,17 +31,37 @@ pub(crate) struct Holder<'a>(pub(crate) TokenId, pub(crate) &'a SealedToken);
 impl Hub {
     /// Who is asking. A token that does not work counts as none, so that a stale one left in a
     /// user's home directory does not keep them from public files.
+    ///
+    /// This waits a while for all the trials of a new token, which a listing or a creation needs.
     pub async fn authenticate(&self, secret: Option<&str>) -> Result<Caller> {
+        self.after_trials(self.authenticate_for(secret, None).await?).await
+    }
+
+    pub(crate) async fn after_trials(&self, caller: Caller) -> Result<Caller> {
+        let Some(migration) = self.migration() else { return Ok(caller) };
+        let waiting = hold(|| migration.after_trials(Some(caller.clone())));
+        Ok(timed(Phase::Token, Box::pin(waiting)).await?.unwrap_or_else(Caller::with_bad_token))
+    }
+
+    /// Who is asking, in a request about one repository, whose door makes any trial that it needs.
+    /// If that is given as `reading`, the caller must be used for nothing but to read it.
+    pub async fn authenticate_for(
+        &self,
+        secret: Option<&str>,
+        reading: Option<&RepositoryName>,
+    ) -> Result<Caller> {
         let Some(secret) = secret else { return Ok(Caller::anonymous()) };
         let caller = match self.migration() {
-            Some(migration) => timed(Phase::Token, hold(|| migration.authenticate(secret))).await?,
+            Some(migration) => {
+                timed(Phase::Token, hold(|| migration.authenticate(secret, reading))).await?
+            }
             None => hold(|| self.accounts.authenticate(secret)).await?,
         };
         Ok(caller.unwrap_or_else(Caller::with_bad_token))
     }
 
-    /// Who is asking, unless the legacy hub would first have to be asked about a token that is new
-    /// to us. A read may then be tried as an anonymous one, and repeated if that is refused.
+    /// Who is asking, unless that means waiting for a legacy token to be looked up or examined.
+    /// A read may then be tried as an anonymous one, and repeated if that is refused.
     pub async fn authenticate_if_known(&self, secret: Option<&str>) -> Result<Option<Caller>> {
         match (self.migration(), secret) {
             (Some(migration), Some(secret)) => {
@@ -53,11 +73,20 @@ impl Hub {
 
     /// A caller who was authenticated earlier, with the rights that they have now.
     pub(crate) async fn as_of_now(&self, caller: &Caller) -> Result<Caller> {
+        self.as_of_now_for(caller, None).await
+    }
+
+    /// The same for a door. See [`Self::authenticate_for`].
+    pub(crate) async fn as_of_now_for(
+        &self,
+        caller: &Caller,
+        reading: Option<&RepositoryName>,
+    ) -> Result<Caller> {
         if self.accounts.is_current(caller) {
             return Ok(caller.clone());
         }
         if caller.secret().is_some() {
-            return Box::pin(self.authenticate(caller.secret())).await;
+            return Box::pin(self.authenticate_for(caller.secret(), reading)).await;
         }
         let found = Box::pin(hold(|| self.accounts.caller(caller.token_id()))).await?;
         Ok(found.unwrap_or_else(Caller::with_bad_token))
@@ -167,7 +196,7 @@ impl Hub {
         mut found: Option<Repository>,
         access: Access,
     ) -> Result<Repository> {
-        let caller = &self.as_of_now(caller).await?;
+        let caller = &self.as_of_now_for(caller, if_reading(name, access)).await?;
         if access == Access::Write {
             require_recorded(caller)?;
         }
@@ -244,11 +273,11 @@ impl Hub {
             });
         };
         let trial = hold(|| migration.try_for_request(caller, &repository, access));
-        let is_let_in = Box::pin(trial).await?;
+        let is_let_in = timed(Phase::Token, Box::pin(trial)).await?;
         if is_let_in == Some(true) {
             return Ok(repository);
         }
-        let caller = &self.as_of_now(caller).await?;
+        let caller = &self.as_of_now_for(caller, if_reading(name, access)).await?;
         let repository = admit_by_our_rules(caller, name, Some(repository), access)?;
         let refusal = if is_let_in.is_some() { Error::TokenNotLetIn } else { Error::TokenUntried };
         (!awaits_trial(caller, &repository, access)).then_some(repository).ok_or(refusal)
@@ -293,10 +322,14 @@ impl Hub {
 
     /// The present rights of the token for which something was signed. A legacy token is checked
     /// with the legacy hub just as if the request had shown it.
-    pub(crate) async fn recognise(&self, Holder(id, sealed): Holder<'_>) -> Result<Caller> {
+    pub(crate) async fn recognise(
+        &self,
+        Holder(id, sealed): Holder<'_>,
+        reading: Option<&RepositoryName>,
+    ) -> Result<Caller> {
         let caller = match self.migration().zip(self.signer.unseal(id, sealed)) {
             Some((migration, secret)) => {
-                timed(Phase::Token, hold(|| migration.authenticate(&secret))).await?
+                timed(Phase::Token, hold(|| migration.authenticate(&secret, reading))).await?
             }
             None => hold(|| self.accounts.caller(id)).await?,
         };
@@ -370,7 +403,7 @@ impl Hub {
         mut found: Repository,
         access: Access,
     ) -> Result<Repository> {
-        let caller = self.recognise(holder).await?;
+        let caller = self.recognise(holder, if_reading(&found.name, access)).await?;
         if access == Access::Read && !found.seen_since_start {
             // Nothing has confirmed this record, and the pass may be hours old.
             found = self.recheck_if_public(&caller, found).await?;
@@ -443,8 +476,14 @@ impl Hub {
         }
         let (found, snapshot) =
             located.map(|located| (located.repository, located.snapshot)).unzip();
-        let repository =
-            self.admit_here(&self.as_of_now(caller).await?, name, found, access).await?;
+        let repository = self
+            .admit_here(
+                &self.as_of_now_for(caller, if_reading(name, access)).await?,
+                name,
+                found,
+                access,
+            )
+            .await?;
         let missing = || CatalogError::RevisionNotFound(revision.chars().take(255).collect());
         let snapshot = snapshot.flatten().ok_or_else(|| missing().into());
         let snapshot = self.believe_refusal(&repository, snapshot).await?;
@@ -473,8 +512,9 @@ impl Hub {
             found = hold(|| self.catalog.lookup(name)).await?;
         }
         let found = found.filter(|found| found.authority.is_switched());
-        let repository =
-            self.admit_here(&self.as_of_now(caller).await?, name, found, Access::Read).await?;
+        let repository = self
+            .admit_here(&self.as_of_now_for(caller, Some(name)).await?, name, found, Access::Read)
+            .await?;
         self.believe(&repository, here(repository.id).await).await
     }
 
@@ -490,6 +530,10 @@ impl Hub {
             .filter(|it| it.authority.is_switched())
             .ok_or_else(|| Error::NotYetSwitched(name.clone()))
     }
+}
+
+pub(crate) fn if_reading(name: &RepositoryName, access: Access) -> Option<&RepositoryName> {
+    (access == Access::Read).then_some(name)
 }
 
 pub(crate) fn awaits_trial(caller: &Caller, repository: &Repository, access: Access) -> bool {

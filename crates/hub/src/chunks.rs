@@ -360,7 +360,7 @@ impl Hub {
         let (name, origin) = (repository.name.to_string(), origin_of(repository));
         loop {
             tokio::time::sleep(REVOCATION_CHECK_INTERVAL).await;
-            match self.recognise(holder).await {
+            match self.recognise(holder, None).await {
                 Ok(caller) if !caller.may_at_most(Access::Write, &name, origin) => return,
                 Err(Error::RightsEnded) => return,
                 Ok(_) | Err(_) => {}
@@ -380,7 +380,7 @@ impl Hub {
             self.begin_epoch(pass.token).await.ok();
         }
         reopened?;
-        let caller = self.recognise(pass.holder()).await?;
+        let caller = self.recognise(pass.holder(), None).await?;
         Ok(Upload { repository: pass.repository, id, grantee: grantee(&caller) })
     }
 

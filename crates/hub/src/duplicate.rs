@@ -84,7 +84,7 @@ impl Hub {
             self.confirm_token(caller, &source).await?;
             self.admit(caller, from, Some(source.clone()), Access::Read).await?;
         }
-        let caller = self.as_of_now(caller).await?;
+        let caller = self.after_trials(self.as_of_now(caller).await?).await?;
         admit_writer(&caller, to)?;
         let right = [Access::Write, Access::Read].into_iter().find(|&access| {
             may(&caller, access, &source) && !is_untried(&caller, from, &source, access)

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tessera_accounts::{Accounts, KeptToken, TokenId};
+use tessera_accounts::{Accounts, KeptToken, Token, TokenId};
 use tessera_metadata::{Key, Metadata, Record};
 
 use crate::{Error, MAX_ATTEMPTS, Result};
@@ -64,6 +64,12 @@ impl KeptTokens {
     pub(crate) async fn of(&self, owner: &str) -> Result<Vec<Entry>> {
         let entries = self.metadata.scan_all(self.list(owner));
         Ok(entries.map_ok(|(_, entry)| entry.value).try_collect().await?)
+    }
+
+    /// The text of one token, if it is kept and this node can decrypt it.
+    pub(crate) async fn text_of(&self, token: &Token) -> Result<Option<String>> {
+        let entry = self.metadata.get(&self.list(&token.user).with(token.id())).await?;
+        Ok(entry.and_then(|entry| self.accounts.recall(&entry.value.token)))
     }
 
     /// The text of every token that this node can decrypt. This reads every partition.

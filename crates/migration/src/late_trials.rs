@@ -49,7 +49,7 @@ impl Default for Rounds {
 
 impl Migration {
     /// The caller, once the trials of rights that their token has just gained have ended or are overdue.
-    pub(crate) async fn after_trials(&self, caller: Option<Caller>) -> Result<Option<Caller>> {
+    pub async fn after_trials(&self, caller: Option<Caller>) -> Result<Option<Caller>> {
         let shown = caller.as_ref().and_then(|it| it.token().zip(it.secret()));
         let Some((token, secret)) = shown else { return Ok(caller) };
         let Some(round) = self.round_for(token, secret) else { return Ok(caller) };

@@ -13,7 +13,7 @@
 //! | why a false list of refs does no harm | `backwards.rs`, `write_log.rs`, `true_head.rs`, `early_tags.rs`, `restored.rs` |
 //! | what blocks a switch, and how it is waived | `obstacle.rs` |
 //! | a rename on the legacy hub | `rename.rs`, `aliases.rs`, `purge_index.rs`, `old_copies.rs` |
-//! | what a legacy token may do, and when that ends | `tokens.rs`, `trials.rs`, `late_trials.rs`, `permits.rs`, `revocations.rs`, `namesakes.rs` |
+//! | what a legacy token may do, and when that ends | `tokens.rs`, `trials.rs`, `late_trials.rs`, `permits.rs`, `readers.rs`, `revocations.rs`, `namesakes.rs` |
 //! | how reads go on while the metadata is full | `unrecorded.rs` |
 //! | purges, and files that the hub has lost | `work/hasten.rs`, `purges.rs`, `missing_files.rs` |
 //! | which legacy hub a node must have | `attachment.rs`, `leftovers.rs` |
@@ -54,6 +54,7 @@ mod namesakes;
 mod neighbours;
 mod obstacle;
 mod old_copies;
+mod patrol;
 mod permits;
 mod pinned;
 mod preflight;
@@ -61,6 +62,7 @@ mod progress;
 mod purge_index;
 mod purged_hashes;
 mod purges;
+mod readers;
 mod recent_lists;
 mod refusals;
 mod rename;
@@ -197,6 +199,7 @@ pub struct Shared {
     /// What this node found when it tried a token on an owner's repositories, and when that was.
     tokens_probed: Cache<(TokenId, String), (Probe, Instant)>,
     strangers: strangers::Strangers,
+    readers: readers::Readers,
     permits: permits::Permits,
     exceptions: exceptions::Exceptions,
     kept_tokens: kept_tokens::KeptTokens,
@@ -247,6 +250,7 @@ impl Migration {
             metadata: store.metadata().clone(),
             exceptions: exceptions::Exceptions::new(store.metadata().clone(), accounts.clone()),
             strangers: strangers::Strangers::default(),
+            readers: readers::Readers::new(legacy.clone(), settings.token_lifetime),
             kept_tokens: kept_tokens::KeptTokens::new(store.metadata().clone(), accounts.clone()),
             permits: permits::Permits::default(),
             aliases: aliases::Aliases::new(catalog.clone(), legacy.clone(), sightings.clone()),

@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 use std::iter::once;
 
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_accounts::Token;
@@ -32,30 +33,33 @@ impl Migration {
         identity: &Identity,
         record: Option<&Token>,
     ) -> Result<BTreeMap<String, Option<String>>> {
-        let mut found = BTreeMap::new();
-        for name in [&identity.user].into_iter().chain(identity.organisations.keys()) {
+        let names = [&identity.user].into_iter().chain(identity.organisations.keys());
+        let verdicts = Vec::from_iter(names.map(|name| async move {
             let (id, holder) = (identity.ids.get(name), self.accounts.holder_of(name).await?);
             let is_rightful = match holder.as_ref().zip(id) {
                 Some((holder, id)) => holder == id || !self.holds_anything_of(name).await?,
                 None if record.is_some_and(|it| has_had(it, name)) => {
                     // A salvage may have taken this very id away since the record was read.
                     if id.is_some() && self.came_after_a_loss(record, name).await? {
-                        continue;
+                        return Ok(None);
                     }
                     true
                 }
                 // An answer without an id does not undo what an id has shown.
                 None if holder.is_some() && record.is_some_and(|it| it.is_namesake_of(name)) => {
-                    continue;
+                    return Ok(None);
                 }
                 None => !self.seems_to_have_left(name).await?,
             };
             if let Some(id) = id.filter(|id| is_rightful && holder.as_ref() != Some(id)) {
                 self.accounts.pass_name(name, holder.as_deref(), id).await?;
             }
-            found.insert(name.clone(), (!is_rightful).then(|| id.cloned().unwrap_or_default()));
-        }
-        Ok(found)
+            Result::<_>::Ok(Some((
+                name.clone(),
+                (!is_rightful).then(|| id.cloned().unwrap_or_default()),
+            )))
+        }));
+        Ok(try_join_all(verdicts).await?.into_iter().flatten().collect())
     }
 
     async fn came_after_a_loss(&self, token: Option<&Token>, name: &str) -> Result<bool> {

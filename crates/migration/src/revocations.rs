@@ -14,17 +14,19 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tessera_accounts::{Access, Caller, Origin, Token, TokenId, Vouched};
-use tessera_catalog::Repository;
+use tessera_catalog::{Repository, RepositoryName};
 use tessera_legacy::{Credential, Identity};
-use tessera_runtime::{ErrorKind, patiently};
+use tessera_metadata::{Key, Partition, Versioned};
+use tessera_runtime::{ErrorKind, patiently, random};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::kept_tokens::Entry;
+use crate::patrol::take_share;
 use crate::tokens::as_stated;
 use crate::{Attachment, CACHED_ITEMS, Error, Migration, Result};
 
 /// How long a request waits for the legacy hub's opinion, when it can do without.
-const OPINION_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const OPINION_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long one waits that cannot.
 pub(crate) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long an operator's command waits to hear of a rename.
@@ -46,22 +48,56 @@ pub(crate) struct Questions {
     latest: Mutex<Cache<TokenId, Question>>,
     /// When its worker last heard whose the token is.
     rechecked: Cache<TokenId, Instant>,
+    /// The share of its lifetime after which a token that is in use is examined in the background.
+    /// It differs from node to node, so that the first spares the others.
+    early_share: f64,
 }
 
 impl Default for Questions {
     fn default() -> Self {
-        Self { latest: Cache::new(CACHED_ITEMS).into(), rechecked: Cache::new(CACHED_ITEMS) }
+        Self {
+            latest: Cache::new(CACHED_ITEMS).into(),
+            rechecked: Cache::new(CACHED_ITEMS),
+            early_share: 0.6 + 0.3 * random::<f64>(),
+        }
     }
 }
 
 impl Migration {
+    /// Whether the caller has a legacy token whose last examination is too old.
+    pub(crate) fn is_due(&self, caller: &Caller) -> bool {
+        age_of_record(caller) >= Some(self.settings.token_lifetime)
+    }
+
     /// Asks the legacy hub about a token that has been shown, if its last word is too old.
-    pub(crate) async fn revalidate(&self, caller: Caller, secret: &str) -> Result<Option<Caller>> {
-        let adoption = caller.token().and_then(|token| token.adoption.as_ref());
-        if adoption.is_none_or(|it| it.checked_at.age() < self.settings.token_lifetime) {
+    pub(crate) async fn revalidate(
+        &self,
+        caller: Caller,
+        secret: &str,
+        reading: Option<&RepositoryName>,
+    ) -> Result<Option<Caller>> {
+        let Some(age) = age_of_record(&caller) else { return Ok(Some(caller)) };
+        if age < self.settings.token_lifetime {
+            let early = self.settings.token_lifetime.mul_f64(self.questions.early_share);
+            if reading.is_none() && age >= early {
+                self.question_about(caller.token_id(), secret, early);
+            }
             return Ok(Some(caller));
         }
-        let Question { began, ended } = self.question_about(caller.token_id(), secret);
+        // A question from before it was due does not count, since that has failed.
+        let lifetime = self.settings.token_lifetime;
+        let since_due = age.saturating_sub(lifetime).min(lifetime);
+        // A hub that has left an examination unanswered is not waited for again within its lifetime.
+        let latest = self.questions.latest.lock().get(&caller.token_id());
+        let overdue = OPINION_TIMEOUT..since_due;
+        if let Some(name) = reading
+            && !latest.is_some_and(|it| overdue.contains(&it.began.elapsed()))
+            && !self.is_verified().await?
+            && Box::pin(self.readers.confirm(&caller, name)).await
+        {
+            return Ok(Some(caller));
+        }
+        let Question { began, ended } = self.question_about(caller.token_id(), secret, since_due);
         // Once the hub may be off, nobody waits for it.
         if ended.peek().is_none() && !self.is_verified().await? {
             let _unanswered = timeout_at(began + OPINION_TIMEOUT, ended).await;
@@ -71,11 +107,10 @@ impl Migration {
 
     /// A recent question about a token, or else a new one. It goes on even if nobody waits for it, or
     /// a slow hub could never take a right away.
-    fn question_about(&self, id: TokenId, secret: &str) -> Question {
+    fn question_about(&self, id: TokenId, secret: &str, recent: Duration) -> Question {
         let latest = self.questions.latest.lock();
         let is_recent = |Question { began, ended }: &Question| {
-            began.elapsed() < self.settings.token_lifetime
-                || ended.peek().is_none() && began.elapsed() < OPINION_TIMEOUT
+            began.elapsed() < recent || ended.peek().is_none() && began.elapsed() < OPINION_TIMEOUT
         };
         latest.get(&id).filter(is_recent).unwrap_or_else(|| {
             let (migration, secret) = (self.clone(), secret.to_owned());
@@ -147,7 +182,7 @@ impl Migration {
         Ok(())
     }
 
-    /// Asks about every kept token, again and again, until the future is dropped.
+    /// Takes part in asking about every kept token, again and again, until the future is dropped.
     pub async fn watch_tokens(&self) {
         loop {
             sleep(self.settings.token_lifetime).await;
@@ -158,9 +193,26 @@ impl Migration {
     }
 
     async fn recheck_all(&self) -> Result<()> {
-        for (id, secret) in self.kept_tokens.all().await? {
+        loop {
+            let share = take_share(&self.metadata, self.settings.token_lifetime).await?;
+            for partition in share.partitions {
+                self.recheck_in(partition).await?;
+            }
+            if share.is_last {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn recheck_in(&self, partition: Partition) -> Result<()> {
+        let mut tokens = self.metadata.scan_all(Key::<Token>::new(partition));
+        while let Some((_, Versioned { value: token, .. })) = tokens.try_next().await? {
+            if token.adoption.is_none() || token.revoked {
+                continue;
+            }
+            let Some(secret) = self.kept_tokens.text_of(&token).await? else { continue };
             // One token that cannot be asked about must not shield those after it.
-            if let Err(error) = self.recheck(id, &secret).await
+            if let Err(error) = self.recheck(token.id(), &secret).await
                 && self.is_silent(CONFIRMATION_TIMEOUT).await
             {
                 return Err(error);
@@ -235,4 +287,9 @@ impl Migration {
         self.questions.rechecked.insert(id, began);
         Ok(())
     }
+}
+
+/// How long ago the caller's token was examined, if it is a legacy one.
+fn age_of_record(caller: &Caller) -> Option<Duration> {
+    Some(caller.token()?.adoption.as_ref()?.checked_at.age())
 }

@@ -8,6 +8,7 @@
 //! make up for it, and until those have ended it has no rights in what is made here (`late_trials.rs`).
 
 use futures::TryStreamExt;
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{SecondLooks, Token, TokenId};
 use tessera_metadata::{Key, Record};
@@ -45,9 +46,10 @@ impl Migration {
     /// To be read before a token is judged: the salvages that are over, and so cannot miss it.
     pub(crate) async fn ended_salvages(&self, names: &[&str]) -> Result<SecondLooks> {
         let mut looks = SecondLooks::new();
-        for name in names {
+        let salvages = Vec::from_iter(names.iter().map(|name| self.salvages_under(name)));
+        for (name, salvages) in names.iter().zip(try_join_all(salvages).await?) {
             let ended = looks.entry((*name).to_owned()).or_default();
-            for lost in self.salvages_under(name).await? {
+            for lost in salvages {
                 if !self.is_still_aside(&lost).await? {
                     ended.insert(label(&lost));
                 }
@@ -62,8 +64,9 @@ impl Migration {
             let Some(token) = self.accounts.token(id).await? else { return Ok(None) };
             let owed = token.adoption.as_ref().map(|it| &it.second_looks);
             let Some(owed) = owed.filter(|it| !it.is_empty()) else { return Ok(Some(token)) };
-            for (name, ended) in owed {
-                for lost in self.salvages_under(name).await? {
+            let salvages = Vec::from_iter(owed.keys().map(|name| self.salvages_under(name)));
+            for (ended, salvages) in owed.values().zip(try_join_all(salvages).await?) {
+                for lost in salvages {
                     if !ended.contains(&label(&lost)) {
                         self.doubt_late_holders(&lost, false).await?;
                     }

@@ -10,7 +10,7 @@
 use std::sync::Arc;
 
 use quick_cache::sync::Cache;
-use tessera_accounts::TokenId;
+use tessera_accounts::{Caller, TokenId};
 use tessera_chunking::Sha256;
 use tessera_legacy::Pacing;
 use tokio::sync::{Mutex, Semaphore};
@@ -74,7 +74,7 @@ impl Migration {
         self.examine_unless_known(secret).await
     }
 
-    /// Has a token examined when the legacy hub has time.
+    /// Has a token examined when the legacy hub has time, unless workers can ask about it already.
     pub(crate) fn examine_later(&self, secret: &str) {
         let (strangers, id) = (&self.strangers, id_of(secret));
         let is_queued =
@@ -87,12 +87,36 @@ impl Migration {
         let (migration, secret) = (self.clone(), secret.to_owned());
         let pacing = Pacing { window: self.window.clone(), limit: None };
         tokio::spawn(pacing.run(async move {
-            let _held = (place, migration.strangers.turns.acquire().await);
-            if let Err(error) = migration.examine_unless_known(&secret).await {
+            let _held = place;
+            if let Err(error) = migration.examine_unless_kept(&secret).await {
                 tracing::debug!(%error, token = %id, "a token will be examined when it is next shown");
                 migration.strangers.queued.remove(&id);
             }
         }));
+    }
+
+    async fn examine_unless_kept(&self, secret: &str) -> Result<()> {
+        if self.is_kept(secret).await? {
+            return Ok(());
+        }
+        let _turn = self.strangers.turns.acquire().await;
+        // If the read has been refused meanwhile, its own examination is under way.
+        if let Some(lock) = self.strangers.in_progress.get(&id_of(secret)) {
+            drop(lock.lock().await);
+        }
+        match self.is_kept(secret).await? {
+            true => Ok(()),
+            false => self.ask_about(secret, None).await.map(drop),
+        }
+    }
+
+    /// Whether a token has been examined, and its text is at hand for the next time.
+    async fn is_kept(&self, secret: &str) -> Result<bool> {
+        let caller = self.accounts.authenticate(secret).await?;
+        let Some(token) = caller.as_ref().and_then(Caller::token) else { return Ok(false) };
+        self.try_soon(token, secret);
+        Ok(token.adoption.as_ref().is_some_and(|it| it.was_tried)
+            && self.kept_tokens.text_of(token).await?.is_some())
     }
 
     async fn examine_unless_known(&self, secret: &str) -> Result<()> {

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use tessera_accounts::{Access, Caller, Origin, Token, TokenId, Vouched};
 use tessera_catalog::{Kind, Repository, RepositoryName};
 use tessera_chunking::Sha256;
@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::absence::CLAIM_TIMEOUT;
 use crate::namesakes::has_had;
+use crate::readers::digest_of;
 use crate::{Migration, Result};
 
 /// Trying a token takes several requests, so the result is kept for this many token lifetimes.
@@ -27,25 +28,32 @@ const SECOND_CHANCES: usize = 2;
 const RECORDS_TRIED: usize = 100;
 
 impl Migration {
-    /// Who holds this token, whichever side issued it. `None` if nobody does.
-    pub async fn authenticate(&self, secret: &str) -> Result<Option<Caller>> {
+    /// Who holds this token, whichever side issued it. `None` if nobody does. For a request that is
+    /// only `reading` one repository, only that right is brought up to date.
+    pub async fn authenticate(
+        &self,
+        secret: &str,
+        reading: Option<&RepositoryName>,
+    ) -> Result<Option<Caller>> {
         let caller = match self.accounts.authenticate(secret).await? {
-            Some(caller) => self.revalidate(caller, secret).await?,
+            Some(caller) => self.revalidate(caller, secret, reading).await?,
             None => self.authenticate_stranger(secret).await?,
         };
-        self.after_trials(caller).await
+        caller.iter().filter_map(Caller::token).for_each(|token| self.try_soon(token, secret));
+        Ok(caller)
     }
 
-    /// The same for a request that may do without rights. A token that no gateway has seen counts
-    /// as nobody's, and is examined afterwards.
+    /// The same for a request that may do without rights. A legacy token counts as nobody's if it would
+    /// have to be waited for, and one that no gateway has seen is examined afterwards.
     pub async fn authenticate_if_known(&self, secret: &str) -> Result<Option<Caller>> {
-        let Some(caller) = self.accounts.authenticate(secret).await? else {
-            if !is_made_here(secret) {
-                self.examine_later(secret);
-            }
-            return Ok(None);
-        };
-        self.after_trials(self.revalidate(caller, secret).await?).await
+        if is_made_here(secret) {
+            return Ok(self.accounts.authenticate(secret).await?);
+        }
+        let caller = self.accounts.authenticate_from_memory(secret).filter(|it| !self.is_due(it));
+        if caller.is_none() {
+            self.examine_later(secret);
+        }
+        Ok(caller)
     }
 
     async fn authenticate_stranger(&self, secret: &str) -> Result<Option<Caller>> {
@@ -134,10 +142,10 @@ impl Migration {
         vouched.was_tried = true;
         let mut new_names = Vec::from_iter(probes.iter().map(|(owner, ..)| *owner));
         new_names.retain(|name| !record.is_some_and(|it| has_had(it, name)));
-        for name in &new_names {
-            Box::pin(self.keep_if_ours_first(name)).await?;
-        }
-        vouched.second_looks = self.ended_salvages(&new_names).await?;
+        vouched.identity = Some(digest_of(&identity));
+        let keeping = Vec::from_iter(new_names.iter().map(|it| self.keep_if_ours_first(it)));
+        (_, vouched.second_looks) =
+            try_join(try_join_all(keeping), self.ended_salvages(&new_names)).await?;
         vouched.namesakes = self.find_namesakes(&identity, record).await?;
         if vouched.is_limited {
             let tried = || probes.iter().flat_map(|(_, probe, _)| &probe.tried);
@@ -164,22 +172,19 @@ impl Migration {
             if vouched.is_limited || limited.is_some() || is_namesake {
                 self.exceptions.note_limited(owner, id).await?;
             }
-            self.kept_tokens.keep(owner, secret).await?;
         }
+        try_join_all(Vec::from_iter(vouched.names().map(|it| self.kept_tokens.keep(it, secret))))
+            .await?;
         fault::gate("token-before-adoption").await;
         self.accounts.adopt_as_of(before, hash, &vouched).await?;
         fault::gate("token-after-adoption").await;
-        Box::pin(self.after_second_looks(id)).await?;
-        let mut untried = BTreeSet::new();
-        for (owner, probe, is_fresh) in probes {
-            match probe.role {
-                None => _ = untried.insert(owner.to_owned()),
-                Some(_) if is_fresh => self.kept_tokens.note_tried(owner, id).await?,
-                Some(_) => {}
-            }
-        }
-        self.accounts.token(id).await?.inspect(|token| self.try_soon(token, secret));
-        Ok(untried)
+        let tried = probes.iter().filter(|(_, probe, is_fresh)| probe.role.is_some() && *is_fresh);
+        let notes = Vec::from_iter(tried.map(|(owner, ..)| self.kept_tokens.note_tried(owner, id)));
+        let (token, _) =
+            try_join(Box::pin(self.after_second_looks(id)), try_join_all(notes)).await?;
+        token.inspect(|token| self.try_soon(token, secret));
+        let untried = probes.iter().filter(|(_, probe, _)| probe.role.is_none());
+        Ok(untried.map(|(owner, ..)| (*owner).to_owned()).collect())
     }
 
     /// Gives the hub the chance to take back a refusal that has just ended a token. It may be false, and

@@ -36,7 +36,7 @@ pub(super) async fn info(
     let with_files = with_siblings || with_tags;
     let (hub, name, revision) = (&gateway.hub, &name, &revision);
     let describe = |caller| async move { hub.info(&caller, name, revision, with_files).await };
-    let (info, caller) = reader.read(hub, describe).await?;
+    let (info, caller) = reader.read(hub, name, describe).await?;
     let blobs = query.is_set("blobs");
     let tags = if with_tags { gateway.cards.tags(hub, &caller, &info).await } else { None };
     let siblings =
@@ -64,7 +64,7 @@ pub(super) async fn tree(
         let page = hub.tree(&caller, name, (&revision, folder), recursive, cursor, limit).await?;
         Ok((page, last_commit))
     };
-    let ((page, last_commit), _) = reader.read(hub, list).await?;
+    let ((page, last_commit), _) = reader.read(hub, name, list).await?;
     let cookies = after_listing(&headers, &target, &page.items);
     let describe = |entry| EntryJson::from(entry).with_last_commit(last_commit.clone());
     let reply = paging.reply(page, describe).await;

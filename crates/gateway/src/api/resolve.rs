@@ -35,7 +35,7 @@ pub(super) async fn resolve(
     let Target { name, revision, path } = &target;
     let hub = &gateway.hub;
     let resolve = |caller| async move { hub.resolve(&caller, name, revision, path).await };
-    let (mut resolved, caller) = reader.read(hub, resolve).await?;
+    let (mut resolved, caller) = reader.read(hub, name, resolve).await?;
     if let Some(sha256) = resolved.file.lfs.filter(|_| route.as_str().ends_with(raw::ROUTE)) {
         return raw::pointer(&method, &headers, sha256, &resolved.file);
     }

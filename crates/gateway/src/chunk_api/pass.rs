@@ -24,7 +24,7 @@ pub(super) async fn to_read(
 ) -> Result<Response> {
     let (hub, place, receipt) = (&gateway.hub, (&name, &*revision), query.get("receipt"));
     let issue = |caller| async move { hub.issue_pass_to_read(&caller, place, receipt).await };
-    Ok(reply(reader.read(hub, issue).await?.0, &base))
+    Ok(reply(reader.read(hub, &name, issue).await?.0, &base))
 }
 
 pub(super) async fn to_write(

@@ -126,7 +126,7 @@ async fn answer(
         Direction::Download => {
             let wanted = &objects;
             let offer = |caller| async move { hub.offer_downloads(&caller, name, wanted).await };
-            let (offers, _) = reader.read(hub, offer).await?;
+            let (offers, _) = reader.read(hub, name, offer).await?;
             let offered = |(object, offer): (Object, Option<(u64, String)>)| match offer {
                 Some((size, ticket)) => {
                     let actions = json!({ "download": action(base.content(&ticket)) });

@@ -58,6 +58,7 @@ pub(crate) use receipts::Receipt;
 pub(crate) use writes::credential_of;
 
 use crate::access::hidden;
+use crate::access::if_reading;
 use crate::{Error, Hub, Result, hold};
 
 const CACHED_FILES: usize = 100_000;
@@ -190,7 +191,7 @@ impl Hub {
         access: Access,
         (question, complete): (impl Fn(There<'a>) -> F, impl Fn(A) -> G),
     ) -> Result<Option<T>> {
-        let caller = &self.as_of_now(caller).await?;
+        let caller = &self.as_of_now_for(caller, if_reading(name, access)).await?;
         // The question changes nothing, and the hub checks the right to read as it answers. So only
         // a refusal needs a record that has been confirmed.
         if access == Access::Write && self.admit(caller, name, seen.clone(), access).await.is_err()

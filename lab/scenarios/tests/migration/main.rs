@@ -64,6 +64,7 @@ mod urls;
 mod vacancy;
 mod verifying;
 mod visibility;
+mod waiting;
 mod withdrawn;
 mod workers;
 mod world;
