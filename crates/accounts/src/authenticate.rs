@@ -40,11 +40,6 @@ impl Default for Recent {
 }
 
 impl Recent {
-    fn member(&self, id: TokenId) -> Option<Arc<Member>> {
-        let (member, read_at) = self.members.get(&id)?;
-        (read_at.elapsed() < REVOCATION_DELAY).then_some(member)
-    }
-
     pub(crate) fn forget(&self, id: TokenId) {
         self.changes.fetch_add(1, Ordering::SeqCst);
         self.members.remove(&id);
@@ -60,29 +55,17 @@ impl Recent {
 impl Accounts {
     /// Who holds this token: `None` if it is unknown, revoked or expired.
     pub async fn authenticate(&self, secret: &str) -> Result<Option<Caller>> {
-        if let Some(caller) = self.authenticate_from_memory(secret) {
-            return Ok(Some(caller));
-        }
-        let hash = Sha256::of(secret.as_bytes());
-        let member = self.member(TokenId::of(hash)).await?.filter(|it| it.token.hash == hash);
-        Ok(member.map(|it| Caller { who: Who::User(it), secret: Some(secret.into()) }))
-    }
-
-    /// The same, but also `None` if it would take a read to tell.
-    pub fn authenticate_from_memory(&self, secret: &str) -> Option<Caller> {
         // Only hashes are compared, so timing says nothing about a token's text.
         let hash = Sha256::of(secret.as_bytes());
         let id = TokenId::of(hash);
         let who = if self.operators.contains(&hash) {
-            Who::Operator(id)
+            Some(Who::Operator(id))
         } else if self.legacy_operator == Some(hash) {
-            Who::LegacyOperator(id)
+            Some(Who::LegacyOperator(id))
         } else {
-            Who::User(
-                self.recent.member(id).filter(|it| it.token.hash == hash && it.token.is_valid())?,
-            )
+            self.member(id).await?.filter(|member| member.token.hash == hash).map(Who::User)
         };
-        Some(Caller { who, secret: Some(secret.into()) })
+        Ok(who.map(|who| Caller { who, secret: Some(secret.into()) }))
     }
 
     /// The present rights of a token that was shown earlier: `None` if it has ended since.
@@ -159,7 +142,9 @@ impl Accounts {
     }
 
     async fn member(&self, id: TokenId) -> Result<Option<Arc<Member>>> {
-        if let Some(member) = self.recent.member(id) {
+        if let Some((member, read_at)) = self.recent.members.get(&id)
+            && read_at.elapsed() < REVOCATION_DELAY
+        {
             return Ok(member.token.is_valid().then_some(member));
         }
         let (changes, read_at) = (self.recent.changes.load(Ordering::SeqCst), Stopwatch::start());

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use futures::{Stream, TryFutureExt};
 use serde::{Deserialize, Serialize};
-use tessera_accounts::{Access, Caller, SealedToken, TokenId};
+use tessera_accounts::{Access, Caller, SealedText, SealedToken, TokenId};
 use tessera_catalog::{Repository, RepositoryName};
 use tessera_chunking::{Hash, Sha256};
 use tessera_metadata::{Key, Record};
@@ -29,6 +29,8 @@ use crate::forwarded::{EarlyCopy, Receipt};
 use crate::served::Standing;
 use crate::{ContentTicket, Error, Hub, Result, hold};
 
+/// A pass must fit in a header.
+const MAX_SPARE_TOKEN_BYTES: usize = 4096;
 const PURPOSE: &str = "chunk API";
 /// Long, because a renewed pass looks like a new upload, and leaves the old one's pins to expire.
 const PASS_LIFETIME: Duration = Duration::from_secs(6 * 3600);
@@ -45,6 +47,8 @@ pub struct Pass {
     legacy_token: SealedToken,
     /// For the file that its holder was about to download from the legacy hub.
     receipt: Option<Receipt>,
+    /// A token that its holder showed, and did not need. It counts if the repository is hidden later.
+    spare_token: SealedText,
 }
 
 impl Pass {
@@ -126,7 +130,14 @@ impl Hub {
             },
         };
         let legacy_token = self.signer.seal(caller);
-        let pass = Pass { repository, token, upload: None, legacy_token, receipt };
+        let pass = Pass {
+            repository,
+            token,
+            upload: None,
+            legacy_token,
+            receipt,
+            spare_token: SealedText::default(),
+        };
         Ok(self.sign_pass(&pass, "read".into()))
     }
 
@@ -163,13 +174,32 @@ impl Hub {
         let epoch = epoch.map_or(0, |epoch| epoch.value.0);
         let memory = format!("{}-{epoch:x}", hex::encode(&state.0[..16]));
         let (upload, legacy_token) = (Some(UploadId::random()), self.signer.seal(caller));
-        let pass = Pass { repository: opened.id, token, upload, legacy_token, receipt: None };
+        let pass = Pass {
+            repository: opened.id,
+            token,
+            upload,
+            legacy_token,
+            receipt: None,
+            spare_token: SealedText::default(),
+        };
         Ok(self.sign_pass(&pass, memory))
     }
 
     fn sign_pass(&self, pass: &Pass, memory: String) -> IssuedPass {
         let expires = Timestamp::now() + PASS_LIFETIME;
         IssuedPass { pass: self.signer.sign(PURPOSE, pass, expires), expires, memory }
+    }
+
+    /// Adds the token that was `shown` to a pass that was issued without it. Clients keep a pass for hours.
+    pub fn with_spare_token(&self, issued: IssuedPass, shown: Option<&str>) -> Result<IssuedPass> {
+        let pass = self.pass(&issued.pass)?;
+        let Some(secret) = shown
+            .filter(|it| pass.token == TokenId::ANONYMOUS && it.len() <= MAX_SPARE_TOKEN_BYTES)
+        else {
+            return Ok(issued);
+        };
+        Ok(self
+            .sign_pass(&Pass { spare_token: self.signer.seal_text(secret), ..pass }, issued.memory))
     }
 
     /// The pass that a request shows, if it is ours and has not expired.
@@ -179,7 +209,17 @@ impl Hub {
 
     /// A ticket for the file that has this file hash, or this SHA-256, in the pass's repository.
     pub async fn locate(&self, pass: &Pass, hash: &Hash) -> Result<ContentTicket> {
-        let ticket = self.find_by_hash(pass, hash).await?;
+        let ticket = match self.find_by_hash(pass, hash).await {
+            Err(Error::RightsEnded) => {
+                let secret =
+                    self.signer.unseal_text(&pass.spare_token).ok_or(Error::RightsEnded)?;
+                let caller = Box::pin(self.authenticate_for(Some(&secret), None)).await?;
+                let (token, legacy_token) = (caller.token_id(), self.signer.seal(&caller));
+                Box::pin(self.find_by_hash(&Pass { token, legacy_token, ..pass.clone() }, hash))
+                    .await?
+            }
+            found => found?,
+        };
         pass.receipt.as_ref().map_or(Ok(()), |receipt| receipt.check_size(&ticket))?;
         Ok(ticket)
     }

@@ -210,6 +210,8 @@ impl Migration {
             if token.adoption.is_none() || token.revoked {
                 continue;
             }
+            // A worker that can decrypt nothing pauses too, or it would take every share.
+            sleep(PATROL_PAUSE).await;
             let Some(secret) = self.kept_tokens.text_of(&token).await? else { continue };
             // One token that cannot be asked about must not shield those after it.
             if let Err(error) = self.recheck(token.id(), &secret).await
@@ -217,7 +219,6 @@ impl Migration {
             {
                 return Err(error);
             }
-            sleep(PATROL_PAUSE).await;
         }
         Ok(())
     }

@@ -43,16 +43,14 @@ impl Migration {
         Ok(caller)
     }
 
-    /// The same for a request that may do without rights. A legacy token counts as nobody's if it would
-    /// have to be waited for, and one that no gateway has seen is examined afterwards.
+    /// The same for a request that may do without rights. A token counts as nobody's if the legacy hub
+    /// would have to be asked about it, and one that no gateway has seen is examined afterwards.
     pub async fn authenticate_if_known(&self, secret: &str) -> Result<Option<Caller>> {
-        if is_made_here(secret) {
-            return Ok(self.accounts.authenticate(secret).await?);
-        }
-        let caller = self.accounts.authenticate_from_memory(secret).filter(|it| !self.is_due(it));
-        if caller.is_none() {
+        let caller = self.accounts.authenticate(secret).await?.filter(|it| !self.is_due(it));
+        if caller.is_none() && !is_made_here(secret) {
             self.examine_later(secret);
         }
+        caller.iter().filter_map(Caller::token).for_each(|token| self.try_soon(token, secret));
         Ok(caller)
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use lab_cluster::{Liar, Lie};
-use lab_driver::Protocol;
+use lab_driver::{Protocol, XetSession};
 use lab_scenarios::eventually;
 use reqwest::Method;
 use serde_json::json;
@@ -64,9 +64,7 @@ async fn the_first_read_after_a_lifetime_obeys_whatever_the_hub_has_taken_away()
 #[tokio::test]
 async fn the_hubs_yes_shows_nothing_in_a_repository_that_is_private_only_here() -> Result<()> {
     let (world, liar) = with_dormant_cat().await?;
-    let hide =
-        world.model("lab/open").client().request(Method::PUT, "/api/models/lab/open/settings");
-    hide.json(&json!({ "private": true })).send().await?.error_for_status()?;
+    hide_the_open_one(&world).await?;
     let _limited = liar.tell(Lie::demoted(CAT, "hf_bob").only(|_, path| path.contains("/lab/")));
     ensure_closed(&through(&world, CAT, "lab/open")).await
 }
@@ -83,4 +81,30 @@ async fn a_yes_to_a_read_allows_no_write_and_lasts_one_lifetime() -> Result<()> 
     ensure_readable(&model).await?;
     let _revoked = liar.tell(Lie::demoted(CAT, "hf_unknown"));
     eventually("it is refused", async || Ok(is_refused(model.resolve("main", WEIGHTS).await))).await
+}
+
+async fn hide_the_open_one(world: &World) -> Result<()> {
+    let hide =
+        world.model("lab/open").client().request(Method::PUT, "/api/models/lab/open/settings");
+    Ok(hide.json(&json!({ "private": true })).send().await?.error_for_status().map(drop)?)
+}
+
+#[tokio::test]
+async fn a_pass_that_needed_no_token_outlasts_a_hiding_only_for_a_member() -> Result<()> {
+    let (world, _liar) = with_dormant_cat().await?;
+    let mut sessions = Vec::new();
+    for token in [CAT, "hf_bob", "hf_unknown"] {
+        let model = through(&world, token, "lab/open");
+        let (hash, url) = model.resolve("main", WEIGHTS).await?.xet.expect("chunks");
+        sessions.push((token, hash, XetSession::open(model.client(), &url).await?));
+    }
+    hide_the_open_one(&world).await?;
+    for (token, hash, session) in sessions {
+        let answer = session.reconstruction(&hash, &(0..1)).await;
+        ensure!(
+            if token == CAT { answer.is_ok() } else { is_refused(answer) },
+            "wrong for {token}"
+        );
+    }
+    Ok(())
 }
