@@ -19,12 +19,18 @@ pub fn git_lfs() -> anyhow::Result<Debian> {
     debian("git-lfs", &["git", "git-lfs"])
 }
 
-/// A folder whose `node_modules` has `@huggingface/hub`. It needs the machine's Node.js and npm.
+/// The program `node`.
+pub fn node() -> anyhow::Result<std::path::PathBuf> {
+    Ok(conda_forge("nodejs", "22.22.3")?.with_file_name("node"))
+}
+
+/// A folder whose `node_modules` has `@huggingface/hub`.
 pub fn npm_client() -> anyhow::Result<std::path::PathBuf> {
     const PACKAGE: &str = "@huggingface/hub@2.17.11";
     provide("npm-client", PACKAGE, |folder| {
         let install = ["install", "--ignore-scripts", "--no-audit", PACKAGE, "--prefix"];
-        run(std::process::Command::new("npm").args(install).arg(folder)).map(drop)
+        let (node, npm) = (node()?, node()?.with_file_name("npm"));
+        run(std::process::Command::new(node).arg(npm).args(install).arg(folder)).map(drop)
     })
 }
 
