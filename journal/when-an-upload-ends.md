@@ -25,6 +25,8 @@ were pushed with hf_xet, each under two names, and purged at once:
 An operator who wants that space now must add `--upload-timeout 0s`, which also ends uploads that are under way. The report counts the open uploads, and names the flag.
 The guess was that two tests demanded the earlier freeing. Five did, and a benchmark relied on it.
 
+`tessera push` knows when it has finished, so it says so with `DELETE /v1/upload`, and pays none of this price.
+
 An offer also remains a right to name a purged file's chunks until its pass expires, after six hours, and no longer only until a collection.
 
 ## The dry run

@@ -142,6 +142,13 @@ impl ChunkApi {
         transport.retry("finishing the upload", attempt).await
     }
 
+    /// Says that no shard will follow. If this fails, the hub ends the upload by its timer.
+    pub(crate) async fn close_upload(&self) {
+        if let Ok(request) = self.request(Method::DELETE, "/v1/upload").await {
+            self.client.transport.send(request).await.ok();
+        }
+    }
+
     /// A file's chunks, not yet checked against its hash. It has none until it has been converted.
     pub(crate) async fn chunk_list(
         &self,

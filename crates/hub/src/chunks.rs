@@ -408,6 +408,11 @@ impl Hub {
         }
     }
 
+    /// Lets go of all that an upload was offered.
+    pub async fn close_upload(&self, pass: &Pass) -> Result<()> {
+        Ok(self.store.close_upload(&self.admit_upload(pass).await?).await?)
+    }
+
     /// The upload that a pass is for, if its token may still write.
     pub async fn admit_upload(&self, pass: &Pass) -> Result<Upload> {
         let id = pass.upload.ok_or(Error::PassOnlyReads)?;

@@ -128,6 +128,7 @@ impl Client {
             commit::commit(self, repository, push, (&large, &inline, &ignored), &changes).await?;
         if let Some(upload) = upload {
             upload.forget();
+            upload.api.close_upload().await;
         }
         let moved_bytes = self.progress().moved_bytes() - moved_before;
         Ok(Summary {

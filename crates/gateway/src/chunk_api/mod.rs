@@ -10,7 +10,7 @@ mod shard;
 mod upload;
 
 use axum::Router;
-use axum::routing::{get, post};
+use axum::routing::{delete, get, post};
 use serde::Deserialize;
 use tessera_chunking::Hash;
 
@@ -44,6 +44,7 @@ pub(crate) fn routes() -> Router<Shared> {
         ),
         (&["v2/reconstructions/{hash}"], get(download::reconstruction_v2)),
         (&["v1/chunk-lists/{hash}"], get(download::chunk_list)),
+        (&["v1/upload"], delete(upload::close)),
     ];
     let mut router =
         Router::new().route("/content/{ticket}/{segment}/{chunks}", get(download::fetch));

@@ -65,6 +65,11 @@ fn answer(key: [u8; 32], offered: Vec<OfferedPack>) -> Vec<u8> {
     answer.encode()
 }
 
+/// Only our own client sends this. The others' uploads stay open until they time out.
+pub(super) async fn close(State(gateway): State<Shared>, Shown(pass): Shown) -> Result<()> {
+    Ok(gateway.hub.close_upload(&pass).await?)
+}
+
 pub(super) async fn pack(
     State(gateway): State<Shared>,
     pass: Result<Shown>,

@@ -138,9 +138,16 @@ impl Store {
         Ok(())
     }
 
+    /// Drops all of an upload's pins, since its client has said that no shard will follow.
+    pub async fn close_upload(&self, upload: &Upload) -> Result<()> {
+        self.unpin(&Vec::from_iter(self.pins_of(upload).await?.into_iter().map(|(key, _)| key)))
+            .await;
+        Ok(())
+    }
+
     /// Those of an upload's `pins` whose work the roots of `files` take over, and whether there are others.
     ///
-    /// No request ends an upload, and another shard may be on its way. So an offer stays pinned, and
+    /// Stock clients never close an upload, and another shard may be on its way. So an offer stays pinned, and
     /// so does a pack of which these files leave anything out.
     async fn spent_pins(
         &self,

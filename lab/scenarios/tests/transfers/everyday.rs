@@ -117,3 +117,20 @@ async fn a_pull_receives_weights_as_they_are_stored() -> Result<()> {
     assert!(received < bytes.len() * 7 / 10, "{received}");
     desk.holds("in/model.bin", &bytes)
 }
+
+#[tokio::test]
+async fn a_finished_push_keeps_nothing_that_it_was_offered_from_being_collected() -> Result<()> {
+    let first = noise(1, 4 * MIB);
+    let desk = Desk::new().await?;
+    for (name, bytes) in [("a.bin", &first[..]), ("b.bin", &first[..2 * MIB])] {
+        desk.write(name, bytes)?;
+        desk.run(&format!("push {name}")).await?;
+    }
+    let sha256 = tessera_chunking::Sha256::of(&first).to_string();
+    desk.user.model(&desk.repository).purge(&sha256).await?;
+    let operator = &desk.deployment.operator;
+    operator.run(&["gc", "run", "--grace", "0s"]).await?;
+    let stored = operator.status().await?["stored_bytes"].as_u64();
+    assert!(stored.is_some_and(|bytes| bytes < 3 * MIB as u64), "{stored:?}");
+    Ok(())
+}
