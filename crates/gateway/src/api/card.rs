@@ -18,6 +18,8 @@ const CARD: &str = "README.md";
 const READ_BYTES: u64 = 1 << 20;
 /// How much a card's aliases may repeat. With the library's default, 2 kB of YAML take 340 MB.
 const REPEATED_EVENTS: usize = 50_000;
+/// At worst, 800 kB of YAML take 200 MB to parse.
+const MEMORY_PER_YAML_BYTE: usize = 256;
 const CACHE_BYTES: u64 = 16 << 20;
 /// Every snapshot begins with a description, and may not want the card at all.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -57,8 +59,11 @@ impl Cards {
             charge(length as usize).await;
             let bytes = hub.read(&ticket, 0..length).await?.map_ok(Vec::from).try_concat().await?;
             let is_whole = length == ticket.size;
-            let parse = move || tags_in(&String::from_utf8_lossy(&bytes), is_whole);
-            Ok::<_, HubError>(compute(parse).await)
+            let Some(yaml) = yaml_of(&String::from_utf8_lossy(&bytes), is_whole) else {
+                return Ok(None);
+            };
+            charge(yaml.len() * MEMORY_PER_YAML_BYTE).await;
+            Ok::<_, HubError>(Some(compute(move || tags_of(&yaml)).await))
         };
         let key = (summary.incarnation.clone(), card.blob);
         timeout(PATIENCE, self.0.get_or_insert_async(&key, Box::pin(read))).await.ok()?.ok()?
@@ -75,17 +80,21 @@ struct Metadata {
     license: Value,
 }
 
-/// A card without valid YAML has none. They are unknown if the YAML is longer than what was read.
-fn tags_in(card: &str, is_whole: bool) -> Tags {
+/// It is unknown if it is longer than what was read.
+fn yaml_of(card: &str, is_whole: bool) -> Option<String> {
     let mut lines = card.trim_start_matches('\u{feff}').trim_start().lines();
     let is_fence = |line: &str| line.trim_end() == "---";
     if !lines.next().is_some_and(is_fence) {
-        return Some(Vec::new());
+        return Some(String::new());
     }
     if !is_whole && !lines.clone().any(is_fence) {
         return None;
     }
-    let yaml = Vec::from_iter(lines.take_while(|line| !is_fence(line))).join("\n");
+    Some(Vec::from_iter(lines.take_while(|line| !is_fence(line))).join("\n"))
+}
+
+/// YAML that is not valid has none.
+fn tags_of(yaml: &str) -> Vec<String> {
     let options = serde_saphyr::options! {
         strict_booleans: true,
         duplicate_keys: DuplicateKeyPolicy::LastWins,
@@ -99,11 +108,11 @@ fn tags_in(card: &str, is_whole: bool) -> Tags {
         alias_limits: serde_saphyr::alias_limits! { max_total_replayed_events: REPEATED_EVENTS },
     };
     let Metadata { library_name, tags, pipeline_tag, license } =
-        serde_saphyr::from_str_with_options(&yaml, options).unwrap_or_default();
+        serde_saphyr::from_str_with_options(yaml, options).unwrap_or_default();
     let plain = [library_name, tags, pipeline_tag].into_iter().flat_map(words);
     let mut seen = std::collections::HashSet::new();
     let all = plain.chain(words(license).map(|name| format!("license:{name}")));
-    Some(all.filter(|tag| seen.insert(tag.clone())).collect())
+    all.filter(|tag| seen.insert(tag.clone())).collect()
 }
 
 fn words(field: Value) -> impl Iterator<Item = String> {
@@ -118,7 +127,7 @@ fn words(field: Value) -> impl Iterator<Item = String> {
 #[cfg(test)]
 mod tests {
     fn tags_in(card: &str) -> Vec<String> {
-        super::tags_in(card, true).unwrap()
+        super::tags_of(&super::yaml_of(card, true).unwrap())
     }
 
     #[test]
