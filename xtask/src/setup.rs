@@ -25,7 +25,7 @@ pub(crate) fn fetch_tools() -> Result<()> {
         ] {
             fetches.push(scope.spawn(move || packages().map(drop)));
         }
-        fetches.push(scope.spawn(|| lab_tools::npm_client().map(drop)));
+        fetches.push(scope.spawn(|| lab_tools::node().and(lab_tools::npm_client()).map(drop)));
         for release in python::RELEASES {
             fetches.push(scope.spawn(move || release.environment().map(drop)));
         }
