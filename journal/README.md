@@ -11,6 +11,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | Measuring | [The main job](main-job.md), [its data](checkpoint-data.md), [the baseline](baseline.md) | That processor time is steady on a shared machine. |
 | | [From 16 machines to 128](scaling.md) | That a busy etcd was what held migration back. |
 | | [What the fixes have cost](cost-of-fixes.md) | |
+| | [Three heuristics, each compared once](heuristics-compared.md) | |
 | Storing | [Chunking](chunking.md) | That our four-lane scan beat the library's. |
 | | [The stored formats](formats.md), [the codec](codec.md), [trees](trees.md) | That serving as stored would at least be quicker for Xet clients. |
 | | [Finding earlier chunks](deduplication.md) | That an account's latest files are what a new one resembles. |
@@ -18,6 +19,8 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [Unseen damage](unseen-damage.md) | That reading back what an upload reuses is too dear. |
 | | [Fragmentation](fragmentation.md) | That it needs a cap. |
 | Serving | [Reading](reading.md) | That slow readers were nearly free, and that more read-ahead is better. |
+| | [The S3 bridge](s3-bridge.md), [uploads in parts](parts.md) | |
+| | [Who is told of Xet on a branch](xet-on-branches.md), [tags from cards](card-tags.md) | That withholding Xet's headers is safe for every old release. |
 | | [Sending](sending.md) | That the copy was worth removing, and that huge pages are free. |
 | | [The cache](cache.md) | That one hop must beat two. |
 | | [A cold node's first second](cold-start.md) | That cheaper changes add up to a faster node, and that a full disk should be shared fairly. |
@@ -39,6 +42,9 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [Quotas and the audit log](quotas.md) | That a second parser sees the same request. |
 | | [Access](access.md), [our own client](client.md) | |
 | | [The client and the user's disk](local-files.md) | That a file which was right when we checked it is right when we finish. |
+| | [What people type, and defaults that did harm](typed-input.md) | That the case of a unit does not matter. |
+| | [Private URLs end with their token](urls-end-with-their-token.md), [blocking a file](blocks.md), [a purge takes only what was listed](unlisted-files.md) | |
+| | [A commit that depends on its own paths](rebased-commits.md) | |
 | Migrating | [Taking over](migration.md) | That forks which move together deduplicate by themselves. |
 | | [A hub that is real git](real-hubs.md) | That the first page of a history shows whether it holds a merge. |
 | | [What `verify` proves](verifying.md) | That a hub which lists nothing wrong has nothing wrong. |
@@ -54,12 +60,17 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [Pulls before the switch](unswitched-reads.md) | That history's order is the order to copy in. |
 | | [Not overloading the legacy hub](legacy-load.md) | That a benchmark on one machine could show whether gradual enrolment helps. |
 | | [Resuming the copy of a long file](resumed-copies.md) | |
+| | [A purge waits for the switch](purge-after-the-switch.md), [one note for each tag](one-note-for-each-tag.md) | That a late answer must be acknowledged. |
+| | [After a salvage, the operator states rights](grants-after-a-salvage.md) | That grants make the doubts about a name's late holders needless. |
+| | [`verify` reads every root](verify-reads-every-root.md), [pushing an unfetched object](pushing-an-unfetched-object.md) | |
 | Collecting | [Collection](collection.md) | |
 | | [The trash, repairs and checksums](trash.md) | That a proof about what records name covers every deletion. |
 | | [Work that takes days](resuming.md) | |
 | | [A full disk](full-disk.md) | That a test on a full disk shows that the product can make room. |
 | | [One store owns a cell](ownership.md) | That checking the owner before a collection fences a store that was replaced. |
 | | [A restore accounts for each file](restored-files.md) | That a pack is swept only after its files were purged. |
+| | [When an upload ends](when-an-upload-ends.md) | That its first commit ends it. |
+| | [Cells whose failures looked like answers](honest-cells.md), [backups by default](scheduled-backups.md) | |
 | Engines | [The choice of engines](engines.md) | That every read must go through etcd's log. |
 | | [200 million records](metadata-size.md), [backup](backup.md) | That a page with a limit costs etcd only that page. |
 | | [Answers that grew with the store](large-stores.md) | |
@@ -70,9 +81,12 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [A flipped bit in the embedded store](embedded-damage.md) | That a checksum on every record protects one that is not found. |
 | | [A frozen node at peak](frozen-storage.md) | That a cache hides it. |
 | | [Two releases on one store](upgrades.md) | That a rule in a comment keeps formats compatible. |
+| | [One format level](format-level.md) | That an embedded store's processes are upgraded together. |
 | Checking | [The simulation](simulation.md) | That long random stories find every planted bug. |
 | | [Checking from outside](faults.md) | That a planted bug which goes unseen has no effect. |
 | | [A second legacy hub, and a hostile reading](review.md) | That `verify` read from the disks. |
 | | [A legacy hub that is real git](git-backed-hub.md) | That a hub which shares no code with us shares no beliefs either. |
 | | [Why our checks missed so much](missed.md) | That an engine either answers truly or does not answer. |
+| | [Why the same bugs kept coming](recurring-causes.md) | That the switch was the dangerous part. |
+| | [Every run of the fault tests](fault-runs.md), [why no long copy was seen to resume](resumed-copies-under-load.md) | |
 | | [Every bug that was found](bugs.md) | |
