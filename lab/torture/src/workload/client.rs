@@ -28,6 +28,8 @@ pub(super) struct Notes {
     pub uploaded: Vec<File>,
     /// How many more large files the repository is to get.
     pub large_files_due: usize,
+    /// How many purges were refused, and have not been made up for.
+    pub purges_due: usize,
     /// Acknowledged commits of `main` in full, each with a path that it changed.
     pub commits: Vec<(String, String)>,
     /// The commit at which each branch was last seen.
@@ -195,8 +197,14 @@ impl Client {
         acknowledged
     }
 
-    pub(super) async fn purge(&mut self, file: File) {
-        self.call(Call::Purge { content: file.id }, async |wire| wire.purge(&file).await).await;
+    /// Returns whether it was acknowledged.
+    pub(super) async fn purge(&mut self, file: File) -> bool {
+        let call = Call::Purge { content: file.id };
+        let answer = self.call(call, async |wire| wire.purge(&file).await).await;
+        if matches!(answer, Answer::Refused { status: 409, .. }) {
+            self.notes.lock().purges_due += 1;
+        }
+        matches!(answer, Answer::Done)
     }
 
     pub(super) async fn commit(

@@ -120,17 +120,10 @@ impl Client {
                 self.change(branch, Some((paths(branch)[0].into(), None))).await
             }
             (Habit::MoveRef, _, Some((commit, _))) => self.move_ref(tag, &commit).await,
-            // Only a file that still reads is purged, so that a damaged one stays for the audit.
-            (Habit::Purge, Some(file), _) => {
-                let Some(url) = self.read_by_hash(&file).await else { return };
-                // The witness's gateway has served the URL a moment before, and may remember it.
-                let gateway = self.any_gateway();
-                let mut witness = self.colleague(gateway);
-                witness.revisit(&url, &file).await;
-                self.purge(file).await;
-                tokio::join!(self.revisit(&url, &file), witness.revisit(&url, &file));
+            (Habit::Purge, ..) => while self.purge_any().await && self.owes_a_purge() {},
+            (Habit::RaceCollector, ..) => {
+                while self.race_collector(traits).await && self.owes_a_purge() {}
             }
-            (Habit::RaceCollector, ..) => self.race_collector(traits).await,
             (Habit::Fork, ..) => self.fork(branch).await,
             (Habit::DeleteRepository, ..) if traits.volatile => {
                 self.call(Call::DeleteRepository, async |wire| wire.delete_repository().await)
@@ -236,13 +229,34 @@ impl Client {
         now
     }
 
+    /// Takes on a purge in place of a refused one, so that refusals do not make a run gentler.
+    fn owes_a_purge(&self) -> bool {
+        let due = &mut self.notes.lock().purges_due;
+        due.checked_sub(1).map(|left| *due = left).is_some()
+    }
+
+    /// Purges a file, if it still reads: a damaged one stays for the audit. Returns whether it did.
+    async fn purge_any(&mut self) -> bool {
+        let known = self.notes.lock().uploaded.choose(&mut self.random).copied();
+        let Some(file) = known else { return false };
+        let Some(url) = self.read_by_hash(&file).await else { return false };
+        // The witness's gateway has served the URL a moment before, and may remember it.
+        let gateway = self.any_gateway();
+        let mut witness = self.colleague(gateway);
+        witness.revisit(&url, &file).await;
+        let is_purged = self.purge(file).await;
+        tokio::join!(self.revisit(&url, &file), witness.revisit(&url, &file));
+        is_purged
+    }
+
     /// Uploads and purges a file. Then, while the collector is at its chunks, relies on them again.
-    async fn race_collector(&mut self, traits: &Traits) {
+    /// Returns whether it was purged.
+    async fn race_collector(&mut self, traits: &Traits) -> bool {
         let pool = self.random.random();
         let recipe = Recipe { segments: 2, own_position: 2, ..self.recipe(pool, traits.private) };
         let (doomed, protocol) = (self.make(recipe, false), self.protocol());
         if !self.upload(&doomed, protocol, Duration::ZERO).await {
-            return;
+            return false;
         }
         if !traits.private {
             self.load.publish(&self.repository, recipe);
@@ -265,10 +279,11 @@ impl Client {
         // A purge's answer comes a second after its effect, too late for the race. Only the same
         // file waits for it, or the purge would excuse the loss of that file.
         if heir.id == doomed.id {
-            purger.purge(doomed).await;
+            let is_purged = purger.purge(doomed).await;
             inherit.await;
+            is_purged
         } else {
-            tokio::join!(purger.purge(doomed), inherit);
+            tokio::join!(purger.purge(doomed), inherit).0
         }
     }
 
