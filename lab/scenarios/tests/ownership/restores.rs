@@ -457,6 +457,31 @@ async fn no_commit_takes_a_purged_file_to_the_legacy_hub_while_no_cell_can_log_t
     restore_from_before_a_file_came_back(100, Twist::CellIsFullBeforeAnInlineReturn).await
 }
 
+#[tokio::test]
+async fn no_commit_brings_a_purged_file_back_until_its_pack_is_stored_and_logged() -> Result<()> {
+    let (cell, content) = (S3::start().await?, noise(1, 100_000));
+    let site = Site::new(&[&cell])?;
+    let node = site.start().await?;
+    let model = Client::new(&node.url).token(ADMIN_TOKEN).model("ada/returns");
+    model.create(false).await?;
+    let first = model.push(Protocol::WholeFile, "main", "first.bin", content.clone()).await?;
+    model.purge(&first.pointer.sha256).await?;
+    node.operator.run(&["gc", "run", "--grace=0s"]).await?;
+    let (inline, before) = ([Edit::Inline("again.bin", &content)], model.tree("main").await?);
+    for refuses_the_log in [false, true] {
+        cell.misbehave(move |it| {
+            let is_meant = it.key.starts_with("markers/") == refuses_the_log;
+            (it.verb == Verb::Put && is_meant).then_some(Fault::Full)
+        });
+        let made = model.commit("main", &inline).await;
+        ensure!(made.as_ref().is_err_and(|error| error.status() == Some(507)), "{made:?}");
+        ensure!(model.tree("main").await? == before, "it has landed");
+    }
+    cell.misbehave(|_| None);
+    model.commit("main", &inline).await?;
+    lab_scenarios::ensure_file(&model, "main", "again.bin", &content).await
+}
+
 #[derive(PartialEq)]
 enum Twist {
     None,
