@@ -1468,3 +1468,18 @@ The 30 s is the clients' limit: that request was still open 6 s after the pause,
 power. After that no commit was acknowledged for 19 s. Where faults overlapped, more requests reached
 the limit. Ceph was set to wait 8 s for a silent daemon. A node that is cut off holds its requests, so a
 load balancer should take it out.
+
+## From 020d30f, with purges that wait for the switch
+
+Debug builds on a busy machine, one run each. `upgrade` and `mixed` began on the released binaries.
+
+| Seed | Store | Acts | Result |
+|---|---|---|---|
+| 930110 | Embedded | `upgrade`, `mixed` | Failed: the first new node [shut out the others](format-level.md). |
+| 930112 | Cluster | `upgrade`, `mixed` | Failed: the recorder itself broke off, as it noted the migration's end. |
+| 930110 | Embedded | `upgrade`, `mixed`, `names`, `rescues` | Passed, after both fixes. One run between the two fixes was stopped by hand. |
+| 930112 | Cluster | `upgrade`, `mixed` | Passed, likewise. |
+| 930116 | Embedded | `rights`, `upgrade` | Passed, with reads that no longer wait for an examination of their token. |
+
+Torture had become gentler, since 36 to 60% of its purges were refused. It now makes another for each. In 60 s with seed 930114, embedded, it then had 390 acknowledged
+purges among 39,404 operations. 020d30f had 297 among 29,737. Both runs kept every promise.
