@@ -42,6 +42,9 @@ These are single runs, unless two figures are given. The build was the first ver
 
 So `public` is what helps public reads of old tokens, `quick` private ones, and `trials` new tokens. `early` and `patrol` were not measured, and `parallel` only against the study.
 
+On the embedded main job at 24 Gb/s, with the scaled threshold, that first version had 99.7, 99.2 and 99.8% of pulls on time. Its parent had just under 99.0, 99.1 and 98.1%.
+The p99 of a short pull's wait for its token fell from between 78 and 135 ms to between 8 and 23.
+
 ## What failed, and what was not built
 
 - **Not even reading a token's record for a public read.** The first version tried anonymously whenever the token was not in memory. A private pull that moved to another gateway then cost the hub
