@@ -8,6 +8,7 @@ use tessera_catalog::{CommitId, Error as CatalogError};
 use tessera_chunking::Sha256;
 use tessera_legacy as legacy;
 use tessera_metadata::Version;
+use tessera_runtime::fault;
 use tokio::time::Instant;
 
 use super::There;
@@ -31,7 +32,9 @@ impl There<'_> {
         // The first rule keeps a busy branch from starving its readers.
         let holds =
             are_older || self.revision(revision).await.is_ok_and(|now| now.commit == Some(commit));
-        let holds = holds && !self.forwarding.migration.has_switched(&self.repository).await?;
+        let holds = holds
+            && (fault::planted("BUG_CACHED_AUTHORITY")
+                || !self.forwarding.migration.has_switched(&self.repository).await?);
         holds.then_some(()).ok_or(CatalogError::Contended.into())
     }
 
