@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tessera_accounts::{Accounts, Error as AccountsError};
 use tessera_catalog::{CommitId, EarlyPurge, Kind, RefName, RepositoryName};
-use tessera_hub::{Operation, Result};
+use tessera_hub::{Error, Operation, Result};
 use tessera_legacy::Write;
 use tessera_migration::{Goal, Left, Selection, Settings};
 use tokio::time::timeout;
@@ -167,7 +168,13 @@ impl Rival {
             Self::HalfADeletion => drop(scene.world.legacy.lock().write(name, Write::Delete)),
             Self::Rebirth | Self::SwitchAndRebirth => {
                 hub.delete_repository(caller, name).await.ok();
-                hub.create_repository(caller, name, Some(false)).await.ok();
+                let create = || hub.create_repository(caller, name, Some(false));
+                // The operator may be asked whose name it is, and then says so.
+                if let Err(Error::Accounts(AccountsError::NameUnsettled(owner))) = create().await {
+                    let accounts = Accounts::new(node.store.metadata().clone(), [""; 0]);
+                    accounts.share_name(&owner).await.expect("there are no faults");
+                    create().await.ok();
+                }
             }
             Self::Purge | Self::SwitchAndPurge => {
                 drop(hub.purge(caller, name, &[scene.kept.sha256]).await)
