@@ -6,7 +6,7 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{BlobId, CommitId, File, Repository, RepositoryName};
 use tessera_chunking::Sha256;
-use tessera_legacy::{self as legacy, Absent};
+use tessera_legacy::{self as legacy, Absent, LegacyHub};
 use tessera_runtime::fault;
 use tessera_store::{self as store, Claim, FileId, Origin, RepositoryId, Resumable, WriteOptions};
 
@@ -106,6 +106,12 @@ impl Migration {
             },
             Err(error) => return Err(error.into()),
         };
+        if let Err(Error::NotServed(_, error)) = &reason
+            && !answers_batches(&*self.legacy, name).await
+        {
+            // This says nothing about the file. Without its hash, no waiver gives it up.
+            return Err(Error::NotServed(path.to_owned(), error.clone()));
+        }
         if matches!(reason, Ok(_) | Err(Error::NotServed(..)))
             && MissingFiles::of(self, repository).contains(&sha256).await?
         {
@@ -207,4 +213,10 @@ impl Migration {
         }
         Ok(error.to_string())
     }
+}
+
+/// Whether the hub answers a request for a download, when that is for a file which nobody has.
+async fn answers_batches(hub: &dyn LegacyHub, name: &RepositoryName) -> bool {
+    let nothing = legacy::Object { sha256: Sha256([0; 32]), size: 1 };
+    matches!(hub.has(name, &[nothing]).await, Ok(_) | Err(legacy::Error::Refused(_)))
 }

@@ -1,7 +1,7 @@
 //! Files that are missing or corrupt, on the legacy hub or in their new place.
 
 use anyhow::{Result, ensure};
-use lab_cluster::{LegacyHub, Node};
+use lab_cluster::{LegacyHub, Lie, Node};
 use lab_driver::{Client, Protocol};
 use lab_scenarios::eventually;
 use lab_scenarios::files::{MIB, noise};
@@ -270,6 +270,33 @@ async fn a_waiver_gives_up_only_the_missing_files_that_were_named() -> Result<()
     model.push(Protocol::Xet, "main", "found.bin", weights(1)).await?;
     ensure_file(&model, "main", "1.bin", &weights(1)).await?;
     ensure_file(&model, "main", WEIGHTS, &weights(0)).await
+}
+
+/// Whether `missing-file` can be waived while the legacy hub answers 503 to paths with this part.
+async fn is_waived_in_an_outage_of(part: &'static str) -> Result<bool> {
+    let (world, liar) = World::with_liar(Default::default()).await?;
+    let direct = world.direct(ID);
+    direct.create(false).await?;
+    direct.push(Protocol::WholeFile, "main", WEIGHTS, weights(0)).await?;
+    let copying = world.worker.gates.close("worker-before-copy")?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    copying.reached().await?;
+    let _outage = liar.tell(Lie::refuse(move |_, path| path.contains(part), 503, ""));
+    copying.open();
+    let is_named = async || Ok(world.migrate(&["status", ID]).await?.to_string().contains(WEIGHTS));
+    eventually("the file is named", is_named).await?;
+    let is_waived = world.migrate(&["waive", ID, "missing-file"]).await.is_ok();
+    if is_waived {
+        world.wait().await?;
+    }
+    Ok(is_waived)
+}
+
+#[tokio::test]
+async fn a_file_that_is_not_served_can_be_given_up_unless_the_hub_offers_none() -> Result<()> {
+    let [storage, batches] = ["/storage/", "/objects/batch"].map(is_waived_in_an_outage_of);
+    assert_eq!(tokio::try_join!(storage, batches)?, (true, false));
+    Ok(())
 }
 
 #[tokio::test]
