@@ -33,11 +33,12 @@ impl<'a> MissingFiles<'a> {
         if problems.iter().any(is_missing) {
             problems.retain(is_missing);
         }
-        let named = problems.concat();
-        let uncopied = migration.uncopied_files(repository).await?;
-        let files = uncopied.iter().map(|file| file.object.sha256);
-        let files =
-            BTreeSet::from_iter(files.filter(|it| named.contains(&format!("(SHA-256 {it})"))));
+        // A small file is named before it has a strand, so only its problem tells of it.
+        let mut files = BTreeSet::new();
+        for sha256 in Vec::from_iter(problems.iter().filter_map(|problem| hash_in(problem))) {
+            let root = migration.metadata.get(&Root::key(repository, &sha256)).await?;
+            files.extend(root.is_none().then_some(sha256));
+        }
         for batch in Vec::from_iter(&files).chunks(MAX_OPERATIONS) {
             let mut transaction = Transaction::new(repository.partition());
             migration.store.require_alive(&mut transaction, repository);
@@ -69,4 +70,9 @@ impl<'a> MissingFiles<'a> {
     pub(crate) async fn bury(&self) -> Result<()> {
         Ok(self.migration.store.purge_unless_stored(self.repository, &self.all().await?).await?)
     }
+}
+
+/// The hash that follows a file's path. It is the last, since the path may hold any text.
+fn hash_in(problem: &str) -> Option<Sha256> {
+    problem.rsplit_once(" (SHA-256 ")?.1.split_once(')')?.0.parse().ok()
 }
