@@ -8,7 +8,7 @@ Either the product lost saved progress, or the test struck when there was none.
 ## What we found
 
 The recorder struck a worker once it had *read* 12 MB of a file of 36 MB. A worker reads up to about 100 MiB ahead of what it has *saved*, and a save takes
-a pack, a manifest and several commits. In those two runs four of the six strikes came within 1.5 s of the order, and five while an etcd member or a storage daemon was struck too, or within half a second of that.
+a pack, a manifest and several commits. In those two runs four of the six strikes came within 1.5 s of the order, and at least three while an etcd member or a storage daemon was struck too.
 
 Nothing showed how much had been saved, so nodes now count it in `tessera_store_resumable_bytes_total`. With the same two seeds:
 
