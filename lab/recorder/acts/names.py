@@ -12,11 +12,13 @@ HABITS = ["make a, wait, rename a b, make a, purge a, delete a, rename b a",
           "make a, make b, branch b, wait, delete a, rename b a, look b",
           "make a, rename a b, look a, wait, make a, rename a c",
           "make a, upload a b"]
+# A purge waits for the switch, and the others delete many of their repositories before that. These keep theirs.
+PURGING = "make a, make b, purge a, wait, rename a c, make a, purge b"
 
 
 def play(stage):
     stage.open("--git")
-    habits = HABITS * 2 + [None] * 8
+    habits = HABITS * 2 + [None] * 8 + [PURGING] * 6
     owners = []
     def follow(number):
         """If a fault stops one owner, another begins the habit again under other names. Both are judged."""
