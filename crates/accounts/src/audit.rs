@@ -1,13 +1,13 @@
 //! The audit log: who changed or deleted what, and when.
 //!
 //! An action is recorded before it begins, so one that crashes its node is not forgotten. Each entry
-//! goes both to the metadata store and to the node's log. Only the log has it if the store is down,
-//! because an operator must be able to act during an outage.
+//! goes both to the metadata store and to the node's log. A user's action does not begin until the
+//! store has its entry. The operator's does, because an operator must be able to act during an outage.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Metadata, Record, Transaction};
@@ -41,6 +41,7 @@ pub struct AuditEntry {
 
 impl Record for AuditEntry {
     const TABLE: &'static str = "audit";
+    const REPEATABLE: bool = true;
 }
 
 /// Each day has a range of its own, so that no scan grows with the age of the store.
@@ -70,6 +71,8 @@ impl AuditLog {
 
     /// Runs `work` between two records of it, with an entry for each of `details`. `status` reads
     /// its outcome. What a user was refused changed nothing, and stays only in the node's log.
+    ///
+    /// It fails, and runs nothing, if a user's entries cannot be stored.
     pub async fn record<T>(
         &self,
         caller: &Caller,
@@ -77,7 +80,7 @@ impl AuditLog {
         details: Vec<String>,
         work: impl Future<Output = T>,
         status: impl FnOnce(&T) -> u16,
-    ) -> T {
+    ) -> Result<T> {
         let at = Timestamp::now();
         let day = day_prefix(&self.metadata, at.0 / DAY_MILLISECONDS);
         let newest_first = day.with((!at.0).to_be_bytes());
@@ -88,13 +91,17 @@ impl AuditLog {
             (newest_first.clone().with(random::<[u8; 8]>()), entry)
         };
         let mut entries: Vec<_> = details.into_iter().map(keyed).collect();
-        join_all(entries.iter().map(|(key, entry)| self.write(key, entry, true))).await;
+        if caller.is_operator() {
+            join_all(entries.iter().map(|(key, entry)| self.offer(key, entry, true))).await;
+        } else {
+            try_join_all(entries.iter().map(|(key, entry)| self.write(key, entry, true))).await?;
+        }
         let outcome = work.await;
         let status = status(&outcome);
         let is_kept = self.keeps_refusals || caller.is_operator() || !(400..500).contains(&status);
         entries.iter_mut().for_each(|(_, entry)| entry.status = Some(status));
-        join_all(entries.iter().map(|(key, entry)| self.write(key, entry, is_kept))).await;
-        outcome
+        join_all(entries.iter().map(|(key, entry)| self.offer(key, entry, is_kept))).await;
+        Ok(outcome)
     }
 
     /// Puts a request that was refused before it began in the node's log, and nowhere else.
@@ -103,7 +110,14 @@ impl AuditLog {
         tracing::info!(target: "audit", actor, %token, action, status);
     }
 
-    async fn write(&self, key: &Key<AuditEntry>, entry: &AuditEntry, is_kept: bool) {
+    /// Writes an entry, unless the store fails or is slow.
+    async fn offer(&self, key: &Key<AuditEntry>, entry: &AuditEntry, is_kept: bool) {
+        if !matches!(timeout(PATIENCE, self.write(key, entry, is_kept)).await, Ok(Ok(()))) {
+            tracing::warn!(action = entry.action, "an audit entry is in this node's log only");
+        }
+    }
+
+    async fn write(&self, key: &Key<AuditEntry>, entry: &AuditEntry, is_kept: bool) -> Result<()> {
         let AuditEntry { actor, token, action, detail, status, .. } = entry;
         tracing::info!(target: "audit", actor, token, action, detail, status);
         let mut transaction = Transaction::new(key.partition());
@@ -112,9 +126,8 @@ impl AuditLog {
         } else {
             transaction.delete(key)
         }
-        if !matches!(timeout(PATIENCE, self.metadata.commit(transaction)).await, Ok(Ok(_))) {
-            tracing::warn!(action, "an audit entry is in this node's log only");
-        }
+        self.metadata.commit(transaction).await.map(drop)?;
+        Ok(())
     }
 
     /// Up to `limit` entries from today and so many days before it, newest first.

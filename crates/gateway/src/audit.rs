@@ -83,6 +83,7 @@ impl Audit {
         let status =
             |outcome: &Result<()>| outcome.as_ref().map_or_else(|it| it.status.as_u16(), |()| 200);
         // Purges and deletions are how a full disk gets room again.
-        Reserve::open_to(log.record(caller, &self.action, details, action, status)).await
+        let recorded = log.record(caller, &self.action, details, action, status);
+        Reserve::open_to(recorded).await.map_err(HubError::from)?
     }
 }

@@ -55,7 +55,7 @@ fn spell(error: &Error) -> S3Error {
     refusal
 }
 
-fn of_kind(kind: ErrorKind, error: &dyn StdError) -> S3Error {
+pub(crate) fn of_kind(kind: ErrorKind, error: &dyn StdError) -> S3Error {
     let code = match kind {
         ErrorKind::Retry | ErrorKind::OutcomeUnknown => Code::ServiceUnavailable,
         ErrorKind::Conflict => Code::OperationAborted,

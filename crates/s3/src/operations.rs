@@ -13,7 +13,7 @@ use tessera_accounts::{Access, AuditLog};
 use tessera_buckets::{Buckets, Precondition, Requester, Source};
 
 use crate::access::admitted;
-use crate::error::refusal;
+use crate::error::{of_kind, refusal};
 use crate::listings::owner;
 use crate::{listings, objects, uploads};
 
@@ -79,6 +79,7 @@ impl Operations {
             status,
         ))
         .await
+        .map_err(|error| of_kind(error.kind(), &error))?
     }
 }
 

@@ -48,7 +48,7 @@ pub(super) async fn operators_only(
     let work = next.run(Request::from_parts(head, Body::from(body)));
     let status = |response: &Response| response.status().as_u16();
     // An operator's commands are one way in which a full disk gets room again.
-    Ok(Reserve::open_to(admin.audit_log.record(&caller, &action, details, work, status)).await)
+    Ok(Reserve::open_to(admin.audit_log.record(&caller, &action, details, work, status)).await?)
 }
 
 /// The fields of a JSON body that say something, apart from any that may hold a secret.
