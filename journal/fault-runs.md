@@ -1483,3 +1483,72 @@ Debug builds on a busy machine, one run each. `upgrade` and `mixed` began on the
 
 Torture had become gentler, since 36 to 60% of its purges were refused. It now makes another for each. In 60 s with seed 930114, embedded, it then had 390 acknowledged
 purges among 39,404 operations. 020d30f had 297 among 29,737. Both runs kept every promise.
+
+### Every act, on bf4d9a14 to b262ee72
+
+Of 49 runs, with 577,610 operations and 422 faults, 2 failed.
+
+| Seed | Commit | Where | Act | Operations | Faults | Breaches | Also |
+|---|---|---|---|---|---|---|---|
+| 640101 | bf4d9a14 | cluster | `upgrade` | 5,684 | 11 | None | |
+| 640102 | bf4d9a14 | embedded | `upgrade` | 4,339 | 5 | None | |
+| 640104 | bf4d9a14 | cluster | `names` | 6,323 | 14 | None | |
+| 640105 | bf4d9a14 | embedded | `names` | 5,759 | 14 | None | Failed: did too little. |
+| 640105 | bf4d9a14 | embedded | `names` | 7,208 | 17 | None | With the added owners. |
+| 640107 | bf4d9a14 | cluster | `restores` | 3,958 | 7 | None | |
+| 640108 | bf4d9a14 | embedded | `restores` | 4,395 | 11 | None | |
+| 640110 | bf4d9a14 | cluster | `damage` | 14,801 | 20 | None | |
+| 640111 | bf4d9a14 | embedded | `damage` | 3,192 | 9 | None | |
+| 640113 | e44b1059 | cluster | `power` | 7,305 | 8 | None | |
+| 640114 | e44b1059 | embedded | `power` | 5,883 | 7 | None | |
+| 640116 | e44b1059 | cluster | `oddities` | 8,267 | 5 | None | |
+| 640117 | e44b1059 | embedded | `oddities` | 10,260 | 5 | None | |
+| 640119 | e44b1059 | cluster | `markers` | 1,587 | 1 | None | |
+| 640120 | e44b1059 | embedded | `markers` | 1,770 | 1 | None | |
+| 640122 | e44b1059 | cluster | `mistakes` | 1,058 | 1 | None | |
+| 640123 | e44b1059 | embedded | `mistakes` | 1,135 | 2 | None | |
+| 640125 | e44b1059 | cluster | `space` | 1,519 | 4 | None | |
+| 640126 | e44b1059 | embedded | `space` | 1,740 | 4 | None | |
+| 640128 | e44b1059 | cluster | `full` | 9,641 | 10 | None | |
+| 640129 | e44b1059 | embedded | `full` | 4,200 | 4 | None | |
+| 640131 | e44b1059 | cluster | `lies` | 3,142 | 2 | None | |
+| 640132 | e44b1059 | embedded | `lies` | 3,157 | 4 | None | |
+| 640201 | e44b1059 | embedded | `load` | 79,294 | 27 | None | |
+| 640203 | e44b1059 | cluster | `load` | 46,735 | 34 | None | |
+| 640211 | e44b1059 | cluster | `rights` | 3,910 | 7 | None | |
+| 640212 | e44b1059 | embedded | `rights` | 3,622 | 7 | None | |
+| 640214 | e44b1059 | cluster | `rescues` | 7,994 | 5 | None | |
+| 640215 | e44b1059 | embedded | `rescues` | 7,138 | 5 | None | |
+| 640217 | e44b1059 | cluster | `mixed` | 9,264 | 12 | None | |
+| 640218 | e44b1059 | embedded | `mixed` | 4,810 | 6 | None | |
+| 640301 | e44b1059 | cluster | `rejoins` | 10,988 | 9 | None | |
+| 640302 | e44b1059 | embedded | `clones` | 1,807 | 1 | None | |
+| 640311 | e44b1059 | cluster | `cuts` | 10,391 | 8 | None | |
+| 640312 | e44b1059 | embedded | `cuts` | 7,986 | 2 | None | |
+| 640314 | e44b1059 | cluster | `copies` | 12,996 | 12 | None | |
+| 640315 | e44b1059 | embedded | `copies` | 11,328 | 12 | None | |
+| 640317 | e44b1059 | cluster | `attacks` | 2,843 | 1 | None | |
+| 640318 | e44b1059 | embedded | `attacks` | 2,900 | 1 | None | |
+| 640320 | e44b1059 | cluster | `memory` | 6,871 | 1 | None | |
+| 640321 | e44b1059 | embedded | `memory` | 5,405 | 1 | None | |
+| 640323 | e44b1059 | cluster | `refusals` | 2,081 | 1 | None | |
+| 640324 | e44b1059 | embedded | `refusals` | 2,001 | 1 | None | |
+| 640402 | b262ee72 | embedded | `load` | 100,034 | 25 | None | |
+| 640405 | b262ee72 | cluster | `load` | 65,136 | 32 | P48: 2 | Failed. |
+| 640501 | The fix | embedded | `full` | 3,052 | 4 | None | |
+| 640502 | The fix | cluster | `full` | 9,607 | 10 | None | |
+| 640504 | The fix | embedded | `space` | 1,739 | 4 | None | |
+| 770812 | e44b1059 | cluster | `load` | 41,355 | 28 | None | |
+
+Each run caught every planted answer. The builds were for release, except that of the fix. The machine's load was 26 to 137 as the runs ended. `upgrade` and `mixed` began with 020d30f. No `load` had `--git`.
+In the five runs of `load`, 34 downloads got the documented 412 though their path had not changed since they began (P10, weakened).
+
+**640105 had 8 acknowledged purges, and needs 10.** The act was wrong: a purge now waits for the switch, and the owners had deleted 10 of the 17 purged repositories by then.
+Six more owners now purge and keep theirs. The others, the minimum and the judge are unchanged, and a second reader found the act as strict. The same seed then had 28.
+
+**In 640405, two acknowledged purges were not in the audit log (P48).** They came while an etcd member had an old disk and its peer lagged. Each of a purge's two entries was given up after two seconds,
+and the purge itself went through. 020d30f has the same code, and documents it: the operator must be able to act during an outage. That reason does not hold for users.
+So the fix makes a user's action wait for its first entry, and fail if that cannot be stored. The price is that users cannot delete while the group with the day's entries is down.
+Writing the entry later would avoid that, but lose it with the node. The operator's actions are as before. `load` has not run on the fix.
+
+On e44b1059, a store filled by 020d30f gave the same 629 answers after the upgrade, the migration and a restore, embedded and on the cluster, except for the change to `tags` that the changelog has.
