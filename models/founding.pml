@@ -1,4 +1,4 @@
-/* Founding a group (crates/metadata/src/guard/founding.rs). Every disk starts with the mark that says
+/* Founding a group (crates/etcd-guard/src/founding.rs). Every disk starts with the mark that says
  * that the group is new. Member 0 may later return with an image of its disk from that time. */
 bool marked[3] = true;    /* it is stopped, has the mark, and has no log */
 bool running[3];

@@ -1,4 +1,4 @@
-/* Starting and replacing the members of a group (crates/metadata/src/guard/mod.rs).
+/* Starting and replacing the members of a group (crates/etcd-guard/src/lib.rs).
  * One disk goes bad, once: it is rolled back, becomes unreadable, or gets a flipped bit, which a
  * leader sends to a member that is behind. That one refuses it (arrival.rs), but once the kernel
  * may stop etcd too late. Besides, any member may crash at any time. A log is

@@ -49,7 +49,14 @@ mod witness;
 pub mod backup;
 pub mod conformance;
 pub mod engine;
-pub mod guard;
+
+/// Direct calls to one member of an etcd group, for its guard.
+pub mod etcd_member {
+    pub use crate::etcd::batches::MAX_TXN_OPERATIONS;
+    pub use crate::etcd::checksums::{count_failures, is_damaged};
+    pub use crate::etcd::member::{Failure, Member};
+    pub use crate::etcd::wire;
+}
 
 pub use bucketed::BucketedEngine;
 pub use commit::Outcome;

@@ -20,7 +20,7 @@ use crate::engine::{Change, Entry, Verdict};
 use crate::{Error, MAX_BYTES, Partition, Result, Version};
 
 /// What etcd's `--max-txn-ops` must allow.
-pub(crate) const MAX_TXN_OPERATIONS: usize = 1024;
+pub const MAX_TXN_OPERATIONS: usize = 1024;
 
 /// Leaves room for the conditions and reads that the group adds to every request.
 const MAX_BATCH_OPERATIONS: usize = MAX_TXN_OPERATIONS - 10;

@@ -25,7 +25,7 @@ const PAGE_PATIENCE: Duration = Duration::from_secs(20);
 /// How many records in a member's own copy fail their checksums. `None` if it stops answering.
 ///
 /// It reads the whole database, since a record whose key is damaged can be anywhere in it.
-pub(crate) async fn count_failures(member: &Member) -> Option<usize> {
+pub async fn count_failures(member: &Member) -> Option<usize> {
     let everything = Bytes::from_static(&[0])..Bytes::from_static(&[u8::MAX; 2]);
     let (mut next, mut failures) = (Some(Cursor::new(everything)), 0);
     while let Some(cursor) = next {
@@ -77,7 +77,7 @@ pub(super) fn holds_more(one: &Answer, other: &Answer) -> bool {
 }
 
 /// The group's own keys lack a record's checksum. So any other that passes is a record which has lost its mark.
-pub(crate) fn is_damaged(found: &KeyValue) -> bool {
+pub fn is_damaged(found: &KeyValue) -> bool {
     let has_mark = found.key.starts_with(RECORD_MARK);
     (passes_checksum(found) != has_mark && !is_foreign(found))
         || (!has_mark && runs::is_damaged(found))

@@ -54,7 +54,7 @@ impl EtcdTls {
 
 /// Why a call to a member failed.
 #[derive(Debug)]
-pub(crate) enum Failure {
+pub enum Failure {
     /// The request never reached the log. Another member may take it.
     NotTaken(String),
     /// The request may be in the log.
@@ -68,7 +68,7 @@ pub(crate) enum Failure {
 
 /// Connects when first used, and again whenever the connection is lost.
 #[derive(Clone)]
-pub(crate) struct Member {
+pub struct Member {
     url: String,
     channel: Channel,
     /// When the first call was made that has not been followed by any answer.
@@ -76,7 +76,8 @@ pub(crate) struct Member {
 }
 
 impl Member {
-    pub(crate) fn new(url: &str, tls: Option<&EtcdTls>) -> Result<Self> {
+    /// Checks the URL and the TLS files. It sends nothing.
+    pub fn new(url: &str, tls: Option<&EtcdTls>) -> Result<Self> {
         let mut endpoint = Endpoint::from_shared(url.to_owned())
             .map_err(|error| misconfigured(url, error))?
             .connect_timeout(CONNECT_TIMEOUT)
@@ -127,7 +128,8 @@ impl Member {
         self.call("/etcdserverpb.KV/Txn", request).await
     }
 
-    pub(crate) async fn call<Q, A>(&self, method: &'static str, request: Q) -> Result<A, Failure>
+    /// Calls any method of etcd's API. A member that has no leader refuses.
+    pub async fn call<Q, A>(&self, method: &'static str, request: Q) -> Result<A, Failure>
     where
         Q: Message + 'static,
         A: Message + Default + 'static,

@@ -2,7 +2,7 @@
 //!
 //! A call waits in a [`lane`], travels in one of the [`batches`], and is steered by its [`group`]
 //! to a [`member`] that answers; most reads are [`unanimous`] instead. All of this is safe only if
-//! every start of a member passes the [guard](crate::guard).
+//! every start of a member passes its guard (`tessera-etcd-guard`).
 //!
 //! No [`answer`] is believed as it stands. It must be from the group that the node has [`joined`],
 //! and from a member on its [`roster`], and a second member must [`confirm`] what one has read.
@@ -33,7 +33,7 @@ mod receipts;
 mod roster;
 mod runs;
 mod unanimous;
-pub(crate) mod wire;
+pub mod wire;
 
 use std::collections::HashSet;
 use std::convert::Infallible;

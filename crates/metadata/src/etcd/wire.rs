@@ -2,6 +2,8 @@
 //!
 //! They are written out so that the build needs no `protoc`.
 
+#![allow(missing_docs, reason = "etcd documents these messages")]
+
 use bytes::Bytes;
 use prost::{Message, Oneof};
 
@@ -26,15 +28,15 @@ pub(crate) struct TxnResponse {
 }
 
 #[derive(Clone, PartialEq, Message)]
-pub(crate) struct ResponseHeader {
+pub struct ResponseHeader {
     #[prost(uint64, tag = "1")]
-    pub(crate) cluster_id: u64,
+    pub cluster_id: u64,
     #[prost(uint64, tag = "2")]
-    pub(crate) member_id: u64,
+    pub member_id: u64,
     #[prost(int64, tag = "3")]
-    pub(crate) revision: i64,
+    pub revision: i64,
     #[prost(uint64, tag = "4")]
-    pub(crate) raft_term: u64,
+    pub raft_term: u64,
 }
 
 #[derive(Clone, Message)]
@@ -199,51 +201,51 @@ pub(crate) struct RangeResponse {
 }
 
 #[derive(Clone, PartialEq, Message)]
-pub(crate) struct KeyValue {
+pub struct KeyValue {
     // Vectors, because a slice of the reply would keep the whole batch alive.
     #[prost(bytes = "vec", tag = "1")]
-    pub(crate) key: Vec<u8>,
+    pub key: Vec<u8>,
     /// How many times the key has been put.
     #[prost(int64, tag = "4")]
-    pub(crate) version: i64,
+    pub version: i64,
     #[prost(bytes = "vec", tag = "5")]
-    pub(crate) value: Vec<u8>,
+    pub value: Vec<u8>,
 }
 
 #[derive(Message)]
-pub(crate) struct Empty {}
+pub struct Empty {}
 
 #[derive(Message)]
-pub(crate) struct StatusResponse {
+pub struct StatusResponse {
     #[prost(message, optional, tag = "1")]
-    pub(crate) header: Option<ResponseHeader>,
+    pub header: Option<ResponseHeader>,
     #[prost(uint64, tag = "4")]
-    pub(crate) leader: u64,
+    pub leader: u64,
     /// How much of the log the member knows to be committed.
     #[prost(uint64, tag = "5")]
-    pub(crate) raft_index: u64,
+    pub raft_index: u64,
     #[prost(uint64, tag = "7")]
-    pub(crate) raft_applied_index: u64,
+    pub raft_applied_index: u64,
     #[prost(string, repeated, tag = "8")]
-    pub(crate) errors: Vec<String>,
+    pub errors: Vec<String>,
     #[prost(int64, tag = "9")]
-    pub(crate) db_size_in_use: i64,
+    pub db_size_in_use: i64,
 }
 
 #[derive(Message)]
-pub(crate) struct ListResponse {
+pub struct ListResponse {
     #[prost(message, repeated, tag = "2")]
-    pub(crate) members: Vec<Listed>,
+    pub members: Vec<Listed>,
 }
 
 #[derive(Message)]
-pub(crate) struct Listed {
+pub struct Listed {
     #[prost(uint64, tag = "1")]
-    pub(crate) id: u64,
+    pub id: u64,
     #[prost(string, tag = "2")]
-    pub(crate) name: String,
+    pub name: String,
     #[prost(string, repeated, tag = "3")]
-    pub(crate) peer_urls: Vec<String>,
+    pub peer_urls: Vec<String>,
     #[prost(bool, tag = "5")]
-    pub(crate) is_learner: bool,
+    pub is_learner: bool,
 }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use serde_json::json;
 use tessera_admin::Error as AdminError;
-use tessera_metadata::guard::{Disk, Error as GuardError, Guard, Peer};
+use tessera_etcd_guard::{Disk, Error as GuardError, Guard, Peer};
 use tessera_metadata::{Candidate, EtcdEngine, EtcdTls};
 use tessera_runtime::ErrorKind;
 

@@ -3,8 +3,8 @@
 use std::fs;
 
 use anyhow::{Result, bail};
+use tessera_etcd_guard::Disk;
 use tessera_metadata::EtcdSettings;
-use tessera_metadata::guard::Disk;
 
 use super::tracked::Tracked;
 use super::{Cluster, Daemon, Role};

@@ -12,7 +12,7 @@ use lab_s3::S3;
 use lab_scenarios::eventually;
 use lab_scenarios::files::{MIB, noise};
 use tempfile::TempDir;
-use tessera_metadata::guard::Disk;
+use tessera_etcd_guard::Disk;
 use tessera_metadata::{Error, EtcdEngine, Key, Metadata, Partition, Transaction};
 
 use crate::{MEMBERS, Note, Notebook, ONE_ETCD_GROUP, etcdctl, node_on};

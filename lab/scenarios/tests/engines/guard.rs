@@ -9,8 +9,8 @@ use anyhow::Result;
 use lab_cluster::{Cluster, Options, binary};
 use lab_scenarios::eventually;
 use tempfile::TempDir;
+use tessera_etcd_guard::Disk;
 use tessera_metadata::Error;
-use tessera_metadata::guard::Disk;
 use tokio::time::timeout;
 
 use crate::{MEMBERS, Notebook, ONE_ETCD_GROUP, copy_disk};

@@ -14,9 +14,9 @@ const SNAPSHOT: i64 = 5;
 
 /// The last entry of a log. The order is Raft's: a greater end is more up to date.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct LogEnd {
-    pub(super) term: u64,
-    pub(super) index: u64,
+pub(crate) struct LogEnd {
+    pub(crate) term: u64,
+    pub(crate) index: u64,
 }
 
 #[derive(Message)]
@@ -48,7 +48,7 @@ struct Snapshot {
 }
 
 /// `None` if there is no log. A torn or damaged record ends the log, as it does for etcd.
-pub(super) fn log_end(folder: &Path) -> io::Result<Option<LogEnd>> {
+pub(crate) fn log_end(folder: &Path) -> io::Result<Option<LogEnd>> {
     let mut files = match fs::read_dir(folder) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         entries => entries?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?,

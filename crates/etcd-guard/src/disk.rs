@@ -5,9 +5,9 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
-use super::wal::{self, LogEnd};
-use super::word::Word;
-use super::{Error, Result};
+use crate::approval::Approval;
+use crate::wal::{self, LogEnd};
+use crate::{Error, Result};
 
 /// The data of the member that was replaced, until its successor has caught up.
 const REPLACED: &str = "etcd.replaced";
@@ -24,7 +24,7 @@ const JOINING: &str = "joining";
 /// An operator has said that the group has never run. An old image of the disk says so too.
 const NEW_GROUP: &str = "new-group";
 
-/// An operator has said that the log which this mark names has lost nothing. It names a [`Word`] too.
+/// An operator has said that the log which this mark names has lost nothing. It names an [`Approval`] too.
 const VOUCHED_FOR: &str = "vouched-for";
 
 /// The folder in which a member keeps its data.
@@ -49,8 +49,8 @@ impl Disk {
             return Err(Error::invalid(format!("{} holds no log to vouch for", self.0.display())));
         }
         self.end_vouching()?;
-        let Word(word) = Word::give(&self.0).map_err(Error::io("write to /dev/shm"))?;
-        self.mark(VOUCHED_FOR, &format!("{word} {log_end:?}"))
+        let Approval(approval) = Approval::give(&self.0).map_err(Error::io("write to /dev/shm"))?;
+        self.mark(VOUCHED_FOR, &format!("{approval} {log_end:?}"))
     }
 
     /// Whether etcd has ever run here.
@@ -58,66 +58,68 @@ impl Disk {
         self.etcd_data().exists() || self.is_joining() || self.0.join(REPLACED).exists()
     }
 
-    pub(super) fn etcd_data(&self) -> PathBuf {
+    pub(crate) fn etcd_data(&self) -> PathBuf {
         self.0.join("etcd")
     }
 
     /// Where the database is, and where one arrives that is sent.
-    pub(super) fn database_folder(&self) -> PathBuf {
+    pub(crate) fn database_folder(&self) -> PathBuf {
         self.etcd_data().join(DATABASE).parent().expect("it is in a folder").into()
     }
 
     /// A learner's log is not counted: it could be ahead of a voter's, but cannot elect anyone.
-    pub(super) fn log_end(&self) -> Result<Option<LogEnd>> {
+    pub(crate) fn log_end(&self) -> Result<Option<LogEnd>> {
         if self.is_joining() {
             return Ok(None);
         }
         wal::log_end(&self.etcd_data().join("member/wal")).map_err(self.cannot("read the log in"))
     }
 
-    /// An operator's word holds only for the log about which it was given, so it cannot linger and
+    /// An operator's approval holds only for the log about which it was given, so it cannot linger and
     /// let some later start through.
-    pub(super) fn take_vouching(&self, log_end: Option<LogEnd>) -> Result<bool> {
+    pub(crate) fn take_vouching(&self, log_end: Option<LogEnd>) -> Result<bool> {
         let holds = self.vouching().is_some_and(|(_, about)| about == format!("{log_end:?}"));
         if holds { self.end_vouching() } else { Ok(false) }
     }
 
-    /// Returns whether an operator's word had still stood.
-    pub(super) fn end_vouching(&self) -> Result<bool> {
-        let has_stood = self.vouching().map(|(word, _)| word.take(&self.0));
-        Word::take_all(&self.0);
+    /// Returns whether an operator's approval had still stood.
+    pub(crate) fn end_vouching(&self) -> Result<bool> {
+        let has_stood = self.vouching().map(|(approval, _)| approval.take(&self.0));
+        Approval::take_all(&self.0);
         let Some(has_stood) = has_stood else { return Ok(false) };
         if !has_stood {
-            tracing::warn!("an operator's word was used up, or given elsewhere or before a reboot");
+            tracing::warn!(
+                "an operator's approval was used up, or given elsewhere or before a reboot"
+            );
         }
         self.unmark(VOUCHED_FOR).map(|()| has_stood)
     }
 
-    fn vouching(&self) -> Option<(Word, String)> {
+    fn vouching(&self) -> Option<(Approval, String)> {
         let mark = fs::read_to_string(self.0.join(VOUCHED_FOR)).ok()?;
-        let (word, about) = mark.split_once(' ')?;
-        Some((Word(word.parse().ok()?), about.into()))
+        let (approval, about) = mark.split_once(' ')?;
+        Some((Approval(approval.parse().ok()?), about.into()))
     }
 
-    pub(super) fn is_marked_new(&self) -> bool {
+    pub(crate) fn is_marked_new(&self) -> bool {
         self.0.join(NEW_GROUP).exists()
     }
 
-    pub(super) fn unmark_new(&self) -> Result<()> {
+    pub(crate) fn unmark_new(&self) -> Result<()> {
         if self.is_marked_new() { self.unmark(NEW_GROUP) } else { Ok(()) }
     }
 
-    pub(super) fn is_joining(&self) -> bool {
+    pub(crate) fn is_joining(&self) -> bool {
         self.0.join(JOINING).exists()
     }
 
     /// Whether there is data here that has had a vote, and so might be needed.
-    pub(super) fn holds_a_voter(&self) -> bool {
+    pub(crate) fn holds_a_voter(&self) -> bool {
         self.etcd_data().exists() && !self.is_joining()
     }
 
     /// Makes room for a learner. A voter's data is set aside, and an earlier learner's is deleted.
-    pub(super) fn begin_joining(&self) -> Result<()> {
+    pub(crate) fn begin_joining(&self) -> Result<()> {
         if self.holds_a_voter() {
             self.discard_replaced()?;
             let renamed = fs::rename(self.etcd_data(), self.0.join(REPLACED));
@@ -127,16 +129,16 @@ impl Disk {
         self.remove(self.etcd_data())
     }
 
-    pub(super) fn discard_replaced(&self) -> Result<()> {
+    pub(crate) fn discard_replaced(&self) -> Result<()> {
         self.remove(self.0.join(REPLACED))
     }
 
-    pub(super) fn end_joining(&self) -> Result<()> {
+    pub(crate) fn end_joining(&self) -> Result<()> {
         self.unmark(JOINING)
     }
 
     /// Gives the database its second name, unless some database has that.
-    pub(super) fn keep_database(&self) -> Result<()> {
+    pub(crate) fn keep_database(&self) -> Result<()> {
         let data = self.etcd_data();
         match fs::hard_link(data.join(DATABASE), data.join(OWN_DATABASE)) {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
@@ -145,21 +147,21 @@ impl Disk {
     }
 
     /// The inode of the database, if it has taken the place of the one that is kept.
-    pub(super) fn foreign_database(&self) -> Option<u64> {
+    pub(crate) fn foreign_database(&self) -> Option<u64> {
         let inode = |name| Some(fs::metadata(self.etcd_data().join(name)).ok()?.ino());
         let (current, own) = (inode(DATABASE)?, inode(OWN_DATABASE)?);
         (current != own).then_some(current)
     }
 
     /// Keeps the present database, and lets the earlier one go.
-    pub(super) fn adopt_database(&self) -> Result<()> {
+    pub(crate) fn adopt_database(&self) -> Result<()> {
         fs::remove_file(self.etcd_data().join(OWN_DATABASE)).map_err(self.cannot("delete from"))?;
         self.keep_database()
     }
 
     /// etcd syncs its files, but not the folders that it makes for them. And the database's folder
     /// must be watched from etcd's first moment.
-    pub(super) fn prepare(&self) -> Result<()> {
+    pub(crate) fn prepare(&self) -> Result<()> {
         let folder = self.database_folder();
         let sync = |folder| File::open(folder)?.sync_all();
         let mut builder = fs::DirBuilder::new();

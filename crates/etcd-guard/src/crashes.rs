@@ -3,27 +3,27 @@
 //! Invariant (saved): one crash proves nothing, since a bug in etcd ends it just as damage does. So
 //! the member starts again on the same disk, and goes on reporting its real log.
 
-use super::daemon::Cause;
+use crate::daemon::Cause;
 
 /// How many starts in a row must fail before the disk is taken for the cause.
 const REPEATS: usize = 2;
 
 #[derive(Default)]
-pub(super) struct Suspicion {
+pub(crate) struct CrashHistory {
     crashes: usize,
     /// How many of the latest starts failed on a file, before the member had been found sound.
     unreadable_starts: usize,
     is_broken: bool,
 }
 
-impl Suspicion {
+impl CrashHistory {
     /// About a member that runs, but has other records than its group, or applies no writes.
-    pub(super) fn broken() -> Self {
+    pub(crate) fn broken() -> Self {
         Self { is_broken: true, ..Self::default() }
     }
 
     /// Notes how a start has ended, and whether the member had been found sound before that.
-    pub(super) fn note(&mut self, cause: Cause, was_sound: bool) {
+    pub(crate) fn note(&mut self, cause: Cause, was_sound: bool) {
         let is_bad_file = cause == Cause::BadFile;
         *self = Self {
             crashes: if was_sound && !is_bad_file { 0 } else { self.crashes + 1 },
@@ -37,13 +37,13 @@ impl Suspicion {
     }
 
     /// Whether to replace the member, once the other two are shown to hold everything.
-    pub(super) fn calls_for_replacement(&self) -> bool {
+    pub(crate) fn calls_for_replacement(&self) -> bool {
         self.is_broken || self.crashes >= REPEATS
     }
 
     /// Whether etcd has shown that it cannot read this disk. This is then the group's one bad disk,
     /// so the other two hold every write between them, and need not wait for our log.
-    pub(super) fn is_disk_unreadable(&self) -> bool {
+    pub(crate) fn is_disk_unreadable(&self) -> bool {
         self.unreadable_starts >= REPEATS
     }
 }
@@ -53,9 +53,9 @@ mod tests {
     use super::*;
 
     fn after(endings: &[(Cause, bool)]) -> (bool, bool) {
-        let mut suspicion = Suspicion::default();
-        endings.iter().for_each(|&(cause, was_sound)| suspicion.note(cause, was_sound));
-        (suspicion.calls_for_replacement(), suspicion.is_disk_unreadable())
+        let mut history = CrashHistory::default();
+        endings.iter().for_each(|&(cause, was_sound)| history.note(cause, was_sound));
+        (history.calls_for_replacement(), history.is_disk_unreadable())
     }
 
     #[test]

@@ -12,8 +12,8 @@ use tokio::task::JoinSet;
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::wal::LogEnd;
-use super::{Error, Peer, RETRY_INTERVAL, Result, Url};
+use crate::wal::LogEnd;
+use crate::{Error, Peer, RETRY_INTERVAL, Result, Url};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -27,16 +27,16 @@ const MAX_LINE_BYTES: u64 = 1024;
 const QUESTION: &[u8] = b"GET /tessera-guard HTTP/1.0\r\n\r\n";
 
 /// What a stopped member says of itself.
-pub(super) struct Report {
-    pub(super) group: String,
-    pub(super) name: String,
-    pub(super) log_end: Option<LogEnd>,
-    pub(super) stage: Stage,
+pub(crate) struct Report {
+    pub(crate) group: String,
+    pub(crate) name: String,
+    pub(crate) log_end: Option<LogEnd>,
+    pub(crate) stage: Stage,
 }
 
-/// How far a member is in [founding](super::founding) its group.
+/// How far a member is in [founding](crate::founding) its group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Stage {
+pub(crate) enum Stage {
     /// It has no mark that says that the group is new.
     Unmarked,
     /// It has such a mark, and no log.
@@ -47,17 +47,17 @@ pub(super) enum Stage {
 
 impl Report {
     /// Names break ties, so that one member is always behind both others.
-    pub(super) fn is_ahead_of(&self, other: &Self) -> bool {
+    pub(crate) fn is_ahead_of(&self, other: &Self) -> bool {
         self.log_end.is_some() && (self.log_end, &self.name) > (other.log_end, &other.name)
     }
 
     /// `None` unless `peer` is stopped and its guard is waiting.
-    pub(super) async fn fetch(group: &str, peer: &Peer) -> Option<Self> {
+    pub(crate) async fn fetch(group: &str, peer: &Peer) -> Option<Self> {
         Self::fetch_in_time(group, peer).await.ok()?
     }
 
     /// The same, but an error if `peer` neither answers nor refuses in time.
-    pub(super) async fn fetch_in_time(
+    pub(crate) async fn fetch_in_time(
         group: &str,
         peer: &Peer,
     ) -> std::result::Result<Option<Self>, Elapsed> {
@@ -102,10 +102,10 @@ impl Report {
     }
 }
 
-pub(super) struct Reporter(TcpListener);
+pub(crate) struct Reporter(TcpListener);
 
 impl Reporter {
-    pub(super) async fn bind(peer_url: &Url) -> Result<Self> {
+    pub(crate) async fn bind(peer_url: &Url) -> Result<Self> {
         let (address, began) = (peer_url.listening().address(), Instant::now());
         loop {
             match TcpListener::bind(&address).await {
@@ -118,7 +118,7 @@ impl Reporter {
         }
     }
 
-    pub(super) async fn serve(&self, report: &Report) -> Infallible {
+    pub(crate) async fn serve(&self, report: &Report) -> Infallible {
         let mut connections = JoinSet::new();
         loop {
             if connections.len() == MAX_CONNECTIONS {

@@ -1,7 +1,7 @@
 //! Keeps a member from taking a damaged database in place of its own.
 //!
 //! etcd checks nothing that its leader sends, and does not wait for any guard. But it renames the
-//! file once it has all of it, and before it uses it. So a [tripwire](super::tripwire) stops etcd at every
+//! file once it has all of it, and before it uses it. So [the kernel](crate::stop_at_rename) stops etcd at every
 //! rename in that folder. It goes on only when its guard has read the file, however late that is.
 //!
 //! A member that was sent a damaged database is ended where it stands. It then starts like any
@@ -19,7 +19,7 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tessera_runtime::{compute, fault};
 use tokio::time::sleep;
 
-use super::bolt;
+use crate::bolt;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -30,16 +30,16 @@ const ARRIVED: &str = ".snap.db";
 const RENAMED: [&str; 2] = ["db", ".broken"];
 
 /// Paths, each with its inode.
-pub(super) type Files = BTreeSet<(PathBuf, u64)>;
+pub(crate) type Files = BTreeSet<(PathBuf, u64)>;
 
 /// Call this before etcd starts, since nothing that it lists is read. If it fails, all is.
-pub(super) fn already_there(folder: &Path) -> Files {
+pub(crate) fn already_there(folder: &Path) -> Files {
     renamed(folder).unwrap_or_default()
 }
 
 /// Returns, with `etcd` stopped, once it has been sent a database that is not shown to be sound,
 /// and that it may not take all the same.
-pub(super) async fn until_unsound(
+pub(crate) async fn until_unsound(
     folder: &Path,
     mut known: Files,
     etcd: Pid,

@@ -2,19 +2,19 @@
 
 use std::str::FromStr;
 
-use super::{Error, Result};
+use crate::{Error, Result};
 
 /// One member of a group, written `NAME=CLIENT_URL,PEER_URL`.
 #[derive(Clone, Debug)]
 pub struct Peer {
-    pub(super) name: String,
-    pub(super) client: Url,
-    pub(super) peer: Url,
+    pub(crate) name: String,
+    pub(crate) client: Url,
+    pub(crate) peer: Url,
 }
 
 /// A URL of the only form that etcd takes: a scheme, a host and a port.
 #[derive(Clone, Debug)]
-pub(super) struct Url {
+pub(crate) struct Url {
     scheme: String,
     host: String,
     port: u16,
@@ -44,16 +44,16 @@ impl FromStr for Peer {
 }
 
 impl Url {
-    pub(super) fn is_secure(&self) -> bool {
+    pub(crate) fn is_secure(&self) -> bool {
         self.scheme == "https"
     }
 
-    pub(super) fn address(&self) -> String {
+    pub(crate) fn address(&self) -> String {
         format!("{}:{}", self.host, self.port)
     }
 
     /// etcd binds only to numeric addresses.
-    pub(super) fn listening(&self) -> Self {
+    pub(crate) fn listening(&self) -> Self {
         let numeric =
             self.address().parse::<std::net::SocketAddr>().is_ok() || self.host == "localhost";
         Self { host: if numeric { self.host.clone() } else { "0.0.0.0".into() }, ..self.clone() }

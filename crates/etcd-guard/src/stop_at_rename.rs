@@ -2,7 +2,7 @@
 //!
 //! A signal to a process wakes one thread, and the others run on until that one has had its turn. So
 //! each thread is sent its own, and the one that has renamed the file stops before its next step.
-//! A thread may be too new for us to have seen, so [its rename is held](super::renames) until it is covered.
+//! A thread may be too new for us to have seen, so [its rename is held](crate::rename_filter) until it is covered.
 
 use std::collections::BTreeMap;
 use std::ffi::c_int;
@@ -15,12 +15,12 @@ use std::{io, thread};
 use rustix::process::Signal;
 use tokio::process::{Child, Command};
 
-use super::renames::Renames;
+use crate::rename_filter::RenameFilter;
 
 /// Starts a program that stops at every rename in `folder`.
-pub(super) fn spawn(mut command: Command, folder: PathBuf) -> io::Result<Child> {
+pub(crate) fn spawn(mut command: Command, folder: PathBuf) -> io::Result<Child> {
     let (to_child, to_parent) = UnixDatagram::pair()?;
-    let before_exec = move || Renames::send_own(&to_parent);
+    let before_exec = move || RenameFilter::send_own(&to_parent);
     #[allow(unsafe_code, reason = "only the child can act before its program runs")]
     // SAFETY: between fork and exec this makes system calls, and neither locks nor allocates.
     unsafe {
@@ -28,7 +28,7 @@ pub(super) fn spawn(mut command: Command, folder: PathBuf) -> io::Result<Child> 
     }
     let child = command.spawn()?;
     let renames =
-        Renames::receive(&to_child).ok_or(io::Error::other("its filter did not arrive"))?;
+        RenameFilter::receive(&to_child).ok_or(io::Error::other("its filter did not arrive"))?;
     // The request for each thread stands for as long as its file is open.
     let mut requests = BTreeMap::new();
     let cover =

@@ -14,32 +14,32 @@
 //!    furthest behind never has this ground, so it waits for the barrier, and the other two
 //!    cannot be the two that lack a write. This is how a group returns from a loss of power.
 //! 3. **Founding.** An operator has marked all three disks as new, and none has run since.
-//! 4. **An operator's word**, given for one start, that this disk is good.
+//! 4. **An operator's approval**, given for one start, that this disk is good.
 //!
 //! A member whose disk is empty, or fails again and again, is replaced after a barrier:
 //! it leaves the group and joins as a learner, which has no vote until it has caught up.
-//! While a member runs, `vigil.rs` keeps it from passing on damage, and `arrival.rs` from taking any.
+//! While a member runs, `monitor.rs` keeps it from passing on damage, and `received_database.rs` from taking any.
 //!
 //! Invariant (saved): a member's data is set aside only once the other two are
 //! shown to be sound, and is deleted only once its successor has the same records as
 //! one of them. `models/guard.pml` checks both invariants.
 
-mod arrival;
+mod approval;
 mod bolt;
 mod comparison;
+mod crashes;
 mod daemon;
 mod disk;
 mod error;
 mod founding;
 mod membership;
+mod monitor;
 mod peer;
-mod renames;
+mod received_database;
+mod rename_filter;
 mod report;
-mod suspicion;
-mod tripwire;
-mod vigil;
+mod stop_at_rename;
 mod wal;
-mod word;
 
 use std::cell::Cell;
 use std::mem;
@@ -53,8 +53,8 @@ use tessera_runtime::fault;
 use tokio::time::sleep;
 use tracing::{error, info, warn};
 
-use self::arrival::Files;
 use self::comparison::Standing;
+use self::crashes::CrashHistory;
 use self::daemon::{Cause, Daemon, Ending};
 pub use self::disk::Disk;
 pub use self::error::Error;
@@ -62,10 +62,10 @@ use self::error::Result;
 use self::membership::Membership;
 pub use self::peer::Peer;
 use self::peer::Url;
-use self::renames::Renames;
+use self::received_database::Files;
+use self::rename_filter::RenameFilter;
 use self::report::{Report, Reporter, Stage};
-use self::suspicion::Suspicion;
-use crate::EtcdTls;
+use tessera_metadata::EtcdTls;
 
 /// How many starts in a row may fail before the fault is taken to lie elsewhere.
 const MAX_FAILED_STARTS: usize = 8;
@@ -137,30 +137,30 @@ impl Guard {
     /// this on the main thread: etcd dies with the thread that started it.
     pub async fn run(&self, stop: impl Future<Output = ()>) -> Result<()> {
         let membership = Membership::new(self)?;
-        Renames::check_allowed().map_err(|cause| {
+        RenameFilter::check_allowed().map_err(|cause| {
             Error::invalid(format!(
                 "the kernel refuses the seccomp filter that keeps a damaged database out of etcd \
                  ({cause}); use Linux 5.7 or later, and let the sandbox allow `seccomp`"
             ))
         })?;
-        let (mut stop, mut suspicion, mut failed_starts) = (pin!(stop), Suspicion::default(), 0);
+        let (mut stop, mut history, mut failed_starts) = (pin!(stop), CrashHistory::default(), 0);
         let mut refusals = 0;
         loop {
             let (mut daemon, ground, known) = tokio::select! {
-                started = self.start(&membership, &mut suspicion, refusals) => started?,
+                started = self.start(&membership, &mut history, refusals) => started?,
                 () = &mut stop => return Ok(()),
             };
             let (pid, is_sound) = (daemon.pid(), Cell::new(false));
             // An operator who has not been told of the damage has not agreed to it.
-            let is_excused = ground == Ground::Vouched && refusals > 0;
+            let may_take_damage = ground == Ground::Vouched && refusals > 0;
             let earlier_refusals = mem::take(&mut refusals);
             let Ending { status, cause } = tokio::select! {
                 ending = daemon.ending() => ending?,
-                trouble = self.attend(&membership, pid, known, &is_sound, is_excused) => {
+                trouble = self.supervise(&membership, pid, known, &is_sound, may_take_damage) => {
                     match trouble? {
                         Trouble::Broken => {
                             warn!("this member has other records than its group; it is stopped");
-                            suspicion = Suspicion::broken();
+                            history = CrashHistory::broken();
                         }
                         Trouble::InTheWay => {
                             warn!("another member has stopped; this one will join again after it");
@@ -187,20 +187,20 @@ impl Guard {
                 return Err(Error::Ended { status });
             }
             warn!(?cause, "etcd has ended, and will be started again");
-            suspicion.note(cause, is_sound.get());
+            history.note(cause, is_sound.get());
         }
     }
 
     async fn start(
         &self,
         membership: &Membership,
-        suspicion: &mut Suspicion,
+        history: &mut CrashHistory,
         refusals: u32,
     ) -> Result<(Daemon, Ground, Files)> {
         // Holding the member's own port also proves that it is stopped.
         let reporter = Reporter::bind(&membership.me.peer).await?;
-        let log_end = self.disk.log_end()?.filter(|_| !suspicion.is_disk_unreadable());
-        let is_useless = log_end.is_none() || suspicion.calls_for_replacement();
+        let log_end = self.disk.log_end()?.filter(|_| !history.is_disk_unreadable());
+        let is_useless = log_end.is_none() || history.calls_for_replacement();
         let is_marked = self.disk.is_marked_new() && !self.disk.holds_a_member();
         let stage = if is_marked { Stage::Marked } else { Stage::Unmarked };
         let mut report =
@@ -220,7 +220,7 @@ impl Guard {
         self.disk.end_vouching()?;
         if ground == Ground::Replacement {
             self.disk.begin_joining()?;
-            (report.log_end, *suspicion) = (None, Suspicion::default());
+            (report.log_end, *history) = (None, CrashHistory::default());
             tokio::select! {
                 () = membership.rejoin_as_learner() => {}
                 never = reporter.serve(&report) => match never {},
@@ -229,7 +229,7 @@ impl Guard {
         drop(reporter);
         fault::gate("guard.start").await;
         info!(?ground, ?log_end, "starting etcd");
-        let known = arrival::already_there(&self.disk.database_folder());
+        let known = received_database::already_there(&self.disk.database_folder());
         Ok((Daemon::start(self, &membership.me, ground == Ground::Founding)?, ground, known))
     }
 
@@ -240,7 +240,7 @@ impl Guard {
         is_useless: bool,
         refusals: u32,
     ) -> Result<Ground> {
-        info!(log_end = ?ours.log_end, "waiting for the other members, or for an operator's word");
+        info!(log_end = ?ours.log_end, "waiting for the other members, or for an operator's approval");
         let barrier = async {
             if refusals > 1 {
                 error!("this member is sent no sound database; {SEE_THE_RUNBOOK}");
@@ -314,26 +314,26 @@ impl Guard {
         Some(Ground::Replacement)
     }
 
-    /// Watches a member from its start. If it `is_excused`, it may take one damaged database.
-    async fn attend(
+    /// Watches a member from its start. If it `may_take_damage`, it may take one damaged database.
+    async fn supervise(
         &self,
         members: &Membership,
         pid: Pid,
         known: Files,
         is_sound: &Cell<bool>,
-        is_excused: bool,
+        may_take_damage: bool,
     ) -> Result<Trouble> {
-        let is_excused = is_excused || fault::planted("BUG_A_START_IS_UNCHECKED");
-        let (folder, excuse) = (self.disk.database_folder(), Cell::new(is_excused));
+        let may_take_damage = may_take_damage || fault::planted("BUG_A_START_IS_UNCHECKED");
+        let (folder, allowance) = (self.disk.database_folder(), Cell::new(may_take_damage));
         let may_take = async || {
             // A learner has nothing to lose, and takes the best that there is.
-            (excuse.take() && !is_sound.get())
+            (allowance.take() && !is_sound.get())
                 || (self.disk.is_joining() && members.are_both_others_damaged().await)
         };
         let is_checked = !fault::planted("BUG_SKIP_COMPARISON");
         tokio::select! {
             biased;
-            () = arrival::until_unsound(&folder, known, pid, may_take), if is_checked => Ok(Trouble::SentDamage),
+            () = received_database::until_unsound(&folder, known, pid, may_take), if is_checked => Ok(Trouble::SentDamage),
             trouble = self.see_into_service(members, pid, is_sound) => trouble,
         }
     }
@@ -396,6 +396,6 @@ impl Guard {
         if fault::planted("BUG_SKIP_COMPARISON") {
             return future::pending().await;
         }
-        vigil::keep(members, &self.disk).await
+        monitor::watch(members, &self.disk).await
     }
 }

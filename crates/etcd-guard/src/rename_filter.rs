@@ -17,18 +17,18 @@ use rustix::net::{
 use rustix::thread::set_no_new_privs;
 
 /// Where the kernel tells of a program's renames. Once this is closed, they all fail.
-pub(super) struct Renames(OwnedFd);
+pub(crate) struct RenameFilter(OwnedFd);
 
-impl Renames {
+impl RenameFilter {
     /// Fails if the kernel refuses the filter. It is tried on a thread of its own, and ends with that.
-    pub(super) fn check_allowed() -> io::Result<()> {
+    pub(crate) fn check_allowed() -> io::Result<()> {
         let trial = std::thread::Builder::new().spawn(|| Self::hold_own().map(drop))?;
         trial.join().expect("it only makes system calls")
     }
 
     /// Holds the renames of this process, and sends them to `parent`. It makes only system calls, so
     /// it may run between fork and exec.
-    pub(super) fn send_own(parent: &UnixDatagram) -> io::Result<()> {
+    pub(crate) fn send_own(parent: &UnixDatagram) -> io::Result<()> {
         let renames = Self::hold_own()?;
         let files = [renames.0.as_fd()];
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
@@ -39,7 +39,7 @@ impl Renames {
     }
 
     /// What a child has already sent.
-    pub(super) fn receive(child: &UnixDatagram) -> Option<Self> {
+    pub(crate) fn receive(child: &UnixDatagram) -> Option<Self> {
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let mut enclosed = RecvAncillaryBuffer::new(&mut space);
         let flags = RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
@@ -52,7 +52,7 @@ impl Renames {
 
     /// Lets each rename go on once `prepare` has been given its thread, or fails it if that fails.
     /// Blocks until the program ends.
-    pub(super) fn serve(self, mut prepare: impl FnMut(c_int) -> io::Result<()>) {
+    pub(crate) fn serve(self, mut prepare: impl FnMut(c_int) -> io::Result<()>) {
         loop {
             let mut polled = [PollFd::new(&self.0, PollFlags::IN)];
             let is_waiting = poll(&mut polled, None).is_ok();
@@ -120,12 +120,12 @@ impl Renames {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::guard::{Disk, Guard};
+    use crate::{Disk, Guard};
 
     #[tokio::test]
     async fn a_guard_that_is_refused_its_filter_does_not_start() {
         // The kernel refuses a second filter of this kind.
-        let _first = Renames::hold_own().unwrap();
+        let _first = RenameFilter::hold_own().unwrap();
         let folder = tempfile::tempdir().unwrap();
         let member =
             |name| format!("{name}=http://127.0.0.1:0,http://127.0.0.1:0").parse().unwrap();

@@ -23,13 +23,13 @@ impl Error {
         }
     }
 
-    pub(super) fn invalid(problem: impl ToString) -> Self {
+    pub(crate) fn invalid(problem: impl ToString) -> Self {
         Self::Invalid { problem: problem.to_string() }
     }
 
-    pub(super) fn io(action: impl ToString) -> impl FnOnce(std::io::Error) -> Self {
+    pub(crate) fn io(action: impl ToString) -> impl FnOnce(std::io::Error) -> Self {
         move |cause| Self::Io { action: action.to_string(), cause }
     }
 }
 
-pub(super) type Result<T, E = Error> = std::result::Result<T, E>;
+pub(crate) type Result<T, E = Error> = std::result::Result<T, E>;

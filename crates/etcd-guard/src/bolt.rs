@@ -6,8 +6,8 @@ use std::os::unix::fs::FileExt;
 
 use prost::Message;
 
-use crate::etcd::checksums::is_damaged;
-use crate::etcd::wire::KeyValue;
+use tessera_metadata::etcd_member::is_damaged;
+use tessera_metadata::etcd_member::wire::KeyValue;
 
 /// A page begins with its number, kind, count of elements, and count of further pages that it fills.
 const HEADER_BYTES: usize = 16;
@@ -26,7 +26,7 @@ const TOMBSTONE: (usize, u8) = (17, b't');
 
 /// How many records fail their checksums, in a database that has just been sent. `None` if the file
 /// makes no sense.
-pub(super) fn count_failures(file: &File) -> Option<usize> {
+pub(crate) fn count_failures(file: &File) -> Option<usize> {
     // etcd sends both of the pages that describe a database, the later one first.
     let mut first = [0; 64];
     file.read_exact_at(&mut first, 0).ok()?;

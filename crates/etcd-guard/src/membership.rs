@@ -7,12 +7,14 @@ use futures::future;
 use prost::Message;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::comparison::{self, Standing};
-use super::wal::LogEnd;
-use super::{Error, Guard, Peer, RETRY_INTERVAL, Result};
-use crate::etcd::checksums::count_failures;
-use crate::etcd::member::Member;
-use crate::etcd::wire::{Empty, ListResponse, Listed, ResponseHeader, StatusResponse};
+use crate::comparison::{self, Standing};
+use crate::wal::LogEnd;
+use crate::{Error, Guard, Peer, RETRY_INTERVAL, Result};
+use tessera_metadata::etcd_member::Member;
+use tessera_metadata::etcd_member::count_failures;
+use tessera_metadata::etcd_member::wire::{
+    Empty, ListResponse, Listed, ResponseHeader, StatusResponse,
+};
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(3);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
@@ -21,16 +23,16 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_IDLE_STEPS: usize = 5;
 
 /// etcd keeps 5000 entries for a member that is behind, and more are written while it starts.
-pub(super) const FAR_BEHIND: u64 = 1000;
+pub(crate) const FAR_BEHIND: u64 = 1000;
 
 /// Why a step failed, for the log.
-type Setback = String;
+type StepError = String;
 
-pub(super) struct Membership {
-    pub(super) me: Peer,
-    pub(super) others: [Peer; 2],
-    pub(super) own_client: Member,
-    pub(super) other_clients: [Member; 2],
+pub(crate) struct Membership {
+    pub(crate) me: Peer,
+    pub(crate) others: [Peer; 2],
+    pub(crate) own_client: Member,
+    pub(crate) other_clients: [Member; 2],
 }
 
 #[derive(Message)]
@@ -48,7 +50,7 @@ struct AddRequest {
 }
 
 impl Membership {
-    pub(super) fn new(guard: &Guard) -> Result<Self> {
+    pub(crate) fn new(guard: &Guard) -> Result<Self> {
         let (me, others): (Vec<_>, Vec<_>) =
             guard.members.iter().cloned().partition(|member| member.name == guard.name);
         let (Ok([me]), Ok(others)) = (<[Peer; 1]>::try_from(me), <[Peer; 2]>::try_from(others))
@@ -70,12 +72,12 @@ impl Membership {
     }
 
     /// Commits a write. While we are stopped, that takes both of the others.
-    pub(super) async fn barrier(&self) {
+    pub(crate) async fn barrier(&self) {
         persist("commit a write through the other members", &self.other_clients, write).await;
     }
 
     /// Leaves the group and enters it under a new id, without a vote.
-    pub(super) async fn rejoin_as_learner(&self) {
+    pub(crate) async fn rejoin_as_learner(&self) {
         // Every step starts from the list, because one that timed out may have taken effect.
         persist("leave the group", &self.other_clients, async |via| {
             match self.find_me(via).await? {
@@ -100,7 +102,7 @@ impl Membership {
     }
 
     /// Gives us a vote. etcd refuses until we have caught up.
-    pub(super) async fn promote(&self) {
+    pub(crate) async fn promote(&self) {
         persist("get a vote", &self.other_clients, async |via| match self.find_me(via).await? {
             Some(me) if me.is_learner => {
                 call(via, "/etcdserverpb.Cluster/MemberPromote", ById { id: me.id }).await
@@ -111,7 +113,7 @@ impl Membership {
         .await;
     }
 
-    pub(super) async fn wait_until_serving(&self) {
+    pub(crate) async fn wait_until_serving(&self) {
         persist(
             "commit a write through this member",
             std::slice::from_ref(&self.own_client),
@@ -122,10 +124,10 @@ impl Membership {
 
     /// Returns once the member has long kept up with the log, as one that answers writes would need
     /// no time to. A damaged member can take every entry for one that it has already applied.
-    pub(super) async fn wait_until_long_caught_up(&self) {
+    pub(crate) async fn wait_until_long_caught_up(&self) {
         let committed = async |via| {
             write(via).await?;
-            Ok::<_, Setback>(status(via).await?.raft_index)
+            Ok::<_, StepError>(status(via).await?.raft_index)
         };
         let mut steps = 0;
         while steps < MAX_IDLE_STEPS {
@@ -140,24 +142,24 @@ impl Membership {
     }
 
     /// `None` if it cannot be told yet.
-    pub(super) async fn standing(&self) -> Option<Standing> {
+    pub(crate) async fn standing(&self) -> Option<Standing> {
         comparison::standing(&self.own_client, &self.other_clients).await
     }
 
     /// Whether the other two have the same records, all sound. `None` if that cannot be told yet.
-    pub(super) async fn are_others_sound(&self) -> Option<bool> {
+    pub(crate) async fn are_others_sound(&self) -> Option<bool> {
         let others = &self.other_clients;
         Some(comparison::agree(others).await? && count_failures(&others[0]).await? == 0)
     }
 
     /// Whether each of the other two is known to have a record that fails its checksum.
-    pub(super) async fn are_both_others_damaged(&self) -> bool {
+    pub(crate) async fn are_both_others_damaged(&self) -> bool {
         let [one, other] = &self.other_clients;
         count_failures(one).await > Some(0) && count_failures(other).await > Some(0)
     }
 
     /// Whether a member with this log might be sent the leader's database in place of its own.
-    pub(super) async fn is_far_behind(&self, ours: Option<LogEnd>) -> bool {
+    pub(crate) async fn is_far_behind(&self, ours: Option<LogEnd>) -> bool {
         let theirs = self.other_clients.iter().map(|other| Box::pin(status(other)));
         let within_reach = ours.map_or(0, |end| end.index + FAR_BEHIND);
         future::select_ok(theirs).await.is_ok_and(|(theirs, _)| theirs.raft_index > within_reach)
@@ -168,7 +170,7 @@ impl Membership {
     ///
     /// A member's answers do not show damage in its history, although its database does. So if we
     /// have `just_refused` one, and neither member seems worse, the other takes its turn.
-    pub(super) async fn let_the_sounder_lead(&self, just_refused: bool) -> Option<()> {
+    pub(crate) async fn let_the_sounder_lead(&self, just_refused: bool) -> Option<()> {
         if comparison::agree(&self.other_clients).await? {
             return Some(());
         }
@@ -189,7 +191,7 @@ impl Membership {
         Some(())
     }
 
-    async fn find_me(&self, via: &Member) -> Result<Option<Listed>, Setback> {
+    async fn find_me(&self, via: &Member) -> Result<Option<Listed>, StepError> {
         // A member lists what it has applied, so it is first made to catch up.
         write(via).await?;
         let list: ListResponse = call(via, "/etcdserverpb.Cluster/MemberList", Empty {}).await?;
@@ -201,7 +203,7 @@ impl Membership {
 }
 
 /// A delete passes through the log like any write, and is allowed in a group that is full.
-pub(super) async fn write(via: &Member) -> Result<WriteResponse, Setback> {
+pub(crate) async fn write(via: &Member) -> Result<WriteResponse, StepError> {
     let request = RangeKey { key: "never".into() };
     call(via, "/etcdserverpb.KV/DeleteRange", request).await
 }
@@ -211,18 +213,18 @@ async fn leads(member: &Member) -> Option<bool> {
     Some(header?.member_id == leader)
 }
 
-pub(super) async fn move_lead(leader: &Member, id: u64) -> Result<Empty, Setback> {
+pub(crate) async fn move_lead(leader: &Member, id: u64) -> Result<Empty, StepError> {
     call(leader, "/etcdserverpb.Maintenance/MoveLeader", ById { id }).await
 }
 
-pub(super) async fn status(of: &Member) -> Result<StatusResponse, Setback> {
+pub(crate) async fn status(of: &Member) -> Result<StatusResponse, StepError> {
     call(of, "/etcdserverpb.Maintenance/Status", Empty {}).await
 }
 
 #[derive(Message)]
-pub(super) struct WriteResponse {
+pub(crate) struct WriteResponse {
     #[prost(message, optional, tag = "1")]
-    pub(super) header: Option<ResponseHeader>,
+    pub(crate) header: Option<ResponseHeader>,
 }
 
 #[derive(Message)]
@@ -235,7 +237,7 @@ async fn call<A: Message + Default + 'static>(
     via: &Member,
     method: &'static str,
     request: impl Message + 'static,
-) -> Result<A, Setback> {
+) -> Result<A, StepError> {
     let answer = timeout(STEP_TIMEOUT, via.call(method, request)).await;
     answer.map_err(|_| "no answer")?.map_err(|failure| format!("{failure:?}"))
 }
@@ -243,13 +245,13 @@ async fn call<A: Message + Default + 'static>(
 async fn persist<T>(
     goal: &str,
     members: &[Member],
-    step: impl AsyncFn(&Member) -> Result<T, Setback>,
+    step: impl AsyncFn(&Member) -> Result<T, StepError>,
 ) {
     let mut complained = Instant::now();
     for member in members.iter().cycle() {
-        let Err(setback) = step(member).await else { return };
+        let Err(cause) = step(member).await else { return };
         if complained.elapsed() >= COMPLAINT_INTERVAL {
-            tracing::warn!(setback, "still trying to {goal}");
+            tracing::warn!(cause, "still trying to {goal}");
             complained = Instant::now();
         }
         sleep(RETRY_INTERVAL).await;

@@ -10,9 +10,9 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, ChildStderr, Command};
 use tokio::time::timeout;
 
-use super::{Error, Guard, Peer, Result, tripwire};
-use crate::MAX_BYTES;
-use crate::etcd::batches::MAX_TXN_OPERATIONS;
+use crate::{Error, Guard, Peer, Result, stop_at_rename};
+use tessera_metadata::MAX_BYTES;
+use tessera_metadata::etcd_member::MAX_TXN_OPERATIONS;
 
 /// `journal/engines.md` gives the reasons. etcd's own check for corruption stays off, because it
 /// ends a healthy member that differs from one damaged peer.
@@ -67,19 +67,19 @@ const SIGNS_OF_A_BAD_MACHINE: &[&str] = &[
     "cannot allocate memory",
 ];
 
-pub(super) struct Daemon {
+pub(crate) struct Daemon {
     child: Child,
     log: BufReader<ChildStderr>,
 }
 
-pub(super) struct Ending {
-    pub(super) status: ExitStatus,
-    pub(super) cause: Cause,
+pub(crate) struct Ending {
+    pub(crate) status: ExitStatus,
+    pub(crate) cause: Cause,
 }
 
 /// What etcd's log gives as the reason for its end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Cause {
+pub(crate) enum Cause {
     /// It could not make sense of one of its files.
     BadFile,
     /// It panicked, or the others turned it away.
@@ -89,7 +89,7 @@ pub(super) enum Cause {
 }
 
 impl Daemon {
-    pub(super) fn start(guard: &Guard, me: &Peer, group_is_new: bool) -> Result<Self> {
+    pub(crate) fn start(guard: &Guard, me: &Peer, group_is_new: bool) -> Result<Self> {
         guard.disk.prepare()?;
         let mut command = Command::new(&guard.etcd);
         command.args(flags(guard, me, group_is_new)?).args(TUNING).args(&guard.flags);
@@ -102,20 +102,20 @@ impl Daemon {
         }
         let spawned = match fault::planted("BUG_SKIP_COMPARISON") {
             true => command.spawn(),
-            false => tripwire::spawn(command, guard.disk.database_folder()),
+            false => stop_at_rename::spawn(command, guard.disk.database_folder()),
         };
         let mut child = spawned.map_err(Error::io(format!("run {}", guard.etcd.display())))?;
         let log = BufReader::new(child.stderr.take().expect("it is piped"));
         Ok(Self { child, log })
     }
 
-    pub(super) fn pid(&self) -> Pid {
+    pub(crate) fn pid(&self) -> Pid {
         let pid = self.child.id().and_then(|pid| Pid::from_raw(pid as i32));
         pid.expect("it has not been waited for")
     }
 
     /// Passes etcd's log on until it ends.
-    pub(super) async fn ending(&mut self) -> Result<Ending> {
+    pub(crate) async fn ending(&mut self) -> Result<Ending> {
         let (mut line, mut is_dying) = (Vec::new(), false);
         let (mut crash, mut bad_file, mut bad_machine) = (false, false, false);
         while self.log.read_until(b'\n', &mut line).await.is_ok_and(|bytes| bytes > 0) {
@@ -139,7 +139,7 @@ impl Daemon {
     }
 
     /// Lets a leader hand over before it ends, but does not wait for ever for one that is stuck.
-    pub(super) async fn stop(mut self) -> Result<()> {
+    pub(crate) async fn stop(mut self) -> Result<()> {
         if let Some(pid) = self.child.id().and_then(|pid| Pid::from_raw(pid as i32)) {
             // It fails only if etcd has just ended.
             let _ = kill_process(pid, Signal::TERM);
@@ -150,7 +150,7 @@ impl Daemon {
         }
     }
 
-    pub(super) async fn kill(mut self) -> Result<()> {
+    pub(crate) async fn kill(mut self) -> Result<()> {
         self.child.kill().await.map_err(Error::io("end etcd"))
     }
 }

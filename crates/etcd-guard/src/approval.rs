@@ -1,4 +1,4 @@
-//! Keeps an operator's word where no image of a disk can bring it back.
+//! Keeps an operator's approval where no image of a disk can bring it back.
 //!
 //! A mark on the member's disk would let that member vote whenever it returned from an image that has
 //! the mark. So the mark only names an empty file in this machine's memory, which can be taken once.
@@ -14,21 +14,21 @@ use tessera_runtime::random;
 const MEMORY: &str = "/dev/shm";
 
 /// The end of such a file's name. It is random, so that no other user of the machine can make it.
-pub(super) struct Word(pub(super) u128);
+pub(crate) struct Approval(pub(crate) u128);
 
-impl Word {
-    pub(super) fn give(folder: &Path) -> io::Result<Self> {
-        let word = Self(random());
-        File::create_new(word.path(folder)).map(|_| word)
+impl Approval {
+    pub(crate) fn give(folder: &Path) -> io::Result<Self> {
+        let approval = Self(random());
+        File::create_new(approval.path(folder)).map(|_| approval)
     }
 
     /// Whether it was still there, and could be taken.
-    pub(super) fn take(self, folder: &Path) -> bool {
+    pub(crate) fn take(self, folder: &Path) -> bool {
         fs::remove_file(self.path(folder)).is_ok()
     }
 
-    /// Takes every word about `folder`. One that we cannot remove lets no start through either.
-    pub(super) fn take_all(folder: &Path) {
+    /// Takes every approval about `folder`. One that we cannot remove lets no start through either.
+    pub(crate) fn take_all(folder: &Path) {
         let (prefix, files) =
             (prefix(folder), fs::read_dir(MEMORY).into_iter().flatten().flatten());
         for file in files.filter(|it| it.file_name().as_bytes().starts_with(prefix.as_bytes())) {

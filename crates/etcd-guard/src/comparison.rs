@@ -13,10 +13,10 @@ use std::time::Duration;
 use prost::Message;
 use tokio::time::timeout;
 
-use super::membership::write;
-use crate::etcd::checksums::count_failures;
-use crate::etcd::member::Member;
-use crate::etcd::wire::ResponseHeader;
+use crate::membership::write;
+use tessera_metadata::etcd_member::Member;
+use tessera_metadata::etcd_member::count_failures;
+use tessera_metadata::etcd_member::wire::ResponseHeader;
 
 /// A member reads its whole database to compute a hash.
 const HASH_PATIENCE: Duration = Duration::from_secs(120);
@@ -40,7 +40,7 @@ struct HashResponse {
 
 /// How a member's database compares with those of the other two.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Standing {
+pub(crate) enum Standing {
     /// Another member has the same records.
     Seconded,
     /// The other two have the same records as each other, and those are sound.
@@ -50,7 +50,7 @@ pub(super) enum Standing {
 }
 
 /// `None` if it cannot be told yet.
-pub(super) async fn standing(own: &Member, others: &[Member; 2]) -> Option<Standing> {
+pub(crate) async fn standing(own: &Member, others: &[Member; 2]) -> Option<Standing> {
     let (ours, mut differing) = (hash(own, 0).await?, 0);
     // One at a time, because a member applies no writes while it computes a hash.
     for other in others {
@@ -67,7 +67,7 @@ pub(super) async fn standing(own: &Member, others: &[Member; 2]) -> Option<Stand
 }
 
 /// Whether two members have the same records. `None` if that cannot be told yet.
-pub(super) async fn agree([one, other]: &[Member; 2]) -> Option<bool> {
+pub(crate) async fn agree([one, other]: &[Member; 2]) -> Option<bool> {
     is_same((one, &hash(one, 0).await?), other).await
 }
 

@@ -7,7 +7,7 @@
 //!
 //! That guard may be late, so the third member's guard reads the leader's database too.
 //!
-//! Both may be late, and the kernel may fail to stop etcd in time for a [refusal](super::arrival).
+//! Both may be late, and the kernel may fail to stop etcd in time for a [refusal](crate::received_database).
 //! So a database that we have taken counts as damaged until it has passed its checksums, however long
 //! that takes, and the one that we had before is kept until then.
 //!
@@ -25,11 +25,11 @@ use tessera_runtime::fault;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{error, info};
 
-use super::comparison::Standing;
-use super::membership::{FAR_BEHIND, Membership, move_lead, status, write};
-use super::{Disk, Result, SEE_THE_RUNBOOK, Trouble};
-use crate::etcd::checksums::count_failures;
-use crate::etcd::member::Member;
+use crate::comparison::Standing;
+use crate::membership::{FAR_BEHIND, Membership, move_lead, status, write};
+use crate::{Disk, Result, SEE_THE_RUNBOOK, Trouble};
+use tessera_metadata::etcd_member::Member;
+use tessera_metadata::etcd_member::count_failures;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 const LOOK_PATIENCE: Duration = Duration::from_secs(1);
@@ -38,7 +38,7 @@ const LOOK_PATIENCE: Duration = Duration::from_secs(1);
 const REST_FACTOR: u32 = 10;
 const LEAST_REST: Duration = Duration::from_secs(3);
 
-struct Vigil<'a> {
+struct Monitor<'a> {
     members: &'a Membership,
     disk: &'a Disk,
     id: Cell<Option<u64>>,
@@ -63,25 +63,25 @@ struct Other<'a> {
 }
 
 /// Watches a member that is in service, until it must be stopped.
-pub(super) async fn keep(members: &Membership, disk: &Disk) -> Result<Trouble> {
+pub(crate) async fn watch(members: &Membership, disk: &Disk) -> Result<Trouble> {
     let others = members.other_clients.each_ref().map(|client| {
         let (id, index, is_far_behind, has_kept_up, is_sounder) = Default::default();
         Other { client, id, index, is_far_behind, has_kept_up, is_sounder }
     });
     let (id, leader, unproved_since, failures) = Default::default();
-    let vigil = Vigil { members, disk, id, leader, unproved_since, failures, others };
-    let [one, other] = &vigil.others;
+    let monitor = Monitor { members, disk, id, leader, unproved_since, failures, others };
+    let [one, other] = &monitor.others;
     tokio::select! {
-        trouble = vigil.keep_looking() => Ok(trouble),
-        trouble = vigil.keep_reading_own() => trouble,
-        never = vigil.keep_reading(one) => match never {},
-        never = vigil.keep_reading(other) => match never {},
-        never = vigil.keep_checking_as_leader(one, other) => match never {},
-        never = vigil.keep_checking_as_leader(other, one) => match never {},
+        trouble = monitor.keep_looking() => Ok(trouble),
+        trouble = monitor.keep_reading_own() => trouble,
+        never = monitor.keep_reading(one) => match never {},
+        never = monitor.keep_reading(other) => match never {},
+        never = monitor.keep_checking_as_leader(one, other) => match never {},
+        never = monitor.keep_checking_as_leader(other, one) => match never {},
     }
 }
 
-impl Vigil<'_> {
+impl Monitor<'_> {
     async fn keep_looking(&self) -> Trouble {
         loop {
             sleep(LOOK_INTERVAL).await;

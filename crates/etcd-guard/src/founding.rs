@@ -10,20 +10,20 @@
 use futures::future;
 use tokio::time::sleep;
 
-use super::report::{Report, Stage};
-use super::{Peer, RETRY_INTERVAL};
+use crate::report::{Report, Stage};
+use crate::{Peer, RETRY_INTERVAL};
 
 /// How often a silent member is asked again before it is taken to be stopped or running.
 const MAX_SILENCES: usize = 30;
 
 /// Returns once both others have been seen with a mark.
-pub(super) async fn wait_for_marks(group: &str, others: &[Peer; 2]) {
+pub(crate) async fn wait_for_marks(group: &str, others: &[Peer; 2]) {
     wait_for_each(group, others, |stage| matches!(stage, Some(Stage::Marked | Stage::Founding)))
         .await;
 }
 
 /// Returns once neither of the others still needs to see our report, which ends when etcd starts.
-pub(super) async fn wait_until_seen(group: &str, others: &[Peer; 2]) {
+pub(crate) async fn wait_until_seen(group: &str, others: &[Peer; 2]) {
     wait_for_each(group, others, |stage| stage != Some(Stage::Marked)).await;
 }
 
