@@ -1,4 +1,4 @@
-/* A commit that missed the switch and cannot be applied anew (crates/migration/src/missed.rs).
+/* A commit that missed the switch and cannot be applied anew (crates/hub-takeover/src/authority/missed_commits.rs).
  *
  * Its gateway wants to refuse it, and two runs of `verify` want to give it a branch. Any of them may
  * stall for ever. The first to write the `late-commit` record decides.

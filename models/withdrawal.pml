@@ -1,4 +1,4 @@
-/* The record of a forwarded deletion, and its withdrawal (crates/migration/src/write_log.rs and
+/* The record of a forwarded deletion, and its withdrawal (crates/hub-takeover/src/authority/write_log.rs and
  * crates/metadata/src/commit.rs).
  *
  * Two gateways delete under one name. Each records its deletion on condition of the name's count of

@@ -71,5 +71,5 @@ convert! {
     tessera_accounts::Error,
     tessera_catalog::Error,
     tessera_collector::Error,
-    tessera_hub::Error, tessera_migration::Error,
+    tessera_hub::Error, tessera_hub_takeover::Error,
 }

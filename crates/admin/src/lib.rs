@@ -59,9 +59,9 @@ pub struct Services {
     /// What a collection may do, unless its request says otherwise.
     pub collection: Options,
     /// The migration, if the node was given a legacy hub.
-    pub migration: Option<tessera_migration::Migration>,
+    pub migration: Option<tessera_hub_takeover::Migration>,
     /// Whether the node's legacy hub, or its lack of one, agrees with the store's.
-    pub attachment: Arc<tessera_migration::Attachment>,
+    pub attachment: Arc<tessera_hub_takeover::Attachment>,
     /// Whether the store still owns its cells.
     pub watch: tessera_ownership::Watch,
 }

@@ -14,8 +14,8 @@ use tessera_accounts::{Access, Caller, Origin, SealedToken, TokenId};
 use tessera_catalog::{
     Error as CatalogError, Located, Repository, RepositoryName, RepositoryRecord, Snapshot,
 };
+use tessera_hub_takeover::Permit;
 use tessera_metadata::Keys;
-use tessera_migration::Permit;
 use tessera_runtime::ErrorKind;
 use tessera_runtime::phase::{Phase, timed};
 use tessera_store::RepositoryId;

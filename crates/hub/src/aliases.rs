@@ -2,7 +2,7 @@
 
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{Alias, Error as CatalogError, Repository, RepositoryName};
-use tessera_migration::{Migration, legacy_id_of};
+use tessera_hub_takeover::{Migration, legacy_id_of};
 
 use crate::access::is_visible;
 use crate::{Hub, Result, hold};

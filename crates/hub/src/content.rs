@@ -9,7 +9,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use tessera_catalog::Spoiled;
 use tessera_chunking::Hash;
-use tessera_migration::FailedHash;
+use tessera_hub_takeover::FailedHash;
 use tessera_store::{Error as StoreError, FileId, Form, Frame, Manifest};
 
 use crate::served::Standing;

@@ -115,7 +115,7 @@ pub enum Error {
     #[error(transparent)]
     Legacy(#[from] tessera_legacy::Error),
     #[error(transparent)]
-    Migration(tessera_migration::Error),
+    Migration(tessera_hub_takeover::Error),
     #[error(transparent)]
     Accounts(#[from] AccountsError),
     #[error(transparent)]

@@ -19,6 +19,7 @@ mod copy;
 mod download;
 mod duplicate;
 mod error;
+#[path = "../../hub-takeover/src/forward/mod.rs"]
 mod forwarded;
 mod hold;
 mod ignored;

@@ -3,7 +3,7 @@
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{Error as CatalogError, Repository, RepositoryName};
 use tessera_chunking::Sha256;
-use tessera_migration::OldCopies;
+use tessera_hub_takeover::OldCopies;
 use tessera_runtime::fault;
 use tessera_store::RepositoryId;
 

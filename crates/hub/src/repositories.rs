@@ -2,8 +2,8 @@
 
 use tessera_accounts::{Access, Caller, Origin};
 use tessera_catalog::{Error as CatalogError, Head, Kind, Repository, RepositoryName};
+use tessera_hub_takeover::{Attachment, OldCopies};
 use tessera_legacy::Write;
-use tessera_migration::{Attachment, OldCopies};
 
 use crate::access::{admit_writer, origin_of, require_recorded};
 use crate::{Error, Hub, Page, Result, Summary, hold};

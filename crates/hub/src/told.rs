@@ -6,9 +6,9 @@
 
 use tessera_accounts::Error as AccountsError;
 use tessera_catalog::Error as CatalogError;
+use tessera_hub_takeover::Error as MigrationError;
 use tessera_legacy::Error as LegacyError;
 use tessera_metadata::Error as MetadataError;
-use tessera_migration::Error as MigrationError;
 use tessera_runtime::ErrorKind;
 use tessera_store::Error as StoreError;
 

@@ -8,8 +8,8 @@ use tessera_accounts::{Accounts, Caller, Signer};
 use tessera_catalog::Catalog;
 use tessera_collector::{Collector, Settings};
 use tessera_hub::Hub;
+use tessera_hub_takeover::Migration;
 use tessera_metadata::Metadata;
-use tessera_migration::Migration;
 use tessera_objects::{Objects, Owner};
 use tessera_store::Store;
 

@@ -32,7 +32,7 @@ pub(crate) struct World {
     pub(crate) bucket: Arc<MemoryBucket>,
     pub(crate) legacy: Mutex<Estate>,
     /// What nodes migrate with, if the story has a legacy hub.
-    pub(crate) migration: OnceLock<tessera_migration::Settings>,
+    pub(crate) migration: OnceLock<tessera_hub_takeover::Settings>,
     /// The metadata as only a checker can see it: at once, and with no faults.
     pub(crate) truth: Metadata,
     pub(crate) climate: Climate,
@@ -84,7 +84,7 @@ impl World {
     }
 
     /// Makes every node that starts from now on forward to the legacy hub.
-    pub(crate) fn put_in_front_of_legacy_hub(&self, settings: tessera_migration::Settings) {
+    pub(crate) fn put_in_front_of_legacy_hub(&self, settings: tessera_hub_takeover::Settings) {
         self.migration.set(settings).expect("a story does this once");
     }
 

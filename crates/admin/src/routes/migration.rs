@@ -9,7 +9,7 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, TokenId, Vouched};
 use tessera_chunking::Sha256;
-use tessera_migration::{
+use tessera_hub_takeover::{
     Goal, Migration, Plan, Reason, Remaining, RepositoryStatus, Reread, Salvaged, Selection,
     SetAside, Status, Verification,
 };

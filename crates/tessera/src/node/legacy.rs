@@ -18,7 +18,7 @@ pub(super) struct Legacy {
     pub(super) hub: Arc<dyn LegacyHub>,
     /// Its operator's token, which goes on working through gateways like any other.
     pub(super) token: String,
-    pub(super) settings: tessera_migration::Settings,
+    pub(super) settings: tessera_hub_takeover::Settings,
 }
 
 impl Legacy {
@@ -32,13 +32,13 @@ impl Legacy {
         let hub = HttpHub::new(url.as_str(), &token, deadlines);
         let hub = hub.and_then(|hub| hub.sending(headers));
         let hub = Arc::new(hub.map_err(|error| failure(ErrorKind::Invalid, error))?);
-        let settings = tessera_migration::Settings {
+        let settings = tessera_hub_takeover::Settings {
             jobs: settings.migration_jobs.map_or(background_threads().max(LEAST_JOBS), usize::from),
             lease: settings.migration_lease,
             seal_patience: settings.seal_patience,
             tolerated_latency: settings.legacy_tolerated_latency,
             token_lifetime: settings.legacy_token_lifetime,
-            ..tessera_migration::Settings::default()
+            ..tessera_hub_takeover::Settings::default()
         };
         Ok(Some(Self { address: url.to_string(), hub, token, settings }))
     }

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use reqwest::Url;
 use tessera_admin::{Admin, Node, Role, Upgrade};
 use tessera_admission::Admission;
-use tessera_migration::Migration;
+use tessera_hub_takeover::Migration;
 use tessera_peers::{Direct, Gateway, Peers};
 use tokio::net::lookup_host;
 

@@ -13,7 +13,7 @@ use tessera_buckets::Buckets;
 use tessera_cache::DiskCache;
 use tessera_collector::{BackupArchive, Backups, Collector};
 use tessera_hub::Hub;
-use tessera_migration::{Attachment, Backfill};
+use tessera_hub_takeover::{Attachment, Backfill};
 use tessera_ownership::Watch;
 use tessera_peers::{Peers, Steering};
 use tessera_store::Store;

@@ -19,8 +19,8 @@ use lab_data::Recipe;
 use tessera_catalog::{Kind, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_hub::Result;
+use tessera_hub_takeover::{Goal, Selection, Settings};
 use tessera_legacy::{Change, NewCommit, Write};
-use tessera_migration::{Goal, Selection, Settings};
 use tokio::time::sleep;
 
 pub(crate) use self::log::CallLog;

@@ -20,8 +20,8 @@ use futures::future::{join_all, join3};
 use parking_lot::Mutex;
 use tessera_catalog::{Kind, RepositoryName};
 use tessera_collector::Depth;
+use tessera_hub_takeover::{Goal, Selection, Settings};
 use tessera_legacy::{Change, NewCommit, Write};
-use tessera_migration::{Goal, Selection, Settings};
 use tessera_runtime::Throttle;
 use tokio::time::{sleep, timeout};
 

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use futures::future::{join_all, join3};
-use tessera_migration::Settings;
+use tessera_hub_takeover::Settings;
 use tokio::time::{sleep, timeout};
 
 use super::{FINISHING, Plot, epilogue, operator, verify};

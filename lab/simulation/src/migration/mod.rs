@@ -15,8 +15,8 @@ use std::time::Duration;
 use futures::future::{join_all, join3};
 use parking_lot::Mutex;
 use tessera_catalog::{Kind, RepositoryName};
+use tessera_hub_takeover::{Goal, Reread, Selection, Settings, Verification};
 use tessera_legacy::{Change, NewCommit, Write};
-use tessera_migration::{Goal, Reread, Selection, Settings, Verification};
 use tokio::time::{sleep, timeout};
 
 use crate::Promise;
@@ -90,7 +90,7 @@ async fn epilogue(world: &Arc<World>, plot: &Plot) {
 async fn verify(
     node: &Node,
     inventory: Option<&[String]>,
-) -> tessera_migration::Result<Verification> {
+) -> tessera_hub_takeover::Result<Verification> {
     let migration = node.migration();
     let verdict = async {
         let round =

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use tessera_catalog::{Kind, RepositoryName};
-use tessera_migration::{Goal, Selection, Settings};
+use tessera_hub_takeover::{Goal, Selection, Settings};
 
 use super::client::COMMITS_AND_READS;
 use super::{Plot, epilogue};

@@ -6,8 +6,8 @@ use std::time::Duration;
 use tessera_accounts::{Accounts, Error as AccountsError};
 use tessera_catalog::{CommitId, EarlyPurge, Kind, RefName, RepositoryName};
 use tessera_hub::{Error, Operation, Result};
+use tessera_hub_takeover::{Goal, Left, Selection, Settings};
 use tessera_legacy::Write;
-use tessera_migration::{Goal, Left, Selection, Settings};
 use tokio::time::timeout;
 
 use super::requests::{commit, upload};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessera_migration::{
+use tessera_hub_takeover::{
     AccountStatus, Basis, Blocked, Cause, Phase, Plan, RepositoryStatus, SetAside, Stage, Status,
     Verification,
 };

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use tessera_admin::Error as AdminError;
 use tessera_admin::routes::migration::{Selected, SelectedQuery, VerifyRequest};
 use tessera_collector::BackupStatus;
-use tessera_migration::{Remaining, Status, Verification};
+use tessera_hub_takeover::{Remaining, Status, Verification};
 use tessera_runtime::ErrorKind;
 use tokio::time::{Instant, sleep};
 

@@ -16,7 +16,7 @@ use tessera_admin::routes::migration::{
     Attach, Detach, Dropped, PlanRequest, Rate, Recover, RequestRate, Salvage, Selected, Start,
     StatusQuery, VerifyRequest, Waiver,
 };
-use tessera_migration::{Goal, Plan, Reason, RepositoryStatus, Salvaged, SetAside, Status};
+use tessera_hub_takeover::{Goal, Plan, Reason, RepositoryStatus, Salvaged, SetAside, Status};
 use tessera_runtime::ErrorKind;
 
 use self::grants::Granted;

@@ -1,0 +1,150 @@
+//! Has a change of authority wait for forwarded writes that could not be applied anew: all but commits.
+//!
+//! Invariant (kept): a note is written only while its repository is unsealed, and a worker lists
+//! only once every note from before its seal is gone. So a note that still stands after its write
+//! has landed shows that any switch has yet to list. A timer may delete a note, and nothing more.
+//!
+//! Likewise, whoever forwards a creation notes it and then looks for the migration's start, and
+//! whoever has seen the start waits for notes before a repository is born switched.
+//!
+//! Invariant (saved): a tag whose creation was acknowledged has that creation's message. All writes
+//! to a tag share one note's key, and one is acknowledged only if its message was recorded by the
+//! transaction that deleted its note (`models/tags.pml`).
+
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{Repository, RepositoryName};
+use tessera_chunking::Sha256;
+use tessera_legacy::Write;
+use tessera_metadata::{Key, Record, Transaction, Version, Versioned};
+use tessera_runtime::{Timestamp, fault, random};
+use tessera_store::RepositoryId;
+use tokio::time::{Instant, sleep};
+
+use crate::authority::seal::is_sealed;
+use crate::authority::write_log::LogEntry;
+use crate::{Migration, Result};
+
+/// After this, a note is taken to be of a gateway that has died.
+const LIFETIME: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(10);
+
+/// The note of a write that is on its way to the legacy hub.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct UnderWay {
+    until: Timestamp,
+}
+
+impl Record for UnderWay {
+    const TABLE: &'static str = "migration-under-way";
+}
+
+/// A note as its gateway wrote it. An attempt that lands late could bring back the key alone.
+pub(crate) struct Note(Key<UnderWay>, Version);
+
+impl Note {
+    /// Makes `transaction` delete the note, on condition that it has stood until then.
+    fn end_in(&self, transaction: &mut Transaction) {
+        transaction.require(&self.0, Some(self.1));
+        transaction.delete(&self.0);
+    }
+}
+
+impl Migration {
+    /// Waits until no write to this tag is noted, and returns the key for the next.
+    pub(crate) async fn await_tag(&self, of: &Repository, tag: &str) -> Result<Key<UnderWay>> {
+        let key = self.by_name(&of.name).with(Sha256::of(format!("{} {tag}", of.id).as_bytes()).0);
+        if let Some(note) = self.metadata.get(&key).await? {
+            self.await_note(&key, &note, Instant::now()).await?;
+        }
+        Ok(key)
+    }
+
+    /// `None` if the record is sealed or no longer as `seen`, so that a worker might miss the note,
+    /// or if another write to the same `tag` has come first.
+    pub(crate) async fn note_write(
+        &self,
+        seen: &Repository,
+        entry: &LogEntry,
+        tag: Option<&str>,
+    ) -> Result<Option<Note>> {
+        if is_sealed(seen) {
+            return Ok(None);
+        }
+        let key = match tag {
+            Some(tag) => self.await_tag(seen, tag).await?,
+            None => self.by_name(&seen.name).with(random::<u64>().to_be_bytes()),
+        };
+        let mut transaction = Transaction::new(key.partition());
+        transaction.require(&key, None);
+        transaction.require(&self.catalog.name_key(&seen.name), Some(seen.version));
+        transaction.put(&key, &UnderWay { until: Timestamp::now() + LIFETIME });
+        entry.before_sending(&mut transaction);
+        Ok(self.metadata.commit(transaction).await?.version().map(|version| Note(key, version)))
+    }
+
+    /// Deletes a note. One that is left behind expires.
+    pub(crate) async fn drop_note(&self, note: Option<Note>) {
+        if let Some(note) = note {
+            self.commit_under_note(Transaction::new(note.0.partition()), note).await;
+        }
+    }
+
+    /// Commits `transaction` and deletes the note, if the note has stood until now. Returns whether
+    /// that is known to have happened.
+    pub(crate) async fn commit_under_note(&self, mut transaction: Transaction, note: Note) -> bool {
+        note.end_in(&mut transaction);
+        self.metadata.commit(transaction).await.is_ok_and(|outcome| outcome.is_committed())
+    }
+
+    /// The same for a `write` to a tag that has landed, whose message it records too.
+    pub(crate) async fn commit_with_message(
+        &self,
+        records: &Transaction,
+        note: &Note,
+        (id, tag): (RepositoryId, &str),
+        write: &Write,
+    ) -> Result<bool> {
+        let made = match write {
+            Write::CreateRef { revision, message, .. } => Some((revision.parse()?, &**message)),
+            _ => None,
+        };
+        let mut transaction = self.catalog.prepare_tag_message(id, tag, made).await?;
+        transaction.include(records);
+        note.end_in(&mut transaction);
+        Ok(self.metadata.commit(transaction).await?.is_committed())
+    }
+
+    /// Returns once a note is gone, and deletes it if it expires.
+    async fn await_note(
+        &self,
+        key: &Key<UnderWay>,
+        note: &Versioned<UnderWay>,
+        began: Instant,
+    ) -> Result<()> {
+        fault::gate("noted-write-before-wait").await;
+        while self.metadata.get(key).await?.is_some_and(|now| now.version == note.version) {
+            if Timestamp::now() >= note.value.until || began.elapsed() >= LIFETIME {
+                let mut transaction = Transaction::new(key.partition());
+                Note(key.clone(), note.version).end_in(&mut transaction);
+                let _gone_either_way = self.metadata.commit(transaction).await?;
+                break;
+            }
+            sleep(POLL).await;
+        }
+        Ok(())
+    }
+
+    /// Waits for the writes that have been noted until now.
+    pub(crate) async fn await_noted_writes(&self, name: &RepositoryName) -> Result<()> {
+        let began = Instant::now();
+        let notes: Vec<_> =
+            self.metadata.scan_all(self.by_name::<UnderWay>(name)).try_collect().await?;
+        for (key, note) in notes {
+            self.await_note(&key, &note, began).await?;
+        }
+        Ok(())
+    }
+}

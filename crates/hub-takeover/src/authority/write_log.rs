@@ -1,0 +1,221 @@
+//! What a gateway records of each write that it forwards.
+//!
+//! The legacy hub's answers may be stale or false. These records are our own knowledge of what its
+//! refs must show, and `refs/listing_check.rs` compares every listing with them.
+//!
+//! Invariant (kept): a write is acknowledged only after its effect has been recorded here. A
+//! deletion, and the creation of a ref, are also recorded before they are sent, so that whoever
+//! sees their effect finds the explanation. Once a deletion's record is withdrawn, no earlier
+//! attempt to write it can land, and a deletion's sender hears the hub's answer only after that.
+
+use futures::TryStreamExt;
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{Acknowledged, CommitId, ForwardedCommit, RefChange, RefName, Repository};
+use tessera_legacy::Write;
+use tessera_metadata::{Key, Record, Transaction, Version};
+use tessera_runtime::{fault, random};
+use tessera_store::RepositoryId;
+
+use crate::authority::forwarding_rule::patiently;
+use crate::recover::set_aside::Deletion;
+use crate::{Migration, Result};
+
+/// Rewritten whenever the record of a deletion under one name is withdrawn.
+#[derive(Serialize, Deserialize)]
+struct Withdrawals;
+
+impl Record for Withdrawals {
+    const TABLE: &'static str = "migration-withdrawals";
+}
+
+/// The records of one attempt to forward one write.
+pub(crate) struct LogEntry {
+    repository: RepositoryId,
+    epoch: u64,
+    /// The ref that the write changes, with the number of changes that would undo it and had ended
+    /// before it was sent. There is no number before `migrate start`: see [`Acknowledged`].
+    reference: Option<(RefName, Option<u64>)>,
+    /// Set if the write creates or deletes the ref. The flag is true if it creates it.
+    change: Option<(Key<RefChange>, bool)>,
+    /// The commit at which the ref is created, or at which it stood before its deletion.
+    commit: Option<CommitId>,
+    /// Set if the write deletes the repository.
+    deletion: Option<(Key<Deletion>, Deletion)>,
+    /// Set if it deletes that or a ref. Its records are written on condition of this version.
+    withdrawals: Option<(Key<Withdrawals>, Option<Version>)>,
+}
+
+impl Migration {
+    /// Reads what the records of a write need. It must be called before the write is sent.
+    pub(crate) async fn log_entry(&self, to: &Repository, write: &Write) -> Result<LogEntry> {
+        let mut entry = LogEntry {
+            repository: to.id,
+            epoch: self.epoch(),
+            reference: None,
+            change: None,
+            commit: None,
+            deletion: None,
+            withdrawals: None,
+        };
+        if matches!(write, Write::Delete | Write::DeleteRef(_)) {
+            let key = self.by_name(&to.name);
+            let seen = self.metadata.get(&key).await?;
+            entry.withdrawals = Some((key, seen.map(|seen| seen.version)));
+        }
+        let (name, creates) = match write {
+            Write::Create { .. } => return Ok(entry),
+            Write::Delete => {
+                return Ok(LogEntry { deletion: Some(self.new_deletion(to).await?), ..entry });
+            }
+            Write::Commit(new) => (RefName::Branch(new.branch.clone()), None),
+            Write::CreateRef { name, revision, .. } => {
+                entry.commit = revision.parse().ok();
+                (name.clone(), Some(true))
+            }
+            Write::DeleteRef(name) => (name.clone(), Some(false)),
+        };
+        let (is_started, changes) =
+            tokio::try_join!(biased; self.is_started(), self.ref_changes(to.id, Some(&name)))?;
+        // A deletion is undone by a creation, and the others by a deletion.
+        let undoes = |change: &&RefChange| change.creates == (creates == Some(false));
+        let ended = changes.iter().filter(undoes).filter(|change| change.ended).count() as u64;
+        let key = RefChange::prefix(to.id, &name).with(random::<u64>().to_be_bytes());
+        entry.change = creates.map(|creates| (key, creates));
+        entry.reference = Some((name, is_started.then_some(ended)));
+        Ok(entry)
+    }
+
+    /// The creations and deletions that were forwarded for one ref, or for all of them.
+    pub(crate) async fn ref_changes(
+        &self,
+        repository: RepositoryId,
+        name: Option<&RefName>,
+    ) -> Result<Vec<RefChange>> {
+        let prefix = name.map_or(repository.key(), |name| RefChange::prefix(repository, name));
+        Ok(self.metadata.scan_all(prefix).map_ok(|(_, it)| it.value).try_collect().await?)
+    }
+
+    /// Whether anything may have deleted a commit's branch since the commit was sent.
+    pub(crate) async fn branch_may_have_gone(&self, entry: &LogEntry) -> Result<bool> {
+        let Some((name, Some(ended))) = &entry.reference else { return Ok(true) };
+        let changes = self.ref_changes(entry.repository, Some(name)).await?;
+        Ok(changes.iter().filter(|change| !change.creates).count() as u64 != *ended)
+    }
+
+    /// Like [`Self::withdraw`], but it fails if a deletion stays on record. That record would excuse
+    /// a false answer of the legacy hub, so its sender must not be told that nothing was deleted.
+    pub(crate) async fn withdraw_before_answering(&self, entry: &LogEntry) -> Result<()> {
+        if entry.withdrawals.is_none() || fault::planted("BUG_FAILED_WITHDRAWAL_IGNORED") {
+            self.withdraw(entry).await;
+            return Ok(());
+        }
+        patiently(|| async { Ok(self.metadata.commit(entry.withdrawal()).await?) }).await.map(drop)
+    }
+
+    /// Removes what was recorded of a write that is known to have had no effect. If this fails,
+    /// the write stays on record as one whose outcome is unknown.
+    pub(crate) async fn withdraw(&self, entry: &LogEntry) {
+        let transaction = entry.withdrawal();
+        if !transaction.is_empty() {
+            self.metadata.commit(transaction).await.ok();
+        }
+    }
+}
+
+impl LogEntry {
+    /// Says where a ref that is about to be deleted stands. Its commits can be read by their ids
+    /// before the switch, so they must be imported although no ref will lead to them.
+    pub(crate) fn keep(&mut self, head: Option<CommitId>) {
+        self.commit = head;
+    }
+
+    fn withdrawal(&self) -> Transaction {
+        let mut transaction = Transaction::new(self.repository.partition());
+        self.change.iter().for_each(|(key, _)| transaction.delete(key));
+        self.deletion.iter().for_each(|(key, _)| transaction.delete(key));
+        self.withdrawals.iter().for_each(|(key, _)| transaction.put(key, &Withdrawals));
+        transaction
+    }
+
+    /// Adds to `transaction` what must be on record before the write is sent.
+    pub(crate) fn before_sending(&self, transaction: &mut Transaction) {
+        self.withdrawals.iter().for_each(|(key, seen)| transaction.require(key, *seen));
+        self.deletion.iter().for_each(|(key, deletion)| transaction.put(key, deletion));
+        if !fault::planted("BUG_DELETION_RECORDED_LATE") {
+            self.put_change(transaction, false);
+        }
+        if let (Some((name, _)), Some((_, false)), Some(head)) =
+            (&self.reference, &self.change, self.commit)
+        {
+            self.put_commit(transaction, name, head, None);
+        }
+    }
+
+    /// What must be on record before the write is acknowledged. `made` is its id, if it is a commit.
+    pub(crate) fn after_landing(&self, made: Option<CommitId>) -> Transaction {
+        let mut transaction = Transaction::new(self.repository.partition());
+        self.put_change(&mut transaction, true);
+        if let Some(made) = made {
+            transaction.put(&ForwardedCommit::key(self.repository, made), &ForwardedCommit);
+        }
+        if let (Some((name, ended)), None | Some((_, true)), Some(commit)) =
+            (&self.reference, &self.change, made.or(self.commit))
+            && !fault::planted("BUG_ACK_UNRECORDED")
+        {
+            self.put_commit(&mut transaction, name, commit, *ended);
+        }
+        transaction
+    }
+
+    fn put_change(&self, transaction: &mut Transaction, ended: bool) {
+        if let (Some((name, undoings_ended)), Some((key, creates))) =
+            (&self.reference, &self.change)
+        {
+            let (name, creates) = (name.clone(), *creates);
+            let creations_ended = undoings_ended.filter(|_| !creates);
+            let (commit, epoch) = (self.commit, self.epoch);
+            let change = RefChange { name, creates, ended, creations_ended, commit, epoch };
+            transaction.put(key, &change);
+        }
+    }
+
+    fn put_commit(
+        &self,
+        transaction: &mut Transaction,
+        name: &RefName,
+        commit: CommitId,
+        deletions_ended: Option<u64>,
+    ) {
+        let key = self.repository.key::<Acknowledged>().with(commit.0);
+        let key = key.with(random::<u64>().to_be_bytes());
+        let (name, epoch) = (name.clone(), self.epoch);
+        transaction.put(&key, &Acknowledged { name, commit, deletions_ended, epoch });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessera_metadata::{Metadata, Partition};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_attempt_that_lands_late_does_not_bring_a_withdrawn_deletion_back() -> Result<()> {
+        let (metadata, partition) = (Metadata::in_memory(1), Partition(0));
+        let entry = LogEntry {
+            repository: RepositoryId::new(partition, "ada"),
+            epoch: 0,
+            reference: None,
+            change: None,
+            commit: None,
+            deletion: Some((Key::new(partition), Deletion::default())),
+            withdrawals: Some((Key::new(partition), None)),
+        };
+        let mut attempt = Transaction::new(partition);
+        entry.before_sending(&mut attempt);
+        assert!(metadata.commit(attempt.clone()).await?.is_committed());
+        assert!(metadata.commit(entry.withdrawal()).await?.is_committed());
+        assert!(!metadata.commit(attempt).await?.is_committed());
+        Ok(())
+    }
+}

@@ -1,0 +1,229 @@
+//! Keeps a download in parts from ending before its file has been read whole.
+//!
+//! Some files take too long to be [checked](super::checks) first, and their parts are relayed as
+//! they are. But a client reports success only once it has them all. So one near the end is sent a
+//! byte at a time, which keeps the client waiting, until the file's hash has been seen to be right.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+use tessera_legacy as legacy;
+use tessera_runtime::phase::{Phase, timed};
+use tessera_store::FileId;
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{Instant, timeout};
+
+use super::checks::{DOWNLOADED_PART_BYTES, REMEMBERED_FILES};
+use super::relay::{Body, Origin};
+use super::relayed_parts::{Parts, Tally};
+use crate::{Error, Result};
+
+/// A gateway that has been asked for so many parts of a file takes that for a download of all of it.
+/// Someone who reads only the last tensor does not wait.
+pub(super) const PARTS_OF_A_DOWNLOAD: u64 = 8;
+/// A client may ask for all the parts of a file of this size before it has been sent any.
+pub(super) const ASKED_AT_ONCE_BYTES: u64 = 4 << 30;
+/// Beyond that, a file is read only for clients that have taken one byte in so many of it.
+/// A few requests could otherwise make the legacy hub send terabytes.
+pub(super) const READ_PER_TAKEN: u64 = 16;
+/// Only the end of a range waits, since many readers ask for all the rest and take a little. What is
+/// left of it must still count as a part, if its client asks again.
+const HELD_BYTES: u64 = 4 * DOWNLOADED_PART_BYTES;
+/// Clients give up after ten seconds of silence at the earliest.
+const DRIP: Duration = Duration::from_secs(2);
+/// That lasts for a day and a half.
+const DRIPPED_BYTES: u64 = 64 << 10;
+/// A reading ends when no client has waited for it for this long.
+const ABANDONED_AFTER: Duration = Duration::from_secs(120);
+const READINGS_AT_ONCE: usize = 16;
+
+pub(super) struct LastParts {
+    /// By file and by the size that its pointer states.
+    files: Cache<(FileId, u64), Arc<Download>>,
+    turns: Arc<Semaphore>,
+}
+
+/// What the downloads of one file share.
+#[derive(Default)]
+pub(super) struct Download {
+    parts: AtomicU64,
+    taken_bytes: AtomicU64,
+    /// The latest reading of the whole file, with its outcome once it has one.
+    reading: Mutex<Option<watch::Receiver<Option<Outcome>>>>,
+    awaited_at: Mutex<Option<Instant>>,
+}
+
+#[derive(Clone)]
+enum Outcome {
+    Sound,
+    Damaged,
+    Unreadable(String),
+}
+
+impl LastParts {
+    pub(super) fn new() -> Self {
+        let turns = Arc::new(Semaphore::new(READINGS_AT_ONCE));
+        Self { files: Cache::new(REMEMBERED_FILES), turns }
+    }
+
+    /// Counts a range as soon as it is asked for, if it is long enough to be a part of a download.
+    pub(super) fn count(&self, origin: &Origin, range: &Range<u64>) -> Option<Arc<Download>> {
+        if range.end - range.start < DOWNLOADED_PART_BYTES {
+            return None;
+        }
+        let new = || Ok::<_, ()>(Arc::default());
+        let download = self.files.get_or_insert_with(&(origin.file, origin.size), new).ok()?;
+        download.parts.fetch_add(1, Ordering::Relaxed);
+        Some(download)
+    }
+
+    /// Relays a range that has not been checked. `download` is what [`Self::count`] gave for it.
+    pub(super) fn relay(
+        &self,
+        download: Option<Arc<Download>>,
+        origin: Origin,
+        range: Range<u64>,
+    ) -> Body {
+        let Some(download) = download else { return origin.relay(range).into_body() };
+        // The very last part may be too short to be told from a footer.
+        if origin.size - range.end >= DOWNLOADED_PART_BYTES {
+            return download.pass_on(&origin, range);
+        }
+        let held = range.end.saturating_sub(HELD_BYTES).max(range.start)..range.end;
+        let (start, turns) =
+            (download.pass_on(&origin, range.start..held.start), self.turns.clone());
+        let end = async move {
+            if !download.is_of_whole_file(origin.size) && !Tally(&origin).shows_a_download().await?
+            {
+                return Ok(download.pass_on(&origin, held));
+            }
+            let reading = download.reading(&origin, &turns);
+            drip(download, reading, origin, held).await
+        };
+        start.chain(end.try_flatten_stream()).boxed()
+    }
+}
+
+impl Download {
+    fn pass_on(self: &Arc<Self>, origin: &Origin, range: Range<u64>) -> Body {
+        if range.is_empty() {
+            return stream::empty().boxed();
+        }
+        let (download, file, mut taken) = (self.clone(), origin.clone(), 0);
+        let count = move |piece: Bytes| {
+            let before = taken;
+            taken += piece.len() as u64;
+            download.taken_bytes.fetch_add(piece.len() as u64, Ordering::Relaxed);
+            let ends_a_part = before / DOWNLOADED_PART_BYTES < taken / DOWNLOADED_PART_BYTES;
+            let file = ends_a_part.then(|| file.clone());
+            async move {
+                if let Some(file) = file {
+                    Tally(&file).add(Parts::Taken).await?;
+                }
+                Ok(piece)
+            }
+        };
+        origin.relay(range).into_body().and_then(count).boxed()
+    }
+
+    /// Whether enough has been asked for, and taken, to make it likely that someone wants all of it.
+    /// This gateway knows that much even while the metadata has no room for the tally.
+    fn is_of_whole_file(&self, file_bytes: u64) -> bool {
+        let earned = self.taken_bytes.load(Ordering::Relaxed).saturating_mul(READ_PER_TAKEN);
+        self.parts.load(Ordering::Relaxed) >= PARTS_OF_A_DOWNLOAD
+            && file_bytes.saturating_sub(ASKED_AT_ONCE_BYTES) <= earned
+    }
+
+    /// Joins the reading that is under way or has succeeded, or else begins one.
+    fn reading(
+        self: &Arc<Self>,
+        origin: &Origin,
+        turns: &Arc<Semaphore>,
+    ) -> watch::Receiver<Option<Outcome>> {
+        *self.awaited_at.lock() = Some(Instant::now());
+        let mut latest = self.reading.lock();
+        latest.take_if(|it| !matches!(*it.borrow(), None | Some(Outcome::Sound)));
+        let begin = || {
+            let (sender, receiver) = watch::channel(None);
+            let (download, origin, turns) = (self.clone(), origin.clone(), turns.clone());
+            tokio::spawn(async move {
+                let _turn = turns.acquire().await;
+                sender.send_replace(Some(download.read_whole(&origin).await));
+            });
+            receiver
+        };
+        latest.get_or_insert_with(begin).clone()
+    }
+
+    async fn read_whole(&self, origin: &Origin) -> Outcome {
+        let mut whole = origin.relay(0..origin.size);
+        while self.awaited_at.lock().is_some_and(|at| at.elapsed() < ABANDONED_AFTER) {
+            match whole.next().await {
+                Ok(Some(_)) => {}
+                Ok(None) => return Outcome::Sound,
+                Err(Error::DamagedOnLegacy(_)) => return Outcome::Damaged,
+                Err(error) => return Outcome::Unreadable(error.to_string()),
+            }
+        }
+        // What was taken has paid for this reading, and not for another.
+        self.taken_bytes.store(0, Ordering::Relaxed);
+        Tally(origin).forget_taken().await;
+        Outcome::Unreadable("nobody was waiting for the file".to_owned())
+    }
+}
+
+/// Sends the start of `range` byte by byte until the reading has an outcome, and then the rest.
+async fn drip(
+    download: Arc<Download>,
+    reading: watch::Receiver<Option<Outcome>>,
+    origin: Origin,
+    range: Range<u64>,
+) -> Result<Body> {
+    let start = origin.relay(range.start..range.start + DRIPPED_BYTES).into_body();
+    let start = Bytes::from(start.try_collect::<Vec<_>>().await?.concat());
+    let next = move |sent: Option<usize>| {
+        let (download, mut reading, start) = (download.clone(), reading.clone(), start.clone());
+        let (origin, range) = (origin.clone(), range.clone());
+        async move {
+            let Some(sent) = sent else { return Ok(None) };
+            *download.awaited_at.lock() = Some(Instant::now());
+            if timed(Phase::FileCheck, timeout(DRIP, reading.wait_for(Option::is_some)))
+                .await
+                .is_err()
+            {
+                let byte = start.slice(sent..start.len().min(sent + 1));
+                let sent = sent + byte.len();
+                return Ok(Some((stream::iter([Ok(byte)]).boxed(), Some(sent))));
+            }
+            let rest = range.start + sent as u64..range.end;
+            let outcome = reading.borrow().clone();
+            match outcome.expect("a reading ends with its outcome") {
+                Outcome::Sound => Ok(Some((origin.relay(rest).into_body(), None))),
+                Outcome::Damaged => Err(Error::DamagedOnLegacy(origin.file.sha256.to_string())),
+                Outcome::Unreadable(reason) => Err(legacy::Error::Unknown { reason }.into()),
+            }
+        }
+    };
+    Ok(stream::try_unfold(Some(0), next).try_flatten().boxed())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_of_200_gigabytes_is_read_only_for_clients_that_have_taken_much_of_it() {
+        let is_read = |taken_bytes: u64| {
+            let (parts, taken_bytes) = (100.into(), taken_bytes.into());
+            Download { parts, taken_bytes, ..Download::default() }.is_of_whole_file(200 << 30)
+        };
+        assert!(!is_read(1 << 30));
+        assert!(is_read(20 << 30));
+    }
+}

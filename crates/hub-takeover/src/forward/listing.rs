@@ -1,0 +1,208 @@
+//! Lists repositories while the legacy hub may still have some of its own: first its list, with
+//! what we know better put right, and then those that were born here.
+//!
+//! A cursor holds one of the legacy hub's, which is followed in the operator's name. So it is signed.
+
+use std::collections::HashSet;
+
+use serde::{Deserialize, Serialize};
+use tessera_accounts::{Caller, Origin};
+use tessera_catalog::{Error as CatalogError, RepositoryName};
+use tessera_hub_takeover::Migration;
+use tessera_legacy as legacy;
+use tessera_runtime::Timestamp;
+
+use super::list_cursor::Bookmark;
+use super::reads::summarise;
+use super::repository_pages::{TheirList, TheirPage};
+use crate::access::origin_of;
+use crate::{Error, Filter, Hub, Page, Result, Summary};
+
+const PURPOSE: &str = "listing";
+/// No name, and so no local cursor, starts with this.
+const MARK: char = '~';
+
+#[derive(Serialize, Deserialize)]
+enum Place {
+    /// In this page of the legacy hub's list.
+    There { page: Option<legacy::Cursor>, after: After },
+    /// Among those born here, at this local cursor.
+    Here(Option<String>),
+}
+
+/// How much of a page has been shown.
+#[derive(Default, Serialize, Deserialize)]
+struct After {
+    /// Never written. It keeps its place, and a cursor that has nothing else is refused.
+    last: Option<(RepositoryName, Timestamp)>,
+    bookmark: Option<Bookmark>,
+}
+
+impl After {
+    /// The page that has this place now, and how many of its repositories lie before it.
+    async fn find(
+        &self,
+        list: &TheirList<'_>,
+        cursor: Option<legacy::Cursor>,
+    ) -> Result<Option<(TheirPage, usize)>> {
+        let page = list.read(cursor).await?;
+        match &self.bookmark {
+            Some(bookmark) => bookmark.find(list, page).await,
+            None if self.last.is_some() => Ok(None),
+            None => Ok(Some((page, 0))),
+        }
+    }
+}
+
+impl Hub {
+    /// `None` if the catalog's own list is the one to give.
+    pub(crate) async fn list_both(
+        &self,
+        caller: &Caller,
+        filter: &Filter,
+        cursor: Option<&str>,
+        limit: usize,
+    ) -> Result<Option<Page<Summary>>> {
+        let Some(forwarding) = &self.forwarding else { return Ok(None) };
+        let mut place = match cursor.map(|cursor| cursor.strip_prefix(MARK)) {
+            Some(Some(signed)) => {
+                self.signer.verify(PURPOSE, signed).map_err(|_| CatalogError::InvalidCursor)?
+            }
+            None if !forwarding.migration.is_verified().await? => {
+                Place::There { page: None, after: After::default() }
+            }
+            Some(None) | None => return Ok(None),
+        };
+        let mut items = Vec::new();
+        while items.len() < limit {
+            place = match place {
+                Place::There { page, after } => {
+                    let list = TheirList { migration: &forwarding.migration, filter };
+                    let listed = self.list_there(&list, caller, (page, after), limit, &mut items);
+                    unless_turned_off(list.migration, Box::pin(listed)).await?
+                }
+                Place::Here(cursor) => {
+                    let born_here =
+                        |found: &tessera_catalog::Repository| found.authority.legacy_id().is_none();
+                    let page = self
+                        .list_here(
+                            caller,
+                            filter,
+                            born_here,
+                            cursor.as_deref(),
+                            limit - items.len(),
+                        )
+                        .await?;
+                    // One may have been deleted there, and born here, since it was listed.
+                    let born: HashSet<_> = page.items.iter().map(|it| &it.name).collect();
+                    items.retain(|it: &Summary| !born.contains(&it.name));
+                    items.extend(page.items);
+                    let Some(next) = page.next else { return Ok(Some(Page { items, next: None })) };
+                    Place::Here(Some(next))
+                }
+            };
+        }
+        let signed =
+            self.signer.sign(PURPOSE, &place, Timestamp::now() + self.settings.url_lifetime);
+        Ok(Some(Page { items, next: Some(format!("{MARK}{signed}")) }))
+    }
+
+    /// Adds what the legacy hub has to show, up to `limit` in all, and says where to go on.
+    async fn list_there(
+        &self,
+        list: &TheirList<'_>,
+        caller: &Caller,
+        (cursor, after): (Option<legacy::Cursor>, After),
+        limit: usize,
+        items: &mut Vec<Summary>,
+    ) -> Result<Place> {
+        let found = after.find(list, cursor).await?;
+        let (mut page, mut passed) = found.ok_or(CatalogError::InvalidCursor)?;
+        loop {
+            let rest = &page.repositories[passed..];
+            if let Some(last) = self.add_listed(list, caller, rest, limit, items).await? {
+                let passed = page.repositories.iter().take_while(|it| it.name != last).count() + 1;
+                let following = match Bookmark::reaches_beyond(&page, passed) {
+                    true => list.following(&page).await?,
+                    false => None,
+                };
+                let bookmark = Some(Bookmark::new(&page, passed, following.as_ref()));
+                let after = After { last: None, bookmark };
+                return Ok(Place::There { page: page.cursor, after });
+            }
+            if page.next.is_none() {
+                return Ok(Place::Here(None));
+            }
+            (page, passed) = match list.following(&page).await? {
+                Some(following) => (following, 0),
+                None => {
+                    let end = Bookmark::new(&page, page.repositories.len(), None);
+                    let found = end.find(list, list.read(page.cursor).await?).await?;
+                    found.ok_or(CatalogError::Contended)?
+                }
+            };
+        }
+    }
+
+    /// Adds those of `theirs` that are to be shown. Returns the last, if it has reached the `limit`.
+    async fn add_listed(
+        &self,
+        list: &TheirList<'_>,
+        caller: &Caller,
+        theirs: &[legacy::Repository],
+        limit: usize,
+        items: &mut Vec<Summary>,
+    ) -> Result<Option<RepositoryName>> {
+        let theirs =
+            Vec::from_iter(theirs.iter().filter(|it| list.filter.finds(&it.name)).cloned());
+
+        // The records are read after the list, as the forwarding rule requires.
+        let names: Vec<_> = theirs.iter().map(|it| &it.name).collect();
+        let records = list.migration.records_after_listing(&names).await?;
+        for (theirs, record) in theirs.into_iter().zip(records) {
+            let last = theirs.name.clone();
+            let mut summary = summarise(theirs);
+            let same = record.as_ref();
+            let same = same.filter(|ours| ours.authority.legacy_id() == Some(&summary.incarnation));
+            let is_gated = summary.gated == Some(true) || same.is_some_and(|ours| ours.gated);
+            summary.gated = is_gated.then_some(true);
+            let origin = same.map_or(Origin::Legacy, origin_of);
+            let switched = record.filter(|ours| ours.authority.is_switched());
+            if let Some(ours) = &switched {
+                if ours.deleted || ours.authority.legacy_id() != Some(&summary.incarnation) {
+                    continue;
+                }
+                let head = self.catalog.default_heads(&[ours.id]).await?.pop().flatten();
+                if head.is_none() && self.catalog.find(ours.id).await?.is_none() {
+                    continue;
+                }
+                (summary.private, summary.gated) = (ours.private, Some(ours.gated));
+                summary.commit = head.map(|head| head.commit);
+                summary.modified_at = head.map_or(summary.modified_at, |head| head.date);
+            }
+            if !summary.private
+                || self.may_list(caller, &summary.name, origin, switched.as_ref())?
+            {
+                items.push(summary);
+                if items.len() == limit {
+                    return Ok(Some(last));
+                }
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Only the legacy hub knows its order, so no waiting brings the rest of its list once it is off.
+async fn unless_turned_off(
+    migration: &Migration,
+    listed: impl Future<Output = Result<Place>>,
+) -> Result<Place> {
+    let asked = async {
+        match listed.await {
+            Err(Error::Legacy(failure)) => Err(failure.into()),
+            listed => Ok(listed),
+        }
+    };
+    migration.unless_silent(asked).await?.ok_or(CatalogError::InvalidCursor)?
+}

@@ -1,0 +1,291 @@
+//! The same operations, for a repository that the legacy hub has authority over.
+//!
+//! `tessera_hub_takeover` decides when the legacy hub's answer counts. This module only translates:
+//! it puts the question, hides what was purged, and gives the answer the shape of a local one, so
+//! that no client can tell which side spoke.
+//!
+//! A read goes out with the caller's own legacy token. One of our own tokens is replaced by the
+//! operator's if it may read the repository even when that is private, and otherwise by none. So the
+//! legacy hub checks rights in the same step as it answers, and a repository that was made again
+//! behind our back, now private, stays hidden.
+
+mod allowance;
+mod bytes;
+mod cached;
+mod checks;
+mod deadline;
+mod detached_copy;
+mod downloads;
+mod early_copy;
+mod fetches;
+mod folders;
+mod fresh_paths;
+mod full_names;
+mod heads;
+mod inline_purges;
+mod last_part;
+mod list_cursor;
+mod listing;
+mod objects;
+mod purge_race;
+mod queue;
+mod reads;
+mod rebase;
+mod receipts;
+mod relay;
+mod relayed_parts;
+mod repository_pages;
+mod trees;
+mod uploads;
+mod writes;
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use quick_cache::sync::Cache;
+use tessera_accounts::{Access, Caller, Origin};
+use tessera_catalog::{BlobId, Error as CatalogError, Repository, RepositoryName};
+use tessera_chunking::Sha256;
+use tessera_hub_takeover::Migration;
+use tessera_legacy::{Absent, Credential, LegacyHub};
+use tessera_metadata::Version;
+use tessera_runtime::{Budget, ErrorKind};
+use tessera_store::{FileId, RepositoryId};
+use tokio::time::Instant;
+
+pub(crate) use early_copy::EarlyCopy;
+pub(crate) use receipts::Receipt;
+pub(crate) use writes::credential_of;
+
+use crate::access::hidden;
+use crate::access::if_reading;
+use crate::{Error, Hub, Result, hold};
+
+const CACHED_FILES: usize = 100_000;
+/// One account gets half of them.
+const COPIES_TO_LEGACY: u64 = 64;
+
+/// What a hub needs in order to forward.
+#[derive(Clone)]
+pub(crate) struct Forwarding {
+    pub(crate) migration: Migration,
+    /// The sizes of large files that had no root, since a Xet client comes back with only a hash.
+    sizes: Arc<Cache<FileId, u64>>,
+    /// The bytes of small ones that this node has read whole from the legacy hub, and found sound.
+    checked: Arc<bytes::CheckedFiles>,
+    /// What it knows of larger ones.
+    checks: Arc<checks::Checks>,
+    /// The bytes of inline files that it has read there, by the repository that had them.
+    inline_files: Arc<bytes::InlineFiles>,
+    arriving_checked: Arc<bytes::Arriving>,
+    /// These have room of their own, since they can be had while the legacy hub's bucket fails.
+    arriving_inline: Arc<bytes::Arriving>,
+    receipts: Arc<receipts::Receipts>,
+    full_names: Arc<full_names::FullNames>,
+    trees: Arc<trees::Trees>,
+    /// The queues of commits that race for a branch.
+    queues: queue::Queues,
+    /// The SHA-256 of inline files that this node has read.
+    inline_hashes: Arc<Cache<BlobId, Sha256>>,
+    /// When this node first saw each root that has taken a tombstone's place.
+    returns_seen: Arc<Cache<(RepositoryId, Version), Instant>>,
+    /// Files that are being sent from the store to the legacy hub.
+    copies: Budget,
+    fetches: Arc<fetches::Fetches>,
+    pub(crate) lasting_copies: Arc<detached_copy::LastingCopies>,
+    allowances: Arc<allowance::Allowances>,
+}
+
+/// Which side has the answer.
+pub(crate) enum Side<T, H> {
+    /// The legacy hub has given it.
+    There(T),
+    /// The catalog has it, and this is where to look.
+    Here(H),
+}
+
+/// One caller's view of one repository on the legacy hub.
+#[derive(Clone)]
+pub(crate) struct There<'a> {
+    hub: &'a Hub,
+    forwarding: &'a Forwarding,
+    repository: Repository,
+    credential: Credential,
+    /// A moment before any question was put.
+    asked_at: Instant,
+}
+
+impl There<'_> {
+    fn legacy(&self) -> &dyn LegacyHub {
+        &**self.forwarding.migration.legacy()
+    }
+}
+
+impl Hub {
+    /// Puts this hub in front of a legacy hub.
+    #[must_use]
+    pub fn with_legacy(
+        self,
+        legacy: Arc<dyn LegacyHub>,
+        settings: tessera_hub_takeover::Settings,
+    ) -> Self {
+        let (store, catalog, accounts) =
+            (self.store.clone(), self.catalog.clone(), self.accounts.clone());
+        let migration = Migration::new(store, catalog, accounts, legacy, settings);
+        let forwarding = Forwarding {
+            copies: Budget::new(COPIES_TO_LEGACY),
+            fetches: fetches::Fetches::new().into(),
+            lasting_copies: detached_copy::LastingCopies::new(),
+            allowances: allowance::Allowances::new(self.settings.daily_copy_bytes),
+            inline_hashes: Cache::new(CACHED_FILES).into(),
+            returns_seen: Cache::new(CACHED_FILES).into(),
+            migration,
+            sizes: Cache::new(CACHED_FILES).into(),
+            checked: bytes::checked_files().into(),
+            checks: checks::Checks::new().into(),
+            inline_files: bytes::inline_files().into(),
+            arriving_checked: bytes::Arriving::new().into(),
+            arriving_inline: bytes::Arriving::new().into(),
+            receipts: receipts::receipts().into(),
+            full_names: Arc::default(),
+            trees: trees::Trees::new().into(),
+            queues: queue::Queues::new(self.store.metadata().clone()),
+        };
+        Self { forwarding: Some(forwarding), ..self }
+    }
+
+    /// The migration, if there is a legacy hub.
+    pub fn migration(&self) -> Option<&Migration> {
+        self.forwarding.as_ref().map(|forwarding| &forwarding.migration)
+    }
+
+    /// The means to forward, unless this record says that there is no need.
+    pub(crate) fn forwarding_for(
+        &self,
+        record: Option<&Repository>,
+    ) -> Result<Option<&Forwarding>> {
+        match (&self.forwarding, record) {
+            (Some(forwarding), _) => {
+                Ok(forwarding.migration.must_ask(record).then_some(forwarding))
+            }
+            // What has been imported of it may be out of date, so it must not be served.
+            (None, Some(record)) if !record.deleted && !record.authority.is_switched() => {
+                Err(Error::NoLegacyHub)
+            }
+            (None, _) => Ok(None),
+        }
+    }
+
+    /// See [`Migration::confirm_if_purged`].
+    async fn confirm_if_purged(&self, seen: &Repository, files: &[Sha256]) -> Result<()> {
+        let Some(migration) = self.migration() else { return Ok(()) };
+        Ok(migration.confirm_if_purged(seen, files).await?)
+    }
+
+    /// Puts a question to the legacy hub. `None` means that the catalog has the answer after all.
+    pub(crate) async fn ask<'a, A, T, F: Future<Output = A>, G: Future<Output = Result<T>>>(
+        &'a self,
+        forwarding: &'a Forwarding,
+        caller: &Caller,
+        (name, seen): (&RepositoryName, Option<Repository>),
+        access: Access,
+        (question, complete): (impl Fn(There<'a>) -> F, impl Fn(A) -> G),
+    ) -> Result<Option<T>> {
+        let caller = &self.as_of_now_for(caller, if_reading(name, access)).await?;
+        // The question changes nothing, and the hub checks the right to read as it answers. So only
+        // a refusal needs a record that has been confirmed.
+        if access == Access::Write && self.admit(caller, name, seen.clone(), access).await.is_err()
+        {
+            self.open(caller, name, access).await?;
+        }
+        // A local account has rights only in an incarnation that was made for it.
+        let own = match caller.acts_for_local(name.owner()) {
+            true => hold(|| self.catalog.lookup(name)).await?.filter(|it| it.made_for_local),
+            false => None,
+        };
+        let origin = if own.is_some() { Origin::Both } else { Origin::Legacy };
+        let is_insider = caller.may(Access::Read, &name.to_string(), origin);
+        let credential = match caller.relies_on_legacy_hub(Access::Read, &name.to_string(), origin)
+        {
+            true => caller.secret().map_or(Credential::Anonymous, |it| Credential::User(it.into())),
+            false if is_insider => Credential::Operator,
+            false => Credential::Anonymous,
+        };
+        let ask = |repository: Repository| {
+            let private = repository.private.then(|| repository.clone());
+            let is_another = own.as_ref().is_some_and(|own| own.id != repository.id);
+            let credential = if is_another { Credential::Anonymous } else { credential.clone() };
+            question(There {
+                hub: self,
+                forwarding,
+                repository,
+                credential,
+                asked_at: Instant::now(),
+            })
+            .map(|answer| (private, answer))
+        };
+        let complete = |(private, answer)| complete(answer).map(|answer| (private, answer));
+        let answer = hold(|| forwarding.migration.read(name, seen.clone(), ask, complete)).await;
+        let answer = self.conceal_lack_of_room(caller, name, answer).await?;
+        let Some((private, answer)) = answer else { return Ok(None) };
+        // Some errors arise before the hub has checked anybody's rights, such as that for a revision
+        // which no URL can hold. They would show that the name exists. And a guest must be noted.
+        let must_check = match (&answer, &credential) {
+            (_, Credential::Operator) | (Ok(_), Credential::Anonymous) => false,
+            (Ok(_), Credential::User(_)) => !is_insider,
+            (Err(error), _) if is_insider => error.kind() != ErrorKind::Retry,
+            (Err(_), _) => true,
+        };
+        if let Some(private) = private.filter(|_| must_check)
+            && let is_recorded = private.is_recorded()
+            && let Err(refusal) = self.admit(caller, name, Some(private), Access::Read).await
+        {
+            // A stand-in is fresh, and a 507 for its record would show that the name exists.
+            if !is_recorded {
+                return Err(refusal);
+            }
+            // The record may have been out of date.
+            self.open(caller, name, Access::Read).await?;
+        }
+        answer.map(Some).map_err(|error| conceal(caller, name, error))
+    }
+}
+
+/// To someone who may not read it, a repository looks exactly as if it did not exist.
+fn conceal(caller: &Caller, name: &RepositoryName, error: Error) -> Error {
+    match &error {
+        Error::Legacy(refusal) if refusal.absent() == Some(Absent::Repository) => {
+            hidden(caller, name)
+        }
+        _ => error,
+    }
+}
+
+impl From<tessera_hub_takeover::Error> for Error {
+    fn from(error: tessera_hub_takeover::Error) -> Self {
+        match error {
+            tessera_hub_takeover::Error::Legacy(error) => Self::Legacy(error),
+            // Migration's own writes may be tried again whatever became of them, and its kind says so.
+            error if error.kind() == ErrorKind::Retry => Self::Migration(error),
+            tessera_hub_takeover::Error::Catalog(error) => Self::Catalog(error),
+            tessera_hub_takeover::Error::Accounts(error) => Self::Accounts(error),
+            tessera_hub_takeover::Error::Store(error) => Self::Store(error),
+            error => Self::Migration(error),
+        }
+    }
+}
+
+/// A request in the operator's name was made for a user whom we had admitted. If the legacy hub
+/// forbids it, the operator's token is at fault, and the user should try again later.
+fn not_the_users_fault(error: Error) -> Error {
+    match error {
+        Error::Legacy(refusal) if refusal.kind() == ErrorKind::Denied => {
+            tessera_legacy::Error::OperatorRejected.into()
+        }
+        error => error,
+    }
+}
+
+fn not_uploaded(path: &str) -> Error {
+    CatalogError::NotUploaded(path.to_owned()).into()
+}

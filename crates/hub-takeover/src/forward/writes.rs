@@ -1,0 +1,348 @@
+//! Forwarded writes. One that finds its repository switched is made locally after all.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::TryFutureExt;
+use tessera_accounts::{Access, Caller};
+use tessera_catalog::{
+    Change, CommitId, Error as CatalogError, File, RefName, Repository, RepositoryName,
+};
+use tessera_chunking::Sha256;
+use tessera_hub_takeover::{Condition, Error as MigrationError, Forwarded};
+use tessera_legacy::{self as legacy, Absent, Credential, NewCommit, Write};
+use tessera_runtime::phase::{Phase, timed};
+use tessera_runtime::{ErrorKind, charge, fault};
+use tokio::time::{Instant, sleep};
+
+use super::{Forwarding, conceal, not_the_users_fault, not_uploaded};
+use crate::overtaken::leaves_doubt;
+use crate::upload::resembles_a_pointer;
+use crate::{Draft, Error, Hub, Result, hold};
+
+/// The legacy hub takes a commit as one request, so it has to be in memory as a whole.
+const MAX_INLINE_BYTES: u64 = 256 << 20;
+/// A creation is sent again for this long while the legacy hub is busy with its name.
+const LONGEST_BUSY: Duration = Duration::from_secs(10);
+const BUSY_PAUSE: Duration = Duration::from_millis(250);
+
+impl Forwarding {
+    /// The caller must have been admitted to `to` already.
+    pub(super) async fn write(
+        &self,
+        caller: &Caller,
+        to: &Repository,
+        write: &Write,
+        condition: Condition,
+    ) -> Result<Forwarded> {
+        let (migration, credential) = (&self.migration, credential_of(caller));
+        let (began, told) = (Instant::now(), |error| as_told_to(caller, to, error));
+        while let Some(attempt) = migration.prepare_attempt(to, write, began).await.map_err(told)? {
+            let sent = migration.send(attempt, &credential, write, condition).await;
+            if let Some(outcome) = sent.map_err(told)? {
+                return Ok(outcome);
+            }
+        }
+        Ok(Forwarded::Ours)
+    }
+
+    /// Like [`hold`], for a question that comes before a write. It waits for the legacy hub only as
+    /// long as the write itself would.
+    pub(crate) async fn hold_before_writing<T, F: Future<Output = Result<T>>>(
+        &self,
+        question: impl Fn() -> F,
+    ) -> Result<T> {
+        let deadline = Instant::now() + self.migration.settings().hold;
+        let attempt = || async {
+            let began = Instant::now();
+            // Each read is itself repeated for a while, so another attempt would take as long again.
+            let is_last = || Instant::now() + began.elapsed() >= deadline;
+            match question().await {
+                Err(away @ Error::Legacy(_)) if is_last() => Ok(Err(away)),
+                // This lasts until the operator acts, so the user is told at once.
+                Err(doubt @ Error::Migration(MigrationError::HubNotCredible(_))) => Ok(Err(doubt)),
+                answer => answer.map(Ok),
+            }
+        };
+        hold(attempt).await?
+    }
+
+    /// The name's record, if a repository of that name is to be made on the legacy hub.
+    pub(crate) async fn prepare_to_create(
+        &self,
+        creator: &Credential,
+        name: &RepositoryName,
+    ) -> Result<Option<Repository>> {
+        self.hold_before_writing(|| self.migration.prepare_to_create(creator, name).err_into())
+            .await
+    }
+
+    /// The incarnation with the branch's head, or with no commit if it is empty. `None` if it has switched.
+    pub(super) async fn branch_there(
+        &self,
+        caller: &Caller,
+        to: &Repository,
+        branch: &str,
+    ) -> Result<Option<legacy::Repository>> {
+        let legacy = self.migration.legacy();
+        // The bare name may mean a tag that hides the branch.
+        let full_name = format!("refs/heads/{branch}");
+        let question =
+            |revision| legacy.revision(&Credential::Operator, &to.name, revision).err_into();
+        let mut answer = self.full_names.ask((branch, &full_name), question).await;
+        if matches!(&answer, Err(Error::Legacy(error)) if error.absent() == Some(Absent::Revision))
+        {
+            answer = match legacy.repository(&to.name).await {
+                // Its first commit may have been made since the branch was asked for.
+                Ok(theirs) if theirs.commit.is_some() => question(branch).await,
+                empty_or_failed => empty_or_failed.map_err(Error::from),
+            };
+        }
+        match answer {
+            Ok(theirs) if to.authority.legacy_id() == Some(&theirs.id) => Ok(Some(theirs)),
+            _ if self.migration.has_switched(to).await? => Ok(None),
+            Ok(_) => Err(CatalogError::RepositoryNotFound(to.name.clone()).into()),
+            Err(error) => Err(conceal(caller, &to.name, error)),
+        }
+    }
+}
+
+/// A caller who has a legacy token acts with it, and so stays the author.
+pub(crate) fn credential_of(caller: &Caller) -> Credential {
+    let is_adopted = caller.token().is_some_and(|token| token.adoption.is_some());
+    match caller.secret().filter(|_| is_adopted) {
+        Some(secret) => Credential::User(secret.to_owned()),
+        None => Credential::Operator,
+    }
+}
+
+/// What the sender of a write is told of its failure.
+fn as_told_to(caller: &Caller, to: &Repository, error: MigrationError) -> Error {
+    match conceal(caller, &to.name, error.into()) {
+        error if matches!(credential_of(caller), Credential::Operator) => {
+            not_the_users_fault(error)
+        }
+        error => error,
+    }
+}
+
+impl Hub {
+    /// Returns the repository if it was made on the legacy hub.
+    pub(crate) async fn create_there(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        private: Option<bool>,
+    ) -> Result<Option<Repository>> {
+        let Some(forwarding) = &self.forwarding else { return Ok(None) };
+        let (creator, began) = (credential_of(caller), Instant::now());
+        while let Some(to) = forwarding.prepare_to_create(&creator, name).await? {
+            match forwarding
+                .write(caller, &to, &Write::Create { private }, Condition::Senders)
+                .await
+            {
+                Ok(Forwarded::Done(_)) => return hold(|| self.catalog.lookup(name)).await,
+                // It is sent back only once the name is ours to give.
+                Ok(_) => {}
+                // The hub also says this while it is busy with a name that it does not have. The
+                // name's record has just been made to agree with the hub, and so tells which it is.
+                Err(error) if error.kind() == ErrorKind::Conflict => {
+                    self.require_unused(name).await?;
+                    if began.elapsed() >= LONGEST_BUSY {
+                        return Err(legacy::Error::NotSent { reason: error.to_string() }.into());
+                    }
+                    timed(Phase::Backoff, sleep(BUSY_PAUSE)).await;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Makes a write other than a commit on the legacy hub, or else returns the repository to make it in.
+    /// The caller must have been admitted to `repository` already.
+    pub(crate) async fn write_there(
+        &self,
+        caller: &Caller,
+        repository: Repository,
+        write: Write,
+    ) -> Result<Option<Repository>> {
+        let Some(forwarding) = self.forwarding_for(Some(&repository))? else {
+            return Ok(Some(repository));
+        };
+        match forwarding.write(caller, &repository, &write, Condition::Senders).await? {
+            Forwarded::Done(_) => Ok(None),
+            Forwarded::Ours | Forwarded::Missed(_) => {
+                self.open(caller, &repository.name, Access::Write).await.map(Some)
+            }
+        }
+    }
+
+    pub(crate) async fn commit_there(
+        &self,
+        forwarding: &Forwarding,
+        draft: &mut Draft,
+    ) -> Result<CommitId> {
+        let id = draft.repository.id;
+        fault::gate("commit-before-head").await;
+        let head = forwarding.fitting_head(draft, &BTreeSet::new()).await?;
+        let mut write = Write::Commit(self.spell_commit(draft).await?);
+        if let Some(refusal) = self.refusal_for_purged(draft).await? {
+            return match hold(|| forwarding.migration.has_switched(&draft.repository)).await? {
+                true => self.commit_here_after_all(draft).await,
+                false => Err(refusal),
+            };
+        }
+        // The import will store these files, and is never refused.
+        let inline = puts(draft).filter(|(_, file)| !file.lfs);
+        let sizes = Vec::from_iter(inline.map(|(_, file)| (file.size, Some(file.sha256))));
+        hold(|| self.store.require_room(id, &sizes)).await?;
+        let outcome = self.send_commit(forwarding, draft, &mut write, head).await;
+        let missed = match outcome? {
+            Forwarded::Done(commit) => {
+                return Ok(commit.expect("a commit that landed has an id"));
+            }
+            Forwarded::Missed(commit) => Some(commit),
+            Forwarded::Ours => None,
+        };
+        let (migration, branch) =
+            (&forwarding.migration, RefName::Branch(draft.proposal.branch.clone()));
+        let outcome = self.commit_here_after_all(draft).await;
+        let Some(missed) = missed else { return outcome };
+        match &outcome {
+            Ok(_) => {
+                if let Err(error) = migration.note_applied_anew(id, &branch, missed).await {
+                    tracing::warn!(%error, %missed, "verification will keep a needless branch for this commit");
+                }
+            }
+            Err(error) if leaves_doubt(error) => {}
+            Err(_) => migration.note_refused(id, missed).await?,
+        }
+        outcome
+    }
+
+    /// Makes a commit whose repository has switched since it was begun.
+    async fn commit_here_after_all(&self, draft: &mut Draft) -> Result<CommitId> {
+        let now = self.open(&draft.caller, &draft.repository.name, Access::Write).await?;
+        if now.id != draft.repository.id {
+            return Err(CatalogError::RepositoryNotFound(now.name).into());
+        }
+        draft.repository = now;
+        self.commit_here(draft).await
+    }
+
+    async fn send_commit(
+        &self,
+        forwarding: &Forwarding,
+        draft: &mut Draft,
+        write: &mut Write,
+        mut head: Option<CommitId>,
+    ) -> Result<Forwarded> {
+        let repository = &draft.repository.clone();
+        let mut outcome = self.race_for_branch(forwarding, draft, write, &mut head).await;
+        if !is_bad_request(&outcome) {
+            return outcome;
+        }
+        // The legacy hub may lack a file that has its root, because a gateway died between the two
+        // stores, or because the hub denied the repository during the upload.
+        let large = self.without_inline(repository, large_files(draft)).await?;
+        if !large.is_empty() {
+            self.mirror(repository.id, &large).await?;
+            outcome = self.race_for_branch(forwarding, draft, write, &mut head).await;
+            // A hub that denied the repository again was sent nothing. The user is not to blame.
+            if is_bad_request(&outcome)
+                && !self.lacking(forwarding, repository, &large).await?.is_empty()
+            {
+                let reason = "the legacy hub did not take a file of the commit".into();
+                return Err(legacy::Error::NotSent { reason }.into());
+            }
+        }
+        outcome
+    }
+
+    /// Leaves out the files whose bytes we have only inline. Nobody has uploaded those, and to give them
+    /// to the legacy hub would make objects of them, whatever became of the commit.
+    async fn without_inline(
+        &self,
+        repository: &Repository,
+        files: Vec<Sha256>,
+    ) -> Result<Vec<Sha256>> {
+        let roots = hold(|| self.store.roots(repository.id, &files)).await?;
+        let kept = files
+            .into_iter()
+            .zip(roots)
+            .filter(|(_, root)| !root.as_ref().is_some_and(|it| it.inline));
+        Ok(kept.map(|(sha256, _)| sha256).collect())
+    }
+
+    /// Why a commit may not go to the legacy hub, if one of its files is purged. The hub knows nothing
+    /// of that, and no transaction could both make the commit there and bring the file back here.
+    async fn refusal_for_purged(&self, draft: &Draft) -> Result<Option<Error>> {
+        let hashes: Vec<_> = puts(draft).map(|(_, file)| file.sha256).collect();
+        let are_purged = hold(|| self.store.purged(draft.repository.id, &hashes)).await?;
+        let purged = puts(draft).zip(are_purged).find(|(_, is_purged)| *is_purged);
+        Ok(purged.map(|((path, file), _)| match file.lfs {
+            true => not_uploaded(path),
+            false => Error::PurgedUntilSwitched(path.to_owned()),
+        }))
+    }
+
+    async fn spell_commit(&self, draft: &Draft) -> Result<NewCommit> {
+        let inline = puts(draft).filter(|(_, file)| !file.lfs);
+        let inline_bytes: u64 = inline.map(|(_, file)| file.size).sum();
+        if inline_bytes > MAX_INLINE_BYTES {
+            let (what, limit) = (
+                "a commit to a repository that is still being migrated",
+                "256 MiB of inline files",
+            );
+            return Err(Error::TooLarge { what, limit, advice: "split it" });
+        }
+        // Each file may have to be read back, and is then written into the request as base64.
+        charge((inline_bytes + inline_bytes * 4 / 3) as usize).await;
+        let mut changes = Vec::new();
+        for (index, change) in draft.proposal.changes.iter().enumerate() {
+            let path = change.path().to_owned();
+            changes.push(match change {
+                Change::Put(_, File { lfs: true, sha256, size, .. }) => {
+                    let size = draft.copies.binary_search(&index).is_err().then_some(*size);
+                    legacy::Change::Large { path, sha256: *sha256, size }
+                }
+                Change::Put(_, file) => {
+                    let content = hold(|| self.inline_content(draft, &file.sha256)).await?;
+                    let content = content.ok_or_else(|| Error::PurgedMeanwhile(path.clone()))?;
+                    if resembles_a_pointer(&content, file.size) {
+                        return Err(Error::ResemblesAPointer(path));
+                    }
+                    legacy::Change::Inline { path, content }
+                }
+                Change::DeleteFile(_) => legacy::Change::DeleteFile { path },
+                Change::DeleteFolder(_) => {
+                    legacy::Change::DeleteFolder { path: format!("{path}/") }
+                }
+            });
+        }
+        let proposal = &draft.proposal;
+        Ok(NewCommit {
+            branch: proposal.branch.clone(),
+            title: proposal.title.clone(),
+            message: proposal.message.clone(),
+            parent: proposal.parent.clone(),
+            changes,
+        })
+    }
+}
+
+fn puts(draft: &Draft) -> impl Iterator<Item = (&str, &File)> {
+    draft.proposal.changes.iter().filter_map(|change| match change {
+        Change::Put(path, file) => Some((&**path, file)),
+        Change::DeleteFile(_) | Change::DeleteFolder(_) => None,
+    })
+}
+
+fn large_files(draft: &Draft) -> Vec<Sha256> {
+    puts(draft).filter(|(_, file)| file.lfs).map(|(_, file)| file.sha256).collect()
+}
+
+fn is_bad_request<T>(outcome: &Result<T>) -> bool {
+    matches!(outcome, Err(Error::Legacy(refusal)) if refusal.status() == Some(400))
+}

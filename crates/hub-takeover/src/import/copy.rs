@@ -1,0 +1,222 @@
+//! Moves the bytes of one file from the legacy hub into the store, by the path that uploads take.
+//!
+//! Invariant (saved): a file gets a root only if its bytes have the hash that the legacy hub gave.
+//! One that is missing or different is reported by name, and skipped only if the operator gives it up.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tessera_catalog::{BlobId, CommitId, File, Repository, RepositoryName};
+use tessera_chunking::Sha256;
+use tessera_legacy::{self as legacy, Absent, LegacyHub};
+use tessera_runtime::fault;
+use tessera_store::{self as store, Claim, FileId, Origin, RepositoryId, Resumable, WriteOptions};
+
+use super::{Course, REQUESTS_AT_ONCE, Strand, Wanted};
+use crate::switch::missing_files::MissingFiles;
+use crate::work::Haste;
+use crate::{Error, Migration, Obstacle, Reason, Result};
+
+/// How many bad files one attempt names before it gives up on the rest.
+const MAX_NAMED: usize = 20;
+const PATH_CHARACTERS_SHOWN: usize = 200;
+
+impl Migration {
+    /// Copies small files side by side and then the rest, newest first, going on past those that are bad.
+    pub(crate) async fn copy_files(
+        &self,
+        name: &RepositoryName,
+        repository: RepositoryId,
+        files: Vec<Wanted>,
+    ) -> Result<()> {
+        let copy = |file: Wanted| async move {
+            self.copy_large(name, repository, &file, &|| Haste::Ordinary).await
+        };
+        let (small, rest): (Vec<_>, Vec<_>) = files.into_iter().partition(Wanted::is_small);
+        let strand = Strand { files: rest };
+        let mut course = Course::new(&strand, strand.files.clone());
+        let rest: Vec<_> = std::iter::from_fn(|| course.next(None)).collect();
+        if small.len() > 1 {
+            // This fetches their URLs a hundred at a time. If it fails, each copy fetches its own.
+            let objects: Vec<_> = small.iter().map(|file| file.object).collect();
+            self.legacy.has(name, &objects).await.ok();
+        }
+        let small = stream::iter(small).map(copy).buffered(REQUESTS_AT_ONCE);
+        let (mut copies, mut bad) =
+            (small.chain(stream::iter(rest).then(copy)).boxed(), Vec::new());
+        while let Some(copied) = copies.next().await {
+            match copied {
+                Err(Error::BadFiles(named)) if bad.len() < MAX_NAMED => bad.extend(named),
+                Err(Error::BadFiles(_)) => break,
+                copied => copied?,
+            }
+        }
+        if bad.is_empty() { Ok(()) } else { Err(Error::BadFiles(bad)) }
+    }
+
+    pub(crate) async fn copy_large(
+        &self,
+        name: &RepositoryName,
+        repository: RepositoryId,
+        file: &Wanted,
+        haste: &(dyn Fn() -> Haste + Sync),
+    ) -> Result<()> {
+        fault::gate("worker-before-copy").await;
+        let sha256 = file.object.sha256;
+        let resumable = self.store.resume(FileId { repository, sha256 }, file.object.size).await?;
+        let offset = resumable.as_ref().map_or(0, Resumable::offset);
+        let (legacy::Object { size, .. }, download) =
+            match resumable.as_ref().and_then(Resumable::size) {
+                Some(size) => {
+                    self.metrics.resumed_bytes.inc_by(offset);
+                    let object = legacy::Object { sha256, size };
+                    (object, self.legacy.download(name, object, offset..size))
+                }
+                None => self.start_download(name, file.object).await,
+            };
+        let body =
+            stream::try_unfold((self.clone(), download), |(migration, mut download)| async move {
+                let Some(piece) = download.try_next().await? else { return Ok(None) };
+                migration.metrics.copied_bytes.inc_by(piece.len() as u64);
+                migration.pace(piece.len() as u64, haste()).await;
+                fault::gate("worker-mid-copy").await;
+                Ok::<_, Error>(Some((piece, (migration, download))))
+            });
+        let (like, body) = (file.like.clone(), body.boxed());
+        let written = match resumable {
+            Some(resumable) => Box::pin(resumable.write(size, like, body)).await,
+            None => {
+                let options = WriteOptions { like, origin: Origin::Import, inline: false };
+                let claim = Claim { size, sha256: Some(sha256) };
+                self.store.write(repository, claim, options, body).await
+            }
+        };
+        let path = if file.path.is_empty() { "an uncommitted object" } else { &file.path };
+        let named = format!("{path} (SHA-256 {sha256})");
+        let reason = match written {
+            Ok(_) | Err(store::Error::Purged { .. }) => return Ok(()),
+            // The wrong bytes may have been sent long ago. The store has forgotten them, and the hub
+            // is blamed only if one whole reading fails.
+            Err(store::Error::WrongSha256 { .. }) if offset > 0 => return Err(Error::Contended),
+            Err(store::Error::WrongSha256 { actual, .. }) => {
+                self.note_hash(FileId { repository, sha256 }, false).await?;
+                Ok(format!("the legacy hub's bytes have another hash, {actual}"))
+            }
+            Err(store::Error::Body(cause)) => match cause.downcast_ref() {
+                Some(Error::Legacy(error)) => self.blame(name, &named, error.clone()).await,
+                _ => return Err(store::Error::Body(cause).into()),
+            },
+            Err(error) => return Err(error.into()),
+        };
+        if let Err(Error::NotServed(_, error)) = &reason
+            && !answers_batches(&*self.legacy, name).await
+        {
+            // This says nothing about the file. Without its hash, no waiver gives it up.
+            return Err(Error::NotServed(path.to_owned(), error.clone()));
+        }
+        if matches!(reason, Ok(_) | Err(Error::NotServed(..)))
+            && MissingFiles::of(self, repository).contains(&sha256).await?
+        {
+            return Ok(());
+        }
+        // It is not shortened, since a waiver finds the file by its hash.
+        let detail = format!("{named}: {}", reason?);
+        let obstacle = Obstacle { reason: Reason::MissingFile, detail, legacy_id: None };
+        Err(Error::BadFiles(vec![obstacle.to_string()]))
+    }
+
+    /// The whole of a large file, and its true size. A pointer that someone wrote by hand may have
+    /// the right hash and a wrong size, and it is the hash that decides whether the bytes are good.
+    async fn start_download(
+        &self,
+        name: &RepositoryName,
+        mut object: legacy::Object,
+    ) -> (legacy::Object, legacy::Body) {
+        let mut download = self.legacy.download(name, object, 0..object.size).fuse();
+        let first = download.next().await;
+        let actual = match &first {
+            Some(Err(legacy::Error::WrongSize { actual, .. })) => Some(*actual),
+            // No reply has stated a size: the hub refused the one that we gave, or we gave zero.
+            None | Some(Err(legacy::Error::Refused(_))) => {
+                self.legacy.sizes(name, &[object.sha256]).await.ok().and_then(|sizes| sizes[0])
+            }
+            Some(_) => None,
+        };
+        if let Some(actual) = actual.filter(|actual| *actual != object.size) {
+            object.size = actual;
+            return (object, self.legacy.download(name, object, 0..actual));
+        }
+        (object, stream::iter(first).chain(download).boxed())
+    }
+
+    pub(crate) async fn copy_inline(
+        &self,
+        repository: &Repository,
+        commit: CommitId,
+        path: &str,
+        blob: BlobId,
+    ) -> Result<File> {
+        let bad =
+            |reason: &str| Error::BadFiles(vec![format!("{path} (commit {commit}): {reason}")]);
+        let content = match self.legacy.read_inline(&repository.name, commit, path).await {
+            Ok(content) => content,
+            Err(error) => return Err(bad(&self.blame(&repository.name, path, error).await?)),
+        };
+        self.metrics.copied_bytes.inc_by(content.len() as u64);
+        let file = File::inline(&content);
+        if file.blob != blob {
+            return Err(bad("the legacy hub's bytes do not have the blob id that it lists"));
+        }
+        let options = WriteOptions { like: Vec::new(), origin: Origin::Import, inline: true };
+        let claim = Claim { size: file.size, sha256: Some(file.sha256) };
+        let body = stream::iter([Ok::<_, Error>(content)]);
+        match self.store.write(repository.id, claim, options, body).await {
+            Ok(_) | Err(store::Error::Purged { .. }) => Ok(file),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Hides an inline file that the hub cannot be asked for, if the operator agrees. Its SHA-256 is
+    /// unknown, so it is given a tombstone under a hash that no bytes have.
+    pub(crate) async fn leave_behind(
+        &self,
+        repository: &Repository,
+        path: &str,
+        blob: BlobId,
+        size: u64,
+    ) -> Result<File> {
+        let shown = format!("{path:.PATH_CHARACTERS_SHOWN$}");
+        let detail =
+            format!("a proxy could read `..` in {shown:?}, so the hub is not asked for it");
+        self.require_waived(&repository.name, vec![Obstacle::new(Reason::FileName, detail)])
+            .await?;
+        let mut sha256 = Sha256([0; 32]);
+        sha256.0[..blob.0.len()].copy_from_slice(&blob.0);
+        self.store.purge(repository.id, &[sha256]).await?;
+        Ok(File { sha256, size, blob, lfs: false })
+    }
+
+    /// What is wrong with a file that could not be read, or an error if the file is not to blame.
+    async fn blame(
+        &self,
+        name: &RepositoryName,
+        path: &str,
+        error: legacy::Error,
+    ) -> Result<String> {
+        match (&error, error.absent()) {
+            (legacy::Error::Refused(_), None | Some(Absent::Entry | Absent::Object))
+            | (legacy::Error::WrongSize { .. }, _) => {}
+            // A hub that keeps failing on one file may have lost it, unless it fails on everything.
+            (legacy::Error::Unknown { .. }, _) => drop(self.legacy.repository(name).await?),
+            _ => return Err(error.into()),
+        }
+        if error.is_outage() {
+            return Err(Error::NotServed(path.to_owned(), error));
+        }
+        Ok(error.to_string())
+    }
+}
+
+/// Whether the hub answers a request for a download, when that is for a file which nobody has.
+async fn answers_batches(hub: &dyn LegacyHub, name: &RepositoryName) -> bool {
+    let nothing = legacy::Object { sha256: Sha256([0; 32]), size: 1 };
+    matches!(hub.has(name, &[nothing]).await, Ok(_) | Err(legacy::Error::Refused(_)))
+}

@@ -1,0 +1,193 @@
+//! Copies a repository's files and history from the legacy hub.
+//!
+//! Files are copied by SHA-256 and commits by id, so no copy can be stale, and what has been
+//! stored is the only checkpoint that is needed.
+//!
+//! Invariant (kept): a commit is stored only after its ancestors, and only once each of its files has
+//! a root, or a tombstone, or a place in a stored strand. A strand is removed only when each of its
+//! files has one of the first two, or a place in a shorter strand, or has been given up (`switch/missing_files.rs`).
+
+mod ancestry;
+mod conventions;
+mod copy;
+mod correction;
+pub(crate) mod failed_hash;
+mod flattened;
+mod history;
+mod order;
+mod oversized;
+mod refs;
+mod short_ids;
+mod strand;
+mod tags;
+mod trees;
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tessera_catalog::{Repository, RepositoryName};
+use tessera_chunking::Sha256;
+use tessera_legacy::{StoredObject, all_pages};
+use tessera_metadata::Transaction;
+use tessera_store::{Purged, RepositoryId, Root};
+
+pub(crate) use conventions::{keep_conventions, keep_missing_conventions};
+pub(crate) use correction::correct_refs;
+pub(crate) use order::correct_order;
+pub(crate) use oversized::{is_too_long, long_path};
+pub(crate) use strand::{Course, Strand, StrandId, Wanted};
+
+use crate::work::Task;
+use crate::{Error, Migration, Result};
+
+/// How many requests for small things one import keeps in flight.
+const REQUESTS_AT_ONCE: usize = 8;
+/// Up to this much is copied on the spot, since a job would cost more than it could save.
+const ON_THE_SPOT_BYTES: u64 = 16 << 20;
+
+/// Why something is being imported, which decides what may be done about its files.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Occasion {
+    /// The first pass.
+    Backlog,
+    /// A later pass. Its inline files are not rate-limited, or a busy repository would never switch.
+    CatchUp,
+    /// Clients are waiting, so no large file is copied.
+    Sealed,
+    /// `verify` has found something that arrived after the switch. All is copied on the spot.
+    Late,
+    /// `verify` has found that a stored commit has the wrong files. All is copied on the spot.
+    Correction,
+}
+
+/// One pass over one repository.
+pub(crate) struct Import<'a> {
+    migration: &'a Migration,
+    repository: &'a Repository,
+    occasion: Occasion,
+    /// Large files that the commits in hand add, in history order.
+    wanted: Vec<Wanted>,
+    /// Every large file that the legacy hub listed, in order of upload. They go after those.
+    objects: Vec<StoredObject>,
+    /// Files that this pass has already dealt with.
+    secured: BTreeSet<Sha256>,
+}
+
+impl<'a> Import<'a> {
+    pub(crate) fn new(
+        migration: &'a Migration,
+        repository: &'a Repository,
+        occasion: Occasion,
+    ) -> Self {
+        let (wanted, objects, secured) = Default::default();
+        Self { migration, repository, occasion, wanted, objects, secured }
+    }
+
+    /// Extends the pass to objects that no commit names. Returns the size of all objects.
+    pub(crate) async fn want_all_objects(&mut self) -> Result<u64> {
+        self.objects = self.migration.legacy_objects(&self.repository.name).await?;
+        if self.objects.is_empty() {
+            // Nothing else tells of an object that no commit names, and asking again costs little.
+            self.objects = self.migration.legacy_objects(&self.repository.name).await?;
+        }
+        Ok(self.objects.iter().map(|stored| stored.object.size).sum())
+    }
+
+    /// Extends the pass to these files.
+    pub(crate) fn want(&mut self, files: Vec<Wanted>) {
+        self.wanted.extend(files);
+    }
+
+    /// Sees to it that every wanted file has a root, a tombstone or a place in a stored strand.
+    async fn secure_wanted(&mut self) -> Result<()> {
+        let (migration, repository) = (self.migration, self.repository);
+        let mut wanted = std::mem::take(&mut self.wanted);
+        wanted.retain(|file| self.secured.insert(file.object.sha256));
+        let strands = Strand::spin(migration.lacking(repository.id, wanted).await?);
+        let on_the_spot = match self.occasion {
+            Occasion::Sealed => false,
+            Occasion::Late | Occasion::Correction => true,
+            Occasion::Backlog | Occasion::CatchUp => {
+                strands.iter().map(Strand::bytes).sum::<u64>() <= ON_THE_SPOT_BYTES
+            }
+        };
+        let late = matches!(self.occasion, Occasion::Late | Occasion::Correction);
+        let secure = |strand: Strand| async move {
+            if on_the_spot {
+                match migration
+                    .copy_files(&repository.name, repository.id, strand.files.clone())
+                    .await
+                {
+                    // As a job of its own it is retried, and reported, without holding up the rest.
+                    Err(Error::BadFiles(_)) if !late => {}
+                    copied => return copied,
+                }
+            }
+            migration.store_strand(&repository.name, repository.id, &strand, strand.bytes()).await
+        };
+        let at_once = if on_the_spot { 1 } else { REQUESTS_AT_ONCE };
+        stream::iter(strands).map(secure).buffered(at_once).try_collect().await
+    }
+}
+
+impl Migration {
+    /// A repository's large files on the legacy hub, in order of upload.
+    pub(crate) async fn legacy_objects(&self, name: &RepositoryName) -> Result<Vec<StoredObject>> {
+        let pages = all_pages(|cursor| self.legacy.objects(name, cursor));
+        let mut objects: Vec<StoredObject> = pages.try_collect().await?;
+        objects.sort_by_key(|stored| stored.pushed);
+        Ok(objects)
+    }
+
+    /// Gives the files that have been copied the dates at which they were pushed to the legacy hub.
+    pub(crate) async fn keep_push_dates(
+        &self,
+        repository: RepositoryId,
+        objects: &[StoredObject],
+    ) -> Result<()> {
+        let dates: Vec<_> = objects.iter().map(|it| (it.object.sha256, it.pushed)).collect();
+        Ok(self.catalog.keep_push_dates(repository, &dates).await?)
+    }
+
+    /// Those of these large files that have no tombstone, and no root as a large file.
+    pub(crate) async fn lacking(
+        &self,
+        repository: RepositoryId,
+        files: Vec<Wanted>,
+    ) -> Result<Vec<Wanted>> {
+        let mut lacking = Vec::new();
+        for batch in files.chunks(tessera_metadata::MAX_OPERATIONS / 2) {
+            let hashes = batch.iter().map(|file| &file.object.sha256);
+            let keys = hashes.map(|it| (Root::key(repository, it), Purged::key(repository, it)));
+            let found = self.metadata.get_together(keys.collect::<Vec<_>>()).await?;
+            for (file, (root, purged)) in batch.iter().zip(found) {
+                if root.is_none_or(|root| root.value.inline) && purged.is_none() {
+                    lacking.push(file.clone());
+                }
+            }
+        }
+        Ok(lacking)
+    }
+
+    pub(crate) async fn has_strands(&self, repository: RepositoryId) -> Result<bool> {
+        Ok(!self.metadata.scan(&repository.key::<Strand>(), None, 1).await?.is_empty())
+    }
+
+    pub(crate) async fn store_strand(
+        &self,
+        name: &RepositoryName,
+        repository: RepositoryId,
+        files: &Strand,
+        bytes_left: u64,
+    ) -> Result<()> {
+        let (name, strand) = (name.clone(), files.id());
+        let mut transaction = Transaction::new(repository.partition());
+        self.store.require_alive(&mut transaction, repository);
+        transaction.put(&Strand::key(repository, strand), files);
+        self.enqueue(&mut transaction, Task::Strand { name, repository, strand, bytes_left });
+        if !self.metadata.commit(transaction).await?.is_committed() {
+            return Err(Error::Overtaken);
+        }
+        self.announce([repository.partition()].into()).await
+    }
+}

@@ -1,0 +1,97 @@
+//! The copies that a renamed repository has left under its old names (`rename.rs`).
+//!
+//! Each keeps its roots while it is set aside. So a purge or a deletion under the present name must
+//! reach it too, or the bytes would stay, and so would the URLs that were issued for them. Nothing
+//! leads from a new name to an old one, so each name is filed under the hub's `_id` when it gets its
+//! record. None of this needs the legacy hub, since the copies may outlive it.
+
+use futures::TryStreamExt;
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{Catalog, Repository, RepositoryName};
+use tessera_metadata::{Key, Record, Transaction, Versioned};
+use tessera_store::{RepositoryId, Retired, Store};
+
+use crate::purge::index::by_legacy_id;
+use crate::recover::set_aside::Former;
+use crate::{Error, Result};
+
+/// A name that one of the legacy hub's repositories has had.
+#[derive(Serialize, Deserialize)]
+struct KnownAs(RepositoryName);
+
+impl Record for KnownAs {
+    const TABLE: &'static str = "migration-known-as";
+    const REPEATABLE: bool = true;
+}
+
+/// Finds the copies that a repository has left under other names.
+pub struct OldCopies<'a> {
+    store: &'a Store,
+    catalog: &'a Catalog,
+}
+
+impl<'a> OldCopies<'a> {
+    /// The table in which names are filed. A backup must copy it after the repositories' records.
+    pub const NAME_INDEX: &'static str = KnownAs::TABLE;
+
+    /// Those of this store.
+    pub fn new(store: &'a Store, catalog: &'a Catalog) -> Self {
+        Self { store, catalog }
+    }
+
+    pub(crate) async fn add_name(&self, legacy_id: &str, name: &RepositoryName) -> Result<()> {
+        let key = by_legacy_id(self.store, legacy_id).with(name.to_string());
+        Ok(self.store.metadata().put(&key, &KnownAs(name.clone())).await?)
+    }
+
+    /// The other names that this repository has had.
+    pub(crate) async fn names(&self, of: &Repository) -> Result<Vec<RepositoryName>> {
+        let Some(legacy_id) = of.authority.legacy_id() else { return Ok(Vec::new()) };
+        self.other_names(legacy_id, &of.name).await
+    }
+
+    /// The names that the repository with this `_id` has had, but for one.
+    pub(crate) async fn other_names(
+        &self,
+        legacy_id: &str,
+        than: &RepositoryName,
+    ) -> Result<Vec<RepositoryName>> {
+        let names = self.store.metadata().scan_all(by_legacy_id::<KnownAs>(self.store, legacy_id));
+        let mut names: Vec<_> = names.map_ok(|(_, found)| found.value.0).try_collect().await?;
+        names.retain(|name| name != than);
+        Ok(names)
+    }
+
+    /// The incarnations that are set aside under this repository's other names.
+    pub async fn of(&self, repository: &Repository) -> Result<Vec<RepositoryId>> {
+        Ok(self.records(repository).await?.iter().map(|(_, it)| it.value.record.id).collect())
+    }
+
+    /// Deletes them, if the repository itself has been deleted.
+    pub async fn delete(&self, repository: &Repository) -> Result<()> {
+        let metadata = self.store.metadata();
+        for (key, Versioned { value: former, version }) in self.records(repository).await? {
+            if metadata.get(&repository.id.key::<Retired>()).await?.is_none() {
+                break;
+            }
+            let (id, mut transaction) = (former.record.id, Transaction::new(key.partition()));
+            transaction.require(&key, Some(version));
+            transaction.put(&key, &Former { deleted: true, ..former });
+            self.store.retire(&mut transaction, id);
+            if !metadata.commit(transaction).await?.is_committed() {
+                return Err(Error::Contended);
+            }
+        }
+        Ok(())
+    }
+
+    async fn records(&self, of: &Repository) -> Result<Vec<(Key<Former>, Versioned<Former>)>> {
+        let (legacy_id, mut records) = (of.authority.legacy_id().unwrap_or_default(), Vec::new());
+        for name in self.names(of).await? {
+            let key = Former::key(self.catalog, &name, legacy_id);
+            let found = self.store.metadata().get(&key).await?;
+            records.extend(found.filter(|it| !it.value.deleted).map(|it| (key, it)));
+        }
+        Ok(records)
+    }
+}

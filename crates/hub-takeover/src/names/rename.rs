@@ -1,0 +1,270 @@
+//! What happens to our copy of a repository when the legacy hub renames it before its switch.
+//!
+//! A repository's records lie in the partition of its name, so the new name gets a new incarnation,
+//! which is migrated afresh, and the old one is set aside. The old name becomes an alias
+//! (`aliases.rs`), and purges follow by `purge/index.rs`.
+//!
+//! Invariant (kept): a commit that the old copy has, or has acknowledged, is imported into the new
+//! one too, even if no ref reaches it. The old copy is found by the hub's `_id`, since either name may
+//! have been used again. If a commit came too late for the switch, `verify` imports it.
+
+use std::collections::BTreeSet;
+
+use futures::TryStreamExt;
+use tessera_catalog::{
+    Acknowledged, Catalog, Commit, CommitId, ForwardedCommit, RefName, Repository, RepositoryName,
+};
+use tessera_chunking::Sha256;
+use tessera_metadata::{MAX_OPERATIONS, Metadata, Transaction, Versioned};
+use tessera_store::{RepositoryId, Store};
+
+use crate::authority::seal::is_legacy;
+use crate::names::listing::listed_name;
+use crate::recover::set_aside::Former;
+use crate::refs::early_tags::is_still_owed;
+use crate::refs::listing_check::label;
+use crate::{Error, Migration, OldCopies, Result};
+
+impl Migration {
+    /// Sets aside each copy that still has one of this repository's old names, because nobody has
+    /// asked for that name since the rename. Returns all the copies that are set aside under those.
+    pub async fn settle_old_names(&self, repository: &Repository) -> Result<Vec<RepositoryId>> {
+        let copies = OldCopies::new(&self.store, &self.catalog);
+        let names = copies.names(repository).await?;
+        if names.is_empty() {
+            return Ok(Vec::new());
+        }
+        // Another repository may have taken such a name, and a fault there is no reason to wait.
+        let is_copy = |old: Repository| {
+            is_legacy(&old) && old.authority.legacy_id() == repository.authority.legacy_id()
+        };
+        for name in names {
+            if self.catalog.lookup(&name).await?.is_some_and(is_copy) {
+                match self.reconcile(&name).await {
+                    Ok(_) | Err(Error::OtherIncarnation(_)) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        copies.of(repository).await
+    }
+
+    /// Whether a repository that has left this name is missing under its later names too. A rename
+    /// then no longer explains why the hub denies this one.
+    pub(crate) async fn may_be_renamed_back(&self, name: &RepositoryName) -> Result<bool> {
+        for Versioned { value: former, version } in self.formers(name).await? {
+            let copy = Repository { name: name.clone(), record: former.record.clone(), version };
+            if !former.deleted
+                && !self.settle_old_names(&copy).await?.is_empty()
+                && self.renamed_copy(&former).await?.is_none()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Carries over a copy that is about to be dropped. If its old name has been used again, no
+    /// redirect has led to the new one.
+    pub(crate) async fn carry_over_before_drop(
+        &self,
+        old: &Former,
+        hub_is_gone: bool,
+    ) -> Result<()> {
+        let legacy_id = old.legacy_id();
+        if !hub_is_gone
+            && self.renamed_copy(old).await?.is_none()
+            && let Some(name) = listed_name(self, &old.name, legacy_id).await?
+        {
+            match self.reconcile(&name).await {
+                Err(Error::OtherIncarnation(_)) => return Err(Error::HeirHasNoCopy(name)),
+                adopted => drop(adopted?),
+            }
+        }
+        let Some(new) = self.renamed_copy(old).await?.filter(is_legacy) else { return Ok(()) };
+        self.carry_over(old.record.id, &new).await?;
+        self.inherit_forwarded_marks(old.record.id, new.id).await
+    }
+
+    /// Without its mark, a commit would count as a direct push (`purge/tombstones.rs`).
+    async fn inherit_forwarded_marks(&self, old: RepositoryId, heir: RepositoryId) -> Result<()> {
+        let marks = self.metadata.scan_all(old.key::<ForwardedCommit>());
+        let keys: Vec<_> = marks.map_ok(|(key, _)| key).try_collect().await?;
+        for batch in keys.chunks(MAX_OPERATIONS) {
+            let mut transaction = Transaction::new(heir.partition());
+            self.store.require_alive(&mut transaction, heir);
+            for key in batch {
+                let commit = &key.suffix()[size_of::<RepositoryId>()..];
+                transaction.put(&heir.key().with(commit), &ForwardedCommit);
+            }
+            let _deleted_if_it_conflicts = self.metadata.commit(transaction).await?;
+        }
+        Ok(())
+    }
+
+    /// The live repository that has a copy's `_id` under another name.
+    async fn renamed_copy(&self, old: &Former) -> Result<Option<Repository>> {
+        let (copies, legacy_id) = (OldCopies::new(&self.store, &self.catalog), old.legacy_id());
+        for name in copies.other_names(legacy_id, &old.name).await? {
+            let now = self.catalog.lookup(&name).await?;
+            let now = now.filter(|it| !it.deleted && it.authority.legacy_id() == Some(legacy_id));
+            if now.is_some() {
+                return Ok(now);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Has the import of `new` take in the commits and tags' messages of a copy that it has left under an old name.
+    pub(crate) async fn carry_over(&self, old: RepositoryId, new: &Repository) -> Result<()> {
+        self.catalog.inherit_tag_messages(old, new.id).await?;
+        self.inherit_pins(old, new.id).await?;
+        let commits = BTreeSet::from_iter(self.commits_to_carry(old, new).await?);
+        // A commit keeps the refs that had it, so that a stale listing cannot take it from them.
+        let mut records = BTreeSet::from_iter(commits.iter().map(|it| (*it, label(*it))));
+        records.extend(self.refs_to_carry(old).await?.filter(|it| commits.contains(&it.0)));
+        for batch in Vec::from_iter(records).chunks(MAX_OPERATIONS) {
+            let mut transaction = Transaction::new(new.id.partition());
+            self.store.require_alive(&mut transaction, new.id);
+            for (commit, name) in batch.iter().cloned() {
+                let key = new.id.key::<Acknowledged>().with(commit.0);
+                let key = key.with(Sha256::of(name.to_string().as_bytes()).as_bytes());
+                let epoch = self.epoch();
+                transaction.put(&key, &Acknowledged { name, commit, deletions_ended: None, epoch });
+            }
+            let _deleted_if_it_conflicts = self.metadata.commit(transaction).await?;
+        }
+        Ok(())
+    }
+
+    /// Where gateways have seen an old copy's refs, but for the places from which they have moved a
+    /// tag. The new copy has no record of that move, and would hold the tag to both places.
+    async fn refs_to_carry(
+        &self,
+        old: RepositoryId,
+    ) -> Result<impl Iterator<Item = (CommitId, RefName)> + use<>> {
+        let seen = self.metadata.scan_all(old.key::<Acknowledged>());
+        let seen: Vec<_> =
+            seen.map_ok(|(_, it)| (it.value.commit, it.value.name)).try_collect().await?;
+        let has_tags = seen.iter().any(|(_, name)| matches!(name, RefName::Tag(_)));
+        let changes = if has_tags { self.ref_changes(old, None).await? } else { Vec::new() };
+        let (mut left, kept): (Vec<_>, Vec<_>) = seen.into_iter().partition(|(commit, name)| {
+            matches!(name, RefName::Tag(_)) && !is_still_owed(name, *commit, &changes)
+        });
+        // A tag that has no other place must still be tested, since its deletion may have failed.
+        left.retain(|(_, tag)| kept.iter().all(|(_, name)| name != tag));
+        Ok(kept.into_iter().chain(left))
+    }
+
+    /// The newest of an old copy's commits that `new` has not stored.
+    pub(crate) async fn commits_to_carry(
+        &self,
+        old: RepositoryId,
+        new: &Repository,
+    ) -> Result<Vec<CommitId>> {
+        not_carried(&self.metadata, old, new.id).await
+    }
+}
+
+async fn not_carried(
+    metadata: &Metadata,
+    old: RepositoryId,
+    new: RepositoryId,
+) -> Result<Vec<CommitId>> {
+    let commits = newest_commits(metadata, old).await?;
+    let keys: Vec<_> = commits.iter().map(|commit| Commit::key(new, *commit)).collect();
+    let stored = commits.into_iter().zip(metadata.get_many(&keys).await?);
+    Ok(stored.filter_map(|(commit, stored)| stored.is_none().then_some(commit)).collect())
+}
+
+/// Whether a copy's repository has switched under another name, with all its commits. This needs no hub.
+pub(crate) async fn is_superseded(store: &Store, catalog: &Catalog, copy: &Former) -> Result<bool> {
+    let (metadata, legacy_id) = (store.metadata(), copy.legacy_id());
+    for name in OldCopies::new(store, catalog).other_names(legacy_id, &copy.name).await? {
+        if let Some(new) = catalog.lookup(&name).await?
+            && !new.deleted
+            && new.authority.is_switched()
+            && new.authority.legacy_id() == Some(legacy_id)
+        {
+            return Ok(not_carried(metadata, copy.record.id, new.id).await?.is_empty());
+        }
+    }
+    Ok(false)
+}
+
+/// If the hub redirects the name of `old`, records that, and gives the new name its record and its
+/// job. The listing of the hub may be long over, and then nothing else would find that name.
+pub(crate) async fn follow_rename(migration: &Migration, old: &Repository) -> Result<()> {
+    // Version 0.1 did not file names under the hub's ids.
+    let (copies, legacy_id) =
+        (OldCopies::new(&migration.store, &migration.catalog), old.authority.legacy_id());
+    copies.add_name(legacy_id.unwrap_or_default(), &old.name).await?;
+    let Some(alias) = migration.aliases.learn(&old.name).await? else { return Ok(()) };
+    let is_the_same = |new: &Repository| is_legacy(new) && new.authority.legacy_id() == legacy_id;
+    let mut new = migration.catalog.lookup(&alias.to).await?;
+    if new.as_ref().is_none_or(|new| new.deleted) {
+        new = Box::pin(migration.reconcile(&alias.to)).await?;
+    }
+    // Its job does this too, but the operator may have dropped the old copy by then.
+    match new.filter(is_the_same) {
+        Some(new) => migration.carry_over(old.id, &new).await,
+        None => Ok(()),
+    }
+}
+
+/// Whether a copy that is set aside was renamed, and holds no commit that the new name has lost.
+pub(crate) async fn was_renamed(migration: &Migration, former: &Former) -> Result<bool> {
+    let Some(new_name) = new_name_of(migration, former).await? else { return Ok(false) };
+    // Until the new name has switched, it fails `verify` itself.
+    let new = migration.catalog.lookup(&new_name).await?;
+    match new.filter(|new| !new.deleted && new.authority.legacy_id() == Some(former.legacy_id())) {
+        Some(new) if new.authority.is_switched() => {
+            Ok(migration.commits_to_carry(former.record.id, &new).await?.is_empty())
+        }
+        Some(_) => Ok(true),
+        None => Ok(!leads_back(migration, former, new_name).await?),
+    }
+}
+
+/// Whether the renames that follow a copy's own end at its name again, and no copy is alive.
+async fn leads_back(
+    migration: &Migration,
+    former: &Former,
+    mut name: RepositoryName,
+) -> Result<bool> {
+    let mut passed = BTreeSet::new();
+    while name != former.name {
+        // An alias outlasts the copy, which the operator may have dropped.
+        let aliases = migration.catalog.aliases(&name).await?;
+        match aliases.latest().filter(|it| it.legacy_id == former.legacy_id()) {
+            Some(next) if passed.insert(name) => name = next.to.clone(),
+            _ => return Ok(false),
+        }
+    }
+    Ok(migration.renamed_copy(former).await?.is_none())
+}
+
+/// The name that a copy's repository was given. Its old name may lead to a later repository by now.
+async fn new_name_of(migration: &Migration, former: &Former) -> Result<Option<RepositoryName>> {
+    let aliases = migration.catalog.aliases(&former.name).await?;
+    let Some(alias) = aliases.latest() else { return Ok(None) };
+    if alias.legacy_id == former.legacy_id() {
+        return Ok(Some(alias.to.clone()));
+    }
+    Ok(migration.renamed_copy(former).await?.map(|new| new.name))
+}
+
+/// The commits from which all that a copy has stored or acknowledged can be reached.
+async fn newest_commits(metadata: &Metadata, repository: RepositoryId) -> Result<Vec<CommitId>> {
+    // An acknowledged commit's record is deleted once the commit is stored, so these come first.
+    let acknowledged = metadata.scan_all(repository.key::<Acknowledged>());
+    let mut commits: BTreeSet<_> =
+        acknowledged.map_ok(|(_, it)| it.value.commit).try_collect().await?;
+    let (mut stored, mut reached) =
+        (metadata.scan_all(repository.key::<Commit>()), BTreeSet::new());
+    while let Some((key, commit)) = stored.try_next().await? {
+        commits.insert(Commit::id_in(&key));
+        reached.extend(commit.value.ancestors());
+    }
+    Ok(commits.difference(&reached).copied().collect())
+}

@@ -1,0 +1,172 @@
+//! Remembers the repositories that the legacy hub has shown since `migrate start`, and that had no
+//! record which says so. `verify` accounts for each of them (`verify/vanished.rs`).
+//!
+//! Until the start, an owner may delete a repository on the hub directly. From then on only a
+//! gateway may, and that leaves a record. So one that is shown and then vanishes is being hidden.
+//!
+//! Invariant (kept): a page of the hub's list is used only after its repositories have been noted.
+
+use futures::TryStreamExt;
+use futures::stream::BoxStream;
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{Catalog, Kind, RepositoryName, RepositoryRecord};
+use tessera_chunking::Sha256;
+use tessera_legacy::{self as legacy, Cursor, Listed, Page, Probe, all_pages};
+use tessera_metadata::{Key, Metadata, Record, Transaction};
+use tessera_runtime::ErrorKind;
+
+use crate::orders::HOME;
+use crate::{Migration, Result};
+
+const NOTED_AT_ONCE: usize = 200;
+
+/// Something that the hub has shown. They all lie in one partition, so that a page needs few writes.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Sighting {
+    Repository {
+        name: RepositoryName,
+        legacy_id: String,
+    },
+    /// A space, or a repository whose name Tessera cannot serve.
+    Unservable(String),
+}
+
+impl Record for Sighting {
+    const TABLE: &'static str = "migration-sighting";
+    const REPEATABLE: bool = true;
+}
+
+impl Sighting {
+    pub(crate) fn of(theirs: &legacy::Repository) -> Self {
+        Self::Repository { name: theirs.name.clone(), legacy_id: theirs.id.clone() }
+    }
+
+    fn key(&self) -> Key<Self> {
+        let (Self::Repository { legacy_id: identity, .. } | Self::Unservable(identity)) = self;
+        key_of(identity)
+    }
+}
+
+fn key_of(identity: &str) -> Key<Sighting> {
+    Key::new(HOME).with(Sha256::of(identity.as_bytes()).as_bytes())
+}
+
+/// Whether a name's record already shows that the hub has had this incarnation since the start.
+fn bears_witness(record: &RepositoryRecord, legacy_id: &str) -> bool {
+    record.authority.legacy_id() == Some(legacy_id)
+        && (record.authority.is_switched() || record.seen_since_start)
+}
+
+#[derive(Clone)]
+pub(crate) struct Sightings {
+    metadata: Metadata,
+    catalog: Catalog,
+}
+
+impl Sightings {
+    pub(crate) fn new(metadata: Metadata, catalog: Catalog) -> Self {
+        Self { metadata, catalog }
+    }
+
+    /// Notes a page that the hub was asked for after the start.
+    pub(crate) async fn note_listed(&self, page: &[Listed]) -> Result<()> {
+        let sightings = page.iter().map(|listed| match listed {
+            Listed::Repository(theirs) => Sighting::of(theirs),
+            Listed::Misnamed(name) => Sighting::Unservable(name.clone()),
+        });
+        self.note(sightings.collect()).await
+    }
+
+    /// Notes what the hub has shown in answer to a request from after the start.
+    pub(crate) async fn note(&self, sightings: Vec<Sighting>) -> Result<()> {
+        for batch in self.news_among(sightings).await?.chunks(NOTED_AT_ONCE) {
+            let mut transaction = Transaction::new(HOME);
+            batch.iter().for_each(|sighting| transaction.put(&sighting.key(), sighting));
+            match self.metadata.commit(transaction).await {
+                // Reads go on in a full store, and a refusal would leave no record either.
+                Err(error) if error.kind() == ErrorKind::Full => break,
+                outcome => drop(outcome?),
+            }
+        }
+        Ok(())
+    }
+
+    /// Those of which nothing is on record yet.
+    async fn news_among(&self, mut sightings: Vec<Sighting>) -> Result<Vec<Sighting>> {
+        let names = sightings.iter().filter_map(|sighting| match sighting {
+            Sighting::Repository { name, .. } => Some(self.catalog.name_key(name)),
+            Sighting::Unservable(_) => None,
+        });
+        let mut records = self.metadata.get_many(&Vec::from_iter(names)).await?.into_iter();
+        sightings.retain(|sighting| match sighting {
+            Sighting::Repository { legacy_id, .. } => {
+                !records.next().flatten().is_some_and(|it| bears_witness(&it.value, legacy_id))
+            }
+            Sighting::Unservable(_) => true,
+        });
+        // A page that was read while the list moved may have one twice.
+        sightings.sort_by_cached_key(|sighting| sighting.key().suffix().to_vec());
+        sightings.dedup_by_key(|sighting| sighting.key().suffix().to_vec());
+        let keys = Vec::from_iter(sightings.iter().map(Sighting::key));
+        let mut noted = self.metadata.get_many(&keys).await?.into_iter();
+        sightings.retain(|_| noted.next().flatten().is_none());
+        Ok(sightings)
+    }
+
+    pub(crate) async fn all(&self) -> Result<Vec<Sighting>> {
+        let all = self.metadata.scan_all(Key::<Sighting>::new(HOME));
+        Ok(all.map_ok(|(_, found)| found.value).try_collect().await?)
+    }
+
+    pub(crate) async fn forget(&self, legacy_id: &str) -> Result<()> {
+        Ok(self.metadata.delete(&key_of(legacy_id)).await?)
+    }
+}
+
+impl Migration {
+    /// One page of the legacy hub's repositories. `verify` will miss none of them.
+    pub async fn list_page(
+        &self,
+        kind: Kind,
+        owner: Option<&str>,
+        cursor: Option<Cursor>,
+    ) -> Result<Page<Listed>> {
+        let is_started = self.is_started().await?;
+        let page = self.legacy.repositories(kind, owner, cursor).await?;
+        if is_started {
+            self.sightings.note_listed(&page.items).await?;
+        }
+        Ok(page)
+    }
+
+    /// The same, for every page in turn.
+    pub(crate) fn list_all<'a>(
+        &'a self,
+        kind: Kind,
+        owner: Option<&'a str>,
+    ) -> BoxStream<'a, Result<Listed>> {
+        all_pages(move |cursor| self.list_page(kind, owner, cursor))
+    }
+
+    /// Tries a user's token, for which the hub lists an owner's repositories. `verify` will miss none of them.
+    pub(crate) async fn probe_hub(
+        &self,
+        secret: &str,
+        owner: &str,
+        also: Option<&RepositoryName>,
+    ) -> Result<Probe> {
+        let is_started = self.is_started().await?;
+        let mut probe = self.legacy.probe(secret, owner, also).await?;
+        let listed = std::mem::take(&mut probe.listed);
+        if is_started {
+            self.sightings.note(listed.iter().map(Sighting::of).collect()).await?;
+        }
+        Ok(probe)
+    }
+
+    /// Whether the hub has a repository under a name that has switched, and so cannot adopt it.
+    pub(crate) async fn has_namesake_there(&self, name: &RepositoryName) -> Result<bool> {
+        let Some(theirs) = self.incarnation_there(name).await? else { return Ok(false) };
+        self.sightings.note(vec![Sighting::of(&theirs)]).await.map(|()| true)
+    }
+}

@@ -1,0 +1,249 @@
+//! Tries a token on the repositories whose switch it has missed.
+//!
+//! A token that gains rights under an owner is tried on all that have switched, in the background.
+//! Those in which that shows too little stay named in its record, and are tried again from time to time.
+//! A request need not wait for all this, since the token can be tried on its repository alone.
+//!
+//! Invariant: wherever its record says that it is untried, a token is let in only on the hub's yes.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+use tessera_accounts::{Access, Caller, MOST_UNTRIED, Shown, Token, TokenId, Untried};
+use tessera_catalog::{Authority, Repository, RepositoryName};
+use tessera_runtime::ErrorKind;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::rights::revocations::CONFIRMATION_TIMEOUT;
+use crate::rights::trials::Trial;
+use crate::{CACHED_ITEMS, Error, Migration, Obstacle, Reason, Result};
+
+const TRIALS_AT_ONCE: usize = 16;
+/// For this long after a token has gained rights, its requests wait for its trials.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// How long a node leaves a token alone after trials that the hub has answered, and after others.
+const PAUSE: Duration = Duration::from_secs(30);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
+
+/// One node's attempt at all the trials that a token still needs.
+#[derive(Clone)]
+struct Round {
+    gains: u32,
+    awaited_until: Instant,
+    /// Gives the time from which another may begin.
+    ended: Shared<BoxFuture<'static, Instant>>,
+}
+
+/// This node's latest round for each token. The lock makes requests that arrive together share one.
+pub(crate) struct Rounds(Mutex<Cache<TokenId, Round>>);
+
+impl Default for Rounds {
+    fn default() -> Self {
+        Self(Cache::new(CACHED_ITEMS).into())
+    }
+}
+
+impl Migration {
+    /// The caller, once the trials of rights that their token has just gained have ended or are overdue.
+    pub async fn after_trials(&self, caller: Option<Caller>) -> Result<Option<Caller>> {
+        let shown = caller.as_ref().and_then(|it| it.token().zip(it.secret()));
+        let Some((token, secret)) = shown else { return Ok(caller) };
+        let Some(round) = self.round_for(token, secret) else { return Ok(caller) };
+        if token.untried().is_none_or(|untried| untried.owners.is_empty()) {
+            return Ok(caller);
+        }
+        let _overdue = timeout_at(round.awaited_until, round.ended).await;
+        Ok(self.accounts.authenticate(secret).await?)
+    }
+
+    /// Has a token tried where it is untried, even if it is never shown again.
+    pub(crate) fn try_soon(&self, token: &Token, secret: &str) {
+        self.round_for(token, secret);
+    }
+
+    fn round_for(&self, token: &Token, secret: &str) -> Option<Round> {
+        token.untried()?;
+        let (id, gains, now, rounds) =
+            (token.id(), token.gains(), Instant::now(), self.rounds.0.lock());
+        let latest = rounds.get(&id).filter(|it| it.gains >= gains);
+        if latest.as_ref().is_some_and(|it| it.ended.peek().is_none_or(|next| now < *next)) {
+            return latest;
+        }
+        let (migration, secret) = (self.clone(), secret.to_owned());
+        let trying = async move {
+            let outcome = migration.try_where_untried(id, &secret).await;
+            // Another node may have been quicker, and those who wait must not go by the earlier record.
+            migration.accounts.read_again(id);
+            if let Err(error) = &outcome {
+                tracing::debug!(%error, token = %id, "a token's trials will be repeated");
+            }
+            Instant::now() + if outcome.is_ok() { PAUSE } else { PAUSE_AFTER_FAILURE }
+        };
+        let awaited_until = latest.map_or(now + PATIENCE, |it| it.awaited_until);
+        let round = Round { gains, awaited_until, ended: trying.boxed().shared() };
+        tokio::spawn(round.ended.clone());
+        rounds.insert(id, round.clone());
+        Some(round)
+    }
+
+    /// Makes every trial that a token's record calls for. Fails if the hub left one unanswered.
+    pub(crate) async fn try_where_untried(&self, id: TokenId, secret: &str) -> Result<()> {
+        let Some(token) = Box::pin(self.after_second_looks(id)).await? else { return Ok(()) };
+        let Some(untried) = token.untried() else { return Ok(()) };
+        let named = untried.repositories.keys().filter_map(|name| name.split('/').nth(1));
+        let owners: BTreeSet<_> = named.chain(untried.owners.keys().map(String::as_str)).collect();
+        let mut outcome = Ok(());
+        for owner in owners {
+            outcome = outcome.and(self.try_under(secret, &token, untried, owner).await);
+        }
+        outcome
+    }
+
+    async fn try_under(
+        &self,
+        secret: &str,
+        token: &Token,
+        untried: &Untried,
+        owner: &str,
+    ) -> Result<()> {
+        let (mut is_all, wanted) =
+            (untried.owners.contains_key(owner), token.access_after_switch(owner));
+        let due = self.due_under(owner, untried).await?;
+        let trials = stream::iter(due).map(|repository| async move {
+            let trial = match wanted.filter(|_| is_triable(&repository)) {
+                Some(access) => self.try_in_time(secret, &repository, access).await,
+                None => Some(Trial::Shown(wanted)),
+            };
+            (repository, trial)
+        });
+        let mut trials = trials.buffer_unordered(TRIALS_AT_ONCE).boxed();
+        let (mut shown, mut best, mut refused, mut outcome) = (Shown::new(), None, None, Ok(()));
+        while let Some((repository, trial)) = trials.next().await {
+            let access = trial.and_then(Trial::access);
+            match trial {
+                Some(Trial::Failed) => refused = Some(repository.name.clone()),
+                None => outcome = Err(Error::TokenUntried(token.id())),
+                Some(Trial::Shown(_)) => {}
+            }
+            if is_missed(&repository) {
+                best = best.max(Some(access));
+            }
+            if is_named(&repository, untried) || access < wanted {
+                shown.insert(repository.name.to_string(), access);
+            }
+            // They could not all be named, so the rest would be asked about in vain.
+            if shown.len() > 2 * MOST_UNTRIED {
+                is_all = false;
+                break;
+            }
+        }
+        drop(trials);
+        // This comes first, since a token with a limit has no rights in what is made here either.
+        if let Some(name) = refused {
+            Box::pin(self.ask_about(secret, Some(&name))).await?;
+        }
+        let has_shown_nothing = best == Some(None) && untried.limit(owner, None) < wanted;
+        let is_all = is_all && !has_shown_nothing;
+        if !self.accounts.note_trials(token, owner, &shown, is_all).await? {
+            self.accounts.note_trials(token, owner, &shown, false).await?;
+        }
+        outcome
+    }
+
+    /// The owner's repositories in which a token is to be tried now, or needs no trial any more.
+    async fn due_under(&self, owner: &str, untried: &Untried) -> Result<Vec<Repository>> {
+        let is_all = untried.owners.contains_key(owner);
+        let may_be_due =
+            |it: &Repository| is_named(it, untried) || is_all && is_triable(it) && is_missed(it);
+        let mut due = Vec::new();
+        for repository in self.catalog.select(owner, usize::MAX, may_be_due).await? {
+            if is_triable(&repository) || !self.is_lost_on_the_hub(&repository.name).await? {
+                due.push(repository);
+            }
+        }
+        Ok(due)
+    }
+
+    /// Whether our copy of this name is set aside, or has been given its name again since.
+    async fn is_lost_on_the_hub(&self, name: &RepositoryName) -> Result<bool> {
+        Ok(self.formers(name).await?.iter().any(|former| !former.value.deleted)
+            || self
+                .catalog
+                .lookup(name)
+                .await?
+                .is_some_and(|it| !it.deleted && it.is_from_the_hub()))
+    }
+
+    /// Whether the hub now gives the caller this access to a switched repository in which their token
+    /// is untried. A no may leave the token with fewer rights. `None` if an answer may yet come.
+    pub async fn try_for_request(
+        &self,
+        caller: &Caller,
+        repository: &Repository,
+        access: Access,
+    ) -> Result<Option<bool>> {
+        let Some((token, secret)) = caller.token().zip(caller.secret()) else { return Ok(None) };
+        let (name, question) = (&repository.name, (token.id(), repository.id, access));
+        if !is_triable(repository) {
+            // Only the owner's other repositories can speak for it.
+            if let Some(round) = self.round_for(token, secret) {
+                let _overdue = timeout(CONFIRMATION_TIMEOUT, round.ended).await;
+            }
+            let is_due = token.untried().is_some_and(|it| it.owners.contains_key(name.owner()));
+            return Ok((!is_due).then_some(false));
+        }
+        if self.is_granted(question) {
+            return Ok(Some(true));
+        }
+        let (began, trial) = (Instant::now(), self.try_in_time(secret, repository, access).await);
+        if trial == Some(Trial::Failed) {
+            self.doubt(question, secret, repository).await;
+        }
+        if trial != Some(Trial::Shown(Some(access))) {
+            return Ok(trial.map(|_| false));
+        }
+        self.permits.grant(question, began);
+        let shown = Shown::from([(name.to_string(), Some(access))]);
+        match self.accounts.note_trials(token, name.owner(), &shown, false).await {
+            Err(error) if error.kind() != ErrorKind::Full => Err(error.into()),
+            _ => Ok(Some(true)),
+        }
+    }
+
+    /// `None` if the hub fails or is slow. A switched repository needs no trial if the hub denies it to
+    /// everybody and the operator has accepted that, since none will ever be possible.
+    async fn try_in_time(
+        &self,
+        secret: &str,
+        repository: &Repository,
+        most: Access,
+    ) -> Option<Trial> {
+        let name = &repository.name;
+        let trial =
+            timeout(CONFIRMATION_TIMEOUT, self.try_on(secret, name, most)).await.ok()?.ok()?;
+        if trial != Trial::Shown(None) || !repository.authority.is_switched() {
+            return Some(trial);
+        }
+        let denied = vec![Obstacle::new(Reason::Denied, "")];
+        let is_accepted =
+            self.apply_waivers(&name.to_string(), denied).await.ok()?.standing.is_empty();
+        Some(Trial::Shown(is_accepted.then_some(most)))
+    }
+}
+
+fn is_named(repository: &Repository, untried: &Untried) -> bool {
+    untried.repositories.contains_key(&repository.name.to_string())
+}
+
+/// Whether it is too late for a worker to try the token there before the switch.
+fn is_missed(repository: &Repository) -> bool {
+    !matches!(repository.authority, Authority::Legacy { .. })
+}
+
+fn is_triable(repository: &Repository) -> bool {
+    !repository.deleted && repository.authority.legacy_id().is_some()
+}

@@ -1,0 +1,231 @@
+//! Asks the legacy hub, with a user's own token, what that token may do in one repository.
+//!
+//! Invariant: until a repository switches, a legacy token neither writes to it nor reads its
+//! restricted files unless the hub has allowed that very token to do so in that very repository.
+//!
+//! A yes is relied on for one token lifetime, and then the hub must answer again. A no is never
+//! remembered, so someone who has just been granted access has it at once.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quick_cache::sync::Cache;
+use tessera_accounts::{Access, Caller, Origin, TokenId};
+use tessera_catalog::{Repository, RepositoryRecord};
+use tessera_legacy::Credential;
+use tessera_runtime::ErrorKind;
+use tessera_runtime::phase::{Phase, timed};
+use tessera_store::RepositoryId;
+use tokio::sync::{Mutex, OwnedMutexGuard};
+use tokio::time::Instant;
+
+use crate::authority::seal::is_legacy;
+use crate::{CACHED_ITEMS, Migration, Result};
+
+pub(crate) type Question = (TokenId, RepositoryId, Access);
+
+/// The answer to whether a token has some access to a repository.
+#[derive(Debug)]
+pub enum Permit {
+    /// The legacy hub allows it.
+    Granted,
+    /// The legacy hub does not.
+    Refused,
+    /// It cannot be asked, because the token's text is not at hand.
+    Unasked,
+    /// The legacy hub has lost its authority meanwhile, and this is the name's record.
+    Ours(Repository),
+}
+
+/// What this node has been told.
+pub(crate) struct Permits {
+    granted: Cache<Question, Instant>,
+    /// Locked while a request is putting that question to the hub.
+    asking: Cache<Question, Arc<Mutex<()>>>,
+    /// When a refusal last made this node examine the token again.
+    doubted: Cache<Question, Instant>,
+}
+
+impl Default for Permits {
+    fn default() -> Self {
+        Self {
+            granted: Cache::new(CACHED_ITEMS),
+            asking: Cache::new(CACHED_ITEMS),
+            doubted: Cache::new(CACHED_ITEMS),
+        }
+    }
+}
+
+impl Permits {
+    /// Remembers a yes to a question that was put at this time.
+    pub(crate) fn grant(&self, question: Question, asked_at: Instant) {
+        self.granted.insert(question, asked_at);
+    }
+
+    /// Lets requests that arrive together share a yes. The first gets the guard, and keeps it while it
+    /// asks. The others wait for that, and then need ask only if the answer was no.
+    async fn join(&self, question: Question) -> Option<OwnedMutexGuard<()>> {
+        let new_lock = || Ok::<_, Infallible>(Arc::default());
+        let Ok(lock) = self.asking.get_or_insert_with(&question, new_lock);
+        let first = lock.clone().try_lock_owned().ok();
+        if first.is_none() {
+            drop(timed(Phase::OtherRequest, lock.lock()).await);
+        }
+        first
+    }
+}
+
+impl Migration {
+    /// Whether the caller's legacy token has this access to a repository that has not switched.
+    pub async fn permit(
+        &self,
+        caller: &Caller,
+        repository: &Repository,
+        access: Access,
+    ) -> Result<Permit> {
+        if self.is_granted((caller.token_id(), repository.id, access)) {
+            return Ok(Permit::Granted);
+        }
+        let asking = Box::pin(self.ask_for_permit(caller, repository, access));
+        self.unless_ended(repository, asking, Permit::Ours).await
+    }
+
+    async fn ask_for_permit(
+        &self,
+        caller: &Caller,
+        repository: &Repository,
+        access: Access,
+    ) -> Result<Permit> {
+        let Some(secret) = caller.secret() else { return Ok(Permit::Unasked) };
+        let question = (caller.token_id(), repository.id, access);
+        let first = self.permits.join(question).await;
+        if self.is_granted(question) {
+            return Ok(Permit::Granted);
+        }
+        let (name, began) = (repository.name.to_string(), Instant::now());
+        if !self.is_allowed(&Credential::User(secret.to_owned()), repository, access).await? {
+            drop(first);
+            if caller.may(access, &name, Origin::Legacy) {
+                self.doubt(question, secret, repository).await;
+            }
+            return Ok(Permit::Refused);
+        }
+        if repository.private && !caller.may_at_most(Access::Read, &name, Origin::Legacy) {
+            match self.exceptions.note_guest(&repository.name, caller.token_id()).await {
+                // Reads go on while the metadata is full. A later one makes the note.
+                Err(error) if error.kind() == ErrorKind::Full => return Ok(Permit::Granted),
+                noted => noted?,
+            }
+        }
+        self.permits.grant(question, began);
+        Ok(Permit::Granted)
+    }
+
+    pub(crate) fn is_granted(&self, question: Question) -> bool {
+        let granted = self.permits.granted.get(&question);
+        granted.is_some_and(|at| at.elapsed() < self.settings.token_lifetime)
+    }
+
+    /// The hub's answer about a repository, or else what `ended` makes of the name's record, if that
+    /// shows that the hub has lost its say. It may then be off, and must not be waited for.
+    async fn unless_ended<T>(
+        &self,
+        repository: &Repository,
+        question: impl Future<Output = Result<T>>,
+        ended: impl FnOnce(Repository) -> T,
+    ) -> Result<T> {
+        let now = tokio::select! {
+            biased;
+            answer = question => match answer {
+                Ok(answer) => return Ok(answer),
+                Err(error) => {
+                    let now = self.catalog.lookup(&repository.name).await?;
+                    now.filter(|now| !is_legacy(now)).ok_or(error)?
+                }
+            },
+            Some(now) = self.found_ended(&repository.name) => now,
+        };
+        Ok(ended(now))
+    }
+
+    /// Notes that the legacy hub gave a token one of a repository's large files so long `ago`, which
+    /// spares the question that its client's next request would cause.
+    pub fn note_download(&self, token: TokenId, repository: RepositoryId, ago: Duration) {
+        let (question, granted) = ((token, repository, Access::Read), &self.permits.granted);
+        if let Some(at) = Instant::now().checked_sub(ago)
+            && ago < self.settings.token_lifetime
+            && granted.get(&question).is_none_or(|earlier| earlier < at)
+        {
+            granted.insert(question, at);
+        }
+    }
+
+    /// The record of a public repository, corrected if the legacy hub has restricted it since. Nothing
+    /// else would notice that in time to refuse a request by hash.
+    ///
+    /// The hub is not asked if it has just given this token a file. Otherwise only its answer makes the
+    /// repository public: one that it denies may have been hidden from the operator's token too.
+    pub async fn recheck_visibility(&self, token: TokenId, ours: Repository) -> Result<Repository> {
+        let question = (TokenId::ANONYMOUS, ours.id, Access::Read);
+        if self.is_granted((token, ours.id, Access::Read)) || self.is_granted(question) {
+            return Ok(ours);
+        }
+        let restricted = |private, gated| Repository {
+            record: RepositoryRecord { private, gated, ..ours.record.clone() },
+            ..ours.clone()
+        };
+        let asking = Box::pin(async {
+            let (_first, began) = (self.permits.join(question).await, Instant::now());
+            if self.is_granted(question) {
+                return Ok(ours.clone());
+            }
+            let Some(theirs) = self.incarnation_there(&ours.name).await? else {
+                return Ok(restricted(true, false));
+            };
+            if theirs.private || theirs.gated {
+                self.reconcile(&ours.name).await?;
+            } else {
+                self.permits.grant(question, began);
+            }
+            Ok(restricted(theirs.private, theirs.gated))
+        });
+        let ended = |now: Repository| if now.id == ours.id { now } else { restricted(true, false) };
+        self.unless_ended(&ours, asking, ended).await
+    }
+
+    /// Makes the next [`Self::permit`] to write ask the hub, for a write that cannot be undone.
+    pub fn forget_permit_to_write(&self, token: TokenId, repository: RepositoryId) {
+        self.permits.granted.remove(&(token, repository, Access::Write));
+    }
+
+    async fn is_allowed(
+        &self,
+        user: &Credential,
+        repository: &Repository,
+        access: Access,
+    ) -> Result<bool> {
+        let allows = |credential, access| self.legacy.allows(credential, &repository.name, access);
+        if !allows(user, access).await? {
+            return Ok(false);
+        }
+        // A hub may check its gate only once it has found the file. Then it would say yes to anyone
+        // who asks about a made-up file, and only the right to write shows anything.
+        let is_unproven = access == Access::Read
+            && repository.gated
+            && allows(&Credential::Anonymous, access).await?;
+        Ok(!is_unproven || allows(user, Access::Write).await?)
+    }
+
+    /// The hub has refused what the token's record allows, and after the switch that record alone
+    /// would decide. So the token is examined again, on this repository among others.
+    pub(crate) async fn doubt(&self, question: Question, secret: &str, repository: &Repository) {
+        let last = self.permits.doubted.get(&question);
+        if last.is_none_or(|at| at.elapsed() >= self.settings.token_lifetime) {
+            self.permits.doubted.insert(question, Instant::now());
+            if let Err(error) = self.ask_about(secret, Some(&repository.name)).await {
+                tracing::warn!(%error, token = %question.0, "cannot examine a token that was refused");
+            }
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Lets a known token read one repository without being examined again.
+//!
+//! An examination takes several requests for each of the token's owners, and a write. A read needs only
+//! the answers below, which take one round trip together, and it writes nothing.
+//!
+//! Invariant: a read goes by an outdated record only if, within one token lifetime, the legacy hub has
+//! said of the token exactly what that record was made from, and has let the token read that very
+//! repository while refusing it to strangers. Any other answer, or none, leads to an examination.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quick_cache::sync::Cache;
+use tessera_accounts::{Access, Caller, Origin, TokenId};
+use tessera_catalog::RepositoryName;
+use tessera_chunking::Sha256;
+use tessera_legacy::{Credential, Identity, LegacyHub};
+use tessera_runtime::Stopwatch;
+use tokio::time::timeout;
+
+use crate::CACHED_ITEMS;
+use crate::rights::revocations::OPINION_TIMEOUT;
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Fact {
+    /// The hub's word on the token has this digest.
+    Identity(TokenId, Sha256),
+    Reads(TokenId, RepositoryName),
+    /// The hub refuses the repository to a request without a token.
+    Restricted(RepositoryName),
+}
+
+/// What the legacy hub has lately confirmed to this node.
+pub(crate) struct Readers {
+    legacy: Arc<dyn LegacyHub>,
+    lifetime: Duration,
+    /// With when each question was put.
+    confirmed: Cache<Fact, Stopwatch>,
+}
+
+impl Readers {
+    pub(crate) fn new(legacy: Arc<dyn LegacyHub>, lifetime: Duration) -> Self {
+        Self { legacy, lifetime, confirmed: Cache::new(CACHED_ITEMS) }
+    }
+
+    /// Whether the hub confirms the right to read this repository that the caller's record gives.
+    pub(crate) async fn confirm(&self, caller: &Caller, name: &RepositoryName) -> bool {
+        let digest = caller.token().and_then(|token| token.adoption.as_ref()?.identity);
+        let may_read = caller.may(Access::Read, &name.to_string(), Origin::Legacy);
+        let Some((digest, secret)) = digest.zip(caller.secret()).filter(|_| may_read) else {
+            return false;
+        };
+        let (id, legacy) = (caller.token_id(), &self.legacy);
+        let is_unchanged = async {
+            matches!(legacy.whoami(secret).await, Ok(Some(it)) if digest_of(&it) == digest)
+        };
+        let answers = |who: Credential, expected: bool| async move {
+            legacy.allows(&who, name, Access::Read).await.is_ok_and(|it| it == expected)
+        };
+        let facts = futures::future::try_join3(
+            self.require(Fact::Identity(id, digest), is_unchanged),
+            self.require(
+                Fact::Reads(id, name.clone()),
+                answers(Credential::User(secret.into()), true),
+            ),
+            self.require(Fact::Restricted(name.clone()), answers(Credential::Anonymous, false)),
+        );
+        matches!(timeout(OPINION_TIMEOUT, facts).await, Ok(Ok(_)))
+    }
+
+    async fn require(&self, fact: Fact, question: impl Future<Output = bool>) -> Result<(), ()> {
+        if self.confirmed.get(&fact).is_some_and(|at| at.elapsed() < self.lifetime) {
+            return Ok(());
+        }
+        let asked_at = Stopwatch::start();
+        question.await.then(|| self.confirmed.insert(fact, asked_at)).ok_or(())
+    }
+}
+
+/// Tells whether the hub's word on a token has changed. Should another release compute it differently,
+/// that costs each token one examination.
+pub(crate) fn digest_of(identity: &Identity) -> Sha256 {
+    Sha256::of(format!("{identity:?}").as_bytes())
+}

@@ -1,0 +1,110 @@
+//! Tells when the legacy hub's refusal of a token is too unlikely to be believed.
+//!
+//! What the hub says of a token also decides in the repositories that have switched. So a false
+//! refusal would lock a user out of repositories over which the hub has no authority any more.
+//! A refusal is ignored if it contradicts an earlier answer in a way that no revocation, and no
+//! change of a role, would. The token then keeps the rights that it had, and gains none.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tessera_accounts::{Access, TokenId};
+use tessera_catalog::{Kind, RepositoryName};
+use tessera_legacy::{Error as LegacyError, LegacyHub, Probe, Role};
+use tessera_metadata::{Key, Metadata, Record};
+use tokio::time::timeout;
+
+use crate::Result;
+use crate::attachment::turned_off::CLAIM_TIMEOUT;
+use crate::orders::HOME;
+
+/// An owner whose repositories cost the hub nothing to list.
+const NOBODY: &str = "tessera-made-this-up";
+
+/// Some of its user's own repositories in which the hub has given a token this access.
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+struct Admitted {
+    access: Access,
+    to: Vec<RepositoryName>,
+}
+
+impl Record for Admitted {
+    const TABLE: &'static str = "migration-admitted";
+    const REPEATABLE: bool = true;
+}
+
+/// Says that the hub has named the holder of one operator's token. Some hubs never do.
+#[derive(Serialize, Deserialize)]
+struct OperatorNamed;
+
+impl Record for OperatorNamed {
+    const TABLE: &'static str = "migration-operator-named";
+    const REPEATABLE: bool = true;
+}
+
+pub(crate) struct Refusals {
+    metadata: Metadata,
+    legacy: Arc<dyn LegacyHub>,
+}
+
+impl Refusals {
+    pub(crate) fn new(metadata: Metadata, legacy: Arc<dyn LegacyHub>) -> Self {
+        Self { metadata, legacy }
+    }
+
+    /// Records that the hub has just said whose the operator's token is.
+    pub(crate) async fn note_operator_named(&self) -> Result<()> {
+        Ok(self.metadata.put(&self.operator_key(), &OperatorNamed).await?)
+    }
+
+    /// Whether the hub no longer knows the operator's token. If so it has probably lost all its
+    /// tokens, and its not knowing a user's token does not mean that this one was revoked.
+    pub(crate) async fn forgets_operator(&self) -> Result<bool> {
+        if self.metadata.get(&self.operator_key()).await?.is_some() {
+            return Ok(self.legacy.operator().await?.is_none());
+        }
+        // A hub that never names the operator shows it by refusing even an empty listing.
+        let listing = self.legacy.repositories(Kind::Model, Some(NOBODY), None);
+        let Ok(Err(error)) = timeout(CLAIM_TIMEOUT, listing).await else { return Ok(false) };
+        Ok(matches!(error, LegacyError::OperatorRejected) || error.status() == Some(403))
+    }
+
+    /// Whether the hub refuses a token in all of its user's own repositories that `own` tried,
+    /// although it has admitted the same token to one of them before. A user can lose a role in an
+    /// organisation, but not in her own account. A token that is really limited is still admitted
+    /// where it was.
+    pub(crate) async fn contradicts_itself(&self, token: TokenId, own: &Probe) -> Result<bool> {
+        let Some(role) = own.role else { return Ok(false) };
+        let key = self.admitted_key(token);
+        let earlier: Option<Admitted> = self.metadata.get(&key).await?.map(|found| found.value);
+        let Role::Everywhere(access) = role else {
+            return Ok(earlier.is_some_and(|Admitted { access, to }| {
+                own.tried.iter().all(|(_, now)| *now < Some(access))
+                    && own.tried.iter().any(|(name, _)| to.contains(name))
+            }));
+        };
+        let now = Admitted { access, to: own.tried.iter().map(|(name, _)| name.clone()).collect() };
+        if earlier.as_ref() != Some(&now) {
+            self.metadata.put(&key, &now).await?;
+        }
+        Ok(false)
+    }
+
+    /// What the hub gave a token in one of its user's own repositories, if that was among the few last tried.
+    pub(crate) async fn last_admitted(
+        &self,
+        token: TokenId,
+        name: &RepositoryName,
+    ) -> Result<Option<Access>> {
+        let admitted = self.metadata.get(&self.admitted_key(token)).await?;
+        Ok(admitted.filter(|it| it.value.to.contains(name)).map(|it| it.value.access))
+    }
+
+    fn admitted_key(&self, token: TokenId) -> Key<Admitted> {
+        Key::new(self.metadata.partition_of(token.as_ref())).with(token)
+    }
+
+    fn operator_key(&self) -> Key<OperatorNamed> {
+        Key::new(HOME).with(self.legacy.operator_token_hash().as_bytes())
+    }
+}

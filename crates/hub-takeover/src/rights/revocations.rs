@@ -1,0 +1,296 @@
+//! Finds out that the legacy hub has ended a token, or has taken rights from it.
+//!
+//! Whoever holds such a token chooses when to show it, and could wait until the hub is slow, down or
+//! off. So the hub is asked without waiting for that: in the background, before each switch that the
+//! token bears on, and in `verify`. Between those, its last word stands while it does not answer.
+//!
+//! Invariant: until the hub may be off, a legacy token deletes, purges or publishes nothing unless
+//! the hub has vouched for it since that request arrived.
+
+use std::time::Duration;
+
+use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+use tessera_accounts::{Access, Caller, Origin, Token, TokenId, Vouched};
+use tessera_catalog::{Repository, RepositoryName};
+use tessera_legacy::{Credential, Identity};
+use tessera_metadata::{Key, Partition, Versioned};
+use tessera_runtime::{ErrorKind, patiently, random};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::rights::kept_tokens::Entry;
+use crate::rights::recheck_shares::take_share;
+use crate::rights::tokens::as_stated;
+use crate::{Attachment, CACHED_ITEMS, Error, Migration, Result};
+
+/// How long a request waits for the legacy hub's opinion, when it can do without.
+pub(crate) const OPINION_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long one waits that cannot.
+pub(crate) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long an operator's command waits to hear of a rename.
+const RENAME_TIMEOUT: Duration = Duration::from_secs(5);
+/// In the background a worker asks about one token at a time, with this pause after each.
+const PATROL_PAUSE: Duration = Duration::from_millis(50);
+pub(crate) const TOKENS_AT_ONCE: usize = 8;
+
+/// An examination of a token, for which any number of requests may wait.
+#[derive(Clone)]
+struct Question {
+    began: Instant,
+    ended: Shared<BoxFuture<'static, ()>>,
+}
+
+/// What this node has asked about each token.
+pub(crate) struct Questions {
+    /// The lock makes requests that arrive together find the same one.
+    latest: Mutex<Cache<TokenId, Question>>,
+    /// When its worker last heard whose the token is.
+    rechecked: Cache<TokenId, Instant>,
+    /// The share of its lifetime after which a token that is in use is examined in the background.
+    /// It differs from node to node, so that the first spares the others.
+    early_share: f64,
+}
+
+impl Default for Questions {
+    fn default() -> Self {
+        Self {
+            latest: Cache::new(CACHED_ITEMS).into(),
+            rechecked: Cache::new(CACHED_ITEMS),
+            early_share: 0.6 + 0.3 * random::<f64>(),
+        }
+    }
+}
+
+impl Migration {
+    /// Whether the caller has a legacy token whose last examination is too old.
+    pub(crate) fn is_due(&self, caller: &Caller) -> bool {
+        age_of_record(caller) >= Some(self.settings.token_lifetime)
+    }
+
+    /// Asks the legacy hub about a token that has been shown, if its last word is too old.
+    pub(crate) async fn revalidate(
+        &self,
+        caller: Caller,
+        secret: &str,
+        reading: Option<&RepositoryName>,
+    ) -> Result<Option<Caller>> {
+        let Some(age) = age_of_record(&caller) else { return Ok(Some(caller)) };
+        if age < self.settings.token_lifetime {
+            let early = self.settings.token_lifetime.mul_f64(self.questions.early_share);
+            if reading.is_none() && age >= early {
+                self.question_about(caller.token_id(), secret, early);
+            }
+            return Ok(Some(caller));
+        }
+        // A question from before it was due does not count, since that has failed.
+        let lifetime = self.settings.token_lifetime;
+        let since_due = age.saturating_sub(lifetime).min(lifetime);
+        // A hub that has left an examination unanswered is not waited for again within its lifetime.
+        let latest = self.questions.latest.lock().get(&caller.token_id());
+        let overdue = OPINION_TIMEOUT..since_due;
+        if let Some(name) = reading
+            && !latest.is_some_and(|it| overdue.contains(&it.began.elapsed()))
+            && !self.is_verified().await?
+            && Box::pin(self.readers.confirm(&caller, name)).await
+        {
+            return Ok(Some(caller));
+        }
+        let Question { began, ended } = self.question_about(caller.token_id(), secret, since_due);
+        // Once the hub may be off, nobody waits for it.
+        if ended.peek().is_none() && !self.is_verified().await? {
+            let _unanswered = timeout_at(began + OPINION_TIMEOUT, ended).await;
+        }
+        Ok(self.accounts.authenticate(secret).await?)
+    }
+
+    /// A recent question about a token, or else a new one. It goes on even if nobody waits for it, or
+    /// a slow hub could never take a right away.
+    fn question_about(&self, id: TokenId, secret: &str, recent: Duration) -> Question {
+        let latest = self.questions.latest.lock();
+        let is_recent = |Question { began, ended }: &Question| {
+            began.elapsed() < recent || ended.peek().is_none() && began.elapsed() < OPINION_TIMEOUT
+        };
+        latest.get(&id).filter(is_recent).unwrap_or_else(|| {
+            let (migration, secret) = (self.clone(), secret.to_owned());
+            let asking = async move {
+                if let Err(error) = migration.ask_about(&secret, None).await {
+                    tracing::debug!(%error, token = %id, "cannot examine a token again");
+                }
+            };
+            let question = Question { began: Instant::now(), ended: asking.boxed().shared() };
+            tokio::spawn(question.ended.clone());
+            latest.insert(id, question.clone());
+            question
+        })
+    }
+
+    /// Brings a legacy token's rights up to date, before it does something in `repository` that cannot
+    /// be undone. Returns whether the caller may go on to be admitted by them.
+    pub async fn confirm_token(&self, caller: &Caller, repository: &Repository) -> Result<bool> {
+        if caller.token().is_none_or(|token| token.adoption.is_none()) {
+            return Ok(true);
+        }
+        let ask = || self.ask_afresh(caller, repository);
+        if Attachment::is_needed(&self.metadata).await? {
+            let asking = patiently(CONFIRMATION_TIMEOUT, |_| true, ask);
+            return Ok(matches!(timeout(CONFIRMATION_TIMEOUT, asking).await, Ok(Ok(()))));
+        }
+        // The hub may be off, but its no still counts.
+        let _unanswered = timeout(OPINION_TIMEOUT, ask()).await;
+        Ok(true)
+    }
+
+    async fn ask_afresh(&self, caller: &Caller, ours: &Repository) -> Result<()> {
+        let unconfirmed = || Error::TokenUnconfirmed(caller.token_id());
+        let (token, secret) = caller.token().zip(caller.secret()).ok_or_else(unconfirmed)?;
+        let identity = self.legacy.whoami(secret).await?;
+        if identity.is_none() && self.refusals.forgets_operator().await? {
+            return Err(unconfirmed());
+        }
+        // A hub need not state a role, and shows the loss of one only by a refusal. Before the switch,
+        // admission asks this.
+        let (user, name) = (Credential::User(secret.to_owned()), &ours.name);
+        let is_doubted = ours.authority.is_switched()
+            && ours.authority.legacy_id().is_some()
+            && caller.relies_on_legacy_hub(Access::Write, &name.to_string(), Origin::Legacy)
+            && !self.legacy.allows(&user, name, Access::Write).await?;
+        if !self.is_news(token, identity.as_ref()) && !is_doubted {
+            return Ok(());
+        }
+        match self.examine(secret, Some(token), identity, is_doubted.then_some(name)).await {
+            // The answer has been heeded, and deleting is how a full store gets room again.
+            Err(error) if error.kind() == ErrorKind::Full => Ok(()),
+            outcome => outcome.map(drop),
+        }
+    }
+
+    /// Whether the hub's word on a token ends it, takes something from it, or undoes its end.
+    fn is_news(&self, token: &Token, identity: Option<&Identity>) -> bool {
+        match identity {
+            Some(it) => !token.is_valid() || self.accounts.heed(token, Some(&as_stated(it))),
+            None => token.is_valid(),
+        }
+    }
+
+    /// Keeps a token that is about to be imported, so that the hub is asked about it like any other.
+    pub async fn keep_imported(&self, secret: &str, stated: &Vouched) -> Result<()> {
+        for owner in stated.names() {
+            self.kept_tokens.note_new(owner, secret).await?;
+        }
+        Ok(())
+    }
+
+    /// Takes part in asking about every kept token, again and again, until the future is dropped.
+    pub async fn watch_tokens(&self) {
+        loop {
+            sleep(self.settings.token_lifetime).await;
+            if let Err(error) = self.pacing().run(self.recheck_all()).await {
+                tracing::debug!(%error, "cannot ask the legacy hub about its tokens");
+            }
+        }
+    }
+
+    async fn recheck_all(&self) -> Result<()> {
+        loop {
+            let share = take_share(&self.metadata, self.settings.token_lifetime).await?;
+            for partition in share.partitions {
+                self.recheck_in(partition).await?;
+            }
+            if share.is_last {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn recheck_in(&self, partition: Partition) -> Result<()> {
+        let mut tokens = self.metadata.scan_all(Key::<Token>::new(partition));
+        while let Some((_, Versioned { value: token, .. })) = tokens.try_next().await? {
+            if token.adoption.is_none() || token.revoked {
+                continue;
+            }
+            // A worker that can decrypt nothing pauses too, or it would take every share.
+            sleep(PATROL_PAUSE).await;
+            let Some(secret) = self.kept_tokens.text_of(&token).await? else { continue };
+            // One token that cannot be asked about must not shield those after it.
+            if let Err(error) = self.recheck(token.id(), &secret).await
+                && self.is_silent(CONFIRMATION_TIMEOUT).await
+            {
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    /// Asks about the tokens of an owner whose repository is about to be tried. A failure does not hold
+    /// that up, since they will all be asked about again.
+    pub(crate) async fn recheck_all_of(&self, entries: &[Entry]) {
+        let rechecks = stream::iter(entries).map(|Entry { token, .. }| async move {
+            match self.accounts.recall(token) {
+                Some(secret) => self.recheck(token.id, &secret).await,
+                None => Ok(()),
+            }
+        });
+        if let Err(error) = rechecks.buffered(TOKENS_AT_ONCE).boxed().try_collect::<()>().await {
+            tracing::warn!(%error, "cannot ask the legacy hub whose its tokens are");
+        }
+    }
+
+    /// To be called when the operator has limited a `user` in an organisation. Any of their tokens that
+    /// still has a former name gets this one, and so the limit. If the hub fails, its next examination does that.
+    pub async fn notice_rename(&self, organisation: &str, user: &str) {
+        let asking = timeout(RENAME_TIMEOUT, self.rename_tokens(organisation, user));
+        if !matches!(asking.await, Ok(Ok(()))) {
+            tracing::warn!(user, "cannot ask the legacy hub whether this user has been renamed");
+        }
+    }
+
+    async fn rename_tokens(&self, organisation: &str, user: &str) -> Result<()> {
+        // Once the hub may be off, nobody waits for it.
+        if self.is_verified().await? {
+            return Ok(());
+        }
+        let entries = stream::iter(self.kept_tokens.of(organisation).await?);
+        let renames = entries.map(|Entry { token: kept, .. }| async move {
+            let Some(secret) = self.accounts.recall(&kept) else { return Ok(()) };
+            let token = self.accounts.token(kept.id).await?;
+            let Some(token) = token.filter(|it| it.is_valid() && it.user != user) else {
+                return Ok(());
+            };
+            let identity = self.legacy.whoami(&secret).await?;
+            if identity.as_ref().is_some_and(|it| it.user == user) {
+                self.examine(&secret, Some(&token), identity, None).await?;
+            }
+            Ok(())
+        });
+        // One token that cannot be asked about must not shield the others.
+        let outcomes: Vec<_> = renames.buffer_unordered(TOKENS_AT_ONCE).boxed().collect().await;
+        outcomes.into_iter().collect()
+    }
+
+    /// Asks whose a token is, unless that was done lately. Only news costs more than that one request.
+    async fn recheck(&self, id: TokenId, secret: &str) -> Result<()> {
+        let last = self.questions.rechecked.get(&id);
+        if last.is_some_and(|at| at.elapsed() < self.settings.token_lifetime) {
+            return Ok(());
+        }
+        let Some(token) = self.accounts.token(id).await?.filter(|it| !it.revoked) else {
+            return Ok(());
+        };
+        let (began, asking) =
+            (Instant::now(), timeout(CONFIRMATION_TIMEOUT, self.legacy.whoami(secret)));
+        let identity = asking.await.map_err(|_| Error::TokenUnconfirmed(id))??;
+        // A token that has ended is still asked about, because that refusal may have been false.
+        if self.is_news(&token, identity.as_ref()) {
+            self.examine(secret, Some(&token), identity, None).await?;
+        }
+        self.questions.rechecked.insert(id, began);
+        Ok(())
+    }
+}
+
+/// How long ago the caller's token was examined, if it is a legacy one.
+fn age_of_record(caller: &Caller) -> Option<Duration> {
+    Some(caller.token()?.adoption.as_ref()?.checked_at.age())
+}

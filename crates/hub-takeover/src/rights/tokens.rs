@@ -1,0 +1,385 @@
+//! Lets old clients keep their tokens.
+//!
+//! A token that the legacy hub vouches for is adopted: its hash, user and organisations are kept,
+//! so that it goes on working once the hub is off. `revocations.rs` has when the hub is asked again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::{try_join, try_join_all};
+use tessera_accounts::{Access, Caller, Origin, Token, TokenId, Vouched};
+use tessera_catalog::{Kind, Repository, RepositoryName};
+use tessera_chunking::Sha256;
+use tessera_legacy::{Credential, Identity, Listed, Probe, Role};
+use tessera_runtime::{ErrorKind, fault};
+use tokio::time::{Instant, timeout};
+
+use crate::attachment::turned_off::CLAIM_TIMEOUT;
+use crate::rights::name_conflicts::has_had;
+use crate::rights::readers::digest_of;
+use crate::{Migration, Result};
+
+/// Trying a token takes several requests, so the result is kept for this many token lifetimes.
+const PROBE_LIFETIMES: u32 = 20;
+/// The same, if the owner had no repository to try it on.
+const EMPTY_PROBE_LIFETIMES: u32 = 4;
+/// How often the hub is asked again when it has ended a token.
+const SECOND_CHANCES: usize = 2;
+/// How many of an owner's records are looked through for one that came from the legacy hub.
+const RECORDS_TRIED: usize = 100;
+
+impl Migration {
+    /// Who holds this token, whichever side issued it. `None` if nobody does. For a request that is
+    /// only `reading` one repository, only that right is brought up to date.
+    pub async fn authenticate(
+        &self,
+        secret: &str,
+        reading: Option<&RepositoryName>,
+    ) -> Result<Option<Caller>> {
+        let caller = match self.accounts.authenticate(secret).await? {
+            Some(caller) => self.revalidate(caller, secret, reading).await?,
+            None => self.authenticate_stranger(secret).await?,
+        };
+        caller.iter().filter_map(Caller::token).for_each(|token| self.try_soon(token, secret));
+        Ok(caller)
+    }
+
+    /// The same for a request that may do without rights. A token counts as nobody's if the legacy hub
+    /// would have to be asked about it, and one that no gateway has seen is examined afterwards.
+    pub async fn authenticate_if_known(&self, secret: &str) -> Result<Option<Caller>> {
+        let caller = self.accounts.authenticate(secret).await?.filter(|it| !self.is_due(it));
+        if caller.is_none() && !is_made_here(secret) {
+            self.examine_later(secret);
+        }
+        caller.iter().filter_map(Caller::token).for_each(|token| self.try_soon(token, secret));
+        Ok(caller)
+    }
+
+    async fn authenticate_stranger(&self, secret: &str) -> Result<Option<Caller>> {
+        if is_made_here(secret) {
+            return Ok(None);
+        }
+        let mut examination = Box::pin(self.examine_now(secret));
+        let outcome = match self.unless_off(&mut examination).await? {
+            // The hub is not off, but a repository in which it fails takes time.
+            None if self.strangers.is_vouched_for(secret) => Some(examination.await),
+            outcome => outcome,
+        };
+        if let Some(Err(error)) = outcome {
+            if error.kind() == ErrorKind::Full {
+                return Box::pin(self.authenticate_unrecorded(secret))
+                    .await?
+                    .ok_or(error)
+                    .map(Some);
+            }
+            if self.strangers.is_vouched_for(secret) || !self.is_verified().await? {
+                return Err(error);
+            }
+        }
+        Ok(self.accounts.authenticate(secret).await?)
+    }
+
+    /// Adopts or disowns a token, which is tried on `also` as well as on a few other repositories.
+    /// Returns those of its owners under whom no answer showed what it may do.
+    pub(crate) async fn ask_about(
+        &self,
+        secret: &str,
+        also: Option<&RepositoryName>,
+    ) -> Result<BTreeSet<String>> {
+        let before = self.accounts.token(TokenId::of(Sha256::of(secret.as_bytes()))).await?;
+        self.strangers.note_vouched_for(secret, false);
+        let identity = self.legacy.whoami(secret).await?;
+        self.strangers.note_vouched_for(secret, identity.is_some());
+        self.examine(secret, before.as_ref(), identity, also).await
+    }
+
+    /// The same, given what the hub says of the token, and its record from `before` the hub was asked.
+    pub(crate) async fn examine(
+        &self,
+        secret: &str,
+        before: Option<&Token>,
+        identity: Option<Identity>,
+        also: Option<&RepositoryName>,
+    ) -> Result<BTreeSet<String>> {
+        let hash = Sha256::of(secret.as_bytes());
+        let id = TokenId::of(hash);
+        let record = self.accounts.token(id).await?;
+        // What the hub takes away counts at once, since any later step may be slow or may fail.
+        let heed = |vouched: Option<&Vouched>| {
+            record.iter().for_each(|record| _ = self.accounts.heed(record, vouched))
+        };
+        let Some(identity) = identity else {
+            if self.refusals.forgets_operator().await? {
+                return Ok(also.iter().map(|name| name.owner().to_owned()).collect());
+            }
+            heed(None);
+            self.accounts.disown(id).await?;
+            if record.as_ref().is_some_and(Token::is_valid) {
+                return Box::pin(self.ask_again(secret, id, also)).await;
+            }
+            return Ok(BTreeSet::new());
+        };
+        heed(Some(&as_stated(&identity)));
+        let owners = [&identity.user].into_iter().chain(identity.organisations.keys());
+        let record = record.as_ref();
+        let probes = owners.map(|owner| async move {
+            let also = also.filter(|name| name.owner() == owner);
+            if record.is_some_and(|record| record.access_under(owner) < Some(Access::Write)) {
+                self.forget_leave_to_write(id, owner);
+            }
+            let (probe, is_fresh) = self.probe(secret, owner, also).await?;
+            Result::<_>::Ok((owner.as_str(), probe, is_fresh))
+        });
+        let mut probes = try_join_all(probes).await?;
+        if self.refusals.contradicts_itself(id, &probes[0].1).await? {
+            tracing::warn!(token = %id, "the legacy hub refuses a token in its user's own repositories");
+            probes.iter_mut().for_each(|(_, probe, _)| *probe = Probe::default());
+        }
+        let roles = probes.iter().map(|(owner, probe, _)| (*owner, probe.role)).collect();
+        let mut vouched = judge(&identity, &roles);
+        heed(Some(&vouched));
+        vouched.was_tried = true;
+        let mut new_names = Vec::from_iter(probes.iter().map(|(owner, ..)| *owner));
+        new_names.retain(|name| !record.is_some_and(|it| has_had(it, name)));
+        vouched.identity = Some(digest_of(&identity));
+        let keeping = Vec::from_iter(new_names.iter().map(|it| self.keep_if_ours_first(it)));
+        (_, vouched.second_looks) =
+            try_join(try_join_all(keeping), self.ended_salvages(&new_names)).await?;
+        vouched.namesakes = self.find_namesakes(&identity, record).await?;
+        if vouched.is_limited {
+            let tried = || probes.iter().flat_map(|(_, probe, _)| &probe.tried);
+            let most = tried().filter_map(|(_, access)| *access).max().unwrap_or(Access::Read);
+            let refused = tried().filter(|(_, access)| *access < Some(most));
+            vouched.refused_in = refused.map(|(name, _)| name.to_string()).collect();
+        }
+
+        let limited = self.accounts.token(id).await?.filter(|token| token.has_unknown_limits());
+        if let Some(adoption) = limited.as_ref().and_then(|token| token.adoption.as_ref())
+            && !vouched.is_limited
+        {
+            let names: Result<Vec<_>, _> =
+                adoption.refused_in.iter().map(|it| it.parse()).collect();
+            if let Ok(names) = names
+                && self.has_its_rights_in(secret, &vouched, &names).await?
+            {
+                vouched.allowed_in.clone_from(&adoption.refused_in);
+            }
+        }
+        // A token may stay limited, so it is noted also for an organisation that its user joins later.
+        for owner in vouched.names() {
+            let is_namesake = vouched.namesakes.get(owner).is_some_and(Option::is_some);
+            if vouched.is_limited || limited.is_some() || is_namesake {
+                self.exceptions.note_limited(owner, id).await?;
+            }
+        }
+        try_join_all(Vec::from_iter(vouched.names().map(|it| self.kept_tokens.keep(it, secret))))
+            .await?;
+        fault::gate("token-before-adoption").await;
+        self.accounts.adopt_as_of(before, hash, &vouched).await?;
+        fault::gate("token-after-adoption").await;
+        let tried = probes.iter().filter(|(_, probe, is_fresh)| probe.role.is_some() && *is_fresh);
+        let notes = Vec::from_iter(tried.map(|(owner, ..)| self.kept_tokens.note_tried(owner, id)));
+        let (token, _) =
+            try_join(Box::pin(self.after_second_looks(id)), try_join_all(notes)).await?;
+        token.inspect(|token| self.try_soon(token, secret));
+        let untried = probes.iter().filter(|(_, probe, _)| probe.role.is_none());
+        Ok(untried.map(|(owner, ..)| (*owner).to_owned()).collect())
+    }
+
+    /// Gives the hub the chance to take back a refusal that has just ended a token. It may be false, and
+    /// the hub may be turned off before anyone else asks.
+    async fn ask_again(
+        &self,
+        secret: &str,
+        id: TokenId,
+        also: Option<&RepositoryName>,
+    ) -> Result<BTreeSet<String>> {
+        let ended = self.accounts.token(id).await?;
+        for _ in 0..SECOND_CHANCES {
+            let answer = timeout(CLAIM_TIMEOUT, self.legacy.whoami(secret)).await;
+            if let Ok(Ok(identity @ Some(_))) = answer {
+                return self.examine(secret, ended.as_ref(), identity, also).await;
+            }
+        }
+        Ok(BTreeSet::new())
+    }
+
+    /// Forgets a trial that let a token write, since another node may have been refused after it.
+    fn forget_leave_to_write(&self, id: TokenId, owner: &str) {
+        let writes = Some(Role::Everywhere(Access::Write));
+        self.tokens_probed.remove_if(&(id, owner.to_owned()), |(probe, _)| probe.role == writes);
+    }
+
+    /// What trying a token on one owner's repositories shows. Each node tries it now and then, and
+    /// takes the chance to see whether the operator's token sees as much. The flag says whether it
+    /// was tried just now.
+    async fn probe(
+        &self,
+        secret: &str,
+        owner: &str,
+        also: Option<&RepositoryName>,
+    ) -> Result<(Probe, bool)> {
+        let key = (TokenId::of(Sha256::of(secret.as_bytes())), owner.to_owned());
+        if let Some((probe, at)) = self.tokens_probed.get(&key).filter(|_| also.is_none()) {
+            let lifetimes =
+                if probe.role.is_some() { PROBE_LIFETIMES } else { EMPTY_PROBE_LIFETIMES };
+            if at.elapsed() < self.settings.token_lifetime * lifetimes
+                && self.still_refuses(secret, &probe).await?
+            {
+                return Ok((probe, false));
+            }
+        }
+        let mut probe = self.probe_hub(secret, owner, also).await?;
+        // The token is listed before the catalog is read, and a worker reads the list after its
+        // repository is in the catalog. So one of the two tries the token on that repository.
+        if probe.role.is_none() {
+            self.kept_tokens.note_untried(owner, secret).await?;
+            if also.is_none()
+                && let Some(known) = self.any_from_the_hub(owner).await?
+            {
+                probe = self.probe_hub(secret, owner, Some(&known)).await?;
+            }
+        }
+        if let Some(hidden) = probe.hidden_from_operator.clone() {
+            self.note_hidden(hidden).await?;
+        }
+        self.tokens_probed.insert(key, (probe.clone(), Instant::now()));
+        Ok((probe, true))
+    }
+
+    /// A refusal may have been false, so an earlier probe is reused only while the hub repeats the
+    /// strongest refusal in it.
+    async fn still_refuses(&self, secret: &str, probe: &Probe) -> Result<bool> {
+        let (name, refused) = match probe.tried.iter().min_by_key(|(_, access)| *access) {
+            Some((name, None)) => (name, Access::Read),
+            Some((name, Some(Access::Read))) => (name, Access::Write),
+            Some((_, Some(Access::Write))) | None => return Ok(true),
+        };
+        Ok(!self.legacy.allows(&Credential::User(secret.to_owned()), name, refused).await?)
+    }
+
+    /// Whether the hub now allows a token, in each of these repositories, all that `vouched` does.
+    async fn has_its_rights_in(
+        &self,
+        secret: &str,
+        vouched: &Vouched,
+        names: &[RepositoryName],
+    ) -> Result<bool> {
+        let user = Credential::User(secret.to_owned());
+        for name in names {
+            let limits = [vouched.access, vouched.roles.get(name.owner()).copied().flatten()];
+            let access = limits.into_iter().flatten().min().unwrap_or(Access::Write);
+            if !self.legacy.allows(&user, name, access).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Whether a kept token shows that this name is a user's, and not an organisation's.
+    pub async fn has_token_of(&self, name: &str) -> Result<bool> {
+        // Every token under a user's name is theirs, and none under an organisation's is.
+        let Some(entry) = self.kept_tokens.of(name).await?.pop() else { return Ok(false) };
+        Ok(self.accounts.token(entry.token.id).await?.is_some_and(|token| token.user == name))
+    }
+
+    /// Whether the legacy hub is known to have, or to have had, repositories under this name.
+    pub async fn has_repositories_of(&self, owner: &str) -> Result<bool> {
+        if self.any_from_the_hub(owner).await?.is_some() {
+            return Ok(true);
+        }
+        if self.is_verified().await? {
+            return Ok(false);
+        }
+        for kind in Kind::ALL {
+            // Accounts must be made while the hub is down too. They are then local.
+            let page = timeout(CLAIM_TIMEOUT, self.list_page(kind, Some(owner), None));
+            let is_owned =
+                |it: &Listed| matches!(it, Listed::Repository(it) if it.name.owner() == owner);
+            if matches!(page.await, Ok(Ok(page)) if page.items.iter().any(is_owned)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// One of an owner's repositories that our catalog has from the legacy hub.
+    async fn any_from_the_hub(&self, owner: &str) -> Result<Option<RepositoryName>> {
+        let lists = Kind::ALL.map(|kind| self.catalog.list(kind, Some(owner), None, RECORDS_TRIED));
+        let mut ours = try_join_all(lists).await?.into_iter().flatten();
+        Ok(ours.find(|it| it.authority.legacy_id().is_some()).map(|it| it.name))
+    }
+
+    /// Those of these accounts for which nobody could write once the legacy hub is off.
+    pub(crate) async fn without_tokens(&self, mut owners: BTreeSet<String>) -> Result<Vec<String>> {
+        for token in self.accounts.tokens().await? {
+            let Some(caller) = self.accounts.caller(token.id()).await? else { continue };
+            for owner in caller.roles().into_keys().chain([token.user]) {
+                // No repository has this name, so a token that is limited to some does not count.
+                if caller.may(Access::Write, &format!("models/{owner}/*"), Origin::Both)
+                    && !(caller.acts_for_local(&owner) && self.has_namesake(&owner).await?)
+                {
+                    owners.remove(&owner);
+                }
+            }
+        }
+        Ok(owners.into_iter().collect())
+    }
+
+    /// Whether a repository under a local account's name belongs to the hub's account of that name alone.
+    async fn has_namesake(&self, local: &str) -> Result<bool> {
+        let is_theirs = |it: &Repository| it.is_from_the_hub() && !it.made_for_local && !it.deleted;
+        Ok(!self.catalog.select(local, 1, is_theirs).await?.is_empty())
+    }
+}
+
+/// Whether a token has the form of Tessera's own, which are never shown to the legacy hub.
+fn is_made_here(secret: &str) -> bool {
+    // A hub's random token may begin with the same letters.
+    let is_hex = |rest: &str| rest.len() == 40 && rest.bytes().all(|it| it.is_ascii_hexdigit());
+    secret.starts_with("tsr_") || secret.strip_prefix("hf_tsr").is_some_and(is_hex)
+}
+
+/// The most that a token may do, going by what the hub says of it alone.
+pub(crate) fn as_stated(identity: &Identity) -> Vouched {
+    let owners = [&identity.user].into_iter().chain(identity.organisations.keys());
+    judge(identity, &owners.map(|owner| (owner.as_str(), None)).collect())
+}
+
+/// Combines what the hub says of a token with what trying it has shown, and believes the lesser.
+fn judge(identity: &Identity, tried: &BTreeMap<&str, Option<Role>>) -> Vouched {
+    let access_of = |role: &Option<Role>| match role {
+        Some(Role::Everywhere(access)) => Some(*access),
+        Some(Role::Limited) | None => None,
+    };
+    let most = tried.values().filter_map(access_of).max();
+    let own = access_of(&tried[&*identity.user]);
+    // Users may write in their own account, so a token that writes only elsewhere is limited.
+    let is_limited = identity.is_limited
+        || own.is_some() && own < most
+        || tried
+            .values()
+            .chain(identity.organisations.values())
+            .any(|it| *it == Some(Role::Limited));
+    // A few repositories say nothing about the others of a limited token.
+    let shown = |access: Option<Access>| access.filter(|_| !is_limited);
+    let roles = identity.organisations.iter().map(|(name, said)| {
+        let both = [access_of(said), shown(access_of(&tried[&**name]))];
+        (name.clone(), both.into_iter().flatten().min())
+    });
+    Vouched {
+        user: identity.user.clone(),
+        user_id: identity.ids.get(&identity.user).cloned(),
+        roles: roles.collect(),
+        // If it was refused only in organisations, either it or its user's role may be the cause.
+        // Where the hub names the role, that explains it. Otherwise the token is taken to only read.
+        access: identity.reads_only.then_some(Access::Read).or(shown(own.or_else(|| {
+            let unexplained = identity
+                .organisations
+                .iter()
+                .filter(|(_, said)| access_of(said) != Some(Access::Read));
+            unexplained.filter_map(|(name, _)| access_of(&tried[&**name])).max()
+        }))),
+        is_limited,
+        ..Vouched::default()
+    }
+}

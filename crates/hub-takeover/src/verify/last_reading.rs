@@ -1,0 +1,100 @@
+//! Has a round read what it has not read yet, before it releases the legacy hub: the repositories
+//! that were made here, and the files that only earlier rounds had read.
+//!
+//! A disk can decay without changing any fingerprint (`file_reader.rs`), so only a read shows it.
+//! This comes last, so that a round which fails for another reason stays cheap.
+//!
+//! Invariant (kept): unless the operator trusts earlier reads, a round lets nodes go without the
+//! legacy hub only if it has read every root of each repository that existed when its comparisons ended.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tessera_catalog::RepositoryName;
+use tessera_metadata::{Key, Partition};
+use tessera_store::RepositoryId;
+
+use super::verdict::{Reread, Round, Verdict};
+use crate::orders::Control;
+use crate::work::{QUEUED_AT_ONCE, Task};
+use crate::{Migration, Result};
+
+/// A repository may be duplicated and deleted while it waits to be read, so the catalog is walked
+/// again. But on a busy store each walk finds new ones.
+const MAX_CATCH_UPS: u32 = 4;
+
+impl Migration {
+    /// Whether workers have yet to finish the latest round.
+    pub(super) async fn is_round_going_on(&self, control: &Control) -> Result<bool> {
+        let queues = self.metadata.partitions().map(Key::new).collect();
+        Ok(control.rounds_listed < control.rounds_asked
+            || self.any_job(queues, |job| matches!(job.task, Task::Verify { .. })).await?)
+    }
+
+    /// Queues each switched repository that is not among those `read`. Returns whether there was one.
+    pub(super) async fn queue_unread(
+        &self,
+        round: &Round,
+        read: &BTreeSet<RepositoryId>,
+    ) -> Result<bool> {
+        if round.catch_ups >= MAX_CATCH_UPS {
+            return Ok(false);
+        }
+        let partitions = stream::iter(self.metadata.partitions());
+        let walks = partitions.map(|each| self.queue_unread_in(each, round.number, read));
+        let found: Vec<_> = walks.buffered(self.partitions_at_once()).boxed().try_collect().await?;
+        let has_queued = found.contains(&true);
+        if has_queued {
+            self.amend_round(round.number, |it| it.catch_ups = round.catch_ups + 1).await?;
+        }
+        Ok(has_queued)
+    }
+
+    async fn queue_unread_in(
+        &self,
+        partition: Partition,
+        round: u64,
+        read: &BTreeSet<RepositoryId>,
+    ) -> Result<bool> {
+        let mut unread = self.records_in(partition).await?;
+        unread.retain(|it| !it.deleted && it.authority.is_switched() && !read.contains(&it.id));
+        let names = Vec::from_iter(unread.into_iter().map(|it| it.name));
+        for names in names.chunks(QUEUED_AT_ONCE) {
+            for name in names {
+                if self.verdict_in(round, name).await?.is_none() {
+                    let verdict = Verdict { is_only_here: true, ..Verdict::of_round(round) };
+                    self.record_verdict(name.to_string(), verdict).await?;
+                }
+            }
+            self.queue_comparisons(names.to_vec(), round).await?;
+        }
+        Ok(!names.is_empty())
+    }
+
+    pub(super) async fn verdict_in(
+        &self,
+        round: u64,
+        name: &RepositoryName,
+    ) -> Result<Option<Verdict>> {
+        let found = self.metadata.get(&self.verdict_key(&name.to_string())).await?;
+        Ok(found.map(|found| found.value).filter(|verdict| verdict.round == round))
+    }
+
+    /// Queues again each repository whose verdict rests on earlier reads. It is safe to repeat.
+    pub(super) async fn begin_last_reading(&self, round: u64) -> Result<()> {
+        self.amend_round(round, |record| record.reread = Reread::All).await?;
+        for partition in self.metadata.partitions() {
+            let (mut verdicts, mut names) =
+                (self.metadata.scan_all(Key::<Verdict>::new(partition)), Vec::new());
+            while let Some((key, found)) = verdicts.try_next().await? {
+                if found.value.round == round && found.value.read_earlier.files > 0 {
+                    names.push(String::from_utf8_lossy(key.suffix()).parse()?);
+                }
+            }
+            for names in names.chunks(QUEUED_AT_ONCE) {
+                self.queue_comparisons(names.to_vec(), round).await?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,178 @@
+//! Takes in what reached the legacy hub after a repository's switch.
+//!
+//! Invariant (kept): a late object gets a root and a late commit a branch, so neither is lost with
+//! the legacy hub. No ref of the repository's users is moved. Only a commit that its gateway has
+//! refused is left out (`authority/missed_commits.rs`).
+
+use futures::TryStreamExt;
+use tessera_catalog::{CommitId, Error as CatalogError, Head, RefName, Repository};
+use tessera_legacy::{Credential, StoredObject, all_commits};
+use tessera_store::RepositoryId;
+
+use super::verdict::Verdict;
+use crate::authority::missed_commits::branch_for;
+use crate::import::{Import, Occasion, Wanted};
+use crate::refs::listing_check::{Heads, by_name, has_namesake, lost};
+use crate::{Migration, Obstacle, Reason, Result};
+
+impl Migration {
+    /// Takes the refused commits off `refs`. Returns the refs for which the legacy hub shows no commit.
+    pub(super) async fn take_in_late(
+        &self,
+        ours: &Repository,
+        refs: &mut Vec<(RefName, CommitId)>,
+        objects: &[StoredObject],
+        verdict: &mut Verdict,
+    ) -> Result<Vec<RefName>> {
+        self.leave_out_refused(ours, refs, verdict).await?;
+        let wanted = objects.iter().cloned().map(Wanted::from);
+        let late = self.lacking(ours.id, wanted.collect()).await?;
+        let mut import = Import::new(self, ours, Occasion::Late);
+        import.want(late.clone());
+        let imported = import.history(refs).await?;
+        self.keep_push_dates(ours.id, objects).await?;
+        if !verdict.is_recovered {
+            let note =
+                |file: &Wanted| format!("imported {}, which arrived late", file.object.sha256);
+            verdict.notes.extend(late.iter().map(note));
+        }
+        self.keep_late_refs(ours, imported.heads, verdict).await?;
+        Ok(imported.broken_refs)
+    }
+
+    async fn leave_out_refused(
+        &self,
+        ours: &Repository,
+        refs: &mut Vec<(RefName, CommitId)>,
+        verdict: &mut Verdict,
+    ) -> Result<()> {
+        let at_switch = self.imported_refs(ours.id).await?;
+        for (name, listed) in std::mem::take(refs) {
+            let before = at_switch.get(&name).map(|head| head.commit);
+            let mut head = Some(listed);
+            while let Some(commit) = head
+                && head != before
+                && matches!(name, RefName::Branch(_))
+                && !self.may_import(ours.id, commit).await?
+            {
+                verdict.notes.push(format!(
+                    "legacy commit {commit} missed the switch and was refused, so it is left out"
+                ));
+                let mut earlier =
+                    all_commits(&*self.legacy, &Credential::Operator, &ours.name, commit, 1, 2);
+                head = earlier.try_next().await?.map(|parent| parent.id);
+            }
+            refs.extend(head.map(|head| (name, head)));
+        }
+        Ok(())
+    }
+
+    /// Imports the commits that were acknowledged under an old name too late for the switch to know.
+    pub(super) async fn take_in_from_old_names(
+        &self,
+        ours: &Repository,
+        old_copies: &[RepositoryId],
+        verdict: &mut Verdict,
+    ) -> Result<()> {
+        for old in old_copies {
+            for commit in self.commits_to_carry(*old, ours).await? {
+                // The operator may have given it up already, to let the repository switch.
+                let given_up = vec![Obstacle::new(Reason::WentBackwards, lost(commit))];
+                if !self.import_by_id(ours, Occasion::Late, commit).await?
+                    && self.apply_waivers(&ours.name.to_string(), given_up).await?.waived.is_empty()
+                {
+                    self.report_denial(&ours.name, &lost(commit), verdict).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Reports each legacy ref that is not as the switch saw it, and gives its commits a branch.
+    async fn keep_late_refs(
+        &self,
+        ours: &Repository,
+        heads: Vec<(RefName, Head)>,
+        verdict: &mut Verdict,
+    ) -> Result<()> {
+        let (mut at_switch, listed) = (self.imported_refs(ours.id).await?, by_name(&heads));
+        if verdict.is_recovered && at_switch.is_empty() {
+            self.keep_conventions_so_far(ours, &heads).await?;
+            if !listed.contains_key(&RefName::main()) {
+                self.remove_unused_main(ours.id).await?;
+            }
+        }
+        for (name, head) in &heads {
+            let (before, commit) = (at_switch.remove(name), head.commit);
+            if before.is_some_and(|before| before.commit == commit) {
+                continue;
+            }
+            if self.all_applied_anew(ours.id, before, *head).await? {
+                verdict.notes.push(format!(
+                    "legacy commit {commit} missed the switch, and was applied anew"
+                ));
+                continue;
+            }
+            self.doubt_listing(ours, &listed, name, verdict).await?;
+            // A ref is recovered only once, so it must not come from a stale list.
+            if verdict.is_recovered && self.recover_ref(ours.id, name, *head).await? {
+                continue;
+            }
+            if let Some(before) = before
+                && self.reaches(ours.id, before, commit).await?
+            {
+                verdict.notes.push(format!(
+                    "{name} was moved back to commit {commit} on the legacy hub after the switch, \
+                     but not here"
+                ));
+                continue;
+            }
+            let branch = branch_for(name, commit);
+            // A tombstone means that the owner has seen the branch, and deleted it.
+            if self.metadata.get(&branch.key(ours.id)).await?.is_none() {
+                match self.catalog.create_ref(ours, &branch, *head).await {
+                    Ok(()) | Err(CatalogError::RefExists(_)) => {}
+                    Err(error) => return Err(error.into()),
+                }
+                self.drop_needless_branch(ours.id, name, commit).await?;
+            }
+            verdict.notes.push(format!(
+                "{name} moved to commit {commit} on the legacy hub after the switch, by a write that \
+                 bypassed the gateways or was never acknowledged: kept as branch {}",
+                branch.short()
+            ));
+        }
+        for name in at_switch.into_keys() {
+            self.doubt_listing(ours, &listed, &name, verdict).await?;
+            verdict.notes.push(format!(
+                "{name} was deleted on the legacy hub after the switch, but not here"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Fails, so that the refs are listed again, unless a second route agrees on where this one stands.
+    async fn doubt_listing(
+        &self,
+        ours: &Repository,
+        listed: &Heads<'_>,
+        name: &RefName,
+        verdict: &mut Verdict,
+    ) -> Result<()> {
+        // The hub rewrites these by itself, at any time.
+        if matches!(name, RefName::Other(_)) {
+            return Ok(());
+        }
+        let agrees = match self.head_by_another_route(ours, listed, name).await? {
+            Some(other) if listed.get(name).is_some_and(|head| head.commit == other) => true,
+            Some(other) => self.was_refused(ours.id, other).await?,
+            // Such a ref is asked for by its full name, which not every hub knows.
+            None => !listed.contains_key(name) || has_namesake(listed, name),
+        };
+        if agrees {
+            return Ok(());
+        }
+        let detail = format!("the legacy hub's list of refs disagrees with its answer for {name}");
+        self.report_denial(&ours.name, &detail, verdict).await
+    }
+}

@@ -1,0 +1,144 @@
+//! Catches a `TESSERA_LEGACY_TOKEN` that is not an operator's. To such a token, other people's
+//! private repositories seem not to exist, so they would be neither copied nor missed.
+//!
+//! Invariant (kept): no verification passes with a token that is forbidden to write to a repository
+//! that it sees, unless the operator says that it is closed (`compare.rs`), or that still fails to see one that a user's token saw (here).
+//! A token is *proved* once it may write to a repository that its holder has no ordinary right to.
+//! No verification passes with an unproved token that has replaced a proved one, unless an
+//! inventory vouches for the listing.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tessera_catalog::RepositoryName;
+use tessera_legacy::{Error as LegacyError, Identity};
+use tessera_metadata::{Key, Record, Transaction};
+
+use super::verdict::Finding;
+use crate::orders::HOME;
+use crate::{Migration, Result};
+
+pub(super) const ADVICE: &str = "so it is not an operator's, and other repositories may be hidden \
+    from it: correct it on every node, and run `tessera migrate start` again";
+
+/// How many repositories are tried, since any of them may be closed to everybody's writes.
+const REPOSITORIES_TRIED: usize = 16;
+
+/// What is known of this node's operator's token.
+pub(crate) struct Evidence {
+    /// Whose token the legacy hub says that it is.
+    pub(crate) holder: Option<String>,
+    /// Another owner's repository that it may write to, as only an operator's token may.
+    pub(crate) proof: Option<RepositoryName>,
+    /// A repository that shows that it is not an operator's, and what to tell the operator.
+    pub(crate) against: Option<(RepositoryName, String)>,
+}
+
+/// The proof against one token. It says nothing of the token that replaces it.
+#[derive(Serialize, Deserialize)]
+struct Impostor {
+    hidden: RepositoryName,
+}
+
+impl Record for Impostor {
+    const TABLE: &'static str = "migration-impostor";
+}
+
+/// The proof in favour of one token. It is kept, since that repository may be deleted later.
+#[derive(Serialize, Deserialize)]
+struct Proved {
+    on: RepositoryName,
+}
+
+impl Record for Proved {
+    const TABLE: &'static str = "migration-proved";
+}
+
+/// Whether a token's holder acts for this owner, and so needs no operator's rights there.
+pub(crate) fn is_holders(holder: &Identity, owner: &str) -> bool {
+    holder.user == owner || holder.organisations.contains_key(owner)
+}
+
+/// The repositories on which to try a token: first one of each owner's, and then the rest. Each
+/// part is taken from both ends of the list, since the oldest are the likeliest to be closed.
+pub(crate) fn trial_order<'a>(
+    listed: impl Iterator<Item = &'a RepositoryName>,
+) -> Vec<&'a RepositoryName> {
+    let (listed, mut owners) = (Vec::from_iter(listed), BTreeSet::new());
+    let from_both_ends =
+        listed.iter().zip(listed.iter().rev()).flat_map(|(&one, &other)| [one, other]);
+    let (firsts, rest): (Vec<_>, Vec<_>) =
+        from_both_ends.take(listed.len()).partition(|name| owners.insert(name.owner()));
+    firsts.into_iter().chain(rest).take(REPOSITORIES_TRIED).collect()
+}
+
+impl Migration {
+    /// Records that a user sees this repository, and this node's operator's token does not.
+    pub(crate) async fn note_hidden(&self, hidden: RepositoryName) -> Result<()> {
+        tracing::error!("TESSERA_LEGACY_TOKEN cannot see {hidden}, {ADVICE}");
+        let mut transaction = Transaction::new(HOME);
+        transaction.put(&self.token_key(), &Impostor { hidden });
+        Ok(self.metadata.commit(transaction).await.map(drop)?)
+    }
+
+    /// Tries this node's token on some of the repositories that it lists.
+    pub(crate) async fn examine_token(
+        &self,
+        listed: impl IntoIterator<Item = &RepositoryName>,
+    ) -> Result<Evidence> {
+        let holder = self.legacy.operator().await?;
+        if holder.is_some() {
+            self.refusals.note_operator_named().await?;
+        }
+        let is_anothers = |name: &&RepositoryName| {
+            holder.as_ref().is_none_or(|holder| !is_holders(holder, name.owner()))
+        };
+        let others = trial_order(listed.into_iter().filter(is_anothers));
+        if holder.is_none() && others.is_empty() {
+            return Err(LegacyError::OperatorRejected.into());
+        }
+
+        let earlier = self.metadata.get(&self.token_key::<Proved>()).await?;
+        let (mut proof, mut against) = (earlier.as_ref().map(|it| it.value.on.clone()), None);
+        for name in others {
+            if !self.legacy.refuses_operator(name).await? {
+                (proof, against) = (Some(name.clone()), None);
+                break;
+            }
+            let problem = format!("TESSERA_LEGACY_TOKEN may not write to it, {ADVICE}");
+            (proof, against) = (None, Some((name.clone(), problem)));
+        }
+        // A token that had only lost its role for a while sees that private repository again.
+        if let Some(found) = self.metadata.get(&self.token_key::<Impostor>()).await?
+            && !self.incarnation_there(&found.value.hidden).await?.is_some_and(|it| it.private)
+        {
+            let problem = format!("TESSERA_LEGACY_TOKEN cannot see it, {ADVICE}");
+            (proof, against) = (None, Some((found.value.hidden, problem)));
+        }
+        // The repository of a `start` that was refused may rightly have been deleted since.
+        if let Some(on) = proof.clone()
+            && (earlier.is_none() || !self.is_started().await?)
+        {
+            self.metadata.put(&self.token_key(), &Proved { on }).await?;
+        }
+        Ok(Evidence { holder: holder.map(|holder| holder.user), proof, against })
+    }
+
+    /// A finding if the repository on which the token was proved has never been seen again. `start`
+    /// proves the token before any repository has a record, so this may be the only sign that the
+    /// hub has lost them all since.
+    pub(crate) async fn lost_since_proof(&self) -> Result<Option<Finding>> {
+        let Some(proved) = self.metadata.get(&self.token_key::<Proved>()).await? else {
+            return Ok(None);
+        };
+        self.look_for(&proved.value.on.to_string(), "the legacy hub once listed it").await
+    }
+
+    pub(super) async fn any_token_was_proved(&self) -> Result<bool> {
+        Ok(!self.metadata.scan(&Key::<Proved>::new(HOME), None, 1).await?.is_empty())
+    }
+
+    fn token_key<R: Record>(&self) -> Key<R> {
+        Key::new(HOME).with(self.legacy.operator_token_hash().as_bytes())
+    }
+}

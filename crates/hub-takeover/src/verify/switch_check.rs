@@ -1,0 +1,42 @@
+//! Asks of a copy that waits for the order to switch what the switch will ask (`switch/mod.rs`).
+//!
+//! The operator can still back out then. A copy that an earlier release has left waiting gets no other
+//! job, so this is also where it learns what a salvage needs to know.
+
+use tessera_catalog::Repository;
+
+use crate::import::{Import, Occasion, keep_missing_conventions};
+use crate::{Error, Migration, Obstacle, Result};
+
+impl Migration {
+    /// Tries the owner's tokens on the copy. Returns the obstacles of those that would lose rights.
+    pub(super) async fn rehearse_trials(
+        &self,
+        ours: &Repository,
+        is_private: bool,
+    ) -> Result<Vec<Obstacle>> {
+        let mut obstacles = Vec::from_iter(self.try_tokens(&ours.name).await?);
+        obstacles.extend(self.exceptions.of(&ours.name).await?.obstacle(is_private));
+        Ok(obstacles)
+    }
+
+    /// Fails with all that the copy's refs and purges would put in the switch's way. A write that is
+    /// under way can look like such an obstacle, and a failure has the repository compared again.
+    pub(super) async fn rehearse_history(&self, ours: &Repository) -> Result<()> {
+        let started = self.current_control().await?.started.ok_or(Error::NotStarted)?;
+        let listing = self.list_refs(ours).await?;
+        let heads = Import::new(self, ours, Occasion::Late).history(&listing.refs).await?.heads;
+        let mut standing = Vec::new();
+        for outcome in [
+            self.check_listing(ours, Occasion::Late, &listing, &heads).await,
+            keep_missing_conventions(self, ours, &heads).await,
+            self.require_waived(&ours.name, self.pushed_after_purge(ours, started).await?).await,
+        ] {
+            match outcome {
+                Err(Error::Blocked(obstacles)) => standing.extend(obstacles),
+                outcome => outcome?,
+            }
+        }
+        if standing.is_empty() { Ok(()) } else { Err(Error::Blocked(standing)) }
+    }
+}

@@ -1,0 +1,104 @@
+//! Tries every kept token once more, since the legacy hub may be turned off after this round.
+//!
+//! Invariant: no round that covers everything passes while the hub could say whether a kept token
+//! still stands, and has not.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tessera_accounts::{Token, TokenId};
+use tessera_legacy::Error as LegacyError;
+use tessera_runtime::patiently;
+
+use super::verdict::Verdict;
+use crate::rights::revocations::{CONFIRMATION_TIMEOUT, TOKENS_AT_ONCE};
+use crate::{Error, Migration, Result};
+
+/// What a finding about them is filed under.
+const THE_TOKENS: &str = "the tokens of the legacy hub";
+const MADE_UP_TOKEN: &str = "hf_tessera_made_this_up";
+const TOKENS_NAMED: usize = 1000;
+
+impl Migration {
+    pub(crate) async fn verify_tokens(&self, round: u64) -> Result<()> {
+        self.tokens_probed.clear();
+        // A token is kept before it is recorded, so in this order a new one is not taken for unkept.
+        let (recorded, kept) = (self.accounts.tokens().await?, self.kept_tokens.all().await?);
+        let mut verdict = Verdict::of_round(round);
+        let is_unkept =
+            |it: &&Token| it.adoption.is_some() && it.is_valid() && !kept.contains_key(&it.id());
+        verdict.notes.extend(unkept_note(recorded.iter().filter(is_unkept).collect()));
+        let tries = stream::iter(kept)
+            .map(|(id, secret)| async move { self.verify_token(id, &secret).await });
+        match tries.buffered(TOKENS_AT_ONCE).boxed().try_collect().await {
+            // A hub that is down is waited for, as it is by every other job.
+            Err(error @ (Error::TokenUnconfirmed(_) | Error::TokenUntried(_)))
+                if !self.is_silent(CONFIRMATION_TIMEOUT).await =>
+            {
+                verdict.problems.push(error.to_string());
+            }
+            outcome => outcome?,
+        }
+        verdict.notes.extend(untried_note(&self.accounts.tokens().await?));
+        if verdict.problems.is_empty() && verdict.notes.is_empty() {
+            return Ok(());
+        }
+        self.record_verdict(THE_TOKENS.to_owned(), verdict).await
+    }
+
+    async fn verify_token(&self, id: TokenId, secret: &str) -> Result<()> {
+        if self.accounts.token(id).await?.is_none_or(|token| token.revoked) {
+            return Ok(());
+        }
+        let ask = || async {
+            match self.ask_about(secret, None).await {
+                Err(Error::Legacy(_)) if self.tells_no_tokens_apart().await? => Ok(()),
+                Err(error) => Err(error),
+                Ok(_) => self.try_where_untried(id, secret).await,
+            }
+        };
+        // One passing failure among thousands of tokens must not cost a whole round.
+        patiently(CONFIRMATION_TIMEOUT, |_| true, ask).await.map_err(|error| match error {
+            Error::Legacy(_) => Error::TokenUnconfirmed(id),
+            error => error,
+        })
+    }
+
+    /// Whether the hub is up, and yet its `whoami` does not even refuse a token that nobody has. To
+    /// wait for its word on a real one would then be to wait for ever. An outage of that route is no such case.
+    async fn tells_no_tokens_apart(&self) -> Result<bool> {
+        let answer = self.legacy.whoami(MADE_UP_TOKEN).await;
+        Ok(matches!(answer, Err(LegacyError::Unintelligible | LegacyError::Refused(_)))
+            && !self.refusals.forgets_operator().await?
+            && !self.is_silent(CONFIRMATION_TIMEOUT).await)
+    }
+}
+
+/// What the operator is told of tokens that will lack rights for good, once the hub is off.
+fn untried_note(tokens: &[Token]) -> Option<String> {
+    let describe = |token: &Token| {
+        let untried =
+            token.untried().filter(|_| token.is_valid() && !token.has_unknown_limits())?;
+        let place = untried.owners.keys().chain(untried.repositories.keys()).next()?;
+        Some(format!("{} of {} in {place}", token.id(), token.user))
+    };
+    let named = Vec::from_iter(tokens.iter().filter_map(describe).take(TOKENS_NAMED));
+    (!named.is_empty()).then(|| {
+        format!(
+            "some could not be tried everywhere, and lack rights where they were not. Import them whole \
+             and verify again, or state their scope with `tessera migrate import-tokens --only`: {}",
+            named.join(", ")
+        )
+    })
+}
+
+/// What the operator is told of tokens whose text we lack. No hub can be asked about a hash.
+fn unkept_note(tokens: Vec<&Token>) -> Option<String> {
+    let named = tokens.iter().take(TOKENS_NAMED).map(|it| format!("{} of {}", it.id(), it.user));
+    (!tokens.is_empty()).then(|| {
+        format!(
+            "the legacy hub cannot be asked about {} of them, since only their hashes are known. Import \
+             the tokens themselves, or run `tessera token revoke` for any that it has ended: {}",
+            tokens.len(),
+            Vec::from_iter(named).join(", ")
+        )
+    })
+}

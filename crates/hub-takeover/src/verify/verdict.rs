@@ -1,0 +1,292 @@
+//! What a round of `verify` stores as it goes, and what it reports at its end.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tessera_chunking::Sha256;
+use tessera_metadata::{Key, Record};
+use tessera_runtime::Timestamp;
+use tessera_store::RepositoryId;
+
+use crate::bounds::first_lines;
+use crate::orders::HOME;
+use crate::switch::waiver::Judged;
+use crate::{Error, Migration, Result, Selection};
+
+/// How many findings of each kind are kept for one repository, and shown for a whole round.
+pub(super) const FINDINGS_KEPT: usize = 100;
+pub(super) const FINDINGS_SHOWN: usize = 1000;
+
+/// What a round found in one repository.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Verdict {
+    pub(super) round: u64,
+    pub(super) commits: u64,
+    pub(super) files: u64,
+    pub(super) bytes: u64,
+    /// Reasons why the legacy hub must stay on.
+    pub(super) problems: Vec<String>,
+    /// What was put right, and should be known.
+    pub(super) notes: Vec<String>,
+    /// What would be a problem, if the operator had not waived it.
+    pub(super) waived: Vec<String>,
+    /// Whether the operator has asked for it to be copied but not switched.
+    pub(super) is_unswitched: bool,
+    /// Whether it is shadowed, and is copied under another name.
+    pub(super) is_recovered: bool,
+    pub(super) read_earlier: ReadEarlier,
+    /// The incarnation of this name whose every root has been read.
+    pub(super) read_whole: Option<RepositoryId>,
+    /// Whether the legacy hub has nothing to compare it with.
+    pub(super) is_only_here: bool,
+    /// The files that this job has seen to.
+    #[serde(skip)]
+    pub(super) judged: BTreeSet<(RepositoryId, Sha256)>,
+}
+
+impl Record for Verdict {
+    const TABLE: &'static str = "migration-verdict";
+}
+
+impl Verdict {
+    pub(super) fn of_round(round: u64) -> Self {
+        Self { round, ..Self::default() }
+    }
+
+    /// Counts a file that had its hash in a read that began in round `read_in`, at the time `began`.
+    pub(super) fn add_file(&mut self, size: u64, round: &Round, read_in: u64, began: Timestamp) {
+        (self.files, self.bytes) = (self.files + 1, self.bytes + size);
+        if !round.owns(read_in) {
+            self.read_earlier.add(&ReadEarlier { files: 1, bytes: size, oldest: Some(began) });
+        }
+    }
+
+    pub(super) fn add(&mut self, Judged { standing, waived }: Judged) {
+        self.problems.extend(standing.iter().map(ToString::to_string));
+        self.waived.extend(waived.iter().map(|it| format!("{}: {}", it.reason, it.detail)));
+    }
+}
+
+/// What the latest round found that belongs to no one repository's verdict.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Round {
+    pub(super) number: u64,
+    pub(super) selection: Selection,
+    /// The names in the inventory that nothing accounts for.
+    pub(super) not_found: Vec<Finding>,
+    pub(super) against_token: Option<Finding>,
+    pub(super) basis: Basis,
+    pub(super) reread: Reread,
+    /// The names in the selection that stand for no repository.
+    pub(super) unmatched: Vec<Finding>,
+    /// Stored records have a number here, so its place cannot be given to another field.
+    pub(super) unused: u64,
+    /// How often it has queued the repositories that it had not read (`last_reading.rs`).
+    pub(super) catch_ups: u32,
+}
+
+impl Record for Round {
+    const TABLE: &'static str = "migration-round";
+}
+
+impl Round {
+    pub(super) fn key() -> Key<Self> {
+        Key::new(HOME)
+    }
+
+    /// Whether a read that began in round `number` can count for this one.
+    pub(super) fn accepts(&self, number: u64) -> bool {
+        self.reread != Reread::All || self.owns(number)
+    }
+
+    /// Whether round `number` is this one, or a later one.
+    fn owns(&self, number: u64) -> bool {
+        number >= self.number
+    }
+}
+
+/// Which files a round reads although an earlier round has read them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reread {
+    /// Those that failed, and those whose root, packs or objects have changed since. Then all the others,
+    /// if nothing else keeps the round from saying that the legacy hub can be turned off.
+    #[default]
+    Changed,
+    /// Every file.
+    All,
+    /// Never the others, because the operator trusts that no disk has decayed.
+    OnlyChanged,
+}
+
+/// The files that a round did not read from their start, because an earlier round had, and nothing
+/// that they are stored in has changed since.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ReadEarlier {
+    /// How many there are.
+    pub files: u64,
+    /// Their size.
+    pub bytes: u64,
+    /// When the oldest of those reads began.
+    pub oldest: Option<Timestamp>,
+}
+
+impl ReadEarlier {
+    pub(super) fn add(&mut self, other: &Self) {
+        self.files += other.files;
+        self.bytes += other.bytes;
+        self.oldest = self.oldest.into_iter().chain(other.oldest).min();
+    }
+}
+
+/// Why a round believes that it has seen all that the legacy hub holds.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Basis {
+    /// How many of the selected repositories the legacy hub listed.
+    pub listed: u64,
+    /// Whether it gave the same listing twice in a row.
+    pub listing_was_steady: bool,
+    /// Whether it has a route that lists spaces.
+    pub spaces_were_listed: bool,
+    /// Whose token it says that `TESSERA_LEGACY_TOKEN` is.
+    pub token_holder: Option<String>,
+    /// Another owner's repository that the token may write to, as only an operator's token may.
+    pub token_proved_on: Option<String>,
+    /// How many of the selected repositories the operator's inventory named, if there was one.
+    pub inventory: Option<u64>,
+}
+
+impl Basis {
+    /// Whether there is an inventory, and it is no shorter than the listing that it should confirm.
+    pub fn has_whole_inventory(&self) -> bool {
+        self.inventory.is_some_and(|names| names >= self.listed)
+    }
+
+    /// Whether anything shows that no repository was hidden from the token.
+    pub fn covers_every_owner(&self) -> bool {
+        self.token_proved_on.is_some() || self.has_whole_inventory()
+    }
+}
+
+/// Something about one repository.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Finding {
+    /// Its name.
+    pub repository: String,
+    /// What was found.
+    pub message: String,
+}
+
+impl Finding {
+    pub(super) fn new(repository: impl ToString, message: impl ToString) -> Self {
+        Self { repository: repository.to_string(), message: message.to_string() }
+    }
+}
+
+/// The outcome of a whole round.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Verification {
+    /// Whether there were no problems.
+    pub passed: bool,
+    /// Whether there were none, the round covered every repository, each has switched, and
+    /// something shows that none was hidden from the token.
+    pub legacy_can_be_turned_off: bool,
+    /// Whether the round covered every repository, and not a selection.
+    pub whole: bool,
+    /// How many repositories were compared.
+    pub repositories: u64,
+    /// How many of them have been copied and not switched, as the operator asked.
+    pub unswitched: u64,
+    /// How many commits were compared, each with its whole tree.
+    pub commits: u64,
+    /// How many files have been read back, in this round or an earlier one.
+    pub files: u64,
+    /// Their size.
+    pub bytes: u64,
+    /// Those of them for which this round relies on an earlier one.
+    #[serde(default)]
+    pub read_earlier: ReadEarlier,
+    /// The first of the reasons why the legacy hub must stay on.
+    pub problems: Vec<Finding>,
+    /// The first of the things that should be known, such as what reached the legacy hub late.
+    pub notes: Vec<Finding>,
+    /// The first of the problems that the operator has waived.
+    pub waived: Vec<Finding>,
+    /// Accounts for which no token is known. Once the hub is off, they will need new ones.
+    pub owners_without_tokens: Vec<String>,
+    /// What the verdict rests on.
+    pub basis: Basis,
+}
+
+impl Verification {
+    pub(super) fn add_findings(&mut self, repository: &str, verdict: Verdict) {
+        for (shown, found) in [
+            (&mut self.problems, verdict.problems),
+            (&mut self.notes, verdict.notes),
+            (&mut self.waived, verdict.waived),
+        ] {
+            let found = found.into_iter().take(FINDINGS_SHOWN.saturating_sub(shown.len()));
+            shown.extend(found.map(|message| Finding::new(repository, message)));
+        }
+    }
+}
+
+impl Migration {
+    pub(super) fn verdict_key(&self, name: &str) -> Key<Verdict> {
+        Key::new(self.metadata.partition_of(name.as_bytes())).with(name)
+    }
+
+    pub(super) async fn record_verdict(&self, name: String, mut verdict: Verdict) -> Result<()> {
+        let key = self.verdict_key(&name);
+        if !self.was_asked_for(verdict.round).await? {
+            return Ok(());
+        }
+        let seen = self.metadata.get(&key).await?;
+        // A worker that stalled must not hide a later round's findings. Nor must one that repeats
+        // a job hide a problem that this round has already found.
+        let stands = |seen: &Verdict| {
+            seen.round > verdict.round || seen.round == verdict.round && !seen.problems.is_empty()
+        };
+        if let Some(seen) = seen.as_ref().filter(|seen| stands(&seen.value))
+            && self.was_asked_for(seen.value.round).await?
+        {
+            return Ok(());
+        }
+        // What this round's first comparison put right is not found again by its second.
+        if let Some(first) = seen.as_ref().filter(|seen| seen.value.round == verdict.round) {
+            verdict.notes.retain(|note| !first.value.notes.contains(note));
+            verdict.notes.splice(..0, first.value.notes.clone());
+        }
+        for findings in [&mut verdict.problems, &mut verdict.notes, &mut verdict.waived] {
+            *findings = first_lines(&findings[..findings.len().min(FINDINGS_KEPT)]);
+        }
+        let outcome = self.metadata.put_if(&key, seen.map(|seen| seen.version), &verdict).await?;
+        outcome.is_committed().then_some(()).ok_or(Error::Contended)
+    }
+
+    /// A backup copies the count of rounds first, so it can hold jobs and verdicts of later ones.
+    async fn was_asked_for(&self, round: u64) -> Result<bool> {
+        Ok(round <= self.recent_control().await?.rounds_asked
+            || round <= self.current_control().await?.rounds_asked)
+    }
+
+    /// The record of a round. It is empty if a later round has replaced it.
+    pub(super) async fn round_record(&self, number: u64) -> Result<Round> {
+        let record = self.metadata.get(&Round::key()).await?.map(|found| found.value);
+        Ok(record.filter(|it| it.number == number).unwrap_or(Round { number, ..Round::default() }))
+    }
+
+    /// Changes the record of a round, unless a later round has replaced it.
+    pub(super) async fn amend_round(&self, number: u64, change: impl Fn(&mut Round)) -> Result<()> {
+        let seen = self.metadata.get(&Round::key()).await?;
+        let version = seen.as_ref().map(|seen| seen.version);
+        let mut round = match seen.map(|seen| seen.value) {
+            Some(later) if later.number > number => return Ok(()),
+            Some(round) if round.number == number => round,
+            // A node of release 0.1 began this round, and wrote no record of it.
+            _ => Round { number, ..Round::default() },
+        };
+        change(&mut round);
+        let outcome = self.metadata.put_if(&Round::key(), version, &round).await?;
+        outcome.is_committed().then_some(()).ok_or(Error::Contended)
+    }
+}

@@ -1,0 +1,167 @@
+//! The job of listing the legacy hub, a page at a time, and queueing a job for each repository.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{Kind, Repository as Ours, RepositoryName};
+use tessera_legacy::{Cursor, Listed, Repository};
+use tessera_runtime::fault;
+
+use super::ramp::Ramp;
+use super::{Job, Lease, Next, Task};
+use crate::authority::seal::is_legacy;
+use crate::names::listing::others_than;
+use crate::{Error, MAX_ATTEMPTS, Migration, Result, Selection};
+
+/// What a listing is for. Each asking has a number, so that an old one cannot pass for a new one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    Migrate { listing: u64 },
+    Verify { round: u64, selection: Selection },
+}
+
+impl Migration {
+    pub(super) async fn enrol(
+        &self,
+        lease: &Lease,
+        purpose: &Purpose,
+        kind: Kind,
+        cursor: Option<Cursor>,
+    ) -> Result<Next> {
+        // The orders that asked for this listing decide what it queues.
+        self.current_control().await?;
+        let mut is_empty = false;
+        match purpose {
+            Purpose::Migrate { .. } => {
+                let mut enrolled = self.enrol_pages(lease, purpose, kind, cursor).await?;
+                // Some may have fallen between two pages, if the listing moved meanwhile.
+                let others = others_than(self, &enrolled).await?;
+                is_empty = enrolled.is_empty() && others.is_empty();
+                self.enrol_all(&others, &mut Ramp::default()).await?;
+                enrolled.extend(others.into_iter().map(|theirs| theirs.name));
+                self.enrol_unlisted(&enrolled).await?;
+                // This only lets `verify` doubt a later denial, so it must not hold up the listing.
+                self.learn_old_names_again().await.ok();
+            }
+            Purpose::Verify { round, selection } => {
+                self.list_round(*round, selection).await?;
+                if selection.is_everything() {
+                    self.verify_tokens(*round).await?;
+                }
+            }
+        }
+        self.change_control(|control, _| match *purpose {
+            Purpose::Migrate { listing } => {
+                control.listed_nothing =
+                    is_empty && (control.listed_nothing || !control.estate_is_known());
+                control.listings_done = control.listings_done.max(listing)
+            }
+            Purpose::Verify { round, .. } => {
+                control.rounds_listed = control.rounds_listed.max(round)
+            }
+        })
+        .await?;
+        Ok(Next::Done)
+    }
+
+    /// Enrols each page as it comes, so that workers begin at once, and notes how far it has come.
+    async fn enrol_pages(
+        &self,
+        lease: &Lease,
+        purpose: &Purpose,
+        mut kind: Kind,
+        mut cursor: Option<Cursor>,
+    ) -> Result<BTreeSet<RepositoryName>> {
+        let (mut enrolled, mut ramp) = (BTreeSet::new(), Ramp::default());
+        loop {
+            let page = self.legacy.repositories(kind, None, cursor).await?;
+            fault::gate("worker-before-enrolling").await;
+            let mut repositories = Vec::new();
+            for listed in page.items.iter().cloned() {
+                match listed {
+                    Listed::Repository(theirs) => repositories.push(theirs),
+                    Listed::Misnamed(name) => {
+                        tracing::warn!(name, "a legacy repository has a name that cannot be served")
+                    }
+                }
+            }
+            enrolled.extend(repositories.iter().map(|theirs| theirs.name.clone()));
+            self.enrol_all(&repositories, &mut ramp).await?;
+            // This comes last, since it then has to write only of the few that got no record.
+            self.sightings.note_listed(&page.items).await?;
+            cursor = page.next;
+            if cursor.is_none() {
+                match Kind::ALL.into_iter().find(|next| *next > kind) {
+                    Some(next) => kind = next,
+                    None => return Ok(enrolled),
+                }
+            }
+            let task = Task::Enrol { purpose: purpose.clone(), kind, cursor: cursor.clone() };
+            self.amend(lease, |job| Some(Job { task: task.clone(), ..job })).await?;
+        }
+    }
+
+    async fn enrol_all(&self, mut repositories: &[Repository], ramp: &mut Ramp) -> Result<()> {
+        while !repositories.is_empty() {
+            let step;
+            (step, repositories) = repositories.split_at(ramp.admit(repositories.len()).await);
+            let enrolments = stream::iter(step.to_vec()).map(|it| self.enrol_to_migrate(it));
+            enrolments.buffered(ramp.at_once()).boxed().try_collect::<()>().await?;
+            self.announce(step.iter().map(|it| self.partition_of(&it.name)).collect()).await?;
+        }
+        Ok(())
+    }
+
+    /// Queues the repositories that a gateway has seen and the listing lacks. The job that each got
+    /// then has ended if an earlier start gave it no goal, and nothing else would set it aside.
+    async fn enrol_unlisted(&self, listed: &BTreeSet<RepositoryName>) -> Result<()> {
+        let control = self.current_control().await?;
+        let partitions = stream::iter(self.metadata.partitions()).map(|it| self.records_in(it));
+        let mut partitions = partitions.buffered(self.partitions_at_once()).boxed();
+        while let Some(records) = partitions.try_next().await? {
+            for Ours { name, .. } in records.into_iter().filter(is_legacy) {
+                if !listed.contains(&name)
+                    && control.goals.of(&name).is_some()
+                    && self.metadata.get(&self.jobs_of(&name)).await?.is_none()
+                {
+                    self.look_again(&name).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The listing may be out of date, so it never takes a name from an incarnation. It does give
+    /// a free name to the one that it shows, whose job then asks the hub before anything else.
+    async fn enrol_to_migrate(&self, theirs: Repository) -> Result<()> {
+        let name = &theirs.name;
+        for _ in 0..MAX_ATTEMPTS {
+            let ours = match self.catalog.lookup(name).await? {
+                Some(ours) if ours.authority.is_switched() => return Ok(()),
+                Some(ours) if !ours.deleted => ours,
+                vacant => match self.adopt(vacant.as_ref(), &theirs, true).await {
+                    Ok(None) => continue,
+                    Ok(Some(_)) => return Ok(()),
+                    // The job reports this, so that it does not hold up the listing.
+                    Err(Error::OtherIncarnation(_)) => break,
+                    Err(error) => return Err(error),
+                },
+            };
+            if ours.seen_since_start {
+                break;
+            }
+            // A listing need not mention a gate, so it lifts no restriction by itself.
+            let would_open = ours.private && !theirs.private || ours.gated && !theirs.gated;
+            if would_open || ours.authority.legacy_id() != Some(&theirs.id) {
+                self.reconcile(name).await?;
+            } else {
+                self.refresh(&ours, &theirs, true).await?;
+            }
+        }
+        if self.recent_control().await?.goals.of(name).is_some() {
+            self.submit(Task::Repository(name.clone())).await?;
+        }
+        Ok(())
+    }
+}

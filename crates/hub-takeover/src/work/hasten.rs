@@ -1,0 +1,50 @@
+//! Brings a repository's switch forward, for a write that the legacy hub cannot make.
+
+use std::time::Duration;
+
+use tessera_catalog::Repository;
+use tessera_chunking::Sha256;
+use tokio::time::{sleep, timeout};
+
+use super::Task;
+use super::demand::MAX_JOBS_MARKED;
+use crate::authority::seal::is_legacy;
+use crate::{Goal, Migration, Result};
+
+/// Shorter than the 30 s after which many proxies give a request up.
+const LONGEST_WAIT: Duration = Duration::from_secs(25);
+const POLL: Duration = Duration::from_millis(100);
+
+impl Migration {
+    /// Returns once the repository has switched or gone, or is not going to soon. It never goes beyond
+    /// the operator's orders.
+    pub async fn hasten_switch(&self, repository: &Repository) {
+        let waiting = async {
+            while !matches!(self.hasten_once(repository).await, Ok(false)) {
+                sleep(POLL).await;
+            }
+        };
+        timeout(LONGEST_WAIT, waiting).await.ok();
+    }
+
+    /// Returns whether there is anything to wait for.
+    async fn hasten_once(&self, repository: &Repository) -> Result<bool> {
+        let (name, control) = (&repository.name, self.current_control().await?);
+        let now = self.catalog.lookup(name).await?;
+        if !control.is_working()
+            || control.goals.of(name) != Some(Goal::Switch)
+            || !now.is_some_and(|now| is_legacy(&now) && now.id == repository.id)
+        {
+            return Ok(false);
+        }
+        let jobs = self.metadata.scan(&self.jobs_of(name), None, MAX_JOBS_MARKED).await?;
+        if jobs.is_empty() {
+            // The listing of the estate may be hours away from it.
+            self.submit_once(Task::Repository(name.clone())).await?;
+            self.announce([self.partition_of(name)].into()).await?;
+        }
+        // No file is wanted before the others.
+        self.mark(name.clone(), Sha256::default()).await?;
+        Ok(!jobs.iter().any(|(_, job)| job.value.is_blocked()))
+    }
+}

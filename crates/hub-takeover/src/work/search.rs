@@ -1,0 +1,214 @@
+//! Finds the next job at a cost that does not grow with the queue, and shares work between accounts.
+//!
+//! A survey takes a few notices from the board, in rotation, and reads one page of each one's queue.
+//! It keeps a few jobs of every account that it meets and leaps over the rest, so an account with
+//! one job is found as soon as one with a million. Of what it kept, a job in demand goes first, and
+//! then the account with the fewest jobs running here, and then the longest strand.
+//!
+//! The more workers there are, the fewer notices each follows. If all followed a whole page, they
+//! would race for the same jobs and to move the same notices, and keep the metadata store busy.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tessera_catalog::RepositoryName;
+use tessera_metadata::{Key, Partition, Version, Versioned};
+use tessera_runtime::{Timestamp, random};
+use tokio::time::Instant;
+
+use super::Job;
+use super::board::{Notice, PAGE_NOTICES};
+use super::contested::Contested;
+use super::room::Room;
+use crate::orders::HOME;
+use crate::{Migration, Result};
+
+const PAGE_JOBS: usize = 64;
+/// How many of one account's jobs are kept from one page.
+const JOBS_PER_ACCOUNT: usize = 16;
+/// After this long, what a survey found says little about the queue.
+const SURVEY_LIFETIME: Duration = Duration::from_secs(1);
+
+type Found = (Key<Job>, Versioned<Job>);
+/// A partition's jobs, or those of one repository in it.
+type Queue = (Partition, Option<RepositoryName>);
+
+pub(super) struct Search<'a> {
+    migration: &'a Migration,
+    /// The notice after which the next page starts, when more are due than fit in one.
+    board_cursor: Option<Key<Notice>>,
+    /// For each queue that is longer than a page, the key after which its next page starts.
+    cursors: BTreeMap<Queue, Key<Job>>,
+    candidates: Vec<Found>,
+    /// The jobs that were lately handed out, as they were then. Taking one needs a commit, and a
+    /// survey that comes before that has landed still finds the job due.
+    handed_out: Vec<(Key<Job>, Version, Instant)>,
+    contested: Contested,
+    surveyed_at: Instant,
+    /// Whether the last survey cleared notices away, behind which there may be others.
+    pub(super) is_making_way: bool,
+    /// Whether the board had less than a page of notices that were due.
+    is_board_short: bool,
+}
+
+impl<'a> Search<'a> {
+    pub(super) fn new(migration: &'a Migration) -> Self {
+        // Nodes start in different places, so that they seldom reach for the same job.
+        let start = Partition(random::<u16>() % migration.metadata.partitions().len() as u16);
+        Self {
+            migration,
+            board_cursor: Some(Notice::at(Notice::AT_ONCE, start).key()),
+            cursors: BTreeMap::new(),
+            candidates: Vec::new(),
+            handed_out: Vec::new(),
+            contested: Contested::new(migration.settings.lease),
+            surveyed_at: Instant::now(),
+            is_making_way: false,
+            is_board_short: false,
+        }
+    }
+
+    /// A job that was due a moment ago. `None` means only that this survey met none.
+    pub(super) async fn next(
+        &mut self,
+        room: &Room,
+        running: impl Fn(&str) -> usize,
+    ) -> Option<Found> {
+        let fits = |job: &Job| room.fits(job);
+        let age = self.surveyed_at.elapsed();
+        // A worker that would turn some jobs down looks no more often than an idle one.
+        let is_spent = match room.is_ample() {
+            true => !self.candidates.iter().any(|(_, job)| fits(&job.value)),
+            false => age >= self.migration.poll_interval(),
+        };
+        self.is_making_way = false;
+        if is_spent || age > SURVEY_LIFETIME.max(self.migration.poll_interval()) {
+            if let Err(error) = self.survey(room).await {
+                tracing::debug!(%error, "cannot read the board");
+            }
+            self.surveyed_at = Instant::now();
+        }
+        let mut needs = BTreeMap::new();
+        let jobs = self.candidates.iter().map(|(_, job)| &job.value).enumerate();
+        let (index, _) = jobs.filter(|(_, job)| fits(job)).min_by_key(|(_, job)| {
+            let account = job.task.account();
+            let need = *needs.entry(account).or_insert_with(|| (running(account), random::<u32>()));
+            (job.demand().is_none(), need, Reverse(job.task.bytes_left()), random::<u32>())
+        })?;
+        let (key, job) = self.candidates.swap_remove(index);
+        self.handed_out.push((key.clone(), job.version, Instant::now()));
+        Some((key, job))
+    }
+
+    /// Whether there seem to be more workers than jobs.
+    pub(super) fn is_work_scarce(&self) -> bool {
+        self.is_board_short && self.candidates.is_empty()
+    }
+
+    async fn survey(&mut self, room: &Room) -> Result<()> {
+        self.candidates.clear();
+        self.handed_out.retain(|(.., at)| at.elapsed() < SURVEY_LIFETIME);
+        let migration = self.migration;
+        let notices = self.next_notices(room).await?;
+        if notices.is_empty() || !migration.recent_control().await?.is_working() {
+            return Ok(());
+        }
+        let mut queues = BTreeMap::<Queue, Vec<_>>::new();
+        for notice in notices {
+            let queue = (Partition(notice.value.partition), notice.value.in_demand.clone());
+            queues.entry(queue).or_default().push(notice);
+        }
+        let cursors = &self.cursors;
+        let pages = join_all(queues.keys().map(|queue| async move {
+            let prefix = queue.1.as_ref().map_or(Key::new(queue.0), |it| migration.jobs_of(it));
+            migration.metadata.scan(&prefix, cursors.get(queue), PAGE_JOBS).await
+        }))
+        .await;
+
+        let mut moves = Vec::new();
+        for ((queue, notices), page) in queues.into_iter().zip(pages) {
+            // The other partitions' work can go on.
+            let Ok(page) = page else { continue };
+            let is_whole = self.cursors.remove(&queue).is_none() && page.len() < PAGE_JOBS;
+            let mut jobs = page.iter().map(|(_, job)| &job.value);
+            let due = match queue.1 {
+                Some(_) if jobs.any(|job| job.is_due() && job.demand().is_some()) => {
+                    Some(notices[0].value.due)
+                }
+                Some(_) => None,
+                None if is_whole => {
+                    jobs.map(|job| if job.is_due() { Notice::AT_ONCE } else { job.due }).min()
+                }
+                None => Some(Notice::AT_ONCE),
+            };
+            moves.extend(
+                notices.into_iter().filter(|it| Some(it.value.due) != due).map(|it| (it, due)),
+            );
+            if let Some(cursor) = self.keep_from(page, room).filter(|_| queue.1.is_none()) {
+                self.cursors.insert(queue, cursor);
+            }
+        }
+        let moved =
+            join_all(moves.iter().map(|(notice, due)| migration.refile(notice, *due))).await;
+        self.is_making_way = moved.contains(&true);
+        Ok(())
+    }
+
+    /// This worker's share of the first notices of demand, and of the next others that are due.
+    async fn next_notices(&mut self, room: &Room) -> Result<Vec<Versioned<Notice>>> {
+        let is_of_demand = |notice: &Versioned<Notice>| notice.value.in_demand.is_some();
+        let mut notices = self.due_notices(None).await?;
+        self.is_board_short = notices.len() < PAGE_NOTICES;
+        if room.is_only_for_demand() {
+            notices.retain(is_of_demand);
+        } else if !self.is_board_short {
+            let next = match self.board_cursor.take() {
+                Some(cursor) => self.due_notices(Some(&cursor)).await?,
+                None => Vec::new(),
+            };
+            if !next.is_empty() {
+                notices.retain(is_of_demand);
+                notices.extend(next);
+            }
+            self.board_cursor = notices.last().map(|last| last.value.key());
+        }
+        notices.sort_by_cached_key(|notice| (!is_of_demand(notice), random::<u32>()));
+        notices.truncate(self.migration.notices_to_follow());
+        Ok(notices)
+    }
+
+    async fn due_notices(&self, after: Option<&Key<Notice>>) -> Result<Vec<Versioned<Notice>>> {
+        let page =
+            self.migration.metadata.glance().scan(&Key::new(HOME), after, PAGE_NOTICES).await?;
+        let now = Timestamp::now();
+        Ok(page.into_iter().map(|(_, notice)| notice).filter(|it| it.value.due <= now).collect())
+    }
+
+    /// Returns where the next page should start.
+    fn keep_from(&mut self, page: Vec<Found>, room: &Room) -> Option<Key<Job>> {
+        let mut cursor = None;
+        for jobs in page.chunk_by(|(_, left), (_, right)| {
+            left.value.task.account() == right.value.task.account()
+        }) {
+            let (last_key, last) = jobs.last().expect("a group is never empty");
+            let before = self.candidates.len();
+            let due = jobs.iter().filter(|(key, job)| {
+                let is_handed_out =
+                    |(other, version, _): &(_, _, _)| (other, *version) == (key, job.version);
+                job.value.is_due()
+                    && room.is_worth_keeping(&job.value)
+                    && !self.handed_out.iter().any(is_handed_out)
+                    && self.contested.may_take(key, &job.value)
+            });
+            self.candidates.extend(due.take(JOBS_PER_ACCOUNT).cloned());
+            cursor = Some(match self.candidates.len() == before {
+                true => last_key.clone(),
+                // The account's keys go on with a zero byte, so this is past them all.
+                false => Key::new(last_key.partition()).with(last.value.task.account()).with([1]),
+            });
+        }
+        cursor.filter(|_| page.len() == PAGE_JOBS)
+    }
+}
