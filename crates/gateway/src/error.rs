@@ -10,7 +10,7 @@ use axum::{Extension, Json};
 use serde::Serialize;
 use tessera_catalog::{CommitId, Error as CatalogError};
 use tessera_hub::{Absent, Error as HubError, LegacyError};
-use tessera_runtime::ErrorKind;
+use tessera_runtime::{ErrorKind, OverBudget};
 use tessera_store::Error::{Blocked, Retired};
 
 /// Messages quote what clients sent, and must still fit in a header.
@@ -146,6 +146,18 @@ impl From<HubError> for Error {
             _ => {}
         }
         reply
+    }
+}
+
+impl From<tessera_http::Error> for Error {
+    fn from(error: tessera_http::Error) -> Self {
+        Self::new(error.status(), error)
+    }
+}
+
+impl From<OverBudget> for Error {
+    fn from(refusal: OverBudget) -> Self {
+        tessera_http::Error::from(refusal).into()
     }
 }
 

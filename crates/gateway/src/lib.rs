@@ -17,7 +17,6 @@ mod compat;
 mod cross_site;
 mod error;
 mod lfs;
-mod limits;
 mod renamed;
 mod request;
 
@@ -30,6 +29,7 @@ use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use tessera_admission::Admission;
+use tessera_http::Limits;
 use tessera_hub::Hub;
 use tessera_peers::Steering;
 
@@ -38,7 +38,6 @@ use crate::compat::head_memo::lacks_cookies;
 use crate::compat::stale_cache;
 pub use crate::compat::stale_cache::{Closing, guard_caches};
 use crate::error::Error;
-use crate::limits::Limits;
 pub use crate::request::shown_token;
 
 /// What can be set.
@@ -113,6 +112,7 @@ async fn around_routes(
     };
     let is_last_round = stale_cache::is_last_round(&request);
     let answer = gateway.limits.apply(request, answer);
+    let answer = async { answer.await.map_err(Error::from).into_response() };
     let mut response = if is_last_round {
         Box::pin(stale_cache::in_last_round(answer)).await
     } else {

@@ -13,8 +13,8 @@ use futures::future::poll_fn;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use s3s::{S3Error, S3Result, s3_error};
+use tessera_http::{LONGEST_DRAIN, unless_silent};
 use tessera_runtime::charge;
-use tessera_runtime::phase::{Phase, timed};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::checksums::claims;
@@ -24,9 +24,6 @@ use crate::options::{Options, query_names};
 
 /// Short of 20 s, so that the answer has arrived by then.
 const LONGEST_HOLD: Duration = Duration::from_secs(19);
-/// A sender that says nothing for this long has gone, and must not keep what it holds.
-const LONGEST_SILENCE: Duration = Duration::from_secs(300);
-const LONGEST_DRAIN: Duration = Duration::from_secs(20);
 /// A thousand of the longest keys, with every letter escaped.
 const MAX_XML_BYTES: usize = 8 << 20;
 /// XML is in memory as it arrived, joined, and parsed.
@@ -138,12 +135,11 @@ impl Incoming {
                 (false, piece.is_ready().then(Instant::now));
             piece
         });
-        match timed(Phase::Send, timeout(LONGEST_SILENCE, piece)).await {
+        match unless_silent(piece).await {
             Ok(Some(Ok(piece))) => Ok(Some(piece)),
             ended => {
                 self.0.lock().pieces = None;
-                let ended = ended
-                    .map_err(|_| s3_error!(RequestTimeout, "nothing arrived for five minutes"))?;
+                let ended = ended.map_err(|silence| s3_error!(RequestTimeout, "{silence}"))?;
                 ended
                     .transpose()
                     .map_err(|error| s3_error!(IncompleteBody, "the body broke off: {error}"))

@@ -7,7 +7,6 @@ use axum::http::header::{
     X_CONTENT_TYPE_OPTIONS,
 };
 use axum::http::{HeaderMap, HeaderName, HeaderValue};
-use futures::{StreamExt, TryStreamExt, stream};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use s3s::dto::{
     CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopySource, ETag, GetObjectInput,
@@ -17,6 +16,7 @@ use s3s::{S3Request, S3Response, S3Result, s3_error};
 use tessera_accounts::Access;
 use tessera_buckets::{Buckets, Pieces, Precondition, Source};
 use tessera_catalog::check_path;
+use tessera_http::{content_range, download_body};
 use tessera_keyspace::Object;
 use tessera_runtime::Timestamp;
 
@@ -25,8 +25,7 @@ use crate::checksums::{self, checksum_fields};
 use crate::error::refusal;
 use crate::options::{KEPT_HEADERS, Options, query};
 
-/// Waiting for the first bytes lets damage be reported with a status and a message. But some clients
-/// hang up after four silent seconds.
+/// Some clients hang up after four silent seconds.
 const WAIT_FOR_FIRST_BYTES: Duration = Duration::from_secs(2);
 
 const ESCAPED: &AsciiSet =
@@ -38,11 +37,8 @@ pub(crate) async fn get(
 ) -> S3Result<S3Response<GetObjectOutput>> {
     let GetObjectInput { bucket, key, range, .. } = request.input.clone();
     let (headers, pieces) = read(buckets, request, (bucket, key), range).await?;
-    let mut pieces = pieces.fuse();
-    let first = tokio::time::timeout(WAIT_FOR_FIRST_BYTES, pieces.try_next()).await;
-    let first = first.unwrap_or(Ok(None)).map_err(|error| refusal(error.into()))?;
-    let rest = pieces.inspect_err(|error| tracing::warn!(%error, "a download was cut short"));
-    let body = axum::body::Body::from_stream(stream::iter(first.map(Ok)).chain(rest));
+    let body =
+        download_body(pieces, WAIT_FOR_FIRST_BYTES).await.map_err(|error| refusal(error.into()))?;
     let body = Some(s3s::Body::http_body_unsync(body).into());
     Ok(S3Response::with_headers(GetObjectOutput { body, ..Default::default() }, headers))
 }
@@ -73,10 +69,7 @@ pub(crate) async fn read<T>(
     headers.insert(CONTENT_TYPE, HeaderValue::from_static("binary/octet-stream"));
     headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
     if range_of(&object).is_some() {
-        headers.insert(
-            CONTENT_RANGE,
-            ascii(format!("bytes {}-{}/{}", span.start, span.end - 1, object.size)),
-        );
+        headers.insert(CONTENT_RANGE, content_range(&span, object.size));
     } else if options.get("x-amz-checksum-mode").is_some() {
         headers.extend(checksums::as_headers(object.checksum.as_ref()));
     }

@@ -14,9 +14,10 @@ use axum::response::Response;
 use futures::StreamExt;
 use s3s::service::S3Service;
 use s3s::{HttpResponse, S3Error, S3Result, s3_error};
+use tessera_http::{REPLY_PIECE_BYTES, meter_for};
 use tessera_keyspace::MayHaveWritten;
 use tessera_runtime::phase::inherit;
-use tessera_runtime::{Budget, Meter, OverBudget, SharedHolder};
+use tessera_runtime::{Budget, Meter, OverBudget};
 use tracing::Instrument;
 
 use crate::incoming::Incoming;
@@ -38,9 +39,8 @@ pub(crate) async fn serve(State(server): State<Arc<Server>>, request: Request) -
 impl Server {
     async fn answer(&self, request: Request) -> Response {
         let (mut head, body) = request.into_parts();
-        let holder = head.extensions.get::<SharedHolder>().cloned().unwrap_or_default();
         let (meter, incoming) =
-            (Meter::new(self.memory.clone(), holder), Incoming::new(&head, body));
+            (meter_for(&head.extensions, &self.memory), Incoming::new(&head, body));
         let (may_have_written, is_read) = (MayHaveWritten::default(), head.method.is_safe());
         head.extensions.insert(may_have_written.clone());
         let call = async {
@@ -114,14 +114,13 @@ fn escape_returns(body: s3s::Body) -> s3s::Body {
 
 /// Keeps what a long listing took charged until it has been sent.
 fn keep_charged(response: HttpResponse, meter: Meter) -> Response {
-    const PIECE_BYTES: usize = 32 << 10;
     response.map(|body| match body.bytes().filter(|text| text.len() as u64 > Meter::FREE_BYTES) {
         None => Body::new(body),
         Some(text) => {
-            let starts = futures::stream::iter((0..text.len()).step_by(PIECE_BYTES));
+            let starts = futures::stream::iter((0..text.len()).step_by(REPLY_PIECE_BYTES));
             Body::from_stream(starts.map(move |start| {
                 let _charged = &meter;
-                Ok::<_, S3Error>(text[start..text.len().min(start + PIECE_BYTES)].to_vec())
+                Ok::<_, S3Error>(text[start..text.len().min(start + REPLY_PIECE_BYTES)].to_vec())
             }))
         }
     })

@@ -7,6 +7,7 @@ use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tessera_http::{json_reply, try_charge};
 use tessera_hub::{Caller, Error as HubError, Hub, RepositoryName, hold};
 
 use super::json::{EntryJson, RepositoryJson, Sibling, date};
@@ -18,7 +19,6 @@ use crate::compat::cookies::set_cookies;
 use crate::compat::open_files::after_listing;
 use crate::compat::releases::Quirk;
 use crate::error::{Error, Result};
-use crate::limits::{json_reply, try_charge};
 use crate::request::{Asking, Query, Reader, Target};
 
 const MAX_PATHS: usize = 10_000;

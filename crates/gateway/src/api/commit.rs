@@ -11,17 +11,17 @@ use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tessera_http::{Incoming, try_charge};
 use tessera_hub::{Access, Announced, Caller, Draft, EarlierTry, Effect, hold};
 
 use super::lines::{Line, Lines};
 use super::unattended::finish_commit;
-use crate::body::{Incoming, JsonBody};
+use crate::body::JsonBody;
 use crate::compat::client::is_our_client;
 use crate::compat::commit_retries::SeenHead;
 use crate::compat::cookies::set_cookies;
 use crate::compat::releases::Quirk;
 use crate::error::{Error, Result};
-use crate::limits::try_charge;
 use crate::request::{Asking, BaseUrl, Query, Target};
 use crate::{Gateway, Shared};
 

@@ -7,11 +7,11 @@ use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use serde::Deserialize;
 use tessera_chunking::Sha256;
+use tessera_http::{Incoming, try_charge};
 use tessera_hub::{CommitHeader, MAX_INLINE_BYTES, Operation};
 
-use crate::body::{Incoming, parse_json};
+use crate::body::parse_json;
 use crate::error::{Error, Result};
-use crate::limits::try_charge;
 
 /// The largest inline file in base64, and room for its path.
 const MAX_LINE_BYTES: usize = MAX_INLINE_BYTES / 3 * 4 + (16 << 10);

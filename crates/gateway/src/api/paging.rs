@@ -5,12 +5,12 @@ use axum::http::header::LINK;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
+use tessera_http::json_reply;
 use tessera_hub::Page;
 use tessera_runtime::charge;
 
 use crate::Shared;
 use crate::error::{Error, Result};
-use crate::limits::json_reply;
 use crate::request::{BaseUrl, Query};
 
 const LARGEST_PAGE: usize = 1000;

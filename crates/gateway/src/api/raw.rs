@@ -5,9 +5,9 @@ use axum::http::{HeaderMap, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use tessera_catalog::{BlobId, lfs_pointer};
 use tessera_chunking::Sha256;
+use tessera_http::{Extent, Wanted, content_range};
 use tessera_hub::FileInfo;
 
-use crate::bridge::{Extent, Wanted, content_range};
 use crate::error::{Error, Result};
 
 pub(super) const ROUTE: &str = "/raw/{revision}/{*path}";

@@ -8,6 +8,7 @@ use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tessera_catalog::RefName;
+use tessera_http::try_charge;
 use tessera_hub::{DEFAULT_BRANCH, hold};
 
 use super::json::date;
@@ -16,7 +17,6 @@ use super::unknown::{Unknown, unsupported};
 use crate::Shared;
 use crate::body::JsonBody;
 use crate::error::Result;
-use crate::limits::try_charge;
 use crate::request::{Asking, Query, Target};
 
 pub(super) async fn list(

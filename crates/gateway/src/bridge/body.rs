@@ -2,30 +2,24 @@
 
 use std::time::Duration;
 
-use axum::body::Body;
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::Response;
 use bytes::Bytes;
-use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::stream::BoxStream;
+use tessera_http::download_body;
 use tessera_hub::Error as HubError;
 
 use crate::error::Result;
 
-/// Waiting for the first bytes lets damage be reported with a status and a message. But old clients
-/// give up on headers that take ten seconds, whereas they resume a body that stalls.
+/// Old clients give up on headers that take ten seconds, whereas they resume a body that stalls.
 const WAIT_FOR_FIRST_BYTES: Duration = Duration::from_secs(5);
 
 pub(crate) type Source = BoxStream<'static, Result<Bytes, HubError>>;
 
 /// A response whose body is `source`, which is `length` bytes long unless the request is a HEAD.
 pub(crate) async fn respond(status: StatusCode, length: u64, source: Source) -> Result<Response> {
-    let mut source = source.fuse();
-    let first =
-        tokio::time::timeout(WAIT_FOR_FIRST_BYTES, source.try_next()).await.unwrap_or(Ok(None))?;
-    let rest = source.inspect_err(|error| tracing::warn!(%error, "a download was cut short"));
-    let mut response = Response::new(Body::from_stream(stream::iter(first.map(Ok)).chain(rest)));
+    let mut response = Response::new(download_body(source, WAIT_FOR_FIRST_BYTES).await?);
     *response.status_mut() = status;
     let headers = response.headers_mut();
     headers.reserve(12);

@@ -1,18 +1,16 @@
-//! Refuses the rest of a file to a client that holds the start of other bytes.
+//! Refuses a range that the file lacks, and the rest of a file to a client that holds the start of other bytes.
 
-use axum::http::header::{IF_MATCH, IF_RANGE, RANGE};
+use axum::http::header::{CONTENT_RANGE, RANGE};
 use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use tessera_http::{Extent, Wanted, passes_if_match, resumes_another_file};
 use tessera_hub::{ContentTicket, Hub};
 
-use super::{Extent, Wanted};
 use crate::compat::client::Client;
 use crate::error::{Error, Result};
 
 /// Refuses a request that is meant for another version than the one with this quoted `etag`.
 pub(crate) fn refuse_other_version(request: &HeaderMap, etag: &str, size: u64) -> Result<()> {
-    let lines = request.get_all(IF_MATCH).into_iter().filter_map(|line| line.to_str().ok());
-    let mut tags = lines.flat_map(|line| line.split(',')).map(str::trim);
-    let matches = !request.contains_key(IF_MATCH) || tags.any(|tag| tag == etag || tag == "*");
     // For a stale `If-Range`, HTTP would send the whole file.
     let keeps_its_start = || match Client::of(request) {
         // It skips as much as it has, and appends the rest.
@@ -21,7 +19,7 @@ pub(crate) fn refuse_other_version(request: &HeaderMap, etag: &str, size: u64) -
         Some(Client::Curl) => matches!(Wanted::of(request, size), Wanted::Nothing),
         _ => false,
     };
-    if !matches || resumes_another_file(request, etag) && keeps_its_start() {
+    if !passes_if_match(request, etag) || resumes_another_file(request, etag) && keeps_its_start() {
         let reason =
             "this file is not the version that the request names: download it from its start";
         return Err(Error::new(StatusCode::PRECONDITION_FAILED, reason));
@@ -46,6 +44,11 @@ pub(super) async fn refuse_spoiled_start(
     Ok(())
 }
 
-pub(super) fn resumes_another_file(request: &HeaderMap, etag: &str) -> bool {
-    request.get(IF_RANGE).is_some_and(|tag| tag != etag)
+pub(crate) fn unsatisfiable(size: u64) -> Response {
+    let message = format!("the Range header is malformed, or lies outside these {size} bytes");
+    (
+        [(CONTENT_RANGE, format!("bytes */{size}"))],
+        Error::new(StatusCode::RANGE_NOT_SATISFIABLE, message),
+    )
+        .into_response()
 }

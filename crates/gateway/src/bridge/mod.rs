@@ -7,7 +7,6 @@ mod admit;
 mod body;
 mod conditions;
 mod frames;
-mod range;
 mod steer;
 
 use std::ops::Range;
@@ -29,13 +28,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use tessera_admission::Part;
 use tessera_chunking::{Sha256, Sha256Hasher};
+use tessera_http::{Wanted, content_range};
 use tessera_hub::ContentTicket;
 use tessera_store::Form;
 
 pub(crate) use self::admit::{mark_for, part_marked_in};
 pub(crate) use self::body::{Source, respond};
-pub(crate) use self::conditions::refuse_other_version;
-pub(crate) use self::range::{Extent, Wanted, content_range, unsatisfiable};
+pub(crate) use self::conditions::{refuse_other_version, unsatisfiable};
 pub(crate) use self::steer::{Served, Steerable};
 use crate::compat::client::Client;
 use crate::error::{Error, Result};
@@ -74,7 +73,7 @@ async fn answer(
 ) -> Result<Response> {
     let (size, etag) = (ticket.size, format!("\"{}\"", ticket.etag()));
     refuse_other_version(request, &etag, size)?;
-    let resumes_another_file = conditions::resumes_another_file(request, &etag);
+    let resumes_another_file = tessera_http::resumes_another_file(request, &etag);
     if !resumes_another_file {
         conditions::refuse_spoiled_start(&gateway.hub, ticket, request).await?;
     }

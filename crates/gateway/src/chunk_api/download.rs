@@ -7,6 +7,7 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use bytes::BufMut;
 use serde::Serialize;
+use tessera_http::{Wanted, content_range, try_charge};
 use tessera_store::Form;
 use tessera_xet::reconstruction::{FetchV1, Term, V1, V2};
 
@@ -14,12 +15,9 @@ use super::Named;
 use super::framing::Segment;
 use super::pass::Shown;
 use crate::Shared;
-use crate::bridge::{
-    Served, Steerable, Wanted, content_range, mark_for, part_marked_in, respond, unsatisfiable,
-};
+use crate::bridge::{Served, Steerable, mark_for, part_marked_in, respond, unsatisfiable};
 use crate::compat::xet_damage::Fetch;
 use crate::error::{Error, Result};
-use crate::limits::try_charge;
 use crate::request::{BaseUrl, Path, Query};
 
 /// How much of a file one chunk list covers. It covers less if the chunks are tiny.

@@ -11,6 +11,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures::stream;
 use serde_json::{Value, json};
+use tessera_http::{Incoming, try_charge};
 use tessera_runtime::phase::inherit;
 use tessera_runtime::{Meter, background};
 use tessera_store::{StatedFile, Term};
@@ -20,9 +21,7 @@ use tracing::Instrument;
 
 use super::pass::Shown;
 use crate::Shared;
-use crate::body::Incoming;
 use crate::error::{Error, Result};
-use crate::limits::try_charge;
 
 /// Clients split shards near 64 MiB, but never one file's terms.
 const MAX_SHARD_BYTES: usize = 256 << 20;

@@ -9,6 +9,7 @@ use axum::http::StatusCode;
 use bytes::Bytes;
 use futures::{Stream, stream};
 use serde_json::{Value, json};
+use tessera_http::{Incoming, Limits, try_charge};
 use tessera_runtime::{ErrorKind, Timestamp, background};
 use tessera_store::{OfferedPack, Reach};
 use tessera_xet::xorb::{Parser, WireChunk};
@@ -17,9 +18,7 @@ use tessera_xet::{DedupAnswer, ListedChunk, ListedPack};
 use super::Named;
 use super::pass::Shown;
 use crate::Shared;
-use crate::body::Incoming;
 use crate::error::{Error, Result};
-use crate::limits::{Limits, try_charge};
 use crate::request::{Path, Query};
 
 /// A client's upload waits for each answer, and can do without one.
@@ -144,7 +143,7 @@ mod tests {
     use tessera_xet::xorb::{self, Scheme};
 
     use super::*;
-    use crate::limits::BATCHES_PER_THREAD;
+    use tessera_http::BATCHES_PER_THREAD;
 
     /// A body that sends these bytes, and then nothing.
     fn unfinished(bytes: Vec<u8>) -> Incoming {

@@ -9,10 +9,10 @@ use axum::http::header::{AUTHORIZATION, COOKIE, RANGE, USER_AGENT};
 use axum::http::{HeaderMap, HeaderValue};
 use tessera_catalog::{Catalog, Subject, Topic};
 use tessera_chunking::Sha256;
+use tessera_http::Extent;
 use tessera_hub::hold;
 
 use super::releases::Quirk;
-use crate::bridge::Extent;
 use crate::error::Result;
 use crate::request::Target;
 

@@ -11,6 +11,7 @@ use axum::http::header::{CONNECTION, IF_MATCH, IF_RANGE};
 use axum::http::{HeaderMap, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use tessera_catalog::{CommitId, Download};
+use tessera_http::Extent;
 use tessera_hub::{Caller, Hub, Resolved, hold};
 use tessera_runtime::ErrorKind;
 
@@ -19,7 +20,6 @@ use super::cookies::{Jar, Note, set_cookies};
 use super::head_memo::LastHead;
 use super::open_files::check_block;
 use super::releases::Quirk;
-use crate::bridge::Extent;
 use crate::error::{Error, Result};
 use crate::request::Target;
 

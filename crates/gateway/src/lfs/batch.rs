@@ -10,13 +10,13 @@ use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tessera_chunking::Sha256;
+use tessera_http::try_charge;
 use tessera_hub::{Error as HubError, Hub, Object, RepositoryName, hold};
 
 use crate::Shared;
 use crate::body::JsonBody;
 use crate::compat::releases::Quirk;
 use crate::error::{Error, Result};
-use crate::limits::try_charge;
 use crate::request::{BaseUrl, Reader, Target, shown_token};
 
 const MAX_OBJECTS: usize = 4096;

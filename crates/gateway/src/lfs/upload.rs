@@ -9,13 +9,14 @@ use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tessera_chunking::Sha256;
+use tessera_http::Incoming;
 use tessera_hub::{Hub, Object, hold};
 use tessera_runtime::Meter;
 use tessera_runtime::phase::inherit;
 use tracing::Instrument;
 
 use crate::Shared;
-use crate::body::{Incoming, JsonBody};
+use crate::body::JsonBody;
 use crate::error::{Error, Result};
 use crate::request::{Path, count_against};
 

@@ -4,26 +4,27 @@
 
 use std::ops::Range;
 
-use axum::http::header::{CONTENT_RANGE, RANGE};
-use axum::http::{HeaderMap, HeaderValue, StatusCode};
-use axum::response::{IntoResponse, Response};
-
-use crate::error::Error;
+use axum::http::header::RANGE;
+use axum::http::{HeaderMap, HeaderValue};
 
 const MAX_RANGES: usize = 256;
 
 /// Which bytes a request asks for. Ranges are never empty, and lie within the file.
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) enum Wanted {
+pub enum Wanted {
+    /// There is no such header.
     Whole,
+    /// One range.
     One(Range<u64>),
+    /// Two or more, in the order in which they were named.
     Several(Vec<Range<u64>>),
     /// The header is malformed, or names no byte of the file.
     Nothing,
 }
 
 impl Wanted {
-    pub(crate) fn of(request: &HeaderMap, size: u64) -> Self {
+    /// What a request asks of a file of this size.
+    pub fn of(request: &HeaderMap, size: u64) -> Self {
         match request.get(RANGE).map(HeaderValue::to_str) {
             None => Self::Whole,
             Some(text) => {
@@ -57,7 +58,7 @@ impl Wanted {
 
 /// What a request's `Range` says of the download that it belongs to.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Extent {
+pub enum Extent {
     /// All of the file.
     Start,
     /// All that follows some byte, which is how a download is resumed.
@@ -67,7 +68,8 @@ pub(crate) enum Extent {
 }
 
 impl Extent {
-    pub(crate) fn of(request: &HeaderMap) -> Self {
+    /// Looks only at the first range.
+    pub fn of(request: &HeaderMap) -> Self {
         let text = request.get(RANGE).and_then(|text| text.to_str().ok()?.split_once('='));
         match text.and_then(|(_, list)| list.trim().split_once('-')) {
             None | Some(("0", "")) => Self::Start,
@@ -83,19 +85,11 @@ fn number(text: &str) -> Option<u64> {
     is_number.then(|| text.parse().unwrap_or(u64::MAX))
 }
 
-pub(crate) fn content_range(range: &Range<u64>, size: u64) -> HeaderValue {
+/// The `Content-Range` of a range that is not empty.
+pub fn content_range(range: &Range<u64>, size: u64) -> HeaderValue {
     format!("bytes {}-{}/{size}", range.start, range.end - 1)
         .try_into()
         .expect("it is printable ASCII")
-}
-
-pub(crate) fn unsatisfiable(size: u64) -> Response {
-    let message = format!("the Range header is malformed, or lies outside these {size} bytes");
-    (
-        [(CONTENT_RANGE, format!("bytes */{size}"))],
-        Error::new(StatusCode::RANGE_NOT_SATISFIABLE, message),
-    )
-        .into_response()
 }
 
 #[cfg(test)]

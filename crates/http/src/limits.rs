@@ -12,22 +12,23 @@ use std::time::Duration;
 
 use axum::body::{Body, HttpBody, to_bytes};
 use axum::extract::Request;
-use axum::http::StatusCode;
+use axum::http::Extensions;
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{FutureExt, pending, poll, stream};
 use serde::Serialize;
 use tessera_runtime::{
-    Budget, Meter, OverBudget, Pool, Share, SharedHolder, background_threads, charge, in_place,
+    Budget, Meter, Pool, Share, SharedHolder, background_threads, charge, in_place,
     in_place_giving_way,
 };
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
-use crate::error::{Error, Result};
+use crate::error::Result;
 
-const PIECE_BYTES: usize = 32 << 10;
+/// A long reply is handed to its connection in copied pieces of this size.
+pub const REPLY_PIECE_BYTES: usize = 32 << 10;
 /// A client is slow once it has taken this long, and a second more for each [`PACE_BYTES`].
 const GRACE: Duration = Duration::from_secs(10);
 const PACE_BYTES: f64 = (256 << 10) as f64;
@@ -38,9 +39,10 @@ const SHORT_STEPS: u64 = 16;
 const SHORT_STEP: Duration = Duration::from_micros(500);
 
 /// With this many batches of its packs queued for each thread, one holder can keep all threads busy.
-pub(crate) const BATCHES_PER_THREAD: u32 = 2;
+pub const BATCHES_PER_THREAD: u32 = 2;
 
-pub(crate) struct Limits {
+/// What all requests of a listener share.
+pub struct Limits {
     memory: Budget,
     /// Heavy requests run on a quarter of the threads at most, and their holders take turns.
     heavy_turns: Pool,
@@ -49,7 +51,8 @@ pub(crate) struct Limits {
 }
 
 impl Limits {
-    pub(crate) fn new(memory_bytes: u64) -> Self {
+    /// With so much memory for all bodies and replies together.
+    pub fn new(memory_bytes: u64) -> Self {
         let threads = background_threads().div_ceil(4) as u32;
         let batches = BATCHES_PER_THREAD * background_threads() as u32;
         Self {
@@ -60,30 +63,26 @@ impl Limits {
     }
 
     /// The current request's right to have a batch of a pack decoded and compressed again.
-    pub(crate) async fn turn_to_decode(&self) -> Share {
+    pub async fn turn_to_decode(&self) -> Share {
         let holder = Meter::current().map(|meter| meter.holder().get()).unwrap_or_default();
         self.decoding_turns.take(&holder.to_bytes(), 1).await
     }
 
     /// Answers a request under a meter of its own.
-    pub(crate) async fn apply<F: Future<Output = Response> + Send>(
+    pub async fn apply<F: Future<Output = Response> + Send>(
         &self,
         request: Request,
         answer: impl FnOnce(Request) -> F,
-    ) -> Response {
-        let holder = request.extensions().get::<SharedHolder>().cloned().unwrap_or_default();
-        let meter = Meter::new(self.memory.clone(), holder);
+    ) -> Result<Response> {
+        let meter = meter_for(request.extensions(), &self.memory);
         let work = pin!(answer(request));
-        let outcome = match meter.run(self.in_turns(&meter, work)).await {
-            Ok(response) => keep_charged(meter, response).await,
-            Err(refusal) => Err(refusal.into()),
-        };
-        outcome.into_response()
+        let response = meter.run(self.in_turns(&meter, work)).await?;
+        keep_charged(meter, response).await
     }
 
     /// Once `work` is heavy, it needs a turn for each stretch between two of its waits. Those
     /// stretches also give way to all other work, unless they have proved to be short.
-    pub(crate) async fn in_turns<F: Future<Output: Send> + Unpin + Send>(
+    pub async fn in_turns<F: Future<Output: Send> + Unpin + Send>(
         &self,
         meter: &Meter,
         mut work: F,
@@ -118,29 +117,19 @@ impl Limits {
     }
 }
 
-impl From<OverBudget> for Error {
-    fn from(refusal: OverBudget) -> Self {
-        match refusal {
-            OverBudget::TooLarge => Self::too_large(
-                "this request needs more memory than the hub gives to one: send or ask for less \
-                 at a time, or have an operator raise --request-memory",
-            ),
-            OverBudget::Busy => Self::new(
-                StatusCode::SERVICE_UNAVAILABLE,
-                "the hub has no memory to spare for this account or address: try again",
-            ),
-        }
-    }
+/// A meter for one request, which charges `memory` in the name of the holder of its connection.
+pub fn meter_for(request: &Extensions, memory: &Budget) -> Meter {
+    Meter::new(memory.clone(), request.get::<SharedHolder>().cloned().unwrap_or_default())
 }
 
 /// Like [`charge`], but a refusal is returned, so that the caller can first drain its body.
-pub(crate) async fn try_charge(bytes: usize) -> Result<()> {
+pub async fn try_charge(bytes: usize) -> Result<()> {
     let Some(meter) = Meter::current() else { return Ok(()) };
     Ok(meter.add(bytes as u64).await?)
 }
 
 /// A JSON reply whose text is charged before it is written.
-pub(crate) async fn json_reply(value: &impl Serialize) -> Response {
+pub async fn json_reply(value: &impl Serialize) -> Response {
     struct Length(usize);
     impl io::Write for Length {
         fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
@@ -201,7 +190,7 @@ async fn keep_charged(meter: Meter, response: Response) -> Result<Response> {
     let (sender, mut receiver) = mpsc::channel(1);
     tokio::spawn(async move {
         let mut pace = Pace::default();
-        for piece in whole.chunks(PIECE_BYTES) {
+        for piece in whole.chunks(REPLY_PIECE_BYTES) {
             let Some(Ok(room)) = pace.wait(&meter, sender.reserve()).await else { return };
             room.send(Ok::<_, io::Error>(Bytes::copy_from_slice(piece)));
             pace.bytes += piece.len();
