@@ -102,6 +102,12 @@ pub enum Error {
         "`{0}` and `{1}` are one file on this disk, which may ignore case: pull them to different folders"
     )]
     SameFile(String, String),
+    /// These files have the paths of folders. All others were pulled.
+    #[error(
+        "all was pulled but these files, whose paths are also folders: `{}`. Pull each by name to another folder",
+        .0.join("`, `")
+    )]
+    AlsoFolders(Vec<String>),
     /// Another process is pulling the same file.
     #[error("another pull is writing {}: wait for it to end", .0.display())]
     Busy(PathBuf),
@@ -144,6 +150,7 @@ impl Error {
             | Self::StillOpen { .. }
             | Self::Link(_)
             | Self::SameFile(..)
+            | Self::AlsoFolders(_)
             | Self::Busy(_) => ErrorKind::Conflict,
         }
     }

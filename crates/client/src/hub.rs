@@ -15,6 +15,9 @@ use crate::{Client, Error, Repository, Result};
 /// The hub takes this many paths in one request.
 pub(crate) const PATHS_PER_REQUEST: usize = 256;
 
+/// The revision that means a repository's default branch, as in git.
+pub const HEAD: &str = "HEAD";
+
 /// A commit.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Commit {
@@ -88,7 +91,8 @@ impl Client {
         revision: &str,
         limit: usize,
     ) -> Result<Vec<Commit>> {
-        let mut url = self.api_url(repository, &["commits", revision]);
+        let revision = self.spell_out(repository, revision).await?;
+        let mut url = self.api_url(repository, &["commits", &revision]);
         url.set_query(Some(&format!("limit={}", limit.min(1000))));
         self.pages("reading the history", url, limit).await
     }
@@ -132,6 +136,33 @@ impl Client {
         match self.post::<Value>("creating the repository", &url, &body).await {
             Err(error) if error.status() == Some(409) => Ok(false),
             outcome => outcome.map(|_| true),
+        }
+    }
+
+    /// The name of the default branch if `revision` is [`HEAD`], and otherwise `revision`.
+    pub(crate) async fn spell_out(
+        &self,
+        repository: &Repository,
+        revision: &str,
+    ) -> Result<String> {
+        #[derive(Deserialize)]
+        #[serde(rename_all = "camelCase")]
+        struct Settings {
+            default_branch: String,
+        }
+
+        if revision != HEAD {
+            return Ok(revision.to_owned());
+        }
+        let (transport, url) = (&self.transport, self.api_url(repository, &["settings"]));
+        let attempt = || async {
+            let answer = transport.send(transport.request(Method::GET, &url)).await?;
+            transport.json::<Settings>(answer).await
+        };
+        match transport.retry("asking for the default branch", attempt).await {
+            // The repository is yet to be made, or the hub has no such route.
+            Err(error) if matches!(error.status(), Some(404 | 405)) => Ok("main".to_owned()),
+            settings => Ok(settings?.default_branch),
         }
     }
 

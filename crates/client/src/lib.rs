@@ -30,7 +30,7 @@ mod stamp;
 mod transport;
 
 pub use error::{Error, Result};
-pub use hub::{Author, Commit, Entry, LargeFile};
+pub use hub::{Author, Commit, Entry, HEAD, LargeFile};
 pub use progress::{Progress, Retry, Summary};
 pub use pull::Pull;
 pub use push::Push;

@@ -101,6 +101,12 @@ impl Hub {
         Err(CatalogError::Contended.into())
     }
 
+    /// The branch that is meant where no revision is given.
+    pub async fn default_branch(&self, caller: &Caller, name: &RepositoryName) -> Result<RefName> {
+        let here = |id| async move { Ok(self.catalog.conventions(id).await?.default_branch()) };
+        self.read_repository(caller, name, There::default_branch, here).await
+    }
+
     /// Chooses the branch that is meant where no revision is given.
     pub async fn set_default_branch(
         &self,

@@ -200,6 +200,11 @@ pub(crate) fn escape(key: &str) -> String {
     utf8_percent_encode(key, ESCAPED).to_string()
 }
 
+/// Whether XML 1.0 can hold this text. It has no way to write most control characters.
+pub(crate) fn fits_xml(text: &str) -> bool {
+    text.chars().all(|it| matches!(it, '\t' | '\n' | '\r' | ' '..='\u{fffd}' | '\u{10000}'..))
+}
+
 fn ascii(text: String) -> HeaderValue {
     text.try_into().expect("it is printable ASCII")
 }

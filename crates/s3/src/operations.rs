@@ -245,6 +245,13 @@ impl S3 for Operations {
         if !(1..=MOST_DELETED_KEYS).contains(&objects.len()) {
             return Err(s3_error!(MalformedXML, "list from 1 to {MOST_DELETED_KEYS} keys"));
         }
+        let is_answered = |object| quiet != Some(true) || objection_to(object).is_some();
+        if objects.iter().any(|object| is_answered(object) && !objects::fits_xml(&object.key)) {
+            return Err(s3_error!(
+                MalformedXML,
+                "XML cannot hold a key with a control character: delete it by itself, or set Quiet"
+            ));
+        }
         let bucket = self.open(&requester, &input.bucket, Access::Write).await?;
         let (mut deleted, mut errors) = (Vec::new(), Vec::new());
         for object in objects {

@@ -21,7 +21,7 @@ use crate::access::admitted;
 use crate::checksums::{self, checksum_fields};
 use crate::error::refusal;
 use crate::listings::{Question, STORAGE_CLASS, owner, page_size};
-use crate::objects::{copy_source, escape, time};
+use crate::objects::{copy_source, escape, fits_xml, time};
 
 /// If hashing takes longer, the answer begins without it and is kept alive, as S3's own is. No client
 /// would repeat the request often enough after a refusal, and some fail on an error inside a 200.
@@ -48,7 +48,7 @@ pub(crate) async fn create(
     let id = bucket.begin_upload(&input.key, headers, checksum).await.map_err(refusal)?;
     Ok(CreateMultipartUploadOutput {
         bucket: Some(input.bucket),
-        key: Some(input.key),
+        key: echo(input.key),
         upload_id: Some(hex::encode(id.0)),
         checksum_algorithm: algorithm.map(|it| checksums::name(it).into()),
         checksum_type: algorithm.map(|_| checksums::kind(is_of_parts).into()),
@@ -126,7 +126,7 @@ pub(crate) async fn complete(
         let mut output = CompleteMultipartUploadOutput {
             location: Some(format!("/{bucket}/{}", escape(&key))),
             bucket: Some(bucket),
-            key: Some(key),
+            key: echo(key),
             e_tag: Some(ETag::Strong(completion.etag)),
             checksum_type: checksum.map(|it| checksums::kind(it.parts.is_some()).into()),
             ..Default::default()
@@ -170,7 +170,7 @@ pub(crate) async fn list_parts(
     };
     Ok(ListPartsOutput {
         bucket: Some(input.bucket),
-        key: Some(input.key),
+        key: echo(input.key),
         upload_id: Some(input.upload_id),
         owner: owner(upload.bucket.name.owner()),
         storage_class: Some(STORAGE_CLASS.to_owned().into()),
@@ -230,6 +230,11 @@ pub(crate) async fn open(
     access: Access,
 ) -> S3Result<OpenUpload> {
     buckets.upload(requester, (bucket, key), upload_id(id)?, access).await.map_err(refusal)
+}
+
+/// An answer repeats the request's key only if a client could still parse it.
+fn echo(key: String) -> Option<String> {
+    fits_xml(&key).then_some(key)
 }
 
 fn upload_id(text: &str) -> S3Result<UploadId> {

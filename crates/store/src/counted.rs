@@ -273,7 +273,8 @@ impl CountedRoots {
     pub async fn pin_again(&self, file: &PinnedFile) -> Result<PinnedFile> {
         let (upload, draft) =
             ((self.repository, UploadId::random()), Draft::packed(file.secured.root.clone())?);
-        let secured = self.store.secure(upload, draft, &Checked::default()).await?;
+        let mut secured = self.store.secure(upload, draft, &Checked::default()).await?;
+        secured.has_room = file.secured.has_room;
         Ok(PinnedFile { sha256: file.sha256, secured })
     }
 }

@@ -64,12 +64,14 @@ pub(crate) struct Secured {
     /// The one of them that was written for this file alone, if any was needed.
     pub(crate) own_pin: Option<Key<Pin>>,
     is_a_copy: bool,
+    /// Whether the quota counts its bytes already, as the parts from which it was joined.
+    pub(crate) has_room: bool,
 }
 
 impl Secured {
     fn unpinned(repository: RepositoryId, draft: &Draft) -> Self {
         let (root, is_a_copy) = (draft.root.clone(), draft.is_a_copy);
-        Self { repository, root, pins: Vec::new(), own_pin: None, is_a_copy }
+        Self { repository, root, pins: Vec::new(), own_pin: None, is_a_copy, has_room: false }
     }
 
     /// Makes the transaction that writes its root require its pins and drop its own, which is returned.
@@ -503,7 +505,7 @@ impl Store {
         let (key, tombstone) = (Root::key(repository, sha256), Purged::key(repository, sha256));
         let (seen, Outset { earlier, purged, .. }) = (outset.versions(), outset);
         let mut room = Reservation::default();
-        if earlier.is_none() && origin != Origin::Import {
+        if earlier.is_none() && origin != Origin::Import && !secured.has_room {
             room = self.reserve(repository, &[(secured.root.size, Some(*sha256))]).await?;
         }
         if purged.is_some() && origin != Origin::User {

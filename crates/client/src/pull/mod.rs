@@ -26,7 +26,7 @@ use self::nearby::Nearby;
 use self::source::Source;
 use crate::chunk_api::ChunkApi;
 use crate::repository::{check_outside_git, check_path};
-use crate::{Client, Entry, Error, Repository, Result, Summary};
+use crate::{Client, Entry, Error, HEAD, Repository, Result, Summary};
 
 /// Below this, asking for a chunk list costs more than it could save.
 const SMALLEST_CHUNKED_BYTES: u64 = 1 << 20;
@@ -50,10 +50,10 @@ pub struct Pull {
 }
 
 impl Pull {
-    /// All of `main`.
+    /// All of the default branch.
     pub fn new(destination: impl Into<PathBuf>) -> Self {
         let (paths, like) = Default::default();
-        Self { destination: destination.into(), revision: "main".to_owned(), paths, like }
+        Self { destination: destination.into(), revision: HEAD.to_owned(), paths, like }
     }
 }
 
@@ -91,6 +91,7 @@ impl Client {
                 }
             }
         }
+        let clashing = remove_folders_namesakes(&mut files);
         let files: Vec<Entry> = files.into_values().collect();
         let total_bytes = files.iter().map(|file| file.size).sum();
         self.progress().expect(total_bytes);
@@ -105,6 +106,9 @@ impl Client {
             large_files: Semaphore::new(LARGE_FILES_AT_ONCE),
         };
         let written_files = session.pull_all(&files).await?;
+        if !clashing.is_empty() {
+            return Err(Error::AlsoFolders(clashing));
+        }
         Ok(Summary {
             commit,
             files: files.len(),
@@ -132,6 +136,17 @@ impl Client {
         let others: Vec<&str> = committed.iter().map(|entry| entry.path.as_str()).collect();
         Ok(Destination::new(&pull.destination, &paths, &others))
     }
+}
+
+/// Removes and returns the paths that are also folders of others, as an S3 bucket's keys can be.
+fn remove_folders_namesakes(files: &mut BTreeMap<String, Entry>) -> Vec<String> {
+    let is_folder = |path: &&String| {
+        let folder = format!("{path}/");
+        files.range(folder.clone()..).next().is_some_and(|(next, _)| next.starts_with(&folder))
+    };
+    let clashing: Vec<String> = files.keys().filter(is_folder).cloned().collect();
+    files.retain(|path, _| clashing.binary_search(path).is_err());
+    clashing
 }
 
 impl Session<'_> {

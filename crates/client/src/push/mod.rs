@@ -32,7 +32,7 @@ use self::commit::Change;
 use self::packer::{Packer, Upload};
 use self::selection::LocalFile;
 use crate::chunk_api::ChunkApi;
-use crate::{Client, Error, Repository, Result, Retry, Summary};
+use crate::{Client, Error, HEAD, Repository, Result, Retry, Summary};
 
 /// One SHA-256 cannot use more than one core, so several files are read side by side.
 const FILES_AT_ONCE: usize = 4;
@@ -48,7 +48,7 @@ pub struct Push {
     /// Its path in the repository. By default a file keeps its name, and a folder's contents go to
     /// the top.
     pub path: Option<String>,
-    /// The branch to commit to.
+    /// The branch to commit to, or [`HEAD`] for the default one.
     pub branch: String,
     /// The commit's message.
     pub message: Option<String>,
@@ -63,9 +63,9 @@ pub struct Push {
 }
 
 impl Push {
-    /// A push to `main`.
+    /// A push to the default branch.
     pub fn new(source: impl Into<PathBuf>) -> Self {
-        let branch = "main".to_owned();
+        let branch = HEAD.to_owned();
         Self {
             source: source.into(),
             path: None,
@@ -96,6 +96,8 @@ impl Client {
     pub async fn push(&self, repository: &Repository, push: &Push) -> Result<Summary> {
         let moved_before = self.progress().moved_bytes();
         let files = selection::select(push).await?;
+        let push =
+            &Push { branch: self.spell_out(repository, &push.branch).await?, ..push.clone() };
         match self.resolve(repository, &push.branch).await {
             Err(error) if error.kind() == ErrorKind::NotFound && push.branch == "main" => {
                 self.make_main(repository, push).await?;

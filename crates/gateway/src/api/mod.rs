@@ -57,7 +57,7 @@ pub(crate) fn routes() -> Router<Shared> {
         (api_paths("/lfs-files"), get(objects::list)),
         (api_paths("/lfs-files/batch"), post(objects::purge)),
         (api_paths("/lfs-files/duplicate"), post(objects::copy)),
-        (api_paths("/settings"), put(repositories::settings)),
+        (api_paths("/settings"), put(repositories::settings).get(refs::default_branch)),
         (api_paths("/duplicate"), post(repositories::duplicate)),
         (api_paths("/auth-check"), get(identity::check_read)),
         (api_paths("/auth-check/write"), get(identity::check_write)),

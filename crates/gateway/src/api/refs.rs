@@ -53,6 +53,15 @@ pub(super) async fn list(
     })))
 }
 
+pub(super) async fn default_branch(
+    State(gateway): State<Shared>,
+    Asking(caller): Asking,
+    target: Target,
+) -> Result<Json<Value>> {
+    let branch = hold(|| gateway.hub.default_branch(&caller, &target.name)).await?;
+    Ok(Json(json!({ "defaultBranch": branch.short() })))
+}
+
 pub(super) async fn history(
     State(gateway): State<Shared>,
     Asking(caller): Asking,

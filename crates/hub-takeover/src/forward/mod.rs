@@ -14,6 +14,7 @@ mod bytes;
 mod cached;
 mod checks;
 mod deadline;
+mod default_branch;
 mod detached_copy;
 mod downloads;
 mod early_copy;

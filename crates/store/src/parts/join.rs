@@ -116,6 +116,8 @@ impl Parts {
             store.advertise((file, size), samples, novelty),
             store.note_recent(file, size),
         );
-        Ok(PinnedFile { sha256, secured: secured? })
+        let mut secured = secured?;
+        secured.has_room = true;
+        Ok(PinnedFile { sha256, secured })
     }
 }

@@ -12,12 +12,14 @@ mod ends;
 mod guess;
 mod join;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, Record, Transaction, Versioned};
+use tessera_chunking::Sha256;
+use tessera_metadata::{Key, Metadata, Record, Transaction, Versioned};
 use tessera_runtime::{Timestamp, random};
 
 use self::digest::Digest;
@@ -67,6 +69,25 @@ impl Part {
     pub fn created(&self) -> Timestamp {
         self.root.created
     }
+
+    /// The size of each open upload whose parts lie under `prefix`, with its repository.
+    pub(crate) async fn open_sizes(
+        metadata: &Metadata,
+        prefix: Key<Self>,
+    ) -> Result<Vec<(RepositoryId, u64)>> {
+        let (mut parts, mut sizes) = (metadata.scan_all(prefix), BTreeMap::<_, u64>::new());
+        while let Some((key, part)) = parts.try_next().await? {
+            let (repository, rest) = key.suffix().split_first_chunk().expect("made by Parts::key");
+            let upload = *rest.first_chunk().expect("made by Parts::key");
+            *sizes.entry((RepositoryId::from_bytes(*repository), upload)).or_default() +=
+                part.value.size();
+        }
+        let pins =
+            sizes.keys().map(|&(repository, upload)| first_pin(repository, UploadId(upload)));
+        let pins = metadata.get_many(&Vec::from_iter(pins)).await?;
+        let open = sizes.into_iter().zip(pins).filter(|(_, pin)| pin.is_some());
+        Ok(open.map(|(((repository, _), size), _)| (repository, size)).collect())
+    }
 }
 
 /// One upload in parts. It is open while its first pin stands, so the collector ends it like any other.
@@ -97,7 +118,7 @@ impl Parts {
 
     /// The record that stands while the upload is open.
     pub fn first_pin(&self) -> Key<Pin> {
-        Pin::key(self.repository, self.upload, &[0; 32])
+        first_pin(self.repository, self.upload)
     }
 
     /// Removes the parts and pins of an upload that has ended.
@@ -121,17 +142,18 @@ impl Parts {
         assert!(number > 0, "parts are numbered from 1");
         let store = &self.store;
         let earlier = (number.saturating_sub(NEIGHBOURS).max(1)..number).map(|it| self.key(it));
-        let keys = (self.first_pin(), Vec::from_iter(earlier));
-        let (open, earlier) = store.patiently(|| store.metadata().get_together(&keys)).await?;
+        let keys = (self.first_pin(), Vec::from_iter(earlier), self.key(number));
+        let (open, earlier, replaced) =
+            store.patiently(|| store.metadata().get_together(&keys)).await?;
         open.ok_or(Error::UploadEnded)?;
         let nearest = earlier.into_iter().flatten().next_back().map(|part| part.value);
         let before = Digest::before(number, nearest.as_ref());
         let guess = self.guess((number, size), like, nearest.as_ref()).await;
-        // No file has this hash, so none is taken for this one.
-        let so_far = (before.as_ref().map_or(0, |it| it.bytes) + size, Some(Default::default()));
-        store.require_room(self.repository, &[so_far]).await?;
-
         let (pins, id) = (Pins::of(self.repository, self.upload), random());
+        // No file has this hash, so the part shares its room with none.
+        let growth = size.saturating_sub(replaced.map_or(0, |part| part.value.size()));
+        let mut room = store.reserve(self.repository, &[(growth, Some(Sha256(random())))]).await?;
+
         let hasher = before.as_ref().and_then(Digest::hasher);
         let body = body.map_err(|error| Error::Body(error.into().into()));
         let written = Box::pin(write_part(store, &pins, (size, guess), hasher, body)).await;
@@ -140,7 +162,9 @@ impl Parts {
         let digest = before.zip(hasher).map(|(before, hasher)| before.then(id, size, &hasher));
         let part =
             Part { number, label: label(), root: secured.root, id, sources, digest, overhangs };
+        room.stake();
         store.patiently(|| self.record(&part)).await?;
+        room.settle(true).await;
         self.keep_hashing(&part).await;
         Ok(part)
     }
@@ -181,4 +205,8 @@ impl Parts {
     fn key(&self, number: u32) -> Key<Part> {
         self.prefix().with(number.to_be_bytes())
     }
+}
+
+fn first_pin(repository: RepositoryId, upload: UploadId) -> Key<Pin> {
+    Pin::key(repository, upload, &[0; 32])
 }

@@ -1,4 +1,4 @@
-//! Counts an account's roots, which puts its estimate right.
+//! Counts an account's roots and open uploads' parts, which puts its estimate right.
 //!
 //! Each node spaces its own counts by its own timer, so no wrong clock can put off another's.
 
@@ -15,7 +15,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{LONGEST_WAIT, Ledger, PARTITIONS_AT_ONCE, Quota};
-use crate::{Error, RepositoryId, Result, Retired, Root, Store};
+use crate::{Error, Part, RepositoryId, Result, Retired, Root, Store};
 
 /// After a count, a node begins none for this many times as long as it took.
 const REST_FACTOR: u32 = 10;
@@ -141,9 +141,14 @@ impl Store {
 
     /// In each partition, an account's roots lie together, because of how its ids begin.
     async fn count_in(&self, partition: Partition, account: &str) -> Result<Count> {
-        let prefix = Key::<Root>::new(partition).with(partition.0.to_be_bytes());
-        let mut roots = self.metadata().scan_all(prefix.with(RepositoryId::account_of(account)));
+        let start = [&partition.0.to_be_bytes()[..], &RepositoryId::account_of(account)].concat();
         let (mut sizes, mut scanned) = (BTreeMap::<_, u64>::new(), 0_u32);
+        // Parts come first, so that an upload which is completed meanwhile is not missed.
+        let uploads = Part::open_sizes(self.metadata(), Key::new(partition).with(&start)).await?;
+        for (repository, size) in uploads {
+            *sizes.entry(repository).or_default() += size;
+        }
+        let mut roots = self.metadata().scan_all(Key::<Root>::new(partition).with(&start));
         while let Some((key, root)) = roots.try_next().await? {
             *sizes.entry(Root::identify(&key).0).or_default() += root.value.size;
             scanned = scanned.saturating_add(1);

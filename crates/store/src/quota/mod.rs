@@ -1,7 +1,8 @@
 //! Quotas: how many bytes an account may store.
 //!
-//! An account's use is the length of each distinct file in each of its repositories. What it costs
-//! after deduplication would depend on other tenants' files, and so would reveal them.
+//! An account's use is the length of each distinct file in each of its repositories, and of each part
+//! of an open upload. What it costs after deduplication would depend on other tenants' files, and so
+//! would reveal them.
 //!
 //! An exact total would be one record that every upload of an account writes. So the total is an
 //! estimate, which errs only upwards. Each node keeps a ledger of what it has stored and has yet to

@@ -17,8 +17,8 @@ Examples:
 pub(crate) struct Args {
     #[command(flatten)]
     remote: Remote,
-    /// A branch, a tag or a commit
-    #[arg(long, default_value = "main")]
+    /// A branch, a tag or a commit. HEAD is the default branch
+    #[arg(long, default_value = tessera_client::HEAD)]
     revision: String,
     /// The most commits to list
     #[arg(long, short = 'n', value_name = "N", default_value_t = 20)]

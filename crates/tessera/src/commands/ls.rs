@@ -21,8 +21,8 @@ pub(crate) struct Args {
     remote: Remote,
     /// A folder or a file [default: the top]
     path: Option<String>,
-    /// A branch, a tag or a commit
-    #[arg(long, default_value = "main")]
+    /// A branch, a tag or a commit. HEAD is the default branch
+    #[arg(long, default_value = tessera_client::HEAD)]
     revision: String,
     /// List the folders' contents too
     #[arg(long, short)]

@@ -28,8 +28,8 @@ pub(crate) struct Args {
     /// The folder that stands for the top of the repository [default: ./NAME]
     #[arg(long, value_name = "DIR")]
     to: Option<PathBuf>,
-    /// A branch, a tag or a commit
-    #[arg(long, default_value = "main")]
+    /// A branch, a tag or a commit. HEAD is the default branch
+    #[arg(long, default_value = tessera_client::HEAD)]
     revision: String,
     /// Another local file or folder to take chunks from. Repeat for more
     #[arg(long, value_name = "PATH")]

@@ -30,8 +30,8 @@ pub(crate) struct Args {
     /// The commit's message
     #[arg(long, short)]
     message: Option<String>,
-    /// The branch to commit to
-    #[arg(long, default_value = "main")]
+    /// The branch to commit to. HEAD is the default branch
+    #[arg(long, default_value = tessera_client::HEAD)]
     branch: String,
     /// If the repository has to be created, let anyone read it
     #[arg(long)]

@@ -169,3 +169,37 @@ async fn a_default_branch_that_the_hub_cannot_name_is_set_after_the_switch() -> 
     }
     Ok(site.model.delete_branch("trunk").await?)
 }
+
+#[tokio::test]
+async fn our_own_client_uses_the_default_branch_before_and_after_the_switch() -> Result<()> {
+    for no_git_transport in [false, true] {
+        let (mut site, git) = Site::start(Quirks { no_git_transport, ..Quirks::default() }).await?;
+        let on_main = git.commit("main").make()?;
+        git.set_ref("refs/heads/trunk", &on_main)?;
+        git.set_default_branch("trunk")?;
+        git.commit("trunk").text("a", "on trunk alone").make()?;
+        let (url, folder) = (site.node.url.clone(), tempfile::tempdir()?);
+        let token = site.node.operator.run(&["token", "create", "ada"]).await?;
+        let tessera = async |arguments: &[&str]| {
+            let mut command = tokio::process::Command::new(lab_cluster::binary("tessera")?);
+            command.env("TESSERA_URL", &url).env("TESSERA_TOKEN", token.trim());
+            let output = command.current_dir(&folder).args(arguments).output().await?;
+            ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+            Ok(String::from_utf8(output.stdout)?)
+        };
+        for name in ["before", "after"] {
+            std::fs::write(folder.path().join(name), name)?;
+            tessera(&["push", ID, name]).await?;
+            ensure_file(&site.model, "trunk", name, name.as_bytes()).await?;
+            ensure!(site.model.info("main").await?["sha"] == on_main);
+            ensure!(tessera(&["ls", ID]).await?.contains(name));
+            ensure!(tessera(&["log", ID]).await?.contains(&format!("Push {name}")));
+            tessera(&["pull", ID, "--to", "pulled"]).await?;
+            ensure!(std::fs::read_to_string(folder.path().join("pulled").join(name))? == name);
+            if name == "before" {
+                site.finish_migrating().await?;
+            }
+        }
+    }
+    Ok(())
+}

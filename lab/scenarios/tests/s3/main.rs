@@ -99,6 +99,8 @@ python_tests! {
         uploads_are_listed_until_they_are_aborted_or_idle,
         a_completion_that_must_hash_for_long_is_kept_alive,
         parts_find_the_chunks_of_an_earlier_shard,
+        open_uploads_count_against_the_quota,
+        a_control_character_spoils_no_answer,
     }
     races {
         a_file_goes_with_its_last_key,
@@ -113,6 +115,7 @@ python_tests! {
         a_key_has_only_its_users_rights_and_can_lose_them,
         a_quota_counts_buckets_and_the_audit_log_their_deletions,
         our_own_client_pulls_and_pushes_keys,
+        a_pull_names_the_keys_that_are_also_folders,
         a_long_commit_that_moves_keys_loses_none,
     }
 }

@@ -165,3 +165,33 @@ def parts_find_the_chunks_of_an_earlier_shard():
     s3.upload_fileobj(io.BytesIO(shifted), BUCKET, "step-2/0")
     assert counter("store_new_bytes") - before < MIB // 4
     assert holds("step-2/0", shifted)
+
+
+def open_uploads_count_against_the_quota():
+    tessera("quota", "set", "ada", "12MiB")
+    first, second = Upload("first"), Upload("second")
+    for number in (2, 1, 1):
+        first.send(number, noise(number, 5 * MIB))
+    for call in (lambda: second.send(1, noise(3, 5 * MIB)), lambda: put("a", noise(3, 5 * MIB))):
+        with refused("QuotaExceeded"):
+            call()
+    first.complete()
+    second.send(1, noise(4, 2 * MIB))
+    with refused("QuotaExceeded"):
+        put("a", noise(3, MIB))
+    s3.abort_multipart_upload(**second.names)
+    put("a", noise(3, 2 * MIB))
+
+
+def a_control_character_spoils_no_answer():
+    upload = Upload("a\x01b")
+    upload.send(1, b"text")
+    assert len(s3.list_parts(**upload.names)["Parts"]) == 1
+    upload.complete()
+    batch = {"Objects": [{"Key": "a\x01b"}]}
+    with refused("MalformedXML"):
+        s3.delete_objects(Bucket=BUCKET, Delete=batch)
+    assert get("a\x01b") == b"text"
+    s3.delete_objects(Bucket=BUCKET, Delete=batch | {"Quiet": True})
+    with refused("NoSuchKey"):
+        get("a\x01b")

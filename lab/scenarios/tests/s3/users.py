@@ -3,6 +3,7 @@
 import hashlib
 import json
 import os
+import subprocess
 from pathlib import Path
 
 from site_under_test import (
@@ -135,3 +136,16 @@ def a_long_commit_that_moves_keys_loses_none():
     moved = [(f"b/{name}", body) for name, body in bodies.items()]
     assert commit(moved, keys())[0] == 200
     assert [(key, get(key)) for key in keys()] == moved
+
+
+def a_pull_names_the_keys_that_are_also_folders():
+    token = {"TESSERA_TOKEN": tessera("token", "create", "ada")["token"]}
+    for name in ("f", "f.txt", "f/g", "f/g/h", "z"):
+        put(name, name.encode())
+    command = [os.environ["TESSERA"], "pull", f"ada/{BUCKET}.s3", "--to", "pulled"]
+    for _ in range(2):
+        pull = subprocess.run(command, env=os.environ | token, capture_output=True, check=False)
+        assert pull.returncode != 0 and b"`f`, `f/g`." in pull.stderr, pull.stderr
+        assert all(Path("pulled", it).read_text() == it for it in ("f.txt", "f/g/h", "z"))
+    tessera("pull", f"ada/{BUCKET}.s3", "f", "--to", "other", **token)
+    assert Path("other/f").read_text() == "f"
