@@ -139,7 +139,7 @@ pub(crate) async fn restart_nodes(cluster: &Cluster) -> Result<()> {
 async fn seeded_legacy_hub(estate: &Estate, options: &[String]) -> Result<LegacyHub> {
     let mut legacy = LegacyHub::start().await?;
     legacy.process.kill();
-    estate.seed(&legacy.data())?;
+    estate.seed(&legacy.data(), &[]).await?;
     let users = ["--users-file".into(), legacy.data().join(USERS_FILE).into()];
     legacy.process.launch.arguments.extend(users);
     legacy.process.launch.arguments.extend(options.iter().map(Into::into));

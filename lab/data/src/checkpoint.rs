@@ -6,9 +6,11 @@ use std::ops::Range;
 use sha2::{Digest, Sha256};
 
 use crate::Precision;
+use crate::weights::PAGE_BYTES;
 
 /// Whole files pass through a buffer of this size, which stays in the processor's cache.
 const BLOCK_BYTES: u64 = 128 << 10;
+static ZEROS: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
 
 /// A stretch of the body. Versions share bytes exactly where they share a stream.
 #[derive(Debug, Clone, Copy)]
@@ -43,35 +45,40 @@ impl Checkpoint {
         self.ends.last().copied().unwrap_or(self.header.len() as u64)
     }
 
+    /// Gives `visit` the bytes in `range` in order, each piece as two slices of one length whose
+    /// exclusive or it is. So the bytes can be compared without first being written anywhere.
+    fn pieces(&self, range: Range<u64>, mut visit: impl FnMut(&[u8], &[u8])) {
+        assert!(range.end <= self.size(), "a read past the end of a checkpoint");
+        let (mut offset, mut index) =
+            (range.start, self.ends.partition_point(|&end| end <= range.start));
+        while offset < range.end {
+            let ([a, b], end) = if offset < self.header.len() as u64 {
+                ([&self.header[offset as usize..], &ZEROS], range.end)
+            } else {
+                index += usize::from(offset == self.ends[index]);
+                let (extent, end) = (self.extents[index], self.ends[index]);
+                let within = extent.offset + extent.length - (end - offset);
+                let page = extent.stream.map(|stream| self.precision.page(stream, within));
+                (page.unwrap_or([&ZEROS; 2]), end.min(range.end))
+            };
+            let length = a.len().min(b.len()).min((end - offset) as usize);
+            visit(&a[..length], &b[..length]);
+            offset += length as u64;
+        }
+    }
+
     /// Fills `out` with the bytes at `offset`, which must all lie within the file.
-    pub fn fill(&self, mut offset: u64, mut out: &mut [u8]) {
-        assert!(offset + out.len() as u64 <= self.size(), "a read past the end of a checkpoint");
-        if let Some(header) = self.header.get(offset as usize..) {
-            let (part, rest) = out.split_at_mut(header.len().min(out.len()));
-            part.copy_from_slice(&header[..part.len()]);
-            offset += part.len() as u64;
-            out = rest;
-        }
-        let mut index = self.ends.partition_point(|&end| end <= offset);
-        while !out.is_empty() {
-            let (extent, left) = (self.extents[index], self.ends[index] - offset);
-            let (part, rest) = out.split_at_mut(out.len().min(left as usize));
-            match extent.stream {
-                Some(stream) => {
-                    self.precision.fill(stream, extent.offset + extent.length - left, part);
-                }
-                None => part.fill(0),
-            }
-            offset += part.len() as u64;
-            out = rest;
-            index += 1;
-        }
+    pub fn fill(&self, offset: u64, mut out: &mut [u8]) {
+        self.pieces(offset..offset + out.len() as u64, |a, b| {
+            let part = out.split_off_mut(..a.len()).expect("the pieces add up to the range");
+            part.iter_mut().zip(a).zip(b).for_each(|((byte, a), b)| *byte = a ^ b);
+        });
     }
 
     /// The bytes in `range`.
     pub fn read(&self, range: Range<u64>) -> Vec<u8> {
-        let mut bytes = vec![0; (range.end - range.start) as usize];
-        self.fill(range.start, &mut bytes);
+        let mut bytes = Vec::with_capacity((range.end - range.start) as usize);
+        self.pieces(range, |a, b| bytes.extend(a.iter().zip(b).map(|(a, b)| a ^ b)));
         bytes
     }
 
@@ -81,15 +88,17 @@ impl Checkpoint {
     }
 
     /// Whether the file holds exactly `bytes` at `offset`.
-    pub fn matches(&self, offset: u64, bytes: &[u8]) -> bool {
-        let mut buffer = [0; 8 << 10];
-        let offsets = (offset..).step_by(buffer.len());
-        offset + bytes.len() as u64 <= self.size()
-            && bytes.chunks(buffer.len()).zip(offsets).all(|(actual, offset)| {
-                let expected = &mut buffer[..actual.len()];
-                self.fill(offset, expected);
-                expected == actual
-            })
+    pub fn matches(&self, offset: u64, mut bytes: &[u8]) -> bool {
+        let (end, mut differences) = (offset + bytes.len() as u64, 0);
+        if end > self.size() {
+            return false;
+        }
+        self.pieces(offset..end, |a, b| {
+            let part = bytes.split_off(..a.len()).expect("the pieces add up to the range");
+            let each = part.iter().zip(a).zip(b).map(|((byte, a), b)| byte ^ a ^ b);
+            differences |= each.fold(0, |all, one| all | one);
+        });
+        differences == 0
     }
 
     /// Writes the whole file, in constant memory.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Dice;
 
-const PAGE_BYTES: usize = 4 << 10;
+pub(crate) const PAGE_BYTES: usize = 4 << 10;
 const TABLE_BYTES: usize = 256 << 10;
 const STANDARD_DEVIATION: f64 = 0.02;
 /// The sign of an fp32 number, and all its mantissa but the top three bits.
@@ -56,24 +56,16 @@ impl Precision {
         }
     }
 
-    /// Fills `out` with the bytes of `stream` from `offset` on.
-    pub(crate) fn fill(self, stream: u64, mut offset: u64, mut out: &mut [u8]) {
+    /// Two slices whose exclusive or is the bytes of `stream` from `offset` to the end of its page.
+    pub(crate) fn page(self, stream: u64, offset: u64) -> [&'static [u8]; 2] {
         static BF16: LazyLock<Tables> = LazyLock::new(|| Tables::new(2));
         static FP32: LazyLock<Tables> = LazyLock::new(|| Tables::new(4));
         let tables: &Tables = if self == Self::Bf16 { &BF16 } else { &FP32 };
-        while !out.is_empty() {
-            let within = offset as usize % PAGE_BYTES;
-            let (page, rest) = out.split_at_mut(out.len().min(PAGE_BYTES - within));
-            let bits = Dice::new(stream, offset / PAGE_BYTES as u64).roll();
-            let window = |bits: u64| (bits as usize * self.width()) % TABLE_BYTES + within;
-            let samples = &tables.samples[window(bits >> 32)..];
-            let noise = &tables.noise[window(bits & 0xffff_ffff)..];
-            for ((byte, sample), noise) in page.iter_mut().zip(samples).zip(noise) {
-                *byte = sample ^ noise;
-            }
-            offset += page.len() as u64;
-            out = rest;
-        }
+        let bits = Dice::new(stream, offset / PAGE_BYTES as u64).roll();
+        [(&tables.samples, bits >> 32), (&tables.noise, bits & 0xffff_ffff)].map(|(table, bits)| {
+            let start = (bits as usize * self.width()) % TABLE_BYTES;
+            &table[start + offset as usize % PAGE_BYTES..start + PAGE_BYTES]
+        })
     }
 }
 
@@ -84,8 +76,9 @@ mod tests {
     #[test]
     fn weights_are_normally_distributed() {
         for precision in [Precision::Bf16, Precision::Fp32] {
-            let mut bytes = vec![0; 4 << 20];
-            precision.fill(1, 0, &mut bytes);
+            let pages = (0..4 << 20).step_by(PAGE_BYTES).map(|offset| precision.page(1, offset));
+            let bytes = pages.flat_map(|[a, b]| a.iter().zip(b).map(|(a, b)| a ^ b));
+            let bytes: Vec<_> = bytes.collect();
             let weights = bytes.chunks(precision.width()).map(|weight| {
                 let mut widened = [0; 4];
                 widened[4 - weight.len()..].copy_from_slice(weight);

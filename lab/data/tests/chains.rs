@@ -55,3 +55,18 @@ fn no_chunk_repeats_by_accident() {
     }
     assert_eq!(counter.unique_bytes(), counter.logical_bytes());
 }
+
+#[test]
+fn a_flipped_bit_is_noticed_at_every_offset() {
+    let recipe = Recipe { zero_percent: 30, least_edit_bytes: 512, ..Recipe::new(3, 20_000) };
+    let checkpoint = recipe.version(2).build();
+    let mut bytes = checkpoint.to_vec();
+    for offset in 0..bytes.len() {
+        let start = offset.saturating_sub(5000);
+        assert!(checkpoint.matches(start as u64, &bytes[start..]));
+        bytes[offset] ^= 1 << (offset % 8);
+        assert!(!checkpoint.matches(start as u64, &bytes[start..]), "{offset}");
+        bytes[offset] ^= 1 << (offset % 8);
+    }
+    assert!(!checkpoint.matches(checkpoint.size(), &[0]));
+}

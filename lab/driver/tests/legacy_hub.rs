@@ -7,7 +7,7 @@ use anyhow::Result;
 use lab_data::Recipe;
 use lab_driver::Protocol::{WholeFile, Xet};
 use lab_driver::{Client, Content, Edit, Error, Repository};
-use lab_legacy_hub::{LegacyHub, Options, SeedFile, Seeder};
+use lab_legacy_hub::{LegacyHub, Mirrors, Options, SeedFile, Seeder};
 use tempfile::tempdir;
 
 /// Starts a hub with short pages and small parts, and gives Ada's view of `ada/model`.
@@ -107,5 +107,47 @@ async fn a_mirror_serves_seeded_files_and_a_cut_body_is_an_error() -> Result<()>
     assert!(matches!(model.read(WholeFile, &file, 0..file.size).await, Err(Error::Lost(_))));
     file.url = file.url.replace(&mirror.url(), &hub.url());
     assert!(model.read(WholeFile, &file, 9..u64::MAX).await? == recipe.build().read(9..file.size));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_mirror_hashes_and_receives_an_expected_file_and_a_dead_one_is_left_out() -> Result<()> {
+    let (data, empty) = (tempdir()?, tempdir()?);
+    let (mirror, _) = start(empty.path(), |_| {}).await?;
+    let closed = tokio::net::TcpListener::bind("127.0.0.1:0").await?.local_addr()?;
+    let urls = vec![format!("http://{closed}"), mirror.url()];
+    let recipes: Vec<_> = (0..8).map(|seed| Recipe::new(seed, 1 << 20)).collect();
+    let mut seeder = Seeder::open(data.path())?;
+    seeder.create("ada/model", false)?;
+    for file in Mirrors::new(&urls)?.hash("operator", &recipes).await {
+        seeder.expect(file)?;
+    }
+    seeder.finish()?;
+    let (_hub, model) = start(data.path(), |options| options.mirrors = urls).await?;
+
+    for recipe in recipes {
+        let (content, bytes) = (lab_driver::Content::from(recipe), recipe.build().to_vec());
+        let pointer = content.pointer().await;
+        let actions = loop {
+            let actions = model.batch_upload(&pointer).await?.expect("it is not held yet");
+            if !actions.upload_url().contains(&closed.to_string()) {
+                break actions;
+            }
+        };
+        assert!(actions.upload_url().starts_with(&mirror.url()));
+        let mut flipped = bytes.clone();
+        flipped[700_000] ^= 1;
+        for wrong in [flipped, bytes[..1000].to_vec(), [&bytes[..], &[0]].concat()] {
+            let refusal = model.client().put(&actions, &pointer, &wrong.into()).await.unwrap_err();
+            assert_eq!(refusal.status(), Some(400));
+        }
+        assert!(model.batch_download(&pointer).await.is_err());
+        model.client().put(&actions, &pointer, &content).await?;
+        let file = model.batch_download(&pointer).await?;
+        assert!(model.read(WholeFile, &file, 0..file.size).await? == bytes);
+    }
+    for folder in [&data, &empty] {
+        assert_eq!(folder.path().join("objects").read_dir()?.count(), 0);
+    }
     Ok(())
 }

@@ -10,7 +10,6 @@ use axum::http::{StatusCode, header};
 use axum::response::Response;
 use futures::TryStreamExt;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use rand::seq::IndexedRandom;
 
 use crate::estate::{File, Name};
 use crate::objects::Object;
@@ -83,7 +82,7 @@ pub(crate) fn redirect(response: Builder, path: &str) -> Reply {
 
 /// A signed URL for the object's bytes.
 pub(crate) fn url(call: &Call, object: &Object) -> String {
-    let mirror = object.recipe.and(call.hub.options.mirrors.choose(&mut rand::rng()));
+    let mirror = call.hub.mirrors.choose(object);
     call.hub.signer.url(mirror.unwrap_or(&call.origin), &Ticket::Download(object.clone()))
 }
 

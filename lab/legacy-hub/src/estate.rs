@@ -229,6 +229,8 @@ pub(crate) enum Change {
         object: Object,
         date: u64,
     },
+    /// A generated file that may be uploaded later.
+    Expect(Object),
     Commit {
         repository: u64,
         branch: String,
@@ -246,6 +248,8 @@ pub(crate) enum Change {
 pub(crate) struct Estate {
     pub(crate) repositories: BTreeMap<u64, Repository>,
     pub(crate) last_number: u64,
+    /// By SHA-256.
+    pub(crate) expected: HashMap<String, Object>,
     numbers: HashMap<Name, u64>,
     former_names: HashMap<Name, u64>,
     git_directory: PathBuf,
@@ -293,6 +297,7 @@ impl Estate {
                 self.add(name, private, date, History::Git(self.next_git_repository().into()));
             }
             Change::MadeInGit => {}
+            Change::Expect(object) => _ = self.expected.insert(object.sha256.clone(), object),
             Change::Rename { repository, to } => {
                 let from = std::mem::replace(&mut self.repository(repository).name, to.clone());
                 self.numbers.remove(&from);

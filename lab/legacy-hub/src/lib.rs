@@ -6,7 +6,7 @@
 //!
 //! `estate` holds the repositories in memory, `journal` makes each change durable, and `objects`
 //! keeps large files. `routes` hands each request to `browse`, `write`, `upload` or `download`.
-//! [`Seeder`] fills a stopped hub much faster than its API could.
+//! [`Seeder`] fills a stopped hub much faster than its API could, and [`Mirrors`] share its work.
 //!
 //! With [`Options::git`] its repositories are real git, and with [`Quirks::real_hub`] it answers
 //! as the Hugging Face Hub does. [`GitBackedHub`] runs such a hub inside a test.
@@ -18,6 +18,7 @@ mod estate;
 mod git;
 mod history;
 mod journal;
+mod mirrors;
 mod objects;
 mod options;
 mod quirks;
@@ -41,6 +42,7 @@ use tokio::task::JoinHandle;
 
 pub use access::User;
 pub use git::{CommitBuilder, GitBackedHub, GitRepository};
+pub use mirrors::Mirrors;
 pub use options::Options;
 pub use quirks::Quirks;
 pub use seeder::{SeedFile, Seeder};
@@ -88,6 +90,7 @@ struct Hub {
     users: Users,
     signer: Signer,
     objects: Objects,
+    mirrors: Mirrors,
     estate: RwLock<Estate>,
     /// Writers take turns by this lock, so readers never wait for the disk.
     journal: Mutex<Journal>,
@@ -102,6 +105,7 @@ impl Hub {
             users: Users::load(&options)?,
             signer: Signer::new(&options.operator_token, options.url_lifetime),
             objects: Objects::open(&options.data)?,
+            mirrors: Mirrors::new(&options.mirrors)?,
             estate: RwLock::new(estate),
             journal: Mutex::new(journal),
             link: trouble::Link::default(),
@@ -112,7 +116,11 @@ impl Hub {
 
     async fn serve(self: Arc<Self>, listener: TcpListener) -> std::io::Result<()> {
         let listener = listener.tap_io(|connection| drop(connection.set_nodelay(true)));
-        axum::serve(listener, axum::Router::new().fallback(trouble::answer).with_state(self)).await
+        let router = axum::Router::new().fallback(trouble::answer).with_state(self.clone());
+        tokio::select! {
+            outcome = axum::serve(listener, router) => outcome,
+            never = self.mirrors.probe() => match never {},
+        }
     }
 
     /// Makes the change that `decide` chooses, durably and then visibly. Once begun it finishes,

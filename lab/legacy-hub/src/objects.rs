@@ -29,6 +29,14 @@ pub(crate) struct Object {
     pub(crate) recipe: Option<Recipe>,
 }
 
+impl Object {
+    /// Hashes the file that a recipe makes.
+    pub(crate) fn generated(recipe: Recipe) -> Self {
+        let checkpoint = recipe.build();
+        Self { sha256: checkpoint.sha256(), size: checkpoint.size(), recipe: Some(recipe) }
+    }
+}
+
 /// Bytes that have arrived but have no name yet. Dropping them deletes them.
 pub(crate) struct Received {
     pub(crate) object: Object,

@@ -68,8 +68,8 @@ pub struct Options {
     /// Users who may read a gated or private repository that is not theirs.
     #[arg(long, value_name = "USER:OWNER/NAME,...", value_delimiter = ',')]
     pub guests: Vec<String>,
-    /// Other legacy hubs, with the same operator's token, that share the downloads of generated
-    /// files. They need no data of their own.
+    /// Other legacy hubs, with the same operator's token, that share the downloads and uploads of
+    /// generated files. They need no data of their own.
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]
     pub mirrors: Vec<String>,
     /// Keeps new repositories in real git. They can then be cloned, pushed to and renamed.

@@ -15,6 +15,7 @@ use serde_json::json;
 
 use crate::access::Caller;
 use crate::estate::{Name, RefKind};
+use crate::objects::{Object, blocking};
 use crate::refusal::{Refusal, Reply, json_reply};
 use crate::ticket::Ticket;
 use crate::{Hub, Quirks, browse, download, git, upload, write};
@@ -158,6 +159,15 @@ async fn storage(call: Call, method: &str, ticket: &str, body: Body) -> Reply {
         ("GET", Ticket::Download(object)) => download::object(&call, &object),
         ("PUT", Ticket::Upload { repository, object }) => {
             upload::whole(&call.hub, repository, object, body).await
+        }
+        ("PUT", Ticket::UploadFor { hub, repository, object }) => {
+            upload::for_hub(&call.hub, &hub, repository, object, body).await
+        }
+        ("POST", Ticket::Arrived { repository, object }) => {
+            upload::record(&call.hub, repository, object).await
+        }
+        ("GET", Ticket::Hash(recipe)) => {
+            json_reply(json!(blocking(move || Object::generated(recipe)).await))
         }
         ("PUT", Ticket::Part { upload, part }) => upload::part(&call.hub, upload, part, body).await,
         ("POST", Ticket::Complete { repository, object, upload, parts }) => {

@@ -25,10 +25,12 @@ impl SeedFile {
     /// A large file that is generated whenever it is read, and so takes no disk. This hashes it,
     /// so make many on many threads.
     pub fn generated(recipe: Recipe) -> Self {
-        let checkpoint = recipe.build();
-        let (sha256, size) = (checkpoint.sha256(), checkpoint.size());
-        let file = File::Large { sha256: sha256.as_str().into(), size, pointer: None };
-        Self { file, object: Some(Object { sha256, size, recipe: Some(recipe) }) }
+        Self::of(Object::generated(recipe))
+    }
+
+    pub(crate) fn of(object: Object) -> Self {
+        let (sha256, size) = (object.sha256.as_str().into(), object.size);
+        Self { file: File::Large { sha256, size, pointer: None }, object: Some(object) }
     }
 }
 
@@ -85,6 +87,12 @@ impl Seeder {
         let id = commit.id.clone();
         self.record(Change::Commit { repository, branch: MAIN.into(), commit })?;
         Ok(id)
+    }
+
+    /// Tells the hub of a generated file that may be uploaded later. Until then it is in no
+    /// repository. Its upload is compared with the recipe, takes no disk, and can go to a mirror.
+    pub fn expect(&mut self, file: SeedFile) -> anyhow::Result<()> {
+        self.record(Change::Expect(file.object.context("only a generated file can be expected")?))
     }
 
     /// Gives a commit a tag.

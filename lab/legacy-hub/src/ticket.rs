@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use lab_data::Recipe;
 use serde::{Deserialize, Serialize};
 
 use crate::estate::now;
@@ -15,9 +16,32 @@ use crate::refusal::Refusal;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Ticket {
     Download(Object),
-    Upload { repository: u64, object: Object },
-    Part { upload: u64, part: u64 },
-    Complete { repository: u64, object: Object, upload: u64, parts: u64 },
+    Upload {
+        repository: u64,
+        object: Object,
+    },
+    /// An upload to a mirror of `hub`.
+    UploadFor {
+        hub: String,
+        repository: u64,
+        object: Object,
+    },
+    /// A mirror's word that such an upload was whole.
+    Arrived {
+        repository: u64,
+        object: Object,
+    },
+    Hash(Recipe),
+    Part {
+        upload: u64,
+        part: u64,
+    },
+    Complete {
+        repository: u64,
+        object: Object,
+        upload: u64,
+        parts: u64,
+    },
 }
 
 pub(crate) struct Signer {

@@ -95,7 +95,9 @@ pub(crate) fn batch(call: &Call, name: &Name, batch: Batch) -> Reply {
                 answer["error"] = error(422, "An object this large needs the multipart transfer");
             }
             None => {
-                let object = Object { sha256: oid, size, recipe: None };
+                let expected = estate.expected.get(&oid).filter(|it| it.size == size);
+                let object =
+                    Object { sha256: oid, size, recipe: expected.and_then(|it| it.recipe) };
                 let upload = upload_action(call, repository.number, object, multipart);
                 let verify = format!("{}.git/info/lfs/objects/verify", name.url(&call.origin));
                 let mut verify = json!({ "href": verify });
@@ -118,6 +120,10 @@ pub(crate) fn batch(call: &Call, name: &Name, batch: Batch) -> Reply {
 fn upload_action(call: &Call, repository: u64, object: Object, multipart: bool) -> Value {
     let sign = |ticket| call.hub.signer.url(&call.origin, &ticket);
     if !multipart {
+        if let Some(mirror) = call.hub.mirrors.choose(&object) {
+            let ticket = Ticket::UploadFor { hub: call.origin.clone(), repository, object };
+            return json!({ "href": call.hub.signer.url(mirror, &ticket) });
+        }
         return json!({ "href": sign(Ticket::Upload { repository, object }) });
     }
     // As in S3, an upload has 10,000 parts at most.
@@ -140,8 +146,42 @@ pub(crate) fn verify(call: &Call, name: &Name, pointer: Pointer) -> Reply {
 }
 
 pub(crate) async fn whole(hub: &Arc<Hub>, repository: u64, claim: Object, body: Body) -> Reply {
+    if claim.recipe.is_some() {
+        compare(&claim, body).await?;
+        return record(hub, repository, claim).await;
+    }
     let received = hub.objects.receive(body.into_data_stream().map_err(io::Error::other)).await?;
     hold(hub, repository, claim, received).await
+}
+
+/// On a mirror: takes an upload for the hub at `origin`, and answers once that hub has recorded it.
+pub(crate) async fn for_hub(
+    mirror: &Hub,
+    origin: &str,
+    repository: u64,
+    object: Object,
+    body: Body,
+) -> Reply {
+    compare(&object, body).await?;
+    let url = mirror.signer.url(origin, &Ticket::Arrived { repository, object });
+    let reported = mirror.mirrors.report(&url).await;
+    reported.map_err(|error| Refusal::new(StatusCode::BAD_GATEWAY, error.to_string()))?;
+    json_reply(json!({}))
+}
+
+/// Checks every byte of an upload against the recipe of the file that it claims to be.
+async fn compare(claim: &Object, body: Body) -> Result<(), Refusal> {
+    let expected = claim.recipe.ok_or_else(mismatch)?.build();
+    let (mut blocks, mut size, mut is_same) = (body.into_data_stream(), 0, true);
+    while let Some(block) = blocks.try_next().await.map_err(io::Error::other)? {
+        is_same &= expected.matches(size, &block);
+        size += block.len() as u64;
+    }
+    if is_same && size == claim.size { Ok(()) } else { Err(mismatch()) }
+}
+
+fn mismatch() -> Refusal {
+    Refusal::invalid("The bytes do not match the object's hash and size")
 }
 
 pub(crate) async fn part(hub: &Hub, upload: u64, part: u64, body: Body) -> Reply {
@@ -174,9 +214,13 @@ pub(crate) async fn complete(
 
 async fn hold(hub: &Arc<Hub>, repository: u64, claim: Object, received: Received) -> Reply {
     if (&received.object.sha256, received.object.size) != (&claim.sha256, claim.size) {
-        return Err(Refusal::invalid("The bytes do not match the object's hash and size"));
+        return Err(mismatch());
     }
-    let object = received.keep(hub.objects.path(&claim.sha256)).await?;
+    record(hub, repository, received.keep(hub.objects.path(&claim.sha256)).await?).await
+}
+
+/// Adds an object whose bytes have been checked to a repository.
+pub(crate) async fn record(hub: &Arc<Hub>, repository: u64, object: Object) -> Reply {
     hub.change(move |estate| {
         if !estate.repositories.contains_key(&repository) {
             return Err(Refusal::no_repository(StatusCode::NOT_FOUND));

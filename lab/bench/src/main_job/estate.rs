@@ -8,12 +8,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
+use lab_cluster::LEGACY_TOKEN;
 use lab_data::{Checkpoint, Dice, Overlap, Precision, Recipe};
-use lab_legacy_hub::{SeedFile, Seeder};
-use rayon::iter::{IntoParallelIterator, IntoParallelRefIterator, ParallelIterator};
+use lab_legacy_hub::{Mirrors, Seeder};
 
 use super::users;
-use super::workload::{CACHE_SHARE, MIGRATION_SHARE, Workload};
+use super::workload::{CACHE_SHARE, MIGRATION_SHARE, PUSH_SHARE, Workload};
 
 /// A user who belongs to every account. The legacy hub reads all its users from [`USERS_FILE`].
 pub(crate) const TOKEN: &str = "laboratory-user-token";
@@ -56,12 +56,18 @@ pub(crate) struct Estate {
     seed: u64,
     /// Every repository, the most popular first.
     pub(crate) models: Vec<Model>,
+    /// The most versions that the run adds to one repository.
+    pushed_versions: u32,
 }
 
 impl Estate {
     pub(crate) fn of(workload: &Workload) -> Self {
         let backlog_bytes = workload.read_bytes() * MIGRATION_SHARE * BACKLOG_MARGIN;
-        Self::new(workload.seed, workload.shape.least_estate_bytes as f64, backlog_bytes)
+        let estate =
+            Self::new(workload.seed, workload.shape.least_estate_bytes as f64, backlog_bytes);
+        let round_bytes: u64 = estate.models.iter().map(|model| model.versions[0].size()).sum();
+        let rounds = workload.read_bytes() * PUSH_SHARE / round_bytes as f64;
+        Self { pushed_versions: rounds.ceil() as u32, ..estate }
     }
 
     pub(crate) fn new(seed: u64, wanted_bytes: f64, wanted_backlog_bytes: f64) -> Self {
@@ -95,7 +101,7 @@ impl Estate {
             giant_bytes += if is_giant { size } else { 0.0 };
             models.push(model);
         }
-        Self { seed, models }
+        Self { seed, models, pushed_versions: 0 }
     }
 
     pub(crate) fn bytes(&self) -> u64 {
@@ -108,23 +114,22 @@ impl Estate {
         (Checkpoint::distinct_bytes(checkpoints) as f64 * CACHE_SHARE) as u64
     }
 
-    /// Adds the estate to a stopped legacy hub. It takes no disk, but every byte is hashed.
-    pub(crate) fn seed(&self, legacy_data: &Path) -> Result<()> {
-        let hash = |model: &Model| -> Vec<SeedFile> {
-            let versions = (0..model.versions.len() as u32).into_par_iter();
-            versions.map(|version| SeedFile::generated(model.chain.version(version))).collect()
-        };
-        let hashed: Vec<_> = self.models.par_iter().map(hash).collect();
-        let mut seeder = Seeder::open(legacy_data)?;
-        for (model, files) in self.models.iter().zip(hashed) {
+    /// Adds the estate to a stopped legacy hub, and tells it what may be pushed to the backlog.
+    /// That takes no disk, but every byte is hashed, here or by the hub's `mirrors`.
+    pub(crate) async fn seed(&self, legacy_data: &Path, mirrors: &[String]) -> Result<()> {
+        let pushed = |model: &Model| if model.in_backlog { self.pushed_versions } else { 0 };
+        let recipes = self.models.iter().flat_map(|model| {
+            (0..model.versions.len() as u32 + pushed(model)).map(|it| model.chain.version(it))
+        });
+        let hashed = Mirrors::new(mirrors)?.hash(LEGACY_TOKEN, &Vec::from_iter(recipes)).await;
+        let (mut files, mut seeder) = (hashed.into_iter(), Seeder::open(legacy_data)?);
+        for model in &self.models {
             seeder.create(&model.id, model.is_private)?;
-            for (version, file) in files.into_iter().enumerate() {
-                seeder.commit(
-                    &model.id,
-                    &format!("Checkpoint {version}"),
-                    [(path(version), file)],
-                )?;
+            for (version, file) in files.by_ref().take(model.versions.len()).enumerate() {
+                let title = format!("Checkpoint {version}");
+                seeder.commit(&model.id, &title, [(path(version), file)])?;
             }
+            files.by_ref().take(pushed(model) as usize).try_for_each(|file| seeder.expect(file))?;
         }
         let owners = (0..OWNERS).map(owner).collect::<Vec<_>>().join(",");
         let mut file = std::fs::File::options()

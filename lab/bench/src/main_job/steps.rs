@@ -129,7 +129,7 @@ impl Step {
             Self::Namespaces(args) => return super::machines::namespaces::run(args).await,
             Self::Seed { workload, data } => {
                 let estate = Estate::of(&workload);
-                estate.seed(&data)?;
+                estate.seed(&data, &[]).await?;
                 let summary = json!({
                     "repositories": estate.models.len(),
                     "estate_bytes": estate.bytes(),

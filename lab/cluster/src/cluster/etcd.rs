@@ -10,6 +10,11 @@ use super::tracked::Tracked;
 use super::{Cluster, Daemon, Role};
 use crate::Launch;
 
+/// etcd's heap is small and turns over quickly, so by default Go collects it many times a second.
+const GARBAGE_PERCENT: usize = 400;
+/// Go takes every core of the machine for its own, and then spends its time waking idle threads.
+const MOST_CORES: usize = 4;
+
 impl Cluster {
     /// What a client of this cluster's etcd groups needs.
     pub fn etcd_config(&self) -> EtcdSettings {
@@ -72,6 +77,10 @@ impl Cluster {
             .arg(lab_tools::etcd()?.program("etcd"))
             .arg("--pid-file")
             .arg(self.run_file(&format!("{name}.serving")));
+        let cores = std::thread::available_parallelism()?.get().min(MOST_CORES);
+        let settings = [("GOMAXPROCS", cores), ("GOGC", GARBAGE_PERCENT)];
+        let unset = settings.into_iter().filter(|(name, _)| std::env::var_os(name).is_none());
+        launch = launch.envs(unset.map(|(name, value)| (name, value.to_string())));
         if let Some(tls) = self.tls() {
             launch = launch.arg("--tls-ca").arg(tls.ca);
             launch = launch

@@ -36,7 +36,9 @@ pub(super) async fn legacy_hub(
         .arg(&data)
         .env("TESSERA_LEGACY_TOKEN", LEGACY_TOKEN);
     if machine == all[0] {
-        estates.into_iter().try_for_each(|estate| estate.seed(&data))?;
+        for estate in estates {
+            estate.seed(&data, &urls(&all[1..], LEGACY_PORT)?).await?;
+        }
         launch = launch.arg("--users-file").arg(data.join(USERS_FILE));
         if all.len() > 1 {
             launch = launch.args(["--mirrors", &urls(&all[1..], LEGACY_PORT)?.join(",")]);

@@ -60,6 +60,8 @@ osd_crush_chooseleaf_type = 0
 osd_class_update_on_start = false
 osd_recovery_sleep_hdd = 0
 osd_max_backfills = 4
+osd_enable_op_tracker = false
+throttler_perf_counter = false
 bdev_aio_max_queue_depth = 128
 rgw_enable_apis = s3
 rgw_dynamic_resharding = false
@@ -74,7 +76,7 @@ rgw_gc_max_objs = 4
 ";
 
 /// Unless told not to, these format messages even for a log in memory that nobody reads.
-const QUIETENED: [&str; 8] = ["bdev", "bluefs", "bluestore", "mon", "ms", "osd", "rgw", "rocksdb"];
+const QUIETENED: &str = "auth bdev bluefs bluestore finisher mon monc ms objclass objecter optracker osd rados rgw rocksdb";
 
 #[derive(Clone, Copy)]
 pub(super) struct Cell<'a> {
@@ -127,7 +129,7 @@ impl Cell<'_> {
             format!("osd_heartbeat_grace = {}", plan.options.osd_grace_seconds),
             // Every PUT writes its shard of the bucket's index twice.
             format!("rgw_override_bucket_index_max_shards = {}", 3 * self.osd_count() - 1),
-            QUIETENED.map(|part| format!("debug_{part} = 0/0")).join("\n"),
+            QUIETENED.split(' ').map(|part| format!("debug_{part} = 0/0\n")).collect(),
             SETTINGS.to_owned(),
             // A storage daemon hears `ceph tell` only if it has this socket.
             "[osd]\nadmin_socket = $run_dir/$name.socket\n[global]".to_owned(),
