@@ -30,7 +30,27 @@ A nearly empty store of 4,096 partitions on etcd took 97 s, in a development bui
 ## Revocations
 
 Logging first would keep a leaked token alive while the cells are down. So the token is revoked first, and the command fails, saying so, if no cell logs it.
-An entry is named for the whole hash: a legacy token that the backup never saw would otherwise be adopted again. Removed memberships are not logged.
+An entry is named for the whole hash: a legacy token that the backup never saw would otherwise be adopted again.
+
+## Other narrowings
+
+A restore also undid `key limit`, `org remove`, `org add --role read`, the limits of `import-tokens`, a lowered grant, and making a repository private.
+Unlike a revocation, most of these can be lifted again, and a backup from after that must keep the lifting.
+
+| Way to tell which entries still count | Verdict |
+|---|---|
+| Compare an entry's time with the backup's | A clock would decide a right. |
+| Log liftings too, and take the last word | The same, between two nodes. |
+| Remove the entry when it is lifted, as for blocks | `org add` and publishing would need every cell. |
+| **Note each entry's name in the metadata** | Chosen. A restore repeats the entries whose notes it lacks. Liftings do nothing new. |
+
+The note is written after the narrowing, in its partition, and copied no later than it. A first draft kept the notes in partition 0, where they would have outlived another group's rollback.
+Repeating only lowers, so `org add --role read` makes nobody a member. An entry's name holds the hash of its text, and one that is damaged in every cell stops the restore.
+
+## Overwritten keys
+
+An overwritten S3 object's old bytes are logged like a deleted one's, so the restore purged the file and the key vanished unmentioned. Refusing the restore would
+make `--give-up` routine for any bucket that is written to, and so hide true losses. It names each key instead, before it purges.
 
 ## The scrub, and the folder of objects
 

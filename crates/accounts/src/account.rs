@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, Record, Transaction};
+use tessera_metadata::{Key, Metadata, Partition, Record, Transaction};
 
 use crate::{Access, Accounts, Error, MAX_ATTEMPTS, Result, Roles};
 
@@ -29,6 +29,11 @@ pub enum Account {
 }
 
 impl Account {
+    /// Where the records under a name are.
+    pub fn partition(metadata: &Metadata, name: &str) -> Partition {
+        metadata.partition_of(name.as_bytes())
+    }
+
     /// A user who belongs to nothing, and is not local.
     pub fn shared_user() -> Self {
         Self::User { roles: Roles::default(), local: BTreeSet::new() }
@@ -135,6 +140,22 @@ impl Accounts {
         Ok(())
     }
 
+    /// Leaves a user no more than a reader's role in an organisation. It makes nobody a member.
+    pub async fn keep_from_writing(&self, organisation: &str, user: &str) -> Result<()> {
+        let (theirs, users) = (self.account(organisation).await?, self.account(user).await?);
+        let is_local = |it: &Option<Account>, name| it.as_ref().is_some_and(|it| it.is_local(name));
+        if !is_local(&theirs, organisation) && !is_local(&users, user) {
+            self.lower_ruling(organisation, user).await?;
+        }
+        if matches!(users, Some(Account::User { .. })) {
+            let lower = |roles: &mut Roles, _: &mut _| {
+                roles.set(organisation, roles.get(organisation).min(Some(Access::Read)))
+            };
+            self.change_user(user, lower).await?;
+        }
+        Ok(())
+    }
+
     async fn change_user(
         &self,
         user: &str,
@@ -186,7 +207,7 @@ impl Accounts {
     }
 
     pub(crate) fn account_key(&self, name: &str) -> Key<Account> {
-        Key::new(self.metadata.partition_of(name.as_bytes())).with(name)
+        Key::new(Account::partition(&self.metadata, name)).with(name)
     }
 }
 

@@ -43,7 +43,7 @@ impl TokenCeiling {
 
 impl Accounts {
     /// Makes it last wherever the operator says of a token that it may only read, or may work at all.
-    pub(crate) async fn lower_ceiling(&self, id: TokenId, stated: &Vouched) -> Result<()> {
+    pub async fn lower_ceiling(&self, id: TokenId, stated: &Vouched) -> Result<()> {
         self.change_ceiling(&self.ceiling_key(id), |ceiling| {
             ceiling.reads_only |= stated.access == Some(Access::Read);
             let readers = stated.roles.iter().filter(|(_, role)| **role == Some(Access::Read));

@@ -61,6 +61,13 @@ impl Rulings {
         limits
     }
 
+    /// Dates a ruling later than the word that it replaces, whatever this node's clock says.
+    fn renew(&mut self, organisation: &str) -> &mut Ruling {
+        let latest = self.latest.entry(organisation.to_owned()).or_default();
+        latest.said_at = Timestamp::now().max(latest.said_at + Duration::from_millis(1));
+        latest
+    }
+
     /// Takes on the limits of a former name. A later word under this one counts instead, unless this
     /// name `is_anothers` here, so that the word was meant for somebody else.
     pub(crate) fn inherit(&mut self, limits: &Limits, is_anothers: bool) {
@@ -93,13 +100,20 @@ impl Accounts {
         role: Option<Access>,
     ) -> Result<()> {
         self.change_ceiling(&self.rulings_key(user), |rulings| {
-            let latest = rulings.latest.entry(organisation.to_owned()).or_default();
-            // It is later than the word that it replaces, whatever this node's clock says.
-            latest.said_at = Timestamp::now().max(latest.said_at + Duration::from_millis(1));
+            let latest = rulings.renew(organisation);
             match role {
                 Some(_) => latest.most = role,
                 None => _ = rulings.removals.insert(organisation.to_owned()),
             }
+        })
+        .await
+    }
+
+    /// Records that a user may at most read in an organisation, without lifting a lower limit.
+    pub(crate) async fn lower_ruling(&self, organisation: &str, user: &str) -> Result<()> {
+        self.change_ceiling(&self.rulings_key(user), |rulings| {
+            let latest = rulings.renew(organisation);
+            latest.most = latest.most.min(Some(Access::Read));
         })
         .await
     }

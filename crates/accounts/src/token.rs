@@ -10,7 +10,7 @@ use std::str::FromStr;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
-use tessera_metadata::{Key, Outcome, Record};
+use tessera_metadata::{Key, Metadata, Outcome, Partition, Record};
 use tessera_runtime::{Timestamp, fault, random};
 
 use crate::ceilings::TokenCeiling;
@@ -27,6 +27,11 @@ impl TokenId {
     /// The id of the token with this hash.
     pub fn of(hash: Sha256) -> Self {
         Self(*hash.0.first_chunk().expect("a hash is longer than an id"))
+    }
+
+    /// Where its record is.
+    pub fn partition(self, metadata: &Metadata) -> Partition {
+        metadata.partition_of(&self.0)
     }
 }
 
@@ -213,6 +218,6 @@ impl Accounts {
     }
 
     pub(crate) fn token_key(&self, id: TokenId) -> Key<Token> {
-        Key::new(self.metadata.partition_of(&id.0)).with(id)
+        Key::new(id.partition(&self.metadata)).with(id)
     }
 }

@@ -7,11 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future;
 use tessera_chunking::Sha256;
-use tessera_objects::{Error as ObjectsError, Markers};
+use tessera_objects::{Error as ObjectsError, LastingLog, Markers};
 use tessera_runtime::{ErrorKind, random};
 use tessera_store::{Blocklist, Store};
 
-use crate::lasting_log::{LastingLog, note_of};
 use crate::{Error, Result};
 
 /// The log in this store's cells.
@@ -51,7 +50,7 @@ impl BlockLog<'_> {
         for part in self.log().parts() {
             for name in part.list().await? {
                 if let Some(sha256) = file_in(&name).filter(|it| !complete.contains(it)) {
-                    lacking.insert(sha256, note_of(&part, &name).await);
+                    lacking.insert(sha256, LastingLog::note_of(&part, &name).await);
                 }
             }
         }

@@ -13,7 +13,6 @@ mod error;
 mod estate_gauges;
 mod health;
 mod history;
-mod lasting_log;
 mod legacy_gauges;
 mod phases;
 mod presence;

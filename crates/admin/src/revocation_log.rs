@@ -3,10 +3,9 @@
 //! An entry is named for the token's hash, holds its user's name, and never expires.
 
 use tessera_accounts::{Accounts, Token, TokenId};
-use tessera_objects::{NoDeleting, Objects};
+use tessera_objects::{LastingLog, NoDeleting, Objects};
 use tessera_runtime::ErrorKind;
 
-use crate::lasting_log::{LastingLog, note_of};
 use crate::{Error, Result};
 
 /// The log in these cells.
@@ -33,7 +32,7 @@ impl RevocationLog<'_> {
                 if accounts.token(TokenId::of(hash)).await?.is_some_and(|token| token.revoked) {
                     continue;
                 }
-                accounts.revoke_hash(hash, &note_of(&log, &name).await).await?;
+                accounts.revoke_hash(hash, &LastingLog::note_of(&log, &name).await).await?;
                 revoked += 1;
             }
         }

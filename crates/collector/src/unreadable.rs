@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use futures::{StreamExt, TryStreamExt};
 use tessera_chunking::{Hash, Sha256};
 use tessera_formats::{ChunkSet, MAX_PACK_CHUNKS};
+use tessera_keyspace::Keyspace;
 use tessera_metadata::{Key, Versioned};
 use tessera_objects::ObjectKey;
 use tessera_runtime::Throttle;
@@ -33,6 +34,8 @@ pub struct Unreadable {
     pub recovered: u64,
     /// Those that have been purged or deleted since, and whose chunks are gone.
     pub removed: BTreeMap<RepositoryId, Vec<Sha256>>,
+    /// The keys of S3 buckets that name those, each with its repository. They will be absent.
+    pub absent_keys: Vec<(String, String)>,
     /// All the others, repository by repository.
     pub lost: Vec<DamagedFile>,
     /// Those that have been purged or deleted since, and are whole.
@@ -110,6 +113,12 @@ impl Collector {
             progress.save_if_due().await?;
         }
         found.recovered = progress.done().recovered_files;
+        for (repository, files) in &found.removed {
+            let files = files.iter().copied().collect();
+            let keys = Keyspace::new(store, *repository).keys_of(&files).await?;
+            let name = self.name_repository(*repository).await?;
+            found.absent_keys.extend(keys.into_iter().map(|(key, _)| (name.clone(), key)));
+        }
         for (repository, files) in lost {
             found.lost.extend(self.name_files(repository, files).await?);
         }
@@ -146,19 +155,24 @@ impl Collector {
         each(files.damaged_packs.iter().collect(), RECORDS_AT_ONCE, mark).await
     }
 
+    async fn name_repository(&self, id: RepositoryId) -> Result<String> {
+        Ok(self.catalog.name_of(id).await?.map_or_else(|| id.to_string(), |name| name.to_string()))
+    }
+
     async fn name_files(
         &self,
         id: RepositoryId,
         files: BTreeMap<Sha256, String>,
     ) -> Result<Vec<DamagedFile>> {
-        let name = self.catalog.name_of(id).await?;
-        let repository = name.map_or_else(|| id.to_string(), |name| name.to_string());
+        let repository = self.name_repository(id).await?;
+        let keys = Keyspace::new(&self.store, id).keys_of(&files.keys().copied().collect()).await?;
+        let mut keys = HashMap::<_, _>::from_iter(keys.into_iter().map(|(key, file)| (file, key)));
         let paths = self.catalog.paths_of(id, &files.keys().copied().collect::<Vec<_>>()).await?;
         let named = files.into_iter().map(|(sha256, problem)| DamagedFile {
             repository: repository.clone(),
             sha256,
             reference: paths.get(&sha256).map(|(found, _)| found.short().to_owned()),
-            path: paths.get(&sha256).map(|(_, path)| path.clone()),
+            path: paths.get(&sha256).map(|(_, path)| path.clone()).or(keys.remove(&sha256)),
             problem,
         });
         Ok(named.collect())

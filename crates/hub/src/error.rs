@@ -112,6 +112,14 @@ pub enum Error {
         "{0} bytes of these files are still being copied from the legacy hub: push again later"
     )]
     StillCopying(u64),
+    #[error(
+        "this has taken effect, but could not be logged ({0}), so restoring an earlier backup would undo it: do it again"
+    )]
+    NarrowingUnlogged(String),
+    #[error(
+        "markers/narrowings/{0} is damaged in every cell. It records a right that was taken away: delete it from the cells, run this again, and then take that right away again"
+    )]
+    NarrowingDamaged(String),
     #[error(transparent)]
     Legacy(#[from] tessera_legacy::Error),
     #[error(transparent)]
@@ -152,10 +160,10 @@ impl Error {
                 ErrorKind::OutcomeUnknown
             }
             Self::TokenUnrecorded => ErrorKind::Full,
-            Self::StillCopying(_) => ErrorKind::Retry,
+            Self::StillCopying(_) | Self::NarrowingUnlogged(_) => ErrorKind::Retry,
             Self::InvalidRebase => ErrorKind::Invalid,
             Self::NoLegacyHub => ErrorKind::Internal,
-            Self::DamagedOnLegacy(_) => ErrorKind::Corrupt,
+            Self::DamagedOnLegacy(_) | Self::NarrowingDamaged(_) => ErrorKind::Corrupt,
             Self::Legacy(error) => error.kind(),
             Self::Migration(error) => error.kind(),
             Self::Accounts(error) => error.kind(),

@@ -24,6 +24,7 @@ mod forwarded;
 mod hold;
 mod ignored;
 mod key_commit;
+mod narrowings;
 mod objects;
 mod overtaken;
 mod overwritten;
@@ -51,6 +52,7 @@ pub use download::{ContentTicket, Resolved};
 pub use error::{Error, Result};
 
 pub use hold::hold;
+pub use narrowings::{Narrowing, NarrowingLog};
 pub use objects::Purge;
 pub use repeats::{EarlierTry, Effect};
 pub use repositories::Filter;

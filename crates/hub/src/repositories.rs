@@ -6,7 +6,7 @@ use tessera_hub_takeover::{Attachment, OldCopies};
 use tessera_legacy::Write;
 
 use crate::access::{admit_writer, origin_of, require_recorded};
-use crate::{Error, Hub, Page, Result, Summary, hold};
+use crate::{Error, Hub, Narrowing, NarrowingLog, Page, Result, Summary, hold};
 
 /// How many records a listing reads at a time.
 const RECORDS_AT_ONCE: usize = 1000;
@@ -135,6 +135,7 @@ impl Hub {
         hold(|| self.catalog.set_private(&repository, private)).await?;
         if private {
             self.served.forget_everywhere(repository.id).await;
+            NarrowingLog(&self.store).add(&Narrowing::Hidden(repository.id)).await?;
         }
         Ok(())
     }

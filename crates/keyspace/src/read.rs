@@ -2,6 +2,10 @@
 //!
 //! Invariant (fresh): every read is linearizable, and nothing is cached.
 
+use std::collections::BTreeSet;
+
+use futures::{TryStreamExt, future};
+use tessera_chunking::Sha256;
 use tessera_metadata::{Version, Versioned};
 use tessera_runtime::charge;
 use tessera_store::{Error as StoreError, Purges, Retired};
@@ -125,6 +129,19 @@ impl Keyspace {
             wanted = FIRST_RECORDS.max(2 * (entries.len() - before));
         }
         Ok(entries)
+    }
+
+    /// Every key that names one of these files, with that file. This reads all the keys.
+    pub async fn keys_of(
+        &self,
+        files: &BTreeSet<Sha256>,
+    ) -> tessera_metadata::Result<Vec<(String, Sha256)>> {
+        let records = self.metadata().scan_all(self.repository.key::<KeyRecord>());
+        let named = records.try_filter_map(|(place, record)| {
+            let file = record.value.0.map(|it| it.sha256).filter(|it| files.contains(it));
+            future::ok(file.map(|file| (KeyRecord::name_in(&place), file)))
+        });
+        named.try_collect().await
     }
 
     /// These keys' records, and whether any file of the repository has ever been purged.

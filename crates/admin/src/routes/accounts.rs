@@ -7,6 +7,7 @@ use axum::routing::{get, put};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Account, Error as AccountsError};
+use tessera_hub::{Narrowing, NarrowingLog};
 
 use crate::{Admin, Result};
 
@@ -98,7 +99,7 @@ async fn add(
     }
     admin.accounts.add_member(&organisation, &user, role.unwrap_or(Access::Write)).await?;
     if role == Some(Access::Read) {
-        notice_rename(&admin, &organisation, &user).await;
+        follow_narrowing(&admin, organisation, user, role).await?;
     }
     Ok(Json(()))
 }
@@ -159,15 +160,21 @@ async fn remove(
     Path((organisation, user)): Path<(String, String)>,
 ) -> Result<Json<()>> {
     admin.accounts.remove_member(&organisation, &user).await?;
-    notice_rename(&admin, &organisation, &user).await;
-    Ok(Json(()))
+    Ok(Json(follow_narrowing(&admin, organisation, user, None).await?))
 }
 
-/// This shows users' tokens to the node's legacy hub, so that must be the store's.
-async fn notice_rename(admin: &Admin, organisation: &str, user: &str) {
+/// Makes the loss of a role outlast a rename and a restore.
+async fn follow_narrowing(
+    admin: &Admin,
+    organisation: String,
+    user: String,
+    most: Option<Access>,
+) -> Result<()> {
+    // This shows users' tokens to the node's legacy hub, so that must be the store's.
     if let Some(migration) = &admin.migration
         && admin.attachment.objection().is_none()
     {
-        migration.notice_rename(organisation, user).await;
+        migration.notice_rename(&organisation, &user).await;
     }
+    Ok(NarrowingLog(&admin.store).add(&Narrowing::Role { organisation, user, most }).await?)
 }

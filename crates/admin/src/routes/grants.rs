@@ -6,6 +6,7 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Account, Error as AccountsError, Grant, Grants, Origin, Token};
 use tessera_catalog::{Repository, RepositoryName};
+use tessera_hub::{Narrowing, NarrowingLog};
 use tessera_runtime::{ErrorKind, Timestamp};
 
 use crate::{Admin, Error, Result};
@@ -119,6 +120,14 @@ async fn change(
     Json(new): Json<NewGrants>,
 ) -> Result<Json<()>> {
     let (repository, grants) = find(&admin, &name).await?;
-    let grants = grants.with(&parse(&admin, &repository.name, &new.grants).await?)?;
-    Ok(Json(admin.catalog.set_grants(&repository, grants).await?))
+    let changes = parse(&admin, &repository.name, &new.grants).await?;
+    let grants = grants.with(&changes)?;
+    let mut most = Vec::from_iter(changes.iter().map(|it| (it.token, grants.of(it.token))));
+    most.retain(|(_, access)| *access < Some(Access::Write));
+    admin.catalog.set_grants(&repository, grants).await?;
+    if !most.is_empty() {
+        let narrowing = Narrowing::Grants { repository: repository.id, most };
+        NarrowingLog(&admin.store).add(&narrowing).await?;
+    }
+    Ok(Json(()))
 }

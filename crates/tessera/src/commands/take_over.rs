@@ -10,6 +10,7 @@ use tessera_admin::{BlockLog, Error, Result, RevocationLog};
 use tessera_catalog::Catalog;
 use tessera_chunking::Sha256;
 use tessera_collector::{Collector, DamagedFile, TakeoverProgress, relink};
+use tessera_hub::NarrowingLog;
 use tessera_hub_takeover::{mend_after_loss, withdraw_release};
 use tessera_metadata::Candidate;
 use tessera_objects::{Bucket, Cell, DirectoryBucket, Objects, Owner};
@@ -80,6 +81,12 @@ pub(super) async fn run(
     if !lost.is_empty() && withdraw_release(store.metadata()).await? {
         output.note("The legacy hub may have these files. Keep it until `tessera migrate verify` has passed again, or start the nodes without it if it is gone.");
     }
+    // Even under `--quiet`, and before the purge, after which another attempt would not find them.
+    for (repository, key) in files.absent_keys.iter().filter(|_| !output.json) {
+        eprintln!(
+            "Absent, since it was overwritten or deleted and then collected: {repository} {key:?}"
+        );
+    }
     collector.give_up(&files).await?;
     // A store with one group has gone back as a whole.
     let is_out_of_step =
@@ -91,6 +98,7 @@ pub(super) async fn run(
     let accounts = Accounts::new(store.metadata().clone(), []);
     let revoked = RevocationLog(store.objects()).replay(&accounts).await?;
     let blocked = BlockLog(&store).replay().await?;
+    let narrowed = NarrowingLog(&store).replay(&accounts, &catalog).await?;
     taking_over.finish().await?;
 
     output.note(format!(
@@ -113,8 +121,19 @@ pub(super) async fn run(
         output
             .note(format!("{blocked} file(s) had been blocked since. They are blocked here too."));
     }
+    if narrowed > 0 {
+        output.note(format!(
+            "Rights had been narrowed {narrowed} time(s) since. They are narrowed here too."
+        ));
+    }
     output.note("Start the nodes, and run `tessera check`.");
     output.note("Collection is on hold until `tessera backup release`.");
+    let absent_keys = Vec::from_iter(
+        files
+            .absent_keys
+            .iter()
+            .map(|(repository, key)| json!({ "repository": repository, "key": key })),
+    );
     Ok(json!({
         "epoch": epoch,
         "moved_packs": found.moved,
@@ -123,6 +142,8 @@ pub(super) async fn run(
         "purged_files": removed,
         "revoked_tokens": revoked,
         "blocked_files": blocked,
+        "narrowings": narrowed,
+        "absent_keys": absent_keys,
         "given_up": lost,
     }))
 }

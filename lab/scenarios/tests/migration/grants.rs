@@ -8,6 +8,7 @@ use tessera_accounts::TokenId;
 use tessera_chunking::Sha256;
 
 use crate::attachment::restart_with;
+use crate::restores::{back_up, restore};
 use crate::rights::{ensure_closed, ensure_readable, import, is_refused, through};
 use crate::salvage::legacy_id;
 use crate::trials::{copy_all, lose_and_salvage, with_three};
@@ -123,5 +124,23 @@ async fn a_limit_that_no_trial_could_find_outlasts_a_salvage() -> Result<()> {
         );
         write_note(&world.model("lab/c"), "Ada may").await?;
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_restore_gives_back_no_grant_and_no_right_that_an_import_has_taken() -> Result<()> {
+    let (mut world, _liar) = with_three().await?;
+    copy_all(&world).await?;
+    lose_and_salvage(&world, "lab/c").await?;
+    grant(&world, "lab/c", CAT).await?;
+    ensure_readable(&through(&world, CAT, "lab/c")).await?;
+    write_note(&through(&world, ADA, "lab/c"), "before").await?;
+    back_up(&world).await?;
+    world.migrate(&["grant", "lab/c", &format!("{}:none", id_of(CAT))]).await?;
+    import(&world, &format!("{ADA} ada lab:read"), &[]).await?;
+    restore(&mut world).await?;
+    ensure_closed(&through(&world, CAT, "lab/c")).await?;
+    ensure_readable(&through(&world, ADA, "lab/c")).await?;
+    ensure!(is_refused(write_note(&through(&world, ADA, "lab/c"), "after").await), "Ada may write");
     Ok(())
 }

@@ -32,7 +32,7 @@ pub(crate) async fn backup(world: &World, verb: &str, data: &std::path::Path) ->
     world.gateway.operator.run(&["backup", verb, &file, "--data", &data]).await.map(drop)
 }
 
-async fn back_up(world: &World) -> Result<()> {
+pub(crate) async fn back_up(world: &World) -> Result<()> {
     backup(world, "create", &world.gateway.data()).await
 }
 

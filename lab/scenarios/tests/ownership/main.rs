@@ -5,6 +5,7 @@ mod cells;
 mod clones;
 mod guide;
 mod logs;
+mod narrowings;
 mod replaced;
 mod restores;
 mod root;

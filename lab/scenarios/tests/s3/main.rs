@@ -26,9 +26,7 @@ impl Site {
     async fn with(options: NodeOptions) -> Result<Self> {
         let address = free_address()?.to_string();
         let node = options.args(&["--s3-listen", &address]).start().await?;
-        let key = node.operator.json(&["key", "create", "ada"]).await?;
-        let field = |name| key[name].as_str().map(String::from).context("a field is missing");
-        let key = [field("access_key_id")?, field("secret_access_key")?];
+        let key = create_key(&node).await?;
         Ok(Self { node, endpoint: format!("http://{address}"), key, home: tempfile::tempdir()? })
     }
 
@@ -65,6 +63,13 @@ impl Site {
         let program = format!("import {module}; {module}.{function}()");
         self.run(python, &["-B", "-c", &program]).await.map(drop)
     }
+}
+
+/// The id and the secret of a new key of `ada`.
+async fn create_key(node: &Node) -> Result<[String; 2]> {
+    let key = node.operator.json(&["key", "create", "ada"]).await?;
+    let field = |name| key[name].as_str().map(String::from).context("a field is missing");
+    Ok([field("access_key_id")?, field("secret_access_key")?])
 }
 
 /// A test for each of these functions, on a node of its own.

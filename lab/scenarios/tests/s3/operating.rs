@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use lab_cluster::{LegacyHub, Node};
 use lab_driver::Client;
 
-use crate::Site;
+use crate::{Site, create_key};
 
 #[tokio::test]
-async fn keys_survive_a_crash_and_a_restore_tells_deleted_files_from_lost_ones() -> Result<()> {
+async fn keys_survive_a_crash_and_a_restore_names_the_absent_ones_and_keeps_limits() -> Result<()> {
     let folder = Arc::new(tempfile::tempdir()?);
     let mut site = Site::with(Node::options().data(folder.clone())).await?;
     site.call("steps", "write_three_keys").await?;
@@ -19,7 +19,9 @@ async fn keys_survive_a_crash_and_a_restore_tells_deleted_files_from_lost_ones()
 
     let (operator, backup) = (site.node.operator.clone(), site.home.path().join("backup"));
     let (backup, data) = (&*backup.to_string_lossy(), &*folder.path().to_string_lossy());
+    let limited = create_key(&site.node).await?;
     operator.run(&["backup", "create", backup, "--data", data]).await?;
+    operator.run(&["key", "limit", &limited[0], "--read-only"]).await?;
     site.call("steps", "give_two_of_them_up").await?;
     site.node.process.kill();
     for entry in std::fs::read_dir(data)? {
@@ -28,9 +30,15 @@ async fn keys_survive_a_crash_and_a_restore_tells_deleted_files_from_lost_ones()
             std::fs::remove_file(entry.path())?;
         }
     }
-    operator.run(&["backup", "restore", backup, "--data", data]).await?;
+    let restored = operator.json(&["backup", "restore", backup, "--data", data]).await?;
+    let absent = restored["absent_keys"].as_array().context("no list")?.iter();
+    assert_eq!(Vec::from_iter(absent.map(|it| &it["key"])), ["deleted", "overwritten"]);
     site.node.process.restart().await?;
-    site.call("steps", "find_the_third_alone").await
+    site.call("steps", "find_the_third_alone").await?;
+    site.key = limited;
+    let refusal = site.call("steps", "write_three_keys").await.unwrap_err().to_string();
+    ensure!(refusal.contains("(AccessDenied)"), "{refusal}");
+    Ok(())
 }
 
 #[tokio::test]

@@ -3,21 +3,24 @@
 use std::time::Duration;
 
 use futures::future;
-use tessera_objects::{Markers, NoDeleting, Objects};
 use tessera_runtime::Reserve;
 use tokio::time::timeout;
+
+use crate::{Markers, NoDeleting, Objects};
 
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// The entries about one topic. Each has a name and a note, and never expires.
-pub(crate) struct LastingLog<'a> {
-    pub(crate) objects: &'a Objects<NoDeleting>,
-    pub(crate) topic: &'static str,
+pub struct LastingLog<'a> {
+    /// The cells.
+    pub objects: &'a Objects<NoDeleting>,
+    /// Its folder under `markers/`.
+    pub topic: &'static str,
 }
 
 impl LastingLog<'_> {
     /// Writes an entry to every cell that takes it. If none does, the error says why.
-    pub(crate) async fn add(&self, name: &str, note: &str) -> Result<(), String> {
+    pub async fn add(&self, name: &str, note: &str) -> Result<(), String> {
         let write = |cell| async move {
             let log = self.objects.lasting_markers(cell, self.topic);
             match timeout(PATIENCE, log.put(name, note.to_owned().into())).await {
@@ -32,13 +35,13 @@ impl LastingLog<'_> {
     }
 
     /// The part of it that each cell has.
-    pub(crate) fn parts(&self) -> Vec<Markers> {
+    pub fn parts(&self) -> Vec<Markers> {
         self.objects.cells().map(|cell| self.objects.lasting_markers(cell, self.topic)).collect()
     }
-}
 
-/// A note is only shown in lists, so an entry that cannot be read counts too.
-pub(crate) async fn note_of(part: &Markers, name: &str) -> String {
-    let note = part.get_if_found(name).await.ok().flatten().unwrap_or_default();
-    String::from_utf8_lossy(&note).into_owned()
+    /// A note that is only shown in lists, so that an entry which cannot be read counts too.
+    pub async fn note_of(part: &Markers, name: &str) -> String {
+        let note = part.get_if_found(name).await.ok().flatten().unwrap_or_default();
+        String::from_utf8_lossy(&note).into_owned()
+    }
 }
