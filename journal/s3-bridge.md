@@ -14,8 +14,19 @@ leave room for taking over a legacy bucket.
 | A repository whose "tree" reads key records | Chosen. Every tree operation rests on two functions, so the Hub API needed a branch in each, and a commit of its own. |
 
 `huggingface_hub` returns a cached file whenever the commit id is one that it knows. So every write of a key also rewrites one record, whose random id stands for the commit. That
-write has no condition, so writers do not conflict over it. Its version also tells the deletion of a bucket that no key has come since it looked. The price is that writes have no order, so whether a key is newer than a
-pinned id is judged by the clock. A counter would make that exact, and would let only one write of a bucket commit at a time.
+write has no condition, so writers do not conflict over it. Its version also tells the deletion of a bucket that no key has come since it looked. The price is that writes have no order.
+
+At first we judged by the clock whether a key was newer than a pinned id. That was wrong: a write that was under way when an id was given out has an earlier time, so one id showed two files.
+
+| Cure | Verdict |
+|---|---|
+| A counter that every write raises | Not built. Only one write of a bucket could commit at a time. |
+| Several counters, all in the id | Not built. Twenty bytes hold too few for the 256 writers of s5cmd. |
+| Epochs that writers close, once a second | Not built. Reads would write nothing, but an id in the middle of an epoch must refuse all of that epoch's keys. |
+| **Epochs that whoever needs an id closes** | **Chosen** (`models/key_epochs.pml`). S3's writers only require that the epoch is open, so they still do not conflict. |
+
+The first read of `main` after a write now writes, which a right answer needs. It may use the reserve, since a full store must go on reading. A closing makes the writes under way
+try again, so readers leave an epoch open for 100 ms. One doubt remains: after a restore, epochs are counted again, so an id from the lost time can come to be accepted.
 
 For a takeover, a bucket's record has a depth, a key's record holds the whole key and may be a tombstone, and ETags, times and headers are kept as given.
 

@@ -371,6 +371,7 @@ impl Completing<Hashed> {
                 modified,
                 headers,
                 checksum,
+                epochs: Default::default(),
             };
             let ending = || async { upload.ending(Some(completion.clone())).await.map(Some) };
             upload.bucket.name_file((&upload.key, &condition), &object, file, ending).await

@@ -33,7 +33,8 @@ impl Buckets {
         let file = bucket.keys.roots().write(size, like, pieces).await?;
         let Digests { md5, checksum } = seen.get().expect("the body has ended").clone();
         let (etag, modified) = (hex::encode(md5), Timestamp::now());
-        let object = Object { sha256: file.sha256(), size, etag, modified, headers, checksum };
+        let (sha256, epochs) = (file.sha256(), Default::default());
+        let object = Object { sha256, size, etag, modified, headers, checksum, epochs };
         bucket.name_file((key, condition), &object, file, || async { Ok(None) }).await?;
         Ok(object)
     }

@@ -1,10 +1,10 @@
 //! A bucket's repository, as clients of the Hub API see it: its keys that are paths, as the files of `main`.
 //!
 //! It has no history. Every write gives `main` a new commit id, so that no client trusts its cache. A
-//! client that pins an earlier id is shown the present keys, but is refused one that is newer than that.
+//! client that pins an earlier id is shown the keys that have not changed since, and is refused one that was overwritten.
 
-use tessera_keyspace::{Error as KeyspaceError, Keyspace, LastWrite, Object, Selection};
-use tessera_runtime::Timestamp;
+use tessera_keyspace::{Error as KeyspaceError, Keyspace, LastWrite, Object, OpenEpoch, Selection};
+use tessera_metadata::Versioned;
 use tessera_store::{Counted, RepositoryId};
 
 use crate::{
@@ -50,58 +50,79 @@ impl Catalog {
     }
 }
 
-/// What `revision` means in a repository whose keys were last changed by `last`.
-pub(crate) fn head_at(repository: &Repository, last: LastWrite, revision: &str) -> Option<Head> {
-    let (id, as_of) = match revision.parse().map(|CommitId(id)| LastWrite(id)) {
-        Ok(pinned) if pinned != last => (pinned, pinned.at()),
-        Ok(_) => (last, Timestamp(u64::MAX)),
-        Err(_) if matches!(revision, "main" | "refs/heads/main" | "HEAD" | DEFAULT_BRANCH) => {
-            (last, Timestamp(u64::MAX))
-        }
-        Err(_) => return None,
-    };
-    // An id that was made up holds no time in the repository's life, give or take clocks' errors.
-    const SLACK_MILLISECONDS: u64 = 3_600_000;
-    let life = repository.created_at.0.saturating_sub(SLACK_MILLISECONDS)
-        ..last.at().0 + SLACK_MILLISECONDS;
-    let (commit, tree) = (CommitId(id.0), TreeId::of_keys(as_of));
-    (id == last || life.contains(&id.at().0)).then_some(Head {
-        commit,
-        height: 0,
-        tree,
-        date: id.at(),
-    })
+/// Which of a bucket's keys a reader is shown.
+#[derive(Clone, Copy)]
+pub(crate) struct KeysView {
+    /// That of its commit id.
+    pub(crate) epoch: u64,
+    /// Whether the reader named that id. Otherwise it named the branch, and can take a newer one.
+    pub(crate) is_pinned: bool,
 }
 
-/// The file at a path, unless its key was written after `as_of`.
-pub(crate) async fn file(keys: Keyspace, path: &str, as_of: Timestamp) -> Result<Option<File>> {
+impl KeysView {
+    fn overwritten(self, path: &str) -> Error {
+        match self.is_pinned {
+            true => Error::RevisionNotFound(format!("of {path} before it was overwritten")),
+            false => Error::Contended,
+        }
+    }
+}
+
+/// What `revision` means in a repository of which `last` and `open` were read together.
+pub(crate) async fn head_at(
+    keys: Keyspace,
+    (last, open): (LastWrite, &Versioned<OpenEpoch>),
+    revision: &str,
+) -> Result<Option<Head>> {
+    let (id, is_pinned) = match revision.parse().map(|CommitId(id)| LastWrite(id)) {
+        Ok(id) if id.is_of(keys.repository()) && id.epoch() < open.value.number => (id, true),
+        Err(_) if matches!(revision, "main" | "refs/heads/main" | "HEAD" | DEFAULT_BRANCH) => {
+            keys.close_epoch_of(last, open).await?;
+            (last, false)
+        }
+        _ => return Ok(None),
+    };
+    let tree = TreeId::of_keys(KeysView { epoch: id.epoch(), is_pinned });
+    Ok(Some(Head { commit: CommitId(id.0), height: 0, tree, date: id.at() }))
+}
+
+/// The file at a path. It fails if that is newer than the view.
+pub(crate) async fn file(keys: Keyspace, path: &str, view: KeysView) -> Result<Option<File>> {
     if check_path(path).is_err() {
         return Ok(None);
     }
     match keys.get(path).await? {
-        Some(object) if object.modified > as_of => {
-            Err(Error::RevisionNotFound(format!("of {path} before it was overwritten")))
-        }
+        Some(object) if object.epochs.written > view.epoch => Err(view.overwritten(path)),
         object => Ok(object.as_ref().map(as_file)),
     }
 }
 
-/// Like [`Tree::files`](crate::Tree::files).
+/// Like [`Tree::files`](crate::Tree::files). It leaves out keys that were made after the view. One that
+/// was overwritten since fails a pinned view, and is shown as it is now to a reader of the branch.
 pub(crate) async fn files(
     keys: Keyspace,
     (prefix, from): (&str, &str),
     limit: usize,
+    view: KeysView,
 ) -> Result<Vec<(String, File)>> {
+    let listed = |path: &str, object: Option<&Object>| match object {
+        Some(object) if check_path(path).is_ok() && object.epochs.created <= view.epoch => {
+            let is_shown = object.epochs.written <= view.epoch || !view.is_pinned;
+            let file = (path.to_owned(), as_file(object));
+            Some(is_shown.then_some(file).ok_or_else(|| view.overwritten(path)))
+        }
+        _ => None,
+    };
     let (mut files, mut after) = (Vec::new(), from.to_owned());
-    if from.starts_with(prefix) {
-        let first = file(keys.clone(), from, Timestamp(u64::MAX)).await?;
-        files.extend(first.map(|first| (from.to_owned(), first)));
+    if from.starts_with(prefix) && check_path(from).is_ok() {
+        files.extend(listed(from, keys.get(from).await?.as_ref()).transpose()?);
     }
     while files.len() < limit {
         let wanted = limit - files.len();
         let page = keys.list(Selection { prefix, delimiter: "", after: &after }, wanted).await?;
-        let paths = page.iter().filter(|entry| check_path(&entry.name).is_ok());
-        files.extend(paths.filter_map(|it| Some((it.name.clone(), as_file(it.item.as_ref()?)))));
+        for entry in &page {
+            files.extend(listed(&entry.name, entry.item.as_ref()).transpose()?);
+        }
         let Some(last) = page.get(wanted - 1) else { break };
         after.clone_from(&last.name);
     }

@@ -4,7 +4,7 @@
 //! request did. All that a cache supplies is immutable, or is a guess that the same call checks.
 
 use tessera_chunking::{Hash, Sha256};
-use tessera_keyspace::LastWrite;
+use tessera_keyspace::{LastWrite, OpenEpoch};
 use tessera_metadata::{Key, MAX_OPERATIONS, Version};
 use tessera_store::{BlocklistChanged, Purged, Purges, RepositoryId, Root};
 use tokio::time::Instant;
@@ -89,8 +89,9 @@ impl Catalog {
             };
             let keys = (&name_key, &first.key(id), &second.key(id), &id.key::<Purges>());
             let blocklist = Key::<BlocklistChanged>::new(id.partition());
-            let ((record, first_found, second_found, purges), last_write, blocklist) =
-                self.metadata.get_together((keys, id.key::<LastWrite>(), blocklist)).await?;
+            let of_bucket = (id.key::<LastWrite>(), id.key::<OpenEpoch>());
+            let ((record, first_found, second_found, purges), of_bucket, blocklist) =
+                self.metadata.get_together((keys, of_bucket, blocklist)).await?;
             let blocklist = blocklist.map(|changed| changed.version);
             let Some(repository) = record.map(|record| Repository::read(name, record)) else {
                 return Ok(None);
@@ -102,10 +103,10 @@ impl Catalog {
             if repository.deleted || !repository.authority.is_switched() {
                 return Ok(Some(Located { repository, snapshot: None }));
             }
-            if let Some(last) = last_write {
+            if let (Some(last), Some(open)) = of_bucket {
+                let head = Box::pin(head_at(self.keys(id), (last.value, &open), revision)).await?;
                 // Any write may take a root away, as a purge would.
-                let (head, purges) =
-                    (head_at(&repository, last.value, revision), Some(last.version));
+                let purges = Some(last.version);
                 let snapshot = head.map(|head| Snapshot {
                     repository: id,
                     head,

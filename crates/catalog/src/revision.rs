@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tessera_keyspace::LastWrite;
+use tessera_keyspace::{LastWrite, OpenEpoch};
 use tessera_metadata::{Key, Record, Transaction, Version};
 use tessera_runtime::phase::{Phase, timed};
 use tessera_store::{Purges, RepositoryId, Retired};
@@ -164,7 +164,9 @@ impl Catalog {
 
     /// A repository's refs as clients are shown them: an annotated tag has its own object's id.
     pub async fn listed_refs(&self, repository: RepositoryId) -> Result<Vec<(RefName, CommitId)>> {
-        if let Some(last) = self.metadata.get(&repository.key::<LastWrite>()).await? {
+        let of_bucket = (repository.key::<LastWrite>(), repository.key::<OpenEpoch>());
+        if let (Some(last), Some(open)) = self.metadata.get_together(of_bucket).await? {
+            self.keys(repository).close_epoch_of(last.value, &open).await?;
             return Ok(vec![(RefName::main(), CommitId(last.value.0))]);
         }
         let mut annotated = BTreeMap::new();

@@ -119,7 +119,7 @@ impl KeyCommit<'_> {
         }));
         let made = hold(|| async {
             let last =
-                self.keys.change(&changes, self.on_parent().await?, may_have_written).await?;
+                self.keys.commit(&changes, self.on_parent().await?, may_have_written).await?;
             Ok::<_, CatalogError>(CommitId(last.0))
         });
         let made = made.await;

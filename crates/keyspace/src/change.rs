@@ -11,7 +11,7 @@ use tessera_metadata::Transaction;
 use tessera_runtime::ErrorKind;
 use tessera_store::{PinnedFile, Recount};
 
-use crate::{Error, KeyRecord, Keyspace, LastWrite, Object, Result};
+use crate::{Error, KeyEpochs, KeyRecord, Keyspace, LastWrite, Object, OpenEpoch, Result};
 
 /// What a key must be for a change of it to be made.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -89,21 +89,51 @@ impl Keyspace {
         changes: &[Change<'_>],
         also: Option<Transaction>,
         may_have_written: &MayHaveWritten,
+    ) -> Result<()> {
+        self.write(changes, also, false, may_have_written).await.map(drop)
+    }
+
+    /// The same, but it also closes the epoch, and so has a commit id, which it returns.
+    pub async fn commit(
+        &self,
+        changes: &[Change<'_>],
+        also: Option<Transaction>,
+        may_have_written: &MayHaveWritten,
+    ) -> Result<LastWrite> {
+        self.write(changes, also, true, may_have_written).await
+    }
+
+    async fn write(
+        &self,
+        changes: &[Change<'_>],
+        also: Option<Transaction>,
+        closes_epoch: bool,
+        may_have_written: &MayHaveWritten,
     ) -> Result<LastWrite> {
         assert!(changes.len() <= Change::AT_ONCE);
         let mut transaction = also.unwrap_or(Transaction::new(self.repository.partition()));
         let mut files = BTreeMap::<_, Recount>::new();
-        let seen = self.read(&Vec::from_iter(changes.iter().map(|change| change.key))).await?;
+        let (seen, open) = self.read(&Vec::from_iter(changes.iter().map(|it| it.key))).await?;
+        let epoch = open.value.number;
+        transaction.require(&self.repository.key::<OpenEpoch>(), Some(open.version));
+        if closes_epoch {
+            transaction.put(&self.repository.key(), &OpenEpoch::after(epoch));
+        }
         for (change, seen) in changes.iter().zip(seen) {
             change.condition.judge(seen.object())?;
             let key = KeyRecord::key(self.repository, change.key);
             transaction.require(&key, seen.version);
-            seen.named.inspect(|old| files.entry(old.sha256).or_default().lost += 1);
+            seen.named.as_ref().inspect(|old| files.entry(old.sha256).or_default().lost += 1);
             let Some((object, content)) = change.put else {
                 transaction.delete(&key);
                 continue;
             };
-            transaction.put(&key, &KeyRecord(Some(object.clone())));
+            let epochs = match seen.object() {
+                Some(old) if old.sha256 == object.sha256 => old.epochs,
+                Some(old) => KeyEpochs { written: epoch, ..old.epochs },
+                None => KeyEpochs { created: epoch, written: epoch },
+            };
+            transaction.put(&key, &KeyRecord(Some(Object { epochs, ..object.clone() })));
             let file = files.entry(object.sha256).or_default();
             file.gained += 1;
             match content {
@@ -112,7 +142,7 @@ impl Keyspace {
                 Content::Uploaded => file.ended_uploads = 1,
             }
         }
-        let (last, had_written) = (LastWrite::now(), may_have_written.get());
+        let (last, had_written) = (LastWrite::now(self.repository, epoch), may_have_written.get());
         transaction.put(&self.repository.key(), &last);
         let refusal =
             match self.roots().commit(transaction, &files, || may_have_written.set(true)).await {

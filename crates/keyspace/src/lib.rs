@@ -14,6 +14,7 @@
 
 mod change;
 mod check;
+mod epoch;
 mod error;
 mod read;
 mod records;
@@ -24,9 +25,10 @@ use tessera_store::{Count, Counted, CountedRoots, Part, RepositoryId, Store};
 
 pub use change::{Change, Condition, Content, MayHaveWritten};
 pub use check::Flaw;
+pub use epoch::{KeyEpochs, LastWrite, OpenEpoch};
 pub use error::{Error, Result};
 pub use read::{Listed, Selection};
-pub use records::{Algorithm, Checksum, Headers, KeyRecord, LastWrite, MAX_KEY_BYTES, Object};
+pub use records::{Algorithm, Checksum, Headers, KeyRecord, MAX_KEY_BYTES, Object};
 pub use upload::{Completion, Upload};
 
 /// The keys of one repository.
@@ -55,7 +57,8 @@ impl Keyspace {
     /// Makes the `transaction` that creates the repository give it keys in place of commits.
     pub fn create_in(&self, transaction: &mut Transaction) {
         transaction.put(&self.repository.key(), &Counted);
-        transaction.put(&self.repository.key(), &LastWrite::now());
+        transaction.put(&self.repository.key(), &LastWrite::now(self.repository, 0));
+        transaction.put(&self.repository.key(), &OpenEpoch::after(0));
     }
 
     /// Removes the records of a repository that has been deleted.
@@ -70,6 +73,7 @@ impl Keyspace {
             metadata.delete_all(repository.key::<Upload>()),
             metadata.delete_all(repository.key::<Part>()),
             metadata.delete_all(repository.key::<LastWrite>()),
+            metadata.delete_all(repository.key::<OpenEpoch>()),
         )?;
         metadata.delete(&repository.key::<Counted>()).await
     }

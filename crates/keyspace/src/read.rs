@@ -10,7 +10,7 @@ use tessera_metadata::{Version, Versioned};
 use tessera_runtime::charge;
 use tessera_store::{Error as StoreError, Purges, Retired};
 
-use crate::{KeyRecord, Keyspace, LastWrite, Object, Result};
+use crate::{KeyRecord, Keyspace, LastWrite, Object, OpenEpoch, Result};
 
 /// A scan that follows a leap reads so many records, and each after it twice as many.
 const FIRST_RECORDS: usize = 16;
@@ -64,7 +64,7 @@ impl Seen {
 impl Keyspace {
     /// What a key names.
     pub async fn get(&self, key: &str) -> Result<Option<Object>> {
-        let seen = self.read(&[key]).await?.remove(0);
+        let seen = self.read(&[key]).await?.0.remove(0);
         Ok(seen.named.filter(|_| !seen.is_purged))
     }
 
@@ -77,15 +77,15 @@ impl Keyspace {
         }
     }
 
-    pub(crate) async fn read(&self, keys: &[&str]) -> Result<Vec<Seen>> {
-        let (records, has_purges) = self.read_records(keys).await?;
+    pub(crate) async fn read(&self, keys: &[&str]) -> Result<(Vec<Seen>, Versioned<OpenEpoch>)> {
+        let (records, has_purges, open) = self.read_records(keys).await?;
         let objects = records.iter().map(|record| record.as_ref()?.value.0.as_ref());
         let purged = self.are_purged(Vec::from_iter(objects), has_purges).await?;
         let seen = records.into_iter().zip(purged).map(|(record, is_purged)| {
             let (version, named) = record.map(|it| (it.version, it.value.0)).unzip();
             Seen { version, named: named.flatten(), is_purged }
         });
-        Ok(seen.collect())
+        Ok((seen.collect(), open))
     }
 
     /// The first `limit` entries. Fewer means that there are no more.
@@ -102,7 +102,7 @@ impl Keyspace {
             wanted = wanted.min(MOST_RECORDS);
             let page = self.metadata().scan(&prefix, Some(&after), wanted).await?;
             // This comes second, since the records of a deleted repository may be cleared at once.
-            let (_, has_purges) = self.read_records(&[]).await?;
+            let (_, has_purges, _) = self.read_records(&[]).await?;
             let objects = Vec::from_iter(page.iter().map(|(_, record)| record.value.0.as_ref()));
             let purged = self.are_purged(objects, has_purges).await?;
             let (is_last, before) = (page.len() < wanted, entries.len());
@@ -144,16 +144,17 @@ impl Keyspace {
         named.try_collect().await
     }
 
-    /// These keys' records, and whether any file of the repository has ever been purged.
+    /// These keys' records, whether any file of the repository has ever been purged, and the epoch.
     async fn read_records(
         &self,
         keys: &[&str],
-    ) -> Result<(Vec<Option<Versioned<KeyRecord>>>, bool)> {
+    ) -> Result<(Vec<Option<Versioned<KeyRecord>>>, bool, Versioned<OpenEpoch>)> {
         let repository = self.repository;
         let keys = Vec::from_iter(keys.iter().map(|key| KeyRecord::key(repository, key)));
-        let keys = (keys, repository.key::<Purges>(), repository.key::<Retired>());
+        let (purges, retired) = (repository.key::<Purges>(), repository.key::<Retired>());
+        let keys = (keys, purges, retired, repository.key::<OpenEpoch>());
         match self.metadata().get_together(keys).await? {
-            (records, purges, None) => Ok((records, purges.is_some())),
+            (records, purges, None, Some(open)) => Ok((records, purges.is_some(), open)),
             _ => Err(StoreError::Retired.into()),
         }
     }

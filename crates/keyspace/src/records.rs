@@ -1,12 +1,14 @@
-//! What is stored for each key, and for all of a repository's keys together.
+//! What is stored for each key.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record};
-use tessera_runtime::{Timestamp, random};
+use tessera_runtime::Timestamp;
 use tessera_store::RepositoryId;
+
+use crate::KeyEpochs;
 
 /// The longest key, as in S3.
 pub const MAX_KEY_BYTES: usize = 1024;
@@ -29,13 +31,16 @@ pub struct Object {
     pub headers: Headers,
     /// The one that its writer asked for.
     pub checksum: Option<Checksum>,
+    /// Which commit ids may show it.
+    pub epochs: KeyEpochs,
 }
 
 impl Object {
     /// A file that was not written by S3, so that its MD5 is unknown. The `-` in its ETag says so.
     pub fn without_md5(sha256: Sha256, size: u64) -> Self {
         let (etag, modified) = (format!("{sha256:.32}-1"), Timestamp::now());
-        Self { sha256, size, etag, modified, headers: Headers::new(), checksum: None }
+        let (headers, epochs) = Default::default();
+        Self { sha256, size, etag, modified, headers, checksum: None, epochs }
     }
 }
 
@@ -77,27 +82,5 @@ impl KeyRecord {
 
     pub(crate) fn name_in(key: &Key<Self>) -> String {
         String::from_utf8_lossy(&key.suffix()[size_of::<RepositoryId>()..]).into_owned()
-    }
-}
-
-/// Rewritten with every change of a key, on no condition, so that writers do not conflict over it.
-/// While its version stands, all keys do. To clients of the Hub API it is the id of a commit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LastWrite(pub [u8; 20]);
-
-impl Record for LastWrite {
-    const TABLE: &'static str = "last-key-write";
-}
-
-impl LastWrite {
-    pub(crate) fn now() -> Self {
-        let mut id: [u8; 20] = random();
-        id[12..].copy_from_slice(&Timestamp::now().0.to_be_bytes());
-        Self(id)
-    }
-
-    /// When it was made.
-    pub fn at(&self) -> Timestamp {
-        Timestamp(u64::from_be_bytes(*self.0.last_chunk().expect("an id is longer")))
     }
 }

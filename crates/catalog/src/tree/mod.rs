@@ -12,13 +12,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
-use tessera_runtime::Timestamp;
 use tessera_store::RepositoryId;
 
 pub use edit::Edit;
 pub(crate) use node::{ByWeight, Drafts, Node, NodeCache, NodeId};
 pub(crate) use save::is_half_full;
 
+use crate::keys::KeysView;
 use crate::{BlobId, Catalog, Error, Result, keys, lfs_pointer};
 
 /// Names one immutable tree. The default is the empty tree.
@@ -26,23 +26,25 @@ use crate::{BlobId, Catalog, Error, Result, keys, lfs_pointer};
 pub struct TreeId(pub(crate) Option<NodeId>);
 
 impl TreeId {
-    /// Stands for the keys of a bucket's repository, as a reader may see them who began at `as_of`.
+    /// Stands for the keys of a bucket's repository, as one reader may see them.
     /// No node has a hash that ends in so many zeros.
-    pub(crate) fn of_keys(as_of: Timestamp) -> Self {
+    pub(crate) fn of_keys(view: KeysView) -> Self {
         let mut id = [0; 32];
-        id[..8].copy_from_slice(&as_of.0.to_be_bytes());
+        id[..8].copy_from_slice(&view.epoch.to_be_bytes());
+        id[8] = view.is_pinned.into();
         Self(Some(NodeId(id)))
     }
 
     /// Whether it stands for the keys of a bucket, which do change.
     pub fn is_of_keys(self) -> bool {
-        self.keys_as_of().is_some()
+        self.keys_view().is_some()
     }
 
-    fn keys_as_of(self) -> Option<Timestamp> {
+    fn keys_view(self) -> Option<KeysView> {
         let NodeId(id) = self.0?;
-        let (time, rest) = id.split_first_chunk()?;
-        (rest == [0; 24]).then_some(Timestamp(u64::from_be_bytes(*time)))
+        let (epoch, rest) = id.split_first_chunk()?;
+        let view = KeysView { epoch: u64::from_be_bytes(*epoch), is_pinned: rest[0] == 1 };
+        (rest[1..] == [0; 23]).then_some(view)
     }
 }
 
@@ -116,8 +118,8 @@ impl Tree<'_> {
 
     /// The file at `path`.
     pub async fn get(&self, path: &str) -> Result<Option<File>> {
-        if let Some(as_of) = self.id.keys_as_of() {
-            return Box::pin(keys::file(self.catalog.keys(self.repository), path, as_of)).await;
+        if let Some(view) = self.id.keys_view() {
+            return Box::pin(keys::file(self.catalog.keys(self.repository), path, view)).await;
         }
         let found = self.files("", path, 1).await?.pop();
         Ok(found.filter(|(found, _)| found == path).map(|(_, file)| file))
@@ -135,9 +137,9 @@ impl Tree<'_> {
         from: &str,
         limit: usize,
     ) -> Result<Vec<(String, File)>> {
-        if self.id.is_of_keys() {
+        if let Some(view) = self.id.keys_view() {
             let keys = self.catalog.keys(self.repository);
-            return Box::pin(keys::files(keys, (prefix, from), limit)).await;
+            return Box::pin(keys::files(keys, (prefix, from), limit, view)).await;
         }
         // A large commit makes many lookups, and all of them may find their nodes in memory.
         tokio::task::coop::consume_budget().await;

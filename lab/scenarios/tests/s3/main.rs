@@ -114,6 +114,8 @@ python_tests! {
         a_read_or_a_copy_that_is_overtaken_gets_the_new_object,
         a_bucket_is_not_deleted_under_a_write,
         a_write_that_stalls_is_refused_within_twenty_seconds,
+        a_commit_id_shows_no_write_that_was_under_way,
+        readers_of_the_branch_starve_no_writer_and_see_one_file_for_each_id,
         counts_stay_true_under_writers_and_a_collector,
     }
     users {

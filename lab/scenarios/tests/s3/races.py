@@ -1,5 +1,8 @@
 """Requests that meet each other, the collector, or a store that stalls."""
 
+import hashlib
+import json
+import os
 import random
 import time
 
@@ -8,6 +11,7 @@ from site_under_test import (
     MIB,
     at,
     collect,
+    fetch,
     get,
     held,
     keys,
@@ -86,6 +90,63 @@ def a_write_that_stalls_is_refused_within_twenty_seconds():
     assert 15 < time.monotonic() - began < 25
     put("other")
     assert keys() == ["other"]
+
+
+def hub_reader():
+    """Gives a function that asks the Hub API, with {} in a path for the bucket's repository."""
+    token = {"Authorization": "Bearer " + tessera("token", "create", "ada")["token"]}
+    url = os.environ["TESSERA_URL"]
+    return lambda method, path: fetch(method, url + path.format(f"ada/{BUCKET}.s3"), None, token)
+
+
+def a_commit_id_shows_no_write_that_was_under_way():
+    ask = hub_reader()
+
+    def listed(commit):
+        status, _, body = ask("GET", "/api/models/{}/tree/" + commit)
+        return [entry["path"] for entry in json.loads(body)] if status == 200 else status
+
+    def hash_at(commit, key):
+        status, headers, _ = ask("HEAD", "/{}/resolve/" + f"{commit}/{key}")
+        return headers["X-Linked-ETag"].strip('"') if status < 400 else status
+
+    def head():
+        return ask("HEAD", "/{}/resolve/main/other")[1]["X-Repo-Commit"]
+
+    old, new = (hashlib.sha256(body).hexdigest() for body in (b"old", b"new"))
+    put("key", b"old")
+    with held("keys-before-commit", lambda: put("key", b"new")) as write:
+        put("other", b"other")
+        first = head()
+        assert hash_at(first, "key") == old
+    write.result()
+    assert hash_at(first, "key") == 404 and listed(first) == 404
+    second = head()
+    put("later", b"later")
+    put("key", b"new")
+    assert hash_at(second, "key") == new and hash_at(second, "later") == 404
+    assert listed(second) == ["key", "other"] and listed("main") == ["key", "later", "other"]
+
+
+def readers_of_the_branch_starve_no_writer_and_see_one_file_for_each_id():
+    ask, seen = hub_reader(), {}
+    put("0", b"first")
+
+    def write(key):
+        for turn in range(40):
+            put(str(key), b"%d" % turn)
+
+    def read():
+        while not all(writer.done() for writer in writers):
+            status, headers, _ = ask("HEAD", "/{}/resolve/main/0")
+            assert status < 400
+            etag = headers["X-Linked-ETag"]
+            assert seen.setdefault(headers["X-Repo-Commit"], etag) == etag
+
+    writers = [threads.submit(write, key) for key in range(12)]
+    for task in writers + [threads.submit(read) for _ in range(4)]:
+        task.result()
+    assert len(seen) > 1
 
 
 def counts_stay_true_under_writers_and_a_collector():

@@ -1,0 +1,108 @@
+//! Orders changes of keys against the commit ids that clients of the Hub API are given (`models/key_epochs.pml`).
+//!
+//! Changes do not wait for each other, so they have no order. But each is made in an *epoch*, on
+//! condition that it is still open, and an id is given out only for an epoch that has been closed.
+//!
+//! Invariant (fresh): once an id is given out, no change is made in its epoch or an earlier one.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tessera_metadata::{Record, Transaction, Versioned};
+use tessera_runtime::{Reserve, Timestamp, random};
+use tessera_store::RepositoryId;
+
+use crate::{Keyspace, Result};
+
+/// Closing an epoch makes the changes that are under way try again, so readers leave them this long.
+const SHORTEST_EPOCH: Duration = Duration::from_millis(100);
+
+/// The epoch in which changes are being made.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OpenEpoch {
+    /// It rises by one.
+    pub number: u64,
+    opened: Timestamp,
+}
+
+impl Record for OpenEpoch {
+    const TABLE: &'static str = "key-epoch";
+    const REPEATABLE: bool = true;
+}
+
+impl OpenEpoch {
+    pub(crate) fn after(closed: u64) -> Self {
+        Self { number: closed + 1, opened: Timestamp::now() }
+    }
+}
+
+/// The epochs of a key's changes. [`Keyspace::change`] sets them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyEpochs {
+    /// It has named something ever since this one.
+    pub created: u64,
+    /// It has named these bytes ever since this one.
+    pub written: u64,
+}
+
+/// Rewritten with every change of a key, on no condition, so that writers do not conflict over it.
+/// While its version stands, all keys do. Once its epoch is closed, it is the id of a commit.
+///
+/// It holds five random bytes, four of its repository's id, its epoch in five, and its time in six.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastWrite(pub [u8; 20]);
+
+impl Record for LastWrite {
+    const TABLE: &'static str = "last-key-write";
+}
+
+impl LastWrite {
+    pub(crate) fn now(repository: RepositoryId, epoch: u64) -> Self {
+        let mut id: [u8; 20] = random();
+        id[5..9].copy_from_slice(&tag_of(repository));
+        id[9..14].copy_from_slice(&epoch.to_be_bytes()[3..]);
+        id[14..].copy_from_slice(&Timestamp::now().0.to_be_bytes()[2..]);
+        Self(id)
+    }
+
+    /// Whether it was made in this incarnation of a repository.
+    pub fn is_of(&self, repository: RepositoryId) -> bool {
+        self.0[5..9] == tag_of(repository)
+    }
+
+    /// The epoch in which it was made.
+    pub fn epoch(&self) -> u64 {
+        number_in(&self.0[9..14])
+    }
+
+    /// When it was made.
+    pub fn at(&self) -> Timestamp {
+        Timestamp(number_in(&self.0[14..]))
+    }
+}
+
+fn tag_of(repository: RepositoryId) -> [u8; 4] {
+    *repository.as_bytes().last_chunk().expect("an id is longer")
+}
+
+fn number_in(bytes: &[u8]) -> u64 {
+    bytes.iter().fold(0, |number, byte| number << 8 | u64::from(*byte))
+}
+
+impl Keyspace {
+    /// Lets `last` be given out as a commit's id. It must have been read together with `open`.
+    /// This writes only if a key has changed since the last id was given out.
+    pub async fn close_epoch_of(&self, last: LastWrite, open: &Versioned<OpenEpoch>) -> Result<()> {
+        if last.epoch() < open.value.number {
+            return Ok(());
+        }
+        let age = Duration::from_millis(Timestamp::now().0.saturating_sub(open.value.opened.0));
+        tokio::time::sleep(SHORTEST_EPOCH.saturating_sub(age)).await;
+        let (key, mut transaction) =
+            (self.repository.key(), Transaction::new(self.repository.partition()));
+        transaction.require(&key, Some(open.version));
+        transaction.put(&key, &OpenEpoch::after(open.value.number));
+        // A full store goes on reading. After a conflict, another has closed the epoch.
+        Ok(Reserve::open_to(self.metadata().commit(transaction)).await.map(drop)?)
+    }
+}
