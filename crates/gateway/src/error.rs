@@ -9,7 +9,8 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use serde::Serialize;
 use tessera_catalog::{CommitId, Error as CatalogError};
-use tessera_hub::{Absent, Error as HubError, LegacyError};
+use tessera_hub::Error as HubError;
+use tessera_hub::upstream::{Absent, Error as LegacyError};
 use tessera_runtime::{ErrorKind, OverBudget};
 use tessera_store::Error::{Blocked, Retired};
 

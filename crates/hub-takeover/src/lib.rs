@@ -28,6 +28,7 @@ mod authority;
 mod backfill;
 mod bounds;
 mod error;
+mod forward;
 mod import;
 mod names;
 mod orders;
@@ -37,6 +38,7 @@ mod refs;
 mod report;
 mod rights;
 mod switch;
+mod upstream;
 mod verify;
 mod work;
 
@@ -62,18 +64,17 @@ pub use attachment::leftovers::Leftovers;
 pub use authority::forwarding_rule::{Attempt, Condition, Forwarded};
 pub use backfill::Backfill;
 pub use error::{Error, Result};
-pub use import::failed_hash::FailedHash;
 pub use names::old_copies::OldCopies;
 pub use orders::{Goal, Selection};
 pub use recover::after_loss::{mend_after_loss, withdraw_release};
-pub use recover::salvage::{Salvaged, legacy_id_of};
+pub use recover::salvage::Salvaged;
 pub use recover::set_aside::{Cause, SetAside};
 pub use report::{
     AccountStatus, Blocked, Phase, Plan, Remaining, RepositoryStatus, Stage, Status, Tally,
 };
-pub use rights::permits::Permit;
 pub use switch::Left;
 pub use switch::obstacle::{Obstacle, Reason};
+pub use upstream::{StoredRecords, take_over};
 pub use verify::{Basis, Finding, ReadEarlier, Reread, Verification};
 
 /// How often a read-then-write is tried while others keep getting in between.

@@ -7,21 +7,18 @@
 //! Invariant: a door judges by the rights that the caller has when it is entered. A client decides how
 //! long its request takes to arrive, so those that it had at the start prove nothing.
 
-use std::future::ready;
-
 use futures::TryFutureExt;
 use tessera_accounts::{Access, Caller, Origin, SealedToken, TokenId};
 use tessera_catalog::{
     Error as CatalogError, Located, Repository, RepositoryName, RepositoryRecord, Snapshot,
 };
-use tessera_hub_takeover::Permit;
 use tessera_metadata::Keys;
 use tessera_runtime::ErrorKind;
 use tessera_runtime::phase::{Phase, timed};
 use tessera_store::RepositoryId;
 
-use crate::forwarded::{Side, There};
 use crate::hold::read_anew;
+use crate::upstream::{Permit, Reads, Request, Side};
 use crate::{Error, Hub, Result, hold};
 
 /// The token for which a pass or a URL was signed.
@@ -38,8 +35,8 @@ impl Hub {
     }
 
     pub(crate) async fn after_trials(&self, caller: Caller) -> Result<Caller> {
-        let Some(migration) = self.migration() else { return Ok(caller) };
-        let waiting = hold(|| migration.after_trials(Some(caller.clone())));
+        let Some(upstream) = self.upstream() else { return Ok(caller) };
+        let waiting = hold(|| upstream.after_trials(Some(caller.clone())));
         Ok(timed(Phase::Token, Box::pin(waiting)).await?.unwrap_or_else(Caller::with_bad_token))
     }
 
@@ -51,9 +48,9 @@ impl Hub {
         reading: Option<&RepositoryName>,
     ) -> Result<Caller> {
         let Some(secret) = secret else { return Ok(Caller::anonymous()) };
-        let caller = match self.migration() {
-            Some(migration) => {
-                timed(Phase::Token, hold(|| migration.authenticate(secret, reading))).await?
+        let caller = match self.upstream() {
+            Some(upstream) => {
+                timed(Phase::Token, hold(|| upstream.authenticate(secret, reading))).await?
             }
             None => hold(|| self.accounts.authenticate(secret)).await?,
         };
@@ -63,9 +60,9 @@ impl Hub {
     /// Who is asking, unless that means waiting for a legacy token to be looked up or examined.
     /// A read may then be tried as an anonymous one, and repeated if that is refused.
     pub async fn authenticate_if_known(&self, secret: Option<&str>) -> Result<Option<Caller>> {
-        match (self.migration(), secret) {
-            (Some(migration), Some(secret)) => {
-                timed(Phase::Token, hold(|| migration.authenticate_if_known(secret))).await
+        match (self.upstream(), secret) {
+            (Some(upstream), Some(secret)) => {
+                timed(Phase::Token, hold(|| upstream.authenticate_if_known(secret))).await
             }
             _ => self.authenticate(secret).await.map(Some),
         }
@@ -77,7 +74,7 @@ impl Hub {
     }
 
     /// The same for a door. See [`Self::authenticate_for`].
-    pub(crate) async fn as_of_now_for(
+    pub async fn as_of_now_for(
         &self,
         caller: &Caller,
         reading: Option<&RepositoryName>,
@@ -100,21 +97,21 @@ impl Hub {
         name: &RepositoryName,
     ) -> Result<Repository> {
         let opened = self.open(caller, name, Access::Write).await?;
-        let Some(migration) = self.migration() else { return Ok(opened) };
+        let Some(upstream) = self.upstream() else { return Ok(opened) };
         self.confirm_token(caller, &opened).await?;
-        migration.forget_permit_to_write(caller.token_id(), opened.id);
+        upstream.forget_permit_to_write(caller.token_id(), opened.id);
         self.admit(caller, name, Some(opened), Access::Write).await
     }
 
     /// Has the legacy hub say anew what one of its tokens may do, so that the next door goes by that.
     pub(crate) async fn confirm_token(&self, caller: &Caller, opened: &Repository) -> Result<()> {
-        let Some(migration) = self.migration() else { return Ok(()) };
-        let is_confirmed = Box::pin(hold(|| migration.confirm_token(caller, opened))).await?;
+        let Some(upstream) = self.upstream() else { return Ok(()) };
+        let is_confirmed = Box::pin(hold(|| upstream.confirm_token(caller, opened))).await?;
         is_confirmed.then_some(()).ok_or(Error::TokenUnconfirmed)
     }
 
     /// Refuses unless the caller may still write to a repository that was opened earlier.
-    pub(crate) async fn require_writer(&self, caller: &Caller, opened: &Repository) -> Result<()> {
+    pub async fn require_writer(&self, caller: &Caller, opened: &Repository) -> Result<()> {
         self.admit(caller, &opened.name, Some(opened.clone()), Access::Write).await.map(drop)
     }
 
@@ -163,8 +160,8 @@ impl Hub {
         mut found: Option<Repository>,
         access: Access,
     ) -> Result<Repository> {
-        if let Some(forwarding) = self.forwarding_for(found.as_ref())? {
-            let confirmed = hold(|| forwarding.migration.confirm(name, found.clone())).await;
+        if let Some(upstream) = self.upstream_for(found.as_ref())? {
+            let confirmed = hold(|| upstream.confirm(name, found.clone())).await;
             found = self.conceal_lack_of_room(caller, name, confirmed).await?;
         }
         self.admit(caller, name, found, access).await
@@ -172,15 +169,15 @@ impl Hub {
 
     /// Only a name that exists needs room for its record. So that there is none is told only to someone
     /// who may know that it exists.
-    pub(crate) async fn conceal_lack_of_room<T>(
+    pub async fn conceal_lack_of_room<T>(
         &self,
         caller: &Caller,
         name: &RepositoryName,
         outcome: Result<T>,
     ) -> Result<T> {
         let is_full = outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::Full);
-        if let Some(migration) = self.migration().filter(|_| is_full) {
-            let theirs = Box::pin(hold(|| migration.would_record(name))).await?;
+        if let Some(upstream) = self.upstream().filter(|_| is_full) {
+            let theirs = Box::pin(hold(|| upstream.would_record(name))).await?;
             if theirs.as_ref().is_none_or(|it| it.private) {
                 Box::pin(self.admit(caller, name, theirs, Access::Read)).await?;
             }
@@ -189,7 +186,7 @@ impl Hub {
     }
 
     /// Refuses unless the caller may see `found`, and has this access to it.
-    pub(crate) async fn admit(
+    pub async fn admit(
         &self,
         caller: &Caller,
         name: &RepositoryName,
@@ -209,8 +206,8 @@ impl Hub {
                 && !it.authority.is_switched()
                 && caller.relies_on_legacy_hub(access, &name.to_string(), origin_of(it))
         };
-        let Some((repository, migration)) =
-            found.as_ref().filter(is_for_the_hub).zip(self.migration())
+        let Some((repository, upstream)) =
+            found.as_ref().filter(is_for_the_hub).zip(self.upstream())
         else {
             return self.admit_here(caller, name, found, access).await;
         };
@@ -219,7 +216,7 @@ impl Hub {
         // The hub also refuses whatever is asked about a repository that it no longer has. Its name may
         // by now be another incarnation's, of which that refusal says nothing.
         let unless_gone = async |refusal| {
-            let now = hold(|| migration.confirm_afresh(name, Some(repository.clone()))).await?;
+            let now = hold(|| upstream.confirm_afresh(name, Some(repository.clone()))).await?;
             let is_there = now.is_some_and(|now| now.id == repository.id && !now.deleted);
             Err(if is_there { refusal } else { hidden(caller, name) })
         };
@@ -233,7 +230,7 @@ impl Hub {
                     continue;
                 }
                 Access::Read if !is_restricted => Permit::Granted,
-                _ => hold(|| migration.permit(caller, repository, asked)).await?,
+                _ => hold(|| upstream.permit(caller, repository, asked)).await?,
             };
             match permit {
                 Permit::Granted if asked == access => return Ok(repository.clone()),
@@ -266,13 +263,13 @@ impl Hub {
         if !awaits_trial(caller, &repository, access) {
             return Ok(repository);
         }
-        let Some(migration) = self.migration() else {
+        let Some(upstream) = self.upstream() else {
             return Err(match awaits_trial(caller, &repository, Access::Read) {
                 true => hidden(caller, name),
                 false => refusal_to_write(caller, name),
             });
         };
-        let trial = hold(|| migration.try_for_request(caller, &repository, access));
+        let trial = hold(|| upstream.try_for_request(caller, &repository, access));
         let is_let_in = timed(Phase::Token, Box::pin(trial)).await?;
         if is_let_in == Some(true) {
             return Ok(repository);
@@ -285,7 +282,7 @@ impl Hub {
 
     /// Whether a listing may show a private repository to the caller. While their token's trials are
     /// under way that is not known, and a listing without it would be a wrong answer.
-    pub(crate) fn may_list(
+    pub fn may_list(
         &self,
         caller: &Caller,
         name: &RepositoryName,
@@ -300,7 +297,7 @@ impl Hub {
         let is_under_way =
             switched.is_some() && caller.awaits_trial(Access::Read, &name, Origin::Here);
         match caller.may(Access::Read, &name, origin) {
-            true if is_under_way && self.migration().is_some() => Err(Error::TokenUntried),
+            true if is_under_way && self.upstream().is_some() => Err(Error::TokenUntried),
             may => Ok(may && !is_untried),
         }
     }
@@ -312,9 +309,9 @@ impl Hub {
             let is_public = !(it.deleted || it.authority.is_switched() || it.private || it.gated);
             is_public && !may(caller, Access::Read, it)
         };
-        match self.migration().filter(|_| relies_on_being_public(&found)) {
-            Some(migration) => {
-                hold(|| migration.recheck_visibility(caller.token_id(), found.clone())).await
+        match self.upstream().filter(|_| relies_on_being_public(&found)) {
+            Some(upstream) => {
+                hold(|| upstream.recheck_visibility(caller.token_id(), found.clone())).await
             }
             None => Ok(found),
         }
@@ -327,9 +324,9 @@ impl Hub {
         Holder(id, sealed): Holder<'_>,
         reading: Option<&RepositoryName>,
     ) -> Result<Caller> {
-        let caller = match self.migration().zip(self.signer.unseal(id, sealed)) {
-            Some((migration, secret)) => {
-                timed(Phase::Token, hold(|| migration.authenticate(&secret, reading))).await?
+        let caller = match self.upstream().zip(self.signer.unseal(id, sealed)) {
+            Some((upstream, secret)) => {
+                timed(Phase::Token, hold(|| upstream.authenticate(&secret, reading))).await?
             }
             None => hold(|| self.accounts.caller(id)).await?,
         };
@@ -345,8 +342,8 @@ impl Hub {
         access: Access,
     ) -> Result<Repository> {
         let mut found = hold(|| self.catalog.find(id)).await?;
-        if let (None, Some(migration)) = (&found, self.migration()) {
-            found = hold(|| migration.bring_back(id)).await?;
+        if let (None, Some(upstream)) = (&found, self.upstream()) {
+            found = hold(|| upstream.bring_back(id)).await?;
         }
         self.readmit(holder, found.ok_or(Error::RightsEnded)?, access).await
     }
@@ -378,10 +375,10 @@ impl Hub {
         id: RepositoryId,
     ) -> Result<Repository> {
         let repository = self.reopen_to_upload(holder, id, |it| it.authority.is_switched()).await?;
-        let Some(forwarding) = self.forwarding_for(Some(&repository))? else {
+        let Some(upstream) = self.upstream_for(Some(&repository))? else {
             return Ok(repository);
         };
-        let confirm = || forwarding.migration.confirm(&repository.name, Some(repository.clone()));
+        let confirm = || upstream.confirm(&repository.name, Some(repository.clone()));
         hold(confirm).await?.filter(|now| now.id == id && !now.deleted).ok_or(Error::RightsEnded)
     }
 
@@ -423,21 +420,22 @@ impl Hub {
     /// Answers a question about a revision: `there` if the legacy hub has authority, or else `here`.
     pub(crate) async fn read_at<'a, T, F, G>(
         &'a self,
-        caller: &Caller,
-        place: (&RepositoryName, &str),
+        caller: &'a Caller,
+        place: (&'a RepositoryName, &str),
         access: Access,
-        there: impl Fn(There<'a>) -> F,
+        there: impl Fn(&'a dyn Reads, Request<'a>) -> F,
         here: impl Fn(Repository, Snapshot) -> G,
     ) -> Result<T>
     where
-        F: Future<Output = Result<T>>,
+        F: Future<Output = Result<Option<T>>>,
         G: Future<Output = Result<T>>,
     {
         read_anew(|| async {
-            match self.open_at(caller, place, access, &there, ready).await? {
+            match self.open_at(caller, place, access, &there).await? {
                 Side::There(answer) => Ok(answer),
                 Side::Here((repository, snapshot)) => {
-                    self.believe(&repository, here(repository.clone(), snapshot).await).await
+                    self.fail_if_deleted(&repository, here(repository.clone(), snapshot).await)
+                        .await
                 }
             }
         })
@@ -445,29 +443,24 @@ impl Hub {
     }
 
     /// Opens a repository at a revision, with one read, or has the legacy hub answer `question`.
-    /// `complete` adds to that answer, at no cost in time.
-    pub(crate) async fn open_at<'a, A, T, F, G>(
+    pub(crate) async fn open_at<'a, T, F>(
         &'a self,
-        caller: &Caller,
-        (name, revision): (&RepositoryName, &str),
+        caller: &'a Caller,
+        (name, revision): (&'a RepositoryName, &str),
         access: Access,
-        question: impl Fn(There<'a>) -> F,
-        complete: impl Fn(Result<A>) -> G,
+        question: impl Fn(&'a dyn Reads, Request<'a>) -> F,
     ) -> Result<Side<T, (Repository, Snapshot)>>
     where
-        F: Future<Output = Result<A>>,
-        G: Future<Output = Result<T>>,
+        F: Future<Output = Result<Option<T>>>,
     {
-        let mut located = match self.migration().and_then(|it| it.likely_legacy(name)) {
+        let mut located = match self.upstream().and_then(|it| it.likely_legacy(name)) {
             Some(repository) => Some(Located { repository, snapshot: None }),
             None => hold(|| self.catalog.locate(name, revision)).await?,
         };
         let seen = located.as_ref().map(|located| &located.repository);
-        if let Some(forwarding) = self.forwarding_for(seen)? {
-            let seen = (name, seen.cloned());
-            if let Some(answer) =
-                Box::pin(self.ask(forwarding, caller, seen, access, (question, complete))).await?
-            {
+        if let Some(upstream) = self.upstream_for(seen)? {
+            let request = Request { hub: self, caller, name, seen: seen.cloned(), access };
+            if let Some(answer) = question(upstream, request).await? {
                 return Ok(Side::There(answer));
             }
             // If it is not switched, it stood for nothing a moment ago.
@@ -486,27 +479,26 @@ impl Hub {
             .await?;
         let missing = || CatalogError::RevisionNotFound(revision.chars().take(255).collect());
         let snapshot = snapshot.flatten().ok_or_else(|| missing().into());
-        let snapshot = self.believe_refusal(&repository, snapshot).await?;
+        let snapshot = self.explain_by_deletion(&repository, snapshot).await?;
         Ok(Side::Here((repository, snapshot)))
     }
 
     /// Like [`Self::read_at`], for a question about the repository as a whole.
     pub(crate) async fn read_repository<'a, T, F, G>(
         &'a self,
-        caller: &Caller,
-        name: &RepositoryName,
-        there: impl Fn(There<'a>) -> F,
+        caller: &'a Caller,
+        name: &'a RepositoryName,
+        there: impl Fn(&'a dyn Reads, Request<'a>) -> F,
         here: impl FnOnce(RepositoryId) -> G,
     ) -> Result<T>
     where
-        F: Future<Output = Result<T>>,
+        F: Future<Output = Result<Option<T>>>,
         G: Future<Output = Result<T>>,
     {
         let mut found = hold(|| self.catalog.lookup(name)).await?;
-        if let Some(forwarding) = self.forwarding_for(found.as_ref())? {
-            if let Some(answer) =
-                self.ask(forwarding, caller, (name, found), Access::Read, (there, ready)).await?
-            {
+        if let Some(upstream) = self.upstream_for(found.as_ref())? {
+            let request = Request { hub: self, caller, name, seen: found, access: Access::Read };
+            if let Some(answer) = there(upstream, request).await? {
                 return Ok(answer);
             }
             found = hold(|| self.catalog.lookup(name)).await?;
@@ -515,7 +507,7 @@ impl Hub {
         let repository = self
             .admit_here(&self.as_of_now_for(caller, Some(name)).await?, name, found, Access::Read)
             .await?;
-        self.believe(&repository, here(repository.id).await).await
+        self.fail_if_deleted(&repository, here(repository.id).await).await
     }
 
     /// Opens a repository for something that the legacy hub has no way to do.
@@ -532,7 +524,8 @@ impl Hub {
     }
 }
 
-pub(crate) fn if_reading(name: &RepositoryName, access: Access) -> Option<&RepositoryName> {
+/// The name, if that repository is only going to be read. See [`Hub::authenticate_for`].
+pub fn if_reading(name: &RepositoryName, access: Access) -> Option<&RepositoryName> {
     (access == Access::Read).then_some(name)
 }
 
@@ -600,7 +593,8 @@ pub(crate) fn is_visible(caller: &Caller, repository: &Repository) -> bool {
     !repository.deleted && (!repository.private || may(caller, Access::Read, repository))
 }
 
-pub(crate) fn origin_of(record: &RepositoryRecord) -> Origin {
+/// Whose accounts have rights in a repository: ours, the legacy hub's or both.
+pub fn origin_of(record: &RepositoryRecord) -> Origin {
     match record.is_from_the_hub() {
         false => Origin::Here,
         true if record.made_for_local => Origin::Both,
@@ -629,7 +623,7 @@ pub(crate) fn require_recorded(caller: &Caller) -> Result<()> {
 }
 
 /// What someone is told of a repository that does not exist, or that they may not see.
-pub(crate) fn hidden(caller: &Caller, name: &RepositoryName) -> Error {
+pub fn hidden(caller: &Caller, name: &RepositoryName) -> Error {
     match caller.is_anonymous() {
         // "Not found" would pass for success with a client that only wants the repository gone.
         true if caller.has_bad_token() => Error::BadToken,

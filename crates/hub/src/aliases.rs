@@ -2,9 +2,9 @@
 
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{Alias, Error as CatalogError, Repository, RepositoryName};
-use tessera_hub_takeover::{Migration, legacy_id_of};
 
 use crate::access::is_visible;
+use crate::upstream::Upstream;
 use crate::{Hub, Result, hold};
 
 /// How many renames in a row are followed.
@@ -20,12 +20,12 @@ impl Hub {
         let (mut name, mut wanted) = (old.clone(), None::<String>);
         for _ in 0..=MAX_RENAMES {
             let mut found = hold(|| self.catalog.lookup(&name)).await?;
-            let migration = self.forwarding_for(found.as_ref())?.map(|it| &it.migration);
+            let upstream = self.upstream_for(found.as_ref())?;
             // A new name may have no record yet, and an old name may still have its last one.
             let may_be_stale =
                 wanted.is_some() || found.as_ref().is_some_and(|it| is_visible(caller, it));
-            if let Some(migration) = migration.filter(|_| may_be_stale) {
-                found = hold(|| migration.confirm_afresh(&name, found.clone())).await?;
+            if let Some(upstream) = upstream.filter(|_| may_be_stale) {
+                found = hold(|| upstream.confirm_afresh(&name, found.clone())).await?;
             }
             if let Some(found) = found.filter(|found| !found.deleted) {
                 let is_wanted = wanted.is_some() && self.legacy_id_of(&found).await? == wanted;
@@ -37,7 +37,7 @@ impl Hub {
                     admitted => Ok(Some(admitted?.name)),
                 };
             }
-            let Some(Alias { to, legacy_id, .. }) = self.alias(&name, migration).await? else {
+            let Some(Alias { to, legacy_id, .. }) = self.alias(&name, upstream).await? else {
                 break;
             };
             (name, wanted) = (to, wanted.or(Some(legacy_id)));
@@ -61,7 +61,7 @@ impl Hub {
     }
 
     /// Refuses a name that is in use. An old name may be used again, but another spelling may not.
-    pub(crate) async fn require_unused(&self, name: &RepositoryName) -> Result<()> {
+    pub async fn require_unused(&self, name: &RepositoryName) -> Result<()> {
         let taken = match hold(|| self.catalog.lookup(name)).await? {
             Some(taken) if !taken.deleted => Some(taken.name),
             _ => self.other_spelling(name).await?,
@@ -72,34 +72,37 @@ impl Hub {
     /// The repository whose name differs from this one only in case, if case does not matter to it.
     /// This leaves the record of `name` itself alone, since a creation has just relied on it.
     async fn other_spelling(&self, name: &RepositoryName) -> Result<Option<RepositoryName>> {
-        let alias = self.alias(name, self.migration()).await?;
+        let alias = self.alias(name, self.upstream()).await?;
         let is_a_spelling = |alias: &Alias| alias.to.is_spelling_of(name);
         let Some(Alias { to, legacy_id, .. }) = alias.filter(is_a_spelling) else {
             return Ok(None);
         };
         let mut found = hold(|| self.catalog.lookup(&to)).await?;
-        if let Some(migration) = self.migration() {
-            found = hold(|| migration.confirm(&to, found.clone())).await?;
+        if let Some(upstream) = self.upstream() {
+            found = hold(|| upstream.confirm(&to, found.clone())).await?;
         }
         let Some(found) = found.filter(|it| !it.deleted) else { return Ok(None) };
         Ok((self.legacy_id_of(&found).await? == Some(legacy_id)).then_some(to))
     }
 
     async fn legacy_id_of(&self, repository: &Repository) -> Result<Option<String>> {
-        hold(|| legacy_id_of(&self.store, repository)).await
+        match &self.takeover_records {
+            Some(records) => hold(|| records.legacy_id_of(repository)).await,
+            None => Ok(repository.authority.legacy_id().map(str::to_owned)),
+        }
     }
 
-    /// Where a name leads. Only with `migration` is the legacy hub asked about one that has no alias.
+    /// Where a name leads. Only with `upstream` is the legacy hub asked about one that has no alias.
     async fn alias(
         &self,
         name: &RepositoryName,
-        migration: Option<&Migration>,
+        upstream: Option<&dyn Upstream>,
     ) -> Result<Option<Alias>> {
-        if let Some(migration) = migration {
-            return hold(|| migration.learn_alias(name)).await;
+        if let Some(upstream) = upstream {
+            return hold(|| upstream.learn_alias(name)).await;
         }
-        match (hold(|| self.catalog.aliases(name)).await?.current(), self.migration()) {
-            (Some(_), Some(migration)) => hold(|| migration.learn_alias(name)).await,
+        match (hold(|| self.catalog.aliases(name)).await?.current(), self.upstream()) {
+            (Some(_), Some(upstream)) => hold(|| upstream.learn_alias(name)).await,
             (stored, _) => Ok(stored.cloned()),
         }
     }

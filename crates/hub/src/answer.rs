@@ -1,5 +1,6 @@
 //! What operations answer with. Nothing here depends on who has authority.
 
+use serde::{Deserialize, Serialize};
 use tessera_catalog::{BlobId, CommitId, File, RepositoryName, XetFile};
 use tessera_chunking::{Hash, Sha256};
 use tessera_runtime::Timestamp;
@@ -59,7 +60,8 @@ pub struct FileInfo {
 }
 
 impl FileInfo {
-    pub(crate) fn new(file: File, chunked: Option<XetFile>) -> Self {
+    /// A file of the catalog, with what Xet clients would be served for it.
+    pub fn new(file: File, chunked: Option<XetFile>) -> Self {
         let File { size, blob, sha256, lfs } = file;
         Self {
             size,
@@ -122,4 +124,13 @@ pub struct LfsFile {
     pub reached_by: Option<String>,
     /// When it was uploaded.
     pub pushed_at: Timestamp,
+}
+
+/// A large file, which is known by its hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Object {
+    /// The hash of its bytes.
+    pub sha256: Sha256,
+    /// Its length in bytes.
+    pub size: u64,
 }

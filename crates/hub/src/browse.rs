@@ -9,15 +9,15 @@ use tessera_catalog::{
 };
 use tessera_runtime::charge;
 
-use crate::forwarded::There;
 use crate::repositories::summarise;
+use crate::upstream::Reads;
 use crate::{Error, FileInfo, Hub, Info, Item, Page, Result, TreeEntry};
 
 /// Even with the longest paths, so many files take less than any request may have for nothing.
 const FIRST_FILES: usize = 32;
 const FILES_AT_ONCE: usize = 2000;
 /// What a file takes, apart from its path, in all the forms that it has on the way to a reply.
-pub(crate) const LISTED_FILE_BYTES: usize = 400;
+pub const LISTED_FILE_BYTES: usize = 400;
 
 impl Hub {
     /// A repository at `revision`, with all its files if `with_files`.
@@ -28,7 +28,7 @@ impl Hub {
         revision: &str,
         with_files: bool,
     ) -> Result<Info> {
-        let there = |there| There::info(there, revision, with_files);
+        let there = |there, request| Reads::info(there, request, revision, with_files);
         let here = |repository, snapshot| self.info_here(repository, snapshot, with_files);
         match self.read_at(caller, (name, revision), Access::Read, there, here).await {
             Err(error) if error.is_unborn(revision) => {
@@ -57,7 +57,7 @@ impl Hub {
         }
         self.info(caller, name, branch, false).await?;
         let reason = "it denied a branch that it now shows".into();
-        Err(crate::LegacyError::NotSent { reason }.into())
+        Err(crate::upstream::Error::NotSent { reason }.into())
     }
 
     async fn info_here(
@@ -112,7 +112,9 @@ impl Hub {
             Some(Some((commit, after))) if commit.parse::<CommitId>().is_ok() => (commit, after),
             Some(_) => return Err(CatalogError::InvalidCursor.into()),
         };
-        let there = |there| There::tree(there, (revision, folder), recursive, after, limit);
+        let there = |there, request| {
+            Reads::tree(there, request, (revision, folder), recursive, after, limit)
+        };
         let here = |_, snapshot: Snapshot| async move {
             let commit = snapshot.head.commit;
             let prefix = if folder.is_empty() { String::new() } else { format!("{folder}/") };
@@ -138,7 +140,7 @@ impl Hub {
         revision: &str,
         paths: &[String],
     ) -> Result<Vec<TreeEntry>> {
-        let there = |there| There::paths_info(there, revision, paths);
+        let there = |there, request| Reads::paths_info(there, request, revision, paths);
         let here = |_, snapshot| self.paths_here(snapshot, paths);
         self.read_at(caller, (name, revision), Access::Read, there, here).await
     }
@@ -154,7 +156,7 @@ impl Hub {
         if !caller.may_at_most(Access::Write, &name.to_string(), Origin::Both) {
             return self.paths_info(caller, name, revision, paths).await;
         }
-        let there = |there| There::fresh_paths_info(there, revision, paths);
+        let there = |there, request| Reads::fresh_paths_info(there, request, revision, paths);
         let here = |_, snapshot| self.paths_here(snapshot, paths);
         self.read_at(caller, (name, revision), Access::Read, there, here).await
     }

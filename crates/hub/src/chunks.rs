@@ -25,8 +25,8 @@ use tessera_store::{
 
 use crate::access::{Holder, origin_of};
 use crate::download::if_restricted;
-use crate::forwarded::{EarlyCopy, Receipt};
 use crate::served::Standing;
+use crate::upstream::Receipt;
 use crate::{ContentTicket, Error, Hub, Result, hold};
 
 /// A pass must fit in a header.
@@ -102,7 +102,7 @@ impl Hub {
         place: (&RepositoryName, &str),
         receipt: Option<&str>,
     ) -> Result<IssuedPass> {
-        let receipt = receipt.and_then(|signed| self.receipt(caller, signed));
+        let receipt = receipt.and_then(|signed| Receipt::verify(&self.signer, caller, signed));
         self.issue(caller, place, Access::Read, receipt).await
     }
 
@@ -139,6 +139,23 @@ impl Hub {
             spare_token: SealedText::default(),
         };
         Ok(self.sign_pass(&pass, "read".into()))
+    }
+
+    /// Opens a repository without asking the legacy hub, if the caller has a recent receipt from it.
+    async fn open_by_receipt(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        receipt: Option<&Receipt>,
+    ) -> Result<Option<Repository>> {
+        let Some(receipt) =
+            receipt.filter(|receipt| self.upstream().is_some_and(|it| it.honour(receipt)))
+        else {
+            return Ok(None);
+        };
+        let found = hold(|| self.catalog.lookup(name)).await?;
+        let same = found.filter(|found| found.id == receipt.file.repository);
+        Ok(self.admit(caller, name, same, Access::Read).await.ok())
     }
 
     /// The incarnation in which this token resolved a path at this commit a moment ago.
@@ -226,8 +243,8 @@ impl Hub {
 
     async fn find_by_hash(&self, pass: &Pass, hash: &Hash) -> Result<ContentTicket> {
         let repository = pass.repository;
-        if let Some(receipt) = &pass.receipt {
-            self.honour(receipt);
+        if let Some((upstream, receipt)) = self.upstream().zip(pass.receipt.as_ref()) {
+            upstream.honour(receipt);
         }
         let (open, sha256) = futures::try_join!(
             self.reopen_to_download(pass.holder(), repository),
@@ -239,8 +256,9 @@ impl Hub {
             Standing::Deleted => None,
             Standing::Rootless { .. } => {
                 let (file, files) = (FileId { repository, sha256 }, [sha256]);
-                if let Some((size, legacy_url)) =
-                    self.already_given(pass.token, pass.receipt.as_ref(), file)
+                if let Some((size, legacy_url)) = self
+                    .upstream()
+                    .and_then(|it| it.already_given(pass.token, pass.receipt.as_ref(), file))
                 {
                     let ticket = ContentTicket::by_hash(repository, sha256, size);
                     return Ok(ContentTicket { legacy_url, token, ..ticket });
@@ -306,7 +324,9 @@ impl Hub {
 
     /// Notes how long a pack was as its client sent it, before it was decompressed.
     pub fn note_pack_received(&self, pass: &Pass, bytes: u64) {
-        self.note_received(pass.repository, bytes);
+        if let Some(upstream) = self.upstream() {
+            upstream.note_received(pass.repository, bytes);
+        }
     }
 
     /// Makes roots of the files of a shard. Success is the acknowledgement.
@@ -321,15 +341,14 @@ impl Hub {
             let outcome = self.may_read(pass.holder(), other).await;
             outcome.map_err(|error| drop(failure.set(error))).unwrap_or(false)
         };
-        let forwarding = self.forwarding_for(Some(&repository))?;
-        let lasting = forwarding.map(|it| it.lasting_copies.turn((pass.token, &repository), files));
-        let lasting = OptionFuture::from(lasting).await;
-        // In a shard of several files, the first would have to wait until all had been checked.
-        let forwarding = forwarding.filter(|_| files.len() == 1);
-        let early_copy = OnceLock::new();
+        let upstream = self.upstream_for(Some(&repository))?;
+        let copy =
+            OptionFuture::from(upstream.map(|it| it.copy_shard(pass.token, &repository, files)))
+                .await;
         let copy_early = |sha256, root: &Root| {
-            let begin = |it| EarlyCopy::begin((it, &self.store), &repository, sha256, root);
-            early_copy.get_or_init(|| forwarding.and_then(begin));
+            if let Some(copy) = &copy {
+                copy.begin_early(sha256, root);
+            }
         };
         let stop = self.revoked(pass.holder(), &repository);
         let accepted = self.store.accept_unless(&upload, files, &may_read, copy_early, stop).await;
@@ -338,7 +357,7 @@ impl Hub {
             return Err(error);
         }
         let accepted = accepted.map_err(Error::from).and_then(|it| it.ok_or(Error::RightsEnded));
-        match self.believe_refusal(&repository, accepted).await {
+        match self.explain_by_deletion(&repository, accepted).await {
             Err(Error::Store(
                 error @ (StoreError::NotGranted { .. }
                 | StoreError::Gone { .. }
@@ -357,36 +376,12 @@ impl Hub {
             }
             Err(error) => Err(error),
             Ok(rooted) => {
-                let Some(lasting) = lasting else { return Ok(()) };
+                let Some(copy) = copy else { return Ok(()) };
                 let rooted: Vec<_> = rooted.into_iter().map(|(sha256, _)| sha256).collect();
-                let early_copy = early_copy.into_inner().flatten().filter(|_| !rooted.is_empty());
-                lasting
-                    .run(self.clone().mirror_shard(pass.clone(), repository, rooted, early_copy))
-                    .await
+                let (hub, pass) = (self.clone(), pass.clone());
+                let revoked = async move { hub.revoked(pass.holder(), &repository).await };
+                copy.finish(rooted, Box::pin(revoked)).await
             }
-        }
-    }
-
-    /// Sees to it that the legacy hub has a shard's files, for as long as its sender may write.
-    async fn mirror_shard(
-        self,
-        pass: Pass,
-        repository: Repository,
-        rooted: Vec<Sha256>,
-        early_copy: Option<EarlyCopy>,
-    ) -> Result<()> {
-        let mirror = async {
-            if let Some(copy) = early_copy
-                && copy.finish().await
-            {
-                return Ok(());
-            }
-            self.mirror(pass.repository, &rooted).await
-        };
-        tokio::select! {
-            biased;
-            mirrored = mirror => mirrored,
-            () = self.revoked(pass.holder(), &repository) => Err(Error::RightsEnded),
         }
     }
 

@@ -14,7 +14,6 @@ use tessera_catalog::{
     check_path,
 };
 use tessera_chunking::Sha256;
-use tessera_legacy::fits_a_url;
 use tessera_metadata::Error::Unsettled;
 use tessera_runtime::{background, charge};
 use tessera_store::{Error as StoreError, Reservation, Rooting, Shelf, Unrooted};
@@ -63,11 +62,14 @@ pub enum Operation {
 
 /// A commit that is still arriving.
 pub struct Draft {
-    pub(crate) caller: Caller,
-    pub(crate) repository: Repository,
-    pub(crate) proposal: Proposal,
+    /// Who sends it.
+    pub caller: Caller,
+    /// Where they were admitted to write.
+    pub repository: Repository,
+    /// What has arrived so far.
+    pub proposal: Proposal,
     /// The changes whose size the client left out. It is 0 until it has been looked up.
-    pub(crate) copies: Vec<usize>,
+    pub copies: Vec<usize>,
     unstored: BTreeMap<Sha256, Bytes>,
     /// Inline files that are not stored either, and that memory had no room for.
     shelf: Shelf,
@@ -197,7 +199,7 @@ impl Hub {
         };
         if let Change::Put(path, _) = &change
             && !draft.repository.authority.is_switched()
-            && !fits_a_url(path)
+            && self.upstream().is_some_and(|it| !it.can_serve(path))
         {
             let reason = "a proxy could take a part of it for `..`, so it could not be read until \
                 the repository has been migrated";
@@ -212,15 +214,17 @@ impl Hub {
     pub async fn finish_commit(&self, mut draft: Draft) -> Result<CommitId> {
         let repository = draft.repository.clone();
         self.require_writer(&draft.caller, &repository).await?;
-        let made = match self.forwarding_for(Some(&repository))? {
-            Some(forwarding) => self.commit_there(forwarding, &mut draft).await,
+        let made = match self.upstream_for(Some(&repository))? {
+            Some(upstream) => upstream.commit(self, &mut draft).await,
             None => self.commit_here(&mut draft).await,
         };
         self.store.release(draft.proposal.inline).await;
-        self.believe_refusal(&repository, made).await
+        self.explain_by_deletion(&repository, made).await
     }
 
-    pub(crate) async fn commit_here(&self, draft: &mut Draft) -> Result<CommitId> {
+    /// Makes the commit in the catalog. Its sender must just have been admitted, and its repository
+    /// must have switched.
+    pub async fn commit_here(&self, draft: &mut Draft) -> Result<CommitId> {
         if hold(|| self.catalog.has_keys(&draft.repository.name, draft.repository.id)).await? {
             self.settle_sizes(draft).await?;
             let keys = self.catalog.keys(draft.repository.id);
@@ -328,11 +332,7 @@ impl Hub {
     }
 
     /// An inline file's bytes. `None` if it had to be stored early, and has been purged and swept since.
-    pub(crate) async fn inline_content(
-        &self,
-        draft: &Draft,
-        sha256: &Sha256,
-    ) -> Result<Option<Bytes>> {
+    pub async fn inline_content(&self, draft: &Draft, sha256: &Sha256) -> Result<Option<Bytes>> {
         if let Some(content) = draft.unstored.get(sha256) {
             return Ok(Some(content.clone()));
         }

@@ -9,10 +9,10 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use tessera_catalog::Spoiled;
 use tessera_chunking::Hash;
-use tessera_hub_takeover::FailedHash;
 use tessera_store::{Error as StoreError, FileId, Form, Frame, Manifest};
 
 use crate::served::Standing;
+use crate::upstream::FailedHash;
 use crate::{ContentTicket, Error, Hub, Result, hold};
 
 impl Hub {

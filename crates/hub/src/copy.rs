@@ -33,7 +33,7 @@ impl Hub {
         drop(room);
         self.mirror(to.id, files).await?;
         match missing.len() == files.len() {
-            true => self.believe(&from, Ok(missing)).await,
+            true => self.fail_if_deleted(&from, Ok(missing)).await,
             false => Ok(missing),
         }
     }

@@ -8,10 +8,10 @@ use tessera_accounts::{Access, Caller, SealedText, TokenId};
 use tessera_catalog::{BlobId, CommitId, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_runtime::{Holder, Meter, Timestamp};
-use tessera_store::{FileId, RepositoryId};
+use tessera_store::RepositoryId;
 
-use crate::forwarded::{Side, There};
 use crate::hold::read_anew;
+use crate::upstream::{Reads, Request, Side};
 use crate::{Error, FileInfo, Hub, Object, Result, hold};
 
 const PURPOSE: &str = "content";
@@ -45,12 +45,12 @@ pub struct ContentTicket {
 }
 
 /// What a ticket for one of this repository's files has as [`ContentTicket::token`].
-pub(crate) fn if_restricted(repository: &Repository, token: TokenId) -> Option<TokenId> {
+pub fn if_restricted(repository: &Repository, token: TokenId) -> Option<TokenId> {
     (repository.private || repository.gated).then_some(token)
 }
 
 /// What a ticket for one of this repository's files has as [`ContentTicket::unrecorded`].
-pub(crate) fn if_unrecorded(repository: &Repository) -> Option<(RepositoryName, String)> {
+pub fn if_unrecorded(repository: &Repository) -> Option<(RepositoryName, String)> {
     let legacy_id = repository.authority.legacy_id().filter(|_| !repository.is_recorded())?;
     Some((repository.name.clone(), legacy_id.to_owned()))
 }
@@ -124,19 +124,12 @@ impl Hub {
             self.served.admit(caller.token_id(), repository, sighting);
             self.served.saw_commit(commit, repository.id);
         };
-        let question = |there| There::resolve(there, revision, path);
-        let complete = |named| self.complete(named, caller.token_id(), (revision, path), sighting);
+        let question = |there, request| Reads::resolve(there, request, (revision, path), sighting);
         let (repository, snapshot) =
-            match self.open_at(caller, (name, revision), Access::Read, question, complete).await? {
-                Side::There((repository, answer, legacy_url)) => {
+            match self.open_at(caller, (name, revision), Access::Read, question).await? {
+                Side::There((repository, answer)) => {
                     expect_pass(&repository, answer.commit);
-                    // A hub may show a gated repository's README to everyone, so only a large file counts.
-                    let file =
-                        answer.file.lfs.map(|sha256| FileId { repository: repository.id, sha256 });
-                    let size = answer.file.xet_hash.map(|_| answer.file.size);
-                    let receipt =
-                        file.and_then(|file| self.issue_receipt(caller, (file, size), legacy_url));
-                    return Ok(Resolved { receipt, ..answer });
+                    return Ok(answer);
                 }
                 Side::Here(opened) => opened,
             };
@@ -149,7 +142,7 @@ impl Hub {
             let hash = self.expect_download(&snapshot, file.sha256, sighting).await?;
             Ok((file, FileInfo::new(file, Some(hash.ok_or_else(missing)?))))
         };
-        let (file, info) = self.believe_refusal(&repository, found.await).await?;
+        let (file, info) = self.explain_by_deletion(&repository, found.await).await?;
         let ticket = self.sign_content(&ContentTicket {
             repository: snapshot.repository,
             sha256: file.sha256,
@@ -189,7 +182,7 @@ impl Hub {
         let (sizes, purged) = futures::join!(sizes, self.store.purged(repository.id, &rootless));
         let sizes = match rootless.is_empty() {
             true => sizes?,
-            false => self.believe(&repository, sizes).await?,
+            false => self.fail_if_deleted(&repository, sizes).await?,
         };
         let mut sizes =
             sizes.into_iter().zip(purged?).map(|(size, purged)| size.filter(|_| !purged));
@@ -198,8 +191,8 @@ impl Hub {
             let mut ticket = ContentTicket::by_hash(repository.id, sha256, size);
             ticket.unrecorded = if_unrecorded(&repository);
             ticket.token = if_restricted(&repository, caller.token_id());
-            if root.is_none() {
-                ticket.legacy_url = self.seal_legacy_url(name, Object { sha256, size });
+            if let Some(upstream) = self.upstream().filter(|_| root.is_none()) {
+                ticket.legacy_url = upstream.seal_url(name, Object { sha256, size });
             }
             Some((size, self.sign_content(&ticket)))
         });
@@ -214,10 +207,11 @@ impl Hub {
         objects: &[Object],
     ) -> Result<(Repository, Option<Vec<u64>>)> {
         let seen = hold(|| self.catalog.lookup(name)).await?;
-        let Some(forwarding) = self.forwarding_for(seen.as_ref())? else {
+        let Some(upstream) = self.upstream_for(seen.as_ref())? else {
             return Ok((self.admit(caller, name, seen, Access::Read).await?, None));
         };
-        match Box::pin(self.ask_to_download(forwarding, caller, (name, seen), objects)).await? {
+        let request = Request { hub: self, caller, name, seen, access: Access::Read };
+        match upstream.offer_downloads(request, objects).await? {
             Some((repository, sizes)) => Ok((repository, Some(sizes))),
             None => Ok((self.open(caller, name, Access::Read).await?, None)),
         }

@@ -30,7 +30,7 @@ use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use crate::access::{admit_writer, is_untried, may};
-use crate::forwarded::credential_of;
+
 use crate::{Error, Hub, Result, hold};
 
 const ROOTS_AT_ONCE: usize = 500;
@@ -138,7 +138,7 @@ impl Duplicate<'_> {
             never = self.keep_renewing() => match never {},
         };
         // Had the source been deleted and cleared meanwhile, the scans would have found too little.
-        match self.hub.believe(&self.source, filled).await {
+        match self.hub.fail_if_deleted(&self.source, filled).await {
             // The collector took the copy for abandoned.
             Err(Error::Catalog(CatalogError::Store(tessera_store::Error::Retired))) => {
                 return Err(CatalogError::Contended.into());
@@ -238,10 +238,8 @@ impl Duplicate<'_> {
 
     /// The legacy hub cannot duplicate, so the name must be one that it has no say over.
     async fn require_free_name(&self) -> Result<()> {
-        let is_the_legacy_hubs = match &self.hub.forwarding {
-            Some(legacy) => {
-                legacy.prepare_to_create(&credential_of(self.caller), self.name).await?.is_some()
-            }
+        let is_the_legacy_hubs = match self.hub.upstream() {
+            Some(upstream) => upstream.would_create(self.caller, self.name).await?,
             None => false,
         };
         self.hub.require_unused(self.name).await?;

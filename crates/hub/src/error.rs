@@ -5,6 +5,8 @@ use tessera_catalog::{CommitId, Error as CatalogError, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_runtime::ErrorKind;
 
+use crate::upstream;
+
 /// The result of an operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -121,9 +123,11 @@ pub enum Error {
     )]
     NarrowingDamaged(String),
     #[error(transparent)]
-    Legacy(#[from] tessera_legacy::Error),
-    #[error(transparent)]
-    Migration(tessera_hub_takeover::Error),
+    Legacy(#[from] upstream::Error),
+    /// A step of the takeover's own failed. It may have been a write that is safe to repeat, so `kind`
+    /// need not be that of `error`.
+    #[error("{error}")]
+    Takeover { kind: ErrorKind, error: Box<dyn std::error::Error + Send + Sync> },
     #[error(transparent)]
     Accounts(#[from] AccountsError),
     #[error(transparent)]
@@ -165,7 +169,7 @@ impl Error {
             Self::NoLegacyHub => ErrorKind::Internal,
             Self::DamagedOnLegacy(_) | Self::NarrowingDamaged(_) => ErrorKind::Corrupt,
             Self::Legacy(error) => error.kind(),
-            Self::Migration(error) => error.kind(),
+            Self::Takeover { kind, .. } => *kind,
             Self::Accounts(error) => error.kind(),
             Self::Catalog(error) => error.kind(),
             Self::Store(error) => error.kind(),
@@ -182,7 +186,7 @@ impl Error {
     pub(crate) fn is_unborn(&self, revision: &str) -> bool {
         matches!(revision, "main" | tessera_catalog::DEFAULT_BRANCH)
             && match self {
-                Self::Legacy(error) => error.absent() == Some(tessera_legacy::Absent::Revision),
+                Self::Legacy(error) => error.absent() == Some(upstream::Absent::Revision),
                 error => matches!(error, Self::Catalog(CatalogError::RevisionNotFound(_))),
             }
     }

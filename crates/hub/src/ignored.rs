@@ -17,7 +17,8 @@ use tessera_runtime::{background, charge};
 use tessera_store::Error::OverQuota;
 use tokio::time::Instant;
 
-use crate::{Announced, Error, Hub, Item, LegacyError, Placement, Result};
+use crate::upstream::Error as LegacyError;
+use crate::{Announced, Error, Hub, Item, Placement, Result};
 
 /// Only the one at the top of a repository counts, as on the Hugging Face Hub.
 const RULES_PATH: &str = ".gitignore";

@@ -4,6 +4,8 @@
 //! to spell out. Each begins in `access.rs`, the one place that decides who may do what.
 //! `overtaken.rs` has the one rule for what it answers if its repository is deleted meanwhile.
 //!
+//! While another hub is being taken over, operations on what has not switched go to the [`upstream`].
+//!
 //! Old clients retry almost nothing, so a failing engine is waited for. A read may be repeated
 //! whole, and its caller does so with [`hold`]. A write knows which of its steps may be repeated,
 //! and holds for itself.
@@ -19,8 +21,6 @@ mod copy;
 mod download;
 mod duplicate;
 mod error;
-#[path = "../../hub-takeover/src/forward/mod.rs"]
-mod forwarded;
 mod hold;
 mod ignored;
 mod key_commit;
@@ -32,11 +32,13 @@ mod owners;
 mod refs;
 mod repeats;
 mod repositories;
+mod rootless;
 mod served;
 mod sorted;
 mod told;
 mod twins;
 mod upload;
+pub mod upstream;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -44,8 +46,9 @@ use std::time::Duration;
 use tessera_accounts::{Accounts, Signer};
 use tessera_catalog::Catalog;
 use tessera_store::Store;
+use upstream::{TakeoverRecords, Upstream};
 
-pub use answer::{FileInfo, Info, Item, LfsFile, LogEntry, Page, Summary, TreeEntry};
+pub use answer::{FileInfo, Info, Item, LfsFile, LogEntry, Object, Page, Summary, TreeEntry};
 pub use chunks::{IssuedPass, Pass};
 pub use commit::{CommitHeader, Draft, MAX_INLINE_BYTES, Operation};
 pub use download::{ContentTicket, Resolved};
@@ -60,7 +63,6 @@ pub use served::RecentRoot;
 pub use sorted::{Order, SortBy};
 pub use tessera_accounts::{Access, Caller, TokenId};
 pub use tessera_catalog::{DEFAULT_BRANCH, Kind, Repository, RepositoryName};
-pub use tessera_legacy::{Absent, Error as LegacyError, Object};
 pub use upload::{Announced, Placement, UploadTicket};
 
 /// What can be tuned.
@@ -94,8 +96,8 @@ pub struct Hub {
     settings: Settings,
     served: Arc<served::Served>,
     overwrites: Arc<overwritten::Overwrites>,
-    /// Present if there is a legacy hub.
-    forwarding: Option<forwarded::Forwarding>,
+    upstream: Option<Arc<dyn Upstream>>,
+    takeover_records: Option<Arc<dyn TakeoverRecords>>,
 }
 
 impl Hub {
@@ -109,7 +111,8 @@ impl Hub {
             settings,
             served: Arc::new(served::Served::new(|| false)),
             overwrites: Arc::new(overwritten::Overwrites::new()),
-            forwarding: None,
+            upstream: None,
+            takeover_records: None,
         }
     }
 
@@ -117,6 +120,28 @@ impl Hub {
     #[must_use]
     pub fn alone_when(self, is_alone: impl Fn() -> bool + Send + Sync + 'static) -> Self {
         Self { served: Arc::new(served::Served::new(is_alone)), ..self }
+    }
+
+    /// Puts this hub in front of another, which answers for repositories that have not switched.
+    #[must_use]
+    pub fn with_upstream(self, upstream: Arc<dyn Upstream>) -> Self {
+        Self { upstream: Some(upstream), ..self }
+    }
+
+    /// Needed by every store that may have had an upstream, even if this node has none.
+    #[must_use]
+    pub fn with_takeover_records(self, records: Arc<dyn TakeoverRecords>) -> Self {
+        Self { takeover_records: Some(records), ..self }
+    }
+
+    /// The files. It checks nobody's rights.
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    /// Users and tokens.
+    pub fn accounts(&self) -> &Accounts {
+        &self.accounts
     }
 
     /// Names, refs and trees. It checks nobody's rights.

@@ -3,12 +3,11 @@
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{Error as CatalogError, Repository, RepositoryName};
 use tessera_chunking::Sha256;
-use tessera_hub_takeover::OldCopies;
 use tessera_runtime::fault;
 use tessera_store::RepositoryId;
 
-use crate::forwarded::There;
 use crate::twins::WithoutTwins;
+use crate::upstream::Reads;
 use crate::{Error, Hub, LfsFile, Page, Result, hold};
 
 /// A purge that nothing has refused so far.
@@ -35,7 +34,7 @@ impl Hub {
             .map_err(|_| CatalogError::InvalidCursor)?;
         // The legacy hub is asked in the operator's name, so it does not check the caller's rights.
         self.open(caller, name, Access::Write).await?;
-        let there = |there| There::lfs_files(there, after, limit);
+        let there = |there, request| Reads::lfs_files(there, request, after, limit);
         let here = |repository| self.lfs_files_here(repository, after, limit);
         self.read_repository(caller, name, there, here).await
     }
@@ -85,7 +84,7 @@ impl Hub {
     ) -> Result<Purge<'a>> {
         let repository = self.open_to_purge(caller, name).await?;
         let searched = self.spare_twins(repository.id, files).await;
-        let searched = self.believe_refusal(&repository, searched).await?;
+        let searched = self.explain_by_deletion(&repository, searched).await?;
         Ok(Purge { repository, files, searched })
     }
 
@@ -93,9 +92,9 @@ impl Hub {
     /// (`models/takeover.pml`). So a purge waits for the switch.
     async fn open_to_purge(&self, caller: &Caller, name: &RepositoryName) -> Result<Repository> {
         let mut opened = self.open_irrevocably(caller, name).await?;
-        if let Some(forwarding) = self.forwarding_for(Some(&opened))? {
+        if let Some(upstream) = self.upstream_for(Some(&opened))? {
             let meant = opened.id;
-            Box::pin(forwarding.migration.hasten_switch(&opened)).await;
+            upstream.hasten_switch(&opened).await;
             opened = self.open_irrevocably(caller, name).await?;
             if opened.id != meant {
                 return Err(CatalogError::RepositoryNotFound(opened.name).into());
@@ -114,13 +113,13 @@ impl Hub {
         let others: Vec<_> = others.collect();
         fault::gate("purge-before-tombstones").await;
         let purged = self.purge_without_twins(repository.id, searched).await;
-        self.believe_refusal(&repository, purged).await?;
+        self.explain_by_deletion(&repository, purged).await?;
         self.purge_unsearched(repository.id, &others).await?;
         let old_copies = self.purge_old_copies(&repository, files).await;
         self.served.forget_everywhere(repository.id).await;
         let old_copies = old_copies?;
-        if let Some(migration) = self.migration() {
-            hold(|| migration.index_purge(&repository, &old_copies, files)).await?;
+        if let Some(upstream) = self.upstream() {
+            hold(|| upstream.index_purge(&repository, &old_copies, files)).await?;
         }
         Ok(())
     }
@@ -131,11 +130,11 @@ impl Hub {
         repository: &Repository,
         files: &[Sha256],
     ) -> Result<Vec<RepositoryId>> {
-        if let Some(migration) = self.migration() {
-            hold(|| migration.settle_old_names(repository)).await?;
+        if let Some(upstream) = self.upstream() {
+            hold(|| upstream.settle_old_names(repository)).await?;
         }
-        let finder = OldCopies::new(&self.store, &self.catalog);
-        let copies = hold(|| finder.of(repository)).await?;
+        let Some(records) = &self.takeover_records else { return Ok(Vec::new()) };
+        let copies = hold(|| records.old_copies(repository)).await?;
         for &copy in &copies {
             self.store.purge(copy, files).await?;
             self.served.forget(copy);

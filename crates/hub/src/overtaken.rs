@@ -14,14 +14,19 @@ use tessera_store::Error as StoreError;
 use crate::{Error, Hub, Result, hold};
 
 impl Hub {
-    /// For an answer from which anything may be missing, such as a listing.
-    pub(crate) async fn believe<T>(&self, repository: &Repository, answer: Result<T>) -> Result<T> {
-        let answer = self.believe_refusal(repository, answer).await?;
+    /// Fails if the repository was deleted while `answer` was read, since anything may then be missing from it.
+    pub(crate) async fn fail_if_deleted<T>(
+        &self,
+        repository: &Repository,
+        answer: Result<T>,
+    ) -> Result<T> {
+        let answer = self.explain_by_deletion(repository, answer).await?;
         self.require_alive(repository).await.map(|()| answer)
     }
 
-    /// For a write, and for a read that succeeds only by finding things.
-    pub(crate) async fn believe_refusal<T>(
+    /// Turns a refusal into "not found" if the repository has been deleted. A success stands, so this suits
+    /// a write, and a read that succeeds only by finding things.
+    pub async fn explain_by_deletion<T>(
         &self,
         repository: &Repository,
         outcome: Result<T>,
@@ -42,7 +47,7 @@ impl Hub {
 }
 
 /// Whether a write that failed in this way may have taken effect, and so must not be called refused.
-pub(crate) fn leaves_doubt(error: &Error) -> bool {
+pub fn leaves_doubt(error: &Error) -> bool {
     matches!(error.kind(), ErrorKind::Retry | ErrorKind::OutcomeUnknown)
         && !matches!(error, Error::Store(StoreError::UploadEnded | StoreError::Gone { .. }))
 }

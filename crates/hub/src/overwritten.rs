@@ -13,7 +13,7 @@ use tessera_chunking::Sha256;
 use tessera_runtime::phase::{Phase, timed};
 use tokio::sync::Semaphore;
 
-use crate::forwarded::There;
+use crate::upstream::Reads;
 use crate::{FileInfo, Hub, Resolved, Result, hold};
 
 const REMEMBERED_PATHS: usize = 10_000;
@@ -81,7 +81,7 @@ impl Hub {
     ) -> Result<Option<FileInfo>> {
         let _turn = timed(Phase::OtherRequest, self.overwrites.turns.acquire()).await;
         let revision = &*commit.to_string();
-        let there = |there| There::file_even_if_purged(there, revision, path);
+        let there = |there, request| Reads::file_even_if_purged(there, request, revision, path);
         let here = |_, snapshot: Snapshot| async move {
             let file = self.catalog.tree(snapshot.repository, snapshot.head.tree).get(path).await?;
             Ok(file.map(|file| FileInfo::new(file, None)))

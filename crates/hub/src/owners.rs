@@ -17,9 +17,9 @@ impl Hub {
             return Ok(());
         }
         // Whoever had those repositories may still have the name, or may have left it to a stranger.
-        if let Some(migration) = self.migration()
+        if let Some(upstream) = self.upstream()
             && !hold(|| self.accounts.is_our_name(owner)).await?
-            && Box::pin(hold(|| migration.has_formers_of(owner))).await?
+            && Box::pin(hold(|| upstream.has_formers_of(owner))).await?
         {
             return Err(AccountsError::NameUnsettled(owner.to_owned()).into());
         }
@@ -36,15 +36,15 @@ impl Hub {
         let Some(token) = caller.token() else {
             return Ok(self.is_the_hubs_name(owner).await? && !self.is_known_user(owner).await?);
         };
-        Ok((token.adoption.is_some() || self.migration().is_some())
+        Ok((token.adoption.is_some() || self.upstream().is_some())
             && caller.roles().contains_key(owner)
             && !caller.acts_for_local(owner))
     }
 
     async fn is_known_user(&self, name: &str) -> Result<bool> {
-        match (hold(|| self.accounts.account(name)).await?, self.migration()) {
+        match (hold(|| self.accounts.account(name)).await?, self.upstream()) {
             (Some(account), _) => Ok(matches!(account, Account::User { .. })),
-            (None, Some(migration)) => hold(|| migration.has_token_of(name)).await,
+            (None, Some(upstream)) => hold(|| upstream.has_token_of(name)).await,
             (None, None) => Ok(false),
         }
     }
@@ -57,9 +57,9 @@ impl Hub {
             return Ok(false);
         }
         let from_the_hub = || self.catalog.select(owner, 1, |it| it.is_from_the_hub());
-        match self.migration() {
+        match self.upstream() {
             _ if !hold(from_the_hub).await?.is_empty() => Ok(true),
-            Some(migration) => hold(|| migration.has_repositories_of(owner)).await,
+            Some(upstream) => hold(|| upstream.has_repositories_of(owner)).await,
             None => Ok(false),
         }
     }

@@ -8,10 +8,9 @@ use tessera_catalog::{
     Commit, CommitId, Error as CatalogError, Head, HistoryCursor, RefName, Repository,
     RepositoryName, Snapshot, TagMessage,
 };
-use tessera_legacy::Write;
 
 use crate::commit::{MAX_MESSAGE_BYTES, too_large};
-use crate::forwarded::{Side, There};
+use crate::upstream::{Reads, Side, Write};
 use crate::{Hub, LogEntry, Page, Result, hold};
 
 /// A page of history has fewer commits than were asked for, if their messages are long.
@@ -25,7 +24,7 @@ impl Hub {
         name: &RepositoryName,
     ) -> Result<Vec<(RefName, CommitId)>> {
         let here = |repository| async move { Ok(self.catalog.listed_refs(repository).await?) };
-        self.read_repository(caller, name, There::refs, here).await
+        self.read_repository(caller, name, Reads::refs, here).await
     }
 
     /// The messages that tags were made with.
@@ -37,13 +36,13 @@ impl Hub {
         let repository = self.open(caller, name, Access::Read).await?;
         self.inherit_tag_messages(&repository).await?;
         let messages = hold(|| self.catalog.tag_messages(repository.id)).await;
-        self.believe(&repository, messages).await
+        self.fail_if_deleted(&repository, messages).await
     }
 
     /// The repository may have been renamed, and no worker may have come to it yet.
     async fn inherit_tag_messages(&self, repository: &Repository) -> Result<()> {
-        if let Some(migration) = self.migration().filter(|_| !repository.authority.is_switched()) {
-            for old in Box::pin(hold(|| migration.settle_old_names(repository))).await? {
+        if let Some(upstream) = self.upstream().filter(|_| !repository.authority.is_switched()) {
+            for old in Box::pin(hold(|| upstream.settle_old_names(repository))).await? {
                 hold(|| self.catalog.inherit_tag_messages(old, repository.id)).await?;
             }
         }
@@ -75,25 +74,24 @@ impl Hub {
         }
         // Twice is enough: a write is sent back only because its repository has switched.
         for _ in 0..2 {
-            let question = |there| There::commit_of(there, revision);
-            let commit = match hold(|| {
-                self.open_at(caller, (name, revision), Access::Write, question, ready)
-            })
-            .await?
-            {
-                Side::There(commit) => commit,
-                Side::Here((_, snapshot)) if snapshot.head.tree.is_of_keys() => {
-                    return Err(CatalogError::OnlyKeys.into());
-                }
-                Side::Here((repository, snapshot)) => {
-                    let create =
-                        || self.catalog.create_ref_with(&repository, new, snapshot.head, message);
-                    return hold(create).await;
-                }
-            };
+            let question = |there, request| Reads::commit_of(there, request, revision);
+            let commit =
+                match hold(|| self.open_at(caller, (name, revision), Access::Write, question))
+                    .await?
+                {
+                    Side::There(commit) => commit,
+                    Side::Here((_, snapshot)) if snapshot.head.tree.is_of_keys() => {
+                        return Err(CatalogError::OnlyKeys.into());
+                    }
+                    Side::Here((repository, snapshot)) => {
+                        let create = || {
+                            self.catalog.create_ref_with(&repository, new, snapshot.head, message)
+                        };
+                        return hold(create).await;
+                    }
+                };
             new.check()?;
-            let (revision, message) = (commit.to_string(), message.to_owned());
-            let write = Write::CreateRef { name: new.clone(), revision, message };
+            let write = Write::CreateRef { name: new.clone(), commit, message: message.to_owned() };
             if self.change_ref_there(caller, name, write).await?.is_none() {
                 return Ok(());
             }
@@ -104,7 +102,7 @@ impl Hub {
     /// The branch that is meant where no revision is given.
     pub async fn default_branch(&self, caller: &Caller, name: &RepositoryName) -> Result<RefName> {
         let here = |id| async move { Ok(self.catalog.conventions(id).await?.default_branch()) };
-        self.read_repository(caller, name, There::default_branch, here).await
+        self.read_repository(caller, name, Reads::default_branch, here).await
     }
 
     /// Chooses the branch that is meant where no revision is given.
@@ -140,7 +138,7 @@ impl Hub {
         write: Write,
     ) -> Result<Option<Repository>> {
         let repository = self.open(caller, name, Access::Write).await?;
-        if write.tag().is_some() {
+        if write.is_of_a_tag() {
             self.inherit_tag_messages(&repository).await?;
         }
         self.write_there(caller, repository, write).await
@@ -160,7 +158,7 @@ impl Hub {
         let pinned = cursor.map(|cursor| cursor.commit.to_string());
         let revision = pinned.as_deref().unwrap_or(revision);
         let skip = cursor.map_or(0, |cursor| cursor.skip);
-        let there = |there| There::history(there, revision, skip, limit);
+        let there = |there, request| Reads::history(there, request, revision, skip, limit);
         let here = |_, snapshot| self.history_here(snapshot, cursor, limit);
         self.read_at(caller, (name, revision), Access::Read, there, here).await
     }
@@ -172,7 +170,7 @@ impl Hub {
         name: &RepositoryName,
         commit: CommitId,
     ) -> Result<u64> {
-        let there = |there| There::count_commits(there, commit);
+        let there = |there, request| Reads::count_commits(there, request, commit);
         let here = |_, snapshot: Snapshot| ready(Ok(snapshot.head.height + 1));
         self.read_at(caller, (name, &commit.to_string()), Access::Read, there, here).await
     }

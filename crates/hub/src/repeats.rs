@@ -12,7 +12,7 @@ use tessera_catalog::{Change, CommitId, File, Proposal, RepositoryName, Snapshot
 use tessera_chunking::Sha256;
 use tessera_runtime::ErrorKind;
 
-use crate::forwarded::There;
+use crate::upstream::Reads;
 use crate::{Announced, Draft, FileInfo, Hub, Result, hold};
 
 const PATHS_AT_ONCE: usize = 256;
@@ -59,7 +59,7 @@ impl Hub {
     ) -> Result<Option<CommitId>> {
         let branch = branch.strip_prefix("refs/heads/").unwrap_or(branch);
         let full_name = &format!("refs/heads/{branch}");
-        let there = |there| There::branch_head(there, branch);
+        let there = |there, request| Reads::branch_head(there, request, branch);
         let here = |_, snapshot: Snapshot| ready(Ok(Some(snapshot.head.commit)));
         match self.read_at(caller, (name, full_name), Access::Read, there, here).await {
             // If it matters, the commit itself reports it.
@@ -113,10 +113,9 @@ impl Hub {
 
     async fn head_for(&self, draft: &Draft) -> Result<Option<CommitId>> {
         let Draft { caller, repository, proposal, .. } = draft;
-        let read = || self.branch_head(caller, &repository.name, &proposal.branch);
-        match self.forwarding_for(Some(repository))? {
-            Some(forwarding) => forwarding.hold_before_writing(read).await,
-            None => hold(read).await,
+        match self.upstream_for(Some(repository))? {
+            Some(upstream) => upstream.head_before_writing(self, draft).await,
+            None => hold(|| self.branch_head(caller, &repository.name, &proposal.branch)).await,
         }
     }
 
@@ -199,8 +198,8 @@ impl Hub {
     /// stale. If the hub does not confirm the head, and shows no other, the commit is sent.
     async fn is_true_head(&self, draft: &Draft, head: CommitId) -> Result<bool> {
         let Draft { repository, proposal, .. } = draft;
-        let Some(forwarding) = self.forwarding_for(Some(repository))? else { return Ok(true) };
-        let answer = forwarding.migration.truly_stands_at(&repository.name, &proposal.branch, head);
+        let Some(upstream) = self.upstream_for(Some(repository))? else { return Ok(true) };
+        let answer = upstream.truly_stands_at(&repository.name, &proposal.branch, head);
         Ok(answer.await.unwrap_or(false))
     }
 
@@ -275,7 +274,7 @@ impl Hub {
         let paths = &Vec::from_iter(outcomes.iter().map(|(path, _)| *path));
         let revision = &*commit.to_string();
         let read = || {
-            let there = |there| There::files_at(there, revision, paths);
+            let there = |there, request| Reads::files_at(there, request, revision, paths);
             let here = |repository, snapshot| async move {
                 self.current_files(&repository, &snapshot, announced).await
             };

@@ -2,10 +2,9 @@
 
 use tessera_accounts::{Access, Caller, Origin};
 use tessera_catalog::{Error as CatalogError, Head, Kind, Repository, RepositoryName};
-use tessera_hub_takeover::{Attachment, OldCopies};
-use tessera_legacy::Write;
 
 use crate::access::{admit_writer, origin_of, require_recorded};
+use crate::upstream::Write;
 use crate::{Error, Hub, Narrowing, NarrowingLog, Page, Result, Summary, hold};
 
 /// How many records a listing reads at a time.
@@ -25,7 +24,8 @@ pub struct Filter {
 }
 
 impl Filter {
-    pub(crate) fn finds(&self, name: &RepositoryName) -> bool {
+    /// Whether a name has each text of `search`.
+    pub fn finds(&self, name: &RepositoryName) -> bool {
         let name = name.owner_and_name().to_lowercase();
         self.search.iter().all(|text| name.contains(&text.to_lowercase()))
     }
@@ -44,11 +44,11 @@ impl Hub {
         let caller = &self.as_of_now(caller).await?;
         if let Err(refusal) = admit_writer(caller, name) {
             // The legacy hub judges its own token, for as long as repositories are made there.
-            let is_for_the_hub = match self.migration() {
-                Some(migration)
+            let is_for_the_hub = match self.upstream() {
+                Some(upstream)
                     if caller.may_at_most(Access::Write, &name.to_string(), Origin::Legacy) =>
                 {
-                    !hold(|| migration.is_started()).await?
+                    !hold(|| upstream.is_started()).await?
                 }
                 _ => false,
             };
@@ -56,7 +56,9 @@ impl Hub {
                 return Err(refusal);
             }
         }
-        if let Some(repository) = self.create_there(caller, name, private).await? {
+        if let Some(upstream) = self.upstream()
+            && let Some(repository) = upstream.create(self, caller, name, private).await?
+        {
             if caller.acts_for_local(name.owner()) {
                 hold(|| self.catalog.note_made_for_local(&repository)).await?;
             }
@@ -79,9 +81,9 @@ impl Hub {
     /// Makes the repository of a bucket, which the legacy hub never hears of. It checks nobody's rights.
     pub async fn create_for_keys(&self, name: &RepositoryName) -> Result<Repository> {
         let seen = self.catalog.lookup(name).await?;
-        if let Some(forwarding) = self.forwarding_for(seen.as_ref())? {
+        if let Some(upstream) = self.upstream_for(seen.as_ref())? {
             // If the legacy hub has the name, this records that.
-            forwarding.migration.confirm(name, seen).await?;
+            upstream.confirm(name, seen).await?;
         }
         self.refuse_to_hide(name).await?;
         Ok(self.catalog.create_for_keys(name, self.catalog.new_id(name)).await?)
@@ -93,8 +95,9 @@ impl Hub {
         // comes before the others, and before anything is decided about the owner's name.
         self.require_unused(name).await?;
         // It would hide a legacy repository of this name, if the store has just been given a hub.
-        if self.migration().is_none()
-            && hold(|| Attachment::is_needed(self.store.metadata())).await?
+        if self.upstream().is_none()
+            && let Some(records) = &self.takeover_records
+            && hold(|| records.needs_upstream()).await?
         {
             return Err(Error::NoLegacyHub);
         }
@@ -104,16 +107,18 @@ impl Hub {
     /// Deletes a repository and all its files.
     pub async fn delete_repository(&self, caller: &Caller, name: &RepositoryName) -> Result<()> {
         let opened = self.open_irrevocably(caller, name).await?;
-        if let Some(migration) = self.migration() {
-            hold(|| migration.settle_old_names(&opened)).await?;
+        if let Some(upstream) = self.upstream() {
+            hold(|| upstream.settle_old_names(&opened)).await?;
         }
         let now = self.open(caller, name, Access::Write).await?;
         if let Some(repository) = self.write_there(caller, now, Write::Delete).await? {
             hold(|| self.catalog.reuse_old_name(&repository.name)).await?;
             hold(|| self.catalog.delete(&repository)).await?;
         }
-        let old_copies = OldCopies::new(&self.store, &self.catalog);
-        let deleted = hold(|| old_copies.delete(&opened)).await;
+        let deleted = match &self.takeover_records {
+            Some(records) => hold(|| records.delete_old_copies(&opened)).await,
+            None => Ok(()),
+        };
         self.served.forget_everywhere(opened.id).await;
         deleted
     }
@@ -149,11 +154,9 @@ impl Hub {
         limit: usize,
     ) -> Result<Page<Summary>> {
         require_recorded(caller)?;
-        let both = self.list_both(caller, filter, cursor, limit);
-        // A listing cannot change its kind of cursor once it has begun.
-        let both = match self.migration().filter(|_| cursor.is_none()) {
-            Some(migration) => migration.unless_off(both).await?.transpose()?.flatten(),
-            None => both.await?,
+        let both = match self.upstream() {
+            Some(upstream) => upstream.list(self, caller, filter, cursor, limit).await?,
+            None => None,
         };
         let mut page = match both {
             Some(page) => page,
@@ -169,7 +172,7 @@ impl Hub {
     }
 
     /// The same, from the catalog alone, and only those that are `wanted`.
-    pub(crate) async fn list_here(
+    pub async fn list_here(
         &self,
         caller: &Caller,
         filter: &Filter,

@@ -17,13 +17,13 @@ use serde::{Deserialize, Serialize};
 use tessera_accounts::TokenId;
 use tessera_catalog::{CommitId, ProbablyDeleted, Repository, Snapshot, XetFile};
 use tessera_chunking::{Hash, Sha256};
-use tessera_hub_takeover::FailedHash;
 use tessera_metadata::Version;
 use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{Stopwatch, fault};
 use tessera_store::{Blocked, Blocklist, FileId, Manifest, Purged, RepositoryId, Retired, Root};
 use tokio::time::{Instant, sleep};
 
+use crate::upstream::FailedHash;
 use crate::{ContentTicket, Hub, Result, hold};
 
 /// For how long a gateway trusts what it has read.
@@ -31,10 +31,12 @@ const DELETION_DELAY: Duration = Duration::from_secs(1);
 const SERVED_FILES: usize = 50_000;
 
 /// Where a file's bytes are.
-pub(crate) enum Standing {
+pub enum Standing {
+    /// In the store.
     Rooted(Arc<Root>),
     /// On the legacy hub, if anywhere. They may have been seen to fail their hash there.
     Rootless {
+        /// Whether they were.
         failed_hash: bool,
     },
     /// It was purged, or its repository deleted, so the legacy hub's copy must not be served.
@@ -71,7 +73,7 @@ pub(crate) struct Served {
 
 /// The moment before a read of metadata began.
 #[derive(Clone, Copy)]
-pub(crate) struct Sighting {
+pub struct Sighting {
     at: Stopwatch,
     deletions: u64,
 }
@@ -164,6 +166,11 @@ impl Hub {
         Ok(())
     }
 
+    /// Has this node read anew what it remembers of a repository's files.
+    pub fn forget_served(&self, repository: RepositoryId) {
+        self.served.forget(repository);
+    }
+
     /// The root of a ticket's file if this node trusts one, and for how much longer it does.
     pub fn recent_root(&self, ticket: &ContentTicket) -> Option<(RecentRoot, Duration)> {
         let file = FileId { repository: ticket.repository, sha256: ticket.sha256 };
@@ -243,7 +250,7 @@ impl Hub {
     /// Notes that the legacy hub has just resolved a path to a file, whose download will follow.
     /// Returns what Xet clients would be served, unless it has been deleted. `size` is the best that
     /// is known without a root.
-    pub(crate) async fn expect_legacy_download(
+    pub async fn expect_legacy_download(
         &self,
         file: FileId,
         size: u64,
@@ -262,11 +269,7 @@ impl Hub {
     }
 
     /// Where to get a file's bytes. One that the legacy hub has may have got a root in the last second.
-    pub(crate) async fn standing(
-        &self,
-        repository: RepositoryId,
-        sha256: Sha256,
-    ) -> Result<Standing> {
+    pub async fn standing(&self, repository: RepositoryId, sha256: Sha256) -> Result<Standing> {
         let file = FileId { repository, sha256 };
         match self.served.rootless.get(&file) {
             Some((failed_hash, sighting)) if self.served.is_recent(sighting) => {
@@ -277,7 +280,7 @@ impl Hub {
     }
 
     /// A file's root, unless it is known to have been deleted.
-    pub(crate) async fn served_root(
+    pub async fn served_root(
         &self,
         repository: RepositoryId,
         sha256: Sha256,

@@ -6,13 +6,12 @@
 
 use tessera_accounts::Error as AccountsError;
 use tessera_catalog::Error as CatalogError;
-use tessera_hub_takeover::Error as MigrationError;
-use tessera_legacy::Error as LegacyError;
 use tessera_metadata::Error as MetadataError;
 use tessera_runtime::ErrorKind;
 use tessera_store::Error as StoreError;
 
 use crate::Error;
+use crate::upstream::Error as LegacyError;
 
 impl Error {
     /// The message, with nothing in it that is for operators alone.
@@ -25,20 +24,11 @@ impl Error {
             }
             Self::Store(error)
             | Self::StaleChunks(error)
-            | Self::Catalog(CatalogError::Store(error))
-            | Self::Migration(
-                MigrationError::Store(error) | MigrationError::Catalog(CatalogError::Store(error)),
-            ) => of_store(error),
+            | Self::Catalog(CatalogError::Store(error)) => of_store(error),
             Self::Accounts(AccountsError::Metadata(error))
-            | Self::Catalog(CatalogError::Metadata(error))
-            | Self::Migration(
-                MigrationError::Metadata(error)
-                | MigrationError::Accounts(AccountsError::Metadata(error))
-                | MigrationError::Catalog(CatalogError::Metadata(error)),
-            ) => of_metadata(error),
-            Self::Legacy(error) | Self::Migration(MigrationError::Legacy(error)) => {
-                of_legacy(error)
-            }
+            | Self::Catalog(CatalogError::Metadata(error)) => of_metadata(error),
+            Self::Legacy(error) => of_legacy(error),
+            Self::Takeover { error, .. } => error.downcast_ref().map(Self::for_users),
             _ => None,
         };
         fixed.unwrap_or_else(|| self.to_string())

@@ -5,7 +5,6 @@
 //! legacy hub must have the file too.
 
 use std::collections::HashSet;
-use std::future::ready;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -16,15 +15,14 @@ use tessera_accounts::{Access, Caller, SealedToken, TokenId};
 use tessera_catalog::{
     Error as CatalogError, File, Repository, RepositoryName, Snapshot, check_path,
 };
-use tessera_legacy::Object;
 use tessera_runtime::Timestamp;
 use tessera_store::{Claim, FileId, Origin, RepositoryId, Root, WriteOptions};
 use tokio::time::{Instant, timeout_at};
 
 use crate::access::Holder;
-use crate::forwarded::{Side, There};
 use crate::hold::read_anew;
-use crate::{Error, FileInfo, Hub, Result, hold};
+use crate::upstream::{Reads, Side};
+use crate::{Error, FileInfo, Hub, Object, Result, hold};
 
 const PURPOSE: &str = "upload";
 
@@ -74,7 +72,7 @@ impl Announced {
 
 /// Whether a hub that is built on git might take an inline file of this `size`, which begins with
 /// `start`, for a pointer, and serve another file's bytes in its place.
-pub(crate) fn resembles_a_pointer(start: &[u8], size: u64) -> bool {
+pub fn resembles_a_pointer(start: &[u8], size: u64) -> bool {
     const LONGEST_POINTER_BYTES: u64 = 1024;
     const VERSIONS: [&str; 3] =
         ["https://git-lfs.github.com/", "https://hawser.github.com/", "http://git-media.io/"];
@@ -128,9 +126,10 @@ impl Hub {
         let paths = &paths;
         // A commit goes to the branch, but the bare name may mean a tag that hides it.
         let branch = &format!("refs/heads/{revision}");
-        let there = |there| There::files_on_branch(there, (revision, branch), paths);
+        let there =
+            |there, request| Reads::files_on_branch(there, request, (revision, branch), paths);
         let read_at = async |revision| match self
-            .open_at(caller, (name, revision), Access::Write, there, ready)
+            .open_at(caller, (name, revision), Access::Write, there)
             .await?
         {
             Side::There((repository, current)) => Ok((repository, current, true)),
@@ -185,12 +184,12 @@ impl Hub {
             let tree = self.catalog.tree(repository.id, snapshot.head.tree);
             for (path, _) in paths.iter().zip(&current).filter(|(_, current)| current.is_none()) {
                 if tree.get(path).await?.is_some() {
-                    return self.believe(repository, Ok(current)).await;
+                    return self.fail_if_deleted(repository, Ok(current)).await;
                 }
             }
             Ok(current)
         };
-        self.believe_refusal(repository, look.await).await
+        self.explain_by_deletion(repository, look.await).await
     }
 
     /// Leaves out each damaged inline file that a client may be about to skip as unchanged, so that
@@ -274,6 +273,26 @@ impl Hub {
         stream::iter(offers).buffered(CHECKS_AT_ONCE).boxed().try_collect().await
     }
 
+    /// Tries to give roots to those of these objects that only the upstream has, so that
+    /// [`Self::offer_uploads`] need not ask for them. Fails with [`Error::StillCopying`] if that takes long.
+    pub async fn fetch_from_legacy(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        objects: &[Object],
+    ) -> Result<()> {
+        let Some(upstream) = self.upstream() else { return Ok(()) };
+        upstream.fetch(self, caller, name, objects).await
+    }
+
+    /// For each object, whether the upstream has it too, or need not.
+    async fn are_mirrored(&self, repository: &Repository, objects: &[Object]) -> Result<Vec<bool>> {
+        match self.upstream_for(Some(repository))? {
+            Some(upstream) => upstream.has(&repository.name, objects).await,
+            None => Ok(vec![true; objects.len()]),
+        }
+    }
+
     /// The text of a ticket, for a URL.
     fn sign_upload(&self, ticket: &UploadTicket) -> String {
         self.signer.sign(PURPOSE, ticket, Timestamp::now() + self.settings.url_lifetime)
@@ -302,9 +321,10 @@ impl Hub {
             self.revoked(ticket.holder(), &repository).await;
             is_revoked.store(true, Ordering::Relaxed);
         });
-        let stored = match self.forwarding_for(Some(&repository))? {
-            Some(forwarding) => {
-                self.receive_in_both(forwarding, &repository, ticket.object, body).await
+        let stored = match self.upstream_for(Some(&repository))? {
+            Some(upstream) => {
+                let body = body.map_err(Into::into).boxed();
+                upstream.receive(&repository, ticket.object, body).await
             }
             None => {
                 let claim = Claim { size: ticket.object.size, sha256: Some(ticket.object.sha256) };
@@ -317,7 +337,7 @@ impl Hub {
         if stored.is_err() && is_revoked.load(Ordering::Relaxed) {
             return Err(Error::RightsEnded);
         }
-        self.believe_refusal(&repository, stored).await
+        self.explain_by_deletion(&repository, stored).await
     }
 
     /// Confirms that the ticket's file has been received.
@@ -327,7 +347,7 @@ impl Hub {
             self.reopen_to_upload(ticket.holder(), ticket.repository, is_switched).await?;
         let file = FileId { repository: repository.id, sha256: ticket.object.sha256 };
         let root = self.store.live_root(file).await?.map(|root| root.value);
-        self.believe_refusal(&repository, check_against(ticket.object, root.as_ref())).await?;
+        self.explain_by_deletion(&repository, check_against(ticket.object, root.as_ref())).await?;
         if self.are_mirrored(&repository, &[ticket.object]).await.is_ok_and(|held| held[0]) {
             return Ok(());
         }

@@ -3,7 +3,6 @@
 //! [`LegacyHub`] lists everything that migration may rely on, and [`HttpHub`] speaks it. A
 //! simulation supplies another. Nothing here knows about authority or the chunk store.
 
-mod error;
 mod files;
 mod http;
 mod model;
@@ -20,14 +19,18 @@ use tessera_accounts::Access;
 use tessera_catalog::{BlobId, CommitId, Kind, RefName, RepositoryName};
 use tessera_chunking::Sha256;
 
-pub use error::{Absent, Error, Refusal, Result};
+pub use tessera_hub::Object;
+pub use tessera_hub::upstream::{Absent, Error, Refusal};
+
+/// The result of a call to the legacy hub.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub use files::{
     Files, LARGE_TREE_FILES, Listing, Opinion, confirm_files, list_files, second_opinion,
 };
 pub use http::{Deadlines, HttpHub, SetupError, fits_a_url, revision_fits_a_url};
 pub use model::{
     Change, Commit, Content, Credential, Cursor, Entry, File, Folder, Identity, Listed, NewCommit,
-    Object, OtherRefs, Page, Probe, Repository, Resolved, Role, StoredObject, Write,
+    OtherRefs, Page, Probe, Repository, Resolved, Role, StoredObject, Write,
 };
 pub use pacing::Pacing;
 pub use window::{Turn, Window};

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tessera_accounts::Access;
 use tessera_catalog::{BlobId, CommitId, RefName, RepositoryName};
 use tessera_chunking::Sha256;
+use tessera_hub::Object;
 use tessera_runtime::Timestamp;
 
 /// In whose name a request is made.
@@ -129,15 +130,6 @@ pub struct Folder<'a> {
 impl Folder<'_> {
     /// The whole tree.
     pub const EVERYTHING: Self = Self { path: "", recursive: true };
-}
-
-/// A large file, which the hub keeps under its hash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Object {
-    /// The hash of its bytes.
-    pub sha256: Sha256,
-    /// Its length in bytes.
-    pub size: u64,
 }
 
 /// A large file in a repository's list of them.

@@ -8,7 +8,7 @@ use tessera_accounts::{Accounts, Caller, Signer};
 use tessera_catalog::Catalog;
 use tessera_collector::{Collector, Settings};
 use tessera_hub::Hub;
-use tessera_hub_takeover::Migration;
+use tessera_hub_takeover::{Migration, StoredRecords, take_over};
 use tessera_metadata::Metadata;
 use tessera_objects::{Objects, Owner};
 use tessera_store::Store;
@@ -32,6 +32,7 @@ pub(crate) struct Node {
     pub(crate) store: Store,
     pub(crate) catalog: Catalog,
     pub(crate) hub: Hub,
+    migration: Option<Migration>,
     /// Someone who may do anything.
     pub(crate) caller: Caller,
 }
@@ -97,20 +98,24 @@ impl Node {
         let accounts = Accounts::new(store.metadata().clone(), [TOKEN]);
         let caller = at_once(accounts.authenticate(TOKEN)).expect("it is the operator's");
         let signer = at_once(Signer::open(&world.truth));
-        let mut hub = Hub::new(
+        let hub = Hub::new(
             store.clone(),
             accounts,
             signer,
             tessera_hub::Settings { url_lifetime: Duration::MAX, ..Default::default() },
         );
-        if let Some(settings) = world.migration.get() {
-            hub = hub.with_legacy(Arc::new(link.clone()), settings.clone());
-        }
-        Self { link, store, catalog: hub.catalog().clone(), hub, caller }
+        let (hub, migration) = match world.migration.get() {
+            Some(settings) => {
+                let (hub, migration) = take_over(hub, Arc::new(link.clone()), settings.clone());
+                (hub, Some(migration))
+            }
+            None => (StoredRecords::add_to(hub), None),
+        };
+        Self { link, store, catalog: hub.catalog().clone(), hub, migration, caller }
     }
 
     pub(crate) fn migration(&self) -> &Migration {
-        self.hub.migration().expect("the story has a legacy hub")
+        self.migration.as_ref().expect("the story has a legacy hub")
     }
 
     pub(crate) fn world(&self) -> &Arc<World> {

@@ -98,7 +98,7 @@ mod tests {
     const GB: u64 = 1_000_000_000;
 
     fn defaults() -> Arc<Allowances> {
-        Allowances::new(crate::Settings::default().daily_copy_bytes)
+        Allowances::new(tessera_hub::Settings::default().daily_copy_bytes)
     }
 
     /// Whether an account may copy a file, and if so spends what sending `sent` of it costs.

@@ -25,7 +25,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use super::Forwarding;
 use super::cached::get_or_read;
 use super::relay::{Body, Origin};
-use crate::{ContentTicket, Error, Hub, Result, hold};
+use tessera_hub::{ContentTicket, Error, Hub, Result, hold};
 
 /// A file of this size is kept in memory once it has been checked.
 const SMALL_FILE_BYTES: u64 = 10 << 20;
@@ -70,30 +70,22 @@ impl Arriving {
     }
 }
 
-impl Hub {
-    /// What [`Self::read`] does for a ticket whose SHA-256 has no root and no tombstone.
+impl Forwarding {
+    /// A range of a large file that has no root and no tombstone.
     pub(crate) async fn read_rootless(
         &self,
+        hub: &Hub,
         ticket: &ContentTicket,
+        name: RepositoryName,
         range: Range<u64>,
         failed_hash: bool,
     ) -> Result<Body> {
-        let missing = || Error::ObjectNotFound(ticket.sha256);
         let repository = ticket.repository;
-        let name = hold(|| self.catalog.name_of(repository)).await?;
-        let name = name.or_else(|| Some(ticket.unrecorded.clone()?.0)).ok_or_else(missing)?;
-        if let (Some(path), Some(commit), Some(blob)) =
-            (&ticket.unhashed_path, ticket.commit, ticket.blob)
-        {
-            let place = (&name, commit, &**path);
-            return hold(|| self.read_inline(ticket, place, blob, range.clone())).await;
-        }
-        let forwarding = self.forwarding.as_ref().ok_or_else(missing)?;
         let object = Object { sha256: ticket.sha256, size: ticket.size };
         if object.size == 0 && object.sha256 != Sha256::of(b"") {
             // No reply would carry any bytes to correct this size, or to be checked.
-            let (sha256, hub) = (object.sha256, forwarding.migration.legacy());
-            return Err(match hub.sizes(&name, &[sha256]).await?[0] {
+            let (sha256, legacy) = (object.sha256, self.migration.legacy());
+            return Err(match legacy.sizes(&name, &[sha256]).await?[0] {
                 Some(stored @ 1..) => Error::WrongObjectSize { sha256, stored, claimed: 0 },
                 _ => Error::DamagedOnLegacy(sha256.to_string()),
             });
@@ -101,13 +93,20 @@ impl Hub {
         let is_whole = range == (0..object.size);
         let file = FileId { repository, sha256: object.sha256 };
         if let Some(url) = self.signer.unseal_text(&ticket.legacy_url) {
-            forwarding.migration.legacy().suggest_url(&name, object.sha256, &url);
+            self.migration.legacy().suggest_url(&name, object.sha256, &url);
         }
-        let origin = Origin { hub: self.clone(), name, file, size: object.size, failed_hash };
+        let origin = Origin {
+            hub: hub.clone(),
+            migration: self.migration.clone(),
+            name,
+            file,
+            size: object.size,
+            failed_hash,
+        };
         // The size that the bytes have is believed if their hash is going to be checked. Otherwise
         // the file may just as well have been cut short.
         let is_small = object.size <= SMALL_FILE_BYTES && origin.is_always_checked();
-        let sizes = forwarding.sizes.clone();
+        let sizes = self.sizes.clone();
         let explain = move |error| match error {
             Error::Legacy(legacy::Error::WrongSize { actual, .. }) if is_whole || is_small => {
                 sizes.remove(&file);
@@ -125,7 +124,7 @@ impl Hub {
         };
         if !is_whole && !range.is_empty() && is_small {
             let check = async {
-                let _memory = forwarding.arriving_checked.memory_for(object.size).await;
+                let _memory = self.arriving_checked.memory_for(object.size).await;
                 let (mut whole, mut content) =
                     (origin.relay(0..object.size), Vec::with_capacity(object.size as usize));
                 while let Some(piece) = whole.next().await? {
@@ -133,15 +132,14 @@ impl Hub {
                 }
                 Ok(Bytes::from(content))
             };
-            let content =
-                timed(Phase::FileCheck, forwarding.checked.get_or_insert_async(&file, check))
-                    .await
-                    .map_err(explain)?;
+            let content = timed(Phase::FileCheck, self.checked.get_or_insert_async(&file, check))
+                .await
+                .map_err(explain)?;
             return cut(ticket, &content, range);
         }
         if !is_whole && !range.is_empty() {
             // The wait is part of the body, since clients wait longer for that than for headers.
-            let body = forwarding.checks.clone().read(origin, range);
+            let body = self.checks.clone().read(origin, range);
             return Ok(body.try_flatten_stream().map_err(explain).boxed());
         }
         let mut relay = origin.relay(range);
@@ -150,40 +148,29 @@ impl Hub {
         Ok(stream::iter(first.map(Ok)).chain(relay.into_body()).boxed())
     }
 
-    async fn read_inline(
+    /// A range of an inline file whose commit has not been imported.
+    pub(crate) async fn read_inline(
         &self,
+        hub: &Hub,
         ticket: &ContentTicket,
         (name, commit, path): (&RepositoryName, CommitId, &str),
         blob: BlobId,
         range: Range<u64>,
     ) -> Result<Body> {
-        if range.is_empty() {
-            return Ok(stream::empty().boxed());
-        }
         let repository = ticket.repository;
-        if let Some(imported) = self.catalog.commit_by_id(repository, commit).await?
-            && let Some(file) = self.catalog.tree(repository, imported.tree).get(path).await?
-        {
-            let root = self.served_root(repository, file.sha256).await?;
-            let root = root.filter(|root| file.blob == blob && root.size == ticket.size);
-            let root = root.ok_or(Error::ObjectNotFound(file.sha256))?;
-            return Ok(self.store.read(&root, range).err_into().boxed());
-        }
-        // Only now is the legacy hub needed. A URL may outlast this node's restart without it.
-        let forwarding = self.forwarding.as_ref().ok_or(Error::ObjectNotFound(ticket.sha256))?;
         let read = || async {
-            let _memory = forwarding.arriving_inline.memory_for(ticket.size).await;
-            let content = forwarding.migration.legacy().read_inline(name, commit, path).await?;
+            let _memory = self.arriving_inline.memory_for(ticket.size).await;
+            let content = self.migration.legacy().read_inline(name, commit, path).await?;
             match BlobId::of(&content) == blob {
                 true => Ok(content),
                 false => Err(Error::DamagedOnLegacy(path.to_owned())),
             }
         };
-        let content = get_or_read(&forwarding.inline_files, &(repository, blob), read).await?;
+        let content = get_or_read(&self.inline_files, &(repository, blob), read).await?;
         let sha256 = Sha256::of(&content);
         // Only now is its hash known, and the ticket may be for a repository that has lost the name.
-        let holder = forwarding.migration.holder_if_purged(name, sha256).err_into();
-        let unless_blocked = self.standing(repository, sha256);
+        let holder = self.migration.holder_if_purged(name, sha256).err_into();
+        let unless_blocked = hub.standing(repository, sha256);
         let (is_purged, holder, _) =
             futures::try_join!(self.is_purged(repository, sha256), holder, unless_blocked)?;
         let other = holder.filter(|holder| *holder != repository);
@@ -200,10 +187,7 @@ impl Hub {
         repository: &Repository,
         files: &[Sha256],
     ) -> Result<Vec<Option<u64>>> {
-        let forwarding = self.forwarding_for(Some(repository))?.filter(|_| !files.is_empty());
-        let Some(Forwarding { migration, sizes: known, .. }) = forwarding else {
-            return Ok(vec![None; files.len()]);
-        };
+        let Self { migration, sizes: known, .. } = self;
         // They were admitted to this incarnation, and not to one that has taken its name.
         let now = migration.confirm(&repository.name, Some(repository.clone())).await?;
         if now.is_none_or(|now| now.id != repository.id) {

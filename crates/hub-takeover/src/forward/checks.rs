@@ -26,7 +26,7 @@ use tokio::time::{Instant, timeout};
 use super::last_part::LastParts;
 use super::relay::{Body, Origin, Relay};
 use super::relayed_parts::{Parts, Tally};
-use crate::{Error, Result};
+use tessera_hub::{Error, Result};
 
 /// A file that is not [always checked](Origin::is_always_checked) is checked for a range of this
 /// length, which is a part of a download. Someone who reads a header or a footer does not wait.

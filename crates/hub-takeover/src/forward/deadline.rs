@@ -3,11 +3,11 @@
 
 use std::time::Duration;
 
-use tessera_hub_takeover::Error::Contended;
+use crate::Error::Contended;
 use tessera_runtime::phase::{Phase, timed};
 use tokio::time::{Instant, timeout};
 
-use crate::Result;
+use tessera_hub::Result;
 
 const LONGEST_QUEUEING: Duration = Duration::from_secs(300);
 /// A commit gives up once it has raced for this long, and has lost so many times.

@@ -3,7 +3,7 @@
 use tessera_catalog::{DEFAULT_BRANCH, Error as CatalogError, RefName};
 
 use super::There;
-use crate::Result;
+use tessera_hub::Result;
 
 impl There<'_> {
     /// Only git states it. The API shows no more than the commit at which it stands.

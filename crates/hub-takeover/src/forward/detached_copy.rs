@@ -14,7 +14,7 @@ use tessera_runtime::{Budget, Charge, Holder, Turns};
 use tessera_store::{RepositoryId, StatedFile};
 use tokio::sync::OwnedMutexGuard;
 
-use crate::Result;
+use tessera_hub::Result;
 
 /// One account gets half of them. Any more copies end with their requests.
 const MAX_COPIES: u64 = 256;

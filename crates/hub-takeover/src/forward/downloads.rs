@@ -6,15 +6,15 @@
 
 use std::future::ready;
 
-use tessera_accounts::{Access, Caller};
-use tessera_catalog::{Repository, RepositoryName};
+use tessera_catalog::Repository;
+use tessera_hub::upstream::Request;
 use tessera_legacy::{Credential, Object};
 use tessera_runtime::ErrorKind;
 use tessera_store::FileId;
 use tokio::time::Instant;
 
 use super::{Forwarding, There};
-use crate::{Hub, Result};
+use tessera_hub::Result;
 
 /// A request for this many files takes the hub about as long as one for a path.
 const CHEAP_OBJECTS: usize = 4;
@@ -22,24 +22,22 @@ const CHEAP_OBJECTS: usize = 4;
 /// A repository, and the size of each file that was asked for.
 type Allowed = (Repository, Vec<u64>);
 
-impl Hub {
+impl Forwarding {
     /// `Some` if the legacy hub lets this caller download all of these files.
     pub(crate) async fn ask_to_download(
         &self,
-        forwarding: &Forwarding,
-        caller: &Caller,
-        (name, seen): (&RepositoryName, Option<Repository>),
+        request: Request<'_>,
         objects: &[Object],
     ) -> Result<Option<Allowed>> {
         // Since the start, files that have roots are served without asking the hub at all.
-        if let Some(seen) = seen.as_ref().filter(|seen| seen.seen_since_start) {
+        if let Some(seen) = request.seen.as_ref().filter(|seen| seen.seen_since_start) {
             let files: Vec<_> = objects.iter().map(|object| object.sha256).collect();
             if self.store.roots(seen.id, &files).await?.iter().all(Option::is_some) {
                 return Ok(None);
             }
         }
         let question = |there| There::downloads(there, objects);
-        match self.ask(forwarding, caller, (name, seen), Access::Read, (question, ready)).await {
+        match self.ask(request, (question, ready)).await {
             Err(error) if error.kind() == ErrorKind::Retry => Err(error),
             answer => Ok(answer.ok().flatten().flatten()),
         }
@@ -60,7 +58,7 @@ impl There<'_> {
             self.forwarding.migration.note_round_trip(began.elapsed());
         }
         let files: Vec<_> = objects.iter().map(|object| object.sha256).collect();
-        self.hub.confirm_if_purged(&self.repository, &files).await?;
+        self.forwarding.confirm_if_purged(&self.repository, &files).await?;
         // The hub may only have repeated the caller's size. So a size that we know goes first, and
         // the hub's is not remembered. If it is wrong, that is corrected when the file is read.
         let sizes = objects.iter().zip(stated).map(|(object, stated)| {

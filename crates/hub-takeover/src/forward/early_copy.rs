@@ -13,11 +13,11 @@ use tessera_chunking::Sha256;
 use tessera_legacy::{self as legacy, Body};
 use tessera_runtime::fault;
 use tessera_runtime::phase::inherit;
-use tessera_store::{Root, Store};
+use tessera_store::Root;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Forwarding;
-use crate::{Object, Result};
+use tessera_hub::{Object, Result};
 
 /// A copy that is under way. Dropping it breaks the copy off.
 pub(crate) struct EarlyCopy {
@@ -28,7 +28,7 @@ pub(crate) struct EarlyCopy {
 impl EarlyCopy {
     /// Begins to send the chunks that `unverified` lists, as the file that is said to have `sha256`.
     pub(crate) fn begin(
-        (forwarding, store): (&Forwarding, &Store),
+        forwarding: &Forwarding,
         repository: &Repository,
         sha256: Sha256,
         unverified: &Root,
@@ -36,10 +36,9 @@ impl EarlyCopy {
         // An empty file has no last piece to hold back.
         let size = Some(unverified.size).filter(|size| *size > 0)?;
         let (forwarding, repository) = (forwarding.clone(), repository.clone());
-        let (store, file) = (store.clone(), (Object { sha256, size }, unverified.clone()));
+        let file = (Object { sha256, size }, unverified.clone());
         let (rooted, is_rooted) = oneshot::channel();
-        let copy =
-            async move { forwarding.send_whole(&store, &repository, file, Some(is_rooted)).await };
+        let copy = async move { forwarding.send_whole(&repository, file, Some(is_rooted)).await };
         Some(Self { rooted, task: AbortOnDropHandle::new(tokio::spawn(inherit(copy))) })
     }
 

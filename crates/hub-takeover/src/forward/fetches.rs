@@ -8,20 +8,21 @@
 
 use std::time::Duration;
 
+use crate::Migration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, join_all};
 use quick_cache::sync::Cache;
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{Repository, RepositoryName};
-use tessera_hub_takeover::{FailedHash, Migration};
+use tessera_hub::upstream::FailedHash;
 use tessera_runtime::{Budget, Holder, fault};
 use tessera_store::{
     Claim, Error as StoreError, FileId, Origin, Purged, Root, Store, WriteOptions,
 };
 use tokio::time::{Instant, timeout_at};
 
-use super::{CACHED_FILES, credential_of};
-use crate::{Error, Hub, Object, Result, hold};
+use super::{CACHED_FILES, Forwarding, credential_of};
+use tessera_hub::{Error, Hub, Object, Result, hold};
 
 /// One account gets half of them.
 const FETCHES_AT_ONCE: u64 = 16;
@@ -67,19 +68,19 @@ impl Fetches {
     }
 }
 
-impl Hub {
+impl Forwarding {
     /// Tries to give roots to those of these objects that only the legacy hub has, so that
-    /// [`Self::offer_uploads`] need not ask for them. Fails with [`Error::StillCopying`] if that takes long.
-    pub async fn fetch_from_legacy(
+    /// [`Hub::offer_uploads`] need not ask for them. Fails with [`Error::StillCopying`] if that takes long.
+    pub(super) async fn fetch_from_legacy(
         &self,
+        hub: &Hub,
         caller: &Caller,
         name: &RepositoryName,
         objects: &[Object],
     ) -> Result<()> {
-        let Some(forwarding) = &self.forwarding else { return Ok(()) };
-        let (migration, fetches) = (&forwarding.migration, &forwarding.fetches);
+        let (migration, fetches) = (&self.migration, &self.fetches);
         let deadline = Instant::now() + LONGEST_WAIT;
-        let repository = self.open(caller, name, Access::Write).await?;
+        let repository = hub.open(caller, name, Access::Write).await?;
         if repository.authority.is_switched() {
             return Ok(());
         }

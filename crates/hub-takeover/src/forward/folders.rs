@@ -9,7 +9,7 @@ use tessera_catalog::{Change, CommitId, Error as CatalogError, RepositoryName};
 use tessera_legacy::{self as legacy, Absent, Credential, Entry, Folder, Page};
 
 use super::Forwarding;
-use crate::{Error, Result};
+use tessera_hub::{Error, Result};
 
 const PATHS_AT_ONCE: usize = 500;
 

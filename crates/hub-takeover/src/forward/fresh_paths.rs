@@ -12,7 +12,7 @@ use tessera_runtime::ErrorKind;
 use tokio::time::timeout;
 
 use super::There;
-use crate::{Result, TreeEntry};
+use tessera_hub::{Result, TreeEntry};
 
 /// How long a read waits for the hub to refuse a write.
 const REFUSAL_PATIENCE: Duration = Duration::from_secs(5);
@@ -31,7 +31,7 @@ impl There<'_> {
         };
         let entries = self.paths(&commit.to_string(), paths).await?;
         let large = Vec::from_iter(entries.iter().filter_map(|entry| entry.file?.sha256));
-        self.hub.confirm_if_purged(&self.repository, &large).await?;
+        self.forwarding.confirm_if_purged(&self.repository, &large).await?;
         self.entries_at((revision, commit), entries).await
     }
 

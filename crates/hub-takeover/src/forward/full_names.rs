@@ -5,7 +5,8 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use crate::{Error, LegacyError, Result};
+use tessera_hub::{Error, Result};
+use tessera_legacy::Error as LegacyError;
 
 /// A hub is taken not to understand full names once it has refused this many and accepted none.
 const REFUSALS_BELIEVED: u64 = 8;

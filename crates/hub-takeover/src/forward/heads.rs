@@ -15,9 +15,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use crate::{Condition, Forwarded};
 use futures::TryFutureExt;
 use tessera_catalog::{Change, CommitId, RefName, Repository};
-use tessera_hub_takeover::{Condition, Forwarded};
 use tessera_legacy::{self as legacy, Credential, NewCommit, Write};
 use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{ErrorKind, random};
@@ -27,7 +27,7 @@ use super::deadline::Patience;
 use super::queue::Turn;
 use super::rebase::check_rebase;
 use super::{Forwarding, conceal};
-use crate::{Draft, Error, Hub, Result};
+use tessera_hub::{Draft, Error, Hub, Result};
 
 const SHORTEST_TURN: Duration = Duration::from_secs(10);
 const LONGEST_TURN: Duration = Duration::from_secs(120);
@@ -39,11 +39,11 @@ const STALE_PAUSE: Duration = Duration::from_secs(1);
 /// How long a commit waits for the hub's head between its first checks that it need do so.
 const SWITCH_POLL: Duration = Duration::from_secs(1);
 
-impl Hub {
+impl Forwarding {
     /// Sends a commit that [fits](Forwarding::fitting_head) on `head`, which is kept up to date.
     pub(super) async fn race_for_branch(
         &self,
-        forwarding: &Forwarding,
+        hub: &Hub,
         draft: &mut Draft,
         write: &mut Write,
         head: &mut Option<CommitId>,
@@ -52,19 +52,19 @@ impl Hub {
         let proposal = &draft.proposal;
         let (mut patience, mut refused) = (Patience::new(), BTreeSet::new());
         if head.is_none() && proposal.parent.is_none() && is_secret(draft) {
-            forwarding.make_first_commit(draft).await?;
-            *head = forwarding.fitting_head(draft, &refused).await?;
+            self.make_first_commit(draft).await?;
+            *head = self.fitting_head(draft, &refused).await?;
         }
-        let (queues, branch) = (&forwarding.queues, (repository.id, proposal.branch.clone()));
+        let (queues, branch) = (&self.queues, (repository.id, proposal.branch.clone()));
         let (mut turn, mut turn_length) = (None::<Turn>, SHORTEST_TURN);
         // Commits queue only once one has lost a race, so a slow one usually holds nobody up.
         let mut must_queue = head.is_none() || queues.is_busy(&branch).await;
         if proposal.parent.is_some() {
             if must_queue {
                 queues.let_turn_pass(&branch).await;
-                self.require_writer(caller, repository).await?;
+                hub.require_writer(caller, repository).await?;
             }
-            return forwarding.write(caller, repository, write, Condition::Senders).await;
+            return self.write(caller, repository, write, Condition::Senders).await;
         }
         let outcome = loop {
             // The commits up to here have been checked, so each attempt has only the newest left.
@@ -73,19 +73,19 @@ impl Hub {
             }
             if must_queue && turn.as_ref().is_none_or(Turn::is_over) {
                 turn = Some(patience.wait_for(queues.take_turn(&branch, turn_length)).await?);
-                self.require_writer(caller, repository).await?;
+                hub.require_writer(caller, repository).await?;
             }
             let attempt_began = Instant::now();
             if let Some(turn) = &mut turn {
                 *head = match turn.likely_head.take() {
-                    Some(likely) if forwarding.fits_on(draft, likely).await => Some(likely),
-                    _ => forwarding.fitting_head(draft, &refused).await?,
+                    Some(likely) if self.fits_on(draft, likely).await => Some(likely),
+                    _ => self.fitting_head(draft, &refused).await?,
                 };
             }
             if let Write::Commit(new) = write {
                 new.parent = head.map(|head| head.to_string());
             }
-            let outcome = forwarding.write(caller, repository, write, Condition::Gateways).await;
+            let outcome = self.write(caller, repository, write, Condition::Gateways).await;
             let has_lost = matches!(&outcome, Err(Error::Legacy(it)) if it.status() == Some(412));
             let Some(overtaken) = head.filter(|_| has_lost) else { break outcome };
             patience.bear_loss()?;

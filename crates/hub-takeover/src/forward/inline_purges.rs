@@ -13,12 +13,13 @@ use tessera_legacy::fits_a_url;
 use tessera_runtime::fault;
 use tessera_store::{Purges, RepositoryId};
 
+use super::Forwarding;
 use super::cached::get_or_read;
-use crate::{Error, Hub, Result};
+use tessera_hub::{Error, Result};
 
 const READS_AT_ONCE: usize = 8;
 
-impl Hub {
+impl Forwarding {
     /// Whether anything has ever been purged from a repository.
     pub(super) async fn has_purges(&self, repository: RepositoryId) -> Result<bool> {
         let purges = self.store.metadata().get(&repository.key::<Purges>()).await;
@@ -58,8 +59,7 @@ impl Hub {
         commit: CommitId,
         files: Vec<(String, BlobId)>,
     ) -> Result<Vec<Sha256>> {
-        let forwarding = self.forwarding.as_ref().expect("only forwarded reads come here");
-        let legacy = forwarding.migration.legacy();
+        let legacy = self.migration.legacy();
         let hash = |(path, blob): (String, BlobId)| async move {
             let read = || async {
                 let content = legacy.read_inline(&repository.name, commit, &path).await?;
@@ -68,7 +68,7 @@ impl Hub {
                     false => Err(Error::DamagedOnLegacy(path.clone())),
                 }
             };
-            get_or_read(&forwarding.inline_hashes, &blob, read).await
+            get_or_read(&self.inline_hashes, &blob, read).await
         };
         stream::iter(files).map(hash).buffered(READS_AT_ONCE).boxed().try_collect().await
     }

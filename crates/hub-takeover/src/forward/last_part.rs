@@ -22,7 +22,7 @@ use tokio::time::{Instant, timeout};
 use super::checks::{DOWNLOADED_PART_BYTES, REMEMBERED_FILES};
 use super::relay::{Body, Origin};
 use super::relayed_parts::{Parts, Tally};
-use crate::{Error, Result};
+use tessera_hub::{Error, Result};
 
 /// A gateway that has been asked for so many parts of a file takes that for a download of all of it.
 /// Someone who reads only the last tensor does not wait.

@@ -10,7 +10,7 @@ use tessera_chunking::Sha256;
 use tessera_legacy::{Cursor, Repository};
 
 use super::repository_pages::{TheirList, TheirPage};
-use crate::Result;
+use tessera_hub::Result;
 
 /// How many repositories are remembered on each side. They must fit in a URL.
 const NEIGHBOURS: usize = 16;

@@ -5,18 +5,19 @@
 
 use std::collections::HashSet;
 
+use crate::Migration;
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Caller, Origin};
 use tessera_catalog::{Error as CatalogError, RepositoryName};
-use tessera_hub_takeover::Migration;
 use tessera_legacy as legacy;
 use tessera_runtime::Timestamp;
 
+use super::Forwarding;
 use super::list_cursor::Bookmark;
 use super::reads::summarise;
 use super::repository_pages::{TheirList, TheirPage};
-use crate::access::origin_of;
-use crate::{Error, Filter, Hub, Page, Result, Summary};
+use tessera_hub::upstream::origin_of;
+use tessera_hub::{Error, Filter, Hub, Page, Result, Summary};
 
 const PURPOSE: &str = "listing";
 /// No name, and so no local cursor, starts with this.
@@ -54,21 +55,21 @@ impl After {
     }
 }
 
-impl Hub {
+impl Forwarding {
     /// `None` if the catalog's own list is the one to give.
     pub(crate) async fn list_both(
         &self,
+        hub: &Hub,
         caller: &Caller,
         filter: &Filter,
         cursor: Option<&str>,
         limit: usize,
     ) -> Result<Option<Page<Summary>>> {
-        let Some(forwarding) = &self.forwarding else { return Ok(None) };
         let mut place = match cursor.map(|cursor| cursor.strip_prefix(MARK)) {
             Some(Some(signed)) => {
                 self.signer.verify(PURPOSE, signed).map_err(|_| CatalogError::InvalidCursor)?
             }
-            None if !forwarding.migration.is_verified().await? => {
+            None if !self.migration.is_verified().await? => {
                 Place::There { page: None, after: After::default() }
             }
             Some(None) | None => return Ok(None),
@@ -77,14 +78,15 @@ impl Hub {
         while items.len() < limit {
             place = match place {
                 Place::There { page, after } => {
-                    let list = TheirList { migration: &forwarding.migration, filter };
-                    let listed = self.list_there(&list, caller, (page, after), limit, &mut items);
+                    let list = TheirList { migration: &self.migration, filter };
+                    let listed =
+                        self.list_there(hub, &list, caller, (page, after), limit, &mut items);
                     unless_turned_off(list.migration, Box::pin(listed)).await?
                 }
                 Place::Here(cursor) => {
                     let born_here =
                         |found: &tessera_catalog::Repository| found.authority.legacy_id().is_none();
-                    let page = self
+                    let page = hub
                         .list_here(
                             caller,
                             filter,
@@ -110,6 +112,7 @@ impl Hub {
     /// Adds what the legacy hub has to show, up to `limit` in all, and says where to go on.
     async fn list_there(
         &self,
+        hub: &Hub,
         list: &TheirList<'_>,
         caller: &Caller,
         (cursor, after): (Option<legacy::Cursor>, After),
@@ -120,7 +123,7 @@ impl Hub {
         let (mut page, mut passed) = found.ok_or(CatalogError::InvalidCursor)?;
         loop {
             let rest = &page.repositories[passed..];
-            if let Some(last) = self.add_listed(list, caller, rest, limit, items).await? {
+            if let Some(last) = self.add_listed(hub, list, caller, rest, limit, items).await? {
                 let passed = page.repositories.iter().take_while(|it| it.name != last).count() + 1;
                 let following = match Bookmark::reaches_beyond(&page, passed) {
                     true => list.following(&page).await?,
@@ -147,6 +150,7 @@ impl Hub {
     /// Adds those of `theirs` that are to be shown. Returns the last, if it has reached the `limit`.
     async fn add_listed(
         &self,
+        hub: &Hub,
         list: &TheirList<'_>,
         caller: &Caller,
         theirs: &[legacy::Repository],
@@ -180,9 +184,7 @@ impl Hub {
                 summary.commit = head.map(|head| head.commit);
                 summary.modified_at = head.map_or(summary.modified_at, |head| head.date);
             }
-            if !summary.private
-                || self.may_list(caller, &summary.name, origin, switched.as_ref())?
-            {
+            if !summary.private || hub.may_list(caller, &summary.name, origin, switched.as_ref())? {
                 items.push(summary);
                 if items.len() == limit {
                     return Ok(Some(last));

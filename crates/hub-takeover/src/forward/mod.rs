@@ -1,6 +1,6 @@
 //! The same operations, for a repository that the legacy hub has authority over.
 //!
-//! `tessera_hub_takeover` decides when the legacy hub's answer counts. This module only translates:
+//! `authority/forwarding_rule.rs` decides when the legacy hub's answer counts. This module only translates:
 //! it puts the question, hides what was purged, and gives the answer the shape of a local one, so
 //! that no client can tell which side spoke.
 //!
@@ -36,31 +36,30 @@ mod receipts;
 mod relay;
 mod relayed_parts;
 mod repository_pages;
+mod shard;
+mod traits;
 mod trees;
 mod uploads;
 mod writes;
 
 use std::sync::Arc;
 
+use crate::Migration;
 use futures::FutureExt;
 use quick_cache::sync::Cache;
-use tessera_accounts::{Access, Caller, Origin};
-use tessera_catalog::{BlobId, Error as CatalogError, Repository, RepositoryName};
+use tessera_accounts::{Access, Caller, Origin, Signer};
+use tessera_catalog::{BlobId, Catalog, Error as CatalogError, Repository, RepositoryName};
 use tessera_chunking::Sha256;
-use tessera_hub_takeover::Migration;
 use tessera_legacy::{Absent, Credential, LegacyHub};
 use tessera_metadata::Version;
 use tessera_runtime::{Budget, ErrorKind};
-use tessera_store::{FileId, RepositoryId};
+use tessera_store::{FileId, RepositoryId, Store};
 use tokio::time::Instant;
 
-pub(crate) use early_copy::EarlyCopy;
-pub(crate) use receipts::Receipt;
-pub(crate) use writes::credential_of;
+use writes::credential_of;
 
-use crate::access::hidden;
-use crate::access::if_reading;
-use crate::{Error, Hub, Result, hold};
+use tessera_hub::upstream::{Request, hidden, if_reading};
+use tessera_hub::{Error, Hub, Result, Settings, hold};
 
 const CACHED_FILES: usize = 100_000;
 /// One account gets half of them.
@@ -70,6 +69,10 @@ const COPIES_TO_LEGACY: u64 = 64;
 #[derive(Clone)]
 pub(crate) struct Forwarding {
     pub(crate) migration: Migration,
+    store: Store,
+    catalog: Catalog,
+    signer: Signer,
+    settings: Settings,
     /// The sizes of large files that had no root, since a Xet client comes back with only a hash.
     sizes: Arc<Cache<FileId, u64>>,
     /// The bytes of small ones that this node has read whole from the legacy hub, and found sound.
@@ -93,16 +96,8 @@ pub(crate) struct Forwarding {
     /// Files that are being sent from the store to the legacy hub.
     copies: Budget,
     fetches: Arc<fetches::Fetches>,
-    pub(crate) lasting_copies: Arc<detached_copy::LastingCopies>,
+    lasting_copies: Arc<detached_copy::LastingCopies>,
     allowances: Arc<allowance::Allowances>,
-}
-
-/// Which side has the answer.
-pub(crate) enum Side<T, H> {
-    /// The legacy hub has given it.
-    There(T),
-    /// The catalog has it, and this is where to look.
-    Here(H),
 }
 
 /// One caller's view of one repository on the legacy hub.
@@ -122,22 +117,17 @@ impl There<'_> {
     }
 }
 
-impl Hub {
-    /// Puts this hub in front of a legacy hub.
-    #[must_use]
-    pub fn with_legacy(
-        self,
-        legacy: Arc<dyn LegacyHub>,
-        settings: tessera_hub_takeover::Settings,
-    ) -> Self {
-        let (store, catalog, accounts) =
-            (self.store.clone(), self.catalog.clone(), self.accounts.clone());
-        let migration = Migration::new(store, catalog, accounts, legacy, settings);
-        let forwarding = Forwarding {
+impl Forwarding {
+    pub(crate) fn new(hub: &Hub, migration: Migration) -> Self {
+        Self {
+            store: hub.store().clone(),
+            catalog: hub.catalog().clone(),
+            signer: hub.signer().clone(),
+            settings: hub.settings().clone(),
             copies: Budget::new(COPIES_TO_LEGACY),
             fetches: fetches::Fetches::new().into(),
             lasting_copies: detached_copy::LastingCopies::new(),
-            allowances: allowance::Allowances::new(self.settings.daily_copy_bytes),
+            allowances: allowance::Allowances::new(hub.settings().daily_copy_bytes),
             inline_hashes: Cache::new(CACHED_FILES).into(),
             returns_seen: Cache::new(CACHED_FILES).into(),
             migration,
@@ -150,54 +140,26 @@ impl Hub {
             receipts: receipts::receipts().into(),
             full_names: Arc::default(),
             trees: trees::Trees::new().into(),
-            queues: queue::Queues::new(self.store.metadata().clone()),
-        };
-        Self { forwarding: Some(forwarding), ..self }
-    }
-
-    /// The migration, if there is a legacy hub.
-    pub fn migration(&self) -> Option<&Migration> {
-        self.forwarding.as_ref().map(|forwarding| &forwarding.migration)
-    }
-
-    /// The means to forward, unless this record says that there is no need.
-    pub(crate) fn forwarding_for(
-        &self,
-        record: Option<&Repository>,
-    ) -> Result<Option<&Forwarding>> {
-        match (&self.forwarding, record) {
-            (Some(forwarding), _) => {
-                Ok(forwarding.migration.must_ask(record).then_some(forwarding))
-            }
-            // What has been imported of it may be out of date, so it must not be served.
-            (None, Some(record)) if !record.deleted && !record.authority.is_switched() => {
-                Err(Error::NoLegacyHub)
-            }
-            (None, _) => Ok(None),
+            queues: queue::Queues::new(hub.store().metadata().clone()),
         }
     }
 
     /// See [`Migration::confirm_if_purged`].
     async fn confirm_if_purged(&self, seen: &Repository, files: &[Sha256]) -> Result<()> {
-        let Some(migration) = self.migration() else { return Ok(()) };
-        Ok(migration.confirm_if_purged(seen, files).await?)
+        Ok(self.migration.confirm_if_purged(seen, files).await?)
     }
 
     /// Puts a question to the legacy hub. `None` means that the catalog has the answer after all.
     pub(crate) async fn ask<'a, A, T, F: Future<Output = A>, G: Future<Output = Result<T>>>(
         &'a self,
-        forwarding: &'a Forwarding,
-        caller: &Caller,
-        (name, seen): (&RepositoryName, Option<Repository>),
-        access: Access,
+        Request { hub, caller, name, seen, access }: Request<'a>,
         (question, complete): (impl Fn(There<'a>) -> F, impl Fn(A) -> G),
     ) -> Result<Option<T>> {
-        let caller = &self.as_of_now_for(caller, if_reading(name, access)).await?;
+        let caller = &hub.as_of_now_for(caller, if_reading(name, access)).await?;
         // The question changes nothing, and the hub checks the right to read as it answers. So only
         // a refusal needs a record that has been confirmed.
-        if access == Access::Write && self.admit(caller, name, seen.clone(), access).await.is_err()
-        {
-            self.open(caller, name, access).await?;
+        if access == Access::Write && hub.admit(caller, name, seen.clone(), access).await.is_err() {
+            hub.open(caller, name, access).await?;
         }
         // A local account has rights only in an incarnation that was made for it.
         let own = match caller.acts_for_local(name.owner()) {
@@ -217,8 +179,8 @@ impl Hub {
             let is_another = own.as_ref().is_some_and(|own| own.id != repository.id);
             let credential = if is_another { Credential::Anonymous } else { credential.clone() };
             question(There {
-                hub: self,
-                forwarding,
+                hub,
+                forwarding: self,
                 repository,
                 credential,
                 asked_at: Instant::now(),
@@ -226,8 +188,8 @@ impl Hub {
             .map(|answer| (private, answer))
         };
         let complete = |(private, answer)| complete(answer).map(|answer| (private, answer));
-        let answer = hold(|| forwarding.migration.read(name, seen.clone(), ask, complete)).await;
-        let answer = self.conceal_lack_of_room(caller, name, answer).await?;
+        let answer = hold(|| self.migration.read(name, seen.clone(), ask, complete)).await;
+        let answer = hub.conceal_lack_of_room(caller, name, answer).await?;
         let Some((private, answer)) = answer else { return Ok(None) };
         // Some errors arise before the hub has checked anybody's rights, such as that for a revision
         // which no URL can hold. They would show that the name exists. And a guest must be noted.
@@ -239,14 +201,14 @@ impl Hub {
         };
         if let Some(private) = private.filter(|_| must_check)
             && let is_recorded = private.is_recorded()
-            && let Err(refusal) = self.admit(caller, name, Some(private), Access::Read).await
+            && let Err(refusal) = hub.admit(caller, name, Some(private), Access::Read).await
         {
             // A stand-in is fresh, and a 507 for its record would show that the name exists.
             if !is_recorded {
                 return Err(refusal);
             }
             // The record may have been out of date.
-            self.open(caller, name, Access::Read).await?;
+            hub.open(caller, name, Access::Read).await?;
         }
         answer.map(Some).map_err(|error| conceal(caller, name, error))
     }
@@ -259,20 +221,6 @@ fn conceal(caller: &Caller, name: &RepositoryName, error: Error) -> Error {
             hidden(caller, name)
         }
         _ => error,
-    }
-}
-
-impl From<tessera_hub_takeover::Error> for Error {
-    fn from(error: tessera_hub_takeover::Error) -> Self {
-        match error {
-            tessera_hub_takeover::Error::Legacy(error) => Self::Legacy(error),
-            // Migration's own writes may be tried again whatever became of them, and its kind says so.
-            error if error.kind() == ErrorKind::Retry => Self::Migration(error),
-            tessera_hub_takeover::Error::Catalog(error) => Self::Catalog(error),
-            tessera_hub_takeover::Error::Accounts(error) => Self::Accounts(error),
-            tessera_hub_takeover::Error::Store(error) => Self::Store(error),
-            error => Self::Migration(error),
-        }
     }
 }
 

@@ -9,7 +9,7 @@ use tessera_chunking::Sha256;
 use tessera_legacy::{self as legacy, Folder, Object, StoredObject, all_commits, all_pages};
 
 use super::There;
-use crate::{LfsFile, Page, Result};
+use tessera_hub::{LfsFile, Page, Result};
 
 const COMMITS_PER_PAGE: usize = 1000;
 const COMMITS_AT_ONCE: usize = 8;
@@ -74,7 +74,7 @@ impl There<'_> {
         let last = page.keys().next_back().filter(|_| page.len() == limit);
         while found.len() < limit {
             let roots =
-                self.hub.store.list_roots(self.repository.id, after.as_ref(), ROOTS_AT_ONCE);
+                self.forwarding.store.list_roots(self.repository.id, after.as_ref(), ROOTS_AT_ONCE);
             let mut roots = roots.await?;
             roots.retain(|(sha256, _)| last.is_none_or(|last| sha256 < last));
             after =

@@ -12,7 +12,7 @@ use tessera_runtime::fault;
 use tokio::time::Instant;
 
 use super::There;
-use crate::Result;
+use tessera_hub::Result;
 
 impl There<'_> {
     /// Fails, to be asked again, unless the files of `commit` that have just been found purged, or
@@ -22,11 +22,14 @@ impl There<'_> {
         (revision, commit): (&str, CommitId),
         shown: &[Sha256],
     ) -> Result<()> {
-        if revision.parse::<CommitId>().is_ok() || !self.hub.has_purges(self.repository.id).await? {
+        if revision.parse::<CommitId>().is_ok()
+            || !self.forwarding.has_purges(self.repository.id).await?
+        {
             return Ok(());
         }
         let mut are_older = true;
-        for version in self.hub.store.versions_of_returned(self.repository.id, shown).await? {
+        for version in self.forwarding.store.versions_of_returned(self.repository.id, shown).await?
+        {
             are_older &= self.is_older(version);
         }
         // The first rule keeps a busy branch from starving its readers.

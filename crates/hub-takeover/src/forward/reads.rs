@@ -24,13 +24,13 @@ use tessera_runtime::charge;
 use tessera_store::{FileId, RepositoryId};
 use tokio::time::Instant;
 
-use super::There;
 use super::trees::Listing;
-use crate::browse::LISTED_FILE_BYTES;
-use crate::download::{if_restricted, if_unrecorded};
-use crate::served::Sighting;
-use crate::{
-    ContentTicket, Error, FileInfo, Hub, Info, Item, LogEntry, Page, Resolved, Result, Summary,
+use super::{Forwarding, There};
+use tessera_hub::upstream::LISTED_FILE_BYTES;
+use tessera_hub::upstream::Sighting;
+use tessera_hub::upstream::{if_restricted, if_unrecorded};
+use tessera_hub::{
+    ContentTicket, Error, FileInfo, Info, Item, LogEntry, Page, Resolved, Result, Summary,
     TreeEntry,
 };
 
@@ -40,7 +40,7 @@ pub(crate) struct Named<'a> {
     resolved: legacy::Resolved,
 }
 
-impl Hub {
+impl Forwarding {
     /// Adds what only we know: whether the file was purged, and its root if it has one.
     pub(crate) async fn complete(
         &self,
@@ -57,7 +57,7 @@ impl Hub {
                 let file = vec![(path.to_owned(), blob)];
                 if !self.purged_in((&repository, commit), file, &[]).await?.0.is_empty() {
                     there.confirm_files((revision, commit), &[]).await?;
-                    return self.believe_refusal(&repository, Err(missing())).await;
+                    return there.hub.explain_by_deletion(&repository, Err(missing())).await;
                 }
                 if let Some(shown) = there.forwarding.inline_hashes.get(&blob) {
                     there.confirm_files((revision, commit), &[shown]).await?;
@@ -66,16 +66,16 @@ impl Hub {
             }
             Content::Large(legacy::Object { sha256, size }) => {
                 let file = FileId { repository: repository.id, sha256 };
-                let known = self.forwarding.as_ref().and_then(|it| it.sizes.get(&file));
+                let known = self.sizes.get(&file);
                 // Only one hash is of no bytes, so with any other a size of zero is wrong.
                 let known = known.unwrap_or(size).max(u64::from(sha256 != Sha256::of(b"")));
                 let (files, xet_hash) =
-                    ([sha256], self.expect_legacy_download(file, known, sighting));
+                    ([sha256], there.hub.expect_legacy_download(file, known, sighting));
                 let (xet_hash, ()) =
                     futures::try_join!(xet_hash, self.confirm_if_purged(&repository, &files))?;
                 there.confirm_files((revision, commit), &files).await?;
                 let xet_hash = xet_hash.ok_or_else(missing);
-                let xet_hash = self.believe_refusal(&repository, xet_hash).await?;
+                let xet_hash = there.hub.explain_by_deletion(&repository, xet_hash).await?;
                 // A pass of the chunk API names its repository only by the id in its record.
                 let xet_hash = repository.is_recorded().then_some(xet_hash);
                 FileInfo::new(tessera_catalog::File::lfs(sha256, size), xet_hash)
@@ -84,7 +84,7 @@ impl Hub {
         let object = file.lfs.map(|sha256| legacy::Object { sha256, size: file.size });
         let legacy_url =
             object.map(|object| self.seal_legacy_url(&repository.name, object)).unwrap_or_default();
-        let ticket = self.sign_content(&ContentTicket {
+        let ticket = there.hub.sign_content(&ContentTicket {
             repository: repository.id,
             sha256: file.lfs.unwrap_or_default(),
             size: file.size,
@@ -178,7 +178,9 @@ impl<'a> There<'a> {
         let inline = files.iter().filter(|(_, file)| file.sha256.is_none());
         let inline = inline.map(|(path, file)| (path.clone(), file.blob)).collect();
         let (purged_inline, purged) = match theirs.commit {
-            Some(commit) => self.hub.purged_in((&self.repository, commit), inline, &large).await?,
+            Some(commit) => {
+                self.forwarding.purged_in((&self.repository, commit), inline, &large).await?
+            }
             None => Default::default(),
         };
         files.retain(|(_, file)| match file.sha256 {
@@ -231,17 +233,17 @@ impl<'a> There<'a> {
     ) -> Result<Vec<TreeEntry>> {
         let (entries, has_purges) = futures::try_join!(
             self.paths(revision, paths),
-            self.hub.has_purges(self.repository.id)
+            self.forwarding.has_purges(self.repository.id)
         )?;
         let large: Vec<_> = entries.iter().filter_map(|entry| entry.file?.sha256).collect();
-        self.hub.confirm_if_purged(&self.repository, &large).await?;
+        self.forwarding.confirm_if_purged(&self.repository, &large).await?;
         let is_enough = |file: legacy::File| file.sha256.is_some() || !has_purges;
         // A commit that is read by a part of its id is noted for `verify` only once it is looked up.
         let may_be_short_id = revision.parse::<CommitId>().is_err()
             && revision.bytes().all(|byte| byte.is_ascii_hexdigit());
         if !may_be_short_id && entries.iter().all(|entry| entry.file.is_some_and(is_enough)) {
             let shown = self.entries(None, entries.clone()).await?;
-            let (id, store) = (self.repository.id, &self.hub.store);
+            let (id, store) = (self.repository.id, &self.forwarding.store);
             if shown.len() == entries.len()
                 && (!has_purges || store.versions_of_returned(id, &large).await?.is_empty())
             {
@@ -414,13 +416,15 @@ impl<'a> There<'a> {
         entries: Vec<legacy::Entry>,
     ) -> Result<Vec<TreeEntry>> {
         let large: Vec<_> = entries.iter().filter_map(|entry| entry.file?.sha256).collect();
-        let mut roots = self.hub.store.roots(self.repository.id, &large).await?.into_iter();
+        let mut roots = self.forwarding.store.roots(self.repository.id, &large).await?.into_iter();
         let inline = entries.iter().filter_map(|entry| {
             Some((entry.path.clone(), entry.file.filter(|file| file.sha256.is_none())?.blob))
         });
         let inline: Vec<_> = inline.collect();
         let (purged_inline, purged) = match commit {
-            Some(commit) => self.hub.purged_in((&self.repository, commit), inline, &large).await?,
+            Some(commit) => {
+                self.forwarding.purged_in((&self.repository, commit), inline, &large).await?
+            }
             None => (BTreeSet::new(), self.purged_among(large.iter().copied()).await?),
         };
         let described = entries.into_iter().filter_map(|legacy::Entry { path, file, .. }| {
@@ -444,7 +448,7 @@ impl<'a> There<'a> {
         files: impl Iterator<Item = Sha256>,
     ) -> Result<BTreeSet<Sha256>> {
         let files: Vec<_> = files.collect();
-        let purged = self.hub.store.purged(self.repository.id, &files).await?;
+        let purged = self.forwarding.store.purged(self.repository.id, &files).await?;
         Ok(files
             .into_iter()
             .zip(purged)

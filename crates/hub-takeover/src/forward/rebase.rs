@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{BlobId, Change, CommitId, Error as CatalogError, Rebase, RepositoryName};
 use tessera_legacy::{Credential, LegacyHub, all_commits};
 
-use crate::{Draft, Result};
+use tessera_hub::{Draft, Result};
 
 const PATHS_AT_ONCE: usize = 500;
 const PAGE_COMMITS: usize = 100;

@@ -14,7 +14,8 @@ use tessera_legacy::{self as legacy, Object};
 use tessera_runtime::phase::{Phase, timed};
 use tessera_store::FileId;
 
-use crate::{Error, Hub, Result, hold};
+use crate::Migration;
+use tessera_hub::{Error, Hub, Result, hold};
 
 pub(super) type Body = BoxStream<'static, Result<Bytes>>;
 
@@ -22,6 +23,7 @@ pub(super) type Body = BoxStream<'static, Result<Bytes>>;
 #[derive(Clone)]
 pub(super) struct Origin {
     pub(super) hub: Hub,
+    pub(super) migration: Migration,
     pub(super) name: RepositoryName,
     pub(super) file: FileId,
     /// What its pointer states.
@@ -33,7 +35,7 @@ pub(super) struct Origin {
 impl Origin {
     /// Whether the file is read whole before any range of it is sent, however slow the hub is.
     pub(super) fn is_always_checked(&self) -> bool {
-        self.size <= self.hub.settings.always_checked_bytes
+        self.size <= self.hub.settings().always_checked_bytes
     }
 
     pub(super) fn relay(&self, range: Range<u64>) -> Relay {
@@ -46,9 +48,8 @@ impl Origin {
     }
 
     fn download(&self, range: Range<u64>) -> Body {
-        let migration = self.hub.migration().expect("only a hub that forwards has such files");
         let object = Object { sha256: self.file.sha256, size: self.size };
-        migration.relay(&self.name, object, range).err_into().boxed()
+        self.migration.relay(&self.name, object, range).err_into().boxed()
     }
 
     /// The rest of a download that has failed, with its first piece. The legacy hub may have been
@@ -56,7 +57,7 @@ impl Origin {
     async fn resume(&self, rest: Range<u64>) -> Result<(Option<Bytes>, Body)> {
         let root = self.hub.served_root(self.file.repository, self.file.sha256).await?;
         let mut source = match root.filter(|root| rest.end <= root.size) {
-            Some(root) => self.hub.store.read(&root, rest).err_into().boxed(),
+            Some(root) => self.hub.store().read(&root, rest).err_into().boxed(),
             None => self.download(rest),
         };
         Ok((source.try_next().await?, source))
@@ -103,13 +104,11 @@ impl Relay {
 
     /// Fails if the whole file had the wrong hash, but first sees to it that a retry fails too.
     async fn judge(&mut self, actual: Sha256) -> Result<()> {
-        let Origin { ref hub, file, failed_hash, .. } = self.origin;
+        let Origin { ref hub, ref migration, file, failed_hash, .. } = self.origin;
         let FileId { repository, sha256 } = file;
-        if failed_hash != (actual != sha256)
-            && let Some(migration) = hub.migration()
-        {
+        if failed_hash != (actual != sha256) {
             migration.note_hash(file, actual == sha256).await.ok();
-            hub.served.forget(repository);
+            hub.forget_served(repository);
         }
         if actual != sha256 {
             tracing::error!(%sha256, "a file on the legacy hub fails its hash");

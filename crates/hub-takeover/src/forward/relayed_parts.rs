@@ -10,7 +10,7 @@ use tessera_store::FileId;
 use super::checks::DOWNLOADED_PART_BYTES;
 use super::last_part::{ASKED_AT_ONCE_BYTES, PARTS_OF_A_DOWNLOAD, READ_PER_TAKEN};
 use super::relay::Origin;
-use crate::{Result, hold};
+use tessera_hub::{Result, hold};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Parts {
@@ -23,12 +23,12 @@ pub(super) struct Tally<'a>(pub(super) &'a Origin);
 
 impl Tally<'_> {
     pub(super) async fn add(&self, parts: Parts) -> Result<()> {
-        hold(|| self.0.hub.catalog.count_in_memo(self.subject(parts), self.enough(parts))).await
+        hold(|| self.0.hub.catalog().count_in_memo(self.subject(parts), self.enough(parts))).await
     }
 
     pub(super) async fn shows_a_download(&self) -> Result<bool> {
         for parts in [Parts::Asked, Parts::Taken] {
-            let count = hold(|| self.0.hub.catalog.memo(self.subject(parts))).await?;
+            let count = hold(|| self.0.hub.catalog().memo(self.subject(parts))).await?;
             if count.unwrap_or(0) < self.enough(parts) {
                 return Ok(false);
             }
@@ -38,7 +38,7 @@ impl Tally<'_> {
 
     /// A failure only lets these parts pay for one more reading.
     pub(super) async fn forget_taken(&self) {
-        self.0.hub.catalog.leave_memo(self.subject(Parts::Taken), None).await.ok();
+        self.0.hub.catalog().leave_memo(self.subject(Parts::Taken), None).await.ok();
     }
 
     fn enough(&self, parts: Parts) -> u64 {

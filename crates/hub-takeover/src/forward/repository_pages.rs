@@ -1,9 +1,9 @@
 //! Reads the legacy hub's list of repositories, so that none falls between two pages unnoticed.
 
-use tessera_hub_takeover::Migration;
+use crate::Migration;
 use tessera_legacy::{Cursor, Listed, Repository};
 
-use crate::{Filter, Result};
+use tessera_hub::{Filter, Result};
 
 /// The list of one kind, and perhaps of one owner.
 pub(super) struct TheirList<'a> {

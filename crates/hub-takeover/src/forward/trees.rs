@@ -17,7 +17,7 @@ use tessera_legacy::{
 };
 
 use super::cached::get_or_read;
-use crate::Result;
+use tessera_hub::Result;
 
 const CACHED_LISTINGS: usize = 64;
 const CACHED_BYTES: u64 = 256 << 20;

@@ -13,19 +13,19 @@
 
 use std::pin::pin;
 
+use crate::Error as MigrationError;
 use bytes::Bytes;
 use futures::channel::{mpsc, oneshot};
 use futures::{SinkExt, Stream, StreamExt, TryStreamExt, stream};
 use tessera_catalog::Repository;
 use tessera_chunking::Sha256;
-use tessera_hub_takeover::{Error as MigrationError, Migration};
 use tessera_legacy::{self as legacy, Body};
 use tessera_runtime::{Holder, fault};
-use tessera_store::{Claim, RepositoryId, Root, Store, WriteOptions};
+use tessera_store::{Claim, RepositoryId, Root, WriteOptions};
 
 use super::early_copy::hold_last_piece;
 use super::{Forwarding, not_the_users_fault};
-use crate::{Error, Hub, Object, Result, hold};
+use tessera_hub::{Error, Object, Result, hold};
 
 /// How far the store may run ahead of the legacy hub, in pieces of a body.
 const QUEUED_PIECES: usize = 16;
@@ -60,13 +60,13 @@ impl Forwarding {
     /// no root yet, its last piece waits for `rooted`.
     pub(super) async fn send_whole(
         &self,
-        store: &Store,
+
         repository: &Repository,
         (object, root): (Object, Root),
         rooted: Option<oneshot::Receiver<()>>,
     ) -> Result<()> {
         let account = Holder::account(repository.name.owner());
-        let distinct_bytes = store.distinct_bytes(&root).await?;
+        let distinct_bytes = self.store.distinct_bytes(&root).await?;
         let withdrawal = self.allowances.withdraw(account, root.size, distinct_bytes);
         let mut withdrawal =
             withdrawal.ok_or_else(|| Error::CopyAllowanceSpent(repository.name.clone()))?;
@@ -75,7 +75,8 @@ impl Forwarding {
         if rooted.is_none() {
             fault::gate("upload-between-stores").await;
         }
-        let body = store
+        let body = self
+            .store
             .read(&root, 0..root.size)
             .inspect_ok(move |piece| withdrawal.note_sent(piece.len()))
             .map_err(|error| legacy::Error::NotSent { reason: error.to_string() });
@@ -87,12 +88,12 @@ impl Forwarding {
     }
 }
 
-impl Hub {
+impl Forwarding {
     /// Streams a body to the store and to the legacy hub at once, since git-lfs allows only 30 s
     /// after its last byte. The legacy hub gets the last piece only once there is a root.
     pub(crate) async fn receive_in_both<E>(
         &self,
-        forwarding: &Forwarding,
+
         repository: &Repository,
         object: Object,
         body: impl Stream<Item = Result<Bytes, E>> + Send,
@@ -102,7 +103,7 @@ impl Hub {
     {
         let (sender, receiver) = mpsc::channel(QUEUED_PIECES);
         let Object { sha256, size } = object;
-        let there = forwarding.upload(repository, object, receiver.map(Ok).boxed());
+        let there = self.upload(repository, object, receiver.map(Ok).boxed());
         let here = async {
             let mut tee = Tee { sender, held: None };
             let body = pin!(body);
@@ -132,41 +133,32 @@ impl Hub {
 
     /// Notes that so many bytes of files have arrived for a repository, which earns its owner copies.
     pub(crate) fn note_received(&self, repository: RepositoryId, bytes: u64) {
-        if let Some(forwarding) = &self.forwarding {
-            forwarding.allowances.earn(self.store.payer(repository), bytes);
-        }
+        self.allowances.earn(self.store.payer(repository), bytes);
     }
 
     /// Sees to it that the legacy hub has those of these files that have roots, unless the
     /// repository has switched or been deleted. It fails if the repository may live on without its
     /// name, since only what the hub has follows it through a rename.
     pub(crate) async fn mirror(&self, repository: RepositoryId, files: &[Sha256]) -> Result<()> {
-        let Some(migration) = self.migration() else { return Ok(()) };
-        let is_sent = self.send_while_named(migration, repository, files).await?;
-        match is_sent || hold(|| migration.has_ended_there(repository)).await? {
+        let is_sent = self.send_while_named(repository, files).await?;
+        match is_sent || hold(|| self.migration.has_ended_there(repository)).await? {
             true => Ok(()),
             false => Err(MigrationError::NotShown.into()),
         }
     }
 
     /// False if the name does not stand for this incarnation on the legacy hub.
-    async fn send_while_named(
-        &self,
-        migration: &Migration,
-        repository: RepositoryId,
-        files: &[Sha256],
-    ) -> Result<bool> {
+    async fn send_while_named(&self, repository: RepositoryId, files: &[Sha256]) -> Result<bool> {
         hold(|| async {
             let repository = match self.catalog.find(repository).await? {
-                None => migration.bring_back(repository).await?,
+                None => self.migration.bring_back(repository).await?,
                 found => found,
             };
-            let forwarding = self.forwarding_for(repository.as_ref())?;
-            let Some((forwarding, repository)) = forwarding.zip(repository) else {
+            let Some(repository) = repository.filter(|it| self.migration.must_ask(Some(it))) else {
                 return Ok(false);
             };
-            match self.send_lacking(forwarding, &repository, files).await {
-                Err(_) if forwarding.migration.has_left(&repository).await? => Ok(false),
+            match self.send_lacking(&repository, files).await {
+                Err(_) if self.migration.has_left(&repository).await? => Ok(false),
                 // The name still stands for it, so the hub has contradicted itself.
                 Err(Error::Legacy(denial)) if denial.absent().is_some() => {
                     Err(legacy::Error::NotSent { reason: denial.to_string() }.into())
@@ -177,22 +169,16 @@ impl Hub {
         .await
     }
 
-    async fn send_lacking(
-        &self,
-        forwarding: &Forwarding,
-        repository: &Repository,
-        files: &[Sha256],
-    ) -> Result<()> {
-        let copies = stream::iter(self.lacking(forwarding, repository, files).await?).map(
-            |(object, root)| forwarding.send_whole(&self.store, repository, (object, root), None),
-        );
+    async fn send_lacking(&self, repository: &Repository, files: &[Sha256]) -> Result<()> {
+        let copies = stream::iter(self.lacking(repository, files).await?)
+            .map(|(object, root)| self.send_whole(repository, (object, root), None));
         copies.buffered(COPIES_AT_ONCE).boxed().try_collect::<()>().await
     }
 
     /// Those of these files that have roots, and that the legacy hub does not have.
     pub(super) async fn lacking(
         &self,
-        forwarding: &Forwarding,
+
         repository: &Repository,
         files: &[Sha256],
     ) -> Result<Vec<(Object, Root)>> {
@@ -201,24 +187,12 @@ impl Hub {
         let rooted: Vec<_> =
             rooted.map(|(sha256, root)| (Object { sha256, size: root.size }, root)).collect();
         let objects: Vec<_> = rooted.iter().map(|(object, _)| *object).collect();
-        let held = forwarding.migration.legacy().has(&repository.name, &objects).await?;
+        let held = self.migration.legacy().has(&repository.name, &objects).await?;
         Ok(rooted
             .into_iter()
             .zip(held)
             .filter_map(|(file, held)| (!held).then_some(file))
             .collect())
-    }
-
-    /// For each object, whether the legacy hub has it too, or need not.
-    pub(crate) async fn are_mirrored(
-        &self,
-        repository: &Repository,
-        objects: &[Object],
-    ) -> Result<Vec<bool>> {
-        let Some(forwarding) = self.forwarding_for(Some(repository))? else {
-            return Ok(vec![true; objects.len()]);
-        };
-        Ok(forwarding.migration.legacy().has(&repository.name, objects).await?)
     }
 }
 

@@ -3,22 +3,22 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use crate::{Condition, Error as MigrationError, Forwarded};
 use futures::TryFutureExt;
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{
     Change, CommitId, Error as CatalogError, File, RefName, Repository, RepositoryName,
 };
 use tessera_chunking::Sha256;
-use tessera_hub_takeover::{Condition, Error as MigrationError, Forwarded};
 use tessera_legacy::{self as legacy, Absent, Credential, NewCommit, Write};
 use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{ErrorKind, charge, fault};
 use tokio::time::{Instant, sleep};
 
 use super::{Forwarding, conceal, not_the_users_fault, not_uploaded};
-use crate::overtaken::leaves_doubt;
-use crate::upload::resembles_a_pointer;
-use crate::{Draft, Error, Hub, Result, hold};
+use tessera_hub::upstream::leaves_doubt;
+use tessera_hub::upstream::resembles_a_pointer;
+use tessera_hub::{Draft, Error, Hub, Result, hold};
 
 /// The legacy hub takes a commit as one request, so it has to be in memory as a whole.
 const MAX_INLINE_BYTES: u64 = 256 << 20;
@@ -60,7 +60,7 @@ impl Forwarding {
             match question().await {
                 Err(away @ Error::Legacy(_)) if is_last() => Ok(Err(away)),
                 // This lasts until the operator acts, so the user is told at once.
-                Err(doubt @ Error::Migration(MigrationError::HubNotCredible(_))) => Ok(Err(doubt)),
+                Err(doubt) if is_hub_not_credible(&doubt) => Ok(Err(doubt)),
                 answer => answer.map(Ok),
             }
         };
@@ -108,7 +108,7 @@ impl Forwarding {
 }
 
 /// A caller who has a legacy token acts with it, and so stays the author.
-pub(crate) fn credential_of(caller: &Caller) -> Credential {
+pub(super) fn credential_of(caller: &Caller) -> Credential {
     let is_adopted = caller.token().is_some_and(|token| token.adoption.is_some());
     match caller.secret().filter(|_| is_adopted) {
         Some(secret) => Credential::User(secret.to_owned()),
@@ -126,28 +126,25 @@ fn as_told_to(caller: &Caller, to: &Repository, error: MigrationError) -> Error 
     }
 }
 
-impl Hub {
+impl Forwarding {
     /// Returns the repository if it was made on the legacy hub.
     pub(crate) async fn create_there(
         &self,
+        hub: &Hub,
         caller: &Caller,
         name: &RepositoryName,
         private: Option<bool>,
     ) -> Result<Option<Repository>> {
-        let Some(forwarding) = &self.forwarding else { return Ok(None) };
         let (creator, began) = (credential_of(caller), Instant::now());
-        while let Some(to) = forwarding.prepare_to_create(&creator, name).await? {
-            match forwarding
-                .write(caller, &to, &Write::Create { private }, Condition::Senders)
-                .await
-            {
+        while let Some(to) = self.prepare_to_create(&creator, name).await? {
+            match self.write(caller, &to, &Write::Create { private }, Condition::Senders).await {
                 Ok(Forwarded::Done(_)) => return hold(|| self.catalog.lookup(name)).await,
                 // It is sent back only once the name is ours to give.
                 Ok(_) => {}
                 // The hub also says this while it is busy with a name that it does not have. The
                 // name's record has just been made to agree with the hub, and so tells which it is.
                 Err(error) if error.kind() == ErrorKind::Conflict => {
-                    self.require_unused(name).await?;
+                    hub.require_unused(name).await?;
                     if began.elapsed() >= LONGEST_BUSY {
                         return Err(legacy::Error::NotSent { reason: error.to_string() }.into());
                     }
@@ -159,37 +156,14 @@ impl Hub {
         Ok(None)
     }
 
-    /// Makes a write other than a commit on the legacy hub, or else returns the repository to make it in.
-    /// The caller must have been admitted to `repository` already.
-    pub(crate) async fn write_there(
-        &self,
-        caller: &Caller,
-        repository: Repository,
-        write: Write,
-    ) -> Result<Option<Repository>> {
-        let Some(forwarding) = self.forwarding_for(Some(&repository))? else {
-            return Ok(Some(repository));
-        };
-        match forwarding.write(caller, &repository, &write, Condition::Senders).await? {
-            Forwarded::Done(_) => Ok(None),
-            Forwarded::Ours | Forwarded::Missed(_) => {
-                self.open(caller, &repository.name, Access::Write).await.map(Some)
-            }
-        }
-    }
-
-    pub(crate) async fn commit_there(
-        &self,
-        forwarding: &Forwarding,
-        draft: &mut Draft,
-    ) -> Result<CommitId> {
+    pub(crate) async fn commit_there(&self, hub: &Hub, draft: &mut Draft) -> Result<CommitId> {
         let id = draft.repository.id;
         fault::gate("commit-before-head").await;
-        let head = forwarding.fitting_head(draft, &BTreeSet::new()).await?;
-        let mut write = Write::Commit(self.spell_commit(draft).await?);
+        let head = self.fitting_head(draft, &BTreeSet::new()).await?;
+        let mut write = Write::Commit(spell_commit(hub, draft).await?);
         if let Some(refusal) = self.refusal_for_purged(draft).await? {
-            return match hold(|| forwarding.migration.has_switched(&draft.repository)).await? {
-                true => self.commit_here_after_all(draft).await,
+            return match hold(|| self.migration.has_switched(&draft.repository)).await? {
+                true => commit_here_after_all(hub, draft).await,
                 false => Err(refusal),
             };
         }
@@ -197,7 +171,7 @@ impl Hub {
         let inline = puts(draft).filter(|(_, file)| !file.lfs);
         let sizes = Vec::from_iter(inline.map(|(_, file)| (file.size, Some(file.sha256))));
         hold(|| self.store.require_room(id, &sizes)).await?;
-        let outcome = self.send_commit(forwarding, draft, &mut write, head).await;
+        let outcome = self.send_commit(hub, draft, &mut write, head).await;
         let missed = match outcome? {
             Forwarded::Done(commit) => {
                 return Ok(commit.expect("a commit that landed has an id"));
@@ -205,9 +179,8 @@ impl Hub {
             Forwarded::Missed(commit) => Some(commit),
             Forwarded::Ours => None,
         };
-        let (migration, branch) =
-            (&forwarding.migration, RefName::Branch(draft.proposal.branch.clone()));
-        let outcome = self.commit_here_after_all(draft).await;
+        let (migration, branch) = (&self.migration, RefName::Branch(draft.proposal.branch.clone()));
+        let outcome = commit_here_after_all(hub, draft).await;
         let Some(missed) = missed else { return outcome };
         match &outcome {
             Ok(_) => {
@@ -221,25 +194,15 @@ impl Hub {
         outcome
     }
 
-    /// Makes a commit whose repository has switched since it was begun.
-    async fn commit_here_after_all(&self, draft: &mut Draft) -> Result<CommitId> {
-        let now = self.open(&draft.caller, &draft.repository.name, Access::Write).await?;
-        if now.id != draft.repository.id {
-            return Err(CatalogError::RepositoryNotFound(now.name).into());
-        }
-        draft.repository = now;
-        self.commit_here(draft).await
-    }
-
     async fn send_commit(
         &self,
-        forwarding: &Forwarding,
+        hub: &Hub,
         draft: &mut Draft,
         write: &mut Write,
         mut head: Option<CommitId>,
     ) -> Result<Forwarded> {
         let repository = &draft.repository.clone();
-        let mut outcome = self.race_for_branch(forwarding, draft, write, &mut head).await;
+        let mut outcome = self.race_for_branch(hub, draft, write, &mut head).await;
         if !is_bad_request(&outcome) {
             return outcome;
         }
@@ -248,11 +211,9 @@ impl Hub {
         let large = self.without_inline(repository, large_files(draft)).await?;
         if !large.is_empty() {
             self.mirror(repository.id, &large).await?;
-            outcome = self.race_for_branch(forwarding, draft, write, &mut head).await;
+            outcome = self.race_for_branch(hub, draft, write, &mut head).await;
             // A hub that denied the repository again was sent nothing. The user is not to blame.
-            if is_bad_request(&outcome)
-                && !self.lacking(forwarding, repository, &large).await?.is_empty()
-            {
+            if is_bad_request(&outcome) && !self.lacking(repository, &large).await?.is_empty() {
                 let reason = "the legacy hub did not take a file of the commit".into();
                 return Err(legacy::Error::NotSent { reason }.into());
             }
@@ -286,50 +247,6 @@ impl Hub {
             false => Error::PurgedUntilSwitched(path.to_owned()),
         }))
     }
-
-    async fn spell_commit(&self, draft: &Draft) -> Result<NewCommit> {
-        let inline = puts(draft).filter(|(_, file)| !file.lfs);
-        let inline_bytes: u64 = inline.map(|(_, file)| file.size).sum();
-        if inline_bytes > MAX_INLINE_BYTES {
-            let (what, limit) = (
-                "a commit to a repository that is still being migrated",
-                "256 MiB of inline files",
-            );
-            return Err(Error::TooLarge { what, limit, advice: "split it" });
-        }
-        // Each file may have to be read back, and is then written into the request as base64.
-        charge((inline_bytes + inline_bytes * 4 / 3) as usize).await;
-        let mut changes = Vec::new();
-        for (index, change) in draft.proposal.changes.iter().enumerate() {
-            let path = change.path().to_owned();
-            changes.push(match change {
-                Change::Put(_, File { lfs: true, sha256, size, .. }) => {
-                    let size = draft.copies.binary_search(&index).is_err().then_some(*size);
-                    legacy::Change::Large { path, sha256: *sha256, size }
-                }
-                Change::Put(_, file) => {
-                    let content = hold(|| self.inline_content(draft, &file.sha256)).await?;
-                    let content = content.ok_or_else(|| Error::PurgedMeanwhile(path.clone()))?;
-                    if resembles_a_pointer(&content, file.size) {
-                        return Err(Error::ResemblesAPointer(path));
-                    }
-                    legacy::Change::Inline { path, content }
-                }
-                Change::DeleteFile(_) => legacy::Change::DeleteFile { path },
-                Change::DeleteFolder(_) => {
-                    legacy::Change::DeleteFolder { path: format!("{path}/") }
-                }
-            });
-        }
-        let proposal = &draft.proposal;
-        Ok(NewCommit {
-            branch: proposal.branch.clone(),
-            title: proposal.title.clone(),
-            message: proposal.message.clone(),
-            parent: proposal.parent.clone(),
-            changes,
-        })
-    }
 }
 
 fn puts(draft: &Draft) -> impl Iterator<Item = (&str, &File)> {
@@ -345,4 +262,59 @@ fn large_files(draft: &Draft) -> Vec<Sha256> {
 
 fn is_bad_request<T>(outcome: &Result<T>) -> bool {
     matches!(outcome, Err(Error::Legacy(refusal)) if refusal.status() == Some(400))
+}
+
+/// Makes a commit whose repository has switched since it was begun.
+async fn commit_here_after_all(hub: &Hub, draft: &mut Draft) -> Result<CommitId> {
+    let now = hub.open(&draft.caller, &draft.repository.name, Access::Write).await?;
+    if now.id != draft.repository.id {
+        return Err(CatalogError::RepositoryNotFound(now.name).into());
+    }
+    draft.repository = now;
+    hub.commit_here(draft).await
+}
+
+async fn spell_commit(hub: &Hub, draft: &Draft) -> Result<NewCommit> {
+    let inline = puts(draft).filter(|(_, file)| !file.lfs);
+    let inline_bytes: u64 = inline.map(|(_, file)| file.size).sum();
+    if inline_bytes > MAX_INLINE_BYTES {
+        let (what, limit) =
+            ("a commit to a repository that is still being migrated", "256 MiB of inline files");
+        return Err(Error::TooLarge { what, limit, advice: "split it" });
+    }
+    // Each file may have to be read back, and is then written into the request as base64.
+    charge((inline_bytes + inline_bytes * 4 / 3) as usize).await;
+    let mut changes = Vec::new();
+    for (index, change) in draft.proposal.changes.iter().enumerate() {
+        let path = change.path().to_owned();
+        changes.push(match change {
+            Change::Put(_, File { lfs: true, sha256, size, .. }) => {
+                let size = draft.copies.binary_search(&index).is_err().then_some(*size);
+                legacy::Change::Large { path, sha256: *sha256, size }
+            }
+            Change::Put(_, file) => {
+                let content = hold(|| hub.inline_content(draft, &file.sha256)).await?;
+                let content = content.ok_or_else(|| Error::PurgedMeanwhile(path.clone()))?;
+                if resembles_a_pointer(&content, file.size) {
+                    return Err(Error::ResemblesAPointer(path));
+                }
+                legacy::Change::Inline { path, content }
+            }
+            Change::DeleteFile(_) => legacy::Change::DeleteFile { path },
+            Change::DeleteFolder(_) => legacy::Change::DeleteFolder { path: format!("{path}/") },
+        });
+    }
+    let proposal = &draft.proposal;
+    Ok(NewCommit {
+        branch: proposal.branch.clone(),
+        title: proposal.title.clone(),
+        message: proposal.message.clone(),
+        parent: proposal.parent.clone(),
+        changes,
+    })
+}
+
+fn is_hub_not_credible(error: &Error) -> bool {
+    let Error::Takeover { error, .. } = error else { return false };
+    matches!(error.downcast_ref(), Some(MigrationError::HubNotCredible(_)))
 }

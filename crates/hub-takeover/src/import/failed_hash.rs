@@ -3,28 +3,12 @@
 //! Gateways relay no unchecked range of a file with this mark. It goes when a reading passes, and
 //! leaves [`Spoiled`] behind.
 
-use serde::{Deserialize, Serialize};
 use tessera_catalog::Spoiled;
-use tessera_chunking::Sha256;
-use tessera_metadata::{Key, Record, Transaction};
+use tessera_hub::upstream::FailedHash;
+use tessera_metadata::Transaction;
 use tessera_store::{FileId, RepositoryId};
 
 use crate::{Migration, Result};
-
-/// The mark. It means nothing once its file has a root.
-#[derive(Serialize, Deserialize)]
-pub struct FailedHash;
-
-impl Record for FailedHash {
-    const TABLE: &'static str = "migration-failed-hash";
-}
-
-impl FailedHash {
-    /// The key of a file's mark.
-    pub fn key(repository: RepositoryId, sha256: Sha256) -> Key<Self> {
-        repository.key().with(sha256.as_bytes())
-    }
-}
 
 impl Migration {
     /// Marks a file that was read whole from the legacy hub, or unmarks a marked one if its hash

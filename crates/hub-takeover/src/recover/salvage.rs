@@ -71,7 +71,7 @@ impl SalvagedFrom {
 }
 
 /// The legacy hub's id for a repository that came from it, even by a salvage. This needs no hub.
-pub async fn legacy_id_of(store: &Store, repository: &Repository) -> Result<Option<String>> {
+pub(crate) async fn legacy_id_of(store: &Store, repository: &Repository) -> Result<Option<String>> {
     if !repository.is_rescued {
         return Ok(repository.authority.legacy_id().map(str::to_owned));
     }

@@ -13,6 +13,7 @@ use std::time::Duration;
 use quick_cache::sync::Cache;
 use tessera_accounts::{Access, Caller, Origin, TokenId};
 use tessera_catalog::{Repository, RepositoryRecord};
+use tessera_hub::upstream::Permit;
 use tessera_legacy::Credential;
 use tessera_runtime::ErrorKind;
 use tessera_runtime::phase::{Phase, timed};
@@ -24,19 +25,6 @@ use crate::authority::seal::is_legacy;
 use crate::{CACHED_ITEMS, Migration, Result};
 
 pub(crate) type Question = (TokenId, RepositoryId, Access);
-
-/// The answer to whether a token has some access to a repository.
-#[derive(Debug)]
-pub enum Permit {
-    /// The legacy hub allows it.
-    Granted,
-    /// The legacy hub does not.
-    Refused,
-    /// It cannot be asked, because the token's text is not at hand.
-    Unasked,
-    /// The legacy hub has lost its authority meanwhile, and this is the name's record.
-    Ours(Repository),
-}
 
 /// What this node has been told.
 pub(crate) struct Permits {

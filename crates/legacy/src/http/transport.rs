@@ -14,8 +14,8 @@ use serde::de::DeserializeOwned;
 use tessera_runtime::phase::{Phase, timed};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::error::bare_message;
 use crate::{Absent, Error, Refusal, Result, pacing};
+use tessera_hub::upstream::bare_message;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The longest reply held in memory: an unpaged listing of a few million files.

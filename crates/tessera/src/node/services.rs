@@ -13,7 +13,7 @@ use tessera_buckets::Buckets;
 use tessera_cache::DiskCache;
 use tessera_collector::{BackupArchive, Backups, Collector};
 use tessera_hub::Hub;
-use tessera_hub_takeover::{Attachment, Backfill};
+use tessera_hub_takeover::{Attachment, Backfill, StoredRecords, take_over};
 use tessera_ownership::Watch;
 use tessera_peers::{Peers, Steering};
 use tessera_store::Store;
@@ -83,10 +83,14 @@ impl Assembly {
         let attachment = Arc::new(Attachment::new(store.clone(), hub.catalog().clone(), own));
         // If this fails, the node is not ready until a later check succeeds.
         let _ = attachment.check().await;
-        if let Some(legacy) = legacy {
-            hub = hub.with_legacy(legacy.hub, legacy.settings);
-        }
-        let (catalog, migration) = (hub.catalog().clone(), hub.migration().cloned());
+        let (hub, migration) = match legacy {
+            Some(legacy) => {
+                let (hub, migration) = take_over(hub, legacy.hub, legacy.settings);
+                (hub, Some(migration))
+            }
+            None => (StoredRecords::add_to(hub), None),
+        };
+        let catalog = hub.catalog().clone();
         let collector = Collector::new(store.clone(), catalog.clone(), Default::default());
         let collection = settings.collection.options();
 

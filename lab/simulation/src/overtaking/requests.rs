@@ -7,8 +7,9 @@ use std::fmt::Debug;
 use futures::stream;
 use tessera_catalog::{CommitId, Error as CatalogError, RefName, RepositoryName};
 use tessera_chunking::TreeHasher;
+use tessera_hub::upstream::Absent;
 use tessera_hub::{
-    Absent, Access, Announced, CommitHeader, Error, Filter, Object, Operation, Result, UploadTicket,
+    Access, Announced, CommitHeader, Error, Filter, Object, Operation, Result, UploadTicket,
 };
 use tessera_runtime::ErrorKind;
 use tessera_store::Error as StoreError;

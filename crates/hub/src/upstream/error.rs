@@ -2,9 +2,6 @@
 
 use tessera_runtime::ErrorKind;
 
-/// The result of a call to the legacy hub.
-pub type Result<T, E = Error> = std::result::Result<T, E>;
-
 /// A failed call. For a write, the variant is all that anyone will ever know of its outcome.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
@@ -65,7 +62,7 @@ impl Refusal {
 }
 
 /// The words for a reply that gives no reason.
-pub(crate) fn bare_message(status: u16) -> String {
+pub fn bare_message(status: u16) -> String {
     format!("the legacy hub answered with status {status}")
 }
 
@@ -88,12 +85,13 @@ impl Error {
         Self::Refused(Refusal { status: 404, absent: Some(absent), message: message.into() })
     }
 
-    pub(crate) fn unknown(reason: impl ToString) -> Self {
+    /// A call that got no usable answer.
+    pub fn unknown(reason: impl ToString) -> Self {
         Self::Unknown { reason: reason.to_string() }
     }
 
     /// A reply with a status of 500 or more.
-    pub(crate) fn of_server(status: u16, message: &str) -> Self {
+    pub fn of_server(status: u16, message: &str) -> Self {
         Self::unknown(format!("status {status}: {message}"))
     }
 

@@ -1,0 +1,437 @@
+//! The hub's [`Upstream`] traits. Each method only names the code that does the work.
+
+use std::future::ready;
+use std::ops::Range;
+
+use async_trait::async_trait;
+use tessera_accounts::{Access, Caller, SealedText, TokenId};
+use tessera_catalog::{Alias, BlobId, CommitId, RefName, Repository, RepositoryName};
+use tessera_chunking::Sha256;
+use tessera_hub::upstream::{
+    Body, Files, Names, Permit, Reads, Receipt, Request, Rights, ShardCopy, Sighting, UploadBody,
+    Upstream, Write, Writes,
+};
+use tessera_hub::{
+    ContentTicket, Draft, FileInfo, Filter, Hub, Info, LfsFile, LogEntry, Object, Page, Resolved,
+    Result, Summary, TreeEntry,
+};
+use tessera_legacy as legacy;
+use tessera_store::{FileId, RepositoryId, StatedFile};
+
+use super::shard::Shard;
+use super::{Forwarding, There, credential_of};
+use crate::{Condition, Forwarded};
+
+impl Upstream for Forwarding {}
+
+#[async_trait]
+impl Rights for Forwarding {
+    async fn authenticate(
+        &self,
+        secret: &str,
+        reading: Option<&RepositoryName>,
+    ) -> Result<Option<Caller>> {
+        Ok(self.migration.authenticate(secret, reading).await?)
+    }
+
+    async fn authenticate_if_known(&self, secret: &str) -> Result<Option<Caller>> {
+        Ok(self.migration.authenticate_if_known(secret).await?)
+    }
+
+    async fn after_trials(&self, caller: Option<Caller>) -> Result<Option<Caller>> {
+        Ok(self.migration.after_trials(caller).await?)
+    }
+
+    async fn try_for_request(
+        &self,
+        caller: &Caller,
+        repository: &Repository,
+        access: Access,
+    ) -> Result<Option<bool>> {
+        Ok(self.migration.try_for_request(caller, repository, access).await?)
+    }
+
+    async fn permit(
+        &self,
+        caller: &Caller,
+        repository: &Repository,
+        access: Access,
+    ) -> Result<Permit> {
+        Ok(self.migration.permit(caller, repository, access).await?)
+    }
+
+    fn forget_permit_to_write(&self, token: TokenId, repository: RepositoryId) {
+        self.migration.forget_permit_to_write(token, repository)
+    }
+
+    async fn confirm_token(&self, caller: &Caller, repository: &Repository) -> Result<bool> {
+        Ok(self.migration.confirm_token(caller, repository).await?)
+    }
+
+    async fn recheck_visibility(&self, token: TokenId, ours: Repository) -> Result<Repository> {
+        Ok(self.migration.recheck_visibility(token, ours).await?)
+    }
+
+    async fn has_token_of(&self, name: &str) -> Result<bool> {
+        Ok(self.migration.has_token_of(name).await?)
+    }
+}
+
+#[async_trait]
+impl Names for Forwarding {
+    fn must_ask(&self, record: Option<&Repository>) -> bool {
+        self.migration.must_ask(record)
+    }
+
+    fn likely_legacy(&self, name: &RepositoryName) -> Option<Repository> {
+        self.migration.likely_legacy(name)
+    }
+
+    async fn confirm(
+        &self,
+        name: &RepositoryName,
+        seen: Option<Repository>,
+    ) -> Result<Option<Repository>> {
+        Ok(self.migration.confirm(name, seen).await?)
+    }
+
+    async fn confirm_afresh(
+        &self,
+        name: &RepositoryName,
+        seen: Option<Repository>,
+    ) -> Result<Option<Repository>> {
+        Ok(self.migration.confirm_afresh(name, seen).await?)
+    }
+
+    async fn would_record(&self, name: &RepositoryName) -> Result<Option<Repository>> {
+        Ok(self.migration.would_record(name).await?)
+    }
+
+    async fn bring_back(&self, id: RepositoryId) -> Result<Option<Repository>> {
+        Ok(self.migration.bring_back(id).await?)
+    }
+
+    async fn learn_alias(&self, name: &RepositoryName) -> Result<Option<Alias>> {
+        Ok(self.migration.learn_alias(name).await?)
+    }
+
+    async fn settle_old_names(&self, repository: &Repository) -> Result<Vec<RepositoryId>> {
+        Ok(self.migration.settle_old_names(repository).await?)
+    }
+
+    async fn has_repositories_of(&self, owner: &str) -> Result<bool> {
+        Ok(self.migration.has_repositories_of(owner).await?)
+    }
+
+    async fn has_formers_of(&self, owner: &str) -> Result<bool> {
+        Ok(self.migration.has_formers_of(owner).await?)
+    }
+
+    async fn list(
+        &self,
+        hub: &Hub,
+        caller: &Caller,
+        filter: &Filter,
+        cursor: Option<&str>,
+        limit: usize,
+    ) -> Result<Option<Page<Summary>>> {
+        let both = self.list_both(hub, caller, filter, cursor, limit);
+        // A listing cannot change its kind of cursor once it has begun.
+        match cursor {
+            None => Ok(self.migration.unless_off(both).await?.transpose()?.flatten()),
+            Some(_) => both.await,
+        }
+    }
+}
+
+#[async_trait]
+impl Reads for Forwarding {
+    async fn resolve(
+        &self,
+        request: Request<'_>,
+        place: (&str, &str),
+        sighting: Sighting,
+    ) -> Result<Option<(Repository, Resolved)>> {
+        let caller = request.caller;
+        let question = |there| There::resolve(there, place.0, place.1);
+        let complete = |named| self.complete(named, caller.token_id(), place, sighting);
+        let answer = self.ask(request, (question, complete)).await?;
+        Ok(answer.map(|(repository, answer, legacy_url)| {
+            // A hub may show a gated repository's README to everyone, so only a large file counts.
+            let file = answer.file.lfs.map(|sha256| FileId { repository: repository.id, sha256 });
+            let size = answer.file.xet_hash.map(|_| answer.file.size);
+            let receipt = file.map(|file| self.issue_receipt(caller, (file, size), legacy_url));
+            (repository, Resolved { receipt, ..answer })
+        }))
+    }
+
+    async fn offer_downloads(
+        &self,
+        request: Request<'_>,
+        objects: &[Object],
+    ) -> Result<Option<(Repository, Vec<u64>)>> {
+        self.ask_to_download(request, objects).await
+    }
+
+    async fn info(
+        &self,
+        request: Request<'_>,
+        revision: &str,
+        with_files: bool,
+    ) -> Result<Option<Info>> {
+        self.ask(request, (|there| There::info(there, revision, with_files), ready)).await
+    }
+
+    async fn tree(
+        &self,
+        request: Request<'_>,
+        place: (&str, &str),
+        recursive: bool,
+        after: &str,
+        limit: usize,
+    ) -> Result<Option<Page<TreeEntry>>> {
+        self.ask(request, (|there| There::tree(there, place, recursive, after, limit), ready)).await
+    }
+
+    async fn paths_info(
+        &self,
+        request: Request<'_>,
+        revision: &str,
+        paths: &[String],
+    ) -> Result<Option<Vec<TreeEntry>>> {
+        self.ask(request, (|there| There::paths_info(there, revision, paths), ready)).await
+    }
+
+    async fn fresh_paths_info(
+        &self,
+        request: Request<'_>,
+        revision: &str,
+        paths: &[String],
+    ) -> Result<Option<Vec<TreeEntry>>> {
+        self.ask(request, (|there| There::fresh_paths_info(there, revision, paths), ready)).await
+    }
+
+    async fn files_at(
+        &self,
+        request: Request<'_>,
+        revision: &str,
+        paths: &[&str],
+    ) -> Result<Option<Vec<Option<FileInfo>>>> {
+        self.ask(request, (|there| There::files_at(there, revision, paths), ready)).await
+    }
+
+    async fn files_on_branch(
+        &self,
+        request: Request<'_>,
+        names: (&str, &str),
+        paths: &[&str],
+    ) -> Result<Option<(RepositoryId, Vec<Option<FileInfo>>)>> {
+        self.ask(request, (|there| There::files_on_branch(there, names, paths), ready)).await
+    }
+
+    async fn file_even_if_purged(
+        &self,
+        request: Request<'_>,
+        revision: &str,
+        path: &str,
+    ) -> Result<Option<Option<FileInfo>>> {
+        self.ask(request, (|there| There::file_even_if_purged(there, revision, path), ready)).await
+    }
+
+    async fn refs(&self, request: Request<'_>) -> Result<Option<Vec<(RefName, CommitId)>>> {
+        self.ask(request, (There::refs, ready)).await
+    }
+
+    async fn default_branch(&self, request: Request<'_>) -> Result<Option<RefName>> {
+        self.ask(request, (There::default_branch, ready)).await
+    }
+
+    async fn branch_head(
+        &self,
+        request: Request<'_>,
+        branch: &str,
+    ) -> Result<Option<Option<CommitId>>> {
+        self.ask(request, (|there| There::branch_head(there, branch), ready)).await
+    }
+
+    async fn commit_of(&self, request: Request<'_>, revision: &str) -> Result<Option<CommitId>> {
+        self.ask(request, (|there| There::commit_of(there, revision), ready)).await
+    }
+
+    async fn history(
+        &self,
+        request: Request<'_>,
+        revision: &str,
+        skip: u64,
+        limit: usize,
+    ) -> Result<Option<Page<LogEntry>>> {
+        self.ask(request, (|there| There::history(there, revision, skip, limit), ready)).await
+    }
+
+    async fn count_commits(&self, request: Request<'_>, commit: CommitId) -> Result<Option<u64>> {
+        self.ask(request, (|there| There::count_commits(there, commit), ready)).await
+    }
+
+    async fn lfs_files(
+        &self,
+        request: Request<'_>,
+        after: Option<Sha256>,
+        limit: usize,
+    ) -> Result<Option<Page<LfsFile>>> {
+        self.ask(request, (|there| There::lfs_files(there, after, limit), ready)).await
+    }
+}
+
+#[async_trait]
+impl Files for Forwarding {
+    async fn read_large(
+        &self,
+        hub: &Hub,
+        ticket: &ContentTicket,
+        name: RepositoryName,
+        range: Range<u64>,
+        failed_hash: bool,
+    ) -> Result<Body> {
+        self.read_rootless(hub, ticket, name, range, failed_hash).await
+    }
+
+    async fn read_inline(
+        &self,
+        hub: &Hub,
+        ticket: &ContentTicket,
+        place: (&RepositoryName, CommitId, &str),
+        blob: BlobId,
+        range: Range<u64>,
+    ) -> Result<Body> {
+        self.read_inline(hub, ticket, place, blob, range).await
+    }
+
+    async fn sizes(&self, repository: &Repository, files: &[Sha256]) -> Result<Vec<Option<u64>>> {
+        self.rootless_sizes(repository, files).await
+    }
+
+    fn seal_url(&self, name: &RepositoryName, object: Object) -> SealedText {
+        self.seal_legacy_url(name, object)
+    }
+
+    fn honour(&self, receipt: &Receipt) -> bool {
+        self.honour(receipt)
+    }
+
+    fn already_given(
+        &self,
+        token: TokenId,
+        shown: Option<&Receipt>,
+        file: FileId,
+    ) -> Option<(u64, SealedText)> {
+        self.already_given(token, shown, file)
+    }
+
+    async fn fetch(
+        &self,
+        hub: &Hub,
+        caller: &Caller,
+        name: &RepositoryName,
+        objects: &[Object],
+    ) -> Result<()> {
+        self.fetch_from_legacy(hub, caller, name, objects).await
+    }
+
+    async fn receive(
+        &self,
+        repository: &Repository,
+        object: Object,
+        body: UploadBody<'_>,
+    ) -> Result<()> {
+        self.receive_in_both(repository, object, body).await
+    }
+
+    fn note_received(&self, repository: RepositoryId, bytes: u64) {
+        self.note_received(repository, bytes)
+    }
+
+    async fn copy_shard(
+        &self,
+        sender: TokenId,
+        repository: &Repository,
+        files: &[StatedFile],
+    ) -> Box<dyn ShardCopy> {
+        Box::new(Shard::take_turn(self, sender, repository, files).await)
+    }
+
+    async fn has(&self, name: &RepositoryName, objects: &[Object]) -> Result<Vec<bool>> {
+        Ok(self.migration.legacy().has(name, objects).await?)
+    }
+
+    async fn mirror(&self, repository: RepositoryId, files: &[Sha256]) -> Result<()> {
+        self.mirror(repository, files).await
+    }
+}
+
+#[async_trait]
+impl Writes for Forwarding {
+    async fn is_started(&self) -> Result<bool> {
+        Ok(self.migration.is_started().await?)
+    }
+
+    async fn would_create(&self, caller: &Caller, name: &RepositoryName) -> Result<bool> {
+        Ok(self.prepare_to_create(&credential_of(caller), name).await?.is_some())
+    }
+
+    async fn create(
+        &self,
+        hub: &Hub,
+        caller: &Caller,
+        name: &RepositoryName,
+        private: Option<bool>,
+    ) -> Result<Option<Repository>> {
+        self.create_there(hub, caller, name, private).await
+    }
+
+    async fn write(&self, caller: &Caller, to: &Repository, write: Write) -> Result<bool> {
+        let write = match write {
+            Write::Delete => legacy::Write::Delete,
+            Write::CreateRef { name, commit, message } => {
+                legacy::Write::CreateRef { name, revision: commit.to_string(), message }
+            }
+            Write::DeleteRef(name) => legacy::Write::DeleteRef(name),
+        };
+        Ok(matches!(self.write(caller, to, &write, Condition::Senders).await?, Forwarded::Done(_)))
+    }
+
+    fn can_serve(&self, path: &str) -> bool {
+        legacy::fits_a_url(path)
+    }
+
+    async fn head_before_writing(&self, hub: &Hub, draft: &Draft) -> Result<Option<CommitId>> {
+        let Draft { caller, repository, proposal, .. } = draft;
+        self.hold_before_writing(|| hub.branch_head(caller, &repository.name, &proposal.branch))
+            .await
+    }
+
+    async fn truly_stands_at(
+        &self,
+        name: &RepositoryName,
+        branch: &str,
+        head: CommitId,
+    ) -> Result<bool> {
+        Ok(self.migration.truly_stands_at(name, branch, head).await?)
+    }
+
+    async fn commit(&self, hub: &Hub, draft: &mut Draft) -> Result<CommitId> {
+        self.commit_there(hub, draft).await
+    }
+
+    async fn hasten_switch(&self, repository: &Repository) {
+        self.migration.hasten_switch(repository).await
+    }
+
+    async fn index_purge(
+        &self,
+        purged: &Repository,
+        old_copies: &[RepositoryId],
+        files: &[Sha256],
+    ) -> Result<()> {
+        Ok(self.migration.index_purge(purged, old_copies, files).await?)
+    }
+}

@@ -1,0 +1,110 @@
+//! The bytes of files, on their way from the upstream and to it.
+
+use std::ops::Range;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use tessera_accounts::{Caller, SealedText, TokenId};
+use tessera_catalog::{BlobId, CommitId, Repository, RepositoryName};
+use tessera_chunking::Sha256;
+use tessera_store::{FileId, RepositoryId, Root, StatedFile};
+
+use super::Receipt;
+use crate::{ContentTicket, Hub, Object, Result};
+
+/// Bytes for a client.
+pub type Body = BoxStream<'static, Result<Bytes>>;
+
+/// Bytes from a client.
+pub type UploadBody<'a> = BoxStream<'a, Result<Bytes, Box<dyn std::error::Error + Send + Sync>>>;
+
+/// Serves files that have no root yet, and gives the upstream a copy of each upload.
+#[async_trait]
+pub trait Files: Send + Sync {
+    /// A range of a large file. `failed_hash` says whether its last whole reading had the wrong hash.
+    async fn read_large(
+        &self,
+        hub: &Hub,
+        ticket: &ContentTicket,
+        name: RepositoryName,
+        range: Range<u64>,
+        failed_hash: bool,
+    ) -> Result<Body>;
+
+    /// A range of the inline file at a commit's path.
+    async fn read_inline(
+        &self,
+        hub: &Hub,
+        ticket: &ContentTicket,
+        place: (&RepositoryName, CommitId, &str),
+        blob: BlobId,
+        range: Range<u64>,
+    ) -> Result<Body>;
+
+    /// The size of each of these files, if the upstream has it for this very incarnation.
+    async fn sizes(&self, repository: &Repository, files: &[Sha256]) -> Result<Vec<Option<u64>>>;
+
+    /// The URL that the upstream has just given for a file, encrypted.
+    fn seal_url(&self, name: &RepositoryName, object: Object) -> SealedText;
+
+    /// Takes a receipt for the upstream's word on its holder's rights. `false` if it is too old.
+    fn honour(&self, receipt: &Receipt) -> bool;
+
+    /// The size of a file and its URL, if the upstream has given it to this token.
+    fn already_given(
+        &self,
+        token: TokenId,
+        shown: Option<&Receipt>,
+        file: FileId,
+    ) -> Option<(u64, SealedText)>;
+
+    /// See [`Hub::fetch_from_legacy`].
+    async fn fetch(
+        &self,
+        hub: &Hub,
+        caller: &Caller,
+        name: &RepositoryName,
+        objects: &[Object],
+    ) -> Result<()>;
+
+    /// Stores an upload on both sides.
+    async fn receive(
+        &self,
+        repository: &Repository,
+        object: Object,
+        body: UploadBody<'_>,
+    ) -> Result<()>;
+
+    /// Notes that so many bytes have arrived for a repository, which earns its owner copies.
+    fn note_received(&self, repository: RepositoryId, bytes: u64);
+
+    /// Waits until no earlier attempt is busy with this shard.
+    async fn copy_shard(
+        &self,
+        sender: TokenId,
+        repository: &Repository,
+        files: &[StatedFile],
+    ) -> Box<dyn ShardCopy>;
+
+    /// For each object, whether the upstream has it.
+    async fn has(&self, name: &RepositoryName, objects: &[Object]) -> Result<Vec<bool>>;
+
+    /// Sends the upstream those of these files that it lacks, unless the repository has switched or gone.
+    async fn mirror(&self, repository: RepositoryId, files: &[Sha256]) -> Result<()>;
+}
+
+/// The copy to the upstream of files that arrive as chunks. Dropping it before the end breaks it off.
+#[async_trait]
+pub trait ShardCopy: Send + Sync {
+    /// May begin to send a file whose SHA-256 is still being checked.
+    fn begin_early(&self, sha256: Sha256, unverified: &Root);
+
+    /// Sees to it that the upstream has the files that got roots, unless `revoked` ends first.
+    async fn finish(
+        self: Box<Self>,
+        rooted: Vec<Sha256>,
+        revoked: BoxFuture<'static, ()>,
+    ) -> Result<()>;
+}

@@ -1,0 +1,108 @@
+//! What a hub needs of another hub that it stands in front of, and is taking over.
+//!
+//! The `hub-takeover` crate implements it. A hub without an [`Upstream`] does only local operations.
+
+mod error;
+mod failed_hash;
+mod files;
+mod names;
+mod reads;
+mod receipt;
+mod rights;
+mod writes;
+
+use async_trait::async_trait;
+use tessera_accounts::{Access, Caller};
+use tessera_catalog::Repository;
+use tessera_chunking::Sha256;
+use tessera_store::RepositoryId;
+
+pub use error::{Absent, Error, Refusal, bare_message};
+pub use failed_hash::FailedHash;
+pub use files::{Body, Files, ShardCopy, UploadBody};
+pub use names::Names;
+pub use reads::{Reads, Request};
+pub use receipt::Receipt;
+pub use rights::{Permit, Rights};
+pub use writes::{Write, Writes};
+
+// An upstream needs these to answer as the hub itself would.
+pub use crate::access::{hidden, if_reading, origin_of};
+pub use crate::browse::LISTED_FILE_BYTES;
+pub use crate::download::{if_restricted, if_unrecorded};
+pub use crate::overtaken::leaves_doubt;
+pub use crate::served::{Sighting, Standing};
+pub use crate::upload::resembles_a_pointer;
+
+use crate::{Hub, Result};
+
+/// The hub that has authority over every repository that has not switched.
+pub trait Upstream: Rights + Names + Reads + Files + Writes {}
+
+/// What a takeover leaves in the store. It outlives the upstream, and none of this asks it.
+#[async_trait]
+pub trait TakeoverRecords: Send + Sync {
+    /// Whether a node without an upstream must not serve this store.
+    async fn needs_upstream(&self) -> Result<bool>;
+
+    /// The upstream's id for a repository that came from it, even by a salvage.
+    async fn legacy_id_of(&self, repository: &Repository) -> Result<Option<String>>;
+
+    /// The incarnations that are set aside under this repository's other names.
+    async fn old_copies(&self, repository: &Repository) -> Result<Vec<RepositoryId>>;
+
+    /// Deletes those, if the repository itself has been deleted.
+    async fn delete_old_copies(&self, repository: &Repository) -> Result<()>;
+}
+
+/// Which side has the answer.
+pub(crate) enum Side<T, H> {
+    /// The upstream has given it.
+    There(T),
+    /// The catalog has it, and this is where to look.
+    Here(H),
+}
+
+impl Hub {
+    pub(crate) fn upstream(&self) -> Option<&dyn Upstream> {
+        self.upstream.as_deref()
+    }
+
+    /// The upstream, unless this record says that there is no need to ask it.
+    pub(crate) fn upstream_for(
+        &self,
+        record: Option<&Repository>,
+    ) -> Result<Option<&dyn Upstream>> {
+        match (self.upstream(), record) {
+            (Some(upstream), _) => Ok(upstream.must_ask(record).then_some(upstream)),
+            // What has been imported of it may be out of date, so it must not be served.
+            (None, Some(record)) if !record.deleted && !record.authority.is_switched() => {
+                Err(crate::Error::NoLegacyHub)
+            }
+            (None, _) => Ok(None),
+        }
+    }
+
+    /// Makes a write on the upstream, or else returns the repository to make it in. The caller must
+    /// have been admitted to `repository` already.
+    pub(crate) async fn write_there(
+        &self,
+        caller: &Caller,
+        repository: Repository,
+        write: Write,
+    ) -> Result<Option<Repository>> {
+        let Some(upstream) = self.upstream_for(Some(&repository))? else {
+            return Ok(Some(repository));
+        };
+        match upstream.write(caller, &repository, write).await? {
+            true => Ok(None),
+            false => self.open(caller, &repository.name, Access::Write).await.map(Some),
+        }
+    }
+
+    /// See [`Files::mirror`].
+    pub(crate) async fn mirror(&self, repository: RepositoryId, files: &[Sha256]) -> Result<()> {
+        let Some(upstream) = self.upstream() else { return Ok(()) };
+        upstream.mirror(repository, files).await
+    }
+}

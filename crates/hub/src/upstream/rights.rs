@@ -1,0 +1,67 @@
+//! What the upstream's tokens may do.
+
+use async_trait::async_trait;
+use tessera_accounts::{Access, Caller, TokenId};
+use tessera_catalog::{Repository, RepositoryName};
+use tessera_store::RepositoryId;
+
+use crate::Result;
+
+/// Until a repository switches, the upstream decides what its own tokens may do there.
+#[async_trait]
+pub trait Rights: Send + Sync {
+    /// Who has this token, which may be ours or the upstream's. If `reading` is given, the caller must be
+    /// used for nothing but to read that repository.
+    async fn authenticate(
+        &self,
+        secret: &str,
+        reading: Option<&RepositoryName>,
+    ) -> Result<Option<Caller>>;
+
+    /// The same, or `None` if that means waiting for the token to be looked up or examined.
+    async fn authenticate_if_known(&self, secret: &str) -> Result<Option<Caller>>;
+
+    /// Waits a while for a new token to be tried on the repositories that have switched.
+    async fn after_trials(&self, caller: Option<Caller>) -> Result<Option<Caller>>;
+
+    /// Tries a token on one switched repository, and says whether it was let in. `None` if that is unknown.
+    async fn try_for_request(
+        &self,
+        caller: &Caller,
+        repository: &Repository,
+        access: Access,
+    ) -> Result<Option<bool>>;
+
+    /// Whether the upstream gives one of its tokens this access to a repository that has not switched.
+    async fn permit(
+        &self,
+        caller: &Caller,
+        repository: &Repository,
+        access: Access,
+    ) -> Result<Permit>;
+
+    /// Has the next [`Self::permit`] to write ask the upstream again.
+    fn forget_permit_to_write(&self, token: TokenId, repository: RepositoryId);
+
+    /// Asks anew whether the caller's token still stands. `false` if the upstream does not say.
+    async fn confirm_token(&self, caller: &Caller, repository: &Repository) -> Result<bool>;
+
+    /// The record of a public repository, corrected if the upstream has restricted it since.
+    async fn recheck_visibility(&self, token: TokenId, ours: Repository) -> Result<Repository>;
+
+    /// Whether a token of the upstream's user of this name has been seen.
+    async fn has_token_of(&self, name: &str) -> Result<bool>;
+}
+
+/// The answer to whether a token has some access to a repository.
+#[derive(Debug)]
+pub enum Permit {
+    /// The legacy hub allows it.
+    Granted,
+    /// The legacy hub does not.
+    Refused,
+    /// It cannot be asked, because the token's text is not at hand.
+    Unasked,
+    /// The legacy hub has lost its authority meanwhile, and this is the name's record.
+    Ours(Repository),
+}

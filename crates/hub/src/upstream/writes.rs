@@ -1,0 +1,85 @@
+//! Changes to repositories and their refs.
+
+use async_trait::async_trait;
+use tessera_accounts::Caller;
+use tessera_catalog::{CommitId, RefName, Repository, RepositoryName};
+use tessera_chunking::Sha256;
+use tessera_store::RepositoryId;
+
+use crate::{Draft, Hub, Result};
+
+/// Before the switch, a write that the upstream can make goes to it.
+#[async_trait]
+pub trait Writes: Send + Sync {
+    /// Whether the migration has started, after which new repositories are made here.
+    async fn is_started(&self) -> Result<bool>;
+
+    /// Whether a repository of this name would be made on the upstream.
+    async fn would_create(&self, caller: &Caller, name: &RepositoryName) -> Result<bool>;
+
+    /// Makes a repository there. `None` if it is to be made here.
+    async fn create(
+        &self,
+        hub: &Hub,
+        caller: &Caller,
+        name: &RepositoryName,
+        private: Option<bool>,
+    ) -> Result<Option<Repository>>;
+
+    /// Makes a write for a caller who has been admitted. `false` if it is to be made here after all.
+    async fn write(&self, caller: &Caller, to: &Repository, write: Write) -> Result<bool>;
+
+    /// Whether a file at this path could be read back from the upstream.
+    fn can_serve(&self, path: &str) -> bool;
+
+    /// The head of a draft's branch. It waits for the upstream only as long as the commit itself would.
+    async fn head_before_writing(&self, hub: &Hub, draft: &Draft) -> Result<Option<CommitId>>;
+
+    /// Whether the upstream's primary, and not only a replica, has the branch at `head`.
+    async fn truly_stands_at(
+        &self,
+        name: &RepositoryName,
+        branch: &str,
+        head: CommitId,
+    ) -> Result<bool>;
+
+    /// Makes a commit there, or here if the repository switches meanwhile.
+    async fn commit(&self, hub: &Hub, draft: &mut Draft) -> Result<CommitId>;
+
+    /// Asks for the repository to be switched next, and waits a while for that.
+    async fn hasten_switch(&self, repository: &Repository);
+
+    /// Keeps a purge in force under any name that the upstream gives the repository later.
+    async fn index_purge(
+        &self,
+        purged: &Repository,
+        old_copies: &[RepositoryId],
+        files: &[Sha256],
+    ) -> Result<()>;
+}
+
+/// A change to a repository, other than a commit.
+pub enum Write {
+    /// Deletes the repository.
+    Delete,
+    /// Makes a branch or a tag.
+    CreateRef {
+        /// What to make.
+        name: RefName,
+        /// Where it starts.
+        commit: CommitId,
+        /// A tag's message.
+        message: String,
+    },
+    /// Deletes a branch or a tag.
+    DeleteRef(RefName),
+}
+
+impl Write {
+    pub(crate) fn is_of_a_tag(&self) -> bool {
+        matches!(
+            self,
+            Self::CreateRef { name: RefName::Tag(_), .. } | Self::DeleteRef(RefName::Tag(_))
+        )
+    }
+}
