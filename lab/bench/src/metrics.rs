@@ -14,17 +14,24 @@ pub(crate) struct Metrics(BTreeMap<String, f64>);
 impl Metrics {
     pub(crate) async fn read(nodes: &[Operator]) -> Result<Self> {
         let http = reqwest::Client::builder().no_proxy().build()?;
-        let pages = nodes.iter().map(async |node| {
-            let request = http.get(format!("{}/metrics", node.admin_url)).bearer_auth(&node.token);
-            request.send().await?.error_for_status()?.text().await
-        });
+        let each = nodes.iter().map(|node| Self::of_node(&http, node));
         let mut metrics = Self::default();
-        for page in futures::future::try_join_all(pages).await? {
-            for (name, value) in page.lines().filter_map(counter) {
-                *metrics.0.entry(name.into()).or_default() += value;
-            }
+        futures::future::try_join_all(each).await?.into_iter().for_each(|it| metrics.add(it));
+        Ok(metrics)
+    }
+
+    pub(crate) async fn of_node(http: &reqwest::Client, node: &Operator) -> Result<Self> {
+        let request = http.get(format!("{}/metrics", node.admin_url)).bearer_auth(&node.token);
+        let (page, mut metrics) =
+            (request.send().await?.error_for_status()?.text().await?, Self::default());
+        for (name, value) in page.lines().filter_map(counter) {
+            *metrics.0.entry(name.into()).or_default() += value;
         }
         Ok(metrics)
+    }
+
+    pub(crate) fn add(&mut self, other: Self) {
+        other.0.into_iter().for_each(|(name, value)| *self.0.entry(name).or_default() += value);
     }
 
     /// A counter that has never moved may be missing, and counts as zero.

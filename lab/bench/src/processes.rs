@@ -6,6 +6,7 @@ use std::net::Ipv4Addr;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use lab_cluster::{Cluster, ProcessEntry};
 use rustix::fs::{Advice, fadvise, statvfs};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
@@ -30,6 +31,14 @@ impl Processes {
             Some((role_of(&command)?.to_owned(), pid))
         });
         Ok(Self(found.collect()))
+    }
+
+    /// A cluster's daemons on this machine.
+    pub(crate) fn of(cluster: &Cluster) -> Self {
+        let named = |ProcessEntry { role, pid, .. }| {
+            Some((if role == "node" { TESSERA.into() } else { role }, pid?))
+        };
+        Self(cluster.describe().processes.into_iter().filter_map(named).collect())
     }
 
     pub(crate) fn this_one(role: &str) -> Self {

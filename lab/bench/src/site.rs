@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use lab_cluster::{Cluster, LegacyHub, Node, Operator, Options, ProcessEntry, Shape, binary};
+use lab_cluster::{Cluster, LegacyHub, Node, Operator, Options, Shape, binary};
 
 use crate::build::Build;
 use crate::main_job::estate::{Estate, USERS_FILE};
@@ -109,12 +109,7 @@ impl Site {
         let mut daemons = vec![(LEGACY_HUB.into(), self.legacy.process.pid())];
         match &self.store {
             Store::Embedded(node) => daemons.push((TESSERA.into(), node.process.pid())),
-            Store::Cluster(cluster) => {
-                for ProcessEntry { role, pid, .. } in cluster.describe().processes {
-                    let role = if role == NODE { TESSERA.into() } else { role };
-                    daemons.extend(pid.map(|pid| (role, pid)));
-                }
-            }
+            Store::Cluster(cluster) => daemons.extend(Processes::of(cluster).0),
         }
         Processes(daemons)
     }

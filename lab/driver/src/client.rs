@@ -144,7 +144,7 @@ pub(crate) async fn send(request: RequestBuilder) -> Result<Response> {
     let (http, request) = request.build_split();
     let request = request.map_err(Error::malformed)?;
     let method = request.method().clone();
-    let sent = trace::Sent::now(request.url().path());
+    let sent = trace::Sent::now(request.url());
     let response = http.execute(request).await?;
     let status = response.status().as_u16();
     sent.answered(status, text(&response, "x-request-id"));

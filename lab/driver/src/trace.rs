@@ -18,6 +18,8 @@ pub struct Exchange {
     pub id: Option<String>,
     /// The answer's status, or 0 if the request failed or was given up before it had one.
     pub status: u16,
+    /// The host and port of the request's URL.
+    pub server: String,
     /// The path of the request's URL.
     pub path: String,
     /// When the request was begun.
@@ -46,9 +48,12 @@ fn current() -> Option<Trace> {
 pub(crate) struct Sent(Option<(Trace, Exchange)>);
 
 impl Sent {
-    pub(crate) fn now(path: &str) -> Self {
+    pub(crate) fn now(url: &reqwest::Url) -> Self {
         let (sent, answered) = (Instant::now(), Instant::now());
-        let exchange = || Exchange { id: None, status: 0, path: path.into(), sent, answered };
+        let exchange = || {
+            let (server, path) = (url.authority().into(), url.path().into());
+            Exchange { id: None, status: 0, server, path, sent, answered }
+        };
         Self(current().map(|trace| (trace, exchange())))
     }
 

@@ -5,7 +5,7 @@ use std::fmt;
 use std::time::Instant;
 
 use lab_driver::Exchange;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use super::record::{Class, Sample};
 use super::users::Credential;
@@ -18,6 +18,8 @@ pub(crate) type Phases = BTreeMap<String, BTreeMap<String, f64>>;
 const SHORT_BYTES: u64 = 4 << 20;
 /// Time that no node accounts for: connecting, the wire, and waiting to be read at either end.
 const NETWORK: &str = "network";
+const MACHINES_SHOWN: usize = 5;
+const MOST_KEPT: usize = 200;
 
 /// A stretch of one transfer. Those of a pull last from its first request to its last byte.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -78,7 +80,11 @@ impl Stage {
 
 #[derive(Debug, Default, Serialize)]
 pub(crate) struct Lateness {
+    #[serde(serialize_with = "some_of")]
     late: Vec<LatePull>,
+    /// The machines with most late pulls: each one's name, late pulls and pulls.
+    worst_servers: Vec<(String, usize, usize)>,
+    worst_clients: Vec<(String, usize, usize)>,
     /// For each stage and phase of all short pulls: milliseconds at the median and at p99.
     short_pulls: BTreeMap<String, (f64, f64)>,
 }
@@ -91,6 +97,8 @@ struct LatePull {
     in_backlog: bool,
     is_private: bool,
     credential: Credential,
+    client: String,
+    server: String,
     milliseconds: f64,
     /// By `STAGE PHASE`.
     spent_ms: BTreeMap<String, f64>,
@@ -106,6 +114,29 @@ pub(super) fn spent_ms(sample: &Sample, phases: &Phases) -> BTreeMap<String, f64
     spent
 }
 
+fn worst<'a>(
+    pulls: impl Iterator<Item = &'a Sample>,
+    machine: fn(&Sample) -> &String,
+) -> Vec<(String, usize, usize)> {
+    let mut counts = BTreeMap::<_, (usize, usize)>::new();
+    for pull in pulls {
+        let (late, all) = counts.entry(machine(pull)).or_default();
+        (*late, *all) = (*late + usize::from(!pull.is_on_time()), *all + 1);
+    }
+    let has_peers = counts.len() > 1;
+    counts.retain(|_, (late, _)| has_peers && *late > 0);
+    let mut counts =
+        Vec::from_iter(counts.into_iter().map(|(it, (late, all))| (it.clone(), late, all)));
+    counts.sort_by_key(|(_, late, _)| std::cmp::Reverse(*late));
+    counts.truncate(MACHINES_SHOWN);
+    counts
+}
+
+/// Writes an even sample of a long list, so that a report stays small.
+pub(super) fn some_of<T: Serialize, S: Serializer>(all: &[T], out: S) -> Result<S::Ok, S::Error> {
+    out.collect_seq(all.iter().step_by(all.len().div_ceil(MOST_KEPT).max(1)))
+}
+
 impl Lateness {
     pub(crate) fn new(samples: &[Sample], phases: &Phases) -> Self {
         let pulls = samples.iter().filter(|sample| sample.class != Class::Push);
@@ -116,9 +147,13 @@ impl Lateness {
             in_backlog: pull.in_backlog,
             is_private: pull.is_private,
             credential: pull.credential,
+            client: pull.client.clone(),
+            server: pull.server.clone(),
             milliseconds: pull.seconds * 1e3,
             spent_ms: spent_ms(pull, phases),
         });
+        let worst_servers = worst(pulls.clone(), |pull| &pull.server);
+        let worst_clients = worst(pulls.clone(), |pull| &pull.client);
         let short = pulls.filter(|pull| pull.bytes <= SHORT_BYTES);
         let short: Vec<_> = short.map(|pull| spent_ms(pull, phases)).collect();
         let late: Vec<_> = late.collect();
@@ -130,7 +165,7 @@ impl Lateness {
                 (quantile(all(), 0.5), quantile(all(), 0.99))
             });
         }
-        Self { late, short_pulls }
+        Self { late, worst_servers, worst_clients, short_pulls }
     }
 }
 
@@ -141,6 +176,12 @@ impl fmt::Display for Lateness {
             (count(|pull| pull.bytes <= SHORT_BYTES), count(|pull| pull.start_seconds < 4.0));
         let all = self.late.len();
         writeln!(out, "  late pulls  {all}: {short} of up to 4 MiB, {early} in the first 4 s")?;
+        for (side, machines) in [("from", &self.worst_servers), ("to", &self.worst_clients)] {
+            let each = machines.iter().map(|(name, late, all)| format!("{name} {late} of {all}"));
+            if !machines.is_empty() {
+                writeln!(out, "  most {side:7}{}", Vec::from_iter(each).join(", "))?;
+            }
+        }
         let headings = "late pulls that lost most there   short pulls: p50 ms   p99 ms";
         writeln!(out, "  {:26}{headings}", "")?;
         let worst = |pull: &LatePull| {
@@ -169,7 +210,14 @@ mod tests {
         let at = |ms| start + Duration::from_millis(ms);
         let exchange = |path: &str, status, answered| {
             let id = Some(format!("{answered}"));
-            Exchange { id, status, path: path.into(), sent: start, answered: at(answered) }
+            Exchange {
+                id,
+                status,
+                server: String::new(),
+                path: path.into(),
+                sent: start,
+                answered: at(answered),
+            }
         };
         let exchanges = [
             exchange("/a/b/resolve/main/c", 302, 10),

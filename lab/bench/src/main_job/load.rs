@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::{StreamExt, stream};
 use lab_data::Checkpoint;
-use lab_driver::{Client, Content, Program, Protocol, Repository, Resolved};
+use lab_driver::{Client, Content, Exchange, Program, Protocol, Repository, Resolved};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -188,7 +188,8 @@ impl Job {
         let lag_seconds = due.elapsed().as_secs_f64();
         let deadline = due + if self.balancer.is_some() { PATIENCE_WITH_RETRIES } else { PATIENCE };
         let mut longest_wait = Duration::ZERO;
-        let stages;
+        let (stages, server);
+        let last_server = |all: &[Exchange]| all.last().map(|it| it.server.clone());
         let (class, bytes, outcome) = match kind {
             Kind::Pull(range) => {
                 let puller = if self.own_client { Puller::Own } else { Puller::Real(program) };
@@ -196,7 +197,7 @@ impl Job {
                 let class = if *range == (0..size) { Class::File } else { Class::Range };
                 let pull = waits::longest(due, until(deadline, pull));
                 let ((outcome, waited), exchanges) = lab_driver::traced(pull).await;
-                longest_wait = waited;
+                (longest_wait, server) = (waited, last_server(&exchanges));
                 stages = lateness::stages(&exchanges, std::time::Instant::now());
                 (class, range.end - range.start, outcome)
             }
@@ -209,6 +210,7 @@ impl Job {
                 });
                 let began = std::time::Instant::now();
                 let (outcome, exchanges) = lab_driver::traced(until(deadline, push)).await;
+                server = last_server(&exchanges);
                 stages = push_times::stages(exchanges, began..std::time::Instant::now());
                 (Class::Push, size, outcome)
             }
@@ -230,6 +232,8 @@ impl Job {
             longest_wait_seconds: longest_wait.as_secs_f64(),
             outcome,
             stages,
+            client: String::new(),
+            server: server.unwrap_or_default(),
         }
     }
 

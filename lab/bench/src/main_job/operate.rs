@@ -1,11 +1,14 @@
 //! The operator, who migrates part of the estate before the run and the backlog during it.
 
 use std::collections::BTreeMap;
+use std::slice;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
+use futures::future::join_all;
 use lab_cluster::Operator;
-use tokio::time::{Instant, sleep_until, timeout};
+use serde_json::Value;
+use tokio::time::{Instant, Sleep, sleep_until, timeout};
 
 use super::estate::Estate;
 use super::lateness::Phases;
@@ -17,6 +20,10 @@ use crate::processes::Processes;
 
 /// How long the rest of the backlog may take once the load has ended, with no limit on its rate.
 const PATIENCE: Duration = Duration::from_secs(120);
+/// How many nodes an operator's command is tried at.
+const ATTEMPTS: usize = 3;
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const READ_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Shows the store its users' tokens, and migrates everything but the backlog as fast as it will go.
 pub(crate) async fn prepare(
@@ -24,18 +31,27 @@ pub(crate) async fn prepare(
     gateways: &[String],
     operator: &Operator,
 ) -> Result<()> {
+    prepare_without_waiting(estate, gateways, slice::from_ref(operator)).await?.await;
+    Ok(())
+}
+
+/// The same, but returns a timer that must end before the run begins.
+pub(crate) async fn prepare_without_waiting(
+    estate: &Estate,
+    gateways: &[String],
+    nodes: &[Operator],
+) -> Result<Sleep> {
     let began = Instant::now();
     let tokens_are_stale = users::introduce(estate, gateways).await?;
     let introduced = Instant::now();
-    migrate(operator, &["start", "--rate", "unlimited"], estate, false).await?;
-    migrate(operator, &["wait"], estate, false).await?;
+    migrate(nodes, &["start", "--rate", "unlimited"], estate, Some(false)).await?;
+    migrate(nodes, &["wait"], estate, Some(false)).await?;
     eprintln!(
         "Showed the tokens in {:.1?}, and migrated in {:.1?}",
         introduced - began,
         introduced.elapsed()
     );
-    tokens_are_stale.await;
-    Ok(())
+    Ok(tokens_are_stale)
 }
 
 /// Migrates the backlog from `start`, at its share of the load. `nodes` must list every node.
@@ -45,28 +61,31 @@ pub(crate) async fn operate(
     nodes: &[Operator],
     start: Instant,
 ) -> Result<Record> {
-    let operator = &nodes[0];
-    sleep_until(start).await;
-    let before = Metrics::read(nodes).await?;
     let rate = format!("{}B/s", workload.migration_bytes_per_second());
-    migrate(operator, &["start", "--rate", &rate], estate, true).await?;
-    sleep_until(start + workload.duration()).await;
-    let counted = Metrics::read(nodes).await?.since(&before);
-
-    sleep_until(start + workload.aftermath()).await;
-    let phases = phases(nodes).await?;
-    operator.run(&["migrate", "rate", "unlimited"]).await?;
-    let finished = timeout(PATIENCE, migrate(operator, &["wait"], estate, true)).await;
-    let status = operator.status().await?;
-    let total = |name: &str| status[name].as_u64().with_context(|| format!("no {name} in status"));
-    let operations = Operations {
-        counted,
-        phases,
-        logical_bytes: total("logical_bytes")?,
-        stored_bytes: total("stored_bytes")?,
-        finished: matches!(finished, Ok(Ok(()))),
+    let order = async {
+        sleep_until(start).await;
+        migrate(nodes, &["start", "--rate", &rate], estate, Some(true)).await
     };
-    Ok(Record { operations: Some(operations), ..Record::new(workload) })
+    let (ordered, mut record) =
+        tokio::join!(order, watch_nodes(workload, nodes, start, workload.duration()));
+    let finish = async {
+        ordered?;
+        command(nodes, &["migrate", "rate", "unlimited"]).await?;
+        migrate(nodes, &["wait"], estate, Some(true)).await
+    };
+    let finished = timeout(PATIENCE, finish).await.context("migration took too long").flatten();
+    let status = timeout(READ_TIMEOUT, command(nodes, &["status", "--json"])).await;
+    let status = status.context("status took too long").flatten();
+    let status = status.and_then(|text| Ok(serde_json::from_str::<Value>(&text)?));
+    if let Some(operations) = &mut record.operations {
+        let total = |name| status.as_ref().ok().and_then(|it| it[name].as_u64()).unwrap_or(0);
+        operations.logical_bytes = total("logical_bytes");
+        operations.stored_bytes = total("stored_bytes");
+        operations.finished = finished.is_ok();
+    }
+    let errors = finished.err().into_iter().chain(status.err());
+    record.notes.extend(errors.map(|error| format!("{error:#}")));
+    Ok(record)
 }
 
 /// Only watches the nodes from `start`, for a run in which nothing migrates.
@@ -75,31 +94,58 @@ pub(crate) async fn observe(
     nodes: &[Operator],
     start: Instant,
 ) -> Result<Record> {
-    let before = Metrics::read(nodes).await?;
-    sleep_until(start + workload.aftermath()).await;
-    let (counted, phases) = (Metrics::read(nodes).await?.since(&before), phases(nodes).await?);
-    let operations =
-        Operations { counted, phases, logical_bytes: 0, stored_bytes: 0, finished: true };
-    Ok(Record { operations: Some(operations), ..Record::new(workload) })
+    Ok(watch_nodes(workload, nodes, start, workload.aftermath()).await)
 }
 
-/// Where the nodes' latest requests spent their time. Releases before 0.2 do not say.
-async fn phases(nodes: &[Operator]) -> Result<Phases> {
+/// Compares the whole estate with the legacy hub, and returns the verdict.
+pub(crate) async fn verify(estate: &Estate, nodes: &[Operator]) -> Result<String> {
+    migrate(nodes, &["verify"], estate, None).await
+}
+
+/// What the nodes count for `duration` from `start`, and where their requests spent their time.
+/// A node that does not answer is left out.
+async fn watch_nodes(
+    workload: Workload,
+    nodes: &[Operator],
+    start: Instant,
+    duration: Duration,
+) -> Record {
+    let http = &http(READ_TIMEOUT);
+    let watched = join_all(nodes.iter().map(async |node| {
+        sleep_until(start).await;
+        let before = Metrics::of_node(http, node).await?;
+        sleep_until(start + duration).await;
+        let counted = Metrics::of_node(http, node).await?.since(&before);
+        sleep_until(start + workload.aftermath()).await;
+        anyhow::Ok((counted, phases(http, node).await?))
+    }));
+    let (mut operations, mut notes) = (Operations { finished: true, ..Default::default() }, vec![]);
+    for (node, outcome) in nodes.iter().zip(watched.await) {
+        match outcome {
+            Ok((counted, phases)) => {
+                operations.counted.add(counted);
+                operations.phases.extend(phases);
+            }
+            Err(error) => notes.push(format!("{} is not counted: {error}", node.admin_url)),
+        }
+    }
+    sleep_until(start + workload.aftermath()).await;
+    Record { operations: Some(operations), notes, ..Record::new(workload) }
+}
+
+/// Where a node's latest requests spent their time. Releases before 0.2 do not say.
+async fn phases(http: &reqwest::Client, node: &Operator) -> Result<Phases> {
     #[derive(serde::Deserialize)]
     struct SlowRequest {
         id: String,
         seconds: BTreeMap<String, f64>,
     }
-    let http = reqwest::Client::builder().no_proxy().build()?;
-    let lists = nodes.iter().map(async |node| {
-        let request = http.get(format!("{}/api/slow-requests", node.admin_url));
-        match request.bearer_auth(&node.token).send().await? {
-            answer if answer.status() == 404 => Ok(Vec::new()),
-            answer => answer.error_for_status()?.json::<Vec<SlowRequest>>().await,
-        }
-    });
-    let requests = futures::future::try_join_all(lists).await?.into_iter().flatten();
-    Ok(requests.map(|request| (request.id, request.seconds)).collect())
+    let request = http.get(format!("{}/api/slow-requests", node.admin_url));
+    let requests = match request.bearer_auth(&node.token).send().await? {
+        answer if answer.status() == 404 => Vec::new(),
+        answer => answer.error_for_status()?.json::<Vec<SlowRequest>>().await?,
+    };
+    Ok(requests.into_iter().map(|request| (request.id, request.seconds)).collect())
 }
 
 /// Notes the processor time that daemons use while the load lasts.
@@ -109,19 +155,38 @@ pub(crate) async fn watch(workload: Workload, daemons: &Processes, start: Instan
     Record { processor_seconds, ..Record::new(workload) }
 }
 
-/// Runs `tessera migrate` on the backlog, or on the rest.
+/// Runs `tessera migrate` on the backlog, on the rest, or on both.
 async fn migrate(
-    operator: &Operator,
+    nodes: &[Operator],
     words: &[&str],
     estate: &Estate,
-    backlog: bool,
-) -> Result<()> {
-    let chosen = estate.models.iter().filter(|model| model.in_backlog == backlog);
+    backlog: Option<bool>,
+) -> Result<String> {
+    let chosen = estate.models.iter().filter(|it| backlog.is_none_or(|part| it.in_backlog == part));
     let chosen: Vec<_> = chosen.map(|model| format!("--repository=models/{}", model.id)).collect();
     let chosen: Vec<_> = chosen.iter().map(String::as_str).collect();
     // Naming no repository would mean all of them.
-    if !chosen.is_empty() {
-        operator.run(&[&["migrate"], words, &chosen].concat()).await?;
+    if chosen.is_empty() {
+        return Ok(String::new());
     }
-    Ok(())
+    let outcome = command(nodes, &[&["migrate"], words, &chosen].concat()).await;
+    // The message would name every repository.
+    outcome.map_err(|error| anyhow!(format!("{error:#}").replace(&chosen.join(" "), "...")))
+}
+
+/// Runs `tessera ARGUMENTS` at the first node, or at the next if it fails and that node is down.
+async fn command(nodes: &[Operator], arguments: &[&str]) -> Result<String> {
+    let (mut outcome, http) = (Err(anyhow!("no node is present")), http(PROBE_TIMEOUT));
+    for node in nodes.iter().take(ATTEMPTS) {
+        outcome = node.run(arguments).await;
+        if outcome.is_ok() || http.get(&node.admin_url).send().await.is_ok() {
+            break;
+        }
+    }
+    outcome
+}
+
+fn http(timeout: Duration) -> reqwest::Client {
+    let builder = reqwest::Client::builder().tls_certs_only([]).no_proxy().timeout(timeout);
+    builder.build().expect("these settings are valid")
 }

@@ -8,7 +8,7 @@ use std::time::Instant;
 use lab_driver::Exchange;
 use serde::Serialize;
 
-use super::lateness::{Phases, Stage, spent_ms};
+use super::lateness::{Phases, Stage, some_of, spent_ms};
 use super::record::{Class, Sample};
 
 /// The stage in which no request is open, because the client is hashing, cutting or compressing.
@@ -52,7 +52,7 @@ pub(super) fn stages(mut exchanges: Vec<Exchange>, push: Range<Instant>) -> Vec<
 
 /// Every push, the latest for its size first.
 #[derive(Debug, Serialize)]
-pub(super) struct PushTimes(Vec<Push>);
+pub(super) struct PushTimes(#[serde(serialize_with = "some_of")] Vec<Push>);
 
 #[derive(Debug, Serialize)]
 struct Push {
@@ -151,7 +151,14 @@ mod tests {
         let at = |seconds| start + Duration::from_secs(seconds);
         let exchange = |path: &str, sent, answered| {
             let (sent, answered) = (at(sent), at(answered));
-            Exchange { id: None, status: 200, path: path.into(), sent, answered }
+            Exchange {
+                id: None,
+                status: 200,
+                server: String::new(),
+                path: path.into(),
+                sent,
+                answered,
+            }
         };
         let exchanges = vec![
             exchange("/v1/chunks/default/b", 3, 4),

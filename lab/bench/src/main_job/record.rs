@@ -19,8 +19,10 @@ pub(crate) struct Record {
     /// By role, while the load lasted.
     pub(crate) processor_seconds: BTreeMap<String, f64>,
     pub(crate) operations: Option<Operations>,
-    /// By the role of the machine, where each has one.
-    pub(crate) machines: BTreeMap<String, Vec<MachineUse>>,
+    /// By the role of the machine, where each has one, and then by its name.
+    pub(crate) machines: BTreeMap<String, BTreeMap<String, MachineUse>>,
+    /// What went wrong around the transfers.
+    pub(crate) notes: Vec<String>,
 }
 
 /// One pull or push.
@@ -44,6 +46,9 @@ pub(crate) struct Sample {
     pub(crate) longest_wait_seconds: f64,
     pub(crate) outcome: Outcome,
     pub(crate) stages: Vec<Stage>,
+    /// The load machine, if it has a name, and the server of the last request.
+    pub(crate) client: String,
+    pub(crate) server: String,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,7 +79,7 @@ impl Sample {
 }
 
 /// What the operator saw.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Operations {
     /// What the nodes counted while the load lasted.
     pub(crate) counted: Metrics,
@@ -88,8 +93,8 @@ pub(crate) struct Operations {
 
 impl Record {
     pub(crate) fn new(workload: Workload) -> Self {
-        let (samples, processor_seconds, operations, machines) = Default::default();
-        Self { workload, samples, processor_seconds, operations, machines }
+        let (samples, processor_seconds, operations, machines, notes) = Default::default();
+        Self { workload, samples, processor_seconds, operations, machines, notes }
     }
 
     pub(crate) fn merge(mut self, other: Self) -> Result<Self> {
@@ -101,6 +106,7 @@ impl Record {
         for (role, machines) in other.machines {
             self.machines.entry(role).or_default().extend(machines);
         }
+        self.notes.extend(other.notes);
         self.operations = self.operations.or(other.operations);
         Ok(self)
     }

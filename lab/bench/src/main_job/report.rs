@@ -15,10 +15,13 @@ use super::record::{Class, Operations, Outcome, Record, Sample};
 use super::schedule::schedule;
 use super::users::Credential;
 use super::workload::{LEAST_MIGRATION_SHARE, ON_TIME_SHARE, Workload, gigabits};
+use crate::metrics::Metrics;
 use crate::processes::{GATEWAY, LEGACY_HUB, LOAD, MachineUse};
 use crate::quantile;
 
 const ERRORS_SHOWN: usize = 3;
+const NOTES_SHOWN: usize = 10;
+const NOTE_CHARACTERS: usize = 1000;
 const MIGRATED_BYTES: &str = "migration_copied_bytes";
 
 #[derive(Debug, Serialize)]
@@ -49,10 +52,31 @@ pub(crate) struct Report {
     errors: Vec<String>,
     lateness: Lateness,
     push_times: PushTimes,
-    machines: BTreeMap<String, Vec<MachineUse>>,
+    machines: BTreeMap<String, BTreeMap<String, MachineUse>>,
+    /// The first few of the record's notes, and how many there were.
+    notes: Vec<String>,
+    note_count: usize,
+    /// All that the nodes counted.
+    counted: Metrics,
     /// What all gateways sent, to anyone, for each byte that was pulled.
     sent_per_byte_served: f64,
     metadata_commits_per_second: f64,
+}
+
+/// A run in one line.
+pub(crate) struct Headline {
+    /// By the worse protocol.
+    pub(crate) percent_on_time: f64,
+    pub(crate) is_on_time: bool,
+    pub(crate) wrong_answers: usize,
+    failures: String,
+}
+
+impl fmt::Display for Headline {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let verdict = if self.is_on_time { "on time" } else { "NOT on time: " };
+        write!(out, "{:.1}%, {verdict}{}", self.percent_on_time, self.failures)
+    }
 }
 
 /// Some of the transfers.
@@ -95,7 +119,7 @@ impl Report {
     }
 
     pub(crate) fn of(record: &Record, estate: &Estate) -> Self {
-        let Record { workload, samples, processor_seconds, operations, machines } = record;
+        let Record { workload, samples, processor_seconds, operations, machines, notes } = record;
         let seconds = workload.shape.seconds as f64;
         let operated = |figure: fn(&Operations) -> u64| operations.as_ref().map_or(0, figure);
         let counted = |name| operations.as_ref().map_or(0.0, |seen| seen.counted.get(name));
@@ -121,7 +145,14 @@ impl Report {
             lateness: Lateness::new(samples, phases),
             push_times: PushTimes::new(samples, phases),
             machines: machines.clone(),
-            sent_per_byte_served: gateways.map(|it| it.sent_bytes as f64).sum::<f64>()
+            notes: notes
+                .iter()
+                .take(NOTES_SHOWN)
+                .map(|it| format!("{it:.NOTE_CHARACTERS$}"))
+                .collect(),
+            note_count: notes.len(),
+            counted: operations.as_ref().map(|it| it.counted.clone()).unwrap_or_default(),
+            sent_per_byte_served: gateways.map(|(_, it)| it.sent_bytes as f64).sum::<f64>()
                 / workload.read_bytes(),
             metadata_commits_per_second: counted("store_commits") / seconds,
             workload: *workload,
@@ -145,6 +176,16 @@ impl Report {
         };
         report.judge(record, schedule(workload, estate).len());
         report
+    }
+
+    pub(crate) fn headline(&self) -> Headline {
+        let shares = self.transfers[..Protocol::BOTH.len()].iter().map(|row| row.on_time_share);
+        Headline {
+            percent_on_time: 100.0 * shares.fold(1.0, f64::min),
+            is_on_time: self.failures.is_empty(),
+            wrong_answers: self.wrong_answers,
+            failures: self.failures.join("; "),
+        }
     }
 
     fn judge(&mut self, record: &Record, scheduled: usize) {
@@ -267,6 +308,10 @@ impl fmt::Display for Report {
         writeln!(out, "  commits     {:.0} a second", self.metadata_commits_per_second)?;
         self.show_machines(out)?;
         write!(out, "{}{}", self.lateness, self.push_times)?;
+        self.notes.iter().try_for_each(|note| writeln!(out, "  note        {note}"))?;
+        if self.note_count > self.notes.len() {
+            writeln!(out, "  note        and {} more", self.note_count - self.notes.len())?;
+        }
         self.errors.iter().try_for_each(|error| writeln!(out, "  error       {error}"))
     }
 }
@@ -278,17 +323,22 @@ impl Report {
         }
         let (seconds, sent) = (self.workload.shape.seconds as f64, self.sent_per_byte_served);
         writeln!(out, "  sent        {sent:.2} bytes by gateways for each one served")?;
-        writeln!(out, "  machines    cores    busy  busiest  stolen  sent Gb/s  received Gb/s")?;
+        writeln!(
+            out,
+            "  machines    cores    busy  busiest  stolen  sent Gb/s  received Gb/s  the busiest"
+        )?;
         for (role, machines) in &self.machines {
-            let sum = |part: fn(&MachineUse) -> f64| machines.iter().map(part).sum::<f64>();
+            let sum = |part: fn(&MachineUse) -> f64| machines.values().map(part).sum::<f64>();
             let rate = |part| sum(part) / seconds;
-            let busiest = machines.iter().map(|it| it.busy_seconds / seconds / it.cores as f64);
-            let (cores, busiest) = (sum(|it| it.cores as f64), 100.0 * quantile(busiest, 1.0));
+            let percent = |it: &MachineUse| 100.0 * it.busy_seconds / seconds / it.cores as f64;
+            let each = machines.iter().map(|(name, it)| (percent(it), name));
+            let Some((busiest, name)) = each.max_by(|a, b| a.0.total_cmp(&b.0)) else { continue };
+            let cores = sum(|it| it.cores as f64);
             let (busy, stolen) = (rate(|it| it.busy_seconds), rate(|it| it.stolen_seconds));
             let sent = gigabits(rate(|it| it.sent_bytes as f64));
             let received = gigabits(rate(|it| it.received_bytes as f64));
             write!(out, "  {role:10}{cores:7}{busy:8.1}{busiest:8.0}%{stolen:8.1}")?;
-            writeln!(out, "{sent:11.2}{received:15.2}")?;
+            writeln!(out, "{sent:11.2}{received:15.2}  {name}")?;
         }
         Ok(())
     }
@@ -322,6 +372,8 @@ mod tests {
                 longest_wait_seconds: 0.0,
                 outcome: Outcome::Verified,
                 stages: Vec::new(),
+                client: String::new(),
+                server: String::new(),
             });
         }
         spoil(&mut record.samples);

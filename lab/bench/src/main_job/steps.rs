@@ -24,6 +24,11 @@ pub(crate) enum Step {
     Machine(super::machines::Args),
     /// The same on this machine alone, with a network namespace for each machine of the layout.
     Namespaces(super::machines::namespaces::Args),
+    /// Prints the layout that `machine --machines` gives a list of machines.
+    Layout {
+        /// As in 'm{0..263}'.
+        machines: String,
+    },
     /// 1. Adds the estate to a stopped legacy hub, and prints how much all caches may hold.
     Seed {
         #[command(flatten)]
@@ -127,6 +132,10 @@ impl Step {
         let record = match self {
             Self::Machine(args) => return super::machines::run(args).await,
             Self::Namespaces(args) => return super::machines::namespaces::run(args).await,
+            Self::Layout { machines } => {
+                print!("{}", super::machines::layout::deal(&machines)?);
+                return Ok(());
+            }
             Self::Seed { workload, data } => {
                 let estate = Estate::of(&workload);
                 estate.seed(&data, &[]).await?;

@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lab_data::Dice;
 use lab_driver::{Client, Program, Protocol};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Sleep, sleep};
+use tokio::time::{Sleep, sleep, timeout};
 
 use super::estate::{Estate, Model, OWNERS, owner, path};
 
@@ -21,6 +21,7 @@ const ONE_NEW_TOKEN_IN: u64 = 20;
 /// How long a node relies on the legacy hub's word about a token, by default.
 const TOKEN_LIFETIME: Duration = Duration::from_secs(30);
 const INTRODUCTIONS_AT_ONCE: usize = 64;
+const INTRODUCTION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// In equal shares. The first of each also pushes, and reads pushes back.
 const WHOLE_FILE_PROGRAMS: &[Program] = &[
@@ -109,9 +110,9 @@ pub(crate) fn list(seed: u64) -> String {
 /// Most real users were last seen too long ago for the hub's word on their token to count still.
 /// The returned timer ends when that is so of these users too.
 pub(crate) async fn introduce(estate: &Estate, gateways: &[String]) -> Result<Sleep> {
-    let client = &Client::new(&gateways[0]);
-    let show = |user: usize| async move {
-        let client = client.at(&gateways[user % gateways.len()]).token(&known_token(user));
+    let client = &Client::new(gateways.first().context("no gateway is present")?);
+    let show_at = async |user: usize, turn: usize| {
+        let client = client.at(&gateways[turn % gateways.len()]).token(&known_token(user));
         let shown = match estate.models.iter().find(|it| it.is_private && it.owner == user % OWNERS)
         {
             Some(model) => client.model(&model.id).resolve("main", &path(0)).await.map(drop),
@@ -119,6 +120,16 @@ pub(crate) async fn introduce(estate: &Estate, gateways: &[String]) -> Result<Sl
         };
         shown.with_context(|| format!("the token of user-{user} was not accepted"))
     };
-    stream::iter(0..USERS).map(Ok).try_for_each_concurrent(INTRODUCTIONS_AT_ONCE, show).await?;
+    // A gateway may have died, and its neighbour with it.
+    let show = async |user: usize| {
+        for turn in user..user + 2 {
+            if let Ok(Ok(())) = timeout(INTRODUCTION_TIMEOUT, show_at(user, turn)).await {
+                return Ok(());
+            }
+        }
+        show_at(user, user + 2).await
+    };
+    let at_once = INTRODUCTIONS_AT_ONCE.max(gateways.len());
+    stream::iter(0..USERS).map(Ok).try_for_each_concurrent(at_once, show).await?;
     Ok(sleep(TOKEN_LIFETIME))
 }

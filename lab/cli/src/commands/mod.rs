@@ -12,7 +12,7 @@ mod torture;
 #[command(name = "tessera-lab", version)]
 pub(crate) enum Command {
     /// Measures the main job: the highest read load that is served on time.
-    Bench(lab_bench::main_job::Args),
+    Bench(Box<lab_bench::main_job::Args>),
     /// Migrates a legacy hub under live traffic, in about a minute.
     Demo(lab_bench::demo::Args),
     /// Runs a benchmark of one thing.
@@ -34,7 +34,7 @@ pub(crate) enum Command {
 impl Command {
     pub(crate) async fn run(self) -> anyhow::Result<()> {
         match self {
-            Self::Bench(args) => lab_bench::main_job::run(args).await,
+            Self::Bench(args) => lab_bench::main_job::run(*args).await,
             Self::Demo(args) => lab_bench::demo::run(args).await,
             Self::Measure(args) => lab_bench::measure::run(args).await,
             Self::Cluster(args) => cluster::run(*args).await,

@@ -85,6 +85,10 @@ pub struct Options {
     /// So many of the nodes, from the first on, are front gateways.
     #[serde(default)]
     pub fronts: usize,
+    /// A node has an S3 gateway beside it for so many of the cells, and uses other nodes' for the
+    /// rest. Without a number, it has one for each cell.
+    #[serde(default)]
+    pub s3_gateways_per_node: Option<usize>,
 }
 
 impl Default for Options {
@@ -93,6 +97,7 @@ impl Default for Options {
         Self {
             legacy: None,
             fronts: 0,
+            s3_gateways_per_node: None,
             partitions: 64,
             osd_gib: 16,
             osd_grace_seconds: 3,
@@ -102,6 +107,13 @@ impl Default for Options {
             etcd_flags: Vec::new(),
             environment,
         }
+    }
+}
+
+impl Options {
+    /// Whether node `number` has an S3 gateway of this cell beside it. The cells take turns.
+    pub(super) fn has_s3_gateway(&self, number: usize, cell: usize, cells: usize) -> bool {
+        self.s3_gateways_per_node.is_none_or(|most| (number + cell) % cells < most)
     }
 }
 
@@ -216,7 +228,9 @@ impl Plan {
             let dealt = |list| <[String]>::iter(list).skip(cell).step_by(*cells);
             wanted.extend(dealt(monitors).map(|machine| (Role::Monitor { cell }, machine)));
             wanted.extend(dealt(osds).map(|machine| (Role::Osd { cell }, machine)));
-            wanted.extend(beside.iter().map(|&machine| (Role::S3Gateway { cell }, machine)));
+            let hosts = (0..beside.len()).filter(|&it| options.has_s3_gateway(it, cell, *cells));
+            ensure!(hosts.clone().next().is_some(), "each cell needs an S3 gateway");
+            wanted.extend(hosts.map(|number| (Role::S3Gateway { cell }, beside[number])));
         }
 
         let (mut next_addresses, mut counts) = (BTreeMap::new(), BTreeMap::<_, usize>::new());
@@ -295,7 +309,8 @@ mod tests {
             cells: 6,
             ..Machines::default()
         };
-        let plan = Plan::across(&machines, "10.0.0.1", Options::default()).unwrap();
+        let options = Options { s3_gateways_per_node: Some(1), ..Options::default() };
+        let plan = Plan::across(&machines, "10.0.0.1", options).unwrap();
 
         let addresses = plan.daemons.iter().map(|daemon| daemon.address);
         assert_eq!(addresses.collect::<std::collections::BTreeSet<_>>().len(), plan.daemons.len());
@@ -303,7 +318,7 @@ mod tests {
         assert_eq!(plan.etcd_groups().count(), 32);
         for cell in 0..6 {
             let roles = [Role::Monitor { cell }, Role::Osd { cell }, Role::S3Gateway { cell }];
-            assert_eq!(roles.map(|role| plan.with_role(role).len()), [3, 100, 300]);
+            assert_eq!(roles.map(|role| plan.with_role(role).len()), [3, 100, 50]);
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The demonstration and the main job run to their ends with no error. Their speed is not judged.
 
 mod git_hub;
+mod visit;
 
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};

@@ -1,101 +1,124 @@
-//! Keeps the machines of a benchmark in step, and gathers their records.
+//! Carries a visit's [`Progress`] between the operator's machine and the others.
 //!
-//! Each machine reports that it has finished a step, and waits until all have. Every machine
-//! already knows the steps, so the barrier tells it nothing but when to go on, or that one failed.
+//! Every machine already knows the steps, so it is told only which is next, and who is absent.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use axum::extract::{DefaultBodyLimit, State};
 use axum::{Json, Router, routing};
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::main_job::record::Record;
+use super::progress::{Outcome, Progress, Turn};
 
-/// How long the other machines may take to start.
-const PATIENCE: Duration = Duration::from_secs(120);
+/// How long the operator's machine may take to start, or to be started again.
+const PATIENCE: Duration = Duration::from_secs(600);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
+const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// A machine that waits asks again after this long, and so notices a connection that is dead.
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Serialize, Deserialize)]
 struct Arrival {
-    step: u32,
-    /// What this machine recorded in the step, or why it failed.
-    outcome: Result<Vec<Record>, String>,
+    machine: String,
+    /// The step that it has just taken, unless it has only just started.
+    finished: Option<(usize, Outcome)>,
 }
 
-#[derive(Default)]
-struct Progress {
-    arrivals: BTreeMap<u32, usize>,
-    records: Vec<Record>,
-    failure: Option<String>,
+/// The operator's side.
+pub(super) struct Holder {
+    progress: Mutex<Progress>,
+    advanced: Notify,
 }
 
-/// One machine's place at the barrier.
-pub(super) struct Barrier {
-    url: String,
-    http: reqwest::Client,
-    step: u32,
-    /// Present on the machine that holds the barrier.
-    progress: Option<Arc<watch::Sender<Progress>>>,
-}
-
-impl Barrier {
-    /// The barrier at `address`, for `count` machines. This machine holds it if `is_here`.
-    pub(super) async fn new(address: SocketAddr, count: usize, is_here: bool) -> Result<Self> {
-        let progress = is_here.then(|| Arc::new(watch::Sender::default()));
-        if let Some(progress) = &progress {
-            let router = Router::new().route("/", routing::post(arrive));
-            let router = router.layer(DefaultBodyLimit::disable());
-            let listener = tokio::net::TcpListener::bind(address).await?;
-            let server = axum::serve(listener, router.with_state((progress.clone(), count)));
-            tokio::spawn(server.into_future());
-        }
-        let http = reqwest::Client::builder().no_proxy().build()?;
-        Ok(Self { url: format!("http://{address}/"), http, step: 0, progress })
-    }
-
-    /// Reports this machine's outcome of a step, and waits for the others. Fails if any did.
-    pub(super) async fn wait(&mut self, outcome: Result<Vec<Record>>) -> Result<()> {
-        self.step += 1;
-        let outcome = outcome.map_err(|error| format!("{error:#}"));
-        let (arrival, began) = (Arrival { step: self.step, outcome }, Instant::now());
-        let answer = loop {
-            match self.http.post(&self.url).json(&arrival).send().await {
-                Err(error) if error.is_connect() && began.elapsed() < PATIENCE => {
-                    sleep(Duration::from_millis(500)).await
+impl Holder {
+    pub(super) async fn start(address: SocketAddr, progress: Progress) -> Result<Arc<Self>> {
+        let holder = Arc::new(Self { progress: progress.into(), advanced: Notify::new() });
+        let hear = async |State(it): State<Arc<Self>>, name: String| it.progress().hear(&name);
+        let router = Router::new().route("/", routing::post(arrive));
+        let router = router.route("/alive", routing::post(hear)).layer(DefaultBodyLimit::disable());
+        let listener = tokio::net::TcpListener::bind(address).await?;
+        tokio::spawn(axum::serve(listener, router.with_state(holder.clone())).into_future());
+        let checker = holder.clone();
+        tokio::spawn(async move {
+            loop {
+                sleep(CHECK_INTERVAL).await;
+                if checker.progress().advance() {
+                    checker.advanced.notify_waiters();
                 }
-                answer => break answer.context("the operator's machine does not answer")?,
             }
-        };
-        answer.json::<Result<(), String>>().await?.map_err(|failure| anyhow!(failure))
+        });
+        Ok(holder)
     }
 
-    /// On the machine that holds the barrier: the records that have arrived since the last call.
-    pub(super) fn take_records(&self) -> Vec<Record> {
-        let mut records = Vec::new();
-        if let Some(progress) = &self.progress {
-            progress.send_modify(|progress| records = std::mem::take(&mut progress.records));
-        }
-        records
+    pub(super) fn progress(&self) -> MutexGuard<'_, Progress> {
+        self.progress.lock().expect("nothing panics with the lock")
     }
 }
 
 async fn arrive(
-    State((progress, count)): State<(Arc<watch::Sender<Progress>>, usize)>,
-    Json(Arrival { step, outcome }): Json<Arrival>,
-) -> Json<Result<(), String>> {
-    progress.send_modify(|progress| {
-        *progress.arrivals.entry(step).or_default() += 1;
-        match outcome {
-            Ok(records) => progress.records.extend(records),
-            Err(failure) => _ = progress.failure.get_or_insert(failure),
+    State(holder): State<Arc<Holder>>,
+    Json(Arrival { machine, finished }): Json<Arrival>,
+) -> Json<Option<Turn>> {
+    let advanced = holder.advanced.notified();
+    {
+        let mut progress = holder.progress();
+        progress.hear(&machine);
+        if let Some((step, outcome)) = finished {
+            progress.finish(&machine, step, outcome);
         }
-    });
-    let is_over = |it: &Progress| it.failure.is_some() || it.arrivals[&step] == count;
-    let failure = progress.subscribe().wait_for(is_over).await.map(|it| it.failure.clone());
-    Json(failure.expect("the sender is held here").map_or(Ok(()), Err))
+        if let Some(turn) = progress.turn_for(&machine) {
+            return Json(Some(turn));
+        }
+    }
+    timeout(LONGEST_WAIT, advanced).await.ok();
+    Json(holder.progress().turn_for(&machine))
+}
+
+/// One machine's side.
+pub(super) struct Barrier {
+    url: String,
+    machine: String,
+    http: reqwest::Client,
+}
+
+impl Barrier {
+    /// Keeps telling the operator's machine, at `address`, that this one is alive.
+    pub(super) fn join(address: SocketAddr, machine: &str) -> Result<Self> {
+        let http = reqwest::Client::builder().tls_certs_only([]).no_proxy().build()?;
+        let heartbeat = http.post(format!("http://{address}/alive")).body(machine.to_owned());
+        let heartbeat = heartbeat.timeout(HEARTBEAT_INTERVAL * 2);
+        tokio::spawn(async move {
+            while let Some(heartbeat) = heartbeat.try_clone() {
+                heartbeat.send().await.ok();
+                sleep(HEARTBEAT_INTERVAL).await;
+            }
+        });
+        Ok(Self { url: format!("http://{address}/"), machine: machine.into(), http })
+    }
+
+    /// Reports the step that this machine has `finished`, and waits for the next.
+    pub(super) async fn next(&self, finished: Option<(usize, Outcome)>) -> Result<Turn> {
+        let mut arrival = Arrival { machine: self.machine.clone(), finished };
+        let mut heard = Instant::now();
+        loop {
+            let request = self.http.post(&self.url).timeout(REQUEST_TIMEOUT).json(&arrival);
+            match async { request.send().await?.error_for_status()?.json().await }.await {
+                Ok(Some(turn)) => return Ok(turn),
+                Ok(None) => {
+                    heard = Instant::now();
+                    if let Some((_, Ok(delivered))) = &mut arrival.finished {
+                        delivered.clear();
+                    }
+                }
+                Err(_) if heard.elapsed() < PATIENCE => sleep(Duration::from_millis(500)).await,
+                Err(error) => return Err(error).context("the operator's machine does not answer"),
+            }
+        }
+    }
 }

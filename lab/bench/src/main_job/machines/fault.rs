@@ -1,13 +1,16 @@
-//! One process that is killed or frozen during a run, by the machine that it runs on.
+//! Processes that are killed or frozen during a run, each by the machine that it runs on.
 
 use std::str::FromStr;
 
 use anyhow::{Error, Result, bail};
+use futures::future::try_join_all;
 use lab_cluster::Cluster;
 use tokio::time::{Instant, sleep_until};
 
 use super::layout::Layout;
 use crate::main_job::workload::Workload;
+
+const ONE_SERVER_IN: usize = 50;
 
 /// It begins a third of the way through the load, and lasts until the load has ended.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -29,6 +32,10 @@ pub(super) enum Victim {
     EtcdFollower,
     /// Ceph's first storage daemon.
     Osd,
+    /// Every daemon on one in 50 of the machines of nodes and storage daemons.
+    Servers,
+    /// Every daemon of the last cell.
+    Cell,
 }
 
 impl FromStr for Victim {
@@ -41,55 +48,57 @@ impl FromStr for Victim {
             "etcd" => Self::EtcdLeader,
             "etcd-follower" => Self::EtcdFollower,
             "osd" => Self::Osd,
-            _ => bail!("choose gateway, front, etcd, etcd-follower or osd, and not {name}"),
+            "servers" => Self::Servers,
+            "cell" => Self::Cell,
+            _ => bail!("there is no victim {name}: see --help"),
         })
     }
 }
 
 impl Fault {
-    /// The victim's number among the nodes, if it is one.
-    pub(super) fn node(self, layout: &Layout) -> Option<usize> {
-        match self.victim {
-            Victim::Gateway => Some(layout.gateways.len() - 1),
-            Victim::Front => Some(0),
-            _ => None,
-        }
-    }
-
-    /// Strikes the victim and later restores it, if it runs on this machine.
+    /// Strikes those of the victims that run on this machine, and later restores them.
     pub(super) async fn inflict(
         self,
-        (cluster, layout): (&Cluster, &Layout),
+        (cluster, layout, machine): (&Cluster, &Layout, &str),
         workload: Workload,
         start: Instant,
     ) -> Result<()> {
         // The leader is asked for early, because a machine that asked later might ask a frozen one.
         sleep_until(start + workload.duration() / 4).await;
-        let here = cluster.describe().processes;
-        let name = match (self.node(layout), self.victim) {
-            (Some(number), _) => format!("node-{number}"),
-            (_, Victim::Osd) => "osd-0".into(),
-            _ if here.iter().all(|process| process.role != "etcd") => return Ok(()),
-            (_, victim) => match cluster.etcd_leader(0).await? {
+        let here = Vec::from_iter(cluster.describe().processes.into_iter().map(|it| it.name));
+        let mut names = match self.victim {
+            Victim::Gateway => vec![format!("node-{}", layout.gateways.len() - 1)],
+            Victim::Front => vec!["node-0".into()],
+            Victim::Osd => vec!["osd-0".into()],
+            Victim::Cell => cluster.daemons_of_cell(cluster.plan().cells() - 1),
+            Victim::Servers => {
+                let servers = layout.gateways.iter().chain(&layout.workers).chain(&layout.osds);
+                let is_struck = servers.rev().step_by(ONE_SERVER_IN).any(|it| it == machine);
+                if is_struck { here.clone() } else { Vec::new() }
+            }
+            _ if !here.iter().any(|name| name.starts_with("etcd")) => Vec::new(),
+            victim => vec![match cluster.etcd_leader(0).await? {
                 leader if victim == Victim::EtcdLeader => leader,
                 leader if leader == "etcd-0" => "etcd-1".into(),
                 _ => "etcd-0".into(),
-            },
+            }],
         };
-        if here.iter().all(|process| process.name != name) {
-            return Ok(());
-        }
-        sleep_until(start + workload.duration() / 3).await;
-        eprintln!("{name} is {}", if self.freezes { "frozen" } else { "killed" });
-        if self.freezes {
-            cluster.pause(&name)?
-        } else {
-            cluster.kill(&name).await?
-        }
-        sleep_until(start + workload.aftermath()).await;
-        if self.freezes {
-            cluster.resume(&name)?;
-        }
-        cluster.start(&name).await
+        names.retain(|name| here.contains(name));
+        let strike = async |name: &String| {
+            sleep_until(start + workload.duration() / 3).await;
+            eprintln!("{name} is {}", if self.freezes { "frozen" } else { "killed" });
+            if self.freezes {
+                cluster.pause(name)?
+            } else {
+                cluster.kill(name).await?
+            }
+            sleep_until(start + workload.aftermath()).await;
+            if self.freezes {
+                // Another fault of this run may have killed it.
+                cluster.resume(name).ok();
+            }
+            cluster.start(name).await
+        };
+        try_join_all(names.iter().map(strike)).await.map(drop)
     }
 }

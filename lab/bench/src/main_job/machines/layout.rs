@@ -1,4 +1,4 @@
-//! Which machine does what. Every machine reads the same file.
+//! Which machine does what. Every machine reads the same file, or deals the same list out.
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, ToSocketAddrs};
@@ -9,6 +9,21 @@ use lab_cluster::Machines;
 use serde::{Deserialize, Deserializer};
 
 use crate::processes::{GATEWAY, LEGACY_HUB, LOAD};
+
+const LEAST_MACHINES: usize = 15;
+const MOST_OSDS_IN_A_CELL: usize = 100;
+/// Those for Ceph are the reference cluster's.
+const DEALT_SETTINGS: &str = r#"s3_gateways_per_node = 2
+osd_gib = 18
+osd_grace_seconds = 8
+ceph_settings = """
+rgw_obj_stripe_size = 1048576
+rgw_max_chunk_size = 1048576
+rgw_put_obj_min_window_size = 2097152
+rgw_put_obj_max_window_size = 2097152
+bluestore_block_preallocate_file = true
+"""
+"#;
 
 /// Each list is names or addresses with spaces between. `m{0..3}` means `m0 m1 m2 m3`.
 #[derive(Debug, Deserialize)]
@@ -27,7 +42,7 @@ pub(super) struct Layout {
     #[serde(deserialize_with = "list")]
     monitors: Vec<String>,
     #[serde(deserialize_with = "list")]
-    osds: Vec<String>,
+    pub(super) osds: Vec<String>,
     /// The first runs the legacy hub, and the others its mirrors.
     #[serde(deserialize_with = "list")]
     pub(super) legacy: Vec<String>,
@@ -40,6 +55,8 @@ pub(super) struct Layout {
     /// It plays the operator, holds the barrier and prints the reports.
     pub(super) operator: String,
     cells: usize,
+    /// A node has an S3 gateway beside it for so many cells at most, and uses its neighbours' for the rest.
+    pub(super) s3_gateways_per_node: Option<usize>,
     pub(super) osd_gib: u64,
     pub(super) osd_grace_seconds: u64,
     /// More lines for `ceph.conf`.
@@ -49,8 +66,17 @@ pub(super) struct Layout {
 
 impl Layout {
     pub(super) fn read(path: &Path) -> Result<Self> {
-        let read = || anyhow::Ok(toml::from_str::<Self>(&std::fs::read_to_string(path)?)?);
-        let layout = read().with_context(|| format!("{} is not a layout", path.display()))?;
+        let read = || Self::parse(&std::fs::read_to_string(path)?);
+        read().with_context(|| format!("{} is not a layout", path.display()))
+    }
+
+    /// The layout that [`deal`] gives these machines.
+    pub(super) fn of(machines: &str) -> Result<Self> {
+        Self::parse(&deal(machines)?)
+    }
+
+    fn parse(text: &str) -> Result<Self> {
+        let layout: Self = toml::from_str(text)?;
         let needed =
             [&layout.gateways, &layout.workers, &layout.legacy, &layout.load, &layout.pushers];
         ensure!(needed.iter().all(|list| !list.is_empty()), "a list of machines is empty");
@@ -89,9 +115,45 @@ impl Layout {
         self.roles().into_iter().flat_map(|(_, list)| list).map(String::as_str).collect()
     }
 
-    pub(super) fn count(&self) -> usize {
-        self.machines().len()
+    pub(super) fn osd_bytes(&self) -> u64 {
+        self.osds.len() as u64 * (self.osd_gib << 30)
     }
+}
+
+/// The text of a layout for a list of machines. The last two, which are the legacy hub and the
+/// operator, should have eight cores, and the others two. journal/visits.md explains the shares.
+pub(crate) fn deal(machines: &str) -> Result<String> {
+    let machines: Vec<_> = machines.split_whitespace().flat_map(expand).collect();
+    let count = machines.len();
+    ensure!(count >= LEAST_MACHINES, "name at least {LEAST_MACHINES} machines");
+    ensure!(BTreeSet::from_iter(&machines).len() == count, "a machine is named twice");
+    let percent = |percent: usize, least: usize| (count * percent / 100).max(least);
+    let (workers, osds, etcd) = (percent(7, 1), percent(20, 3), 3 * (count / 88).max(1));
+    let (load, pushers, mirrors) = (percent(20, 2), percent(5, 1), percent(10, 1));
+    let gateways = count - (workers + osds + etcd + load + pushers + mirrors + 2);
+    let cells = osds.div_ceil(MOST_OSDS_IN_A_CELL);
+
+    let mut rest = &machines[..];
+    let mut take = |count| rest.split_off(..count).expect("the shares add up");
+    let [gateways, workers, etcd, osds, load, pushers, mirrors, hub, operator] =
+        [gateways, workers, etcd, osds, load, pushers, mirrors, 1, 1].map(&mut take);
+    let (monitors, legacy) = (&etcd[..3 * cells], &[hub, mirrors].concat()[..]);
+    let lists = [
+        ("gateways", gateways),
+        ("workers", workers),
+        ("etcd", etcd),
+        ("monitors", monitors),
+        ("osds", osds),
+        ("load", load),
+        ("pushers", pushers),
+        ("legacy", legacy),
+        ("operator", operator),
+    ];
+    let line = |(name, list): (&str, &[String])| {
+        format!("# {}\n{name} = {:?}\n", list.len(), list.join(" "))
+    };
+    let numbers = format!("fronts = {}\ncells = {cells}\n", gateways.len() / 5);
+    Ok(lists.map(line).concat() + &numbers + DEALT_SETTINGS)
 }
 
 /// A machine's own name often has a loopback address too, which is of no use to the others.
@@ -124,7 +186,20 @@ mod tests {
         for name in ["reference-cluster.toml", "small-cluster.toml"] {
             let layout = Layout::read(&Path::new(env!("CARGO_MANIFEST_DIR")).join(name)).unwrap();
             let is_named = |number| layout.role_of(&format!("m{number}")).is_some();
-            assert!((0..layout.count()).all(is_named), "{name}");
+            assert!((0..layout.machines().len()).all(is_named), "{name}");
         }
+    }
+
+    #[test]
+    fn any_number_of_machines_is_dealt_out_whole_and_most_of_a_large_one_serve() {
+        for count in LEAST_MACHINES..=1000 {
+            let layout = Layout::of(&format!("m{{1..{count}}}")).unwrap();
+            let roles = layout.roles().into_iter().filter(|(role, _)| *role != "mon");
+            assert_eq!(roles.map(|(_, list)| list.len()).sum::<usize>(), count);
+            assert_eq!(layout.machines().len(), count);
+            let around = layout.load.len() + layout.pushers.len() + layout.legacy.len();
+            assert!(count < 100 || around * 100 <= count * 36, "{count}");
+        }
+        assert!(Layout::of("a b c").is_err() && Layout::of("m{0..20} m3").is_err());
     }
 }

@@ -58,5 +58,5 @@ on() {
 for machine in $MACHINES; do
     [ "$machine" = "$OPERATOR" ] || on "$machine" "$@" >"$DIR/$machine.log" 2>&1 &
 done
-# The operator's machine hears of any other's failure.
+# The operator's machine reports any other's failure.
 on "$OPERATOR" "$@"

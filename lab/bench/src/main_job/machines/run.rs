@@ -30,8 +30,12 @@ pub(super) struct Run {
     pub(super) own_client: bool,
     /// Whether every gateway gets pulls and pushes alike, whatever the layout says.
     pub(super) no_fronts: bool,
-    /// A process that is killed or frozen meanwhile. Clients then retry.
-    pub(super) fault: Option<Fault>,
+    /// Processes that are killed or frozen meanwhile. Clients then retry.
+    pub(super) faults: Vec<Fault>,
+    /// Whether someone else causes faults meanwhile. Clients then retry too.
+    pub(super) has_outside_faults: bool,
+    /// Whether its estate is verified afterwards.
+    pub(super) verifies: bool,
     /// Another build of `tessera` for the nodes and the operator. It must be able to open the
     /// store as it is then.
     pub(super) program: Option<PathBuf>,
@@ -51,7 +55,9 @@ impl FromStr for Run {
             hot_file: false,
             own_client: false,
             no_fronts: false,
-            fault: None,
+            faults: Vec::new(),
+            has_outside_faults: false,
+            verifies: false,
             program,
             environment,
         };
@@ -62,9 +68,11 @@ impl FromStr for Run {
                 ("idle", _) => run.kind = Kind::Idle,
                 ("no-fronts", _) => run.no_fronts = true,
                 ("own-client", _) => run.own_client = true,
+                ("outside-faults", _) => run.has_outside_faults = true,
+                ("verify", _) => run.verifies = true,
                 ("hot", _) => run.hot_file = true,
                 (_, Some((verb @ ("kill" | "freeze"), victim))) => {
-                    run.fault = Some(Fault { victim: victim.parse()?, freezes: verb == "freeze" })
+                    run.faults.push(Fault { victim: victim.parse()?, freezes: verb == "freeze" })
                 }
                 (_, Some(("tessera", path))) => run.program = Some(path.into()),
                 (_, Some((name, value))) => _ = run.environment.insert(name.into(), value.into()),

@@ -2,17 +2,23 @@
 
 use std::net::SocketAddr;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::Result;
 use lab_cluster::{LEGACY_TOKEN, Launch, Process, Ready, binary};
 use lab_data::{Checkpoint, Recipe};
+use rand::seq::SliceRandom;
+use tokio::net::UdpSocket;
+use tokio::time::sleep;
 
-use super::layout::address_of;
+use super::layout::{Layout, address_of};
 use crate::main_job::estate::{Estate, USERS_FILE};
 use crate::main_job::load::REFERENCE_FILE;
 
 pub(super) const LEGACY_PORT: u16 = 7000;
 pub(super) const NGINX_PORT: u16 = 7002;
+const TIME_FOR_MIRRORS: Duration = Duration::from_secs(10);
+const WARMING_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(super) fn urls(machines: &[String], port: u16) -> Result<Vec<String>> {
     machines.iter().map(|it| Ok(format!("http://{}:{port}", address_of(it)?))).collect()
@@ -36,8 +42,18 @@ pub(super) async fn legacy_hub(
         .arg(&data)
         .env("TESSERA_LEGACY_TOKEN", LEGACY_TOKEN);
     if machine == all[0] {
-        for estate in estates {
-            estate.seed(&data, &urls(&all[1..], LEGACY_PORT)?).await?;
+        // A hub that is started again has its estates already.
+        let seeded = folder.join("seeded");
+        if !seeded.exists() {
+            std::fs::remove_dir_all(&data).ok();
+            let mirrors = urls(&all[1..], LEGACY_PORT)?;
+            // The mirrors are starting too, and one that refuses is given nothing to hash.
+            sleep(TIME_FOR_MIRRORS).await;
+            for estate in estates {
+                estate.seed(&data, &mirrors).await?;
+            }
+            std::fs::File::open(data.join(USERS_FILE))?.sync_all()?;
+            std::fs::File::create(seeded)?.sync_all()?;
         }
         launch = launch.arg("--users-file").arg(data.join(USERS_FILE));
         if all.len() > 1 {
@@ -54,4 +70,18 @@ pub(super) async fn nginx(folder: &Path, machine: &str) -> Result<Vec<Process>> 
     reference().write_to(&file)?;
     file.sync_all()?;
     crate::nginx::start(folder, address, std::thread::available_parallelism()?.get()).await
+}
+
+/// Keeps sending each machine of the layout a datagram, which nobody reads.
+pub(super) async fn keep_links_warm(machine: &str, layout: &Layout, port: u16) -> Result<()> {
+    let socket = UdpSocket::bind((address_of(machine)?, port)).await?;
+    let mut all: Vec<_> = layout.machines().into_iter().map(address_of).collect::<Result<_>>()?;
+    all.shuffle(&mut rand::rng());
+    tokio::spawn(async move {
+        for address in all.iter().cycle() {
+            socket.send_to(&[0], (*address, port)).await.ok();
+            sleep(WARMING_INTERVAL / all.len() as u32).await;
+        }
+    });
+    Ok(())
 }

@@ -7,7 +7,7 @@ use tessera_objects::S3Settings;
 use super::Cell;
 use crate::Launch;
 use crate::cluster::start::Circumstances;
-use crate::cluster::{Daemon, Role};
+use crate::cluster::{Daemon, Plan, Role};
 
 const BUCKET: &str = "packs";
 const ACCESS_KEY: &str = "laboratory";
@@ -23,11 +23,13 @@ const SMALL_POOLS: [&str; 6] = [
 ];
 
 impl Cell<'_> {
-    /// Node `number` uses the gateway beside it, and the next node's when that one fails.
+    /// Node `number` uses the gateway beside it or else the next, and the one after when that fails.
     pub(in crate::cluster) fn client_configuration(self, number: usize) -> S3Settings {
         let gateways = self.gateways();
         let urls = gateways.iter().map(|gateway| self.cluster.plan.url(gateway, gateway.address));
-        let mut urls = urls.cycle().skip(number).take(gateways.len().min(2));
+        let Plan { options, cells, .. } = &self.cluster.plan;
+        let earlier = (0..number).filter(|&it| options.has_s3_gateway(it, self.number, *cells));
+        let mut urls = urls.cycle().skip(earlier.count()).take(gateways.len().min(2));
         S3Settings {
             bucket: BUCKET.into(),
             endpoint: urls.next(),

@@ -95,12 +95,20 @@ impl Cluster {
         self.cell(cell).ceph(arguments).await
     }
 
-    /// Empties the memory of every storage daemon, so that the next reads come from their disks.
+    /// Empties the memory of this machine's storage daemons, so that the next reads come from their disks.
     pub async fn drop_ceph_caches(&self) -> Result<()> {
-        for cell in 0..self.plan.cells {
-            self.ceph(cell, &["tell", "osd.*", "cache", "drop"]).await?;
+        for daemon in self.daemons_here() {
+            if let Role::Osd { cell } = daemon.role {
+                self.cell(cell).drop_cache(daemon).await?;
+            }
         }
         Ok(())
+    }
+
+    /// The names of a cell's monitors, storage daemons and S3 gateways.
+    pub fn daemons_of_cell(&self, cell: usize) -> Vec<String> {
+        let roles = [Role::Monitor { cell }, Role::Osd { cell }, Role::S3Gateway { cell }];
+        roles.into_iter().flat_map(|it| self.plan.with_role(it)).map(|it| it.name.clone()).collect()
     }
 
     pub(super) fn cell(&self, number: usize) -> Cell<'_> {

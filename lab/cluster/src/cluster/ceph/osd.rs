@@ -67,6 +67,11 @@ impl Cell<'_> {
             .is_some_and(|epoch| epoch > start.earlier_epoch)
     }
 
+    pub(super) async fn drop_cache(self, daemon: &Daemon) -> Result<()> {
+        let id = self.last_start(daemon).context("the storage daemon has never started")?.id;
+        self.ceph(&["tell", &format!("osd.{id}"), "cache", "drop"]).await.map(drop)
+    }
+
     /// Sends the old id's data elsewhere, and makes the disk anew under another. The old id is
     /// never declared lost: what only it and an absent disk hold must wait for that disk.
     async fn replace_disk(self, daemon: &Daemon, old: Option<Start>) -> Result<u64> {
