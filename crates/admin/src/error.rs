@@ -72,4 +72,5 @@ convert! {
     tessera_catalog::Error,
     tessera_collector::Error,
     tessera_hub::Error, tessera_hub_takeover::Error,
+    tessera_migration::Error,
 }

@@ -143,3 +143,14 @@ impl Error {
         }
     }
 }
+
+impl From<tessera_migration::Error> for Error {
+    fn from(error: tessera_migration::Error) -> Self {
+        match error {
+            tessera_migration::Error::Overtaken => Self::Overtaken,
+            tessera_migration::Error::Contended => Self::Contended,
+            tessera_migration::Error::Catalog(error) => Self::Catalog(error),
+            tessera_migration::Error::Metadata(error) => Self::Metadata(error),
+        }
+    }
+}

@@ -5,7 +5,7 @@
 //!
 //! | To follow | Start at |
 //! |---|---|
-//! | who has authority, and how a seal is made and broken | `authority/seal.rs` |
+//! | who has authority, and how a seal is made and broken | `migration/src/seal.rs` |
 //! | when a forwarded request may be answered | `authority/forwarding_rule.rs`, `authority/missed_commits.rs` |
 //! | the switch | `switch/mod.rs` |
 //! | which legacy repository a name stands for | `names/adopt.rs`, `names/identity.rs` |
@@ -26,17 +26,16 @@
 mod attachment;
 mod authority;
 mod backfill;
-mod bounds;
 mod error;
 mod forward;
 mod import;
 mod names;
-mod orders;
 mod purge;
 mod recover;
 mod refs;
 mod report;
 mod rights;
+mod start;
 mod switch;
 mod upstream;
 mod verify;
@@ -54,6 +53,7 @@ use tessera_catalog::{Catalog, CommitId, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_legacy::{LegacyHub, Probe, Window};
 use tessera_metadata::{Key, Metadata, Partition, Record};
+use tessera_migration::{MAX_ATTEMPTS, Orders, Seals, Waivers};
 use tessera_store::{RepositoryId, Store};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -65,20 +65,18 @@ pub use authority::forwarding_rule::{Attempt, Condition, Forwarded};
 pub use backfill::Backfill;
 pub use error::{Error, Result};
 pub use names::old_copies::OldCopies;
-pub use orders::{Goal, Selection};
 pub use recover::after_loss::{mend_after_loss, withdraw_release};
 pub use recover::salvage::Salvaged;
 pub use recover::set_aside::{Cause, SetAside};
-pub use report::{
-    AccountStatus, Blocked, Phase, Plan, Remaining, RepositoryStatus, Stage, Status, Tally,
-};
+pub use report::Plan;
 pub use switch::Left;
 pub use switch::obstacle::{Obstacle, Reason};
+pub use tessera_migration::{
+    AccountStatus, Blocked, Goal, Phase, Remaining, RepositoryStatus, Selection, Stage, Status,
+    Tally,
+};
 pub use upstream::{StoredRecords, take_over};
 pub use verify::{Basis, Finding, ReadEarlier, Reread, Verification};
-
-/// How often a read-then-write is tried while others keep getting in between.
-const MAX_ATTEMPTS: usize = 32;
 
 /// The size of each cache of small things.
 const CACHED_ITEMS: usize = 50_000;
@@ -131,8 +129,9 @@ pub struct Shared {
     sightings: names::seen::Sightings,
     settings: Settings,
     metrics: report::metrics::Metrics,
-    /// The operator's orders, and when the reading of them began.
-    control: Mutex<Option<(Arc<orders::Control>, Instant)>>,
+    orders: Arc<Orders>,
+    seals: Arc<Seals>,
+    waivers: Arc<Waivers>,
     /// When this node last found that the legacy hub's denials can be believed.
     found_credible: Mutex<Option<Instant>>,
     /// When this node last waited in vain for any answer from the legacy hub.
@@ -173,7 +172,7 @@ pub struct Shared {
     census: Mutex<Option<report::Census>>,
     census_turn: Arc<tokio::sync::Mutex<()>>,
     /// Tells this node's worker that there may be a new job.
-    news: Notify,
+    news: Arc<Notify>,
 }
 
 impl Deref for Migration {
@@ -198,7 +197,13 @@ impl Migration {
         settings: Settings,
     ) -> Self {
         let sightings = names::seen::Sightings::new(store.metadata().clone(), catalog.clone());
+        let (metadata, news) = (store.metadata(), Arc::new(Notify::new()));
+        let orders = Orders::new(metadata.clone(), news.clone());
+        orders.refresh_every(work::SHORTEST_POLL);
         Self(Arc::new(Shared {
+            orders: orders.into(),
+            seals: Seals::new(metadata.clone(), catalog.clone(), settings.seal_patience).into(),
+            waivers: Waivers::new(metadata.clone(), catalog.clone()).into(),
             metadata: store.metadata().clone(),
             exceptions: rights::exceptions::Exceptions::new(
                 store.metadata().clone(),
@@ -233,7 +238,6 @@ impl Migration {
             accounts,
             legacy,
             metrics: report::metrics::Metrics::default(),
-            control: Mutex::new(None),
             found_credible: Mutex::new(None),
             found_silent: Mutex::new(None),
             makes_any_write: AtomicBool::new(false),
@@ -255,9 +259,14 @@ impl Migration {
             standstill: verify::Standstill::default(),
             census: Mutex::new(None),
             census_turn: Arc::default(),
-            news: Notify::new(),
+            news,
             settings,
         }))
+    }
+
+    /// What the operator has asked for.
+    pub fn orders(&self) -> &Orders {
+        &self.orders
     }
 
     /// The settings.

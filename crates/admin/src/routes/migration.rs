@@ -310,18 +310,18 @@ async fn start(State(admin): State<Admin>, Json(start): Json<Start>) -> Result<J
 }
 
 async fn set_paused(State(admin): State<Admin>, paused: bool) -> Result<Json<()>> {
-    Ok(Json(admin.migrating()?.set_paused(paused).await?))
+    Ok(Json(admin.migrating()?.orders().set_paused(paused).await?))
 }
 
 async fn set_rate(State(admin): State<Admin>, Json(rate): Json<Rate>) -> Result<Json<()>> {
-    Ok(Json(admin.migrating()?.set_rate(rate.bytes_per_second).await?))
+    Ok(Json(admin.migrating()?.orders().set_rate(rate.bytes_per_second).await?))
 }
 
 async fn set_request_rate(
     State(admin): State<Admin>,
     Json(rate): Json<RequestRate>,
 ) -> Result<Json<()>> {
-    Ok(Json(admin.migrating()?.set_request_rate(rate.requests_per_second).await?))
+    Ok(Json(admin.migrating()?.orders().set_request_rate(rate.requests_per_second).await?))
 }
 
 async fn attach(State(admin): State<Admin>, Json(attach): Json<Attach>) -> Result<Json<()>> {

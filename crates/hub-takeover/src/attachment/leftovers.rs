@@ -9,9 +9,9 @@
 use futures::TryStreamExt;
 use tessera_catalog::{Catalog, Repository, RepositoryName, RepositoryRecord};
 use tessera_metadata::{Key, Versioned};
+use tessera_migration::is_legacy;
 use tessera_store::Store;
 
-use crate::authority::seal::is_legacy;
 use crate::names::rename::is_superseded;
 use crate::recover::set_aside::{Former, drop_former, ended};
 use crate::{Cause, Error, Result, SetAside};

@@ -20,12 +20,12 @@ use serde::{Deserialize, Serialize};
 use tessera_catalog::{Catalog, RepositoryName, RepositoryRecord};
 use tessera_legacy::LegacyHub;
 use tessera_metadata::{Key, Metadata, Record, Version, Versioned};
+use tessera_migration::{Control, HOME};
 use tessera_store::Store;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::attachment::sample::{holds, sample};
-use crate::orders::{Control, HOME};
 use crate::rights::kept_tokens::KeptTokens;
 use crate::{Cause, Error, Leftovers, MAX_ATTEMPTS, Result};
 

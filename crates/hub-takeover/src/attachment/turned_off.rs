@@ -40,7 +40,7 @@ impl Migration {
         &self,
         question: impl Future<Output = Result<T>>,
     ) -> Result<Option<T>> {
-        if !self.is_verified().await? {
+        if !self.orders.is_verified().await? {
             return question.await.map(Some);
         }
         let falls_silent = async {
@@ -80,12 +80,12 @@ impl Migration {
 
     async fn until_taken_for_off(&self) -> Result<()> {
         sleep(PATIENCE).await;
-        while !self.is_verified().await? {
+        while !self.orders.is_verified().await? {
             sleep(MORE_PATIENCE).await;
             // Finding out reads every partition, so one request does it for all.
             let mut all_switched = self.all_switched.lock().await;
             *all_switched = *all_switched
-                || self.recent_control().await?.goals.switch_everything()
+                || self.orders.recent().await?.goals.switch_everything()
                     && matches!(self.remaining(&Selection::default()).await?, Remaining::Nothing);
             if *all_switched {
                 break;

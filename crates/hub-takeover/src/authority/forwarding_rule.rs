@@ -14,19 +14,19 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::TryStreamExt;
 use futures::future::try_join_all;
+use futures::{TryFutureExt, TryStreamExt};
 use tessera_catalog::{
     CommitId, Error as CatalogError, RefName, Repository, RepositoryName, RepositoryRecord,
 };
 use tessera_legacy::{self as legacy, Absent, Credential, Write, all_pages};
 use tessera_metadata::Transaction;
+use tessera_migration::{is_legacy, is_sealed, is_switched};
 use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{ErrorKind, fault};
 use tokio::time::{Instant, sleep};
 
 use crate::authority::pending_writes::Note;
-use crate::authority::seal::{is_legacy, is_sealed, is_switched};
 use crate::authority::write_log::LogEntry;
 use crate::import::Occasion;
 use crate::{Error, MAX_ATTEMPTS, Migration, Result};
@@ -127,7 +127,7 @@ impl Migration {
             if fault::planted("BUG_READ_UNCHECKED") {
                 return Ok(Some(complete(answer).await));
             }
-            let (answer, after) = tokio::join!(biased; complete(answer), self.settled(name));
+            let (answer, after) = tokio::join!(biased; complete(answer), self.seals.settled(name));
             seen = after?;
             if seen.is_none() && !is_recorded {
                 return Ok(Some(answer));
@@ -151,7 +151,7 @@ impl Migration {
         let found = names.iter().zip(self.metadata.get_many(&keys).await?);
         let records = found.map(|(name, found)| async move {
             let now = match found.map(|found| Repository::read(name, found)) {
-                Some(found) if is_sealed(&found) => self.settled(name).await?,
+                Some(found) if is_sealed(&found) => self.seals.settled(name).await?,
                 found => found,
             };
             Ok(now.map(|now| now.record))
@@ -186,7 +186,7 @@ impl Migration {
                 patiently(|| self.await_tag(to, tag)).await?;
             }
             let (seen, mut entry) = tokio::try_join!(biased;
-                patiently(|| self.settled(name)),
+                patiently(|| self.seals.settled(name).err_into()),
                 patiently(|| self.log_entry(to, write)),
             )?;
             if is_switched(&seen) {
@@ -217,7 +217,7 @@ impl Migration {
                     continue;
                 }
             }
-            if creates && patiently(|| self.is_started()).await? {
+            if creates && patiently(|| self.orders.is_started().err_into()).await? {
                 self.drop_note(note).await;
                 return Ok(None);
             }
@@ -444,7 +444,7 @@ impl Migration {
         } else if fault::planted("BUG_ACK_WHILE_SEALED") {
             Ok(self.catalog.lookup(name).await?)
         } else {
-            self.settled(name).await
+            Ok(self.seals.settled(name).await?)
         }
     }
 

@@ -3,6 +3,5 @@
 pub(crate) mod forwarding_rule;
 pub(crate) mod missed_commits;
 pub(crate) mod pending_writes;
-pub(crate) mod seal;
 pub(crate) mod unrecorded;
 pub(crate) mod write_log;

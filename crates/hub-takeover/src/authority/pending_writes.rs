@@ -19,11 +19,11 @@ use tessera_catalog::{Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_legacy::Write;
 use tessera_metadata::{Key, Record, Transaction, Version, Versioned};
+use tessera_migration::is_sealed;
 use tessera_runtime::{Timestamp, fault, random};
 use tessera_store::RepositoryId;
 use tokio::time::{Instant, sleep};
 
-use crate::authority::seal::is_sealed;
 use crate::authority::write_log::LogEntry;
 use crate::{Migration, Result};
 

@@ -8,7 +8,7 @@
 //! sees their effect finds the explanation. Once a deletion's record is withdrawn, no earlier
 //! attempt to write it can land, and a deletion's sender hears the hub's answer only after that.
 
-use futures::TryStreamExt;
+use futures::{TryFutureExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Acknowledged, CommitId, ForwardedCommit, RefChange, RefName, Repository};
 use tessera_legacy::Write;
@@ -74,8 +74,7 @@ impl Migration {
             }
             Write::DeleteRef(name) => (name.clone(), Some(false)),
         };
-        let (is_started, changes) =
-            tokio::try_join!(biased; self.is_started(), self.ref_changes(to.id, Some(&name)))?;
+        let (is_started, changes) = tokio::try_join!(biased; self.orders.is_started().err_into(),  self.ref_changes(to.id, Some(&name)))?;
         // A deletion is undone by a creation, and the others by a deletion.
         let undoes = |change: &&RefChange| change.creates == (creates == Some(false));
         let ended = changes.iter().filter(undoes).filter(|change| change.ended).count() as u64;

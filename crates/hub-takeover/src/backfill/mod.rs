@@ -13,9 +13,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record};
+use tessera_migration::HOME;
 use tokio::time::sleep;
 
-use crate::orders::HOME;
 use crate::{Attachment, Migration, Result};
 
 const RETRY: Duration = Duration::from_secs(30);

@@ -9,9 +9,9 @@ use futures::TryStreamExt;
 use tessera_catalog::Repository;
 use tessera_chunking::Sha256;
 use tessera_metadata::Key;
+use tessera_migration::is_legacy;
 use tessera_store::{Purges, RepositoryId};
 
-use crate::authority::seal::is_legacy;
 use crate::purge::index::PurgeIndex;
 use crate::{Error, Migration, Result};
 

@@ -5,10 +5,11 @@
 
 use std::collections::HashSet;
 
-use crate::Migration;
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Caller, Origin};
 use tessera_catalog::{Error as CatalogError, RepositoryName};
+use tessera_hub::upstream::origin_of;
+use tessera_hub::{Error, Filter, Hub, Page, Result, Summary};
 use tessera_legacy as legacy;
 use tessera_runtime::Timestamp;
 
@@ -16,8 +17,7 @@ use super::Forwarding;
 use super::list_cursor::Bookmark;
 use super::reads::summarise;
 use super::repository_pages::{TheirList, TheirPage};
-use tessera_hub::upstream::origin_of;
-use tessera_hub::{Error, Filter, Hub, Page, Result, Summary};
+use crate::Migration;
 
 const PURPOSE: &str = "listing";
 /// No name, and so no local cursor, starts with this.
@@ -69,7 +69,7 @@ impl Forwarding {
             Some(Some(signed)) => {
                 self.signer.verify(PURPOSE, signed).map_err(|_| CatalogError::InvalidCursor)?
             }
-            None if !self.migration.is_verified().await? => {
+            None if !self.migration.orders.is_verified().await.map_err(crate::Error::from)? => {
                 Place::There { page: None, after: After::default() }
             }
             Some(None) | None => return Ok(None),

@@ -371,7 +371,7 @@ impl Files for Forwarding {
 #[async_trait]
 impl Writes for Forwarding {
     async fn is_started(&self) -> Result<bool> {
-        Ok(self.migration.is_started().await?)
+        Ok(self.migration.orders.is_started().await.map_err(crate::Error::from)?)
     }
 
     async fn would_create(&self, caller: &Caller, name: &RepositoryName) -> Result<bool> {

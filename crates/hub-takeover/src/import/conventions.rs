@@ -7,6 +7,7 @@ use tessera_catalog::{CommitId, Conventions, Head, RefName, Repository, Reposito
 use tessera_legacy::{self as legacy, Credential, LegacyHub};
 use tessera_metadata::Transaction;
 
+use crate::switch::waiver::require_waived;
 use crate::{Error, Migration, Obstacle, Reason, Result};
 
 /// Where several branches stand at the default commit, these are the likeliest to be the default.
@@ -148,9 +149,12 @@ async fn choose_default<'a>(
         "several branches stand at its default commit, and the legacy hub does not say which is the \
          default. A commit to the default branch would show it. Our guess is {guess}"
     );
-    migration
-        .require_waived(repository, vec![Obstacle::new(Reason::DefaultBranch, detail)])
-        .await?;
+    require_waived(
+        &migration.waivers,
+        repository,
+        vec![Obstacle::new(Reason::DefaultBranch, detail)],
+    )
+    .await?;
     Ok(guess)
 }
 

@@ -12,6 +12,7 @@ use tessera_store::{self as store, Claim, FileId, Origin, RepositoryId, Resumabl
 
 use super::{Course, REQUESTS_AT_ONCE, Strand, Wanted};
 use crate::switch::missing_files::MissingFiles;
+use crate::switch::waiver::require_waived;
 use crate::work::Haste;
 use crate::{Error, Migration, Obstacle, Reason, Result};
 
@@ -186,8 +187,12 @@ impl Migration {
         let shown = format!("{path:.PATH_CHARACTERS_SHOWN$}");
         let detail =
             format!("a proxy could read `..` in {shown:?}, so the hub is not asked for it");
-        self.require_waived(&repository.name, vec![Obstacle::new(Reason::FileName, detail)])
-            .await?;
+        require_waived(
+            &self.waivers,
+            &repository.name,
+            vec![Obstacle::new(Reason::FileName, detail)],
+        )
+        .await?;
         let mut sha256 = Sha256([0; 32]);
         sha256.0[..blob.0.len()].copy_from_slice(&blob.0);
         self.store.purge(repository.id, &[sha256]).await?;

@@ -14,6 +14,7 @@ use tessera_catalog::{
 };
 use tessera_legacy::{self as legacy, Files, Object, fits_a_url};
 use tessera_metadata::{Transaction, Version};
+use tessera_migration::is_legacy;
 use tessera_store::Purges;
 
 use super::ancestry::{Ancestry, Lineage};
@@ -21,7 +22,7 @@ use super::oversized::{cut_text, is_too_long, long_path, record_bytes};
 use super::tags::AnnotatedTags;
 use super::trees::Trees;
 use super::{Import, Occasion, REQUESTS_AT_ONCE, Wanted};
-use crate::authority::seal::is_legacy;
+use crate::switch::waiver::require_waived;
 use crate::work::Haste;
 use crate::{Error, MAX_ATTEMPTS, Result};
 
@@ -92,9 +93,12 @@ impl Import<'_> {
         for (place, (mut commit, lineage)) in unseen.into_iter().enumerate() {
             let (before, after) = trees.next().await?;
             let cuts = [cut_text(&mut commit, &lineage), long_path(commit.id, after)];
-            migration
-                .require_waived(&repository.name, cuts.into_iter().flatten().collect())
-                .await?;
+            require_waived(
+                &migration.waivers,
+                &repository.name,
+                cuts.into_iter().flatten().collect(),
+            )
+            .await?;
             let changes = self.compare(&before, after);
             listed_files += after.len();
             items += 1 + changes.len();

@@ -4,9 +4,9 @@
 
 use tessera_catalog::{CommitId, Run};
 use tessera_legacy::{self as legacy, Files};
+use tessera_migration::bounds::{COMMIT_BYTES, PATH_BYTES, PHRASE_BYTES, shortened};
 
 use super::ancestry::Lineage;
-use crate::bounds::{COMMIT_BYTES, PATH_BYTES, PHRASE_BYTES, shortened};
 use crate::{Obstacle, Reason};
 
 /// What is left of a title and of a message. No gateway accepts a longer one.

@@ -14,9 +14,8 @@ use serde::{Deserialize, Serialize};
 use tessera_chunking::{Sha256, Sha256Hasher};
 use tessera_legacy::{Object, StoredObject};
 use tessera_metadata::{Key, Record};
+use tessera_migration::bounds::{PHRASE_BYTES, shortened};
 use tessera_store::RepositoryId;
-
-use crate::bounds::{PHRASE_BYTES, shortened};
 
 /// A longer run of versions is cut, so that it too can be shared out. A cut costs at most one
 /// whole file: 2% more space where 90% of each version is shared with the one before.

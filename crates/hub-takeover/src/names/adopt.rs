@@ -15,11 +15,11 @@ use tessera_catalog::{
 };
 use tessera_legacy::{self as legacy, Absent, Credential};
 use tessera_metadata::Transaction;
+use tessera_migration::{is_legacy, is_switched};
 use tessera_runtime::{Timestamp, fault};
 use tessera_store::RepositoryId;
 use tokio::time::timeout;
 
-use crate::authority::seal::{is_legacy, is_switched};
 use crate::names::rename::follow_rename;
 use crate::purge::index::PurgeIndex;
 use crate::recover::set_aside::{Former, UNSEEN};
@@ -46,7 +46,7 @@ impl Migration {
             let is_current = repository.seen_since_start;
             return if is_current { Ok(seen) } else { self.reconcile_from(name, seen).await };
         }
-        if self.recent_control().await?.hub_is_released() {
+        if self.orders.recent().await?.hub_is_released() {
             return Ok(seen);
         }
         match self.unless_silent(self.reconcile(name)).await? {
@@ -62,7 +62,7 @@ impl Migration {
         creator: &Credential,
         name: &RepositoryName,
     ) -> Result<Option<Repository>> {
-        let started = self.current_control().await?.started.is_some();
+        let started = self.orders.current().await?.started.is_some();
         let mut seen = self.catalog.lookup(name).await?;
         if is_switched(&seen) {
             return Ok(None);
@@ -153,8 +153,8 @@ impl Migration {
     /// passed the hub may have been turned off, and is no longer waited for.
     pub async fn learn_alias(&self, name: &RepositoryName) -> Result<Option<Alias>> {
         let stored = async || Ok(self.catalog.aliases(name).await?.current().cloned());
-        if !self.is_verified().await? {
-            let started = self.recent_control().await?.started.is_some();
+        if !self.orders.is_verified().await? {
+            let started = self.orders.recent().await?.started.is_some();
             self.aliases.learn_noting_start(name, started).await?;
         } else if let Some(alias) = stored().await? {
             return Ok(Some(alias));
@@ -193,7 +193,7 @@ impl Migration {
         name: &RepositoryName,
         mut seen: Option<Repository>,
     ) -> Result<Option<Repository>> {
-        let started = self.recent_control().await?.started.is_some();
+        let started = self.orders.recent().await?.started.is_some();
         for _ in 0..MAX_ATTEMPTS {
             if is_switched(&seen) {
                 return Ok(seen);
@@ -230,7 +230,7 @@ impl Migration {
     /// is made from the hub's listing if that is at hand. It will do for a read that the hub answers.
     pub(crate) async fn first_record(&self, name: &RepositoryName) -> Result<Option<Repository>> {
         if let Some(theirs) = self.neighbours.first_pages.find(name)
-            && self.recent_control().await?.started.is_none()
+            && self.orders.recent().await?.started.is_none()
         {
             let adoption = self.adopt(None, &theirs, false);
             let adopted = tokio::join!(biased; adoption, self.note_neighbours(&theirs, false)).0?;

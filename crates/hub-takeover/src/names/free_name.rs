@@ -9,10 +9,10 @@ use std::collections::BTreeSet;
 
 use tessera_catalog::{Error as CatalogError, Repository, RepositoryName};
 use tessera_legacy::{Absent, Credential};
+use tessera_migration::is_legacy;
 use tessera_runtime::fault;
 use tokio::time::Instant;
 
-use crate::authority::seal::is_legacy;
 use crate::names::recent_lists::List;
 use crate::names::seen::Sighting;
 use crate::verify::{is_holders, trial_order};
@@ -51,10 +51,10 @@ impl Migration {
         if !denials.is_empty() && !fault::planted("BUG_BORN_OVER_SET_ASIDE") {
             return Err(Error::NameSetAside(name.clone()));
         }
-        let control = self.recent_control().await?;
+        let control = self.orders.recent().await?;
         let shown = if control.hub_is_released() {
             None
-        } else if control.listing_is_believed() {
+        } else if control.listing_confirms_denials() {
             // The finished listing did not hold it, so no other is made.
             let asked = async {
                 let (shown, credible) = tokio::join!(biased;
@@ -175,7 +175,7 @@ impl Migration {
             };
             let obstacles = vec![Obstacle::new(reason, "")];
             is_doubted |=
-                self.apply_waivers(&other.to_string(), obstacles).await?.waived.is_empty();
+                self.waivers.apply(&other.to_string(), obstacles).await?.waived.is_empty();
         }
         match is_doubted || self.has_any_denied(name.owner()).await? {
             true => {

@@ -10,9 +10,9 @@
 use futures::TryStreamExt;
 use tessera_catalog::{Acknowledged, CommitId, RefName, RepositoryName, RepositoryRecord};
 use tessera_legacy::Listed;
+use tessera_migration::is_switched;
 use tessera_store::{RepositoryId, Retired};
 
-use crate::authority::seal::is_switched;
 use crate::names::listing::lists_id;
 use crate::{Error, Migration, Result};
 

@@ -16,9 +16,9 @@ use tessera_catalog::{
 };
 use tessera_chunking::Sha256;
 use tessera_metadata::{MAX_OPERATIONS, Metadata, Transaction, Versioned};
+use tessera_migration::is_legacy;
 use tessera_store::{RepositoryId, Store};
 
-use crate::authority::seal::is_legacy;
 use crate::names::listing::listed_name;
 use crate::recover::set_aside::Former;
 use crate::refs::early_tags::is_still_owed;

@@ -13,9 +13,9 @@ use tessera_catalog::{Catalog, Kind, RepositoryName, RepositoryRecord};
 use tessera_chunking::Sha256;
 use tessera_legacy::{self as legacy, Cursor, Listed, Page, Probe, all_pages};
 use tessera_metadata::{Key, Metadata, Record, Transaction};
+use tessera_migration::HOME;
 use tessera_runtime::ErrorKind;
 
-use crate::orders::HOME;
 use crate::{Migration, Result};
 
 const NOTED_AT_ONCE: usize = 200;
@@ -131,7 +131,7 @@ impl Migration {
         owner: Option<&str>,
         cursor: Option<Cursor>,
     ) -> Result<Page<Listed>> {
-        let is_started = self.is_started().await?;
+        let is_started = self.orders.is_started().await?;
         let page = self.legacy.repositories(kind, owner, cursor).await?;
         if is_started {
             self.sightings.note_listed(&page.items).await?;
@@ -155,7 +155,7 @@ impl Migration {
         owner: &str,
         also: Option<&RepositoryName>,
     ) -> Result<Probe> {
-        let is_started = self.is_started().await?;
+        let is_started = self.orders.is_started().await?;
         let mut probe = self.legacy.probe(secret, owner, also).await?;
         let listed = std::mem::take(&mut probe.listed);
         if is_started {

@@ -153,7 +153,7 @@ impl Migration {
 
     /// The files that were purged while direct pushes were still possible, and still are purged.
     pub(crate) async fn early_purges(&self, repository: RepositoryId) -> Result<Vec<Sha256>> {
-        let started = self.current_control().await?.started.unwrap_or_else(Timestamp::now);
+        let started = self.orders.current().await?.started.unwrap_or_else(Timestamp::now);
         let purges = self.purges_in(repository).await?.into_iter();
         let early = purges.filter_map(|(sha256, at, record)| {
             Before::a_purge(record, at, started).map(|_| sha256)

@@ -7,9 +7,9 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{Catalog, Kind, Repository};
 use tessera_metadata::{Key, Metadata};
+use tessera_migration::{Control, HOME};
 use tessera_store::Store;
 
-use crate::orders::{Control, HOME};
 use crate::{Attachment, OldCopies, Result};
 
 const PAGE_RECORDS: usize = 1024;

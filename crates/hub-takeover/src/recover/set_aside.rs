@@ -18,13 +18,14 @@ use tessera_catalog::{
 };
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Metadata, Record, Transaction, Versioned};
+use tessera_migration::is_legacy;
 use tessera_runtime::{Timestamp, fault, random};
 use tessera_store::{RepositoryId, Store};
 
-use crate::authority::seal::is_legacy;
 use crate::import::Strand;
 use crate::names::rename::was_renamed;
 use crate::purge::index::PurgeIndex;
+use crate::switch::obstacle::denial_of;
 use crate::{Error, MAX_ATTEMPTS, Migration, Obstacle, Result, by_name};
 
 /// Stands for the `_id` of a repository that the hub made for a gateway, and has denied ever since.
@@ -133,7 +134,7 @@ pub(crate) fn denial(name: &RepositoryName, id: &str) -> Obstacle {
              a gateway. Our copy is set aside, and returns when the hub shows it again. If it is \
              really gone, run `tessera migrate drop {name} {id}`, or `salvage` to keep our copy"
     );
-    Obstacle::denial_of(id, detail)
+    denial_of(id, detail)
 }
 
 /// A deletion of a repository that a gateway is forwarding, or whose outcome it never learned.
@@ -361,7 +362,7 @@ impl Migration {
                 obstacles.push(former.obstacle());
             }
         }
-        Ok(self.apply_waivers(&name.to_string(), obstacles).await?.standing)
+        Ok(self.waivers.apply(&name.to_string(), obstacles).await?.standing)
     }
 
     pub(crate) async fn cause(&self, former: &Former) -> Result<Cause> {

@@ -16,9 +16,9 @@ use tessera_catalog::{
 };
 use tessera_legacy as legacy;
 use tessera_metadata::{FormatLevel, Key, Record, Transaction};
+use tessera_migration::is_switched;
 use tessera_store::{RepositoryId, Retired};
 
-use crate::authority::seal::is_switched;
 use crate::purge::index::{PurgeIndex, by_legacy_id};
 use crate::{Error, Migration, Obstacle, Reason, Result};
 

@@ -32,6 +32,7 @@ use tessera_store::RepositoryId;
 use crate::import::{Import, Occasion};
 use crate::refs::early_tags::was_made_again;
 use crate::switch::many_refs::{ImportedRefs, scan_imported};
+use crate::switch::waiver::require_waived;
 use crate::{Error, MAX_ATTEMPTS, Migration, Obstacle, Reason, Result};
 
 /// The legacy hub's refs, with what was known of them before they were listed.
@@ -495,6 +496,6 @@ impl Migration {
             return Ok(());
         }
         let obstacles = details.into_iter().map(|it| Obstacle::new(Reason::WentBackwards, it));
-        self.require_waived(name, obstacles.collect()).await
+        require_waived(&self.waivers, name, obstacles.collect()).await
     }
 }

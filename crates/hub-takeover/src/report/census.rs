@@ -15,11 +15,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{Authority, Kind, RepositoryRecord};
 use tessera_legacy::Listed;
 use tessera_metadata::{Key, Partition};
+use tessera_migration::{AccountStatus, Blocked, Control, Remaining, Stage, Tally};
 use tessera_runtime::Timestamp;
 use tokio::time::{Instant, timeout};
 
-use super::{AccountStatus, Blocked, Remaining, Stage, Tally};
-use crate::orders::Control;
 use crate::switch::progress::Progress;
 use crate::work::{Job, Task};
 use crate::{Migration, Result};
@@ -136,7 +135,7 @@ impl Migration {
 
     async fn count(&self, remaining: Remaining) -> Result<Census> {
         let (began, counted_at, control) =
-            (Instant::now(), Timestamp::now(), self.current_control().await?);
+            (Instant::now(), Timestamp::now(), self.orders.current().await?);
         let (mut accounts, mut blocked) = (BTreeMap::<String, Tally>::new(), Vec::new());
         let partitions = stream::iter(self.metadata.partitions()).map(|each| self.facts_in(each));
         let mut partitions = partitions.buffered(self.partitions_at_once()).boxed();

@@ -7,12 +7,12 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::ConstGauge;
-use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tessera_legacy::Window;
 
 use crate::Migration;
 
+#[derive(Default)]
 pub(crate) struct Metrics {
     pub(crate) copied_bytes: Counter,
     pub(crate) read_back_bytes: Counter,
@@ -21,34 +21,11 @@ pub(crate) struct Metrics {
     pub(crate) imported_commits: Counter,
     pub(crate) divided_strands: Counter,
     pub(crate) switches: Counter,
-    pub(crate) broken_seals: Counter,
     pub(crate) failed_jobs: Counter,
     pub(crate) forwarded_reads: Counter,
     pub(crate) forwarded_writes: Counter,
     pub(crate) missed_writes: Counter,
     pub(crate) set_aside: Counter,
-    pub(crate) seal_wait_seconds: Histogram,
-}
-
-impl Default for Metrics {
-    fn default() -> Self {
-        Self {
-            copied_bytes: Counter::default(),
-            read_back_bytes: Counter::default(),
-            resumed_bytes: Counter::default(),
-            relayed_bytes: Counter::default(),
-            imported_commits: Counter::default(),
-            divided_strands: Counter::default(),
-            switches: Counter::default(),
-            broken_seals: Counter::default(),
-            failed_jobs: Counter::default(),
-            forwarded_reads: Counter::default(),
-            forwarded_writes: Counter::default(),
-            missed_writes: Counter::default(),
-            set_aside: Counter::default(),
-            seal_wait_seconds: Histogram::new(exponential_buckets(1.0 / 256.0, 2.0, 13)),
-        }
-    }
 }
 
 struct WindowSize(Arc<Window>);
@@ -86,7 +63,6 @@ impl Migration {
             ("imported_commits", "Commits imported", &metrics.imported_commits),
             ("divided_strands", "Strands divided among idle workers", &metrics.divided_strands),
             ("switches", "Repositories switched", &metrics.switches),
-            ("broken_seals", "Seals broken by someone kept waiting", &metrics.broken_seals),
             ("failed_jobs", "Turns at a job that ended in an error", &metrics.failed_jobs),
             ("forwarded_reads", "Reads answered by the legacy hub", &metrics.forwarded_reads),
             ("forwarded_writes", "Writes sent to the legacy hub", &metrics.forwarded_writes),
@@ -96,7 +72,6 @@ impl Migration {
             registry.register(name, help, counter.clone());
         }
         registry.register_collector(Box::new(WindowSize(self.window.clone())));
-        let help = "How long requests waited for a seal";
-        registry.register("seal_wait_seconds", help, metrics.seal_wait_seconds.clone());
+        self.seals.register_metrics(registry);
     }
 }

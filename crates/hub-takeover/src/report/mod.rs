@@ -1,7 +1,6 @@
 //! What an operator is told: before (`plan.rs`), during (`status.rs`) and after (`verify/mod.rs`).
 
 mod census;
-mod figures;
 pub(crate) mod metrics;
 mod plan;
 mod priority_sample;
@@ -9,9 +8,6 @@ mod status;
 mod unmatched;
 
 pub(crate) use census::Census;
-pub use figures::{
-    AccountStatus, Blocked, Phase, Remaining, RepositoryStatus, Stage, Status, Tally,
-};
 pub use plan::Plan;
 
 impl crate::Migration {

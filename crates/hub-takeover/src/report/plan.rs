@@ -17,11 +17,11 @@ use serde::{Deserialize, Serialize};
 use tessera_catalog::{Kind, RepositoryName};
 use tessera_chunking::{Chunker, Hash};
 use tessera_legacy::{Absent, Listed, Object};
+use tessera_migration::is_switched;
 use tessera_runtime::{background, random};
 use tokio::time::Instant;
 
 use super::priority_sample::PrioritySample;
-use crate::authority::seal::is_switched;
 use crate::import::{Strand, Wanted};
 use crate::{Migration, Result, Selection};
 
@@ -84,7 +84,7 @@ impl Migration {
         plan.stored_bytes = (distinct_bytes * scale * kept) as u64;
 
         let measured = (plan.sampled_bytes as f64 / began.elapsed().as_secs_f64().max(1e-3)) as u64;
-        let limit = limit.or(self.current_control().await?.bytes_per_second);
+        let limit = limit.or(self.orders.current().await?.bytes_per_second);
         plan.bytes_per_second = limit.map_or(measured, |limit| limit.min(measured));
         plan.seconds = plan.bytes.div_ceil(plan.bytes_per_second.max(1));
         Ok(plan)
@@ -93,7 +93,7 @@ impl Migration {
     /// Counts the selected repositories and their files. Also returns a sample of the distinct
     /// files, each with the bytes that it stands for.
     async fn list_estate(&self, selection: &Selection) -> Result<(Plan, Vec<(Candidate, f64)>)> {
-        let started = self.current_control().await?.started.is_some();
+        let started = self.orders.current().await?.started.is_some();
         // The names are read first, since a cursor may not last for as long as the rest takes.
         let mut names = Vec::new();
         for kind in Kind::ALL {

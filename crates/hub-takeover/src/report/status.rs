@@ -4,9 +4,9 @@ use futures::TryStreamExt;
 use futures::future::try_join_all;
 use tessera_catalog::{Error as CatalogError, RepositoryName};
 use tessera_metadata::Key;
+use tessera_migration::{Phase, Remaining, RepositoryStatus, Stage, Status};
 
 use super::census::Facts;
-use super::{Phase, Remaining, RepositoryStatus, Stage, Status};
 use crate::work::{Job, Task};
 use crate::{Goal, Migration, Result, Selection};
 
@@ -16,7 +16,7 @@ impl Migration {
     /// Whether workers have anything left to do for the selected repositories.
     pub async fn remaining(&self, selection: &Selection) -> Result<Remaining> {
         // The listing is looked at first, since it queues jobs in every partition.
-        let control = self.current_control().await?;
+        let control = self.orders.current().await?;
         if control.started.is_none() {
             return Ok(Remaining::NotStarted);
         }
@@ -81,7 +81,7 @@ impl Migration {
     /// A large estate is counted afresh only with `recount`.
     pub async fn status(&self, account: Option<&str>, recount: bool) -> Result<Status> {
         let (remaining, control) =
-            (self.remaining(&Selection::default()).await?, self.current_control().await?);
+            (self.remaining(&Selection::default()).await?, self.orders.current().await?);
         let census = self.census(remaining, &control, recount).await?;
         let total = census.total;
         let phase = match remaining {
@@ -130,7 +130,7 @@ impl Migration {
         while let Some((_, job)) = jobs.try_next().await? {
             facts.add_job(job.value);
         }
-        let control = self.current_control().await?;
+        let control = self.orders.current().await?;
         let (stage, goal) = (facts.stage(), control.goals.of(name));
         let switched = stage == Stage::Switched;
         let mut waiting_for = facts.problems;

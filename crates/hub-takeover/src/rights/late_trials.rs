@@ -230,7 +230,7 @@ impl Migration {
         }
         let denied = vec![Obstacle::new(Reason::Denied, "")];
         let is_accepted =
-            self.apply_waivers(&name.to_string(), denied).await.ok()?.standing.is_empty();
+            self.waivers.apply(&name.to_string(), denied).await.ok()?.standing.is_empty();
         Some(Trial::Shown(is_accepted.then_some(most)))
     }
 }

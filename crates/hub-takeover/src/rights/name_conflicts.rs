@@ -15,10 +15,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tessera_accounts::Token;
 use tessera_catalog::{Kind, Repository};
 use tessera_legacy::{Identity, Listed};
+use tessera_migration::is_legacy;
 use tessera_runtime::Timestamp;
 
 use crate::attachment::sample::{SAMPLE_SIZE, holds};
-use crate::authority::seal::is_legacy;
 use crate::recover::set_aside::Former;
 use crate::{Migration, Result};
 
@@ -131,7 +131,7 @@ impl Migration {
             records.iter().filter(|it| is_ours(it) && it.authority.legacy_id().is_some());
         let Some(oldest) = switched.next() else { return Ok(false) };
         // One that was made since the start may be the newcomer's own.
-        let started = self.current_control().await?.started;
+        let started = self.orders.current().await?.started;
         let sample = once(oldest).chain(switched.filter(|it| Some(it.created_at) < started));
         let mut answers: FuturesUnordered<_> =
             sample.take(SAMPLE_SIZE).map(|it| holds(&*self.legacy, it)).collect();

@@ -15,13 +15,13 @@ use tessera_accounts::{Access, Caller, Origin, TokenId};
 use tessera_catalog::{Repository, RepositoryRecord};
 use tessera_hub::upstream::Permit;
 use tessera_legacy::Credential;
+use tessera_migration::is_legacy;
 use tessera_runtime::ErrorKind;
 use tessera_runtime::phase::{Phase, timed};
 use tessera_store::RepositoryId;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::Instant;
 
-use crate::authority::seal::is_legacy;
 use crate::{CACHED_ITEMS, Migration, Result};
 
 pub(crate) type Question = (TokenId, RepositoryId, Access);

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Metadata, Partition, Record};
+use tessera_migration::HOME;
 use tessera_runtime::{ErrorKind, Timestamp};
 
 use crate::Result;
-use crate::orders::HOME;
 
 const SHARES: usize = 16;
 

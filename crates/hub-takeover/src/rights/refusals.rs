@@ -12,11 +12,11 @@ use tessera_accounts::{Access, TokenId};
 use tessera_catalog::{Kind, RepositoryName};
 use tessera_legacy::{Error as LegacyError, LegacyHub, Probe, Role};
 use tessera_metadata::{Key, Metadata, Record};
+use tessera_migration::HOME;
 use tokio::time::timeout;
 
 use crate::Result;
 use crate::attachment::turned_off::CLAIM_TIMEOUT;
-use crate::orders::HOME;
 
 /// An owner whose repositories cost the hub nothing to list.
 const NOBODY: &str = "tessera-made-this-up";

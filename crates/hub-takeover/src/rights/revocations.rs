@@ -92,14 +92,14 @@ impl Migration {
         let overdue = OPINION_TIMEOUT..since_due;
         if let Some(name) = reading
             && !latest.is_some_and(|it| overdue.contains(&it.began.elapsed()))
-            && !self.is_verified().await?
+            && !self.orders.is_verified().await?
             && Box::pin(self.readers.confirm(&caller, name)).await
         {
             return Ok(Some(caller));
         }
         let Question { began, ended } = self.question_about(caller.token_id(), secret, since_due);
         // Once the hub may be off, nobody waits for it.
-        if ended.peek().is_none() && !self.is_verified().await? {
+        if ended.peek().is_none() && !self.orders.is_verified().await? {
             let _unanswered = timeout_at(began + OPINION_TIMEOUT, ended).await;
         }
         Ok(self.accounts.authenticate(secret).await?)
@@ -248,7 +248,7 @@ impl Migration {
 
     async fn rename_tokens(&self, organisation: &str, user: &str) -> Result<()> {
         // Once the hub may be off, nobody waits for it.
-        if self.is_verified().await? {
+        if self.orders.is_verified().await? {
             return Ok(());
         }
         let entries = stream::iter(self.kept_tokens.of(organisation).await?);

@@ -71,7 +71,7 @@ impl Migration {
                     .ok_or(error)
                     .map(Some);
             }
-            if self.strangers.is_vouched_for(secret) || !self.is_verified().await? {
+            if self.strangers.is_vouched_for(secret) || !self.orders.is_verified().await? {
                 return Err(error);
             }
         }
@@ -287,7 +287,7 @@ impl Migration {
         if self.any_from_the_hub(owner).await?.is_some() {
             return Ok(true);
         }
-        if self.is_verified().await? {
+        if self.orders.is_verified().await? {
             return Ok(false);
         }
         for kind in Kind::ALL {

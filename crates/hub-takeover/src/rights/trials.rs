@@ -232,7 +232,7 @@ impl Migration {
             return Ok(trial);
         }
         let closed = vec![Obstacle::new(Reason::Closed, "")];
-        match self.apply_waivers(&name.to_string(), closed).await?.standing.is_empty() {
+        match self.waivers.apply(&name.to_string(), closed).await?.standing.is_empty() {
             true => Ok(Trial::Shown(Some(most))),
             // Both refusals may have been false.
             false => self.find_access(secret, name, most).await,

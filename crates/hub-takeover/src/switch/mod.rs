@@ -17,9 +17,9 @@ use std::pin::pin;
 use futures::future::maybe_done;
 use tessera_catalog::{CommitId, RefName, Repository, RepositoryName};
 use tessera_legacy::{Credential, pacing};
+use tessera_migration::{Seal, is_legacy, is_sealed};
 use tessera_runtime::fault;
 
-use crate::authority::seal::{Seal, is_legacy, is_sealed};
 use crate::import::{Import, Occasion, keep_conventions};
 use crate::refs::listing_check::Listing;
 use crate::rights::trials::Tried;
@@ -27,6 +27,7 @@ use crate::switch::many_refs::{EarlyRefs, MANY_REFS, divide};
 use crate::switch::missing_files::MissingFiles;
 use crate::switch::progress::Progress;
 use crate::switch::unsupported::{broken_refs, unsupported};
+use crate::switch::waiver::require_waived;
 use crate::{Cause, Error, Goal, Migration, Result};
 
 /// A pass that found no more commits than this leaves little for the seal.
@@ -58,11 +59,11 @@ struct Pass {
 impl Migration {
     /// Takes a repository towards its goal. It needs no lease: any number of workers may be at it.
     pub async fn advance(&self, name: &RepositoryName) -> Result<Left> {
-        if self.current_control().await?.goals.of(name).is_none() {
+        if self.orders.current().await?.goals.of(name).is_none() {
             return Ok(Left::Finished);
         }
         // Another worker's seal gets the same patience from us as from anyone.
-        self.settled(name).await?;
+        self.seals.settled(name).await?;
         fault::gate("worker-after-settling").await;
         let seen = match self.reconcile(name).await {
             Err(Error::OtherIncarnation(_)) => None,
@@ -102,7 +103,7 @@ impl Migration {
         }
 
         fault::gate("worker-before-seal").await;
-        let control = self.current_control().await?;
+        let control = self.orders.current().await?;
         if control.paused {
             return Err(Error::Paused);
         }
@@ -116,7 +117,8 @@ impl Migration {
         }
         let started = control.started.ok_or(Error::NotStarted)?;
         let switching = async {
-            self.require_waived(name, self.pushed_after_purge(&seen, started).await?).await?;
+            require_waived(&self.waivers, name, self.pushed_after_purge(&seen, started).await?)
+                .await?;
             self.aliases.keep_any_case(&seen).await?;
             self.keep_short_ids(&seen).await?;
             self.switch(seen.clone(), last_pass.refs >= MANY_REFS).await
@@ -215,7 +217,7 @@ impl Migration {
             }
             // If those that have arrived meanwhile waited for a turn too, more could keep coming.
             pacing::unpaced(self.require_tried(&seen.name, &mut tried)).await?;
-            let seal = self.seal(&seen).await?;
+            let seal = self.seals.seal(&seen).await?;
             let left = pacing::unpaced(self.switch_under(&seal, early, early_refs, &tried)).await;
             drop(turn);
             if matches!(left, Ok(Left::Finished)) {
@@ -226,8 +228,8 @@ impl Migration {
                 MissingFiles::of(self, seen.id).bury().await?;
                 return left;
             }
-            self.release(seal).await?;
-            if !matches!(left, Err(Error::Overtaken)) || self.current_control().await?.paused {
+            self.seals.release(seal).await?;
+            if !matches!(left, Err(Error::Overtaken)) || self.orders.current().await?.paused {
                 return left;
             }
             let now = self.reconcile(&seen.name).await?;
@@ -244,12 +246,12 @@ impl Migration {
     /// Tries the owner's tokens that `tried` does not cover, and fails if one's rights stay in doubt.
     async fn require_tried(&self, name: &RepositoryName, tried: &mut Tried) -> Result<()> {
         let obstacle = Box::pin(self.try_other_tokens(name, tried)).await?;
-        self.require_waived(name, Vec::from_iter(obstacle)).await
+        require_waived(&self.waivers, name, Vec::from_iter(obstacle)).await
     }
 
     /// A turn may take minutes to come, and the operator may have called the switch off meanwhile.
     async fn require_order_to_switch(&self, name: &RepositoryName) -> Result<()> {
-        let control = self.current_control().await?;
+        let control = self.orders.current().await?;
         if control.paused {
             return Err(Error::Paused);
         }
@@ -305,7 +307,7 @@ impl Migration {
         let mut obstacles = unsupported(&there, refs, &other_refs?);
         obstacles.extend(exceptions?.obstacle(there.private));
         obstacles.extend(imported.iter().flat_map(|it| broken_refs(&it.broken_refs)));
-        self.require_waived(&sealed.name, obstacles).await?;
+        require_waived(&self.waivers, &sealed.name, obstacles).await?;
         heads.extend(imported?.heads);
         heads.sort_by(|(one, _), (other, _)| one.cmp(other));
         self.check_listing(sealed, Occasion::Sealed, &listing, &heads).await?;
@@ -320,7 +322,7 @@ impl Migration {
             self.note_switch_as_private(sealed).await?;
         }
         fault::gate("worker-before-switch").await;
-        self.take_authority(seal, there.private || there.gated).await?;
+        self.seals.take_authority(seal, there.private || there.gated).await?;
         Ok(Left::Finished)
     }
 

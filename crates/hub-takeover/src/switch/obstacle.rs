@@ -1,19 +1,20 @@
-//! Why a repository may not switch, or pass `verify`, until something changes or the operator agrees.
-//!
-//! An obstacle is never stored. A worker that finds one fails its job with it, so `migrate status`
-//! shows it and the job is tried again later. The obstacle clears by itself when a later attempt no
-//! longer finds it. Only the operator's waivers are stored (`waiver.rs`).
+//! The reasons for which a hub's repository may not switch, or pass `verify`, and what a waiver of each means.
 
 use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+use tessera_migration::{Extent, Waivable};
 
 use crate::Error;
-use crate::bounds::{PHRASE_BYTES, fingerprint, shortened};
 
-/// More obstacles of one reason than this are shown, and waived, as one.
-const MANY_OBSTACLES: usize = 32;
+/// One thing that stands in a repository's way.
+pub type Obstacle = tessera_migration::Obstacle<Reason>;
+
+/// That the hub denies the repository with this id.
+pub(crate) fn denial_of(legacy_id: &str, detail: impl Into<String>) -> Obstacle {
+    Obstacle { legacy_id: Some(legacy_id.to_owned()), ..Obstacle::new(Reason::Denied, detail) }
+}
 
 /// A kind of obstacle. Its name is what the operator gives to `tessera migrate waive`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,17 +69,6 @@ pub enum Reason {
     MissingFile,
 }
 
-/// How much one waiver can cover.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Extent {
-    /// The obstacles that were being shown when it was given, and no later ones.
-    AsShown,
-    /// Every obstacle of its reason in one repository.
-    OneRepository,
-    /// The same in one repository, or in all of them.
-    AnyRepositories,
-}
-
 impl Reason {
     /// Every reason.
     pub const ALL: &[Self] = &[
@@ -115,10 +105,6 @@ impl Reason {
     /// What the operator agrees to by waiving it.
     pub fn consequence(self) -> &'static str {
         self.terms().2
-    }
-
-    pub(crate) fn extent(self) -> Extent {
-        self.terms().1
     }
 
     fn terms(self) -> (&'static str, Extent, &'static str) {
@@ -185,6 +171,20 @@ impl Reason {
     }
 }
 
+impl Waivable for Reason {
+    fn name(self) -> &'static str {
+        self.name()
+    }
+
+    fn consequence(self) -> &'static str {
+        self.consequence()
+    }
+
+    fn extent(self) -> Extent {
+        self.terms().1
+    }
+}
+
 impl fmt::Display for Reason {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(self.name())
@@ -199,45 +199,6 @@ impl FromStr for Reason {
             let names = Vec::from_iter(Self::ALL.iter().map(|reason| reason.name())).join(", ");
             Error::BadWaiver(format!("{text:?} is not a reason: give one of {names}"))
         })
-    }
-}
-
-/// One thing that stands in a repository's way.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Obstacle {
-    pub(crate) reason: Reason,
-    /// What was found. The same cause must always give the same words.
-    pub(crate) detail: String,
-    /// The hub's id for a denied repository that may not be the one which has the name now.
-    pub(crate) legacy_id: Option<String>,
-}
-
-impl Obstacle {
-    pub(crate) fn new(reason: Reason, detail: impl Into<String>) -> Self {
-        Self { reason, detail: shortened(&detail.into(), PHRASE_BYTES), legacy_id: None }
-    }
-
-    /// That the hub denies the repository with this id.
-    pub(crate) fn denial_of(legacy_id: &str, detail: impl Into<String>) -> Self {
-        Self { legacy_id: Some(legacy_id.to_owned()), ..Self::new(Reason::Denied, detail) }
-    }
-
-    /// One that stands for all of these, which have the same reason, if they are too many to list.
-    /// Its words change if any of theirs do, so a waiver of it covers no other.
-    pub(crate) fn for_many(all: &[Self]) -> Option<Self> {
-        let first @ Self { detail, .. } = all.first().filter(|_| all.len() > MANY_OBSTACLES)?;
-        let mark = fingerprint(&Vec::from_iter(all.iter().map(|it| &*it.detail)).join("\n"));
-        let detail =
-            format!("there are {} of these ({mark}), and in the first, {detail}", all.len());
-        Some(Self { detail, ..first.clone() })
-    }
-}
-
-impl fmt::Display for Obstacle {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { reason, detail, .. } = self;
-        write!(formatter, "{reason}: {detail} (with `tessera migrate waive`, ")?;
-        write!(formatter, "{})", reason.consequence())
     }
 }
 

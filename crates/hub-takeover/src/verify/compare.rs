@@ -45,7 +45,7 @@ impl Migration {
                  archived repository is, or the token is refused, {ADVICE}"
             );
             let obstacles = vec![Obstacle::new(Reason::Closed, detail)];
-            verdict.add(self.apply_waivers(&name.to_string(), obstacles).await?);
+            verdict.add(self.waivers.apply(&name.to_string(), obstacles).await?);
             if !verdict.problems.is_empty() {
                 return Ok(());
             }
@@ -66,7 +66,7 @@ impl Migration {
         } else {
             obstacles.extend(Box::pin(self.try_tokens(name)).await?);
         }
-        let mut judged = self.apply_waivers(&name.to_string(), obstacles).await?;
+        let mut judged = self.waivers.apply(&name.to_string(), obstacles).await?;
         if !verdict.is_unswitched {
             // A waiver allows a gated repository to become private, and not to stay public.
             judged.standing.extend(judged.waived.extract_if(.., |it| it.reason == Reason::Gated));
@@ -83,7 +83,7 @@ impl Migration {
         } else {
             self.take_in_late(&ours, &mut refs, &objects, verdict).await?
         };
-        verdict.add(self.apply_waivers(&name.to_string(), broken_refs(&broken)).await?);
+        verdict.add(self.waivers.apply(&name.to_string(), broken_refs(&broken)).await?);
         let old_copies = self.settle_old_names(&ours).await?;
         self.take_in_from_old_names(&ours, &old_copies, verdict).await?;
         // The head came by another route, and before the refs. So it shows whether they were stale.
@@ -101,7 +101,7 @@ impl Migration {
             self.import_acknowledged(&ours).await?;
         }
         let pinned = self.lacking_pinned(&ours, &old_copies).await?;
-        verdict.add(self.apply_waivers(&name.to_string(), pinned).await?);
+        verdict.add(self.waivers.apply(&name.to_string(), pinned).await?);
         for legacy::StoredObject { object: Object { sha256, size }, .. } in objects {
             let (path, file) = ("an uncommitted object".to_owned(), File::lfs(sha256, size));
             contents.entry(sha256).or_insert(Content { path, commit: None, file });
@@ -191,7 +191,7 @@ impl Migration {
         verdict: &mut Verdict,
     ) -> Result<()> {
         let obstacles = vec![Obstacle::new(Reason::Denied, detail)];
-        let judged = self.apply_waivers(&name.to_string(), obstacles).await?;
+        let judged = self.waivers.apply(&name.to_string(), obstacles).await?;
         if !judged.standing.is_empty() {
             return Err(Error::Blocked(judged.standing));
         }
@@ -231,7 +231,7 @@ impl Migration {
                 }
                 Recovery::Deleted => {}
                 Recovery::Unplanned => {
-                    verdict.add(self.apply_waivers(&name.to_string(), vec![shadowed(name)]).await?)
+                    verdict.add(self.waivers.apply(&name.to_string(), vec![shadowed(name)]).await?)
                 }
             }
             return Ok(None);
@@ -266,7 +266,7 @@ impl Migration {
                         }
                         let detail = format!("the history of {name} differs from the legacy hub's");
                         let obstacles = vec![Obstacle::new(Reason::HistoryDiffers, detail)];
-                        verdict.add(self.apply_waivers(&ours.name.to_string(), obstacles).await?);
+                        verdict.add(self.waivers.apply(&ours.name.to_string(), obstacles).await?);
                     }
                 }
             }
@@ -328,7 +328,7 @@ impl Migration {
         let is_left_out =
             |entry: &mut (String, _)| is_too_long(&entry.0) && !listed.contains(entry);
         let left_out = long_path(id, &theirs.extract_if(.., is_left_out).collect());
-        found.add(self.apply_waivers(&ours.name.to_string(), Vec::from_iter(left_out)).await?);
+        found.add(self.waivers.apply(&ours.name.to_string(), Vec::from_iter(left_out)).await?);
         if theirs == listed {
             return Ok((files, found));
         }
@@ -336,7 +336,7 @@ impl Migration {
         if let Some((path, _)) = listed.iter().find(|(path, file)| there.get(path) != Some(&file)) {
             let detail = format!("commit {id} differs from the legacy hub's at {path}");
             let obstacles = vec![Obstacle::new(Reason::FilesDiffer, detail)];
-            found.add(self.apply_waivers(&ours.name.to_string(), obstacles).await?);
+            found.add(self.waivers.apply(&ours.name.to_string(), obstacles).await?);
             if !found.problems.is_empty() {
                 return Ok((files, found));
             }

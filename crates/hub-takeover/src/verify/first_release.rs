@@ -29,7 +29,7 @@ impl Migration {
         {
             obstacles.extend(self.check_default(ours, head, refs).await?);
         }
-        verdict.add(self.apply_waivers(&ours.name.to_string(), obstacles).await?);
+        verdict.add(self.waivers.apply(&ours.name.to_string(), obstacles).await?);
         Ok(())
     }
 

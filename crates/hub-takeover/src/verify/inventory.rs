@@ -7,10 +7,10 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{Repository, RepositoryName};
+use tessera_migration::is_switched;
 
 use super::scope::unservable;
 use super::verdict::Finding;
-use crate::authority::seal::is_switched;
 use crate::work::QUEUED_AT_ONCE;
 use crate::{Error, Migration, Obstacle, Reason, Result, Selection};
 
@@ -57,7 +57,7 @@ impl Migration {
         name: &str,
         obstacle: Option<Obstacle>,
     ) -> Result<Option<Finding>> {
-        let standing = self.apply_waivers(name, Vec::from_iter(obstacle)).await?.standing;
+        let standing = self.waivers.apply(name, Vec::from_iter(obstacle)).await?.standing;
         Ok(standing.first().map(|obstacle| Finding::new(name, obstacle)))
     }
 

@@ -12,10 +12,10 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::RepositoryName;
 use tessera_metadata::{Key, Partition};
+use tessera_migration::Control;
 use tessera_store::RepositoryId;
 
 use super::verdict::{Reread, Round, Verdict};
-use crate::orders::Control;
 use crate::work::{QUEUED_AT_ONCE, Task};
 use crate::{Migration, Result};
 

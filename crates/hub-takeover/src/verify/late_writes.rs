@@ -79,7 +79,7 @@ impl Migration {
                 // The operator may have given it up already, to let the repository switch.
                 let given_up = vec![Obstacle::new(Reason::WentBackwards, lost(commit))];
                 if !self.import_by_id(ours, Occasion::Late, commit).await?
-                    && self.apply_waivers(&ours.name.to_string(), given_up).await?.waived.is_empty()
+                    && self.waivers.apply(&ours.name.to_string(), given_up).await?.waived.is_empty()
                 {
                     self.report_denial(&ours.name, &lost(commit), verdict).await?;
                 }

@@ -58,7 +58,7 @@ impl Migration {
         inventory: Option<&[String]>,
         reread: Reread,
     ) -> Result<u64> {
-        let control = self.current_control().await?;
+        let control = self.orders.current().await?;
         control.started.ok_or(Error::NotStarted)?;
         if control.paused {
             return Err(Error::Paused);
@@ -72,32 +72,34 @@ impl Migration {
             let (names, findings) = self.check_inventory(inventory, selection).await?;
             (basis.inventory, not_found) = (Some(names), findings);
         }
-        self.change_control(|control, transaction| {
-            control.rounds_asked += 1;
-            control.round_is_whole = selection.is_everything();
-            let number = control.rounds_asked;
-            let round = Round {
-                number,
-                selection: selection.clone(),
-                not_found: not_found.clone(),
-                against_token: None,
-                basis: basis.clone(),
-                reread,
-                unmatched: Vec::new(),
-                unused: 0,
-                catch_ups: 0,
-            };
-            transaction.put(&Round::key(), &round);
-            let purpose = Purpose::Verify { round: number, selection: selection.clone() };
-            self.enqueue(transaction, Task::first_page(purpose));
-        })
-        .await
-        .map(|control| control.rounds_asked)
+        let control = self
+            .orders
+            .change(|control, transaction| {
+                control.rounds_asked += 1;
+                control.round_is_whole = selection.is_everything();
+                let number = control.rounds_asked;
+                let round = Round {
+                    number,
+                    selection: selection.clone(),
+                    not_found: not_found.clone(),
+                    against_token: None,
+                    basis: basis.clone(),
+                    reread,
+                    unmatched: Vec::new(),
+                    unused: 0,
+                    catch_ups: 0,
+                };
+                transaction.put(&Round::key(), &round);
+                let purpose = Purpose::Verify { round: number, selection: selection.clone() };
+                self.enqueue(transaction, Task::first_page(purpose));
+            })
+            .await?;
+        Ok(control.rounds_asked)
     }
 
     /// What a round found, or `None` while it is going on.
     pub async fn verification(&self, round: u64) -> Result<Option<Verification>> {
-        let control = self.current_control().await?;
+        let control = self.orders.current().await?;
         if control.rounds_asked != round {
             return Err(Error::Superseded);
         }
@@ -144,7 +146,7 @@ impl Migration {
         // fails only for names that select nothing.
         let mistyped = self.round_record(round).await?.unmatched.len().min(FINDINGS_SHOWN - 1);
         let decides = report.whole || report.problems.len() > mistyped;
-        let control = self.change_control(|control, _| {
+        let control = self.orders.change(|control, _| {
             if control.rounds_asked == round && decides {
                 control.verified = is_finished.then(Timestamp::now);
                 control.is_released = report.legacy_can_be_turned_off;
@@ -228,7 +230,7 @@ impl Migration {
                     obstacles[0].detail += ". Its owner may have deleted it there before the start. \
                         But the hub shows nothing else that it had then, so it may have lost its disk";
                 }
-                verdict.add(self.apply_waivers(&name.to_string(), obstacles).await?);
+                verdict.add(self.waivers.apply(&name.to_string(), obstacles).await?);
             }
             report.add_findings(&name.to_string(), verdict);
         }
@@ -273,7 +275,7 @@ impl Migration {
         }
         findings.extend(self.lost_since_proof().await?);
         for (name, denial) in self.denied_old_names().await? {
-            let standing = self.apply_waivers(&name.to_string(), vec![denial]).await?.standing;
+            let standing = self.waivers.apply(&name.to_string(), vec![denial]).await?.standing;
             findings.extend(standing.iter().map(|it| Finding::new(&name, it.to_string())));
         }
         if !basis.covers_every_owner() && self.any_token_was_proved().await? {
@@ -299,7 +301,7 @@ impl Migration {
         round: u64,
         failures: u32,
     ) -> Result<()> {
-        if self.recent_control().await?.rounds_asked > round {
+        if self.orders.recent().await?.rounds_asked > round {
             return Ok(());
         }
         // A denial may be false, and one false answer should not cost a whole round.

@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 use tessera_catalog::RepositoryName;
 use tessera_legacy::{Error as LegacyError, Identity};
 use tessera_metadata::{Key, Record, Transaction};
+use tessera_migration::HOME;
 
 use super::verdict::Finding;
-use crate::orders::HOME;
 use crate::{Migration, Result};
 
 pub(super) const ADVICE: &str = "so it is not an operator's, and other repositories may be hidden \
@@ -117,7 +117,7 @@ impl Migration {
         }
         // The repository of a `start` that was refused may rightly have been deleted since.
         if let Some(on) = proof.clone()
-            && (earlier.is_none() || !self.is_started().await?)
+            && (earlier.is_none() || !self.orders.is_started().await?)
         {
             self.metadata.put(&self.token_key(), &Proved { on }).await?;
         }

@@ -105,7 +105,7 @@ impl Migration {
         repository: RepositoryId,
         files: &[File],
     ) -> Result<()> {
-        let round = self.round_record(self.recent_control().await?.rounds_asked).await?;
+        let round = self.round_record(self.orders.recent().await?.rounds_asked).await?;
         let reader = &FileReader::new(self, repository, &round);
         let are_small = files.iter().all(|file| file.size <= BATCH_BYTES / FILES_AT_ONCE as u64);
         let reads = stream::iter(files.to_vec()).map(|file| reader.read(file));
@@ -159,7 +159,7 @@ impl Migration {
     async fn await_read_backs(&self, ours: &Repository, round: &Round) -> Result<()> {
         let (began, jobs) = (Instant::now(), self.read_backs_of(&ours.name));
         while !self.metadata.scan(&jobs, None, 1).await?.is_empty() {
-            if self.recent_control().await?.rounds_asked > round.number {
+            if self.orders.recent().await?.rounds_asked > round.number {
                 return Err(Error::Superseded);
             }
             sleep((began.elapsed() / 32).clamp(SHORTEST_POLL, LONGEST_POLL)).await;

@@ -95,7 +95,7 @@ impl Migration {
             }
             let obstacle = Obstacle::new(Reason::Denied, "the legacy hub no longer lists it");
             let mut verdict = Verdict::of_round(round);
-            verdict.add(self.apply_waivers(&name.to_string(), vec![obstacle]).await?);
+            verdict.add(self.waivers.apply(&name.to_string(), vec![obstacle]).await?);
             match verdict.problems.is_empty() {
                 true => self.queue_comparisons(vec![name], round).await?,
                 false => self.record_verdict(name.to_string(), verdict).await?,
@@ -116,7 +116,7 @@ impl Migration {
         let count = names.len() as u64;
         let reports = stream::iter(names).map(|name| async move {
             let mut verdict = Verdict::of_round(round);
-            verdict.add(self.apply_waivers(&name, vec![unservable(&name)]).await?);
+            verdict.add(self.waivers.apply(&name, vec![unservable(&name)]).await?);
             self.record_verdict(name, verdict).await
         });
         reports.buffered(QUEUED_AT_ONCE).boxed().try_collect::<()>().await?;

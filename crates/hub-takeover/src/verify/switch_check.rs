@@ -6,6 +6,7 @@
 use tessera_catalog::Repository;
 
 use crate::import::{Import, Occasion, keep_missing_conventions};
+use crate::switch::waiver::require_waived;
 use crate::{Error, Migration, Obstacle, Result};
 
 impl Migration {
@@ -23,14 +24,19 @@ impl Migration {
     /// Fails with all that the copy's refs and purges would put in the switch's way. A write that is
     /// under way can look like such an obstacle, and a failure has the repository compared again.
     pub(super) async fn rehearse_history(&self, ours: &Repository) -> Result<()> {
-        let started = self.current_control().await?.started.ok_or(Error::NotStarted)?;
+        let started = self.orders.current().await?.started.ok_or(Error::NotStarted)?;
         let listing = self.list_refs(ours).await?;
         let heads = Import::new(self, ours, Occasion::Late).history(&listing.refs).await?.heads;
         let mut standing = Vec::new();
         for outcome in [
             self.check_listing(ours, Occasion::Late, &listing, &heads).await,
             keep_missing_conventions(self, ours, &heads).await,
-            self.require_waived(&ours.name, self.pushed_after_purge(ours, started).await?).await,
+            require_waived(
+                &self.waivers,
+                &ours.name,
+                self.pushed_after_purge(ours, started).await?,
+            )
+            .await,
         ] {
             match outcome {
                 Err(Error::Blocked(obstacles)) => standing.extend(obstacles),

@@ -7,12 +7,13 @@ use std::future::ready;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::RepositoryName;
+use tessera_migration::is_switched;
 
 use super::scope::unservable;
 use super::verdict::{FINDINGS_SHOWN, Finding};
-use crate::authority::seal::is_switched;
 use crate::names::seen::Sighting;
 use crate::recover::shadowed::shadowed;
+use crate::switch::obstacle::denial_of;
 use crate::work::QUEUED_AT_ONCE;
 use crate::{Cause, Migration, Obstacle, OldCopies, Reason, Result, Selection};
 
@@ -31,7 +32,7 @@ impl Migration {
                 }
                 _ => return Ok(None),
             };
-            let standing = self.apply_waivers(&name, Vec::from_iter(obstacle)).await?.standing;
+            let standing = self.waivers.apply(&name, Vec::from_iter(obstacle)).await?.standing;
             Ok(standing.first().map(|obstacle| {
                 let history = "The hub has shown it since the start, and did not in this run";
                 Finding::new(name, format!("{obstacle}. {history}"))
@@ -63,8 +64,8 @@ impl Migration {
              through a gateway. Once the hub shows it again, `tessera migrate start` copies it"
         );
         // Its job may have reported it as denied, and one waiver is enough.
-        let denial = vec![Obstacle::denial_of(legacy_id, &detail)];
-        let standing = self.apply_waivers(&name.to_string(), denial).await?.standing;
+        let denial = vec![denial_of(legacy_id, &detail)];
+        let standing = self.waivers.apply(&name.to_string(), denial).await?.standing;
         Ok((!standing.is_empty()).then(|| Obstacle::new(Reason::NotFound, detail)))
     }
 

@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record};
+use tessera_migration::HOME;
+use tessera_migration::bounds::first_lines;
 use tessera_runtime::Timestamp;
 use tessera_store::RepositoryId;
 
-use crate::bounds::first_lines;
-use crate::orders::HOME;
 use crate::switch::waiver::Judged;
 use crate::{Error, Migration, Result, Selection};
 
@@ -265,8 +265,8 @@ impl Migration {
 
     /// A backup copies the count of rounds first, so it can hold jobs and verdicts of later ones.
     async fn was_asked_for(&self, round: u64) -> Result<bool> {
-        Ok(round <= self.recent_control().await?.rounds_asked
-            || round <= self.current_control().await?.rounds_asked)
+        Ok(round <= self.orders.recent().await?.rounds_asked
+            || round <= self.orders.current().await?.rounds_asked)
     }
 
     /// The record of a round. It is empty if a later round has replaced it.

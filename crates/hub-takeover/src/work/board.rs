@@ -12,16 +12,16 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::RepositoryName;
 use tessera_metadata::{Key, MAX_OPERATIONS, Partition, Record, Transaction, Versioned};
+use tessera_migration::HOME;
 use tessera_runtime::{Timestamp, random};
 use tokio::time::sleep;
 
 use super::Job;
-use crate::orders::HOME;
 use crate::{Migration, Result};
 
 /// All workers together look at the board at most this often, however many there are.
 const POLL_SPACING: Duration = Duration::from_millis(20);
-const SHORTEST_POLL: Duration = Duration::from_millis(250);
+pub(crate) const SHORTEST_POLL: Duration = Duration::from_millis(250);
 const POLLS_PER_PATROL: u32 = 8;
 pub(super) const PAGE_NOTICES: usize = 16;
 
@@ -66,6 +66,7 @@ impl Migration {
     pub fn set_workers(&self, count: usize) {
         self.workers.store(count.max(1) as u32, Ordering::Relaxed);
         self.window.share_with(count, self.poll_interval());
+        self.orders.refresh_every(self.poll_interval());
     }
 
     pub(super) fn worker_count(&self) -> u32 {

@@ -64,7 +64,7 @@ impl Migration {
     }
 
     pub(super) async fn mark(&self, name: RepositoryName, file: Sha256) -> Result<()> {
-        if !self.recent_control().await?.is_working() {
+        if !self.orders.recent().await?.is_working() {
             return Ok(());
         }
         let partition = self.partition_of(&name);
@@ -97,7 +97,7 @@ impl Migration {
     /// Keeps a lease abreast of its job's mark: closely at first, and later only when it is renewed.
     /// With no rate limit, the mark matters only between files, when the job is read anyway.
     pub(super) async fn watch_demand(&self, lease: &Lease) -> ! {
-        let is_limited = self.recent_control().await.is_ok_and(|it| it.bytes_per_second.is_some());
+        let is_limited = self.orders.recent().await.is_ok_and(|it| it.bytes_per_second.is_some());
         let mut pause = LOOKING / 2;
         while is_limited && pause < RENEWAL * 3 {
             sleep(pause).await;

@@ -6,11 +6,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Kind, Repository as Ours, RepositoryName};
 use tessera_legacy::{Cursor, Listed, Repository};
+use tessera_migration::is_legacy;
 use tessera_runtime::fault;
 
 use super::ramp::Ramp;
 use super::{Job, Lease, Next, Task};
-use crate::authority::seal::is_legacy;
 use crate::names::listing::others_than;
 use crate::{Error, MAX_ATTEMPTS, Migration, Result, Selection};
 
@@ -30,7 +30,7 @@ impl Migration {
         cursor: Option<Cursor>,
     ) -> Result<Next> {
         // The orders that asked for this listing decide what it queues.
-        self.current_control().await?;
+        self.orders.current().await?;
         let mut is_empty = false;
         match purpose {
             Purpose::Migrate { .. } => {
@@ -51,17 +51,18 @@ impl Migration {
                 }
             }
         }
-        self.change_control(|control, _| match *purpose {
-            Purpose::Migrate { listing } => {
-                control.listed_nothing =
-                    is_empty && (control.listed_nothing || !control.estate_is_known());
-                control.listings_done = control.listings_done.max(listing)
-            }
-            Purpose::Verify { round, .. } => {
-                control.rounds_listed = control.rounds_listed.max(round)
-            }
-        })
-        .await?;
+        self.orders
+            .change(|control, _| match *purpose {
+                Purpose::Migrate { listing } => {
+                    control.listed_nothing =
+                        is_empty && (control.listed_nothing || !control.estate_is_known());
+                    control.listings_done = control.listings_done.max(listing)
+                }
+                Purpose::Verify { round, .. } => {
+                    control.rounds_listed = control.rounds_listed.max(round)
+                }
+            })
+            .await?;
         Ok(Next::Done)
     }
 
@@ -116,7 +117,7 @@ impl Migration {
     /// Queues the repositories that a gateway has seen and the listing lacks. The job that each got
     /// then has ended if an earlier start gave it no goal, and nothing else would set it aside.
     async fn enrol_unlisted(&self, listed: &BTreeSet<RepositoryName>) -> Result<()> {
-        let control = self.current_control().await?;
+        let control = self.orders.current().await?;
         let partitions = stream::iter(self.metadata.partitions()).map(|it| self.records_in(it));
         let mut partitions = partitions.buffered(self.partitions_at_once()).boxed();
         while let Some(records) = partitions.try_next().await? {
@@ -159,7 +160,7 @@ impl Migration {
                 self.refresh(&ours, &theirs, true).await?;
             }
         }
-        if self.recent_control().await?.goals.of(name).is_some() {
+        if self.orders.recent().await?.goals.of(name).is_some() {
             self.submit(Task::Repository(name.clone())).await?;
         }
         Ok(())

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use tessera_catalog::Repository;
 use tessera_chunking::Sha256;
+use tessera_migration::is_legacy;
 use tokio::time::{sleep, timeout};
 
 use super::Task;
 use super::demand::MAX_JOBS_MARKED;
-use crate::authority::seal::is_legacy;
 use crate::{Goal, Migration, Result};
 
 /// Shorter than the 30 s after which many proxies give a request up.
@@ -29,7 +29,7 @@ impl Migration {
 
     /// Returns whether there is anything to wait for.
     async fn hasten_once(&self, repository: &Repository) -> Result<bool> {
-        let (name, control) = (&repository.name, self.current_control().await?);
+        let (name, control) = (&repository.name, self.orders.current().await?);
         let now = self.catalog.lookup(name).await?;
         if !control.is_working()
             || control.goals.of(name) != Some(Goal::Switch)

@@ -32,13 +32,13 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 pub(crate) use self::overload::OverloadLimit;
+pub(crate) use board::SHORTEST_POLL;
 pub(crate) use enrol::Purpose;
 pub(crate) use pace::{Credit, Haste};
 pub(crate) use queue::{Job, Lease, MAX_PASSING_FAILURES, Task};
 pub(crate) use reach::Reach;
 pub(crate) use slowdown::RoundTrips;
 
-use crate::bounds::first_lines;
 use crate::switch::Left;
 use crate::verify::MAX_FAILURES;
 use crate::{Error, Migration, Result};
@@ -46,6 +46,7 @@ use board::Notice;
 use queue::LONGEST_DELAY;
 use room::Room;
 use search::Search;
+use tessera_migration::bounds::first_lines;
 
 /// How many repositories are queued side by side.
 pub(crate) const QUEUED_AT_ONCE: usize = 64;

@@ -139,7 +139,7 @@ impl Migration {
     }
 
     async fn allowed_rate(&self, unit: Unit) -> Result<Option<u64>> {
-        let control = self.recent_control().await?;
+        let control = self.orders.recent().await?;
         Ok(match unit {
             Unit::Bytes if control.paused => Some(0),
             Unit::Bytes => control.bytes_per_second,
@@ -156,7 +156,7 @@ impl Migration {
             .map(|lane| Key::new(self.metadata.partition_of(&lane)).with(lane))
             .collect();
         let seen = self.metadata.glance().get_many(&keys).await?;
-        let changed = self.recent_control().await?.changed;
+        let changed = self.orders.recent().await?.changed;
         let now = Timestamp::now();
         let earliest =
             Timestamp(now.0.saturating_sub(CATCH_UP.as_millis() as u64)).max(changed.min(now));

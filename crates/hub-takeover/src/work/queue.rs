@@ -13,6 +13,7 @@ use tessera_catalog::{File, Kind, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_legacy::Cursor;
 use tessera_metadata::{Key, Record, Transaction, Versioned};
+use tessera_migration::HOME;
 use tessera_runtime::{Timestamp, random};
 use tessera_store::RepositoryId;
 
@@ -20,7 +21,6 @@ use super::Purpose;
 use super::board::Notice;
 use super::demand::Demand;
 use crate::import::StrandId;
-use crate::orders::HOME;
 use crate::{Error, MAX_ATTEMPTS, Migration, Result};
 
 /// No job is put off for longer. One that seems to be was dated by a wrong clock.

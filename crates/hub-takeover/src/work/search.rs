@@ -15,6 +15,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tessera_catalog::RepositoryName;
 use tessera_metadata::{Key, Partition, Version, Versioned};
+use tessera_migration::HOME;
 use tessera_runtime::{Timestamp, random};
 use tokio::time::Instant;
 
@@ -22,7 +23,6 @@ use super::Job;
 use super::board::{Notice, PAGE_NOTICES};
 use super::contested::Contested;
 use super::room::Room;
-use crate::orders::HOME;
 use crate::{Migration, Result};
 
 const PAGE_JOBS: usize = 64;
@@ -112,7 +112,7 @@ impl<'a> Search<'a> {
         self.handed_out.retain(|(.., at)| at.elapsed() < SURVEY_LIFETIME);
         let migration = self.migration;
         let notices = self.next_notices(room).await?;
-        if notices.is_empty() || !migration.recent_control().await?.is_working() {
+        if notices.is_empty() || !migration.orders.recent().await?.is_working() {
             return Ok(());
         }
         let mut queues = BTreeMap::<Queue, Vec<_>>::new();

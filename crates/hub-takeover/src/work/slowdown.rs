@@ -15,10 +15,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record};
+use tessera_migration::HOME;
 use tessera_runtime::{Timestamp, random};
 use tokio::time::{Instant, sleep};
 
-use crate::orders::HOME;
 use crate::{Migration, Result};
 
 /// How many round trips one median is taken of.
@@ -115,7 +115,7 @@ impl Migration {
     }
 
     async fn report_slowdown(&self) -> Result<()> {
-        if self.recent_control().await?.started.is_some() {
+        if self.orders.recent().await?.started.is_some() {
             self.metadata.put(&Key::new(HOME), &Slowdown(Timestamp::now())).await?;
         }
         Ok(())

@@ -61,7 +61,8 @@ pub struct Tally {
 }
 
 impl Tally {
-    pub(super) fn add(&mut self, other: &Self) {
+    /// Counts those of `other` too.
+    pub fn add(&mut self, other: &Self) {
         self.legacy += other.legacy;
         self.converting += other.converting;
         self.converted += other.converted;

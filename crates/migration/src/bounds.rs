@@ -1,4 +1,4 @@
-//! Keeps what users and the legacy hub choose from outgrowing the record that must hold it.
+//! Keeps what users and the legacy store choose from outgrowing the record that must hold it.
 //!
 //! A record that is too large can never be stored, so its job would fail for ever without a word.
 //! Text for the operator is therefore shortened. What clients would miss is an obstacle instead.
@@ -7,19 +7,19 @@ use tessera_chunking::Sha256;
 use tessera_metadata::MAX_BYTES;
 
 /// A path, or what an obstacle says. A strand's 512 paths of this length fit in its record.
-pub(crate) const PHRASE_BYTES: usize = 1000;
+pub const PHRASE_BYTES: usize = 1000;
 /// One finding, which may hold a phrase or two.
 const LINE_BYTES: usize = 3 * PHRASE_BYTES;
 /// One list of findings. A verdict has three.
 const LIST_BYTES: usize = MAX_BYTES / 8;
 
 /// A node of a tree holds 32 paths, and may have half of a transaction.
-pub(crate) const PATH_BYTES: usize = 16_000;
+pub const PATH_BYTES: usize = 16_000;
 /// A commit's text and merge, which leave a little of a transaction for its other fields.
-pub(crate) const COMMIT_BYTES: usize = MAX_BYTES - (16 << 10);
+pub const COMMIT_BYTES: usize = MAX_BYTES - (16 << 10);
 
 /// `text`, without its middle if it is too long. Different texts stay different.
-pub(crate) fn shortened(text: &str, most_bytes: usize) -> String {
+pub fn shortened(text: &str, most_bytes: usize) -> String {
     if text.len() <= most_bytes {
         return text.to_owned();
     }
@@ -30,12 +30,12 @@ pub(crate) fn shortened(text: &str, most_bytes: usize) -> String {
 }
 
 /// A few digits that tell this text from others.
-pub(crate) fn fingerprint(text: &str) -> String {
+pub fn fingerprint(text: &str) -> String {
     format!("{:.16}", Sha256::of(text.as_bytes()).to_string())
 }
 
 /// As many of the first lines as a record may hold, and then the number of the others.
-pub(crate) fn first_lines(lines: &[String]) -> Vec<String> {
+pub fn first_lines(lines: &[String]) -> Vec<String> {
     let mut bytes = 0;
     let kept = lines.iter().map(|line| shortened(line, LINE_BYTES)).take_while(|line| {
         bytes += line.len();

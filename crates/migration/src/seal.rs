@@ -8,30 +8,61 @@
 
 use std::time::Duration;
 
-use tessera_catalog::{Authority, Repository, RepositoryName, RepositoryRecord};
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use tessera_catalog::{Authority, Catalog, Repository, RepositoryName, RepositoryRecord};
+use tessera_metadata::Metadata;
 use tessera_runtime::fault;
 use tessera_runtime::phase::{Phase, timed};
 use tokio::time::{Instant, sleep};
 
-use crate::{Error, Migration, Result};
+use crate::{Error, Result};
 
 /// Patience doubles with each break this many times: to 8 s, since a client's HEAD allows 10.
 const MAX_DOUBLINGS: u32 = 3;
 const SHORTEST_POLL: Duration = Duration::from_millis(2);
 const LONGEST_POLL: Duration = Duration::from_millis(50);
 
-/// A repository as one worker sealed it. Only [`Migration::seal`] makes one.
-pub(crate) struct Seal(Repository);
+/// A repository as one worker sealed it. Only [`Seals::seal`] makes one.
+pub struct Seal(Repository);
 
 impl Seal {
-    pub(crate) fn repository(&self) -> &Repository {
+    /// Its record, at the version that the seal gave it.
+    pub fn repository(&self) -> &Repository {
         &self.0
     }
 }
 
-impl Migration {
+/// Makes, breaks and waits for seals.
+pub struct Seals {
+    metadata: Metadata,
+    catalog: Catalog,
+    patience: Duration,
+    broken: Counter,
+    wait_seconds: Histogram,
+}
+
+impl Seals {
+    /// `patience` is how long anyone waits for a repository's first seal before breaking it.
+    pub fn new(metadata: Metadata, catalog: Catalog, patience: Duration) -> Self {
+        let wait_seconds = Histogram::new(exponential_buckets(1.0 / 256.0, 2.0, 13));
+        Self { metadata, catalog, patience, broken: Counter::default(), wait_seconds }
+    }
+
+    /// Adds this node's counts to `registry`.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        registry.register(
+            "broken_seals",
+            "Seals broken by someone kept waiting",
+            self.broken.clone(),
+        );
+        let help = "How long requests waited for a seal";
+        registry.register("seal_wait_seconds", help, self.wait_seconds.clone());
+    }
+
     /// Seals a repository that the legacy hub has authority over, if it is still as `seen`.
-    pub(crate) async fn seal(&self, seen: &Repository) -> Result<Seal> {
+    pub async fn seal(&self, seen: &Repository) -> Result<Seal> {
         let Authority::Legacy { legacy_id, breaks } = seen.authority.clone() else {
             return Err(Error::Overtaken);
         };
@@ -41,12 +72,13 @@ impl Migration {
     }
 
     /// Gives up one's own seal, so that nobody has to wait to break it.
-    pub(crate) async fn release(&self, seal: Seal) -> Result<()> {
+    pub async fn release(&self, seal: Seal) -> Result<()> {
         self.fall_back(&seal.0, 0).await.map(drop)
     }
 
     /// Takes authority for good, if the seal still stands. `hide` also makes the repository private.
-    pub(crate) async fn take_authority(&self, seal: &Seal, hide: bool) -> Result<()> {
+    pub async fn take_authority(&self, seal: &Seal, hide: bool) -> Result<()> {
+        assert!(is_sealed(&seal.0), "a switch needs a seal");
         let mut sealed = seal.0.clone();
         if fault::planted("BUG_SWITCH_ON_STATE") {
             sealed = self.catalog.lookup(&sealed.name).await?.filter(is_sealed).unwrap_or(sealed);
@@ -62,7 +94,7 @@ impl Migration {
     ///
     /// Unless the result is switched, there was a moment during this call when the name was not
     /// sealed. It may have been sealed again since, but that seal's listing began after that moment.
-    pub(crate) async fn settled(&self, name: &RepositoryName) -> Result<Option<Repository>> {
+    pub async fn settled(&self, name: &RepositoryName) -> Result<Option<Repository>> {
         let found = self.catalog.lookup(name).await?;
         let Some(sealed) = found.clone().filter(is_sealed) else { return Ok(found) };
         let began = Instant::now();
@@ -72,11 +104,11 @@ impl Migration {
                 timed(Phase::Seal, sleep((waited / 8).clamp(SHORTEST_POLL, LONGEST_POLL))).await;
             } else if self.fall_back(&sealed, 1).await? {
                 tracing::info!(repository = %name, ?waited, "broke a seal");
-                self.metrics.broken_seals.inc();
+                self.broken.inc();
             }
             let now = self.catalog.lookup(name).await?;
             if now.as_ref().is_none_or(|now| now.version != sealed.version) {
-                self.metrics.seal_wait_seconds.observe(began.elapsed().as_secs_f64());
+                self.wait_seconds.observe(began.elapsed().as_secs_f64());
                 return Ok(now);
             }
         }
@@ -84,7 +116,7 @@ impl Migration {
 
     fn patience_with(&self, sealed: &Repository) -> Duration {
         let Authority::Sealed { breaks, .. } = sealed.authority else { return Duration::ZERO };
-        self.settings.seal_patience * (1 << breaks.min(MAX_DOUBLINGS))
+        self.patience * (1 << breaks.min(MAX_DOUBLINGS))
     }
 
     /// Whether it was this call that ended the seal.
@@ -99,6 +131,11 @@ impl Migration {
     /// `None` if the record is no longer as `seen`.
     async fn step(&self, seen: &Repository, authority: Authority) -> Result<Option<Repository>> {
         assert!(!seen.authority.is_switched(), "a switch is for ever");
+        assert_eq!(
+            authority.legacy_id(),
+            seen.authority.legacy_id(),
+            "a step keeps the incarnation"
+        );
         let record = RepositoryRecord { authority, ..seen.record.clone() };
         let transaction = self.catalog.replacing(&seen.name, Some(seen), &record);
         let version = self.metadata.commit(transaction).await?.version();
@@ -106,15 +143,17 @@ impl Migration {
     }
 }
 
-pub(crate) fn is_sealed(repository: &Repository) -> bool {
+/// Whether a worker is about to switch it.
+pub fn is_sealed(repository: &Repository) -> bool {
     matches!(repository.authority, Authority::Sealed { .. })
 }
 
-pub(crate) fn is_switched(record: &Option<Repository>) -> bool {
+/// Whether there is a record, and it gives Tessera authority.
+pub fn is_switched(record: &Option<Repository>) -> bool {
     record.as_ref().is_some_and(|record| record.authority.is_switched())
 }
 
 /// Whether this is a repository that exists, and that the legacy hub answers for.
-pub(crate) fn is_legacy(repository: &Repository) -> bool {
+pub fn is_legacy(repository: &Repository) -> bool {
     !repository.deleted && !repository.authority.is_switched()
 }

@@ -5,53 +5,56 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::RepositoryName;
-use tessera_metadata::{Key, Partition, Record, Transaction};
+use tessera_metadata::{Key, Metadata, Partition, Record, Transaction};
 use tessera_runtime::Timestamp;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use crate::work::{Purpose, QUEUED_AT_ONCE, Task};
-use crate::{Error, MAX_ATTEMPTS, Migration, Result};
+use crate::{Error, MAX_ATTEMPTS, Result};
 
 /// Where the few records that belong to no repository are kept.
-pub(crate) const HOME: Partition = Partition(0);
+pub const HOME: Partition = Partition(0);
 
 /// How long a node goes on with old orders, at most. It is less where there are few workers.
 const CONTROL_LIFETIME: Duration = Duration::from_secs(2);
 
 /// The operator's standing orders, and the milestones of the whole migration.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Control {
+pub struct Control {
     /// When the operator said that all writes pass through gateways. It is never unset.
-    pub(crate) started: Option<Timestamp>,
-    pub(crate) paused: bool,
+    pub started: Option<Timestamp>,
+    /// Whether workers have been told to wait.
+    pub paused: bool,
     /// For all nodes together.
-    pub(crate) bytes_per_second: Option<u64>,
-    pub(crate) goals: Goals,
+    pub bytes_per_second: Option<u64>,
+    /// How far each repository is to be taken.
+    pub goals: Goals,
     /// How many listings of the legacy hub have been asked for.
-    pub(crate) listings_asked: u64,
+    pub listings_asked: u64,
     /// The last of them that ran to its end.
-    pub(crate) listings_done: u64,
+    pub listings_done: u64,
     /// The same two counts for `verify`, which lists it again.
-    pub(crate) rounds_asked: u64,
-    pub(crate) rounds_listed: u64,
+    pub rounds_asked: u64,
+    /// The last of those whose listing ran to its end.
+    pub rounds_listed: u64,
     /// Whether the last round that was asked for covers every repository.
-    pub(crate) round_is_whole: bool,
+    pub round_is_whole: bool,
     /// When `verify` found that no repository that it saw needs the legacy hub, unless it has failed since.
-    pub(crate) verified: Option<Timestamp>,
+    pub verified: Option<Timestamp>,
     /// When any of this last changed. Time that was lost before then is not made up for.
-    pub(crate) changed: Timestamp,
+    pub changed: Timestamp,
     /// Unused. It keeps its place, since records are positional.
-    pub(crate) _unused: bool,
+    pub _unused: bool,
     /// Whether every listing that ran to its end was empty, as that of a hub without its disk is.
-    pub(crate) listed_nothing: bool,
+    pub listed_nothing: bool,
     /// To the legacy hub's API, for all workers together.
-    pub(crate) requests_per_second: Option<u64>,
+    pub requests_per_second: Option<u64>,
     /// Whether the last `verify` said that the legacy hub can be turned off. Earlier releases said
     /// so on less evidence, and in their records this reads as false.
-    pub(crate) is_released: bool,
+    pub is_released: bool,
 }
 
 impl Record for Control {
@@ -59,22 +62,23 @@ impl Record for Control {
 }
 
 impl Control {
-    pub(crate) fn is_working(&self) -> bool {
+    /// Whether workers may copy and switch.
+    pub fn is_working(&self) -> bool {
         self.started.is_some() && !self.paused
     }
 
     /// Whether every repository made before the start, or through a gateway, has a record.
-    pub(crate) fn estate_is_known(&self) -> bool {
+    pub fn estate_is_known(&self) -> bool {
         self.listings_done > 0
     }
 
     /// Whether the workers' listing bears out the legacy hub's denial of a name with no record.
-    pub(crate) fn listing_is_believed(&self) -> bool {
+    pub fn listing_confirms_denials(&self) -> bool {
         self.estate_is_known() && !self.listed_nothing || self.verified.is_some()
     }
 
     /// Whether `verify` has said that the legacy hub can be turned off. It is then asked no more.
-    pub(crate) fn hub_is_released(&self) -> bool {
+    pub fn hub_is_released(&self) -> bool {
         self.verified.is_some() && self.is_released
     }
 }
@@ -91,25 +95,27 @@ pub enum Goal {
 
 /// The narrowest rule that covers a repository decides its goal.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Goals {
+pub struct Goals {
     everything: Option<Goal>,
     accounts: BTreeMap<String, Goal>,
     repositories: BTreeMap<RepositoryName, Goal>,
 }
 
 impl Goals {
-    pub(crate) fn of(&self, name: &RepositoryName) -> Option<Goal> {
+    /// The goal of one repository, if any order covers it.
+    pub fn of(&self, name: &RepositoryName) -> Option<Goal> {
         let narrow = self.repositories.get(name).or_else(|| self.accounts.get(name.owner()));
         narrow.copied().or(self.everything)
     }
 
-    pub(crate) fn switch_everything(&self) -> bool {
+    /// Whether every repository is to be switched.
+    pub fn switch_everything(&self) -> bool {
         let mut narrow = self.accounts.values().chain(self.repositories.values());
         self.everything == Some(Goal::Switch) && narrow.all(|goal| *goal == Goal::Switch)
     }
 
     /// Whether some order concerns each account and repository that `selection` names.
-    pub(crate) fn concern(&self, selection: &Selection) -> bool {
+    pub fn concern(&self, selection: &Selection) -> bool {
         let has_order = |account: &String| {
             self.everything.is_some()
                 || self.accounts.contains_key(account)
@@ -119,12 +125,13 @@ impl Goals {
             && selection.repositories.iter().all(|name| self.of(name).is_some())
     }
 
-    pub(crate) fn names(&self, name: &RepositoryName) -> bool {
+    /// Whether an order names this very repository.
+    pub fn names(&self, name: &RepositoryName) -> bool {
         self.repositories.contains_key(name)
     }
 
     /// The newest order wins, so it removes the narrower rules that it covers.
-    fn set(&mut self, selection: &Selection, goal: Goal) {
+    pub fn set(&mut self, selection: &Selection, goal: Goal) {
         if selection.is_everything() {
             *self = Self { everything: Some(goal), ..Self::default() };
         }
@@ -146,18 +153,19 @@ pub struct Selection {
 
 impl Selection {
     /// Whether it names nothing, and so means everything.
-    pub(crate) fn is_everything(&self) -> bool {
+    pub fn is_everything(&self) -> bool {
         self.accounts.is_empty() && self.repositories.is_empty()
     }
 
-    pub(crate) fn covers(&self, name: &RepositoryName) -> bool {
+    /// Whether it includes this repository.
+    pub fn covers(&self, name: &RepositoryName) -> bool {
         self.is_everything()
             || self.accounts.iter().any(|account| account == name.owner())
             || self.repositories.contains(name)
     }
 
     /// The same for a name as `KIND/OWNER/NAME`, which Tessera may be unable to serve.
-    pub(crate) fn covers_text(&self, name: &str) -> bool {
+    pub fn covers_text(&self, name: &str) -> bool {
         match name.parse() {
             Ok(name) => self.covers(&name),
             Err(_) => {
@@ -168,103 +176,94 @@ impl Selection {
     }
 }
 
-impl Migration {
-    /// Gives the selected repositories a goal, and leaves the others theirs.
-    ///
-    /// The first call is the operator's word that all writes now pass through gateways. Any call
-    /// also retries those of its repositories that are blocked.
-    pub async fn start(&self, selection: &Selection, goal: Goal) -> Result<()> {
-        if self.current_control().await?.started.is_none() {
-            self.preflight().await?;
-        }
-        self.change_control(|control, transaction| {
-            let first = control.started.is_none();
-            control.started.get_or_insert_with(Timestamp::now);
-            control.goals.set(selection, goal);
-            if first || selection.is_everything() || !selection.accounts.is_empty() {
-                control.listings_asked += 1;
-                self.enqueue(
-                    transaction,
-                    Task::first_page(Purpose::Migrate { listing: control.listings_asked }),
-                );
-            }
-        })
-        .await?;
-        let tasks = selection.repositories.iter().cloned().map(Task::Repository);
-        let queueing = stream::iter(tasks.collect::<Vec<_>>()).map(|task| self.submit(task));
-        queueing.buffered(QUEUED_AT_ONCE).boxed().try_collect::<()>().await?;
-        let partitions = selection.repositories.iter().map(|name| self.partition_of(name));
-        self.announce(partitions.collect()).await
+/// One node's view of the orders.
+pub struct Orders {
+    metadata: Metadata,
+    /// The orders, and when the reading of them began.
+    cached: Mutex<Option<(Arc<Control>, Instant)>>,
+    lifetime: Mutex<Duration>,
+    news: Arc<Notify>,
+}
+
+impl Orders {
+    /// Makes no request. `news` is notified of each change that is made through this node.
+    pub fn new(metadata: Metadata, news: Arc<Notify>) -> Self {
+        Self { metadata, cached: Mutex::default(), lifetime: CONTROL_LIFETIME.into(), news }
+    }
+
+    /// Has [`Self::recent`] read the orders again after this long, if that is sooner than it must.
+    pub fn refresh_every(&self, interval: Duration) {
+        *self.lifetime.lock() = interval.min(CONTROL_LIFETIME);
     }
 
     /// Stops or resumes all copying and switching. Clients are served as before.
     pub async fn set_paused(&self, paused: bool) -> Result<()> {
-        self.change_control(|control, _| control.paused = paused).await.map(drop)
+        self.change(|control, _| control.paused = paused).await.map(drop)
     }
 
     /// Limits what all workers together read from the legacy hub, at once. `None` is no limit.
     pub async fn set_rate(&self, bytes_per_second: Option<u64>) -> Result<()> {
-        self.change_control(|control, _| control.bytes_per_second = bytes_per_second)
-            .await
-            .map(drop)
+        self.change(|control, _| control.bytes_per_second = bytes_per_second).await.map(drop)
     }
 
     /// Limits the requests that all workers together make to the legacy hub's API. `None` leaves
     /// that to the hub's speed alone.
     pub async fn set_request_rate(&self, per_second: Option<NonZeroU64>) -> Result<()> {
-        self.change_control(|control, _| control.requests_per_second = per_second.map(u64::from))
+        self.change(|control, _| control.requests_per_second = per_second.map(u64::from))
             .await
             .map(drop)
     }
 
     /// Whether `verify` has found that the legacy hub can be turned off, so that it may well be.
     pub async fn is_verified(&self) -> Result<bool> {
-        Ok(self.recent_control().await?.verified.is_some())
+        Ok(self.recent().await?.verified.is_some())
     }
 
     /// Whether `migrate start` has been given by now. Once it has, this reads nothing.
     pub async fn is_started(&self) -> Result<bool> {
-        let is_known = self.control.lock().as_ref().is_some_and(|it| it.0.started.is_some());
-        Ok(is_known || self.current_control().await?.started.is_some())
+        let is_known = self.cached.lock().as_ref().is_some_and(|it| it.0.started.is_some());
+        Ok(is_known || self.current().await?.started.is_some())
     }
 
     /// The orders as they were a moment ago.
-    pub(crate) async fn recent_control(&self) -> Result<Arc<Control>> {
-        let (cached, lifetime) =
-            (self.control.lock().clone(), self.poll_interval().min(CONTROL_LIFETIME));
+    pub async fn recent(&self) -> Result<Arc<Control>> {
+        let (cached, lifetime) = (self.cached.lock().clone(), *self.lifetime.lock());
         match cached {
             Some((control, read_at)) if read_at.elapsed() < lifetime => Ok(control),
-            _ => self.current_control().await,
+            _ => self.current().await,
         }
     }
 
     /// The orders, by a linearizable read.
-    pub(crate) async fn current_control(&self) -> Result<Arc<Control>> {
+    pub async fn current(&self) -> Result<Arc<Control>> {
         let read_at = Instant::now();
         let found = self.metadata.get(&Key::<Control>::new(HOME)).await?;
         let control = Arc::new(found.map(|found| found.value).unwrap_or_default());
-        let mut cached = self.control.lock();
+        let mut cached = self.cached.lock();
         if cached.as_ref().is_none_or(|(_, cached_at)| *cached_at <= read_at) {
             *cached = Some((control.clone(), read_at));
         }
         Ok(control)
     }
 
-    pub(crate) async fn change_control(
-        &self,
-        change: impl Fn(&mut Control, &mut Transaction),
-    ) -> Result<Control> {
+    /// Changes the orders, together with whatever `change` adds to the transaction.
+    pub async fn change(&self, change: impl Fn(&mut Control, &mut Transaction)) -> Result<Control> {
         let key = Key::<Control>::new(HOME);
         for _ in 0..MAX_ATTEMPTS {
             let seen = self.metadata.get(&key).await?;
             let mut transaction = Transaction::new(HOME);
             transaction.require(&key, seen.as_ref().map(|seen| seen.version));
             let mut control = seen.map(|seen| seen.value).unwrap_or_default();
+            let started = control.started;
             change(&mut control, &mut transaction);
+            assert!(
+                started.is_none() || control.started == started,
+                "the start is never taken back"
+            );
             control.changed = Timestamp::now();
             transaction.put(&key, &control);
             if self.metadata.commit(transaction).await?.is_committed() {
-                self.current_control().await?;
+                self.current().await?;
                 self.news.notify_one();
                 return Ok(control);
             }
