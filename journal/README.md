@@ -74,6 +74,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | Engines | [The choice of engines](engines.md) | That every read must go through etcd's log. |
 | | [200 million records](metadata-size.md), [backup](backup.md) | That a page with a limit costs etcd only that page. |
 | | [Answers that grew with the store](large-stores.md) | |
+| | [A token is used before it is examined](first-use-of-a-token.md) | That a download's URL ends with its token, whether or not that has a record. |
 | | [Asking etcd less, and waiting for it less](metadata-calls.md) | That a frozen leader costs only its election. |
 | | [What a push waits for](pushes.md) | |
 | | [Believing etcd only with proof](metadata-proof.md) | That a read through the log is an answer of the whole group. |

@@ -53,4 +53,4 @@ The p99 of a short pull's wait for its token fell from between 78 and 135 ms to 
 - **A worker that could decrypt no token** would have finished each lap before the others got a share. It now pauses for each token too.
 - **Waiting only for `whoami`,** as the study proposed, was not built. A demotion that `whoami` hides would count one examination later, and a dormant token would get one write.
   So an examination still writes its date, which is also what shares it with other nodes. A read starts none, unless the hub cannot confirm it, as for a repository that was made here.
-- **A new token's first private read** still waits for a whole examination, and each gateway that gets such a request in that second makes its own. This is the largest wait left.
+- **A new token's first private read** still waits for a whole examination, and each gateway that gets such a request in that second makes its own. [A later change](first-use-of-a-token.md) removed that, and the examination before a push.

@@ -10,7 +10,7 @@ use tessera_runtime::{Stopwatch, Timestamp};
 
 use crate::caller::{Member, Who};
 use crate::heard::Heard;
-use crate::{Accounts, Caller, Result, TokenId, Vouched};
+use crate::{Accounts, Caller, Result, Token, TokenId};
 
 /// For how long a node may go on trusting a token that was revoked through another node.
 pub const REVOCATION_DELAY: Duration = Duration::from_secs(2);
@@ -20,11 +20,13 @@ const RECENT_TOKENS: usize = 50_000;
 /// Tokens that were valid a moment ago. Unknown ones are not kept: a new token works at once.
 pub(crate) struct Recent {
     /// Each member, with when the reading of it began.
-    members: Cache<TokenId, (Arc<Member>, Stopwatch)>,
+    pub(crate) members: Cache<TokenId, (Arc<Member>, Stopwatch)>,
+    /// The same for tokens without a record, each of which may use one repository.
+    pub(crate) provisional: Cache<TokenId, (Arc<Member>, Stopwatch)>,
     /// The same for tokens of which only that was asked, with when each expires.
     unended: Cache<TokenId, (Option<Timestamp>, Stopwatch)>,
     /// Counts the changes made through this node, so that a read which overlaps one is not kept.
-    changes: AtomicU64,
+    pub(crate) changes: AtomicU64,
     pub(crate) heard: Cache<TokenId, Heard>,
 }
 
@@ -32,6 +34,7 @@ impl Default for Recent {
     fn default() -> Self {
         Self {
             members: Cache::new(RECENT_TOKENS),
+            provisional: Cache::new(RECENT_TOKENS),
             unended: Cache::new(RECENT_TOKENS),
             changes: AtomicU64::new(0),
             heard: Cache::new(RECENT_TOKENS),
@@ -43,29 +46,53 @@ impl Recent {
     pub(crate) fn forget(&self, id: TokenId) {
         self.changes.fetch_add(1, Ordering::SeqCst);
         self.members.remove(&id);
+        self.provisional.remove(&id);
         self.unended.remove(&id);
     }
 
     pub(crate) fn forget_all(&self) {
         self.changes.fetch_add(1, Ordering::SeqCst);
         self.members.clear();
+        self.provisional.clear();
     }
 }
 
 impl Accounts {
     /// Who holds this token: `None` if it is unknown, revoked or expired.
     pub async fn authenticate(&self, secret: &str) -> Result<Option<Caller>> {
-        // Only hashes are compared, so timing says nothing about a token's text.
         let hash = Sha256::of(secret.as_bytes());
+        if let Some(operator) = self.holder(secret, hash, None) {
+            return Ok(Some(operator));
+        }
+        Ok(self.holder(secret, hash, self.member(TokenId::of(hash)).await?))
+    }
+
+    /// The same, but also `None` if that would take a read.
+    pub fn authenticate_from_memory(&self, secret: &str) -> Option<Caller> {
+        let hash = Sha256::of(secret.as_bytes());
+        let member = self.recent_member(TokenId::of(hash)).filter(|it| it.token.is_valid());
+        self.holder(secret, hash, member)
+    }
+
+    /// A token's record as it was at some time. No right may rest on it.
+    pub async fn glance_at_token(&self, id: TokenId) -> Result<Option<Token>> {
+        match self.recent_member(id) {
+            Some(member) => Ok(Some(member.token.clone())),
+            None => Ok(self.metadata.glance().get(&self.token_key(id)).await?.map(|it| it.value)),
+        }
+    }
+
+    /// Only hashes are compared, so timing says nothing about a token's text.
+    fn holder(&self, secret: &str, hash: Sha256, member: Option<Arc<Member>>) -> Option<Caller> {
         let id = TokenId::of(hash);
         let who = if self.operators.contains(&hash) {
             Some(Who::Operator(id))
         } else if self.legacy_operator == Some(hash) {
             Some(Who::LegacyOperator(id))
         } else {
-            self.member(id).await?.filter(|member| member.token.hash == hash).map(Who::User)
+            member.filter(|member| member.token.hash == hash).map(Who::User)
         };
-        Ok(who.map(|who| Caller { who, secret: Some(secret.into()) }))
+        who.map(|who| Caller { who, secret: Some(secret.into()) })
     }
 
     /// The present rights of a token that was shown earlier: `None` if it has ended since.
@@ -104,32 +131,12 @@ impl Accounts {
         Ok(false)
     }
 
-    /// The holder of a legacy token that there is no room to store, which has no rights unless the hub
-    /// confirms them. It is remembered as briefly as any other. `None` if the token has a record after all.
-    pub async fn unrecorded_caller(
-        &self,
-        secret: &str,
-        vouched: &Vouched,
-    ) -> Result<Option<Caller>> {
-        assert!(vouched.is_limited, "it has not been tried");
-        let (hash, read_at) = (Sha256::of(secret.as_bytes()), Stopwatch::start());
-        if self.token(TokenId::of(hash)).await?.is_some() {
-            return Ok(None);
-        }
-        let token = vouched.applied_to(hash, None, vouched.names().map(str::to_owned).collect());
-        let (account, mut rulings) = self.account_and_rulings(&token.user).await?;
-        rulings.inherit(&self.limits_to_follow(vouched).await?, false);
-        let mut member = Member::new(token, account, &rulings);
-        member.is_recorded = false;
-        let member = Arc::new(member);
-        self.recent.members.insert(TokenId::of(hash), (member.clone(), read_at));
-        Ok(Some(Caller { who: Who::User(member), secret: Some(secret.into()) }))
-    }
-
     /// Whether a caller who was authenticated earlier is sure to be given the same rights now.
     pub fn is_current(&self, caller: &Caller) -> bool {
         let Who::User(member) = &caller.who else { return true };
-        self.recent.members.get(&member.token.id()).is_some_and(|(recent, read_at)| {
+        let Recent { members, provisional, .. } = &*self.recent;
+        let recent = if caller.is_provisional() { provisional } else { members };
+        recent.get(&member.token.id()).is_some_and(|(recent, read_at)| {
             Arc::ptr_eq(&recent, member)
                 && read_at.elapsed() < REVOCATION_DELAY
                 && member.token.is_valid()
@@ -141,10 +148,13 @@ impl Accounts {
         self.recent.forget(id);
     }
 
+    fn recent_member(&self, id: TokenId) -> Option<Arc<Member>> {
+        let (member, read_at) = self.recent.members.get(&id)?;
+        (read_at.elapsed() < REVOCATION_DELAY).then_some(member)
+    }
+
     async fn member(&self, id: TokenId) -> Result<Option<Arc<Member>>> {
-        if let Some((member, read_at)) = self.recent.members.get(&id)
-            && read_at.elapsed() < REVOCATION_DELAY
-        {
+        if let Some(member) = self.recent_member(id) {
             return Ok(member.token.is_valid().then_some(member));
         }
         let (changes, read_at) = (self.recent.changes.load(Ordering::SeqCst), Stopwatch::start());

@@ -117,8 +117,17 @@ pub(crate) struct Member {
     pub(crate) local: BTreeSet<String>,
     /// The legacy hub's organisations out of which the operator keeps the token.
     removals: BTreeSet<String>,
-    /// False if there is no room to store the token, so that its rights here are not known.
-    pub(crate) is_recorded: bool,
+    pub(crate) standing: Standing,
+}
+
+/// Whether a member's token has a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Standing {
+    Recorded,
+    /// Not yet. The legacy hub has let it into the one repository in its scope.
+    Provisional,
+    /// There is no room to store it, so that its rights here are not known.
+    NoRoom,
 }
 
 impl Member {
@@ -145,7 +154,7 @@ impl Member {
                 (joined, local) = Default::default();
             }
         }
-        Self { token, joined, local, removals, is_recorded: true }
+        Self { token, joined, local, removals, standing: Standing::Recorded }
     }
 
     /// Whether the token's scope covers a repository, which is written `models/OWNER/NAME`.
@@ -192,7 +201,12 @@ impl Caller {
 
     /// Whether their token could not be stored. A refusal by our own rules may then be false.
     pub fn is_unrecorded(&self) -> bool {
-        self.member().is_some_and(|member| !member.is_recorded)
+        self.member().is_some_and(|member| member.standing == Standing::NoRoom)
+    }
+
+    /// Whether their token has yet to be examined. They have rights in one repository alone.
+    pub fn is_provisional(&self) -> bool {
+        self.member().is_some_and(|member| member.standing == Standing::Provisional)
     }
 
     /// Whether they showed no valid token.

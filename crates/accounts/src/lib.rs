@@ -18,6 +18,7 @@ mod heard;
 mod holders;
 mod import;
 mod names;
+mod provisional;
 mod roles;
 mod rulings;
 mod sealed;
@@ -41,7 +42,7 @@ pub use roles::Roles;
 pub use sealed::{KeptToken, SealedText, SealedToken};
 pub use signer::Signer;
 pub use token::{Token, TokenId};
-pub use untried::{MOST_UNTRIED, Shown, Untried};
+pub use untried::{MOST_UNTRIED, Shown, Trials, Untried};
 
 /// The accounts and their tokens. Clones are cheap, and share one cache.
 #[derive(Clone)]

@@ -29,6 +29,23 @@ pub struct Untried {
     pub in_rescued: Shown,
 }
 
+/// What trying a token under one owner has shown.
+pub struct Trials {
+    /// The owner.
+    pub owner: String,
+    /// What it may do in some of their repositories.
+    pub shown: Shown,
+    /// Whether every other one that has switched gave it all of its rights.
+    pub is_all: bool,
+}
+
+impl Trials {
+    /// One trial, in a repository of this owner's.
+    pub fn single(owner: &str, repository: String, shown: Option<Access>) -> Self {
+        Self { owner: owner.to_owned(), shown: [(repository, shown)].into(), is_all: false }
+    }
+}
+
 impl Untried {
     /// The most that the token may do under an owner, and in one repository if that is given.
     pub fn limit(&self, owner: &str, repository: Option<&str>) -> Option<Access> {
@@ -86,32 +103,27 @@ impl Token {
 }
 
 impl Accounts {
-    /// Records what trials have `shown` of a token in some of an owner's repositories, when its record
-    /// was as `tried`. With `is_all`, every other one that has switched gave it all of its rights.
+    /// Records what trials have shown of a token, when its record was as `tried`.
     ///
     /// Returns false, and changes nothing, if too many repositories would have to be named.
-    pub async fn note_trials(
-        &self,
-        tried: &Token,
-        owner: &str,
-        shown: &Shown,
-        is_all: bool,
-    ) -> Result<bool> {
-        let wanted = tried.access_after_switch(owner);
+    pub async fn note_trials(&self, tried: &Token, results: &[Trials]) -> Result<bool> {
         self.change_untried(tried.hash, |untried| {
             if untried.gains != tried.gains() {
                 return;
             }
-            for (name, shown) in shown {
-                let known = untried.limit(owner, Some(name)).max(*shown);
-                if known >= wanted {
-                    untried.repositories.remove(name);
-                } else if is_all || untried.repositories.contains_key(name) {
-                    untried.repositories.insert(name.clone(), known);
+            for Trials { owner, shown, is_all } in results {
+                let wanted = tried.access_after_switch(owner);
+                for (name, shown) in shown {
+                    let known = untried.limit(owner, Some(name)).max(*shown);
+                    if known >= wanted {
+                        untried.repositories.remove(name);
+                    } else if *is_all || untried.repositories.contains_key(name) {
+                        untried.repositories.insert(name.clone(), known);
+                    }
                 }
-            }
-            if is_all {
-                untried.owners.remove(owner);
+                if *is_all {
+                    untried.owners.remove(owner);
+                }
             }
         })
         .await

@@ -9,7 +9,9 @@ use axum::http::request::Parts;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde::de::DeserializeOwned;
-use tessera_hub::{Caller, DEFAULT_BRANCH, Error as HubError, Hub, Kind, RepositoryName, hold};
+use tessera_hub::{
+    Access, Caller, DEFAULT_BRANCH, Error as HubError, Hub, Intent, Kind, RepositoryName, hold,
+};
 use tessera_runtime::{Holder, identify};
 
 use crate::Shared;
@@ -75,16 +77,22 @@ pub(crate) enum Reader {
 }
 
 impl Reader {
-    pub(crate) async fn of(hub: &Hub, token: Option<String>) -> Result<Self> {
-        let known = hub.authenticate_if_known(token.as_deref()).await?;
+    pub(crate) async fn of(
+        hub: &Hub,
+        token: Option<String>,
+        name: &RepositoryName,
+    ) -> Result<Self> {
+        let known = hub.authenticate_if_known(token.as_deref(), name).await?;
         Ok(known.inspect(count_against).map_or(Self::New { token }, Self::Known))
     }
 
-    /// The caller with all their rights.
-    pub(crate) async fn identify(self, hub: &Hub) -> Result<Caller, HubError> {
+    /// The caller, who must be used for nothing more than `intent`.
+    pub(crate) async fn identify(self, hub: &Hub, intent: Intent<'_>) -> Result<Caller, HubError> {
         match self {
             Self::Known(caller) => Ok(caller),
-            Self::New { token } => hub.authenticate(token.as_deref()).await.inspect(count_against),
+            Self::New { token } => {
+                hub.authenticate_for(token.as_deref(), Some(intent)).await.inspect(count_against)
+            }
         }
     }
 
@@ -95,19 +103,19 @@ impl Reader {
         name: &RepositoryName,
         read: impl Fn(Caller) -> F,
     ) -> Result<(T, Caller), HubError> {
-        if matches!(self, Self::New { .. }) {
+        let visibilities = hub.visibilities();
+        if matches!(self, Self::New { .. }) && !visibilities.seems_private(name) {
             match read(Caller::anonymous()).await {
-                Ok(answer) => return Ok((answer, Caller::anonymous())),
+                Ok(answer) => {
+                    visibilities.note(name, true);
+                    return Ok((answer, Caller::anonymous()));
+                }
                 Err(missing @ HubError::EntryNotFound { .. }) => return Err(missing),
+                Err(error) if error.is_refusal() => visibilities.note(name, false),
                 Err(_) => {}
             }
         }
-        let caller = match self {
-            Self::Known(caller) => caller,
-            Self::New { token } => {
-                hub.authenticate_for(token.as_deref(), Some(name)).await.inspect(count_against)?
-            }
-        };
+        let caller = self.identify(hub, (name, Access::Read)).await?;
         Ok((hold(|| read(caller.clone())).await?, caller))
     }
 }
@@ -117,7 +125,22 @@ impl FromRequestParts<Shared> for Reader {
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Shared) -> Result<Self> {
         refuse_forgery(parts)?;
-        Self::of(&gateway.hub, shown_token(&parts.headers)).await
+        let Target { name, .. } = Target::from_request_parts(parts, gateway).await?;
+        Self::of(&gateway.hub, shown_token(&parts.headers), &name).await
+    }
+}
+
+/// Who is asking, in a step of a push. They must be used only in the route's repository.
+pub(crate) struct Pusher(pub(crate) Caller);
+
+impl FromRequestParts<Shared> for Pusher {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Shared) -> Result<Self> {
+        refuse_forgery(parts)?;
+        let Target { name, .. } = Target::from_request_parts(parts, gateway).await?;
+        let unknown = Reader::New { token: shown_token(&parts.headers) };
+        Ok(Self(unknown.identify(&gateway.hub, (&name, Access::Write)).await?))
     }
 }
 

@@ -13,7 +13,7 @@
 //! | why a false list of refs does no harm | `refs/listing_check.rs`, `authority/write_log.rs`, `refs/branch_head.rs`, `refs/early_tags.rs`, `refs/after_restore.rs` |
 //! | what blocks a switch, and how it is waived | `switch/obstacle.rs` |
 //! | a rename on the legacy hub | `names/rename.rs`, `names/aliases.rs`, `purge/index.rs`, `names/old_copies.rs` |
-//! | what a legacy token may do, and when that ends | `rights/tokens.rs`, `rights/trials.rs`, `rights/late_trials.rs`, `rights/permits.rs`, `rights/readers.rs`, `rights/revocations.rs`, `rights/name_conflicts.rs` |
+//! | what a legacy token may do, and when that ends | `rights/tokens.rs`, `rights/trials.rs`, `rights/late_trials.rs`, `rights/permits.rs`, `rights/confirmations.rs`, `rights/first_uses.rs`, `rights/revocations.rs`, `rights/name_conflicts.rs` |
 //! | how reads go on while the metadata is full | `authority/unrecorded.rs` |
 //! | purges, and files that the hub has lost | `work/hasten.rs`, `purge/tombstones.rs`, `switch/missing_files.rs` |
 //! | which legacy hub a node must have | `attachment/mod.rs`, `attachment/leftovers.rs` |
@@ -149,7 +149,8 @@ pub struct Shared {
     /// What this node found when it tried a token on an owner's repositories, and when that was.
     tokens_probed: Cache<(TokenId, String), (Probe, Instant)>,
     strangers: rights::new_tokens::Strangers,
-    readers: rights::readers::Readers,
+    confirmations: rights::confirmations::Confirmations,
+    first_uses: rights::first_uses::FirstUses,
     permits: rights::permits::Permits,
     exceptions: rights::exceptions::Exceptions,
     kept_tokens: rights::kept_tokens::KeptTokens,
@@ -210,7 +211,11 @@ impl Migration {
                 accounts.clone(),
             ),
             strangers: rights::new_tokens::Strangers::default(),
-            readers: rights::readers::Readers::new(legacy.clone(), settings.token_lifetime),
+            first_uses: rights::first_uses::FirstUses::default(),
+            confirmations: rights::confirmations::Confirmations::new(
+                legacy.clone(),
+                settings.token_lifetime,
+            ),
             kept_tokens: rights::kept_tokens::KeptTokens::new(
                 store.metadata().clone(),
                 accounts.clone(),

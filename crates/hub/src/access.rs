@@ -19,7 +19,10 @@ use tessera_store::RepositoryId;
 
 use crate::hold::read_anew;
 use crate::upstream::{Permit, Reads, Request, Side};
-use crate::{Error, Hub, Result, hold};
+use crate::{Error, Hub, Result, Visibilities, hold};
+
+/// The one repository that a request is about, and what it does there.
+pub type Intent<'a> = (&'a RepositoryName, Access);
 
 /// The token for which a pass or a URL was signed.
 #[derive(Clone, Copy)]
@@ -41,16 +44,16 @@ impl Hub {
     }
 
     /// Who is asking, in a request about one repository, whose door makes any trial that it needs.
-    /// If that is given as `reading`, the caller must be used for nothing but to read it.
+    /// If an `intent` is given, the caller must be used for nothing more.
     pub async fn authenticate_for(
         &self,
         secret: Option<&str>,
-        reading: Option<&RepositoryName>,
+        intent: Option<Intent<'_>>,
     ) -> Result<Caller> {
         let Some(secret) = secret else { return Ok(Caller::anonymous()) };
         let caller = match self.upstream() {
             Some(upstream) => {
-                timed(Phase::Token, hold(|| upstream.authenticate(secret, reading))).await?
+                timed(Phase::Token, hold(|| upstream.authenticate(secret, intent))).await?
             }
             None => hold(|| self.accounts.authenticate(secret)).await?,
         };
@@ -59,13 +62,23 @@ impl Hub {
 
     /// Who is asking, unless that means waiting for a legacy token to be looked up or examined.
     /// A read may then be tried as an anonymous one, and repeated if that is refused.
-    pub async fn authenticate_if_known(&self, secret: Option<&str>) -> Result<Option<Caller>> {
+    pub async fn authenticate_if_known(
+        &self,
+        secret: Option<&str>,
+        name: &RepositoryName,
+    ) -> Result<Option<Caller>> {
         match (self.upstream(), secret) {
             (Some(upstream), Some(secret)) => {
-                timed(Phase::Token, hold(|| upstream.authenticate_if_known(secret))).await
+                let may_read = !self.visibilities.seems_public(name);
+                timed(Phase::Token, hold(|| upstream.authenticate_if_known(secret, may_read))).await
             }
             _ => self.authenticate(secret).await.map(Some),
         }
+    }
+
+    /// Which names could lately be read without a token.
+    pub fn visibilities(&self) -> &Visibilities {
+        &self.visibilities
     }
 
     /// A caller who was authenticated earlier, with the rights that they have now.
@@ -77,13 +90,13 @@ impl Hub {
     pub async fn as_of_now_for(
         &self,
         caller: &Caller,
-        reading: Option<&RepositoryName>,
+        intent: Option<Intent<'_>>,
     ) -> Result<Caller> {
         if self.accounts.is_current(caller) {
             return Ok(caller.clone());
         }
         if caller.secret().is_some() {
-            return Box::pin(self.authenticate_for(caller.secret(), reading)).await;
+            return Box::pin(self.authenticate_for(caller.secret(), intent)).await;
         }
         let found = Box::pin(hold(|| self.accounts.caller(caller.token_id()))).await?;
         Ok(found.unwrap_or_else(Caller::with_bad_token))
@@ -193,7 +206,7 @@ impl Hub {
         mut found: Option<Repository>,
         access: Access,
     ) -> Result<Repository> {
-        let caller = &self.as_of_now_for(caller, if_reading(name, access)).await?;
+        let caller = &self.as_of_now_for(caller, Some((name, access))).await?;
         if access == Access::Write {
             require_recorded(caller)?;
         }
@@ -259,6 +272,13 @@ impl Hub {
         found: Option<Repository>,
         access: Access,
     ) -> Result<Repository> {
+        // Since a new token was let in, the name may have passed to a repository that the hub cannot speak for.
+        let is_beyond_the_hub =
+            found.as_ref().is_some_and(|it| !it.deleted && !follows_the_hub(it));
+        let caller = &match caller.is_provisional() && is_beyond_the_hub {
+            true => Box::pin(self.authenticate_for(caller.secret(), None)).await?,
+            false => caller.clone(),
+        };
         let repository = admit_by_our_rules(caller, name, found, access)?;
         if !awaits_trial(caller, &repository, access) {
             return Ok(repository);
@@ -274,7 +294,7 @@ impl Hub {
         if is_let_in == Some(true) {
             return Ok(repository);
         }
-        let caller = &self.as_of_now_for(caller, if_reading(name, access)).await?;
+        let caller = &self.as_of_now_for(caller, Some((name, access))).await?;
         let repository = admit_by_our_rules(caller, name, Some(repository), access)?;
         let refusal = if is_let_in.is_some() { Error::TokenNotLetIn } else { Error::TokenUntried };
         (!awaits_trial(caller, &repository, access)).then_some(repository).ok_or(refusal)
@@ -322,11 +342,11 @@ impl Hub {
     pub(crate) async fn recognise(
         &self,
         Holder(id, sealed): Holder<'_>,
-        reading: Option<&RepositoryName>,
+        intent: Option<Intent<'_>>,
     ) -> Result<Caller> {
         let caller = match self.upstream().zip(self.signer.unseal(id, sealed)) {
             Some((upstream, secret)) => {
-                timed(Phase::Token, hold(|| upstream.authenticate(&secret, reading))).await?
+                timed(Phase::Token, hold(|| upstream.authenticate(&secret, intent))).await?
             }
             None => hold(|| self.accounts.caller(id)).await?,
         };
@@ -341,11 +361,15 @@ impl Hub {
         id: RepositoryId,
         access: Access,
     ) -> Result<Repository> {
+        Ok(self.readmit(holder, self.find_signed_for(id).await?, access).await?.0)
+    }
+
+    async fn find_signed_for(&self, id: RepositoryId) -> Result<Repository> {
         let mut found = hold(|| self.catalog.find(id)).await?;
         if let (None, Some(upstream)) = (&found, self.upstream()) {
             found = hold(|| upstream.bring_back(id)).await?;
         }
-        self.readmit(holder, found.ok_or(Error::RightsEnded)?, access).await
+        found.ok_or(Error::RightsEnded)
     }
 
     /// Like [`Self::reopen`] for writing, but content with a record that was seen a moment ago, if
@@ -357,7 +381,7 @@ impl Hub {
         suffices: fn(&Repository) -> bool,
     ) -> Result<Repository> {
         if let Some(found) = self.served.admitted(holder.0, id).filter(suffices)
-            && let Ok(repository) = self.readmit(holder, found, Access::Write).await
+            && let Ok((repository, _)) = self.readmit(holder, found, Access::Write).await
         {
             return Ok(repository);
         }
@@ -387,11 +411,12 @@ impl Hub {
         &self,
         holder: Holder<'_>,
         id: RepositoryId,
-    ) -> Result<Repository> {
-        match self.served.admitted(holder.0, id) {
-            Some(found) => self.readmit(holder, found, Access::Read).await,
-            None => self.reopen(holder, id, Access::Read).await,
-        }
+    ) -> Result<(Repository, Caller)> {
+        let found = match self.served.admitted(holder.0, id) {
+            Some(found) => found,
+            None => self.find_signed_for(id).await?,
+        };
+        self.readmit(holder, found, Access::Read).await
     }
 
     async fn readmit(
@@ -399,21 +424,34 @@ impl Hub {
         holder: Holder<'_>,
         mut found: Repository,
         access: Access,
-    ) -> Result<Repository> {
-        let caller = self.recognise(holder, if_reading(&found.name, access)).await?;
+    ) -> Result<(Repository, Caller)> {
+        let caller = self.recognise(holder, Some((&found.name, access))).await?;
         if access == Access::Read && !found.seen_since_start {
             // Nothing has confirmed this record, and the pass may be hours old.
             found = self.recheck_if_public(&caller, found).await?;
         }
         let admitted = self.admit(&caller, &found.name.clone(), Some(found), access).await;
-        admitted.map_err(|error| if error.is_refusal() { Error::RightsEnded } else { error })
+        admitted
+            .map(|repository| (repository, caller))
+            .map_err(|error| if error.is_refusal() { Error::RightsEnded } else { error })
     }
 
     /// Whether a token that was shown earlier may read an incarnation now.
     pub(crate) async fn may_read(&self, holder: Holder<'_>, id: RepositoryId) -> Result<bool> {
-        match self.reopen(holder, id, Access::Read).await {
+        let reopening = async {
+            let (found, no_token) = (self.find_signed_for(id).await?, SealedToken::default());
+            // The legacy hub cannot confirm a token in a public repository, so it would be examined.
+            let anybody = Holder(TokenId::ANONYMOUS, &no_token);
+            if !(found.private || found.gated)
+                && Box::pin(self.readmit(anybody, found.clone(), Access::Read)).await.is_ok()
+            {
+                return Ok(());
+            }
+            self.readmit(holder, found, Access::Read).await.map(drop)
+        };
+        match reopening.await {
             Err(Error::RightsEnded) => Ok(false),
-            outcome => outcome.map(|_| true),
+            outcome => outcome.map(|()| true),
         }
     }
 
@@ -471,7 +509,7 @@ impl Hub {
             located.map(|located| (located.repository, located.snapshot)).unzip();
         let repository = self
             .admit_here(
-                &self.as_of_now_for(caller, if_reading(name, access)).await?,
+                &self.as_of_now_for(caller, Some((name, access))).await?,
                 name,
                 found,
                 access,
@@ -505,7 +543,12 @@ impl Hub {
         }
         let found = found.filter(|found| found.authority.is_switched());
         let repository = self
-            .admit_here(&self.as_of_now_for(caller, Some(name)).await?, name, found, Access::Read)
+            .admit_here(
+                &self.as_of_now_for(caller, Some((name, Access::Read))).await?,
+                name,
+                found,
+                Access::Read,
+            )
             .await?;
         self.fail_if_deleted(&repository, here(repository.id).await).await
     }
@@ -524,9 +567,9 @@ impl Hub {
     }
 }
 
-/// The name, if that repository is only going to be read. See [`Hub::authenticate_for`].
-pub fn if_reading(name: &RepositoryName, access: Access) -> Option<&RepositoryName> {
-    (access == Access::Read).then_some(name)
+/// Whether legacy tokens have the rights in a repository that the legacy hub gives them there.
+pub fn follows_the_hub(record: &RepositoryRecord) -> bool {
+    record.authority.legacy_id().is_some() && record.grants.is_none() && !record.is_rescued
 }
 
 pub(crate) fn awaits_trial(caller: &Caller, repository: &Repository, access: Access) -> bool {

@@ -24,7 +24,6 @@ use tessera_store::{
 };
 
 use crate::access::{Holder, origin_of};
-use crate::download::if_restricted;
 use crate::served::Standing;
 use crate::upstream::Receipt;
 use crate::{ContentTicket, Error, Hub, Result, hold};
@@ -246,11 +245,10 @@ impl Hub {
         if let Some((upstream, receipt)) = self.upstream().zip(pass.receipt.as_ref()) {
             upstream.honour(receipt);
         }
-        let (open, sha256) = futures::try_join!(
+        let ((open, caller), sha256) = futures::try_join!(
             self.reopen_to_download(pass.holder(), repository),
             self.served_sha256(repository, *hash)
         )?;
-        let token = if_restricted(&open, pass.token);
         let mut size = match self.standing(repository, sha256).await? {
             Standing::Rooted(root) => Some(root.size),
             Standing::Deleted => None,
@@ -261,7 +259,11 @@ impl Hub {
                     .and_then(|it| it.already_given(pass.token, pass.receipt.as_ref(), file))
                 {
                     let ticket = ContentTicket::by_hash(repository, sha256, size);
-                    return Ok(ContentTicket { legacy_url, token, ..ticket });
+                    return Ok(self.bind_ticket(
+                        ContentTicket { legacy_url, ..ticket },
+                        &open,
+                        &caller,
+                    ));
                 }
                 let size = hold(|| self.rootless_sizes(&open, &files)).await?[0];
                 if size.is_some() && !open.seen_since_start {
@@ -278,7 +280,7 @@ impl Hub {
             size = root.map(|root| root.size);
         }
         let size = size.ok_or(Error::ObjectNotFound(Sha256::from(*hash)))?;
-        Ok(ContentTicket { token, ..ContentTicket::by_hash(repository, sha256, size) })
+        Ok(self.bind_ticket(ContentTicket::by_hash(repository, sha256, size), &open, &caller))
     }
 
     /// The hashes and lengths of a file's chunks in `bytes` from `offset`, and where the first starts.
@@ -395,7 +397,7 @@ impl Hub {
         let (name, origin) = (repository.name.to_string(), origin_of(repository));
         loop {
             tokio::time::sleep(REVOCATION_CHECK_INTERVAL).await;
-            match self.recognise(holder, None).await {
+            match self.recognise(holder, Some((&repository.name, Access::Write))).await {
                 Ok(caller) if !caller.may_at_most(Access::Write, &name, origin) => return,
                 Err(Error::RightsEnded) => return,
                 Ok(_) | Err(_) => {}
@@ -419,8 +421,7 @@ impl Hub {
             // A client that keeps its pass would show it to the next repository of that name too.
             self.begin_epoch(pass.token).await.ok();
         }
-        reopened?;
-        let caller = self.recognise(pass.holder(), None).await?;
+        let caller = self.recognise(pass.holder(), Some((&reopened?.name, Access::Write))).await?;
         Ok(Upload { repository: pass.repository, id, grantee: grantee(&caller) })
     }
 

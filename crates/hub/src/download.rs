@@ -4,7 +4,7 @@
 //! committed afterwards can get into the download.
 
 use serde::{Deserialize, Serialize};
-use tessera_accounts::{Access, Caller, SealedText, TokenId};
+use tessera_accounts::{Access, Caller, REVOCATION_DELAY, SealedText, SealedToken, TokenId};
 use tessera_catalog::{BlobId, CommitId, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_runtime::{Holder, Meter, Timestamp};
@@ -12,7 +12,7 @@ use tessera_store::RepositoryId;
 
 use crate::hold::read_anew;
 use crate::upstream::{Reads, Request, Side};
-use crate::{Error, FileInfo, Hub, Object, Result, hold};
+use crate::{Error, FileInfo, Hub, Object, Result, access, hold};
 
 const PURPOSE: &str = "content";
 
@@ -42,11 +42,8 @@ pub struct ContentTicket {
     pub unrecorded: Option<(RepositoryName, String)>,
     /// The token by whose rights it was issued, unless anybody could have had it.
     pub token: Option<TokenId>,
-}
-
-/// What a ticket for one of this repository's files has as [`ContentTicket::token`].
-pub fn if_restricted(repository: &Repository, token: TokenId) -> Option<TokenId> {
-    (repository.private || repository.gated).then_some(token)
+    /// If that token had no record, and so nobody would hear of its end: its text, and the time.
+    pub provisional: Option<(SealedToken, Timestamp)>,
 }
 
 /// What a ticket for one of this repository's files has as [`ContentTicket::unrecorded`].
@@ -71,6 +68,7 @@ impl ContentTicket {
             holder,
             unrecorded: None,
             token: None,
+            provisional: None,
         }
     }
 
@@ -143,7 +141,7 @@ impl Hub {
             Ok((file, FileInfo::new(file, Some(hash.ok_or_else(missing)?))))
         };
         let (file, info) = self.explain_by_deletion(&repository, found.await).await?;
-        let ticket = self.sign_content(&ContentTicket {
+        let ticket = ContentTicket {
             repository: snapshot.repository,
             sha256: file.sha256,
             size: file.size,
@@ -154,8 +152,10 @@ impl Hub {
             legacy_url: SealedText::default(),
             holder: None,
             unrecorded: None,
-            token: if_restricted(&repository, caller.token_id()),
-        });
+            token: None,
+            provisional: None,
+        };
+        let ticket = self.sign_content(&self.bind_ticket(ticket, &repository, caller));
         Ok(Resolved { repository: repository.id, commit, file: info, ticket, receipt: None })
     }
 
@@ -190,11 +190,10 @@ impl Hub {
             let size = root.as_ref().map(|root| root.size).or_else(|| sizes.next()?)?;
             let mut ticket = ContentTicket::by_hash(repository.id, sha256, size);
             ticket.unrecorded = if_unrecorded(&repository);
-            ticket.token = if_restricted(&repository, caller.token_id());
             if let Some(upstream) = self.upstream().filter(|_| root.is_none()) {
                 ticket.legacy_url = upstream.seal_url(name, Object { sha256, size });
             }
-            Some((size, self.sign_content(&ticket)))
+            Some((size, self.sign_content(&self.bind_ticket(ticket, &repository, caller))))
         });
         Ok(offers.collect())
     }
@@ -217,6 +216,21 @@ impl Hub {
         }
     }
 
+    /// Makes a ticket end with the caller's token, unless anybody could have had it.
+    pub fn bind_ticket(
+        &self,
+        mut ticket: ContentTicket,
+        repository: &Repository,
+        caller: &Caller,
+    ) -> ContentTicket {
+        if repository.private || repository.gated {
+            ticket.token = Some(caller.token_id());
+            ticket.provisional =
+                caller.is_provisional().then(|| (self.signer.seal(caller), Timestamp::now()));
+        }
+        ticket
+    }
+
     /// The text of a ticket, for a URL.
     pub fn sign_content(&self, ticket: &ContentTicket) -> String {
         let holder = Meter::current().map(|meter| meter.holder().get());
@@ -227,11 +241,18 @@ impl Hub {
     /// The ticket in a URL, if it is ours and neither it nor its token has ended.
     pub async fn admit_ticket(&self, signed: &str) -> Result<ContentTicket> {
         let ticket = self.content_ticket(signed)?;
-        match ticket.token {
-            Some(id) if Box::pin(hold(|| self.accounts.has_ended(id))).await? => {
-                Err(Error::RightsEnded)
-            }
-            _ => Ok(ticket),
+        let Some(id) = ticket.token else { return Ok(ticket) };
+        // The gateway that admitted the token may have died before it was examined.
+        if let Some((sealed, issued_at)) = &ticket.provisional
+            && issued_at.age() >= REVOCATION_DELAY
+            && Box::pin(hold(|| self.accounts.caller(id))).await?.is_none()
+        {
+            Box::pin(self.reopen(access::Holder(id, sealed), ticket.repository, Access::Read))
+                .await?;
+        }
+        match Box::pin(hold(|| self.accounts.has_ended(id))).await? {
+            true => Err(Error::RightsEnded),
+            false => Ok(ticket),
         }
     }
 

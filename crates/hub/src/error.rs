@@ -177,7 +177,7 @@ impl Error {
     }
 
     /// Whether it says that the caller may not have the repository, and not that we cannot tell.
-    pub(crate) fn is_refusal(&self) -> bool {
+    pub fn is_refusal(&self) -> bool {
         self.kind() == ErrorKind::Denied
             || matches!(self, Self::Catalog(CatalogError::RepositoryNotFound(_)))
     }

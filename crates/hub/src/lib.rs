@@ -39,6 +39,7 @@ mod told;
 mod twins;
 mod upload;
 pub mod upstream;
+mod visibilities;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,6 +49,7 @@ use tessera_catalog::Catalog;
 use tessera_store::Store;
 use upstream::{TakeoverRecords, Upstream};
 
+pub use access::Intent;
 pub use answer::{FileInfo, Info, Item, LfsFile, LogEntry, Object, Page, Summary, TreeEntry};
 pub use chunks::{IssuedPass, Pass};
 pub use commit::{CommitHeader, Draft, MAX_INLINE_BYTES, Operation};
@@ -64,6 +66,7 @@ pub use sorted::{Order, SortBy};
 pub use tessera_accounts::{Access, Caller, TokenId};
 pub use tessera_catalog::{DEFAULT_BRANCH, Kind, Repository, RepositoryName};
 pub use upload::{Announced, Placement, UploadTicket};
+pub use visibilities::Visibilities;
 
 /// What can be tuned.
 #[derive(Clone, Debug)]
@@ -96,6 +99,7 @@ pub struct Hub {
     settings: Settings,
     served: Arc<served::Served>,
     overwrites: Arc<overwritten::Overwrites>,
+    visibilities: Arc<Visibilities>,
     upstream: Option<Arc<dyn Upstream>>,
     takeover_records: Option<Arc<dyn TakeoverRecords>>,
 }
@@ -111,6 +115,7 @@ impl Hub {
             settings,
             served: Arc::new(served::Served::new(|| false)),
             overwrites: Arc::new(overwritten::Overwrites::new()),
+            visibilities: Arc::new(Visibilities::new()),
             upstream: None,
             takeover_records: None,
         }

@@ -20,7 +20,9 @@ use tessera_chunking::{Hash, Sha256};
 use tessera_metadata::Version;
 use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{Stopwatch, fault};
-use tessera_store::{Blocked, Blocklist, FileId, Manifest, Purged, RepositoryId, Retired, Root};
+use tessera_store::{
+    Blocked, Blocklist, FileId, Manifest, Purged, Purges, RepositoryId, Retired, Root,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::upstream::FailedHash;
@@ -248,24 +250,25 @@ impl Hub {
     }
 
     /// Notes that the legacy hub has just resolved a path to a file, whose download will follow.
-    /// Returns what Xet clients would be served, unless it has been deleted. `size` is the best that
-    /// is known without a root.
+    /// Returns what Xet clients would be served, unless it has been deleted, and whether its repository
+    /// had had a purge by then. `size` is the best that is known without a root.
     pub async fn expect_legacy_download(
         &self,
         file: FileId,
         size: u64,
         sighting: Sighting,
-    ) -> Result<Option<XetFile>> {
-        let chunked = match self.check(file).await? {
+    ) -> Result<(Option<XetFile>, bool)> {
+        let (standing, has_purges) = self.check_with_purges(file).await?;
+        let chunked = match standing {
             Standing::Rooted(root) => XetFile::of(&root, file.sha256),
             Standing::Rootless { failed_hash } => {
                 self.served.rootless.insert(file, (failed_hash, sighting));
                 XetFile { hash: file.sha256.into(), size }
             }
-            Standing::Deleted => return Ok(None),
+            Standing::Deleted => return Ok((None, has_purges)),
         };
         self.served.aliases.insert((file.repository, chunked.hash), file.sha256);
-        Ok(Some(chunked))
+        Ok((Some(chunked), has_purges))
     }
 
     /// Where to get a file's bytes. One that the legacy hub has may have got a root in the last second.
@@ -297,6 +300,14 @@ impl Hub {
 
     /// A file's standing as it is now. Every download comes by here, so this is where a block holds.
     pub(crate) async fn check(&self, file: FileId) -> Result<Standing, tessera_catalog::Error> {
+        Ok(self.check_with_purges(file).await?.0)
+    }
+
+    /// The same, with whether anything had been purged from its repository at that instant.
+    async fn check_with_purges(
+        &self,
+        file: FileId,
+    ) -> Result<(Standing, bool), tessera_catalog::Error> {
         let (FileId { repository, sha256 }, sighting) = (file, self.served.now());
         fault::gate("download-before-recheck").await;
         let keys = (
@@ -309,8 +320,9 @@ impl Hub {
             keys,
             &repository.key::<ProbablyDeleted>(),
             &Blocked::key(repository.partition(), &sha256),
+            &repository.key::<Purges>(),
         );
-        let (records, doubt, blocked) = self.store.metadata().get_together(keys).await?;
+        let (records, doubt, blocked, purges) = self.store.metadata().get_together(keys).await?;
         let is_withheld = doubt.is_some() && self.catalog.find(repository).await?.is_none();
         let standing = match records {
             _ if is_withheld => Standing::Deleted,
@@ -332,6 +344,6 @@ impl Hub {
         if !matches!(standing, Standing::Rootless { .. }) {
             self.served.rootless.remove(&file);
         }
-        Ok(standing)
+        Ok((standing, purges.is_some()))
     }
 }

@@ -108,8 +108,16 @@ impl Store {
 
     /// Writes several pins of one upload in one transaction, which gives them all one version.
     pub(crate) async fn pin_all(&self, pins: &[(&Key<Pin>, &Pin)]) -> Result<Version> {
+        self.pin_in(Transaction::new(pins[0].0.partition()), pins).await
+    }
+
+    /// The same, together with the writes of a `transaction` that has no conditions.
+    pub(crate) async fn pin_in(
+        &self,
+        mut transaction: Transaction,
+        pins: &[(&Key<Pin>, &Pin)],
+    ) -> Result<Version> {
         let repository = RepositoryId::leading(pins[0].0.suffix()).expect("made by Pin::key");
-        let mut transaction = Transaction::new(repository.partition());
         self.require_alive(&mut transaction, repository);
         pins.iter().for_each(|(key, pin)| transaction.put(key, pin));
         self.patiently(|| self.commit(transaction.clone())).await?.ok_or(Error::Retired)

@@ -227,15 +227,16 @@ impl Store {
 
     /// Steps 1 and 2 for packs that a write could do without: those of the first of `pins`. Returns
     /// the record of each that is sound, and whose cell answers. Its condemned chunks are not rescued
-    /// and may not be used, so that a mere candidate does not revive garbage.
+    /// and may not be used, so that a mere candidate does not revive garbage. `along` is written with the pins.
     pub(crate) async fn pin_and_check(
         &self,
         pins: &[(&Key<Pin>, &Pin)],
+        along: Option<Transaction>,
     ) -> Result<(CheckedPin, BTreeMap<Hash, PackRecord>)> {
         let (key, Pin { pinned: Pinned::Packs(packs), .. }) = pins[0] else {
             unreachable!("a manifest is pinned by `secure`")
         };
-        let version = self.pin_all(pins).await?;
+        let version = self.pin_in(along.unwrap_or(Transaction::new(key.partition())), pins).await?;
         let records = packs.iter().zip(self.pack_records(packs).await?);
         let mut sound: BTreeMap<_, _> = records
             .filter_map(|(pack, record)| Some((*pack, record.filter(|record| !record.damaged)?)))

@@ -26,6 +26,11 @@ fn pushes_and_migrated_files_keep_to_their_calls() {
             assert!(cost.waited().as_millis() <= waited_ms, "too long a chain:\n{cost}");
         }
     }
+    // Before the switch its two reads leave together, and so travel as one request to etcd.
+    for (cost, (reads, waited_ms)) in costs.resolves.iter().zip([(1, 4), (2, 14)]) {
+        let counts = (cost.count(Call::is_of_metadata), cost.count(is_commit));
+        assert_eq!((counts, cost.waited().as_millis()), ((reads, 0), waited_ms), "{cost}");
+    }
     let (files, cost) = (MIGRATED_FILES as usize, &costs.migration);
     assert!(cost.count(Call::is_of_files) <= 20 * files, "{cost}");
 }

@@ -22,7 +22,7 @@ use crate::compat::commit_retries::SeenHead;
 use crate::compat::cookies::set_cookies;
 use crate::compat::releases::Quirk;
 use crate::error::{Error, Result};
-use crate::request::{Asking, BaseUrl, Query, Target};
+use crate::request::{BaseUrl, Pusher, Query, Target};
 use crate::{Gateway, Shared};
 
 /// Model cards are only files here, so every one is valid.
@@ -48,7 +48,7 @@ struct AnnouncedJson {
 
 pub(super) async fn preupload(
     State(gateway): State<Shared>,
-    Asking(caller): Asking,
+    Pusher(caller): Pusher,
     target: Target,
     query: Query,
     headers: HeaderMap,
@@ -103,7 +103,7 @@ pub(super) async fn preupload(
 
 pub(super) async fn commit(
     State(gateway): State<Shared>,
-    Asking(caller): Asking,
+    Pusher(caller): Pusher,
     base: BaseUrl,
     target: Target,
     query: Query,

@@ -10,7 +10,7 @@ use tessera_hub::{Access, IssuedPass, Pass};
 
 use crate::Shared;
 use crate::error::{Error, Result};
-use crate::request::{Asking, BaseUrl, Query, Reader, Target, count_against, shown_token};
+use crate::request::{BaseUrl, Pusher, Query, Reader, Target, count_against, shown_token};
 
 /// No account can be called `-`.
 pub(super) const PREFIX: &str = "/-/cas";
@@ -31,7 +31,7 @@ pub(super) async fn to_read(
 
 pub(super) async fn to_write(
     State(gateway): State<Shared>,
-    Asking(caller): Asking,
+    Pusher(caller): Pusher,
     base: BaseUrl,
     Target { name, revision, .. }: Target,
 ) -> Result<Response> {

@@ -11,7 +11,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tessera_chunking::Sha256;
 use tessera_http::try_charge;
-use tessera_hub::{Error as HubError, Hub, Object, RepositoryName, hold};
+use tessera_hub::{Access, Error as HubError, Hub, Object, RepositoryName, hold};
 
 use crate::Shared;
 use crate::body::JsonBody;
@@ -64,7 +64,7 @@ pub(super) async fn batch(
     let token = shown_token(request.headers());
     let keeps_its_pass = Quirk::KeepsWritePass.applies(request.headers());
     let answering = async {
-        let mut reader = Reader::of(&gateway.hub, token).await?;
+        let mut reader = Reader::of(&gateway.hub, token, &target.name).await?;
         let JsonBody(batch) = JsonBody::<Batch>::from_request(request, &gateway).await?;
         // `@huggingface/hub` writes `sha_256`.
         if !matches!(batch.hash_algo.as_deref(), None | Some("sha256" | "sha_256" | "")) {
@@ -78,12 +78,12 @@ pub(super) async fn batch(
         let offers_xet = batch.transfers.iter().flatten().any(|transfer| transfer == "xet");
         let mut by_xet = offers_xet && !is_git_lfs && batch.operation == Direction::Upload;
         if by_xet && keeps_its_pass {
-            let caller = reader.identify(&gateway.hub).await?;
+            let caller = reader.identify(&gateway.hub, (&target.name, Access::Write)).await?;
             by_xet = !gateway.hub.may_hold_outdated_pass(&caller).await?;
             reader = Reader::Known(caller);
         }
         if is_git_lfs && batch.operation == Direction::Upload {
-            let caller = reader.identify(&gateway.hub).await?;
+            let caller = reader.identify(&gateway.hub, (&target.name, Access::Write)).await?;
             gateway.hub.fetch_from_legacy(&caller, &target.name, &batch.objects()).await?;
             reader = Reader::Known(caller);
         }
@@ -112,7 +112,7 @@ async fn answer(
     let objects = batch.objects();
     Ok(match batch.operation {
         Direction::Upload => {
-            let caller = reader.identify(hub).await?;
+            let caller = reader.identify(hub, (name, Access::Write)).await?;
             let offers = hold(|| hub.offer_uploads(&caller, name, &objects)).await?;
             let actions = |ticket: String| {
                 let url = format!("{}/upload/{ticket}", base.0);

@@ -58,7 +58,7 @@ use tokio::time::Instant;
 
 use writes::credential_of;
 
-use tessera_hub::upstream::{Request, hidden, if_reading};
+use tessera_hub::upstream::{Request, hidden};
 use tessera_hub::{Error, Hub, Result, Settings, hold};
 
 const CACHED_FILES: usize = 100_000;
@@ -155,7 +155,7 @@ impl Forwarding {
         Request { hub, caller, name, seen, access }: Request<'a>,
         (question, complete): (impl Fn(There<'a>) -> F, impl Fn(A) -> G),
     ) -> Result<Option<T>> {
-        let caller = &hub.as_of_now_for(caller, if_reading(name, access)).await?;
+        let caller = &hub.as_of_now_for(caller, Some((name, access))).await?;
         // The question changes nothing, and the hub checks the right to read as it answers. So only
         // a refusal needs a record that has been confirmed.
         if access == Access::Write && hub.admit(caller, name, seen.clone(), access).await.is_err() {

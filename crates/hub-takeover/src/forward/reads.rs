@@ -12,7 +12,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
-use tessera_accounts::{SealedText, TokenId};
+use tessera_accounts::{Caller, SealedText};
 use tessera_catalog::{
     BlobId, CommitId, DEFAULT_BRANCH, HistoryCursor, RefName, Repository, XetFile, check_path,
 };
@@ -28,7 +28,7 @@ use super::trees::Listing;
 use super::{Forwarding, There};
 use tessera_hub::upstream::LISTED_FILE_BYTES;
 use tessera_hub::upstream::Sighting;
-use tessera_hub::upstream::{if_restricted, if_unrecorded};
+use tessera_hub::upstream::if_unrecorded;
 use tessera_hub::{
     ContentTicket, Error, FileInfo, Info, Item, LogEntry, Page, Resolved, Result, Summary,
     TreeEntry,
@@ -45,7 +45,7 @@ impl Forwarding {
     pub(crate) async fn complete(
         &self,
         named: Result<Named<'_>>,
-        token: TokenId,
+        caller: &Caller,
         (revision, path): (&str, &str),
         sighting: Sighting,
     ) -> Result<(Repository, Resolved, SealedText)> {
@@ -71,9 +71,11 @@ impl Forwarding {
                 let known = known.unwrap_or(size).max(u64::from(sha256 != Sha256::of(b"")));
                 let (files, xet_hash) =
                     ([sha256], there.hub.expect_legacy_download(file, known, sighting));
-                let (xet_hash, ()) =
+                let ((xet_hash, has_purges), ()) =
                     futures::try_join!(xet_hash, self.confirm_if_purged(&repository, &files))?;
-                there.confirm_files((revision, commit), &files).await?;
+                if has_purges {
+                    there.confirm_files((revision, commit), &files).await?;
+                }
                 let xet_hash = xet_hash.ok_or_else(missing);
                 let xet_hash = there.hub.explain_by_deletion(&repository, xet_hash).await?;
                 // A pass of the chunk API names its repository only by the id in its record.
@@ -84,7 +86,7 @@ impl Forwarding {
         let object = file.lfs.map(|sha256| legacy::Object { sha256, size: file.size });
         let legacy_url =
             object.map(|object| self.seal_legacy_url(&repository.name, object)).unwrap_or_default();
-        let ticket = there.hub.sign_content(&ContentTicket {
+        let ticket = ContentTicket {
             repository: repository.id,
             sha256: file.lfs.unwrap_or_default(),
             size: file.size,
@@ -95,8 +97,10 @@ impl Forwarding {
             legacy_url: legacy_url.clone(),
             holder: None,
             unrecorded: if_unrecorded(&repository),
-            token: if_restricted(&repository, token),
-        });
+            token: None,
+            provisional: None,
+        };
+        let ticket = there.hub.sign_content(&there.hub.bind_ticket(ticket, &repository, caller));
         let resolved = Resolved { repository: repository.id, commit, file, ticket, receipt: None };
         Ok((repository, resolved, legacy_url))
     }

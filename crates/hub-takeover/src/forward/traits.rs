@@ -12,8 +12,8 @@ use tessera_hub::upstream::{
     Upstream, Write, Writes,
 };
 use tessera_hub::{
-    ContentTicket, Draft, FileInfo, Filter, Hub, Info, LfsFile, LogEntry, Object, Page, Resolved,
-    Result, Summary, TreeEntry,
+    ContentTicket, Draft, FileInfo, Filter, Hub, Info, Intent, LfsFile, LogEntry, Object, Page,
+    Resolved, Result, Summary, TreeEntry,
 };
 use tessera_legacy as legacy;
 use tessera_store::{FileId, RepositoryId, StatedFile};
@@ -29,13 +29,13 @@ impl Rights for Forwarding {
     async fn authenticate(
         &self,
         secret: &str,
-        reading: Option<&RepositoryName>,
+        intent: Option<Intent<'_>>,
     ) -> Result<Option<Caller>> {
-        Ok(self.migration.authenticate(secret, reading).await?)
+        Ok(self.migration.authenticate(secret, intent).await?)
     }
 
-    async fn authenticate_if_known(&self, secret: &str) -> Result<Option<Caller>> {
-        Ok(self.migration.authenticate_if_known(secret).await?)
+    async fn authenticate_if_known(&self, secret: &str, may_read: bool) -> Result<Option<Caller>> {
+        Ok(self.migration.authenticate_if_known(secret, may_read).await?)
     }
 
     async fn after_trials(&self, caller: Option<Caller>) -> Result<Option<Caller>> {
@@ -154,7 +154,7 @@ impl Reads for Forwarding {
     ) -> Result<Option<(Repository, Resolved)>> {
         let caller = request.caller;
         let question = |there| There::resolve(there, place.0, place.1);
-        let complete = |named| self.complete(named, caller.token_id(), place, sighting);
+        let complete = |named| self.complete(named, caller, place, sighting);
         let answer = self.ask(request, (question, complete)).await?;
         Ok(answer.map(|(repository, answer, legacy_url)| {
             // A hub may show a gated repository's README to everyone, so only a large file counts.

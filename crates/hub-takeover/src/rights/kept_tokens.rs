@@ -39,16 +39,16 @@ impl KeptTokens {
 
     /// Lists a token under an owner, and leaves it untried if it is listed so.
     pub(crate) async fn keep(&self, owner: &str, secret: &str) -> Result<()> {
-        self.change(owner, secret, |is_tried| is_tried.unwrap_or(true)).await
+        self.change(owner, secret, |is_tried| is_tried.unwrap_or(true)).await.map(drop)
     }
 
     /// Lists a token as one that no repository of this owner was there to try.
     pub(crate) async fn note_untried(&self, owner: &str, secret: &str) -> Result<()> {
-        self.change(owner, secret, |_| false).await
+        self.change(owner, secret, |_| false).await.map(drop)
     }
 
-    /// Lists a token as untried, unless it is listed already.
-    pub(crate) async fn note_new(&self, owner: &str, secret: &str) -> Result<()> {
+    /// Lists a token as untried, unless it is listed already. Returns whether it was not.
+    pub(crate) async fn note_new(&self, owner: &str, secret: &str) -> Result<bool> {
         self.change(owner, secret, |is_tried| is_tried.unwrap_or(false)).await
     }
 
@@ -72,6 +72,12 @@ impl KeptTokens {
         Ok(entry.and_then(|entry| self.accounts.recall(&entry.value.token)))
     }
 
+    /// Whether [`Self::text_of`] would give it, or lately would have.
+    pub(crate) async fn seems_readable(&self, token: &Token) -> Result<bool> {
+        let entry = self.metadata.glance().get(&self.list(&token.user).with(token.id())).await?;
+        Ok(entry.is_some_and(|entry| self.accounts.recall(&entry.value.token).is_some()))
+    }
+
     /// The text of every token that this node can decrypt. This reads every partition.
     pub(crate) async fn all(&self) -> Result<BTreeMap<TokenId, String>> {
         let partitions = stream::iter(self.metadata.partitions());
@@ -93,23 +99,23 @@ impl KeptTokens {
         Ok(())
     }
 
+    /// Returns false if the entry was as it should be.
     async fn change(
         &self,
         owner: &str,
         secret: &str,
         is_tried: impl Fn(Option<bool>) -> bool,
-    ) -> Result<()> {
-        let Some(token) = self.accounts.keep(secret) else { return Ok(()) };
+    ) -> Result<bool> {
+        let Some(token) = self.accounts.keep(secret) else { return Ok(true) };
         let key = self.list(owner).with(token.id);
         for _ in 0..MAX_ATTEMPTS {
             let (old, version) =
                 self.metadata.get(&key).await?.map(|it| (it.value, it.version)).unzip();
             let is_tried = is_tried(old.as_ref().map(|old| old.is_tried));
             let new = Entry { token: token.clone(), is_tried };
-            if old.as_ref() == Some(&new)
-                || self.metadata.put_if(&key, version, &new).await?.is_committed()
-            {
-                return Ok(());
+            let is_change = old.as_ref() != Some(&new);
+            if !is_change || self.metadata.put_if(&key, version, &new).await?.is_committed() {
+                return Ok(is_change);
             }
         }
         Err(Error::Contended)

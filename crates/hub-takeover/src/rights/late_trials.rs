@@ -7,22 +7,26 @@
 //! Invariant: wherever its record says that it is untried, a token is let in only on the hub's yes.
 
 use std::collections::BTreeSet;
+use std::slice;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use tessera_accounts::{Access, Caller, MOST_UNTRIED, Shown, Token, TokenId, Untried};
+use tessera_accounts::{Access, Caller, MOST_UNTRIED, Shown, Token, TokenId, Trials, Untried};
 use tessera_catalog::{Authority, Repository, RepositoryName};
 use tessera_runtime::ErrorKind;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::rights::revocations::CONFIRMATION_TIMEOUT;
 use crate::rights::trials::Trial;
 use crate::{CACHED_ITEMS, Error, Migration, Obstacle, Reason, Result};
 
 const TRIALS_AT_ONCE: usize = 16;
+const OWNERS_AT_ONCE: usize = 4;
+/// The owners whose trials end within this time of each other share one write of the token's record.
+const GATHERING: Duration = Duration::from_millis(250);
 /// For this long after a token has gained rights, its requests wait for its trials.
 const PATIENCE: Duration = Duration::from_secs(5);
 /// How long a node leaves a token alone after trials that the hub has answered, and after others.
@@ -96,20 +100,45 @@ impl Migration {
         let Some(untried) = token.untried() else { return Ok(()) };
         let named = untried.repositories.keys().filter_map(|name| name.split('/').nth(1));
         let owners: BTreeSet<_> = named.chain(untried.owners.keys().map(String::as_str)).collect();
+        let trials =
+            Vec::from_iter(owners.iter().map(|it| self.try_under(secret, &token, untried, it)));
+        let mut trials = stream::iter(trials).buffer_unordered(OWNERS_AT_ONCE).fuse().boxed();
         let mut outcome = Ok(());
-        for owner in owners {
-            outcome = outcome.and(self.try_under(secret, &token, untried, owner).await);
+        while let Some(first) = trials.next().await {
+            let soon_after: Vec<_> = trials.by_ref().take_until(sleep(GATHERING)).collect().await;
+            let mut results = Vec::new();
+            for ended in [first].into_iter().chain(soon_after) {
+                outcome = outcome.and(ended.and_then(|(result, answered)| {
+                    results.push(result);
+                    answered
+                }));
+            }
+            outcome = outcome.and(self.note_results(&token, results).await);
         }
         outcome
     }
 
+    async fn note_results(&self, token: &Token, results: Vec<Trials>) -> Result<()> {
+        if results.is_empty() || self.accounts.note_trials(token, &results).await? {
+            return Ok(());
+        }
+        for mut result in results {
+            if !self.accounts.note_trials(token, slice::from_ref(&result)).await? {
+                result.is_all = false;
+                self.accounts.note_trials(token, &[result]).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// What the trials under one owner show, and whether the hub has answered them all.
     async fn try_under(
         &self,
         secret: &str,
         token: &Token,
         untried: &Untried,
         owner: &str,
-    ) -> Result<()> {
+    ) -> Result<(Trials, Result<()>)> {
         let (mut is_all, wanted) =
             (untried.owners.contains_key(owner), token.access_after_switch(owner));
         let due = self.due_under(owner, untried).await?;
@@ -148,10 +177,7 @@ impl Migration {
         }
         let has_shown_nothing = best == Some(None) && untried.limit(owner, None) < wanted;
         let is_all = is_all && !has_shown_nothing;
-        if !self.accounts.note_trials(token, owner, &shown, is_all).await? {
-            self.accounts.note_trials(token, owner, &shown, false).await?;
-        }
-        outcome
+        Ok((Trials { owner: owner.to_owned(), shown, is_all }, outcome))
     }
 
     /// The owner's repositories in which a token is to be tried now, or needs no trial any more.
@@ -207,8 +233,12 @@ impl Migration {
             return Ok(trial.map(|_| false));
         }
         self.permits.grant(question, began);
-        let shown = Shown::from([(name.to_string(), Some(access))]);
-        match self.accounts.note_trials(token, name.owner(), &shown, false).await {
+        // The round notes every other repository, with all of its owner's.
+        if !token.untried().is_some_and(|untried| is_named(repository, untried)) {
+            return Ok(Some(true));
+        }
+        let result = Trials::single(name.owner(), name.to_string(), Some(access));
+        match self.accounts.note_trials(token, &[result]).await {
             Err(error) if error.kind() != ErrorKind::Full => Err(error.into()),
             _ => Ok(Some(true)),
         }

@@ -4,17 +4,18 @@
 //! But most requests read a public repository, which needs no token. Those are served as anonymous
 //! requests, and the token is examined afterwards, as fast as the hub has time for it.
 //!
-//! Invariant: a token has no rights until it has been examined in full, and a request that needs
-//! rights never takes a no from an examination that began before it did.
+//! Invariant: a token has no rights until it has been examined in full, other than by `first_uses.rs`.
+//! A request that needs rights never takes a no from an examination that began before it did.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use quick_cache::sync::Cache;
 use tessera_accounts::{Caller, TokenId};
 use tessera_chunking::Sha256;
 use tessera_legacy::Pacing;
 use tokio::sync::{Mutex, Semaphore};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::{CACHED_ITEMS, Migration, Result};
 
@@ -22,6 +23,8 @@ use crate::{CACHED_ITEMS, Migration, Result};
 const MAX_WAITING: usize = 4096;
 /// Few, because they share a window with the migration, and anyone can show a made-up token.
 const EXAMINED_AT_ONCE: usize = 4;
+/// How long a gateway leaves a token to another that has begun to examine it.
+const HEAD_START: Duration = Duration::from_secs(2);
 /// No hub's tokens are longer, and those that wait are held in memory.
 const MAX_TOKEN_BYTES: usize = 4096;
 
@@ -96,18 +99,46 @@ impl Migration {
     }
 
     async fn examine_unless_kept(&self, secret: &str) -> Result<()> {
-        if self.is_kept(secret).await? {
+        if self.seems_kept(secret).await? {
             return Ok(());
         }
+        if !self.examine_in_turn(secret, true).await? {
+            sleep(HEAD_START).await;
+            self.examine_in_turn(secret, false).await?;
+        }
+        Ok(())
+    }
+
+    /// A client shows its token to several gateways at once, and the one that lists it under its user
+    /// examines it. Returns false if this one has lost, which it can only if it `may_yield`.
+    async fn examine_in_turn(&self, secret: &str, may_yield: bool) -> Result<bool> {
         let _turn = self.strangers.turns.acquire().await;
         // If the read has been refused meanwhile, its own examination is under way.
         if let Some(lock) = self.strangers.in_progress.get(&id_of(secret)) {
             drop(lock.lock().await);
         }
-        match self.is_kept(secret).await? {
-            true => Ok(()),
-            false => self.ask_about(secret, None).await.map(drop),
+        if self.is_kept(secret).await? {
+            return Ok(true);
         }
+        let before = self.accounts.token(id_of(secret)).await?;
+        let identity = self.legacy.whoami(secret).await?;
+        if let Some(identity) = identity.as_ref().filter(|_| may_yield && before.is_none())
+            && !self.kept_tokens.note_new(&identity.user, secret).await?
+        {
+            return Ok(false);
+        }
+        self.examine(secret, before.as_ref(), identity, None).await.map(|_| true)
+    }
+
+    /// Like [`Self::is_kept`], by glances, since nearly every token that is shown is kept.
+    async fn seems_kept(&self, secret: &str) -> Result<bool> {
+        let Some(token) = self.accounts.glance_at_token(id_of(secret)).await? else {
+            return Ok(false);
+        };
+        Ok(token.is_valid()
+            && token.untried().is_none()
+            && token.adoption.as_ref().is_some_and(|it| it.was_tried)
+            && self.kept_tokens.seems_readable(&token).await?)
     }
 
     /// Whether a token has been examined, and its text is at hand for the next time.
@@ -115,8 +146,8 @@ impl Migration {
         let caller = self.accounts.authenticate(secret).await?;
         let Some(token) = caller.as_ref().and_then(Caller::token) else { return Ok(false) };
         self.try_soon(token, secret);
-        Ok(token.adoption.as_ref().is_some_and(|it| it.was_tried)
-            && self.kept_tokens.text_of(token).await?.is_some())
+        let Some(adoption) = &token.adoption else { return Ok(true) };
+        Ok(adoption.was_tried && self.kept_tokens.text_of(token).await?.is_some())
     }
 
     async fn examine_unless_known(&self, secret: &str) -> Result<()> {

@@ -14,7 +14,8 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tessera_accounts::{Access, Caller, Origin, Token, TokenId, Vouched};
-use tessera_catalog::{Repository, RepositoryName};
+use tessera_catalog::Repository;
+use tessera_hub::Intent;
 use tessera_legacy::{Credential, Identity};
 use tessera_metadata::{Key, Partition, Versioned};
 use tessera_runtime::{ErrorKind, patiently, random};
@@ -74,12 +75,12 @@ impl Migration {
         &self,
         caller: Caller,
         secret: &str,
-        reading: Option<&RepositoryName>,
+        intent: Option<Intent<'_>>,
     ) -> Result<Option<Caller>> {
         let Some(age) = age_of_record(&caller) else { return Ok(Some(caller)) };
         if age < self.settings.token_lifetime {
             let early = self.settings.token_lifetime.mul_f64(self.questions.early_share);
-            if reading.is_none() && age >= early {
+            if !matches!(intent, Some((_, Access::Read))) && age >= early {
                 self.question_about(caller.token_id(), secret, early);
             }
             return Ok(Some(caller));
@@ -90,11 +91,12 @@ impl Migration {
         // A hub that has left an examination unanswered is not waited for again within its lifetime.
         let latest = self.questions.latest.lock().get(&caller.token_id());
         let overdue = OPINION_TIMEOUT..since_due;
-        if let Some(name) = reading
+        if let Some(intent) = intent
             && !latest.is_some_and(|it| overdue.contains(&it.began.elapsed()))
             && !self.orders.is_verified().await?
-            && Box::pin(self.readers.confirm(&caller, name)).await
+            && Box::pin(self.confirmations.confirm(&caller, intent)).await
         {
+            self.examine_later(secret);
             return Ok(Some(caller));
         }
         let Question { began, ended } = self.question_about(caller.token_id(), secret, since_due);

@@ -9,13 +9,15 @@ use futures::future::{try_join, try_join_all};
 use tessera_accounts::{Access, Caller, Origin, Token, TokenId, Vouched};
 use tessera_catalog::{Kind, Repository, RepositoryName};
 use tessera_chunking::Sha256;
+use tessera_hub::Intent;
 use tessera_legacy::{Credential, Identity, Listed, Probe, Role};
 use tessera_runtime::{ErrorKind, fault};
 use tokio::time::{Instant, timeout};
 
 use crate::attachment::turned_off::CLAIM_TIMEOUT;
+use crate::rights::confirmations::digest_of;
+use crate::rights::first_uses::FirstUse;
 use crate::rights::name_conflicts::has_had;
-use crate::rights::readers::digest_of;
 use crate::{Migration, Result};
 
 /// Trying a token takes several requests, so the result is kept for this many token lifetimes.
@@ -28,25 +30,34 @@ const SECOND_CHANCES: usize = 2;
 const RECORDS_TRIED: usize = 100;
 
 impl Migration {
-    /// Who holds this token, whichever side issued it. `None` if nobody does. For a request that is
-    /// only `reading` one repository, only that right is brought up to date.
+    /// Who holds this token, whichever side issued it. `None` if nobody does. If the request's `intent` is
+    /// given, only that right is brought up to date.
     pub async fn authenticate(
         &self,
         secret: &str,
-        reading: Option<&RepositoryName>,
+        intent: Option<Intent<'_>>,
     ) -> Result<Option<Caller>> {
         let caller = match self.accounts.authenticate(secret).await? {
-            Some(caller) => self.revalidate(caller, secret, reading).await?,
-            None => self.authenticate_stranger(secret).await?,
+            Some(caller) => self.revalidate(caller, secret, intent).await?,
+            None => self.authenticate_stranger(secret, intent).await?,
         };
         caller.iter().filter_map(Caller::token).for_each(|token| self.try_soon(token, secret));
         Ok(caller)
     }
 
     /// The same for a request that may do without rights. A token counts as nobody's if the legacy hub
-    /// would have to be asked about it, and one that no gateway has seen is examined afterwards.
-    pub async fn authenticate_if_known(&self, secret: &str) -> Result<Option<Caller>> {
-        let caller = self.accounts.authenticate(secret).await?.filter(|it| !self.is_due(it));
+    /// would have to be asked about it, and one that no gateway has seen is examined afterwards. Unless it
+    /// `may_read` the metadata, so does a legacy token that is not in this node's memory.
+    pub async fn authenticate_if_known(
+        &self,
+        secret: &str,
+        may_read: bool,
+    ) -> Result<Option<Caller>> {
+        let caller = match may_read || is_made_here(secret) {
+            true => self.accounts.authenticate(secret).await?,
+            false => self.accounts.authenticate_from_memory(secret),
+        };
+        let caller = caller.filter(|it| !self.is_due(it));
         if caller.is_none() && !is_made_here(secret) {
             self.examine_later(secret);
         }
@@ -54,9 +65,20 @@ impl Migration {
         Ok(caller)
     }
 
-    async fn authenticate_stranger(&self, secret: &str) -> Result<Option<Caller>> {
+    async fn authenticate_stranger(
+        &self,
+        secret: &str,
+        intent: Option<Intent<'_>>,
+    ) -> Result<Option<Caller>> {
         if is_made_here(secret) {
             return Ok(None);
+        }
+        if let Some(intent) = intent {
+            match Box::pin(self.first_uses.judge(self, secret, intent)).await? {
+                FirstUse::Admitted(caller) => return Ok(Some(caller)),
+                FirstUse::Unknown => return Ok(None),
+                FirstUse::Undecided => {}
+            }
         }
         let mut examination = Box::pin(self.examine_now(secret));
         let outcome = match self.unless_off(&mut examination).await? {

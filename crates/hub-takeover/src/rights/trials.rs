@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tessera_accounts::{Access, Extent, REVOCATION_DELAY, Shown, Token, TokenId};
+use tessera_accounts::{Access, Extent, REVOCATION_DELAY, Token, TokenId, Trials};
 use tessera_catalog::RepositoryName;
 use tessera_legacy::{Credential, Error as LegacyError, Identity, Role};
 use tessera_runtime::{ErrorKind, patiently};
@@ -168,8 +168,8 @@ impl Migration {
             return Err(Error::TokenUntried(token.id()));
         }
         if token.untried().is_some_and(|it| it.repositories.contains_key(&name.to_string())) {
-            let shown = Shown::from([(name.to_string(), shown)]);
-            self.accounts.note_trials(token, name.owner(), &shown, false).await?;
+            let result = Trials::single(name.owner(), name.to_string(), shown);
+            self.accounts.note_trials(token, &[result]).await?;
             // Until then, a gateway may leave the repository out of the token's listings.
             sleep(REVOCATION_DELAY).await;
         }

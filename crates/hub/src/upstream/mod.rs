@@ -27,9 +27,9 @@ pub use rights::{Permit, Rights};
 pub use writes::{Write, Writes};
 
 // An upstream needs these to answer as the hub itself would.
-pub use crate::access::{hidden, if_reading, origin_of};
+pub use crate::access::{follows_the_hub, hidden, origin_of};
 pub use crate::browse::LISTED_FILE_BYTES;
-pub use crate::download::{if_restricted, if_unrecorded};
+pub use crate::download::if_unrecorded;
 pub use crate::overtaken::leaves_doubt;
 pub use crate::served::{Sighting, Standing};
 pub use crate::upload::resembles_a_pointer;

@@ -2,24 +2,24 @@
 
 use async_trait::async_trait;
 use tessera_accounts::{Access, Caller, TokenId};
-use tessera_catalog::{Repository, RepositoryName};
+use tessera_catalog::Repository;
 use tessera_store::RepositoryId;
 
-use crate::Result;
+use crate::{Intent, Result};
 
 /// Until a repository switches, the upstream decides what its own tokens may do there.
 #[async_trait]
 pub trait Rights: Send + Sync {
-    /// Who has this token, which may be ours or the upstream's. If `reading` is given, the caller must be
-    /// used for nothing but to read that repository.
+    /// Who has this token, which may be ours or the upstream's. If an `intent` is given, the caller must be
+    /// used for nothing more.
     async fn authenticate(
         &self,
         secret: &str,
-        reading: Option<&RepositoryName>,
+        intent: Option<Intent<'_>>,
     ) -> Result<Option<Caller>>;
 
-    /// The same, or `None` if that means waiting for the token to be looked up or examined.
-    async fn authenticate_if_known(&self, secret: &str) -> Result<Option<Caller>>;
+    /// The same, or `None` if that means waiting for the token to be examined, or for its record unless it `may_read` that.
+    async fn authenticate_if_known(&self, secret: &str, may_read: bool) -> Result<Option<Caller>>;
 
     /// Waits a while for a new token to be tried on the repositories that have switched.
     async fn after_trials(&self, caller: Option<Caller>) -> Result<Option<Caller>>;

@@ -229,7 +229,7 @@ impl Store {
         let pin = Pin { offer, ..Pin::of(Pinned::Packs(Vec::from_iter(packs))) };
         let empty = Pin::of(Pinned::Packs(Vec::new()));
         let pins = [(&key, &pin)].into_iter().chain(instalment.iter().map(|key| (key, &empty)));
-        let (checked, records) = self.pin_and_check(&pins.collect::<Vec<_>>()).await?;
+        let (checked, records) = self.pin_and_check(&pins.collect::<Vec<_>>(), None).await?;
         self.0.checked_uploads.add(upload, checked);
         Ok(records)
     }

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use futures::{StreamExt, stream};
 use tessera_chunking::{Hash, Sha256};
 use tessera_formats::ChunkSet;
@@ -304,7 +305,9 @@ impl<'a> Finder<'a> {
             return Ok(Vec::new());
         }
         let (store, pin) = (self.store, Pin::of(Pinned::Packs(Vec::from_iter(distinct))));
-        let (checked, mut records) = store.pin_and_check(&[(&self.pins.next(), &pin)]).await?;
+        let along = OptionFuture::from(self.rivals.map(Rivals::begin)).await.flatten();
+        let (checked, mut records) =
+            store.pin_and_check(&[(&self.pins.next(), &pin)], along).await?;
         self.pins.checked.lock().add(checked);
 
         let (mut tables, mut unsound) = (Vec::new(), Vec::new());

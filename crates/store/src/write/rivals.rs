@@ -28,7 +28,7 @@ const SILENCE: Duration = Duration::from_secs(10);
 const SHORTEST_POLL: Duration = Duration::from_millis(10);
 const LONGEST_POLL: Duration = Duration::from_secs(1);
 
-/// An import that is in progress, and has made claims.
+/// An import that is in progress, and may have made claims.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Importing {
     since: Timestamp,
@@ -41,6 +41,10 @@ impl Record for Importing {
 }
 
 impl Importing {
+    fn now() -> Self {
+        Self { since: Timestamp::now(), is_waiting: false }
+    }
+
     fn key(file: FileId) -> Key<Self> {
         file.repository.key().with(file.sha256.as_bytes())
     }
@@ -50,7 +54,7 @@ impl Importing {
 pub(super) struct Rivals<'a> {
     store: &'a Store,
     file: FileId,
-    /// Our record, from the first claim on. The lock keeps its writes in order.
+    /// Our record, from the first pin or claim on. The lock keeps its writes in order.
     record: Mutex<Option<Importing>>,
 }
 
@@ -79,6 +83,19 @@ impl<'a> Rivals<'a> {
             self.strike_off(self.file).await.ok();
         }
         outcome
+    }
+
+    /// The write of our record, unless there is one. It goes with the first pin, and spares the first
+    /// claim a commit. If it fails, the next heartbeat writes the record.
+    pub(super) async fn begin(&self) -> Option<Transaction> {
+        let mut record = self.record.lock().await;
+        record.is_none().then(|| self.writing(record.insert(Importing::now())))
+    }
+
+    fn writing(&self, record: &Importing) -> Transaction {
+        let mut transaction = Transaction::new(self.file.repository.partition());
+        transaction.put(&Importing::key(self.file), record);
+        transaction
     }
 
     /// Adds the removal of our record to the transaction that makes the root.
@@ -122,8 +139,7 @@ impl<'a> Rivals<'a> {
             }
         }
         if !writes.is_empty() && self.record.lock().await.is_none() {
-            self.publish(|_| Some(Importing { since: Timestamp::now(), is_waiting: false }))
-                .await?;
+            self.publish(|_| Some(Importing::now())).await?;
         }
         let (writes, claims): (Vec<_>, Vec<_>) = writes.into_values().unzip();
         let outcomes = join_all(writes.into_iter().map(|write| self.store.commit(write))).await;
@@ -182,9 +198,7 @@ impl<'a> Rivals<'a> {
         let mut record = self.record.lock().await;
         *record = change(*record);
         let Some(record) = &*record else { return Ok(()) };
-        let mut transaction = Transaction::new(self.file.repository.partition());
-        transaction.put(&Importing::key(self.file), record);
-        self.store.commit(transaction).await.map(drop)
+        self.store.commit(self.writing(record)).await.map(drop)
     }
 
     async fn strike_off(&self, file: FileId) -> Result<()> {

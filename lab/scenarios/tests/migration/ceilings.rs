@@ -6,6 +6,7 @@ use lab_scenarios::eventually;
 use serde_json::json;
 
 use crate::attachment::restart_with;
+use crate::grants::show;
 use crate::rights::{
     SHORT_MEMORY, ensure_closed, ensure_readable, import, is_refused, secret, through,
 };
@@ -58,6 +59,7 @@ async fn with_known_cat() -> Result<(World, Liar)> {
     world.switch_all().await?;
     let called = call_cat(&liar, "cat");
     ensure_readable(&through(&world, CAT, "lab/one")).await?;
+    show(&world, CAT).await?;
     called.end();
     Ok((world, liar))
 }

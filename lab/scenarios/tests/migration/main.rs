@@ -12,6 +12,7 @@ mod default_branch;
 mod denials;
 mod exhaustion;
 mod first_release;
+mod first_uses;
 mod grants;
 mod healthy;
 mod identity;

@@ -87,6 +87,7 @@ async fn a_token_that_is_first_seen_just_before_the_seal_is_tried_too() -> Resul
     world.migrate(&["start", "--repository", "lab/c"]).await?;
     sealing.reached().await?;
     ensure_readable(&through(&world, CAT, "lab/a")).await?;
+    show(&world, CAT).await?;
     sealing.open();
     world.blocked_by("unknown-rights").await?;
     ensure_cat_does_not_write(&world).await
@@ -152,6 +153,7 @@ async fn a_token_that_gains_rights_just_before_the_seal_is_tried_again() -> Resu
     let cats = Client::new(&world.legacy.url).token(CAT).model("cat/own");
     cats.create(true).await?;
     ensure_readable(&through(&world, CAT, "lab/a")).await?;
+    show(&world, CAT).await?;
     let sealing = world.worker.gates.close("worker-sealing")?;
     world.migrate(&["start", "--repository", "lab/c"]).await?;
     sealing.reached().await?;
@@ -180,6 +182,7 @@ async fn a_token_that_cannot_be_read_at_the_switch_has_no_rights_there_until_it_
     let (mut world, liar) = World::with_liar(Setup { legacy, ..Setup::default() }).await?;
     secret(&world, "lab/a").await?;
     ensure_readable(&through(&world, CAT, "lab/a")).await?;
+    show(&world, CAT).await?;
     let _renewed = liar.tell(Lie::demoted("hf_renewed", lab_cluster::LEGACY_TOKEN));
     for node in [&mut world.gateway, &mut world.worker] {
         node.process.launch.environment.push(("TESSERA_LEGACY_TOKEN".into(), "hf_renewed".into()));

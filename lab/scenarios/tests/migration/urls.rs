@@ -12,7 +12,7 @@ use crate::trials::copy_all;
 use crate::world::{ADA, Setup, WEIGHTS, World, status, weights};
 
 /// The paths of the URLs that are given for `weights(0)`: by its name, by its hash, and to Xet.
-async fn urls_of(model: &Repository) -> Result<Vec<String>> {
+pub(crate) async fn urls_of(model: &Repository) -> Result<Vec<String>> {
     let resolved = model.resolve("main", WEIGHTS).await?;
     let by_hash = model.batch_download(&Content::from(weights(0)).pointer().await).await?;
     let (hash, pass) = resolved.xet.context("no Xet")?;
@@ -23,7 +23,7 @@ async fn urls_of(model: &Repository) -> Result<Vec<String>> {
     urls.iter().map(|url| Ok(reqwest::Url::parse(url)?.path().to_owned())).collect()
 }
 
-async fn ensure_status(gateway: &str, paths: &[String], expected: u16) -> Result<()> {
+pub(crate) async fn ensure_status(gateway: &str, paths: &[String], expected: u16) -> Result<()> {
     for (number, path) in paths.iter().enumerate() {
         let status = reqwest::get(format!("{gateway}{path}")).await?.status();
         ensure!(status == expected, "URL {number} gets {status}, and not {expected}");

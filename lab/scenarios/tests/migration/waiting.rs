@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use crate::grants::show;
 use crate::rights::{ensure_closed, ensure_readable, is_refused, secret, through};
 use crate::withdrawn::{CAT, is_whoami, with_cat};
-use crate::world::{WEIGHTS, World, write_note};
+use crate::world::{WEIGHTS, World, weights, write_note};
 
 /// Cat's token is due to be examined. `lab/one` and `lab/open` have switched, and `lab/two` has not.
 async fn with_dormant_cat() -> Result<(World, Liar)> {
@@ -42,6 +42,21 @@ async fn a_public_read_asks_nothing_about_its_token_and_a_private_one_examines_n
         }
         ensure!((asked.times() == 0) == (id == "lab/open"), "{id}: asked {} times", asked.times());
         ensure!(examined.times() == 0, "a read of {id} had the token examined");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_push_with_a_token_that_is_due_examines_nothing() -> Result<()> {
+    let (world, liar) = with_dormant_cat().await?;
+    let examined = liar.tell(
+        Lie::edit(|_, path| path == "/api/models", |_| ()).sparing(lab_cluster::LEGACY_TOKEN),
+    );
+    for (id, seed) in [("lab/one", 1), ("lab/two", 3)] {
+        for (protocol, seed) in Protocol::BOTH.into_iter().zip(seed..) {
+            through(&world, CAT, id).push(protocol, "main", WEIGHTS, weights(seed)).await?;
+        }
+        ensure!(examined.times() == 0, "a push to {id} had the token examined");
     }
     Ok(())
 }

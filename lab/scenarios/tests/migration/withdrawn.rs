@@ -11,6 +11,7 @@ use tessera_chunking::Sha256;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
+use crate::grants::show;
 use crate::rights::{
     SHORT_MEMORY, ensure_closed, ensure_readable, import, is_refused, secret, through,
 };
@@ -28,6 +29,7 @@ pub(crate) async fn with_cat(nodes: &[&str]) -> Result<(World, Liar)> {
     let (world, liar) = World::with_liar(setup).await?;
     secret(&world, "lab/one").await?;
     ensure_readable(&through(&world, CAT, "lab/one")).await?;
+    show(&world, CAT).await?;
     world.switch_all().await?;
     Ok((world, liar))
 }
@@ -186,8 +188,9 @@ async fn a_token_is_tried_again_before_a_switch_and_in_verify() -> Result<()> {
     let (mut world, liar) = World::with_liar(setup).await?;
     secret(&world, "lab/one").await?;
     let models = [CAT, "hf_dan"].map(|token| through(&world, token, "lab/one"));
-    for model in &models {
+    for (model, token) in models.iter().zip([CAT, "hf_dan"]) {
         ensure_readable(model).await?;
+        show(&world, token).await?;
     }
     let first = liar.tell(Lie::demoted(CAT, "hf_unknown"));
     world.switch_all().await?;

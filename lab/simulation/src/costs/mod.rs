@@ -1,4 +1,4 @@
-//! Counts the calls that a push and a migrated file make, and times the chain that they form.
+//! Counts the calls that a push, a resolve and a migrated file make, and times the chain that they form.
 //!
 //! There are no faults here, and every call of one kind takes the same virtual time, which is about
 //! what it takes on the reference cluster. Bytes and computing take none. So the counts are exact,
@@ -39,6 +39,8 @@ pub struct Costs {
     pub after_the_switch: Vec<(Protocol, Cost)>,
     /// The same ones, pushed to a repository that has been copied but has not switched.
     pub before_the_switch: Vec<(Protocol, Cost)>,
+    /// A resolve of a file that its node has resolved before: after the switch, and before it.
+    pub resolves: [Cost; 2],
 }
 
 /// The main job's repositories have between three and ten.
@@ -50,11 +52,15 @@ pub fn count_calls(chain: Recipe) -> Costs {
         let (runtime, _simulation) = enter(chain.seed, None);
         runtime.block_on(migrate_and_push(chain, goal)).expect("there are no faults")
     };
-    let (migration, after_the_switch) = run(Goal::Switch);
-    Costs { migration, after_the_switch, before_the_switch: run(Goal::Convert).1 }
+    let (migration, after_the_switch, switched) = run(Goal::Switch);
+    let (_, before_the_switch, forwarded) = run(Goal::Convert);
+    Costs { migration, after_the_switch, before_the_switch, resolves: [switched, forwarded] }
 }
 
-async fn migrate_and_push(chain: Recipe, goal: Goal) -> Result<(Cost, Vec<(Protocol, Cost)>)> {
+async fn migrate_and_push(
+    chain: Recipe,
+    goal: Goal,
+) -> Result<(Cost, Vec<(Protocol, Cost)>, Cost)> {
     let (log, name) =
         (Arc::new(CallLog::default()), RepositoryName::new(Kind::Model, "ada", "model")?);
     let world = World::counting_calls(log.clone());
@@ -90,7 +96,14 @@ async fn migrate_and_push(chain: Recipe, goal: Goal) -> Result<(Cost, Vec<(Proto
         sleep(Duration::from_secs(60)).await;
         pushes.push((protocol, log.take()));
     }
-    Ok((migration, pushes))
+    let (gateway, path) = (Node::start(&world, "gateway"), checkpoint(0).0);
+    for _ in 0..2 {
+        sleep(Duration::from_secs(60)).await;
+        log.take();
+        log.begin_request("resolve");
+        gateway.hub.resolve(&gateway.caller, &name, "main", &path).await?;
+    }
+    Ok((migration, pushes, log.take()))
 }
 
 /// Gives the legacy hub a repository with a commit for each of these files.

@@ -1,11 +1,12 @@
-//! Lets a known token read one repository without being examined again.
+//! Lets a known token use one repository without being examined again.
 //!
-//! An examination takes several requests for each of the token's owners, and a write. A read needs only
+//! An examination takes several requests for each of the token's owners, and a write. A pull or a push needs only
 //! the answers below, which take one round trip together, and it writes nothing.
 //!
-//! Invariant: a read goes by an outdated record only if, within one token lifetime, the legacy hub has
-//! said of the token exactly what that record was made from, and has let the token read that very
-//! repository while refusing it to strangers. Any other answer, or none, leads to an examination.
+//! Invariant: a request goes by an outdated record only if, within one token lifetime, the legacy hub has
+//! said of the token exactly what that record was made from, and has let the token do the same in that
+//! very repository. For a read, it must also refuse strangers.
+//! Any other answer, or none, leads to an examination.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use quick_cache::sync::Cache;
 use tessera_accounts::{Access, Caller, Origin, TokenId};
 use tessera_catalog::RepositoryName;
 use tessera_chunking::Sha256;
+use tessera_hub::Intent;
 use tessera_legacy::{Credential, Identity, LegacyHub};
 use tessera_runtime::Stopwatch;
 use tokio::time::timeout;
@@ -25,29 +27,29 @@ use crate::rights::revocations::OPINION_TIMEOUT;
 enum Fact {
     /// The hub's word on the token has this digest.
     Identity(TokenId, Sha256),
-    Reads(TokenId, RepositoryName),
+    Allowed(TokenId, RepositoryName, Access),
     /// The hub refuses the repository to a request without a token.
     Restricted(RepositoryName),
 }
 
 /// What the legacy hub has lately confirmed to this node.
-pub(crate) struct Readers {
+pub(crate) struct Confirmations {
     legacy: Arc<dyn LegacyHub>,
     lifetime: Duration,
     /// With when each question was put.
     confirmed: Cache<Fact, Stopwatch>,
 }
 
-impl Readers {
+impl Confirmations {
     pub(crate) fn new(legacy: Arc<dyn LegacyHub>, lifetime: Duration) -> Self {
         Self { legacy, lifetime, confirmed: Cache::new(CACHED_ITEMS) }
     }
 
-    /// Whether the hub confirms the right to read this repository that the caller's record gives.
-    pub(crate) async fn confirm(&self, caller: &Caller, name: &RepositoryName) -> bool {
+    /// Whether the hub confirms a right that the caller's record gives.
+    pub(crate) async fn confirm(&self, caller: &Caller, (name, access): Intent<'_>) -> bool {
         let digest = caller.token().and_then(|token| token.adoption.as_ref()?.identity);
-        let may_read = caller.may(Access::Read, &name.to_string(), Origin::Legacy);
-        let Some((digest, secret)) = digest.zip(caller.secret()).filter(|_| may_read) else {
+        let may = caller.may(access, &name.to_string(), Origin::Legacy);
+        let Some((digest, secret)) = digest.zip(caller.secret()).filter(|_| may) else {
             return false;
         };
         let (id, legacy) = (caller.token_id(), &self.legacy);
@@ -55,15 +57,22 @@ impl Readers {
             matches!(legacy.whoami(secret).await, Ok(Some(it)) if digest_of(&it) == digest)
         };
         let answers = |who: Credential, expected: bool| async move {
-            legacy.allows(&who, name, Access::Read).await.is_ok_and(|it| it == expected)
+            legacy.allows(&who, name, access).await.is_ok_and(|it| it == expected)
+        };
+        let is_restricted = async {
+            if access == Access::Write {
+                return Ok(());
+            }
+            self.require(Fact::Restricted(name.clone()), answers(Credential::Anonymous, false))
+                .await
         };
         let facts = futures::future::try_join3(
             self.require(Fact::Identity(id, digest), is_unchanged),
             self.require(
-                Fact::Reads(id, name.clone()),
+                Fact::Allowed(id, name.clone(), access),
                 answers(Credential::User(secret.into()), true),
             ),
-            self.require(Fact::Restricted(name.clone()), answers(Credential::Anonymous, false)),
+            is_restricted,
         );
         matches!(timeout(OPINION_TIMEOUT, facts).await, Ok(Ok(_)))
     }

@@ -1,0 +1,113 @@
+//! Callers whose legacy token has no record yet.
+//!
+//! Invariant: a provisional caller may only use one repository that came from the legacy hub, and only
+//! if the operator has set no limit on them. It is trusted for [`REVOCATION_DELAY`], like any other.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use tessera_chunking::Sha256;
+use tessera_runtime::Stopwatch;
+
+use crate::caller::{Member, Standing, Who};
+use crate::rulings::Rulings;
+use crate::{
+    Access, Account, Accounts, Caller, MAX_ATTEMPTS, REVOCATION_DELAY, Result, TokenId, Vouched,
+};
+
+impl Accounts {
+    /// The holder of a token of which the legacy hub has `stated` this, and to which it has given this
+    /// access in `repository`, since `asked_at`. `None` if the token has a record after all, or no role there.
+    pub async fn admit_provisionally(
+        &self,
+        secret: &str,
+        mut stated: Vouched,
+        (repository, access): (&str, Access),
+        asked_at: Stopwatch,
+    ) -> Result<Option<Caller>> {
+        let hash = Sha256::of(secret.as_bytes());
+        // A stated scope would override the doubt about a limited token.
+        if stated.is_limited || stated.access.is_some_and(|most| most < access) {
+            return Ok(None);
+        }
+        (stated.access, stated.limits) = (Some(access), vec![repository.parse()?]);
+        let owner = repository.split('/').nth(1).unwrap_or_default();
+        let (id, recent) = (TokenId::of(hash), &self.recent);
+        for _ in 0..MAX_ATTEMPTS {
+            let changes = recent.changes.load(Ordering::SeqCst);
+            let member = self.member_without_record(hash, &stated, Standing::Provisional).await?;
+            let Some(member) = member else { break };
+            if member.token.access_under(owner) < Some(access) {
+                break;
+            }
+            recent.provisional.insert(id, (member.clone(), asked_at));
+            if recent.changes.load(Ordering::SeqCst) == changes {
+                return Ok(Some(Caller { who: Who::User(member), secret: Some(secret.into()) }));
+            }
+            recent.provisional.remove(&id);
+        }
+        Ok(None)
+    }
+
+    /// The caller that [`Self::admit_provisionally`] gave for this repository a moment ago.
+    pub fn provisional_caller(
+        &self,
+        secret: &str,
+        repository: &str,
+        access: Access,
+    ) -> Option<Caller> {
+        let hash = Sha256::of(secret.as_bytes());
+        let (member, asked_at) = self.recent.provisional.get(&TokenId::of(hash))?;
+        let fits = asked_at.elapsed() < REVOCATION_DELAY
+            && member.token.hash == hash
+            && member.token.scope.access >= access
+            && member.token.scope.limits.iter().any(|it| it.to_string() == repository);
+        fits.then(|| Caller { who: Who::User(member), secret: Some(secret.into()) })
+    }
+
+    /// The holder of a legacy token that there is no room to store, which has no rights unless the hub
+    /// confirms them. It is remembered as briefly as any other. `None` if the token has a record after all.
+    pub async fn unrecorded_caller(
+        &self,
+        secret: &str,
+        vouched: &Vouched,
+    ) -> Result<Option<Caller>> {
+        assert!(vouched.is_limited, "it has not been tried");
+        let (hash, read_at) = (Sha256::of(secret.as_bytes()), Stopwatch::start());
+        let member = self.member_without_record(hash, vouched, Standing::NoRoom).await?;
+        Ok(member.map(|member| {
+            self.recent.members.insert(TokenId::of(hash), (member.clone(), read_at));
+            Caller { who: Who::User(member), secret: Some(secret.into()) }
+        }))
+    }
+
+    /// It shares no name with an account of ours, since only a record could reserve one.
+    async fn member_without_record(
+        &self,
+        hash: Sha256,
+        vouched: &Vouched,
+        standing: Standing,
+    ) -> Result<Option<Arc<Member>>> {
+        let id = TokenId::of(hash);
+        let own = async {
+            Ok(self.metadata.get_together((self.token_key(id), self.ceiling_key(id))).await?)
+        };
+        let ((record, ceiling), (account, mut rulings), inherited) = futures::try_join!(
+            own,
+            self.account_and_rulings(&vouched.user),
+            self.limits_to_follow(vouched)
+        )?;
+        rulings.inherit(&inherited, false);
+        // What the operator has said of the token, or of its user's roles, is left to an examination.
+        let has_operator_spoken = ceiling.is_some()
+            || rulings != Rulings::default()
+            || matches!(&account, Some(Account::User { roles, .. }) if roles.iter().next().is_some());
+        if record.is_some() || has_operator_spoken && standing == Standing::Provisional {
+            return Ok(None);
+        }
+        let token = vouched.applied_to(hash, None, vouched.names().map(str::to_owned).collect());
+        let mut member = Member::new(token, account, &rulings);
+        member.standing = standing;
+        Ok(Some(Arc::new(member)))
+    }
+}

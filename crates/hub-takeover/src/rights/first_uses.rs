@@ -1,0 +1,123 @@
+//! Lets a token that no gateway has seen pull from or push to one repository before it is examined (`models/first_use.pml`).
+//!
+//! This takes one round trip to the legacy hub, and writes nothing. `new_tokens.rs` examines the token afterwards.
+//!
+//! Invariant: a token without a record is let into a repository only if, within the last `REVOCATION_DELAY`,
+//! - the hub has said that its user acts for the owner, and has stated no limit;
+//! - the hub has shown it that very incarnation, and has given it this access, which to read it must need; and
+//! - nothing suggests that the owner's name has changed hands.
+//!
+//! Any other answer, or none, leads to an examination, so only a token that the hub disowns is refused here.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use futures::future::join;
+use quick_cache::sync::Cache;
+use tessera_accounts::{Access, Caller, TokenId};
+use tessera_catalog::{DEFAULT_BRANCH, Repository};
+use tessera_chunking::Sha256;
+use tessera_hub::Intent;
+use tessera_hub::upstream::follows_the_hub;
+use tessera_legacy::Credential;
+use tessera_runtime::Stopwatch;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout};
+
+use crate::rights::revocations::OPINION_TIMEOUT;
+use crate::rights::tokens::as_stated;
+use crate::{CACHED_ITEMS, Migration, Result};
+
+/// What is made of a new token without examining it.
+pub(crate) enum FirstUse {
+    Admitted(Caller),
+    /// The legacy hub does not know it.
+    Unknown,
+    Undecided,
+}
+
+/// Each lock is held while a request is asking about that token.
+pub(crate) struct FirstUses(Cache<TokenId, Arc<Mutex<()>>>);
+
+impl Default for FirstUses {
+    fn default() -> Self {
+        Self(Cache::new(CACHED_ITEMS))
+    }
+}
+
+impl FirstUses {
+    /// Judges a request by a token that has no valid record. Requests that arrive together share a yes.
+    pub(crate) async fn judge(
+        &self,
+        migration: &Migration,
+        secret: &str,
+        (name, access): Intent<'_>,
+    ) -> Result<FirstUse> {
+        let id = TokenId::of(Sha256::of(secret.as_bytes()));
+        let Ok(lock) = self.0.get_or_insert_with(&id, || Ok::<_, Infallible>(Arc::default()));
+        let first = lock.try_lock().ok();
+        if first.is_none() {
+            drop(lock.lock().await);
+        }
+        match migration.accounts.provisional_caller(secret, &name.to_string(), access) {
+            Some(caller) => Ok(FirstUse::Admitted(caller)),
+            None if first.is_none() => Ok(FirstUse::Undecided),
+            None => ask(migration, secret, id, (name, access)).await,
+        }
+    }
+}
+
+async fn ask(
+    migration: &Migration,
+    secret: &str,
+    id: TokenId,
+    (name, access): Intent<'_>,
+) -> Result<FirstUse> {
+    let Migration(shared) = migration;
+    let (accounts, legacy, owner) = (&shared.accounts, &shared.legacy, name.owner());
+    let (asked_at, began) = (Stopwatch::start(), Instant::now());
+    let (ours, holder, record, salvages, orders) = futures::try_join!(
+        async { Ok(shared.catalog.lookup(name).await?) },
+        async { Ok(accounts.holder_of(owner).await?) },
+        async { Ok(accounts.token(id).await?) },
+        migration.salvages_under(owner),
+        async { Ok(shared.orders.recent().await?) },
+    )?;
+    // Once the hub may be off, nobody waits for it twice.
+    let is_usual = record.is_none() && salvages.is_empty() && orders.verified.is_none();
+    let needs_token = |it: &Repository| it.private || access == Access::Write;
+    let Some(ours) =
+        ours.filter(|it| is_usual && needs_token(it) && !it.deleted && follows_the_hub(it))
+    else {
+        return Ok(FirstUse::Undecided);
+    };
+
+    let user = Credential::User(secret.to_owned());
+    let rights =
+        join(legacy.revision(&user, name, DEFAULT_BRANCH), legacy.allows(&user, name, access));
+    let (identity, theirs) =
+        match timeout(OPINION_TIMEOUT, join(legacy.whoami(secret), rights)).await {
+            Ok((Ok(None), _)) => return Ok(FirstUse::Unknown),
+            Ok((Ok(Some(identity)), (Ok(theirs), Ok(true)))) => (identity, theirs),
+            _ => return Ok(FirstUse::Undecided),
+        };
+    let is_same = ours.authority.legacy_id() == Some(&theirs.id);
+    // As in an examination, a repository that was made since the start may be a newcomer's own.
+    let is_rightful = match holder.zip(identity.ids.get(owner)) {
+        Some((holder, id)) => holder == *id,
+        None => orders.started.is_none_or(|started| ours.created_at < started),
+    };
+    if !(is_same && (theirs.private || access == Access::Write) && is_rightful) {
+        return Ok(FirstUse::Undecided);
+    }
+    let (stated, place) = (as_stated(&identity), name.to_string());
+    let Some(caller) =
+        accounts.admit_provisionally(secret, stated, (&place, access), asked_at).await?
+    else {
+        return Ok(FirstUse::Undecided);
+    };
+    // This was the trial that its record will call for.
+    shared.permits.grant((id, ours.id, access), began);
+    migration.examine_later(secret);
+    Ok(FirstUse::Admitted(caller))
+}
