@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Metadata, Partition, Record, Transaction};
 
@@ -67,8 +67,7 @@ impl Accounts {
 
     /// Every account, by name. This reads every partition, so it is for operators.
     pub async fn accounts(&self) -> Result<Vec<(String, Account)>> {
-        let mut accounts: Vec<_> = stream::iter(self.metadata.partitions())
-            .flat_map(|partition| self.metadata.scan_all(Key::<Account>::new(partition)))
+        let mut accounts: Vec<_> = (self.metadata.scan_table::<Account>())
             .map_ok(|(key, found)| {
                 (String::from_utf8_lossy(key.suffix()).into_owned(), found.value)
             })

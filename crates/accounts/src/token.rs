@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Metadata, Outcome, Partition, Record};
@@ -175,13 +175,11 @@ impl Accounts {
     /// Every token, valid or not, by user and age. This reads every partition, so it is for
     /// operators.
     pub async fn tokens(&self) -> Result<Vec<Token>> {
-        let mut tokens: Vec<_> = stream::iter(self.metadata.partitions())
-            .flat_map(|partition| self.metadata.scan_all(Key::<Token>::new(partition)))
+        let mut tokens: Vec<_> = (self.metadata.scan_table::<Token>())
             .map_ok(|(_, found)| found.value)
             .try_collect()
             .await?;
-        let ceilings: BTreeMap<_, _> = stream::iter(self.metadata.partitions())
-            .flat_map(|partition| self.metadata.scan_all(Key::<TokenCeiling>::new(partition)))
+        let ceilings: BTreeMap<_, _> = (self.metadata.scan_table::<TokenCeiling>())
             .map_ok(|(key, found)| (key, found.value))
             .try_collect()
             .await?;

@@ -9,11 +9,11 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Authority, RepositoryRecord};
-use tessera_metadata::{Key, Metadata, Partition, Record};
+use tessera_metadata::{Key, Metadata, Partition, Record, Records};
 use tessera_runtime::Timestamp;
 use tessera_store::{Manifest, PackRecord, RepositoryId, Root};
 use tokio::time::Instant;
@@ -157,7 +157,7 @@ impl CensusTaker {
             return Ok(None);
         }
         let estate = Mutex::new(Estate { census: packs, ..Estate::default() });
-        self.each_partition(|each| count_files(&self.metadata, each, &estate)).await?;
+        self.count_all_files(&estate).await?;
         Ok(Some(estate.into_inner().census))
     }
 
@@ -201,8 +201,10 @@ impl CensusTaker {
     async fn count(&self) -> Result<Census> {
         let (began, estate) = (Instant::now(), Mutex::new(Estate::default()));
         estate.lock().census.counted_at = Timestamp::now();
-        self.each_partition(|each| count_files(&self.metadata, each, &estate)).await?;
-        self.each_partition(|each| count_packs(&self.metadata, each, &estate)).await?;
+        let packs = self.metadata.scan_partitions([]).err_into();
+        let packs =
+            packs.try_for_each_concurrent(PARTITIONS_AT_ONCE, |it| count_packs(it, &estate));
+        tokio::try_join!(self.count_all_files(&estate), packs.boxed())?;
         let estate = Arc::new(tessera_runtime::compute(|| estate.into_inner().ranked()).await);
         let next_due = began + SHORTEST_REST.max(began.elapsed() * REST_FACTOR);
         let census = estate.census.clone();
@@ -224,22 +226,21 @@ impl CensusTaker {
         Ok(())
     }
 
-    async fn each_partition<F>(&self, work: impl Fn(Partition) -> F) -> Result<()>
-    where
-        F: Future<Output = Result<()>>,
-    {
-        let partitions = stream::iter(self.metadata.partitions()).map(Ok);
-        partitions.try_for_each_concurrent(PARTITIONS_AT_ONCE, work).await
+    async fn count_all_files(&self, estate: &Mutex<Estate>) -> Result<()> {
+        let partitions = self.metadata.scan_partitions([]).zip(self.metadata.scan_partitions([]));
+        let counts = partitions.map(|(records, roots)| Ok((records?, roots?)));
+        let count = |(records, roots)| count_files(records, roots, estate);
+        counts.try_for_each_concurrent(PARTITIONS_AT_ONCE, count).boxed().await
     }
 }
 
+/// Counts the repositories of one partition, and their roots.
 async fn count_files(
-    metadata: &Metadata,
-    partition: Partition,
+    mut records: Records<RepositoryRecord>,
+    mut roots: Records<Root>,
     estate: &Mutex<Estate>,
 ) -> Result<()> {
     let mut repositories = HashMap::new();
-    let mut records = metadata.scan_all(Key::<RepositoryRecord>::new(partition));
     while let Some((key, record)) = records.try_next().await? {
         let RepositoryRecord { id, authority, deleted: false, .. } = record.value else { continue };
         let name = String::from_utf8_lossy(key.suffix()).into_owned();
@@ -253,7 +254,6 @@ async fn count_files(
         repositories.insert(id, RepositoryCensus { name, authority, files: 0, logical_bytes: 0 });
     }
 
-    let mut roots = metadata.scan_all(Key::<Root>::new(partition));
     while let Some((key, root)) = roots.try_next().await? {
         // The roots of a deleted repository linger until the collector clears them.
         let owner = RepositoryId::leading(key.suffix()).and_then(|id| repositories.get_mut(&id));
@@ -272,12 +272,7 @@ async fn count_files(
     Ok(())
 }
 
-async fn count_packs(
-    metadata: &Metadata,
-    partition: Partition,
-    estate: &Mutex<Estate>,
-) -> Result<()> {
-    let mut packs = metadata.scan_all(Key::<PackRecord>::new(partition));
+async fn count_packs(mut packs: Records<PackRecord>, estate: &Mutex<Estate>) -> Result<()> {
     while let Some((_, pack)) = packs.try_next().await? {
         estate.lock().census.add_pack(&pack.value);
     }

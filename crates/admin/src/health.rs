@@ -94,6 +94,9 @@ impl Admin {
     /// Fails unless the metadata store answers. One partition is enough: if an etcd group is down,
     /// no other node would do any better.
     async fn reach_metadata(&self) -> Result<(), String> {
+        if self.has_metadata_answered() && self.store.metadata().silent_groups().is_empty() {
+            return Ok(());
+        }
         let partitions = self.store.metadata().partitions().take(TRIED_PARTITIONS);
         let reads = partitions.map(|partition| Box::pin(self.read_from(partition)));
         future::select_ok(reads).await.map(drop)
@@ -119,7 +122,9 @@ impl Admin {
 
     async fn engine_problems(&self) -> Vec<String> {
         let (metadata, objects) = (self.store.metadata(), self.store.objects());
-        let reads = future::join_all(metadata.partitions().map(|each| self.read_from(each)));
+        // The partitions of a group fail together.
+        let (groups, partitions) = (metadata.groups(), metadata.partitions());
+        let reads = future::join_all(partitions.clone().take(groups).map(|it| self.read_from(it)));
         let ask = |cell| timeout(PATIENCE, objects.recheck_cell(cell));
         let cells = future::join_all(objects.cells().map(ask));
         // What this finds is remembered, and `reads` report a metadata store that fails it.
@@ -130,9 +135,15 @@ impl Admin {
         let mut problems = Vec::from_iter(self.name_problem());
         problems.extend(self.cell_left_out());
         problems.extend(of_engine);
-        let failures: Vec<_> = reads.iter().filter_map(|read| read.as_ref().err()).collect();
+        let failure =
+            |partition: Partition| reads[usize::from(partition.0) % groups].as_ref().err();
+        let failures: Vec<_> = partitions.clone().filter_map(failure).collect();
         if let Some(first) = failures.first() {
-            problems.push(format!("{} of {} partitions: {first}", failures.len(), reads.len()));
+            problems.push(format!(
+                "{} of {} partitions: {first}",
+                failures.len(),
+                partitions.len()
+            ));
         }
         for (number, answer) in cells.into_iter().enumerate() {
             match answer {
@@ -147,7 +158,7 @@ impl Admin {
     }
 
     /// Fails unless this partition answers in a few seconds.
-    pub async fn read_from(&self, partition: Partition) -> Result<(), String> {
+    pub(crate) async fn read_from(&self, partition: Partition) -> Result<(), String> {
         match timeout(PATIENCE, self.store.metadata().get(&Key::<Node>::new(partition))).await {
             Ok(read) => read.map(drop).map_err(|error| error.to_string()),
             Err(_) => Err("the metadata store does not answer".to_owned()),

@@ -5,16 +5,17 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::Serialize;
-use tessera_runtime::Timestamp;
+use tessera_jobs::has_passed;
+use tessera_runtime::{Timestamp, random};
 
-use crate::{Admin, Node, NodeState, Result, Role, Sample};
+use crate::{Admin, Node, NodeState, Result, Sample};
 
 const KEPT: Duration = Duration::from_secs(3600);
 
-/// Each node reading every heartbeat costs the square of their number. So beyond this many, a node
+/// Each node reading every heartbeat costs the square of their number. So in a large cluster, a node
 /// seldom does so unless someone is watching.
-const SMALL_CLUSTER: usize = 16;
 const IDLE_INTERVAL: Duration = Duration::from_secs(300);
+const LEAST_INTERVAL: Duration = Duration::from_secs(4);
 
 /// The traffic of all nodes at one time.
 #[derive(Clone, Debug, Serialize)]
@@ -59,15 +60,30 @@ impl Point {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct History(Mutex<State>);
 
-#[derive(Default)]
 struct State {
     points: VecDeque<Point>,
-    node_count: usize,
-    is_spokesman: bool,
+    /// When a large cluster's next point is due. Nodes that start together do not all read at once.
+    next_due: Timestamp,
     watched_at: Timestamp,
+}
+
+impl Default for History {
+    fn default() -> Self {
+        let next_due = Timestamp::now() + IDLE_INTERVAL.mul_f64(random::<f64>());
+        Self(Mutex::new(State { points: VecDeque::new(), next_due, watched_at: Timestamp(0) }))
+    }
+}
+
+impl History {
+    pub(crate) fn add(&self, nodes: &[Node]) {
+        let mut state = self.0.lock();
+        if state.points.back().is_none_or(|last| has_passed(last.at, LEAST_INTERVAL)) {
+            state.points.push_back(Point::of(nodes));
+            state.points.retain(|point| point.at.age() < KEPT);
+        }
+    }
 }
 
 impl Admin {
@@ -79,24 +95,22 @@ impl Admin {
 
     /// Whether this node reports the whole store's metrics: the first live worker by name does.
     pub(crate) fn is_spokesman(&self) -> bool {
-        self.0.history.0.lock().is_spokesman
+        self.members().workers().next().is_some_and(|first| first.name == self.name())
     }
 
+    /// Adds a point if one is wanted. The owner of the list of nodes adds them as it reads anyway.
     pub(crate) async fn extend_history(&self) -> Result<()> {
+        let members = self.members();
         let is_wanted = {
-            let state = self.0.history.0.lock();
-            let is_due = state.points.back().is_none_or(|last| last.at.age() > IDLE_INTERVAL);
-            is_due || state.node_count <= SMALL_CLUSTER || state.watched_at.age() < KEPT
-        };
-        if is_wanted {
-            let nodes = self.nodes().await?;
             let mut state = self.0.history.0.lock();
-            state.node_count = nodes.len();
-            let first_worker = nodes.iter().find(|node| node.is_live(Role::Worker));
-            state.is_spokesman =
-                first_worker.is_some_and(|node| node.name == self.this_node().name);
-            state.points.push_back(Point::of(&nodes));
-            state.points.retain(|point| point.at.age() < KEPT);
+            let is_due = state.next_due <= Timestamp::now();
+            if is_due {
+                state.next_due = Timestamp::now() + IDLE_INTERVAL;
+            }
+            is_due || members.is_small() && !members.all.is_empty() || state.watched_at.age() < KEPT
+        };
+        if is_wanted && !self.owns_members() {
+            self.0.history.add(&self.survey().await?.nodes);
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! Heartbeats, by which any node can list the others.
 //!
-//! Operators read them, and gateways share their caches by them. Nothing waits on one.
+//! Operators read them, and the [list of nodes](crate::membership) is made from them. Nothing waits on one.
 //!
 //! A node takes its name's record when it starts, since the last writer is usually its own earlier
 //! life. If it later finds there the heartbeat of a node that started before it, two running nodes
@@ -9,24 +9,22 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::TryStreamExt;
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Deserializer, Serialize};
-use tessera_metadata::{FormatLevel, Key, Partition, Record, Version};
+use tessera_metadata::{FormatLevel, Key, Record, Version};
 use tessera_runtime::Timestamp;
 use tokio::time::{Instant, MissedTickBehavior, sleep, timeout};
 
+use crate::survey::heartbeat_key;
 use crate::{Admin, Result, Sample};
 
 const HEARTBEAT: Duration = Duration::from_secs(5);
 /// How often a node looks whether it must tell the others of a change before its next heartbeat.
 const LOOK: Duration = Duration::from_millis(100);
 const SILENT_AFTER: Duration = Duration::from_secs(20);
-const FORGOTTEN_AFTER: Duration = Duration::from_secs(3600);
-const PARTITION: Partition = Partition(0);
 
 /// What a node does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,7 +122,7 @@ impl Node {
     }
 
     /// The same node, in the state that its heartbeat amounts to.
-    fn judged(self) -> Self {
+    pub(crate) fn judged(self) -> Self {
         let state = if self.seen_at.age() > SILENT_AFTER { NodeState::Silent } else { self.state };
         Self { state, ..self }.with_readiness()
     }
@@ -157,14 +155,6 @@ impl Node {
     fn seniority(&self) -> (Timestamp, Option<&str>) {
         (self.started_at, self.url.as_deref())
     }
-
-    pub(crate) fn keys() -> Key<Self> {
-        Key::new(PARTITION)
-    }
-
-    fn key(&self) -> Key<Self> {
-        Self::keys().with(&self.name)
-    }
 }
 
 /// This node's own record.
@@ -172,8 +162,17 @@ pub(crate) struct Presence {
     node: Mutex<Node>,
     /// The version of this name's record when it was last read, and since when it has had it.
     last_read: Mutex<Option<(Option<Version>, Instant)>>,
+    /// The last heartbeat that this node stored, unless the record has been found changed since.
+    stored: Mutex<Option<Stored>>,
     name_is_taken: AtomicBool,
     unready: Gauge,
+}
+
+#[derive(Clone)]
+struct Stored {
+    key: Key<Node>,
+    version: Version,
+    node: Node,
 }
 
 impl Presence {
@@ -183,8 +182,8 @@ impl Presence {
         let unready = Gauge::default();
         let help = "1 if this node says that clients should not be sent to it, and is not draining";
         registry.register("node_unready", help, unready.clone());
-        let (last_read, name_is_taken) = Default::default();
-        Self { node: Mutex::new(node), last_read, name_is_taken, unready }
+        let (last_read, stored, name_is_taken) = Default::default();
+        Self { node: Mutex::new(node), last_read, stored, name_is_taken, unready }
     }
 }
 
@@ -243,9 +242,9 @@ impl Admin {
         self.0.presence.node.lock().overloaded = is_overloaded;
     }
 
-    /// Says in the next heartbeats which cells and etcd groups do not answer this gateway.
-    pub fn set_unreached(&self, parts: Vec<String>) {
-        self.0.presence.node.lock().unreached = Some(parts);
+    /// Says in the next heartbeats which cells and etcd groups do not answer this gateway, if it steers.
+    pub fn set_unreached(&self, parts: Option<Vec<String>>) {
+        self.0.presence.node.lock().unreached = parts;
     }
 
     /// Fails the readiness probe from now on.
@@ -259,33 +258,26 @@ impl Admin {
 
     /// Takes this node off the list. If that fails, it shows as silent for an hour.
     pub async fn leave(&self) {
-        if self.name_problem().is_some() {
-            return;
-        }
-        let key = self.this_node().key();
-        let _ = timeout(Duration::from_secs(1), self.store.metadata().delete(&key)).await;
+        let Some(Stored { key, .. }) = self.0.presence.stored.lock().take() else { return };
+        let leave = async {
+            self.store.metadata().delete(&key).await?;
+            self.publish_departure().await
+        };
+        let _ = timeout(Duration::from_secs(1), leave).await;
+    }
+
+    pub(crate) fn name(&self) -> String {
+        self.0.presence.node.lock().name.clone()
+    }
+
+    /// This node as the others can see it.
+    pub(crate) fn stored_heartbeat(&self) -> Option<Node> {
+        self.0.presence.stored.lock().as_ref().map(|stored| stored.node.clone().judged())
     }
 
     pub(crate) fn this_node(&self) -> Node {
         let objection = self.objection();
         Node { seen_at: Timestamp::now(), objection, ..self.0.presence.node.lock().clone() }
-    }
-
-    /// Every node that has been heard from lately, by name.
-    pub async fn nodes(&self) -> Result<Vec<Node>> {
-        let metadata = self.store.metadata();
-        let mut nodes = vec![self.this_node().judged()];
-        let mut records = metadata.scan_all(Node::keys());
-        while let Some((key, record)) = records.try_next().await? {
-            let node = record.value;
-            if node.seen_at.age() > FORGOTTEN_AFTER {
-                let _ = metadata.delete_if(&key, record.version).await?;
-            } else if node.name != nodes[0].name {
-                nodes.push(node.judged());
-            }
-        }
-        nodes.sort_by(|left, right| left.name.cmp(&right.name));
-        Ok(nodes)
     }
 
     /// Says so if another running node has this one's name.
@@ -297,10 +289,33 @@ impl Admin {
     }
 
     async fn announce(&self) -> Result<()> {
-        let (node, metadata) = (self.this_node(), self.store.metadata());
-        let found = metadata.get(&node.key()).await?;
-        let mut version = found.as_ref().map(|found| found.version);
-        let presence = &self.0.presence;
+        let (node, metadata, presence) =
+            (self.this_node(), self.store.metadata(), &self.0.presence);
+        let (key, last) =
+            (heartbeat_key(metadata, &node.name).await?, presence.stored.lock().clone());
+        let mut written = None;
+        if let Some(last) = last.as_ref().filter(|last| last.key == key) {
+            written = metadata.put_if(&key, Some(last.version), &node).await?.version();
+        }
+        if written.is_none() {
+            written = self.take_record(&key, &node).await?;
+        }
+        *presence.stored.lock() = written.map(|version| Stored { key: key.clone(), version, node });
+        self.0.following.heartbeats.notify_one();
+        // One that is left in a silent group is hidden by the later ones, until it is forgotten.
+        if let Some(moved) = last.filter(|last| last.key != key)
+            && !metadata.silent_groups().contains(&moved.key.partition())
+        {
+            let _ = metadata.delete_if(&moved.key, moved.version).await?;
+        }
+        Ok(())
+    }
+
+    /// Writes the heartbeat over whatever is there, unless that is a senior node's.
+    async fn take_record(&self, key: &Key<Node>, node: &Node) -> Result<Option<Version>> {
+        let (metadata, presence) = (self.store.metadata(), &self.0.presence);
+        let found = metadata.get(key).await?;
+        let version = found.as_ref().map(|found| found.version);
         let last_read = *presence.last_read.lock();
         let since = last_read.filter(|(last, _)| *last == version).map(|(_, since)| since);
         let since = since.unwrap_or_else(Instant::now);
@@ -310,14 +325,13 @@ impl Admin {
                 found.value.state == NodeState::Live && found.value.seniority() < node.seniority()
             });
         presence.name_is_taken.store(is_taken, Ordering::Relaxed);
-        if !is_taken {
-            let Some(written) = metadata.put_if(&node.key(), version, &node).await?.version()
-            else {
-                return Ok(());
-            };
-            version = Some(written);
+        let written = match is_taken {
+            true => None,
+            false => metadata.put_if(key, version, node).await?.version(),
+        };
+        if is_taken || written.is_some() {
+            *presence.last_read.lock() = Some((version, since));
         }
-        *presence.last_read.lock() = Some((version, since));
-        Ok(())
+        Ok(written)
     }
 }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use futures::{TryStreamExt, future};
-use tessera_metadata::{FormatLevel, Metadata};
+use tessera_metadata::{FormatLevel, Key, Metadata, Partition};
 use tessera_objects::Objects;
 use tessera_runtime::{Timestamp, fault};
 use tokio::time::Instant;
@@ -34,8 +34,11 @@ impl Upgrade {
         let mut upgrade = Self { metadata: metadata.clone(), heartbeats, unchanged_since };
         let mut others = Vec::new();
         if !metadata.has_format(FormatLevel::NEWEST).await? {
-            others =
-                metadata.scan_all(Node::keys()).map_ok(|(_, it)| it.value).try_collect().await?;
+            others = metadata
+                .scan_all(Key::new(Partition(0)))
+                .map_ok(|(_, it)| it.value)
+                .try_collect()
+                .await?;
             others.retain(|node: &Node| node.name != name);
         }
         upgrade.observe(&others).await?;

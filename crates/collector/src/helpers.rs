@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
+use tessera_jobs::Signal;
 use tessera_metadata::{Key, Outcome, Partition, Record, Transaction, Version, Versioned};
 use tessera_runtime::{Throttle, random};
 use tessera_store::Garbage;
@@ -158,7 +159,7 @@ impl Run<'_> {
         }
         // Here and below, an offer that cannot be written or read only leaves more for us to do.
         // A resumed mark finds its offers there already, and with them what helpers have done since.
-        self.metadata().commit(transaction).await.ok();
+        Signal::commit(self.metadata(), transaction).await.ok();
 
         while !mark.left.is_empty() {
             let keys: Vec<_> = mark.left.iter().map(key).collect();

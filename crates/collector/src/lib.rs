@@ -55,8 +55,9 @@ pub use report::{MarkCost, Report};
 pub use schedule::LastRun;
 pub use settings::{DeletionCap, Options, Settings, Start};
 pub use takeover_progress::TakeoverProgress;
+pub use tessera_jobs::Pace;
 pub use unreadable::Unreadable;
-pub use worker::{Job, Pace, Rhythm};
+pub use worker::{Job, Rhythm};
 
 /// A handle to collection and checking. It holds nothing but metrics and estimates.
 #[derive(Clone)]

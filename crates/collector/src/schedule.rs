@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tessera_jobs::{Dated, Lease};
 use tessera_metadata::{Key, Partition, Record};
 use tessera_runtime::{Throttle, Timestamp};
 
@@ -16,6 +17,16 @@ struct Turn(Timestamp);
 
 impl Record for Turn {
     const TABLE: &'static str = "collection-turn";
+}
+
+impl Dated for Turn {
+    fn now() -> Self {
+        Self(Timestamp::now())
+    }
+
+    fn date(&self) -> Timestamp {
+        self.0
+    }
 }
 
 /// The latest collection to have ended, on any node.
@@ -47,7 +58,9 @@ impl Collector {
     ) -> Result<Option<Report>> {
         let options =
             Options { start: Start::ResumeIfStalled, obeys_pause: true, ..options.clone() };
-        match self.take_turn(interval).await? {
+        let turn =
+            Lease::take_if_due(self.store.metadata(), Key::<Turn>::new(Partition(0)), interval);
+        match turn.await?.is_some_and(|turn| !turn.is_first()) {
             true => self.collect(&options, throttle).await.map(Some),
             false => Ok(None),
         }
@@ -67,20 +80,4 @@ impl Collector {
             tracing::warn!(%error, "the end of a collection was not recorded");
         }
     }
-
-    async fn take_turn(&self, interval: Duration) -> Result<bool> {
-        let key = Key::<Turn>::new(Partition(0));
-        let last = self.store.metadata().get(&key).await?;
-        if last.as_ref().is_some_and(|last| !has_passed(last.value.0, interval)) {
-            return Ok(false);
-        }
-        let seen = last.map(|last| last.version);
-        let taken = self.store.metadata().put_if(&key, seen, &Turn(Timestamp::now())).await?;
-        Ok(taken.is_committed() && seen.is_some())
-    }
-}
-
-/// A date far in the future came from a wrong clock, and must not put work off until then.
-pub(crate) fn has_passed(since: Timestamp, interval: Duration) -> bool {
-    since.age() >= interval || since > Timestamp::now() + interval
 }

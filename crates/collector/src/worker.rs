@@ -4,21 +4,18 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, Partition, Record};
-use tessera_runtime::{Throttle, random};
+use tessera_jobs::{Duty, Pace, Signal};
+use tessera_runtime::Throttle;
 use tokio::time::sleep;
 
 use crate::run::Run;
-use crate::{Collector, Options, Result};
+use crate::{Collector, Error, Options, Result};
 
-/// How soon a worker notices a new pace, or a mark that it can help with.
+/// How soon a run that is paused notices that it may go on.
 const POLL: Duration = Duration::from_secs(5);
 
 /// How soon deletions that are waiting to be sent notice a pause.
 const LOOKOUT: Duration = Duration::from_millis(100);
-
-/// The longest wait before a worker looks again whether a job is due.
-const LONGEST_WAIT: Duration = Duration::from_secs(600);
 
 /// Background work that an operator can pause and throttle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,25 +25,6 @@ pub enum Job {
     Collection,
     /// The scrub.
     Scrub,
-}
-
-/// An operator's word on how fast a job goes. Every worker obeys it, restarts included.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pace {
-    /// Whether it stands still.
-    pub paused: bool,
-    /// A limit for each worker, in place of the one in its settings.
-    pub bytes_per_second: Option<u64>,
-}
-
-impl Record for Pace {
-    const TABLE: &'static str = "pace";
-}
-
-impl Job {
-    fn key(self) -> Key<Pace> {
-        Key::new(Partition(0)).with([self as u8])
-    }
 }
 
 /// How often and how fast a worker does a job.
@@ -60,27 +38,35 @@ pub struct Rhythm {
 
 impl Collector {
     /// Collects when that is due, and helps with others' marks, until it is dropped.
-    pub async fn keep_collecting(self, rhythm: Rhythm, options: Options) {
+    pub async fn keep_collecting(self, rhythm: Rhythm, options: Options, signal: Signal) {
         let throttle = &Throttle::new(Some(rhythm.bytes_per_second));
         let collect = || async {
             let report = self.collect_if_due(rhythm.interval, &options, throttle).await?;
-            Ok(report.inspect(|report| tracing::info!(?report, "a collection has ended")).is_some())
+            report.iter().for_each(|report| tracing::info!(?report, "a collection has ended"));
+            Ok::<_, Error>(report.is_some())
         };
+        let duty = self.duty(Job::Collection);
         tokio::join!(
-            self.obey(Job::Collection, || rhythm.bytes_per_second, throttle),
-            self.repeat(Job::Collection, rhythm.interval, collect),
-            self.repeat(Job::Collection, 4 * POLL, || self.help(throttle)),
+            duty.obey(signal.clone(), || rhythm.bytes_per_second, throttle),
+            duty.repeat(rhythm.interval, collect),
+            duty.repeat_on(signal, || self.help(throttle)),
         );
     }
 
     /// Scrubs whatever is due, until it is dropped. With no rate given, it goes as fast as
     /// `interval` requires.
-    pub async fn keep_scrubbing(self, interval: Duration, bytes_per_second: Option<u64>) {
+    pub async fn keep_scrubbing(
+        self,
+        interval: Duration,
+        bytes_per_second: Option<u64>,
+        signal: Signal,
+    ) {
         let rate = || bytes_per_second.unwrap_or(self.scrub_load.bytes_per_second(interval));
         let throttle = &Throttle::new(Some(rate()));
+        let duty = self.duty(Job::Scrub);
         tokio::join!(
-            self.obey(Job::Scrub, rate, throttle),
-            self.repeat(Job::Scrub, interval, || self.scrub_if_due(interval, throttle)),
+            duty.obey(signal, rate, throttle),
+            duty.repeat(interval, || self.scrub_if_due(interval, throttle)),
         );
     }
 
@@ -91,52 +77,21 @@ impl Collector {
 
     /// The operator's last word on a job.
     pub async fn pace(&self, job: Job) -> Result<Pace> {
-        let pace = self.store.metadata().get(&job.key()).await?;
-        Ok(pace.map(|pace| pace.value).unwrap_or_default())
+        Ok(self.duty(job).pace().await?)
     }
 
     /// Changes a job's pace on every worker within seconds, in the middle of a round too. A pause
     /// stops a collection's sweeps and deletions at once, but for those that are on their way.
     pub async fn set_pace(&self, job: Job, change: impl Fn(&mut Pace)) -> Result<Pace> {
-        loop {
-            let seen = self.store.metadata().get(&job.key()).await?;
-            let (pace, version) = seen.map(|seen| (seen.value, seen.version)).unzip();
-            let mut pace = pace.unwrap_or_default();
-            change(&mut pace);
-            if self.store.metadata().put_if(&job.key(), version, &pace).await?.is_committed() {
-                return Ok(pace);
-            }
-        }
+        Ok(self.duty(job).set_pace(change).await?)
     }
 
-    async fn obey(&self, job: Job, own_rate: impl Fn() -> u64, throttle: &Throttle) {
-        loop {
-            if let Ok(pace) = self.pace(job).await {
-                let rate = pace.bytes_per_second.unwrap_or(own_rate());
-                throttle.set(Some(if pace.paused { 0 } else { rate }));
-            }
-            sleep(POLL).await;
-        }
-    }
-
-    /// Tries `round` a few times in each `interval`, and again at once if it found work to do.
-    async fn repeat<F>(&self, job: Job, interval: Duration, round: impl Fn() -> F)
-    where
-        F: Future<Output = Result<bool>>,
-    {
-        if interval.is_zero() {
-            return;
-        }
-        loop {
-            let attempt = async { Ok(!self.pace(job).await?.paused && round().await?) };
-            let has_worked = attempt.await.unwrap_or_else(|error: crate::Error| {
-                tracing::warn!(?job, %error, "background work has failed, and will be tried again");
-                false
-            });
-            if !has_worked {
-                sleep((interval / 4).min(LONGEST_WAIT).mul_f64(0.5 + random::<f64>())).await;
-            }
-        }
+    fn duty(&self, job: Job) -> Duty<'_> {
+        let (name, number) = match job {
+            Job::Collection => ("collection", 0),
+            Job::Scrub => ("scrub", 1),
+        };
+        Duty { metadata: self.store.metadata(), name, number }
     }
 }
 

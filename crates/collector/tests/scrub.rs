@@ -95,7 +95,12 @@ async fn a_scrub_goes_as_fast_as_its_interval_requires_unless_it_is_given_a_rate
         }
         let collector = Collector::new(store.clone(), Catalog::new(store), Default::default());
         metadata.put(&Key::new(Partition(0)), &FirstLook(0)).await.unwrap();
-        tokio::time::timeout(interval, collector.keep_scrubbing(interval, rate)).await.unwrap_err();
+        tokio::time::timeout(
+            interval,
+            collector.keep_scrubbing(interval, rate, Default::default()),
+        )
+        .await
+        .unwrap_err();
         let records = metadata.get_many(&keys).await.unwrap();
         assert_eq!(records.iter().flatten().all(|it| it.value.damaged), is_on_time);
     }

@@ -10,11 +10,12 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::BoxStream;
+use futures::{StreamExt, future};
 use prometheus_client::registry::Registry;
 
 use crate::engine::{Change, Engine, Entry, Page, Verdict};
@@ -170,6 +171,33 @@ impl Engine for BucketedEngine {
             Ok(page)
         };
         stored.map(open).boxed()
+    }
+
+    async fn scan_each(
+        &self,
+        partitions: &[Partition],
+        range: Range<Bytes>,
+        limit: usize,
+    ) -> Result<Vec<Page>> {
+        let overlaps = |prefix: &String| {
+            range.start.starts_with(prefix.as_bytes())
+                || range.contains(&Bytes::from(prefix.clone()))
+        };
+        if !self.prefixes.iter().any(overlaps) {
+            return self.inner.scan_each(partitions, range, limit).await;
+        }
+        // Most partitions of a small store are empty, and one call shows which.
+        let stored = self.stored_key(&range.start)..range.end.clone();
+        let firsts = self.inner.scan_each(partitions, stored, 1).await?;
+        let scan = async |(partition, first): (&Partition, Page)| match first.is_empty() {
+            true => Ok(first),
+            false => self.scan(*partition, range.clone(), limit).await,
+        };
+        future::try_join_all(partitions.iter().zip(firsts).map(scan)).await
+    }
+
+    fn group_silences(&self) -> Vec<Duration> {
+        self.inner.group_silences()
     }
 
     async fn commit(&self, partition: Partition, change: Change) -> Result<Verdict> {

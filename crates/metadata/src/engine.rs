@@ -8,11 +8,12 @@
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::{self, BoxStream};
+use futures::{StreamExt, future};
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 
@@ -111,6 +112,21 @@ pub trait Engine: Send + Sync + 'static {
     /// reads whole partitions this way, so that no request is large however large they are.
     fn scan_pages(&self, partition: Partition, range: Range<Bytes>) -> BoxStream<'_, Result<Page>> {
         stream::once(self.scan(partition, range, usize::MAX)).boxed()
+    }
+
+    /// [`Self::scan`] in each of `partitions`, with a `limit` above zero. They may be of different instants.
+    async fn scan_each(
+        &self,
+        partitions: &[Partition],
+        range: Range<Bytes>,
+        limit: usize,
+    ) -> Result<Vec<Page>> {
+        future::try_join_all(partitions.iter().map(|it| self.scan(*it, range.clone(), limit))).await
+    }
+
+    /// For each group of partitions that fail together, how long it has been called without answering.
+    fn group_silences(&self) -> Vec<Duration> {
+        vec![Duration::ZERO]
     }
 
     /// Applies all of `change` or none of it. An error means that it was not applied and never

@@ -24,6 +24,7 @@ impl FormatLevel {
     /// - the level itself, in the engine and in backups
     /// - grants in the record of a repository that was salvaged or recovered
     /// - blocked files, and those that a waiver of `missing-file` has given up
+    /// - the signal of new orders, the list of nodes, and heartbeats outside the first partition
     pub const TWO: Self = Self(2);
 
     /// The highest level that this release knows.

@@ -3,6 +3,7 @@
 //! Invariant (fresh): no promise rests on a glance. It may show the store as it was at any earlier
 //! time, even before a write that the same node has seen acknowledged.
 
+use futures::TryStreamExt;
 use tessera_runtime::ErrorKind;
 
 use crate::{Key, Keys, Metadata, Record, Result, Versioned};
@@ -38,6 +39,11 @@ impl Glance {
         limit: usize,
     ) -> Result<Vec<(Key<R>, Versioned<R>)>> {
         self.read(|metadata| metadata.scan(prefix, after, limit)).await
+    }
+
+    /// All of [`Metadata::scan_table`].
+    pub async fn table<R: Record + Send + 'static>(&self) -> Result<Vec<(Key<R>, Versioned<R>)>> {
+        self.read(|metadata| metadata.scan_table().try_collect()).await
     }
 
     async fn read<'a, T, F>(&'a self, read: impl Fn(&'a Metadata) -> F) -> Result<T>

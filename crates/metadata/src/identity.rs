@@ -5,17 +5,24 @@
 //! A store that is new altogether is stopped by its buckets instead, which name their owner.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future;
 use serde::{Deserialize, Serialize};
-use tessera_runtime::Timestamp;
+use tessera_runtime::{Timestamp, random};
+use tokio::time::sleep;
 
 use crate::engine::Engine;
 use crate::loss::Loss;
-use crate::{Error, Key, Metadata, Partition, Record, Result, Versioned};
+use crate::{Error, Key, Metadata, Partition, Record, Result, Version, Versioned};
 
 /// Creation has three steps, and each may be seen half done once.
 const MAX_STEPS: usize = 8;
+
+/// For how long, at least, a node leaves a new store to the node that began it, for each partition.
+/// If all that start together stamped every partition, they would overload the engine.
+const CREATION_TIME_PER_PARTITION: Duration = Duration::from_millis(2);
+const CREATION_POLL: Duration = Duration::from_millis(200);
 
 /// Which store this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,9 +111,10 @@ impl Metadata {
     /// once. It refuses a store with another number of partitions, or with any of them missing.
     pub async fn open(engine: Arc<dyn Engine>, partitions: u16) -> Result<(Self, Identity)> {
         let metadata = Self::new(engine, partitions);
+        let mut may_finish = false;
         for _ in 0..MAX_STEPS {
             match metadata.get(&Origin::key()).await? {
-                None => metadata.begin_creation().await?,
+                None => may_finish = metadata.begin_creation().await?,
                 Some(origin) => {
                     let Origin { identity, phase, .. } = origin.value;
                     if identity.partitions != partitions {
@@ -114,7 +122,11 @@ impl Metadata {
                         return Err(Error::PartitionCount { stored, configured: partitions });
                     }
                     match phase {
-                        Phase::Creating => metadata.finish_creation(origin).await?,
+                        Phase::Creating if may_finish => metadata.finish_creation(origin).await?,
+                        Phase::Creating => {
+                            metadata.wait_for_creator(origin.version).await?;
+                            may_finish = true;
+                        }
                         Phase::Restoring(_) => {
                             let cause = "a restore into it has not finished".into();
                             return Err(Error::Misconfigured { cause });
@@ -161,15 +173,30 @@ impl Metadata {
         }
     }
 
-    async fn begin_creation(&self) -> Result<()> {
+    /// Returns whether this node was the one to begin it.
+    async fn begin_creation(&self) -> Result<bool> {
         if let Err(error) = self.check_stamps(None).await {
             // The stamps are innocent if another node has just begun.
-            return self.get(&Origin::key()).await?.map(drop).ok_or(error);
+            return self.get(&Origin::key()).await?.map(|_| false).ok_or(error);
         }
-        let (store, partitions) = (tessera_runtime::random(), self.partition_count());
+        let (store, partitions) = (random(), self.partition_count());
         let identity = Identity { store, epoch: 0, partitions };
         let origin = Origin { identity, phase: Phase::Creating, earlier_stamp: None };
-        self.put_if_absent(Origin::key(), origin).await
+        Ok(self.put_if(&Origin::key(), None, &origin).await?.is_committed())
+    }
+
+    /// Returns when the origin is no longer as `seen`, or its creator seems to have stopped.
+    async fn wait_for_creator(&self, seen: Version) -> Result<()> {
+        let least = CREATION_TIME_PER_PARTITION * self.partition_count().into();
+        let mut left = least.mul_f64(1.0 + random::<f64>());
+        while !left.is_zero() {
+            sleep(left.min(CREATION_POLL)).await;
+            left = left.saturating_sub(CREATION_POLL);
+            if self.glance().get(&Origin::key()).await?.is_some_and(|now| now.version != seen) {
+                break;
+            }
+        }
+        Ok(())
     }
 
     async fn finish_creation(&self, origin: Versioned<Origin>) -> Result<()> {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::RepositoryName;
+use tessera_jobs::Signal;
 use tessera_metadata::{Key, Metadata, Partition, Record, Transaction};
 use tessera_runtime::Timestamp;
 use tokio::sync::Notify;
@@ -262,7 +263,7 @@ impl Orders {
             );
             control.changed = Timestamp::now();
             transaction.put(&key, &control);
-            if self.metadata.commit(transaction).await?.is_committed() {
+            if Signal::commit(&self.metadata, transaction).await?.is_committed() {
                 self.current().await?;
                 self.news.notify_one();
                 return Ok(control);

@@ -26,6 +26,9 @@ pub use crate::steering::{Choice, Content, Download, Sample, Steering};
 const PURPOSE: &str = "blocks";
 const PATH: &str = "/-/blocks";
 
+/// A larger cluster's gateways are each asked too seldom to keep a connection open.
+const FIRST_CONNECTIONS: usize = 16;
+
 /// Generous, since clocks differ.
 const SIGNED_FOR: Duration = Duration::from_secs(3600);
 
@@ -65,6 +68,13 @@ impl Peers {
             .redirect(reqwest::redirect::Policy::none())
             .build()?;
         Ok(Self { members: Arc::new(Members::new(name)), signer, http })
+    }
+
+    /// Opens a connection to each of a few peers, so that the first blocks need not wait for one.
+    pub async fn connect(&self) {
+        let greet = |url| self.http.head(format!("{url}{PATH}/-")).send();
+        futures::future::join_all(self.members.some_urls(FIRST_CONNECTIONS).into_iter().map(greet))
+            .await;
     }
 
     /// Replaces the list of live gateways. It may include this node.

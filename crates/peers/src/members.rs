@@ -127,6 +127,14 @@ impl Members {
         }));
     }
 
+    /// The URLs of at most `count` peers. Each node chooses others.
+    pub(crate) fn some_urls(&self, count: usize) -> Vec<String> {
+        let mut peers = self.all.read().clone();
+        peers.retain(|peer| !self.is_own(peer));
+        peers.sort_by_key(|peer| score(peer.seed, self.own_seed.into()));
+        peers.iter().take(count).map(|peer| peer.url.clone()).collect()
+    }
+
     pub(crate) fn is_own(&self, member: &Member) -> bool {
         member.seed == self.own_seed
     }

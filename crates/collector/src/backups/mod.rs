@@ -12,14 +12,13 @@ mod archive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tessera_jobs::{Lease, has_passed};
 use tessera_metadata::{Error as MetadataError, Key, Metadata, Partition, Record, backup};
 use tessera_runtime::{Timestamp, fault, random};
 use tokio::time::sleep;
 
 pub use self::archive::{Backup, BackupArchive, BackupId};
 use crate::Result;
-use crate::check::lease::Lease;
-use crate::schedule::has_passed;
 
 /// How long a node runs before it first looks, so that a start or an upgrade has settled.
 const FIRST_LOOK: Duration = Duration::from_secs(600);
@@ -131,7 +130,7 @@ impl Backups {
 
         let term = interval.clamp(SHORTEST_LEASE, LONGEST_LEASE);
         let mut lease = Lease::new(&self.metadata, Attempt::key(), version, term);
-        let work = async { Ok(self.make(id).await) };
+        let work = async { Ok::<_, crate::Error>(self.make(id).await) };
         match lease.hold(|| attempt(true, status.clone()), work).await? {
             None => {}
             Some(Ok(backup)) => {

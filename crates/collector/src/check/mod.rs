@@ -11,7 +11,6 @@
 //! Invariant: a check that races with uploads and collection reports no false damage. A record is
 //! blamed only if it was read again after the failure, and had not changed.
 
-pub(crate) mod lease;
 mod lost_writes;
 mod metadata;
 mod packs;

@@ -5,24 +5,23 @@
 //! pass waits for the end of the round, or for a day, and is made at most once in an interval. So a
 //! lost disk, which damages every partition, costs one pass.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Hash;
+use tessera_jobs::{Lease, has_passed};
 use tessera_metadata::{Key, Partition, Record, Transaction, Version, Versioned};
 use tessera_runtime::{Throttle, Timestamp, random};
 use tessera_store::PackRecord;
 
-use super::lease::Lease;
 use super::{Check, Depth};
-use crate::schedule::has_passed;
 use crate::steps::{estimate_size, pack_of, patiently};
 use crate::{Collector, Result};
 
 /// How many packs are read between two records of progress.
 const PACKS_PER_STEP: usize = 64;
-const PARTITIONS_PER_LOOK: usize = 16;
 
 /// How long the pass over the roots waits for the end of a round that has found damage.
 const LONGEST_DELAY: Duration = Duration::from_secs(24 * 3600);
@@ -83,31 +82,31 @@ impl Collector {
         }
         let (metadata, mut is_round_over) = (self.store.metadata(), true);
         let never = Progress::Finished(self.first_look().await?);
-        let mut keys: Vec<Key<Progress>> = metadata.partitions().map(Key::new).collect();
+        // A record that is out of date loses the race for its lease.
+        let records = metadata.glance().table::<Progress>().await?.into_iter();
+        let mut records = BTreeMap::from_iter(records.map(|(key, it)| (key.partition(), it)));
+        let mut partitions = Vec::from_iter(metadata.partitions());
         // Each worker begins somewhere else, and stops at the first that is due.
-        let start = random::<u32>() as usize % keys.len();
-        keys.rotate_left(start);
-        for keys in keys.chunks(PARTITIONS_PER_LOOK) {
-            for (key, found) in keys.iter().zip(metadata.get_many(keys).await?) {
-                let (progress, version) = found.map(|it| (it.value, it.version)).unzip();
-                let (after, found_damage) = match progress.unwrap_or_else(|| never.clone()) {
-                    Progress::Finished(at) if has_passed(at, interval) => (None, false),
-                    Progress::Finished(_) => continue,
-                    Progress::Reading { after, found_damage, at }
-                        if has_passed(at, stalled_after) =>
-                    {
-                        (after, found_damage)
-                    }
-                    Progress::Reading { .. } => {
-                        is_round_over = false;
-                        continue;
-                    }
-                };
-                let stored_bytes = estimate_size(metadata, key.partition()).await?;
-                self.scrub_load.stored_bytes.store(stored_bytes, Relaxed);
-                scrub.partition(key.partition(), version, after, found_damage).await?;
-                return Ok(true);
-            }
+        let start = random::<u32>() as usize % partitions.len();
+        partitions.rotate_left(start);
+        for partition in partitions {
+            let (progress, version) =
+                records.remove(&partition).map(|it| (it.value, it.version)).unzip();
+            let (after, found_damage) = match progress.unwrap_or_else(|| never.clone()) {
+                Progress::Finished(at) if has_passed(at, interval) => (None, false),
+                Progress::Finished(_) => continue,
+                Progress::Reading { after, found_damage, at } if has_passed(at, stalled_after) => {
+                    (after, found_damage)
+                }
+                Progress::Reading { .. } => {
+                    is_round_over = false;
+                    continue;
+                }
+            };
+            let stored_bytes = estimate_size(metadata, partition).await?;
+            self.scrub_load.stored_bytes.store(stored_bytes, Relaxed);
+            scrub.partition(partition, version, after, found_damage).await?;
+            return Ok(true);
         }
         Ok(is_round_over && scrub.pass_over_roots_if_due(Duration::ZERO).await?)
     }
@@ -195,7 +194,7 @@ impl Scrub<'_> {
                 return Ok(true);
             }
         }
-        lease.write(&RootPass { next: end, ..pass }).await.map(|_| true)
+        Ok(lease.write(&RootPass { next: end, ..pass }).await.map(|_| true)?)
     }
 
     /// Reads the next packs, if there are any. Returns the last, and whether any was damaged.

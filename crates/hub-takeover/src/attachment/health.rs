@@ -64,7 +64,7 @@ impl Migration {
     }
 
     async fn denial(&self) -> Result<Option<String>> {
-        let (sample, set_aside) = tokio::try_join!(sample(&self.catalog), self.set_aside())?;
+        let (sample, set_aside) = tokio::try_join!(sample(&self.metadata), self.set_aside())?;
         for aside in set_aside.iter().filter(|aside| aside.cause == Cause::Unexplained) {
             if !self.denials(&aside.repository, &[Cause::Unexplained]).await?.is_empty() {
                 return Ok(Some(format!(

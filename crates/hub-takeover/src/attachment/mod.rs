@@ -18,8 +18,9 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Catalog, RepositoryName, RepositoryRecord};
+use tessera_jobs::Signal;
 use tessera_legacy::LegacyHub;
-use tessera_metadata::{Key, Metadata, Record, Version, Versioned};
+use tessera_metadata::{Key, Metadata, Record, Transaction, Version, Versioned};
 use tessera_migration::{Control, HOME};
 use tessera_store::Store;
 use tokio::sync::watch;
@@ -46,6 +47,23 @@ struct Attached {
 
 impl Record for Attached {
     const TABLE: &'static str = "migration-attached";
+}
+
+impl Attached {
+    /// Stores or removes the record if it has the version `seen`, and has every node look at it.
+    async fn change(
+        metadata: &Metadata,
+        seen: Option<Version>,
+        new: Option<&Self>,
+    ) -> Result<bool> {
+        let (key, mut transaction) = (Key::new(HOME), Transaction::new(HOME));
+        transaction.require(&key, seen);
+        match new {
+            Some(attached) => transaction.put(&key, attached),
+            None => transaction.delete(&key),
+        }
+        Ok(Signal::commit(metadata, transaction).await?.is_committed())
+    }
 }
 
 /// What the store says of its legacy hub at one moment.
@@ -105,8 +123,10 @@ impl Attachment {
         let Seen { attached, version, .. } = Seen::read(metadata).await?;
         let Some(detached) = attached.filter(|it| it.is_detached) else { return Ok(false) };
         let attached = Attached { is_detached: false, ..detached };
-        let outcome = metadata.put_if(&Key::new(HOME), version, &attached).await?;
-        outcome.is_committed().then_some(true).ok_or(Error::Contended)
+        Attached::change(metadata, version, Some(&attached))
+            .await?
+            .then_some(true)
+            .ok_or(Error::Contended)
     }
 
     /// Why this node may not serve, as of its last check.
@@ -114,15 +134,21 @@ impl Attachment {
         self.objection.borrow().clone()
     }
 
-    /// Checks every second until it is dropped. While the store cannot be read, the last result stands.
-    pub async fn keep_checking(&self) -> ! {
-        let mut has_tidied = self.own.is_some();
+    /// Checks after each `signal` until it is dropped, and every second while this node may not
+    /// serve. While the store cannot be read, the last result stands.
+    pub async fn keep_checking(&self, mut signal: Signal) -> ! {
+        let (mut has_tidied, mut is_settled) = (self.own.is_some(), false);
         loop {
-            sleep(POLL).await;
-            has_tidied = has_tidied || self.destroy_kept_tokens().await.unwrap_or(false);
-            if let Err(error) = self.check().await {
-                tracing::debug!(%error, "cannot read which legacy hub the store has");
+            if is_settled {
+                signal.wait(POLL).await
+            } else {
+                sleep(POLL).await
             }
+            has_tidied = has_tidied || self.destroy_kept_tokens().await.unwrap_or(false);
+            let checked = self.check().await.inspect_err(|error| {
+                tracing::debug!(%error, "cannot read which legacy hub the store has");
+            });
+            is_settled = checked.is_ok() && self.objection().is_none();
         }
     }
 
@@ -195,7 +221,7 @@ impl Attachment {
                     attached
                 }
             };
-            if self.metadata.put_if(&Key::new(HOME), version, &changed).await?.is_committed() {
+            if Attached::change(&self.metadata, version, Some(&changed)).await? {
                 return Ok(None);
             }
         }
@@ -204,7 +230,7 @@ impl Attachment {
 
     /// Whether `hub` holds a repository that the store has from its own, with the same id.
     async fn is_same_hub(&self, hub: &dyn LegacyHub) -> Result<bool> {
-        for ours in sample(&self.catalog).await? {
+        for ours in sample(&self.metadata).await? {
             match timeout(PROOF_TIMEOUT, holds(hub, &ours)).await {
                 Ok(Ok(true)) => return Ok(true),
                 Ok(Ok(false)) => {}
@@ -231,9 +257,8 @@ impl Attachment {
                 return refuse("restart every node without --legacy first");
             }
             Leftovers { store: &self.store, catalog: &self.catalog }.set_all_aside().await?;
-            let key = Key::<Attached>::new(HOME);
-            if let Some(version) = seen.version
-                && !self.metadata.delete_if(&key, version).await?.is_committed()
+            if seen.version.is_some()
+                && !Attached::change(&self.metadata, seen.version, None).await?
             {
                 return Err(Error::Contended);
             }
@@ -273,7 +298,7 @@ impl Attachment {
     }
 
     async fn replace(&self, seen: Option<Version>, attached: Attached) -> Result<()> {
-        if !self.metadata.put_if(&Key::new(HOME), seen, &attached).await?.is_committed() {
+        if !Attached::change(&self.metadata, seen, Some(&attached)).await? {
             return Err(Error::Contended);
         }
         self.check().await
@@ -288,18 +313,13 @@ impl Attachment {
     /// Some repositories that have not switched, each as its name and its id on the hub.
     async fn some_unswitched(&self) -> Result<Vec<String>> {
         let mut found = Vec::new();
-        for partition in self.metadata.partitions() {
-            let mut records = self.metadata.scan_all(Key::<RepositoryRecord>::new(partition));
-            while found.len() < MOST_NAMED
-                && let Some((key, Versioned { value: record, .. })) = records.try_next().await?
-            {
-                if !record.deleted && !record.authority.is_switched() {
-                    let name = String::from_utf8_lossy(key.suffix());
-                    found.push(format!(
-                        "{name} {}",
-                        record.authority.legacy_id().unwrap_or_default()
-                    ));
-                }
+        let mut records = self.metadata.scan_table::<RepositoryRecord>();
+        while found.len() < MOST_NAMED
+            && let Some((key, Versioned { value: record, .. })) = records.try_next().await?
+        {
+            if !record.deleted && !record.authority.is_switched() {
+                let name = String::from_utf8_lossy(key.suffix());
+                found.push(format!("{name} {}", record.authority.legacy_id().unwrap_or_default()));
             }
         }
         Ok(found)

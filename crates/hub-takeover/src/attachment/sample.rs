@@ -1,33 +1,26 @@
 //! A few repositories that came from the legacy hub, by which that hub can be recognised.
 
-use tessera_catalog::{Catalog, Kind, Repository};
+use futures::{StreamExt, TryStreamExt};
+use tessera_catalog::{Repository, RepositoryRecord};
 use tessera_legacy::{Absent, LegacyHub};
+use tessera_metadata::{Metadata, Versioned};
 
 use crate::Result;
 
 pub(crate) const SAMPLE_SIZE: usize = 4;
-const PAGE_RECORDS: usize = 64;
 /// A store whose repositories were nearly all made here is not searched to its end.
-const MAX_PAGES: usize = 64;
+const MOST_SEARCHED: usize = 12_288;
 
 /// The first few in the catalog's own order, which is by hash. It may be empty.
-pub(crate) async fn sample(catalog: &Catalog) -> Result<Vec<Repository>> {
+pub(crate) async fn sample(metadata: &Metadata) -> Result<Vec<Repository>> {
+    let mut records = metadata.scan_table::<RepositoryRecord>().take(MOST_SEARCHED);
     let mut found = Vec::new();
-    for kind in Kind::ALL {
-        let mut after = None;
-        for _ in 0..MAX_PAGES {
-            let page = catalog.list(kind, None, after.as_ref(), PAGE_RECORDS).await?;
-            after = page.get(PAGE_RECORDS - 1).map(|last| last.name.clone());
-            found.extend(
-                page.into_iter().filter(|it| !it.deleted && it.authority.legacy_id().is_some()),
-            );
-            if found.len() >= SAMPLE_SIZE {
-                found.truncate(SAMPLE_SIZE);
-                return Ok(found);
-            }
-            if after.is_none() {
-                break;
-            }
+    while found.len() < SAMPLE_SIZE
+        && let Some((key, Versioned { value: record, version })) = records.try_next().await?
+    {
+        if !record.deleted && record.authority.legacy_id().is_some() {
+            let name = String::from_utf8_lossy(key.suffix()).parse()?;
+            found.push(Repository { name, record, version });
         }
     }
     Ok(found)

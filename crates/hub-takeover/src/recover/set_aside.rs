@@ -10,7 +10,7 @@
 //! works without a hub too (`attachment/leftovers.rs`). A copy
 //! under an old name also goes when the same repository is deleted under its new one (`names/old_copies.rs`).
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{
     Authority, Catalog, ForwardedCommit, ProbablyDeleted, Repository, RepositoryName,
@@ -197,18 +197,13 @@ pub enum Cause {
 impl Migration {
     /// Every repository that is set aside.
     pub async fn set_aside(&self) -> Result<Vec<SetAside>> {
-        let scans = stream::iter(self.metadata.partitions()).map(|each| async move {
-            let (mut formers, mut found) =
-                (self.metadata.scan_all(Key::<Former>::new(each)), Vec::new());
-            while let Some((_, Versioned { value: former, .. })) = formers.try_next().await? {
-                if !former.deleted {
-                    found.push(former.describe(self.cause(&former).await?));
-                }
-            }
-            Ok::<_, Error>(found)
+        let formers = self.metadata.scan_table::<Former>().map_ok(|(_, former)| former.value);
+        let kept = formers.err_into().try_filter(|former| std::future::ready(!former.deleted));
+        let described = kept.map_ok(|former| async move {
+            Ok::<_, Error>(former.describe(self.cause(&former).await?))
         });
         let mut all: Vec<_> =
-            scans.buffered(self.partitions_at_once()).boxed().try_concat().await?;
+            described.try_buffered(self.partitions_at_once()).boxed().try_collect().await?;
         all.sort_by(|one, other| {
             (&one.repository, one.since).cmp(&(&other.repository, other.since))
         });

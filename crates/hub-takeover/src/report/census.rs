@@ -11,10 +11,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt};
 use tessera_catalog::{Authority, Kind, RepositoryRecord};
 use tessera_legacy::Listed;
-use tessera_metadata::{Key, Partition};
+use tessera_metadata::Records;
 use tessera_migration::{AccountStatus, Blocked, Control, Remaining, Stage, Tally};
 use tessera_runtime::Timestamp;
 use tokio::time::{Instant, timeout};
@@ -137,7 +137,9 @@ impl Migration {
         let (began, counted_at, control) =
             (Instant::now(), Timestamp::now(), self.orders.current().await?);
         let (mut accounts, mut blocked) = (BTreeMap::<String, Tally>::new(), Vec::new());
-        let partitions = stream::iter(self.metadata.partitions()).map(|each| self.facts_in(each));
+        let metadata = &self.metadata;
+        let tables = metadata.scan_partitions([]).zip(metadata.scan_partitions([]));
+        let partitions = tables.zip(metadata.scan_partitions([])).map(facts_in);
         let mut partitions = partitions.buffered(self.partitions_at_once()).boxed();
         while let Some(repositories) = partitions.try_next().await? {
             for (repository, facts) in repositories {
@@ -221,30 +223,29 @@ impl Migration {
         }
         complete
     }
+}
 
-    /// By the repository's name, or by a description for a job that belongs to none.
-    async fn facts_in(&self, partition: Partition) -> Result<BTreeMap<String, Facts>> {
-        let mut all = BTreeMap::<String, Facts>::new();
-        let text = |suffix: &[u8]| String::from_utf8_lossy(suffix).into_owned();
-        let mut jobs = self.metadata.scan_all(Key::<Job>::new(partition));
-        while let Some((_, job)) = jobs.try_next().await? {
-            let name = job
-                .value
-                .task
-                .name()
-                .map_or("the listing of the legacy hub".to_owned(), ToString::to_string);
-            all.entry(name).or_default().add_job(job.value);
-        }
-        let mut records = self.metadata.scan_all(Key::<RepositoryRecord>::new(partition));
-        while let Some((key, record)) = records.try_next().await? {
-            if !record.value.deleted {
-                all.entry(text(key.suffix())).or_default().authority = Some(record.value.authority);
-            }
-        }
-        let mut progress = self.metadata.scan_all(Key::<Progress>::new(partition));
-        while let Some((key, progress)) = progress.try_next().await? {
-            all.entry(text(key.suffix())).or_default().progress = Some(progress.value);
-        }
-        Ok(all)
+type Read<R> = tessera_metadata::Result<Records<R>>;
+
+/// One partition's, by the repository's name, or by a description for a job that belongs to none.
+async fn facts_in(
+    ((jobs, records), progress): ((Read<Job>, Read<RepositoryRecord>), Read<Progress>),
+) -> Result<BTreeMap<String, Facts>> {
+    let (mut jobs, mut records, mut progress) = (jobs?, records?, progress?);
+    let mut all = BTreeMap::<String, Facts>::new();
+    let text = |suffix: &[u8]| String::from_utf8_lossy(suffix).into_owned();
+    while let Some((_, job)) = jobs.try_next().await? {
+        let name = job.value.task.name().map(ToString::to_string);
+        let name = name.unwrap_or_else(|| "the listing of the legacy hub".to_owned());
+        all.entry(name).or_default().add_job(job.value);
     }
+    while let Some((key, record)) = records.try_next().await? {
+        if !record.value.deleted {
+            all.entry(text(key.suffix())).or_default().authority = Some(record.value.authority);
+        }
+    }
+    while let Some((key, progress)) = progress.try_next().await? {
+        all.entry(text(key.suffix())).or_default().progress = Some(progress.value);
+    }
+    Ok(all)
 }

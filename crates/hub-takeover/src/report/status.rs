@@ -1,9 +1,11 @@
 //! How far the migration has come, and what is in its way.
 
+use std::future::ready;
+
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use tessera_catalog::{Error as CatalogError, RepositoryName};
-use tessera_metadata::Key;
+use tessera_metadata::{Key, Versioned};
 use tessera_migration::{Phase, Remaining, RepositoryStatus, Stage, Status};
 
 use super::census::Facts;
@@ -20,14 +22,6 @@ impl Migration {
         if control.started.is_none() {
             return Ok(Remaining::NotStarted);
         }
-        let mut queues: Vec<_> =
-            selection.repositories.iter().map(|name| self.jobs_of(name)).collect();
-        for queue in self.metadata.partitions().map(Key::new) {
-            queues.extend(
-                selection.accounts.iter().map(|account| queue.clone().with(account).with([0])),
-            );
-            queues.extend(selection.is_everything().then_some(queue));
-        }
         // A repository that was selected by name was queued without a listing.
         let by_name = |name| control.goals.names(name);
         let needs_listing = selection.repositories.is_empty()
@@ -37,7 +31,7 @@ impl Migration {
             return Ok(Remaining::Work);
         }
         let is_moving = |job: &Job| is_work(job) && !job.is_blocked() && !job.awaits_strands();
-        Ok(if !self.any_job(queues.clone(), is_work).await? {
+        Ok(if !self.any_job(selection, is_work).await? {
             if let Some(error) = self.unmatched(selection, |_| false).await?.pop() {
                 return Err(error);
             }
@@ -46,8 +40,8 @@ impl Migration {
             } else {
                 Remaining::NotStarted
             }
-        } else if !self.any_job(queues.clone(), is_moving).await?
-            && self.any_job(queues, |job| is_work(job) && job.is_blocked()).await?
+        } else if !self.any_job(selection, is_moving).await?
+            && self.any_job(selection, |job| is_work(job) && job.is_blocked()).await?
         {
             Remaining::Blocked
         } else {
@@ -55,24 +49,34 @@ impl Migration {
         })
     }
 
+    /// Whether any job of the selected repositories is `wanted`.
     pub(crate) async fn any_job(
         &self,
-        mut queues: Vec<Key<Job>>,
+        selection: &Selection,
         wanted: fn(&Job) -> bool,
     ) -> Result<bool> {
-        // While there is work, those on the board answer, so they go first and batches start small.
-        let noticed = self.noticed_partitions().await?;
-        queues.sort_by_key(|queue| !noticed.contains(&queue.partition()));
+        // What the keys of these jobs start with, in any partition.
+        let mut parts = Vec::from_iter(selection.accounts.iter().map(|it| format!("{it}\0")));
+        parts.extend(selection.is_everything().then(String::new));
+        let mut queues = Vec::from_iter(selection.repositories.iter().map(|it| self.jobs_of(it)));
+        // While there is work, a queue on the board usually answers.
+        if let Some(noticed) = self.noticed_partitions().await?.pop_first() {
+            queues.extend(parts.iter().map(|part| Key::new(noticed).with(part)));
+        }
+        let is_wanted = move |(_, job): (_, Versioned<Job>)| ready(wanted(&job.value));
         let (mut queues, mut at_once) = (queues.into_iter().peekable(), 1);
         while queues.peek().is_some() {
-            let looks = queues.by_ref().take(at_once).map(|queue| {
-                let jobs = self.metadata.scan_all(queue);
-                jobs.try_any(move |(_, job)| std::future::ready(wanted(&job.value)))
-            });
+            let looks = queues.by_ref().take(at_once);
+            let looks = looks.map(|queue| self.metadata.scan_all(queue).try_any(is_wanted));
             if try_join_all(looks).await?.contains(&true) {
                 return Ok(true);
             }
             at_once = self.partitions_at_once().min(at_once * 2);
+        }
+        for part in parts {
+            if self.metadata.scan_partitions(part).try_flatten().try_any(is_wanted).await? {
+                return Ok(true);
+            }
         }
         Ok(false)
     }

@@ -5,9 +5,8 @@
 
 use std::future::ready;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 use tessera_catalog::{Kind, RepositoryRecord};
-use tessera_metadata::Key;
 
 use crate::{Error, Migration, Result, Selection};
 
@@ -38,15 +37,14 @@ impl Migration {
     }
 
     async fn knows_repository_of(&self, account: &str) -> Result<bool> {
-        let mut prefixes = Vec::new();
-        for partition in self.metadata.partitions() {
-            let of_kind = |kind: Kind| format!("{}/{account}/", kind.plural());
-            prefixes.extend(Kind::ALL.map(|kind| Key::new(partition).with(of_kind(kind))));
+        for kind in Kind::ALL {
+            let part = format!("{}/{account}/", kind.plural());
+            let records = self.metadata.scan_partitions::<RepositoryRecord>(part).try_flatten();
+            if records.try_any(|(_, record)| ready(existed(&record.value))).await? {
+                return Ok(true);
+            }
         }
-        let looks = stream::iter(prefixes).map(|prefix: Key<RepositoryRecord>| {
-            self.metadata.scan_all(prefix).try_any(|(_, record)| ready(existed(&record.value)))
-        });
-        Ok(looks.buffered(self.partitions_at_once()).boxed().try_any(ready).await?)
+        Ok(false)
     }
 }
 

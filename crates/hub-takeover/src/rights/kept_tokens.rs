@@ -4,9 +4,9 @@
 //! and each of their organisations, until a node has gone without the hub.
 //! `trials.rs` and `revocations.rs` have what the hub is asked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Accounts, KeptToken, Token, TokenId};
 use tessera_metadata::{Key, Metadata, Record};
@@ -80,9 +80,7 @@ impl KeptTokens {
 
     /// The text of every token that this node can decrypt. This reads every partition.
     pub(crate) async fn all(&self) -> Result<BTreeMap<TokenId, String>> {
-        let partitions = stream::iter(self.metadata.partitions());
-        let mut entries =
-            partitions.flat_map(|each| self.metadata.scan_all(Key::<Entry>::new(each))).boxed();
+        let mut entries = self.metadata.scan_table::<Entry>();
         let mut secrets = BTreeMap::new();
         while let Some((_, entry)) = entries.try_next().await? {
             let kept = entry.value.token;
@@ -93,7 +91,8 @@ impl KeptTokens {
 
     /// Deletes them all, since nobody will show them to the hub again.
     pub(crate) async fn destroy(metadata: &Metadata) -> Result<()> {
-        for partition in metadata.partitions() {
+        let keys = metadata.scan_table::<Entry>().map_ok(|(key, _)| key.partition());
+        for partition in keys.try_collect::<BTreeSet<_>>().await? {
             metadata.delete_all(Key::<Entry>::new(partition)).await?;
         }
         Ok(())

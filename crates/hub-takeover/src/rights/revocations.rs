@@ -17,12 +17,10 @@ use tessera_accounts::{Access, Caller, Origin, Token, TokenId, Vouched};
 use tessera_catalog::Repository;
 use tessera_hub::Intent;
 use tessera_legacy::{Credential, Identity};
-use tessera_metadata::{Key, Partition, Versioned};
 use tessera_runtime::{ErrorKind, patiently, random};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::rights::kept_tokens::Entry;
-use crate::rights::recheck_shares::take_share;
 use crate::rights::tokens::as_stated;
 use crate::{Attachment, CACHED_ITEMS, Error, Migration, Result};
 
@@ -32,8 +30,6 @@ pub(crate) const OPINION_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long an operator's command waits to hear of a rename.
 const RENAME_TIMEOUT: Duration = Duration::from_secs(5);
-/// In the background a worker asks about one token at a time, with this pause after each.
-const PATROL_PAUSE: Duration = Duration::from_millis(50);
 pub(crate) const TOKENS_AT_ONCE: usize = 8;
 
 /// An examination of a token, for which any number of requests may wait.
@@ -184,47 +180,6 @@ impl Migration {
         Ok(())
     }
 
-    /// Takes part in asking about every kept token, again and again, until the future is dropped.
-    pub async fn watch_tokens(&self) {
-        loop {
-            sleep(self.settings.token_lifetime).await;
-            if let Err(error) = self.pacing().run(self.recheck_all()).await {
-                tracing::debug!(%error, "cannot ask the legacy hub about its tokens");
-            }
-        }
-    }
-
-    async fn recheck_all(&self) -> Result<()> {
-        loop {
-            let share = take_share(&self.metadata, self.settings.token_lifetime).await?;
-            for partition in share.partitions {
-                self.recheck_in(partition).await?;
-            }
-            if share.is_last {
-                return Ok(());
-            }
-        }
-    }
-
-    async fn recheck_in(&self, partition: Partition) -> Result<()> {
-        let mut tokens = self.metadata.scan_all(Key::<Token>::new(partition));
-        while let Some((_, Versioned { value: token, .. })) = tokens.try_next().await? {
-            if token.adoption.is_none() || token.revoked {
-                continue;
-            }
-            // A worker that can decrypt nothing pauses too, or it would take every share.
-            sleep(PATROL_PAUSE).await;
-            let Some(secret) = self.kept_tokens.text_of(&token).await? else { continue };
-            // One token that cannot be asked about must not shield those after it.
-            if let Err(error) = self.recheck(token.id(), &secret).await
-                && self.is_silent(CONFIRMATION_TIMEOUT).await
-            {
-                return Err(error);
-            }
-        }
-        Ok(())
-    }
-
     /// Asks about the tokens of an owner whose repository is about to be tried. A failure does not hold
     /// that up, since they will all be asked about again.
     pub(crate) async fn recheck_all_of(&self, entries: &[Entry]) {
@@ -271,18 +226,39 @@ impl Migration {
         outcomes.into_iter().collect()
     }
 
+    /// Asks about a token whose record was `listed` a while ago. Only news makes it read the record.
+    pub(super) async fn recheck_listed(&self, listed: &Token, secret: &str) -> Result<()> {
+        let (id, began) = (listed.id(), Instant::now());
+        if self.is_lately_rechecked(id) {
+            return Ok(());
+        }
+        if self.is_news(listed, self.whose(id, secret).await?.as_ref()) {
+            return self.recheck(id, secret).await;
+        }
+        self.questions.rechecked.insert(id, began);
+        Ok(())
+    }
+
+    fn is_lately_rechecked(&self, id: TokenId) -> bool {
+        let last = self.questions.rechecked.get(&id);
+        last.is_some_and(|at| at.elapsed() < self.settings.token_lifetime)
+    }
+
+    async fn whose(&self, id: TokenId, secret: &str) -> Result<Option<Identity>> {
+        let asking = timeout(CONFIRMATION_TIMEOUT, self.legacy.whoami(secret));
+        Ok(asking.await.map_err(|_| Error::TokenUnconfirmed(id))??)
+    }
+
     /// Asks whose a token is, unless that was done lately. Only news costs more than that one request.
     async fn recheck(&self, id: TokenId, secret: &str) -> Result<()> {
-        let last = self.questions.rechecked.get(&id);
-        if last.is_some_and(|at| at.elapsed() < self.settings.token_lifetime) {
+        if self.is_lately_rechecked(id) {
             return Ok(());
         }
         let Some(token) = self.accounts.token(id).await?.filter(|it| !it.revoked) else {
             return Ok(());
         };
-        let (began, asking) =
-            (Instant::now(), timeout(CONFIRMATION_TIMEOUT, self.legacy.whoami(secret)));
-        let identity = asking.await.map_err(|_| Error::TokenUnconfirmed(id))??;
+        let began = Instant::now();
+        let identity = self.whose(id, secret).await?;
         // A token that has ended is still asked about, because that refusal may have been false.
         if self.is_news(&token, identity.as_ref()) {
             self.examine(secret, Some(&token), identity, None).await?;

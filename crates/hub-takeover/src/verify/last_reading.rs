@@ -17,7 +17,7 @@ use tessera_store::RepositoryId;
 
 use super::verdict::{Reread, Round, Verdict};
 use crate::work::{QUEUED_AT_ONCE, Task};
-use crate::{Migration, Result};
+use crate::{Migration, Result, Selection};
 
 /// A repository may be duplicated and deleted while it waits to be read, so the catalog is walked
 /// again. But on a busy store each walk finds new ones.
@@ -26,9 +26,10 @@ const MAX_CATCH_UPS: u32 = 4;
 impl Migration {
     /// Whether workers have yet to finish the latest round.
     pub(super) async fn is_round_going_on(&self, control: &Control) -> Result<bool> {
-        let queues = self.metadata.partitions().map(Key::new).collect();
         Ok(control.rounds_listed < control.rounds_asked
-            || self.any_job(queues, |job| matches!(job.task, Task::Verify { .. })).await?)
+            || self
+                .any_job(&Selection::default(), |job| matches!(job.task, Task::Verify { .. }))
+                .await?)
     }
 
     /// Queues each switched repository that is not among those `read`. Returns whether there was one.

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use super::THE_LISTING;
 use super::verdict::{FINDINGS_SHOWN, Finding};
 use crate::work::{Job, MAX_PASSING_FAILURES};
-use crate::{Migration, Result};
+use crate::{Migration, Result, Selection};
 
 /// A look may read every queue.
 const LOOK_INTERVAL: Duration = Duration::from_secs(10);
@@ -55,9 +55,9 @@ impl Migration {
         if last.at.elapsed() < LOOK_INTERVAL {
             return Ok(Vec::new());
         }
-        let queues = self.metadata.partitions().map(Key::new).collect();
         let (mut look, mut waiting) = (moving, Vec::new());
-        if !self.any_job(queues, |job| is_promising(job) && job.is_running()).await? {
+        if !self.any_job(&Selection::default(), |job| is_promising(job) && job.is_running()).await?
+        {
             let mut turns = BTreeSet::new();
             look.queues = Some(self.read_queues(&mut waiting, &mut turns).await?);
             if look.queues == last.queues {

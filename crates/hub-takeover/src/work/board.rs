@@ -69,7 +69,7 @@ impl Migration {
         self.orders.refresh_every(self.poll_interval());
     }
 
-    pub(super) fn worker_count(&self) -> u32 {
+    pub(crate) fn worker_count(&self) -> u32 {
         self.workers.load(Ordering::Relaxed)
     }
 
@@ -127,7 +127,7 @@ impl Migration {
         loop {
             sleep(self.poll_interval() * POLLS_PER_PATROL).await;
             partition.0 = (partition.0 + 1) % count;
-            let first = self.metadata.scan(&Key::<Job>::new(partition), None, 1).await;
+            let first = self.metadata.glance().scan(&Key::<Job>::new(partition), None, 1).await;
             if first.is_ok_and(|first| !first.is_empty()) {
                 self.announce([partition].into()).await.ok();
             }

@@ -27,6 +27,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use tessera_jobs::Signal;
 use tessera_runtime::{ErrorKind, Timestamp, random, simulation};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -67,17 +68,22 @@ enum Next {
 impl Migration {
     /// Runs this node's worker until the future is dropped.
     pub async fn work(&self) {
+        self.work_on(Signal::default()).await
+    }
+
+    /// The same, for a worker that `signal` wakes when it is idle.
+    pub async fn work_on(&self, signal: Signal) {
         tokio::select! {
             biased;
             _ = self.follow_slowdowns() => {}
-            _ = self.dispatch() => {}
+            _ = self.dispatch(signal) => {}
             _ = self.patrol() => {}
             _ = self.settle_doubts() => {}
             _ = self.watch_link() => {}
         }
     }
 
-    async fn dispatch(&self) -> ! {
+    async fn dispatch(&self, mut signal: Signal) -> ! {
         let mut search = Search::new(self);
         let mut jobs = JoinSet::new();
         let mut tasks = BTreeMap::<tokio::task::Id, Task>::new();
@@ -105,7 +111,7 @@ impl Migration {
             self.wants_work.store(room.is_ample() && search.is_work_scarce(), Ordering::Relaxed);
             let pause = match search.is_making_way && room.is_ample() {
                 true => SHORTEST_PAUSE,
-                false => self.poll_interval().mul_f64(0.75 + random::<f64>() / 2.0),
+                false => search.pause().mul_f64(0.75 + random::<f64>() / 2.0),
             };
             tokio::select! {
                 biased;
@@ -116,6 +122,7 @@ impl Migration {
                     }
                 }
                 () = self.news.notified() => {}
+                () = signal.raised() => search.expect_work(),
                 () = sleep_until(next_strand_at), if room.is_too_soon => {}
                 () = sleep(pause) => {}
             }

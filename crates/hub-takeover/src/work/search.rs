@@ -30,6 +30,9 @@ const PAGE_JOBS: usize = 64;
 const JOBS_PER_ACCOUNT: usize = 16;
 /// After this long, what a survey found says little about the queue.
 const SURVEY_LIFETIME: Duration = Duration::from_secs(1);
+/// A worker that has met no work for this long looks less often.
+const IDLE_AFTER: Duration = Duration::from_secs(5);
+const IDLE_POLL: Duration = Duration::from_secs(2);
 
 type Found = (Key<Job>, Versioned<Job>);
 /// A partition's jobs, or those of one repository in it.
@@ -47,6 +50,8 @@ pub(super) struct Search<'a> {
     handed_out: Vec<(Key<Job>, Version, Instant)>,
     contested: Contested,
     surveyed_at: Instant,
+    /// When there was last a sign of work.
+    expected_at: Instant,
     /// Whether the last survey cleared notices away, behind which there may be others.
     pub(super) is_making_way: bool,
     /// Whether the board had less than a page of notices that were due.
@@ -65,6 +70,7 @@ impl<'a> Search<'a> {
             handed_out: Vec::new(),
             contested: Contested::new(migration.settings.lease),
             surveyed_at: Instant::now(),
+            expected_at: Instant::now(),
             is_making_way: false,
             is_board_short: false,
         }
@@ -102,6 +108,16 @@ impl<'a> Search<'a> {
         Some((key, job))
     }
 
+    /// How long to wait before looking again.
+    pub(super) fn pause(&self) -> Duration {
+        let is_idle = self.expected_at.elapsed() >= IDLE_AFTER;
+        self.migration.poll_interval().max(if is_idle { IDLE_POLL } else { Duration::ZERO })
+    }
+
+    pub(super) fn expect_work(&mut self) {
+        self.expected_at = Instant::now();
+    }
+
     /// Whether there seem to be more workers than jobs.
     pub(super) fn is_work_scarce(&self) -> bool {
         self.is_board_short && self.candidates.is_empty()
@@ -115,6 +131,7 @@ impl<'a> Search<'a> {
         if notices.is_empty() || !migration.orders.recent().await?.is_working() {
             return Ok(());
         }
+        self.expect_work();
         let mut queues = BTreeMap::<Queue, Vec<_>>::new();
         for notice in notices {
             let queue = (Partition(notice.value.partition), notice.value.in_demand.clone());

@@ -33,6 +33,7 @@ mod receipts;
 mod roster;
 mod runs;
 mod unanimous;
+mod wide;
 pub mod wire;
 
 use std::collections::HashSet;
@@ -242,6 +243,25 @@ impl Engine for EtcdEngine {
 
     fn scan_pages(&self, partition: Partition, range: Range<Bytes>) -> BoxStream<'_, Result<Page>> {
         pages::pages(&self.lanes(partition).group, partition, range)
+    }
+
+    async fn scan_each(
+        &self,
+        partitions: &[Partition],
+        range: Range<Bytes>,
+        limit: usize,
+    ) -> Result<Vec<Page>> {
+        let scans = wide::scan_each(self, partitions, range, limit);
+        timeout(CALL_DEADLINE, scans).await.map_err(|_| too_slow())?
+    }
+
+    /// A group needs most of its members, so it is as silent as the middle one.
+    fn group_silences(&self) -> Vec<Duration> {
+        let middle = |Lanes { group, .. }: &Lanes| {
+            let mut silences = Vec::from_iter(group.members.iter().map(Member::silence));
+            *silences.select_nth_unstable(group.members.len() / 2).1
+        };
+        self.groups.iter().map(middle).collect()
     }
 
     async fn commit(&self, partition: Partition, change: Change) -> Result<Verdict> {

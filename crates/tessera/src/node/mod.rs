@@ -14,6 +14,7 @@ mod replaced;
 mod services;
 mod starting;
 mod tls;
+mod warm_up;
 mod witness;
 
 use std::io::Write;
@@ -100,16 +101,17 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
     let serving = tokio::spawn(clients.serve(guarded, limits, stop.clone()));
 
     // A node must start on a full disk too, so that it can serve reads and be collected.
-    let Assembly { gateway, s3, admin, mut workers, watch } =
+    let Assembly { gateway, s3, admin, mut workers, presence, warm_up, watch } =
         Reserve::open_to(Assembly::new(settings, node, &admin_token, probes)).await?;
 
     let for_operators = refuse_once_replaced(admin.router(), &watch);
 
     let mut signals = StopSignals::new()?;
     let mut background = JoinSet::new();
-    let beating = background.spawn(admin.clone().beat());
+    let beating = background.spawn(presence);
     // It is a task of its own, because it must go on while the node drains.
     let taken_over = tokio::spawn(async move { watch.until_taken_over().await });
+    workers.spawn(warm_up.run().await.keep_following());
     // Operators can watch a node until it has drained, so their address is not told to stop.
     background.spawn(operators.serve(for_operators, limits, CancellationToken::new()));
     ready.set(gateway).expect("a node starts once");

@@ -1,70 +1,95 @@
-//! Keeps a node's list of peers up to date from their heartbeats, and slows its migration while
-//! they say that most gateways are overloaded. The same heartbeats show when an upgrade has ended.
+//! Passes the list of running nodes on to the parts of this node that use it, and tells the other
+//! nodes how this one is doing.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures::future::join_all;
 use reqwest::Url;
-use tessera_admin::{Admin, Node, Role, Upgrade};
+use tessera_admin::{Admin, MemberUpdates, Members};
 use tessera_admission::Admission;
-use tessera_hub_takeover::Migration;
 use tessera_peers::{Direct, Gateway, Peers};
 use tokio::net::lookup_host;
+use tokio::time::{Instant, sleep, timeout};
 
-use super::availability::Availability;
+use super::availability::unreached;
 
-const LEAST_PAUSE: Duration = Duration::from_secs(1);
-/// Every node reads every heartbeat, so a large cluster looks less often. It need not hurry: a peer
-/// that has failed is passed over at once, without this list.
-const PAUSE_PER_NODE: Duration = Duration::from_millis(100);
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// The gateways' names are looked up again after this long.
+const ADDRESS_LIFETIME: Duration = Duration::from_secs(30);
 
-pub(super) async fn follow(
-    admin: Admin,
-    mut upgrade: Upgrade,
-    peers: Peers,
-    migration: Option<Migration>,
-    admission: Option<Admission>,
-    availability: Option<Arc<Availability>>,
-) {
+/// Keeps what this node's heartbeats say of it up to date, until it is dropped.
+pub(super) async fn keep_reporting(admin: Admin, admission: Option<Admission>, steers: bool) {
     loop {
         admin.set_overloaded(admission.as_ref().is_some_and(Admission::is_overloaded));
-        let mut pause = LEAST_PAUSE;
-        let nodes = admin.nodes().await.inspect_err(|_| upgrade.restart_wait());
-        if let Ok(nodes) = &nodes
-            && let Err(error) = upgrade.observe(nodes).await
-        {
-            tracing::warn!(%error, "the format level has not risen yet");
-        }
-        let nodes = nodes.map(|mut nodes| {
-            let workers = nodes.iter().filter(|node| node.is_live(Role::Worker)).count();
-            nodes.retain(Node::is_running_gateway);
-            (nodes, workers)
-        });
-        if let Some(availability) = &availability {
-            availability.compare_with(nodes.as_ref().map_or(&[], |(gateways, _)| gateways));
-        }
-        if let Ok((gateways, workers)) = nodes {
-            pause += PAUSE_PER_NODE * gateways.len().max(workers) as u32;
-            admin.collector.set_workers(workers);
-            if let Some(migration) = &migration {
-                let overloaded = gateways.iter().filter(|gateway| gateway.overloaded).count();
-                migration.set_workers(workers);
-                migration.set_gateways_overloaded(2 * overloaded > gateways.len());
-            }
-            peers.update(join_all(gateways.into_iter().map(as_peer)).await.into_iter().flatten());
-        }
-        tokio::time::sleep(pause).await;
+        admin.set_unreached(steers.then(|| unreached(&admin)));
+        sleep(REPORT_INTERVAL).await;
     }
 }
 
-async fn as_peer(Node { name, url, direct_url, .. }: Node) -> Option<Gateway> {
-    let url = url?;
-    let direct = async {
-        let (direct_url, parsed) = (direct_url?, Url::parse(&url).ok()?);
-        let place = format!("{}:{}", parsed.host_str()?, parsed.port_or_known_default()?);
-        let probes = lookup_host(place).await.ok()?.min_by_key(|it| (it.is_ipv6(), *it))?;
-        Some(Direct { url: direct_url, probes })
-    };
-    Some(Gateway { direct: direct.await, name, url })
+/// Applies each list of nodes.
+pub(super) struct Follower {
+    admin: Admin,
+    peers: Peers,
+    updates: MemberUpdates,
+    /// Where each gateway answers probes, by its URL.
+    addresses: HashMap<String, SocketAddr>,
+    looked_up_at: Instant,
+}
+
+impl Follower {
+    pub(super) fn new(admin: Admin, peers: Peers) -> Self {
+        let (updates, addresses) = (admin.member_updates(), HashMap::new());
+        Self { admin, peers, updates, addresses, looked_up_at: Instant::now() }
+    }
+
+    /// Returns once it has applied a list that has the node called `name`, or one so large that
+    /// only its owner changes it.
+    pub(super) async fn join(&mut self, name: &str) {
+        loop {
+            let members = self.admin.members();
+            self.apply(&members).await;
+            if members.get(name).is_some() || !members.is_small() {
+                return;
+            }
+            self.updates.next().await;
+        }
+    }
+
+    pub(super) async fn keep_following(mut self) {
+        loop {
+            self.apply(&self.admin.members()).await;
+            let _either = timeout(ADDRESS_LIFETIME, self.updates.next()).await;
+        }
+    }
+
+    async fn apply(&mut self, members: &Members) {
+        let workers = members.workers().count();
+        self.admin.collector.set_workers(workers);
+        if let Some(migration) = &self.admin.migration {
+            migration.set_workers(workers);
+            migration.set_gateways_overloaded(members.are_gateways_overloaded);
+        }
+        if self.looked_up_at.elapsed() >= ADDRESS_LIFETIME {
+            (self.addresses, self.looked_up_at) = (HashMap::new(), Instant::now());
+        }
+        let steering = members.gateways().filter(|it| it.direct_url.is_some());
+        let urls = steering.filter_map(|it| it.url.clone());
+        let new = urls.filter(|url| !self.addresses.contains_key(url));
+        let found = join_all(new.map(look_up)).await;
+        self.addresses.extend(found.into_iter().flatten());
+        self.peers.update(members.gateways().filter_map(|member| {
+            let url = member.url.clone()?;
+            let direct = member.direct_url.clone().zip(self.addresses.get(&url));
+            let direct = direct.map(|(url, &probes)| Direct { url, probes });
+            Some(Gateway { name: member.name.clone(), url, direct })
+        }));
+    }
+}
+
+async fn look_up(url: String) -> Option<(String, SocketAddr)> {
+    let parsed = Url::parse(&url).ok()?;
+    let place = format!("{}:{}", parsed.host_str()?, parsed.port_or_known_default()?);
+    Some((url, lookup_host(place).await.ok()?.min_by_key(|it| (it.is_ipv6(), *it))?))
 }

@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use axum::Router;
+use futures::FutureExt;
+use futures::future::{self, BoxFuture};
 use prometheus_client::registry::Registry;
 use tessera_accounts::{Accounts, Signer};
 use tessera_admin::{Admin, Error as AdminError, Node, Role, Services, Upgrade};
@@ -14,18 +16,21 @@ use tessera_cache::DiskCache;
 use tessera_collector::{BackupArchive, Backups, Collector};
 use tessera_hub::Hub;
 use tessera_hub_takeover::{Attachment, Backfill, StoredRecords, take_over};
+use tessera_jobs::SignalReader;
 use tessera_ownership::Watch;
 use tessera_peers::{Peers, Steering};
 use tessera_store::Store;
 use tokio::task::JoinSet;
 
 use super::Engines;
-use super::availability::Availability;
+use super::availability::is_available;
 use super::engines::{log_wait, until_answered};
 use super::legacy::Legacy;
 use super::only_gateway::GatewayLocks;
 use super::own_requests::StoreMark;
+use super::peers::keep_reporting;
 use super::replaced::refuse_once_replaced;
+use super::warm_up::WarmUp;
 use crate::settings::{Settings, secret};
 
 pub(super) struct Assembly {
@@ -36,6 +41,9 @@ pub(super) struct Assembly {
     pub(super) admin: Admin,
     /// Background work, which is aborted when the node stops.
     pub(super) workers: JoinSet<()>,
+    /// Sends heartbeats and follows the list of nodes. It goes on while the node drains.
+    pub(super) presence: BoxFuture<'static, ()>,
+    pub(super) warm_up: WarmUp,
     /// Says when another store has taken the cells over.
     pub(super) watch: Watch,
 }
@@ -101,14 +109,19 @@ impl Assembly {
         collector.register_metrics(&mut registry);
 
         let mut workers = JoinSet::new();
-        let checked = attachment.clone();
-        workers.spawn(async move { checked.keep_checking().await });
+        let signals = SignalReader::new(metadata.clone());
+        let (checked, signal) = (attachment.clone(), signals.signal());
+        workers.spawn(async move { checked.keep_checking(signal).await });
         if settings.roles.contains(&Role::Worker) {
             let rhythm = settings.collection.collecting();
-            workers.spawn(collector.clone().keep_collecting(rhythm, collection.clone()));
+            workers.spawn(collector.clone().keep_collecting(
+                rhythm,
+                collection.clone(),
+                signals.signal(),
+            ));
             let (interval, rate) =
                 (settings.collection.scrub_interval, settings.collection.scrub_rate);
-            workers.spawn(collector.clone().keep_scrubbing(interval, rate));
+            workers.spawn(collector.clone().keep_scrubbing(interval, rate, signals.signal()));
             let backups = Backups {
                 metadata: metadata.clone(),
                 archive: BackupArchive(objects.without_deleting()),
@@ -123,10 +136,14 @@ impl Assembly {
                 workers.spawn(backfill.keep_trying());
             }
             if settings.roles.contains(&Role::Worker) {
-                let attachment = attachment.clone();
+                let (attachment, signal) = (attachment.clone(), signals.signal());
                 workers.spawn(async move {
-                    let work =
-                        || async { _ = tokio::join!(migration.work(), migration.watch_tokens()) };
+                    let work = || async {
+                        _ = tokio::join!(
+                            migration.work_on(signal.clone()),
+                            migration.watch_tokens()
+                        )
+                    };
                     attachment.while_admitted(work).await
                 });
             }
@@ -180,34 +197,25 @@ impl Assembly {
             attachment,
             watch: watch.clone(),
         };
-        let name = node.name.clone();
+        let (name, steers) = (node.name.clone(), steering.is_some());
+        let node = Node { unreached: steers.then(Vec::new), ..node };
         let admin = Admin::new(services, node, registry, metrics_token.as_deref());
-        let availability = steering
-            .as_ref()
-            .map(|_| Availability::new(admin.clone(), name, engines.groups_in_use()));
-        if let Some(availability) = availability.clone() {
-            workers.spawn(availability.keep_checking());
-        }
-        let follow = super::peers::follow;
-        workers.spawn(follow(
-            admin.clone(),
-            upgrade,
-            peers,
-            migration,
-            admission,
-            availability.clone(),
-        ));
-        if let Some(((steering, socket), availability)) = steering.zip(probes).zip(availability) {
+        workers.spawn(keep_reporting(admin.clone(), admission, steers));
+        if let Some((steering, socket)) = steering.zip(probes) {
+            let (admin, name) = (admin.clone(), name.clone());
             steering.answer_probes(
                 socket,
-                move || availability.is_available(),
+                move || is_available(&admin, &name),
                 move |root, until| hub.accept_root(root, until),
             )?;
         }
+        let (beating, following) = (admin.clone().beat(), admin.clone().follow(signals, upgrade));
+        let presence = future::join(beating, following).map(drop).boxed();
+        let warm_up = WarmUp { admin: admin.clone(), name, peers, is_gateway };
         let [gateway, for_peers] = [gateway, for_peers].map(|it| refuse_once_replaced(it, &watch));
         let gateway = for_peers.merge(mark.refuse_own(admin.observe(gateway)));
         let s3 = admin.observe(refuse_once_replaced(s3, &watch));
-        Ok(Self { gateway, s3, admin, workers, watch })
+        Ok(Self { gateway, s3, admin, workers, presence, warm_up, watch })
     }
 }
 

@@ -15,6 +15,7 @@ mod etcd_capacity;
 mod etcd_group;
 mod failover;
 mod first_status;
+mod fleet;
 mod fragmentation;
 mod growing_history;
 mod huge_file;
@@ -58,6 +59,9 @@ pub struct Args {
     /// Prints the result as JSON.
     #[arg(long, global = true)]
     json: bool,
+    /// Fails if a target is missed.
+    #[arg(long, global = true)]
+    check: bool,
 }
 
 #[derive(Debug, clap::Subcommand)]
@@ -90,6 +94,8 @@ enum Benchmark {
     Failover(failover::Args),
     /// What the first `tessera status` reads after a restart.
     FirstStatus(first_status::Args),
+    /// A thousand complete nodes on this machine: their start, their idle calls, and `status`.
+    Fleet(fleet::Args),
     /// Cold reads of the last checkpoint of a long chain, against those of the first.
     Fragmentation(fragmentation::Args),
     /// What the legacy hub sends for a history in which each commit adds a folder.
@@ -142,7 +148,7 @@ enum Benchmark {
     WarmReads(warm_reads::Args),
 }
 
-/// Runs one benchmark. Missing a target is a result, not an error.
+/// Runs one benchmark. Missing a target is an error only with `--check`.
 pub async fn run(args: Args) -> anyhow::Result<()> {
     crate::processes::allow_many_connections()?;
     args.tessera.as_deref().map(lab_cluster::choose_tessera).transpose()?;
@@ -161,6 +167,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::EtcdGroup(args) => etcd_group::run(args).await?,
         Benchmark::Failover(args) => failover::run(args).await?,
         Benchmark::FirstStatus(args) => first_status::run(args)?,
+        Benchmark::Fleet(args) => fleet::run(args).await?,
         Benchmark::Fragmentation(args) => fragmentation::run(args).await?,
         Benchmark::GrowingHistory(args) => growing_history::run(args).await?,
         Benchmark::HugeFile(args) => huge_file::run(args).await?,
@@ -187,7 +194,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::Verification(args) => verification::run(args).await?,
         Benchmark::WarmReads(args) => warm_reads::run(args).await?,
     };
-    crate::print(&table, args.json)
+    crate::print(&table, args.json)?;
+    anyhow::ensure!(!args.check || table.meets_targets(), "a target was missed");
+    Ok(())
 }
 
 /// Runs a simulation, which starts a runtime of its own and so cannot run on one of ours.

@@ -25,6 +25,10 @@ struct Target {
 }
 
 impl Table {
+    pub(crate) fn meets_targets(&self) -> bool {
+        self.figures.iter().flat_map(|figure| &figure.target).all(|target| target.met)
+    }
+
     /// Notes what `name` came to in one case.
     pub(crate) fn add(
         &mut self,

@@ -4,6 +4,7 @@ mod backup;
 mod ceph;
 mod damage;
 mod etcd;
+mod fleet;
 mod format;
 mod full;
 mod guard;

@@ -1,0 +1,104 @@
+//! Asks the legacy hub about every kept token, in laps that one worker makes for the cluster.
+//!
+//! A lap reads two tables, and nothing for each token unless the hub has news of it. Its lease only
+//! spares work: if a worker dies, the next lap asks about everything.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tessera_accounts::Token;
+use tessera_jobs::{Dated, Lease};
+use tessera_metadata::{Key, Record};
+use tessera_migration::HOME;
+use tessera_runtime::{ErrorKind, Timestamp};
+use tokio::time::sleep;
+
+use crate::rights::kept_tokens::Entry;
+use crate::rights::revocations::CONFIRMATION_TIMEOUT;
+use crate::{Migration, Result};
+
+/// A lap asks about one token at a time for each worker of the cluster, up to this many.
+const MOST_AT_ONCE: usize = 16;
+/// Before each question.
+const PAUSE: Duration = Duration::from_millis(50);
+
+/// When a lap last began, or was last seen to go on.
+#[derive(Serialize, Deserialize)]
+struct Patrol {
+    /// Zero. Format level one divides a lap into shares, and counts them here.
+    _next_share: usize,
+    taken_at: Timestamp,
+}
+
+impl Record for Patrol {
+    const TABLE: &'static str = "migration-patrol";
+    const REPEATABLE: bool = true;
+}
+
+impl Dated for Patrol {
+    fn now() -> Self {
+        Self { _next_share: 0, taken_at: Timestamp::now() }
+    }
+
+    fn date(&self) -> Timestamp {
+        self.taken_at
+    }
+}
+
+impl Migration {
+    /// Takes part in asking about every kept token, again and again, until the future is dropped.
+    pub async fn watch_tokens(&self) {
+        loop {
+            sleep(self.settings.token_lifetime).await;
+            let outcome = self.pacing().run(lap_if_due(self)).await;
+            if let Err(error) = &outcome {
+                tracing::debug!(%error, "cannot ask the legacy hub about its tokens");
+            }
+            if !matches!(outcome, Ok(true)) && self.worker_count() > 1 {
+                // Another worker may reach the hub, or hold the key, so it gets the next lap.
+                sleep(self.settings.token_lifetime).await;
+            }
+        }
+    }
+}
+
+/// Returns false if it made a lap, and could not decrypt some token.
+async fn lap_if_due(migration: &Migration) -> Result<bool> {
+    let (key, pause) = (Key::<Patrol>::new(HOME), migration.settings.token_lifetime);
+    match Lease::take_if_due(&migration.metadata, key, pause).await {
+        Ok(Some(lease)) => lease.renew_during(lap(migration)).await,
+        Ok(None) => Ok(true),
+        // A revocation counts even where it cannot be stored.
+        Err(error) if error.kind() == ErrorKind::Full => lap(migration).await,
+        Err(error) => Err(error.into()),
+    }
+}
+
+async fn lap(migration: &Migration) -> Result<bool> {
+    let glance = migration.metadata.glance();
+    let entries = glance.table::<Entry>().await?.into_iter().map(|(_, it)| it.value.token);
+    let kept = BTreeMap::from_iter(entries.map(|kept| (kept.id, kept)));
+    if kept.is_empty() {
+        return Ok(true);
+    }
+    let tokens = glance.table::<Token>().await?.into_iter().map(|(_, it)| it.value);
+    let tokens = tokens.filter(|it| it.adoption.is_some() && !it.revoked);
+    let secrets =
+        tokens.filter_map(|it| Some((migration.accounts.recall(kept.get(&it.id())?), it)));
+    let secrets = Vec::from_iter(secrets);
+    let has_every_secret = secrets.iter().all(|(secret, _)| secret.is_some());
+    let questions = stream::iter(secrets).map(|(secret, token)| async move {
+        let Some(secret) = secret else { return Ok(()) };
+        sleep(PAUSE).await;
+        match migration.recheck_listed(&token, &secret).await {
+            Err(error) if migration.is_silent(CONFIRMATION_TIMEOUT).await => Err(error),
+            // One token that cannot be asked about must not shield those after it.
+            _ => Ok(()),
+        }
+    });
+    let at_once = MOST_AT_ONCE.min(migration.worker_count() as usize);
+    questions.buffer_unordered(at_once).boxed().try_collect::<()>().await?;
+    Ok(has_every_secret)
+}
