@@ -10,7 +10,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, ChildStderr, Command};
 use tokio::time::timeout;
 
-use crate::{Error, Guard, Peer, Result, stop_at_rename};
+use crate::{Error, Guard, Peer, Quota, Result, stop_at_rename};
 use tessera_metadata::MAX_BYTES;
 use tessera_metadata::etcd_member::MAX_TXN_OPERATIONS;
 
@@ -20,7 +20,6 @@ const TUNING: &[&str] = &[
     "--pre-vote",
     "--heartbeat-interval=50",
     "--election-timeout=500",
-    "--quota-backend-bytes=8589934592",
     "--snapshot-count=10000",
     "--auto-compaction-mode=periodic",
     "--auto-compaction-retention=5m",
@@ -93,6 +92,7 @@ impl Daemon {
         guard.disk.prepare()?;
         let mut command = Command::new(&guard.etcd);
         command.args(flags(guard, me, group_is_new)?).args(TUNING).args(&guard.flags);
+        command.arg(Quota::from_flags(&guard.flags)?.etcd_flag());
         command.stdin(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true);
         let before_exec = || Ok(set_parent_process_death_signal(Some(Signal::KILL))?);
         #[allow(unsafe_code, reason = "only the child can act before etcd runs")]

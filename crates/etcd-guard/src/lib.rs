@@ -35,6 +35,7 @@ mod founding;
 mod membership;
 mod monitor;
 mod peer;
+mod quota;
 mod received_database;
 mod rename_filter;
 mod report;
@@ -62,6 +63,7 @@ use self::error::Result;
 use self::membership::Membership;
 pub use self::peer::Peer;
 use self::peer::Url;
+use self::quota::Quota;
 use self::received_database::Files;
 use self::rename_filter::RenameFilter;
 use self::report::{Report, Reporter, Stage};
@@ -136,7 +138,7 @@ impl Guard {
     /// Runs the member until `stop` is ready or etcd ends. Nothing else may ever start it. Call
     /// this on the main thread: etcd dies with the thread that started it.
     pub async fn run(&self, stop: impl Future<Output = ()>) -> Result<()> {
-        let membership = Membership::new(self)?;
+        let (membership, quota) = (Membership::new(self)?, Quota::from_flags(&self.flags)?);
         RenameFilter::check_allowed().map_err(|cause| {
             Error::invalid(format!(
                 "the kernel refuses the seccomp filter that keeps a damaged database out of etcd \
@@ -178,6 +180,7 @@ impl Guard {
                     daemon.stop().await?;
                     continue;
                 }
+                never = quota.enforce(&membership.own_client) => match never {},
                 () = &mut stop => return daemon.stop().await,
             };
             failed_starts = if is_sound.get() { 0 } else { failed_starts + 1 };

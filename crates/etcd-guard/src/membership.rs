@@ -16,7 +16,7 @@ use tessera_metadata::etcd_member::wire::{
     Empty, ListResponse, Listed, ResponseHeader, StatusResponse,
 };
 
-const STEP_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const STEP_TIMEOUT: Duration = Duration::from_secs(3);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 
 /// For how many steps in a row a member may keep up with the log and yet answer no write.
@@ -180,7 +180,7 @@ impl Membership {
             Ordering::Less => (one, other),
             Ordering::Greater => (other, one),
             Ordering::Equal if !just_refused => return Some(()),
-            Ordering::Equal if leads(one).await? => (other, one),
+            Ordering::Equal if status(one).await.ok()?.is_leader() => (other, one),
             Ordering::Equal => (one, other),
         };
         let StatusResponse { header, leader, .. } = status(sounder).await.ok()?;
@@ -206,11 +206,6 @@ impl Membership {
 pub(crate) async fn write(via: &Member) -> Result<WriteResponse, StepError> {
     let request = RangeKey { key: "never".into() };
     call(via, "/etcdserverpb.KV/DeleteRange", request).await
-}
-
-async fn leads(member: &Member) -> Option<bool> {
-    let StatusResponse { header, leader, .. } = status(member).await.ok()?;
-    Some(header?.member_id == leader)
 }
 
 pub(crate) async fn move_lead(leader: &Member, id: u64) -> Result<Empty, StepError> {

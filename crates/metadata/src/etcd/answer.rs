@@ -19,13 +19,16 @@ pub(super) const PROGRESS_KEY: Bytes = Bytes::from_static(b"quota");
 /// Holds the [`Roster`].
 pub(super) const ROSTER_KEY: Bytes = Bytes::from_static(b"roster");
 
+/// Present while the group is at its [quota](super::quota).
+pub(super) const FULL_KEY: Bytes = Bytes::from_static(b"space-exceeded");
+
 /// Present once the group has been found to have lost writes. It then refuses every request.
 pub(super) const STOPPED_KEY: Bytes = Bytes::from_static(b"stopped");
 
 /// The latest [`Claim`].
 pub(super) const WITNESSED_KEY: Bytes = Bytes::from_static(b"witnessed");
 
-/// The four keys above lie in this range, and no others do.
+/// The keys above, except for the label, lie in this range, and no others do.
 const STATE_KEYS: [Bytes; 2] = [Bytes::from_static(b"q"), Bytes::from_static(b"x")];
 
 /// One member's answer to one request.
@@ -48,6 +51,7 @@ pub(super) struct Answer {
 pub(super) struct State {
     pub(super) progress: u64,
     pub(super) claim: Claim,
+    pub(super) is_full: bool,
     /// `None` in a group that only version 0.1 has used.
     pub(super) roster: Option<Roster>,
 }
@@ -68,6 +72,8 @@ impl Answer {
                 state.progress = found.version.unsigned_abs();
             } else if found.key == WITNESSED_KEY {
                 state.claim = Claim::decode(&found.value).unwrap_or_default();
+            } else if found.key == FULL_KEY {
+                state.is_full = true;
             } else if found.key == ROSTER_KEY {
                 state.roster = Some(Roster::decode(&found.value));
             }

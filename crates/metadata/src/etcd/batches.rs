@@ -14,7 +14,6 @@ use bytes::Bytes;
 use super::answer::PROGRESS_KEY;
 use super::group::{Freshness, Group};
 use super::lane::Batch;
-use super::overdraft::unchecked;
 use super::wire::{Compare, KeyValue, Relation, RequestOp, ResponseOp, TxnRequest};
 use crate::engine::{Change, Entry, Verdict};
 use crate::{Error, MAX_BYTES, Partition, Result, Version};
@@ -117,7 +116,7 @@ impl Batch for Scans {
 pub(super) struct Terms {
     /// The [round](super::fence) in which they began.
     pub(super) round: u64,
-    /// Whether they may use the [overdraft](super::overdraft).
+    /// Whether they may use the [overdraft](super::quota).
     pub(super) makes_room: bool,
 }
 
@@ -160,16 +159,19 @@ impl Batch for Commits {
     async fn send(self, group: &Group) -> Result<Vec<Self::Answer>> {
         let (count, fence) = (self.transactions.len(), &group.joined.run.fence);
         let Terms { round, makes_room } = self.terms;
+        let uses_overdraft = makes_room && group.quota.overdraw(self.bytes);
+        if self.has_puts && !uses_overdraft {
+            group.quota.check(group).await?;
+        }
         let Some(_turn) = fence.turn(round).await else { return Ok(vec![None; count]) };
         let mut receipt = group.joined.run.receipts.next(count);
         let mut operations = vec![fence.around(round, receipt.around(self.transactions))];
-        let is_unchecked = makes_room && group.overdraft.allows(self.bytes);
         if self.has_puts {
-            // The first put counts the group's progress. They also make etcd enforce its quota, for
-            // which it overlooks nested puts.
+            // The first put counts the group's progress. They also make etcd 3.4 enforce its own
+            // quota, for which it overlooks nested puts.
             let count = group.joined.run.count_batch(&group.neighbours.sightings());
             let puts = vec![RequestOp::put(PROGRESS_KEY, Bytes::new()), count];
-            operations.extend(if is_unchecked { unchecked(puts) } else { puts });
+            operations.extend(if uses_overdraft { vec![RequestOp::nested(puts)] } else { puts });
             operations.push(group.joined.run.read_count());
         }
         operations.push(receipt.read());
@@ -197,9 +199,7 @@ impl Batch for Commits {
             group.joined.raise_floor(floor + 1);
             group.joined.run.note_count(answer.results.iter().nth_back(1));
             group.note_written(&answer);
-            if !is_unchecked {
-                group.overdraft.clear();
-            }
+            group.quota.note(&answer, uses_overdraft);
         }
         fence.note(round, &answer.results[0]);
         Ok(receipt.confirm(group, &answer).await.into_iter().map(Some).collect())

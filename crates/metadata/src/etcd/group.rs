@@ -32,7 +32,7 @@ use super::joined::Joined;
 use super::member::{Failure, Member};
 use super::metrics::Metrics;
 use super::neighbours::Neighbours;
-use super::overdraft::Overdraft;
+use super::quota::Quota;
 use super::roster::GROUP_SIZE;
 use super::unanimous::{self, UnanimousReads};
 use super::wire::{RequestOp, TxnRequest};
@@ -72,7 +72,7 @@ pub(super) struct Group {
     pub(super) joined: Joined,
     pub(super) disputes: Disputes,
     pub(super) neighbours: Neighbours,
-    pub(super) overdraft: Overdraft,
+    pub(super) quota: Quota,
     pub(super) written: watch::Sender<Written>,
     /// Wakes the [inspection](super::inspection) when an answer has shown something amiss.
     pub(super) attention: Notify,
@@ -111,7 +111,7 @@ impl Group {
             joined,
             disputes,
             neighbours: Neighbours::default(),
-            overdraft: Overdraft::default(),
+            quota: Quota::default(),
             written,
             attention,
             metrics,
@@ -237,8 +237,7 @@ impl Group {
     /// Makes the group, which has lost writes, refuse every node. It always returns an error.
     pub(super) async fn stop(&self) -> Result<()> {
         let stop = vec![RequestOp::put(STOPPED_KEY, Bytes::new())];
-        let stop = TxnRequest { success: stop, ..TxnRequest::default() };
-        self.write(vec![RequestOp::txn(stop)]).await?;
+        self.write(vec![RequestOp::nested(stop)]).await?;
         Err(Error::WentBack { group: self.number() })
     }
 

@@ -112,6 +112,7 @@ async fn look_at(group: &Group, place: usize) -> Option<Result<u64, Error>> {
     group.disputes.keep_among(&Roster(ids));
     group.metrics.set_used_bytes(group.number(), used_bytes);
     Some(match alarms.first() {
+        None if answer.state.is_full => Err(Error::OverQuota { group: group.number() }),
         None => Ok(answer.member_id),
         Some(alarm) if alarm.contains("NOSPACE") => Err(Error::OverQuota { group: group.number() }),
         Some(alarm) => Err(Error::DamagedStore { cause: format!("{url} reports {alarm}") }),

@@ -84,7 +84,7 @@ impl Joined {
 
     /// Gives the group the newest format level. The put is nested, so that a full group takes it.
     pub(super) fn raising_level(&self) -> RequestOp {
-        RequestOp::txn(TxnRequest { success: vec![self.label.put()], ..TxnRequest::default() })
+        RequestOp::nested(vec![self.label.put()])
     }
 
     pub(super) fn floor(&self) -> u64 {

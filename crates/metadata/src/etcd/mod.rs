@@ -10,7 +10,7 @@
 //! Where they differ, [`checksums`] decide the [`disputes`] that counting cannot.
 //! [`checkpoints`] keep each group's progress outside it, [`runs`] count each process's writes, a
 //! [`fence`] stops those that it has given up on, and [`inspection`] tells the operator.
-//! [`neighbours`] remember each other's progress. A full group gives an [`overdraft`] to the work that makes room.
+//! [`neighbours`] remember each other's progress. A group at its [`quota`] takes only the work that makes room.
 
 mod answer;
 pub(crate) mod batches;
@@ -27,8 +27,8 @@ mod lane;
 pub(crate) mod member;
 mod metrics;
 mod neighbours;
-mod overdraft;
 mod pages;
+pub(crate) mod quota;
 mod receipts;
 mod roster;
 mod runs;

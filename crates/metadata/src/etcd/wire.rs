@@ -177,6 +177,11 @@ impl RequestOp {
     pub(crate) fn txn(txn: TxnRequest) -> Self {
         Self { request: Some(Request::Txn(txn)) }
     }
+
+    /// The same operations in a nested transaction, whose puts etcd 3.4 does not hold to its quota.
+    pub(crate) fn nested(operations: Vec<Self>) -> Self {
+        Self::txn(TxnRequest { success: operations, ..TxnRequest::default() })
+    }
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -230,6 +235,13 @@ pub struct StatusResponse {
     pub errors: Vec<String>,
     #[prost(int64, tag = "9")]
     pub db_size_in_use: i64,
+}
+
+impl StatusResponse {
+    /// Whether the member that answered takes itself for the leader.
+    pub fn is_leader(&self) -> bool {
+        self.header.as_ref().is_some_and(|header| header.member_id == self.leader)
+    }
 }
 
 #[derive(Message)]

@@ -9,6 +9,7 @@ use lab_scenarios::files::{MIB, noise};
 use reqwest::Method;
 use serde_json::json;
 use tessera_metadata::{Error, Key, Partition, Transaction};
+use tessera_runtime::Reserve;
 
 use crate::{Note, Notebook, ONE_ETCD_GROUP, etcdctl, node_with};
 
@@ -195,6 +196,38 @@ async fn a_full_group_takes_purges_deletions_and_collections_but_no_upload() -> 
     let upload = leaked.push(Protocol::WholeFile, "main", "b.bin", noise(3, MIB)).await;
     ensure!(upload.is_err_and(|error| error.status() == Some(507)));
     Ok(())
+}
+
+/// Current etcd refuses every put once it has raised its own alarm, so it must never come to that.
+#[tokio::test]
+async fn a_group_is_full_before_etcd_is_and_takes_writes_again_once_room_is_made() -> Result<()> {
+    let etcd_flags = vec!["--quota-backend-bytes=8000000".into()];
+    let options = Options { etcd_flags, ..Options::default() };
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, options).await?;
+    let (notebook, urls) = (Notebook::open(&cluster).await?, &cluster.etcd_config().groups[0]);
+    let is_full = async || Ok(notebook.0.problems().await.concat().contains("reached its quota"));
+    let filler = "x".repeat(100_000);
+    for _ in 0..82 {
+        etcdctl(urls, &["put", "filler", &filler])?;
+    }
+    eventually("it is reported as full", is_full).await?;
+    // A node learns of it from the answer to a write.
+    let _ = notebook.write("last").await;
+    let refusal = notebook.write("refused").await.err().context("it took a write")?;
+    ensure!(matches!(refusal.downcast_ref(), Some(Error::Full)), "{refusal}");
+    Reserve::open_to(notebook.write("tombstone")).await?;
+    ensure!(etcdctl(urls, &["alarm", "list"])?.is_empty(), "etcd itself is full");
+
+    // The guard has etcd do this every five minutes.
+    let fields = etcdctl(urls, &["get", "nothing", "--write-out=fields"])?;
+    let revision = fields.lines().find_map(|line| line.strip_prefix("\"Revision\" : "));
+    etcdctl(urls, &["compact", "--physical", revision.context("no revision")?])?;
+    eventually("it has room", async || {
+        Reserve::open_to(notebook.0.put(&Key::new(Partition(0)).with("heartbeat"), &Note)).await?;
+        Ok(!is_full().await?)
+    })
+    .await?;
+    notebook.write("taken").await
 }
 
 /// A known issue, and expected to fail: `journal/bugs/xet_sleeps_on_damage.md`.

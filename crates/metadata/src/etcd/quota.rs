@@ -1,0 +1,70 @@
+//! Refuses writes to a group that has reached its quota, except for the work that makes room.
+//!
+//! The leader's guard marks the group as full while etcd itself still has room. Every answer shows that
+//! mark. A purge, a deletion and a collection each store a few records before they remove any. So work
+//! to which the [reserve](tessera_runtime::Reserve) is open has an *overdraft*, and ignores the mark.
+//!
+//! If etcd's own quota is reached all the same, etcd 3.4 still takes puts in a nested transaction. So
+//! the batches that use the overdraft have no others.
+
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::answer::{Answer, FULL_KEY};
+use super::group::{Freshness, Group};
+use super::member::{Failure, Member};
+use super::wire::{RequestOp, TxnRequest};
+use crate::{Error, Result};
+
+/// It keeps a user who purges without end from filling the members' disks.
+const OVERDRAFT_BYTES: usize = 256 << 20;
+
+/// What one process knows of one group's quota.
+#[derive(Default)]
+pub(super) struct Quota {
+    /// Whether the latest batch's answer had the mark.
+    was_full: AtomicBool,
+    /// The bytes sent on the overdraft since the group was last seen to have room.
+    overdrawn: AtomicUsize,
+}
+
+impl Quota {
+    /// Whether so many more bytes may be sent on the overdraft.
+    pub(super) fn overdraw(&self, bytes: usize) -> bool {
+        self.overdrawn.fetch_add(bytes, Relaxed) + bytes <= OVERDRAFT_BYTES
+    }
+
+    /// Fails if the group is full. It sends a request only if the group was full before.
+    pub(super) async fn check(&self, group: &Group) -> Result<()> {
+        if self.was_full.load(Relaxed) {
+            let answer = group.read(Vec::new(), Freshness::Linearizable, Duration::ZERO).await?;
+            if answer.state.is_full {
+                return Err(Error::Full);
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the answer to a batch that put something.
+    pub(super) fn note(&self, answer: &Answer, used_overdraft: bool) {
+        self.was_full.store(answer.state.is_full, Relaxed);
+        if !used_overdraft && !answer.state.is_full {
+            self.overdrawn.store(0, Relaxed);
+        }
+    }
+}
+
+/// Sets or clears the group's mark through this member, unless it is already so.
+pub async fn mark_full(member: &Member, is_full: bool) -> Result<(), Failure> {
+    let request = |operation| TxnRequest { success: vec![operation], ..TxnRequest::default() };
+    let shown = member.txn(request(RequestOp::get(FULL_KEY).of_own_copy())).await?;
+    let is_marked = shown.responses.iter().any(|result| !result.found().is_empty());
+    let change = match (is_marked, is_full) {
+        (false, true) => RequestOp::nested(vec![RequestOp::put(FULL_KEY, Bytes::new())]),
+        (true, false) => RequestOp::delete(FULL_KEY),
+        _ => return Ok(()),
+    };
+    member.txn(request(change)).await.map(drop)
+}
