@@ -37,6 +37,7 @@ mod popular_base;
 mod programs;
 mod resuming;
 mod s3;
+mod slow_member;
 mod slow_uploads;
 mod store;
 mod stream;
@@ -136,6 +137,8 @@ enum Benchmark {
     Resuming(resuming::Args),
     /// The S3 bridge: the processor time of reads, and the space of uploads in parts.
     S3(s3::Args),
+    /// Reads and commits while one etcd member is stopped again and again.
+    SlowMember(slow_member::Args),
     /// The node's memory, and one quick upload's speed, among many slow uploads.
     SlowUploads(slow_uploads::Args),
     /// The speed and cost of one pushed or migrated file, against one core's SHA-256.
@@ -187,6 +190,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::PlanAccuracy(args) => plan_accuracy::run(args).await?,
         Benchmark::PopularBase(args) => popular_base::run(args).await?,
         Benchmark::Resuming(args) => resuming::run(args)?,
+        Benchmark::SlowMember(args) => slow_member::run(args).await?,
         Benchmark::SlowUploads(args) => slow_uploads::run(args).await?,
         Benchmark::S3(args) => s3::run(args).await?,
         Benchmark::Stream(args) => stream::run(args).await?,
