@@ -7,7 +7,7 @@
 //! Invariant (saved): while at most one disk in a group of three is bad, any two running members
 //! hold every acknowledged write between them. So a member starts only on one of these grounds:
 //!
-//! 1. **Barrier.** While it was stopped, the other two committed a write. Each of them then holds
+//! 1. **Barrier.** While it was stopped, a write passed through each of the other two. Each then holds
 //!    everything, and its own disk no longer matters.
 //! 2. **Ahead.** Another member is stopped, and its log ends no later than ours. Whatever we have
 //!    forgotten, that member does not have either: only the third does. The member that is
@@ -348,7 +348,8 @@ impl Guard {
         pid: Pid,
         is_sound: &Cell<bool>,
     ) -> Result<Trouble> {
-        if self.disk.is_joining() {
+        let is_new = self.disk.is_joining();
+        if is_new {
             let another_stops = async {
                 while self.reports(members).await.is_empty() {
                     sleep(LOOKOUT_INTERVAL).await;
@@ -362,6 +363,9 @@ impl Guard {
         tokio::select! {
             () = members.wait_until_serving() => {}
             () = members.wait_until_long_caught_up() => return Ok(Trouble::Broken),
+        }
+        if is_new {
+            members.join_roster().await;
         }
         self.disk.keep_database()?;
         self.compare_and_watch(members, pid, is_sound).await

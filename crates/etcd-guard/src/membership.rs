@@ -11,10 +11,10 @@ use crate::comparison::{self, Standing};
 use crate::wal::LogEnd;
 use crate::{Error, Guard, Peer, RETRY_INTERVAL, Result};
 use tessera_metadata::etcd_member::Member;
-use tessera_metadata::etcd_member::count_failures;
 use tessera_metadata::etcd_member::wire::{
     Empty, ListResponse, Listed, ResponseHeader, StatusResponse,
 };
+use tessera_metadata::etcd_member::{count_failures, renew_roster};
 
 pub(crate) const STEP_TIMEOUT: Duration = Duration::from_secs(3);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
@@ -71,9 +71,11 @@ impl Membership {
         Ok(Self { me, others, own_client, other_clients })
     }
 
-    /// Commits a write. While we are stopped, that takes both of the others.
+    /// Commits a write through each of the others. Both have then applied all that we ever confirmed.
     pub(crate) async fn barrier(&self) {
-        persist("commit a write through the other members", &self.other_clients, write).await;
+        for other in self.other_clients.chunks(1) {
+            persist("commit a write through the other members", other, write).await;
+        }
     }
 
     /// Leaves the group and enters it under a new id, without a vote.
@@ -111,6 +113,12 @@ impl Membership {
             None => Err("this member is not in the group".into()),
         })
         .await;
+    }
+
+    /// Puts us on the roster. If another member is down, the nodes do that once it is back.
+    pub(crate) async fn join_roster(&self) {
+        let [one, other] = self.other_clients.clone();
+        renew_roster(&[self.own_client.clone(), one, other]).await;
     }
 
     pub(crate) async fn wait_until_serving(&self) {

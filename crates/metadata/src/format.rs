@@ -25,6 +25,7 @@ impl FormatLevel {
     /// - grants in the record of a repository that was salvaged or recovered
     /// - blocked files, and those that a waiver of `missing-file` has given up
     /// - the signal of new orders, the list of nodes, and heartbeats outside the first partition
+    /// - stamps on etcd's partitions, and with them reads from two members
     pub const TWO: Self = Self(2);
 
     /// The highest level that this release knows.

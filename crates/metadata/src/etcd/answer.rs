@@ -22,6 +22,9 @@ pub(super) const ROSTER_KEY: Bytes = Bytes::from_static(b"roster");
 /// Present while the group is at its [quota](super::quota).
 pub(super) const FULL_KEY: Bytes = Bytes::from_static(b"space-exceeded");
 
+/// Put by every batch that puts [stamps](super::stamps).
+pub(super) const STAMPED_KEY: Bytes = Bytes::from_static(b"stamped");
+
 /// Present once the group has been found to have lost writes. It then refuses every request.
 pub(super) const STOPPED_KEY: Bytes = Bytes::from_static(b"stopped");
 
@@ -50,6 +53,8 @@ pub(super) struct Answer {
 #[derive(Clone, Debug, Default)]
 pub(super) struct State {
     pub(super) progress: u64,
+    /// How many of the revisions so far have stamps.
+    pub(super) stamped: i64,
     pub(super) claim: Claim,
     pub(super) is_full: bool,
     /// `None` in a group that only version 0.1 has used.
@@ -72,6 +77,8 @@ impl Answer {
                 state.progress = found.version.unsigned_abs();
             } else if found.key == WITNESSED_KEY {
                 state.claim = Claim::decode(&found.value).unwrap_or_default();
+            } else if found.key == STAMPED_KEY {
+                state.stamped = found.version;
             } else if found.key == FULL_KEY {
                 state.is_full = true;
             } else if found.key == ROSTER_KEY {
@@ -88,6 +95,11 @@ impl Answer {
             results,
             state,
         }
+    }
+
+    /// Whether the roster in this answer names the member that gave it.
+    pub(super) fn is_on_roster(&self) -> bool {
+        self.state.roster.as_ref().is_none_or(|roster| roster.0.contains(&self.member_id))
     }
 
     /// The value that the first result found, if it read one key.

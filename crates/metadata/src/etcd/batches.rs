@@ -4,7 +4,7 @@
 //! and itself. etcd cannot compare a prefix, but a value starts with a version exactly when it
 //! sorts after that version and before that version followed by the byte 2.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +14,7 @@ use bytes::Bytes;
 use super::answer::PROGRESS_KEY;
 use super::group::{Freshness, Group};
 use super::lane::Batch;
+use super::stamps;
 use super::wire::{Compare, KeyValue, Relation, RequestOp, ResponseOp, TxnRequest};
 use crate::engine::{Change, Entry, Verdict};
 use crate::{Error, MAX_BYTES, Partition, Result, Version};
@@ -41,6 +42,7 @@ pub(super) struct Gets {
     /// A key that many callers want is read once.
     places: HashMap<(Partition, Bytes), usize>,
     reads: Vec<RequestOp>,
+    partitions: BTreeSet<Partition>,
     places_by_call: Vec<Vec<usize>>,
     freshness: Freshness,
     bytes: usize,
@@ -52,7 +54,8 @@ impl Batch for Gets {
 
     fn try_add(&mut self, (partition, keys, freshness): &Self::Call) -> bool {
         let bytes = self.bytes + keys.iter().map(Bytes::len).sum::<usize>();
-        let fits = self.reads.len() + keys.len() <= MAX_BATCH_OPERATIONS && bytes <= MAX_BYTES;
+        let operations = self.reads.len() + self.partitions.len() + keys.len();
+        let fits = operations < MAX_BATCH_OPERATIONS && bytes <= MAX_BYTES;
         if !fits && !self.places_by_call.is_empty() {
             return false;
         }
@@ -63,13 +66,14 @@ impl Batch for Gets {
             })
         };
         self.places_by_call.push(keys.iter().map(place_of).collect());
+        self.partitions.insert(*partition);
         (self.bytes, self.freshness) = (bytes, self.freshness.max(*freshness));
         true
     }
 
     async fn send(self, group: &Group) -> Result<Vec<Self::Answer>> {
-        let responses =
-            group.read(self.reads, self.freshness, Duration::ZERO).await?.results.into_iter();
+        let read = group.read_records(self.reads, self.partitions, self.freshness, Duration::ZERO);
+        let responses = read.await?.results.into_iter();
         let entry = |response| Ok(entries(response)?.pop().map(|(_, entry)| entry));
         let found: Vec<Result<_>> = responses.map(entry).collect();
         let answer =
@@ -81,6 +85,7 @@ impl Batch for Gets {
 #[derive(Default)]
 pub(super) struct Scans {
     reads: Vec<RequestOp>,
+    partitions: BTreeSet<Partition>,
     freshness: Freshness,
 }
 
@@ -96,18 +101,14 @@ impl Batch for Scans {
             (stored_key(*partition, &range.start), stored_key(*partition, &range.end));
         // etcd adds one to the limit.
         self.reads.push(RequestOp::range(start, end, (*limit).min(i32::MAX as usize) as i64));
+        self.partitions.insert(*partition);
         self.freshness = self.freshness.max(*freshness);
         true
     }
 
     async fn send(self, group: &Group) -> Result<Vec<Self::Answer>> {
-        Ok(group
-            .read(self.reads, self.freshness, SCAN_GRACE)
-            .await?
-            .results
-            .into_iter()
-            .map(entries)
-            .collect())
+        let read = group.read_records(self.reads, self.partitions, self.freshness, SCAN_GRACE);
+        Ok(read.await?.results.into_iter().map(entries).collect())
     }
 }
 
@@ -164,8 +165,12 @@ impl Batch for Commits {
             group.quota.check(group).await?;
         }
         let Some(_turn) = fence.turn(round).await else { return Ok(vec![None; count]) };
-        let mut receipt = group.joined.run.receipts.next(count);
-        let mut operations = vec![fence.around(round, receipt.around(self.transactions))];
+        let receipt = group.joined.run.receipts.next(count);
+        let stamps = stamps::put(&self.written.iter().map(|(partition, _)| *partition).collect());
+        let mut operations = vec![
+            fence.around(round, receipt.around(self.transactions)),
+            group.joined.if_newest(stamps),
+        ];
         if self.has_puts {
             // The first put counts the group's progress. They also make etcd 3.4 enforce its own
             // quota, for which it overlooks nested puts.
@@ -196,13 +201,17 @@ impl Batch for Commits {
             return Ok(vec![Some(Verdict::Unknown); count]);
         };
         if self.has_puts {
-            group.joined.raise_floor(floor + 1);
             group.joined.run.note_count(answer.results.iter().nth_back(1));
-            group.note_written(&answer);
             group.quota.note(&answer, uses_overdraft);
         }
         fence.note(round, &answer.results[0]);
-        Ok(receipt.confirm(group, &answer).await.into_iter().map(Some).collect())
+        group.joined.note_level(answer.results[1].txn.as_ref().is_some_and(|it| it.succeeded));
+        let verdicts = receipt.confirm(group, &answer).await;
+        if self.has_puts {
+            group.joined.raise_floor(floor + 1);
+            group.note_written(&answer);
+        }
+        Ok(verdicts.into_iter().map(Some).collect())
     }
 }
 

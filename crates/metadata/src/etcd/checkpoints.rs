@@ -22,9 +22,9 @@ use bytes::Bytes;
 use tessera_runtime::{Timestamp, random};
 use tokio::time::{sleep, timeout};
 
-use super::answer::{PROGRESS_KEY, State, WITNESSED_KEY};
+use super::answer::{State, WITNESSED_KEY};
 use super::group::{Freshness, Group};
-use super::runs::{RunFile, count_in};
+use super::runs::RunFile;
 use super::wire::{Compare, Relation, RequestOp, TxnRequest};
 use crate::witness::Checkpoint;
 use crate::{Error, ProgressWitness, Result};
@@ -140,15 +140,12 @@ impl Checkpoints {
     /// Stores a new checkpoint in the group, unless some node has claimed one that includes `owed`.
     /// The outer `None` means that the group did not say which.
     async fn claim(&self, owed: u64) -> Option<Option<Checkpoint>> {
-        let state =
-            self.group.read(Vec::new(), Freshness::Glance, Duration::ZERO).await.ok()?.state;
-        if state.claim.progress >= owed {
+        // The read raises the floor to what two members have reached.
+        let read = self.group.read(Vec::new(), Freshness::Linearizable, Duration::ZERO);
+        if read.await.ok()?.state.claim.progress >= owed {
             return Some(None);
         }
-        let count = vec![RequestOp::get(PROGRESS_KEY)];
-        let count = self.group.read(count, Freshness::Linearizable, Duration::ZERO).await.ok()?;
-        let progress = count_in(count.results.first());
-        self.group.joined.raise_floor(progress);
+        let progress = self.group.joined.floor();
         let checkpoint = Checkpoint { progress, token: random::<u64>().max(1) };
         let least = Claim { progress: owed.min(progress), at: 0 }.encode();
         let claim = TxnRequest {

@@ -13,17 +13,14 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use super::answer::Answer;
 use super::checksums::holds_more;
 use super::disputes::{Disputes, Wrong};
 use super::joined::Joined;
-use super::member::{Failure, Member};
+use super::member::Member;
 use super::wire::RequestOp;
-
-/// How often a member that has not yet come far enough is asked again.
-pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// What the other members say of an answer.
 #[derive(Debug, PartialEq, Eq)]
@@ -99,7 +96,8 @@ impl Confirmation<'_> {
     }
 
     fn heard_at(&self, place: usize, revision: i64) -> Option<&Answer> {
-        self.heard.iter().find(|heard| heard.place == place && heard.revision == revision)
+        let mut heard = self.heard.iter().filter(|heard| heard.is_on_roster());
+        heard.find(|heard| heard.place == place && heard.revision == revision)
     }
 
     fn has_heard_a_dispute(&self) -> bool {
@@ -111,16 +109,7 @@ impl Confirmation<'_> {
     async fn ask(&self, place: usize, revision: i64) -> Option<Answer> {
         let reads = self.reads.iter().map(|read| read.clone().at_revision(revision));
         let request = self.joined.of_own_copy(reads);
-        loop {
-            match self.members[place].txn(request.clone()).await {
-                Ok(response) => {
-                    return Some(Answer::new(place, response)).filter(|it| self.joined.owns(it));
-                }
-                Err(Failure::InDoubt(cause)) if cause.ends_with("is a future revision") => {
-                    sleep(POLL_INTERVAL).await;
-                }
-                Err(_) => return None,
-            }
-        }
+        let response = self.members[place].read_when_applied(&request).await.ok()?;
+        Some(Answer::new(place, response)).filter(|it| self.joined.owns(it) && it.is_on_roster())
     }
 }

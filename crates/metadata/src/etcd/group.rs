@@ -1,7 +1,8 @@
-//! Gets a request through an etcd group's log, whichever of its members is dead or frozen.
+//! Gets a request answered by an etcd group, whichever of its members is dead or frozen.
 //!
-//! Invariant (fresh): a linearizable read that is not [unanimous](super::unanimous) goes through
-//! the log like a write. etcd's own can be stale after a process is paused (etcd issue 20418).
+//! Invariant (fresh): a linearizable read is answered by a [pair](super::pairs) of members, is
+//! [unanimous](super::unanimous), or goes through the log like a write. etcd's own can be stale after
+//! a process is paused (etcd issue 20418).
 //!
 //! Every answer is [judged](super::joined) before it is used, and a read through the log is also
 //! [confirmed](super::confirm) by a second member.
@@ -12,6 +13,7 @@
 
 use std::collections::BTreeSet;
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -24,6 +26,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::answer::{Answer, LABEL_KEY, STOPPED_KEY};
+use super::backoff::{Hedging, RETRY_PAUSE, pause};
 use super::checkpoints::Written;
 use super::confirm::{Confirmation, Opinion};
 use super::disputes::Disputes;
@@ -32,29 +35,27 @@ use super::joined::Joined;
 use super::member::{Failure, Member};
 use super::metrics::Metrics;
 use super::neighbours::Neighbours;
+use super::pairs::Pairs;
 use super::quota::Quota;
 use super::roster::GROUP_SIZE;
+use super::stamps;
 use super::unanimous::{self, UnanimousReads};
-use super::wire::{RequestOp, TxnRequest};
-use crate::{Error, FormatLevel, Result};
+use super::wire::RequestOp;
+use crate::{Error, FormatLevel, Partition, Result};
 
 /// The least time that a request gets before it can count as overtaken.
 const PATIENCE: Duration = Duration::from_millis(250);
 
-/// How often an empty request is sent while none passes, and so how soon a new leader is noticed.
+/// How often an empty request is sent at first while none passes, and so how soon a new leader is
+/// noticed. The interval grows once an election would have ended.
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+const ELECTION: Duration = Duration::from_millis(750);
 
 /// What is left of any grace after an election, for the answer to a request that outlived it.
 const GRACE_AFTER_ELECTION: Duration = Duration::from_millis(50);
 
 /// How long an unanswered probe is kept alive beside its successors.
 const PROBE_LIFETIME: Duration = Duration::from_secs(8);
-
-/// The pause after a member has refused, so that a group without a leader is not hammered.
-pub(super) const PAUSE: Duration = Duration::from_millis(15);
-
-/// How long one member gets to answer a glance.
-const GLANCE_PATIENCE: Duration = Duration::from_millis(100);
 
 /// How long the other members first get to confirm a read. It doubles with each attempt.
 pub(super) const CONFIRMATION_PATIENCE: Duration = Duration::from_millis(500);
@@ -70,16 +71,23 @@ pub(super) enum Freshness {
 pub(super) struct Group {
     pub(super) members: Vec<Member>,
     pub(super) joined: Joined,
-    pub(super) disputes: Disputes,
+    pub(super) disputes: Arc<Disputes>,
     pub(super) neighbours: Neighbours,
     pub(super) quota: Quota,
     pub(super) written: watch::Sender<Written>,
     /// Wakes the [inspection](super::inspection) when an answer has shown something amiss.
-    pub(super) attention: Notify,
+    pub(super) attention: Arc<Notify>,
+    /// Wakes the search for the [leader](super::leader).
+    pub(super) leader_is_unknown: Notify,
+    pub(super) hedging: Hedging,
     pub(super) metrics: Metrics,
     unanimous: UnanimousReads,
-    /// The member that passed the latest request, or the next after one that failed.
+    pairs: Pairs,
+    /// Where writes go: to the leader, to the member that passed the latest request, or to the next
+    /// after one that failed.
     preferred: AtomicUsize,
+    /// The member that is asked first for a receipt or a glance. It has usually applied our writes.
+    quickest: AtomicUsize,
     passed: Mutex<Passed>,
     /// Held by the one request that probes on behalf of all that wait.
     probing: tokio::sync::Mutex<()>,
@@ -95,6 +103,8 @@ struct Passed {
     term: u64,
     /// A moving average of the time that they took.
     latency: Duration,
+    /// The leader's place and term, and when they were learned.
+    leader: Option<(usize, u64, Instant)>,
 }
 
 impl Group {
@@ -104,7 +114,8 @@ impl Group {
         deadline: Duration,
         metrics: Metrics,
     ) -> Self {
-        let preferred = AtomicUsize::new(usize::from(tessera_runtime::random::<u16>()));
+        let [preferred, quickest] =
+            tessera_runtime::random::<[u16; 2]>().map(|it| usize::from(it).into());
         let (disputes, written, attention, unanimous, passed, probing) = Default::default();
         Self {
             members,
@@ -114,9 +125,13 @@ impl Group {
             quota: Quota::default(),
             written,
             attention,
+            leader_is_unknown: Notify::new(),
+            hedging: Hedging::default(),
             metrics,
             unanimous,
+            pairs: Pairs::default(),
             preferred,
+            quickest,
             passed,
             probing,
             deadline,
@@ -127,20 +142,63 @@ impl Group {
         self.joined.number
     }
 
+    /// Whether an answer from a member's own copy may be one of the two that a read or a commit needs.
+    pub(super) fn counts(&self, answer: &Answer) -> bool {
+        let counts = self.joined.owns(answer) && answer.is_on_roster();
+        if !counts {
+            self.attention.notify_one();
+        }
+        counts
+    }
+
+    /// The same as [`Self::read`], for reads of records in these `partitions`.
+    pub(super) async fn read_records(
+        &self,
+        mut reads: Vec<RequestOp>,
+        partitions: impl IntoIterator<Item = Partition>,
+        freshness: Freshness,
+        grace: Duration,
+    ) -> Result<Answer> {
+        let count = reads.len();
+        reads.extend(partitions.into_iter().map(stamps::read));
+        let mut answer = self.read(reads, freshness, grace).await?;
+        answer.results.truncate(count);
+        Ok(answer)
+    }
+
     /// Runs `reads` as of one instant. It may send them many times, though not within `grace` of
-    /// being overtaken.
+    /// being overtaken. They must be of keys that are never deleted, or include a stamp for the others.
     pub(super) async fn read(
         &self,
         reads: Vec<RequestOp>,
         freshness: Freshness,
         grace: Duration,
     ) -> Result<Answer> {
-        let (floor, own_copy) = (self.joined.floor(), self.joined.of_own_copy(reads.clone()));
-        if freshness == Freshness::Glance
-            && let Some(answer) = self.glance(&own_copy).await
-        {
-            return complete(answer, reads.len());
+        if freshness == Freshness::Linearizable {
+            return complete(self.read_fresh(&reads, grace).await?, reads.len());
         }
+        let hedge = async {
+            self.hedging.wait().await;
+            let answer = self.read_fresh(&reads, grace).await;
+            answer.inspect(|answer| self.note_quickest(answer.place))
+        };
+        let answer = tokio::select! {
+            biased;
+            Some(answer) = self.glance(&reads) => answer,
+            answer = hedge => answer?,
+        };
+        complete(answer, reads.len())
+    }
+
+    async fn read_fresh(&self, reads: &[RequestOp], grace: Duration) -> Result<Answer> {
+        let trusts_pairs = self.members.len() == GROUP_SIZE
+            && self.joined.is_newest()
+            && self.disputes.all().is_empty()
+            && !fault::planted("BUG_ONE_MEMBER_IS_BELIEVED");
+        if trusts_pairs && let Some(answer) = self.pairs.read(self, reads).await? {
+            return Ok(answer);
+        }
+        let (floor, own_copy) = (self.joined.floor(), self.joined.of_own_copy(reads.to_vec()));
         let mut heard = self.unanimous.ask(&self.members, &own_copy).await;
         let is_everyone = heard.len() == GROUP_SIZE;
         heard.retain(|answer| self.joined.owns(answer));
@@ -151,10 +209,10 @@ impl Group {
         heard.sort_by_key(|answer| std::cmp::Reverse(answer.state.progress));
         self.joined.raise_floor(heard.get(1).map_or(0, |second| second.state.progress));
         if unanimous::is_agreed(&heard, floor) {
-            return complete(heard.swap_remove(0), reads.len());
+            return Ok(heard.swap_remove(0));
         }
         self.metrics.logged_reads.inc();
-        complete(self.read_through_log(&reads, &heard, grace).await?, reads.len())
+        self.read_through_log(reads, &heard, grace).await
     }
 
     async fn read_through_log(
@@ -190,21 +248,17 @@ impl Group {
                 _ => self.pass_over(answer.place),
             }
             patience = (2 * patience).min(self.deadline / 2);
-            sleep(PAUSE).await;
+            sleep(pause(began, RETRY_PAUSE)).await;
         }
     }
 
-    /// Asks the member that takes our writes, which has therefore applied them.
-    async fn glance(&self, request: &TxnRequest) -> Option<Answer> {
+    async fn glance(&self, reads: &[RequestOp]) -> Option<Answer> {
         self.metrics.glances.inc();
-        let place = self.preferred();
-        let response = timeout(GLANCE_PATIENCE, self.members[place].txn(request.clone())).await;
-        let answer = response.ok().and_then(Result::ok).map(|it| Answer::new(place, it));
-        let answer = answer.filter(|answer| self.joined.owns(answer));
-        if answer.is_none() {
-            self.pass_over(place);
-        }
-        answer
+        let (began, place) = (Instant::now(), self.quickest());
+        let response = self.members[place].txn(self.joined.of_own_copy(reads.to_vec())).await;
+        let answer = Answer::new(place, response.ok()?);
+        self.hedging.note(began.elapsed());
+        self.joined.owns(&answer).then_some(answer)
     }
 
     /// Puts `writes` into the log at most once. `None` means that it cannot tell whether it did.
@@ -225,7 +279,7 @@ impl Group {
                     return Err(Error::Unavailable { cause });
                 }
                 Err(Failure::NotTaken(_)) => {
-                    sleep(PAUSE).await;
+                    sleep(pause(began, RETRY_PAUSE)).await;
                     continue;
                 }
             };
@@ -243,13 +297,15 @@ impl Group {
 
     /// The format level in the group's label.
     pub(super) async fn format_level(&self) -> Result<FormatLevel> {
-        if self.joined.first_level() == FormatLevel::NEWEST {
+        if self.joined.is_newest() {
             return Ok(FormatLevel::NEWEST);
         }
         let label = vec![RequestOp::get(LABEL_KEY)];
         let answer = self.read(label, Freshness::Linearizable, Duration::ZERO).await?;
         let malformed = || Error::DamagedStore { cause: "etcd returned a malformed label".into() };
-        self.joined.level_in(&answer).ok_or_else(malformed)
+        let level = self.joined.level_in(&answer).ok_or_else(malformed)?;
+        self.joined.note_level(level == FormatLevel::NEWEST);
+        Ok(level)
     }
 
     /// Notes a batch of commits that is about to be acknowledged, so that it will be witnessed.
@@ -264,7 +320,7 @@ impl Group {
     async fn insist(&self, reads: &[RequestOp], grace: Duration) -> Result<Answer> {
         let (mut deadline, mut attempts) = (pin!(sleep(self.deadline)), FuturesUnordered::new());
         let (mut cause, mut disowning) = ("no member answered".to_owned(), BTreeSet::new());
-        let mut asks_everyone = false;
+        let (began, mut asks_everyone) = (Instant::now(), false);
         loop {
             let places = match std::mem::take(&mut asks_everyone) {
                 true => (0..self.members.len()).filter(|it| !disowning.contains(it)).collect(),
@@ -288,7 +344,7 @@ impl Group {
                             error.to_string()
                         }
                     };
-                    sleep(PAUSE).await;
+                    sleep(pause(began, RETRY_PAUSE)).await;
                 }
                 () = &mut deadline => return Err(Error::Unavailable { cause }),
                 is_disowned = self.overtaken(grace) => {
@@ -319,10 +375,11 @@ impl Group {
     /// disowned has done so too. Returns whether it was.
     async fn probe(&self) -> bool {
         let (mut place, mut attempts) = (self.preferred(), FuturesUnordered::new());
+        let (began, latency) = (Instant::now(), self.passed.lock().latency);
         loop {
             place = (place + 1) % self.members.len();
             attempts.push(timeout(PROBE_LIFETIME, self.send(place, Vec::new())));
-            let mut interval = pin!(sleep(PROBE_INTERVAL));
+            let mut interval = pin!(sleep(pause(began + ELECTION, PROBE_INTERVAL).max(latency)));
             loop {
                 tokio::select! {
                     biased;
@@ -361,14 +418,38 @@ impl Group {
         }
         if passed.sent < Some(sent) {
             (passed.sent, passed.term) = (Some(sent), answer.term);
-            self.preferred.store(place, Relaxed);
+            if passed.leader.is_none_or(|(.., learned)| learned < sent) {
+                self.preferred.store(place, Relaxed);
+                if passed.leader.is_none_or(|(at, term, _)| (at, term) != (place, answer.term)) {
+                    // A search that is resting does not remember this, so only a later write wakes it.
+                    self.leader_is_unknown.notify_waiters();
+                }
+            }
         }
         Ok(answer)
     }
 
-    /// A member that was outvoted is not asked, because it would also misjudge a write's conditions.
+    /// Sends writes to the member that leads in this term.
+    pub(super) fn follow(&self, place: usize, term: u64) {
+        self.passed.lock().leader = Some((place, term, Instant::now()));
+        self.preferred.store(place, Relaxed);
+    }
+
+    pub(super) fn quickest(&self) -> usize {
+        self.first_sound(self.quickest.load(Relaxed))
+    }
+
+    pub(super) fn note_quickest(&self, place: usize) {
+        self.quickest.store(place, Relaxed);
+    }
+
     fn preferred(&self) -> usize {
-        let (first, count) = (self.preferred.load(Relaxed), self.members.len());
+        self.first_sound(self.preferred.load(Relaxed))
+    }
+
+    /// A member that was outvoted is not asked, because it would also misjudge a write's conditions.
+    fn first_sound(&self, first: usize) -> usize {
+        let count = self.members.len();
         let mut places = (first..first + count).map(|place| place % count);
         places.find(|place| !self.disputes.is_outvoted(*place)).unwrap_or(first % count)
     }

@@ -7,7 +7,7 @@
 //! applies no write, and gives errors and never "no such record".
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,6 +15,7 @@ use futures::future;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::answer::{Answer, LABEL_KEY, PROGRESS_KEY, STOPPED_KEY};
+use super::backoff::pause;
 use super::label::Label;
 use super::member::{Failure, Member};
 use super::runs::Run;
@@ -26,14 +27,16 @@ const NEVER_KEY: Bytes = Bytes::from_static(b"never");
 /// How long a member first gets to answer a node that is joining. It doubles with each round.
 const FIRST_PATIENCE: Duration = Duration::from_millis(500);
 
-const PAUSE: Duration = Duration::from_millis(50);
+const LEAST_PAUSE: Duration = Duration::from_millis(50);
 
 pub(super) struct Joined {
     /// The group's place in the list of groups, from 1.
     pub(super) number: usize,
     pub(super) cluster_id: u64,
     label: Label,
-    has_label: Vec<Compare>,
+    pub(super) has_label: Vec<Compare>,
+    /// Whether the group is known to have the newest format level.
+    is_newest: AtomicBool,
     /// The most progress that the group is known to have made.
     floor: AtomicU64,
     pub(super) run: Run,
@@ -53,7 +56,9 @@ impl Joined {
         let (cluster_id, label) = loop {
             match identify(members, place, patience).await {
                 Ok(identity) => break identity,
-                Err(Error::Unavailable { .. }) if began.elapsed() < deadline => sleep(PAUSE).await,
+                Err(Error::Unavailable { .. }) if began.elapsed() < deadline => {
+                    sleep(pause(began, LEAST_PAUSE)).await
+                }
                 Err(error) => return Err(error),
             }
             patience = (2 * patience).min(deadline / 4);
@@ -63,8 +68,9 @@ impl Joined {
             return Err(Error::Misconfigured { cause });
         };
         label.level.known()?;
-        let has_label = label.conditions();
-        Ok(Self { number, cluster_id, label, has_label, floor: AtomicU64::new(0), run })
+        let (has_label, is_newest) =
+            (label.conditions(), (label.level == FormatLevel::NEWEST).into());
+        Ok(Self { number, cluster_id, label, has_label, is_newest, floor: AtomicU64::new(0), run })
     }
 
     /// The random part of the group's label.
@@ -72,9 +78,19 @@ impl Joined {
         &self.label.id
     }
 
-    /// The format level that the group had when this node joined it.
-    pub(super) fn first_level(&self) -> FormatLevel {
-        self.label.level
+    /// Whether the group is known to have the newest format level.
+    pub(super) fn is_newest(&self) -> bool {
+        self.is_newest.load(Relaxed)
+    }
+
+    pub(super) fn note_level(&self, is_newest: bool) {
+        self.is_newest.fetch_or(is_newest, Relaxed);
+    }
+
+    /// Runs `puts` if the group has the newest format level. The result says whether it has.
+    pub(super) fn if_newest(&self, puts: Vec<RequestOp>) -> RequestOp {
+        let compare = Vec::from_iter((!self.is_newest()).then(|| self.label.is_newest()));
+        RequestOp::txn(TxnRequest { compare, success: puts, failure: Vec::new() })
     }
 
     /// The format level in an answer whose first result is this group's label.
@@ -153,29 +169,29 @@ impl Joined {
                 }
             }));
         }
-        if answer.state.roster.as_ref().is_some_and(|roster| !roster.0.contains(&answer.member_id))
-        {
+        if !answer.is_on_roster() {
             return Err(Failure::InDoubt(format!("{url} is not one of the group's three members")));
         }
         Ok(())
     }
 
-    /// A request that runs in any state of our group, and through any member.
-    pub(super) fn unjudged(&self, operations: Vec<RequestOp>) -> TxnRequest {
-        TxnRequest {
-            compare: self.has_label.clone(),
-            success: Answer::with_state(operations),
-            failure: Answer::with_state(vec![RequestOp::delete(NEVER_KEY)]),
-        }
-    }
-
     /// Lets a stopped group go on, under a new label that keeps out every node that knew the old.
     pub(super) fn relabelling(&self) -> TxnRequest {
-        self.unjudged(vec![self.label.successor().put(), RequestOp::delete(STOPPED_KEY)])
+        let operations = vec![self.label.successor().put(), RequestOp::delete(STOPPED_KEY)];
+        unjudged(&self.has_label, operations)
     }
 
     fn has_label_and(&self, others: impl IntoIterator<Item = Compare>) -> Vec<Compare> {
         self.has_label.iter().cloned().chain(others).collect()
+    }
+}
+
+/// A request through the log that runs in any state of the group, and through any member.
+pub(super) fn unjudged(has_label: &[Compare], operations: Vec<RequestOp>) -> TxnRequest {
+    TxnRequest {
+        compare: has_label.to_vec(),
+        success: Answer::with_state(operations),
+        failure: Answer::with_state(vec![RequestOp::delete(NEVER_KEY)]),
     }
 }
 

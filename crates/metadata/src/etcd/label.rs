@@ -52,10 +52,10 @@ impl Label {
 
     /// The conditions that the group bears this label, at any level that this release knows.
     pub(super) fn conditions(&self) -> Vec<Compare> {
-        let newest = self.text_at(FormatLevel::NEWEST);
         if self.level == FormatLevel::NEWEST {
-            return vec![Compare::value(LABEL_KEY, Relation::Equal, newest)];
+            return vec![self.is_newest()];
         }
+        let newest = self.text_at(FormatLevel::NEWEST);
         // The texts sort by level, and etcd has only strict comparisons.
         let first = self.text_at(FormatLevel::ONE);
         let (last_byte, start) = first.split_last().expect("a label is not empty");
@@ -64,6 +64,11 @@ impl Label {
             Compare::value(LABEL_KEY, Relation::Greater, below.into()),
             Compare::value(LABEL_KEY, Relation::Less, [&newest[..], &[0]].concat().into()),
         ]
+    }
+
+    /// The condition that the group bears this label at the newest level.
+    pub(super) fn is_newest(&self) -> Compare {
+        Compare::value(LABEL_KEY, Relation::Equal, self.text_at(FormatLevel::NEWEST))
     }
 
     fn text_at(&self, level: FormatLevel) -> Bytes {

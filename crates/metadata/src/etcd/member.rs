@@ -4,18 +4,20 @@ use std::collections::BTreeSet;
 use std::error::Error as _;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 use http::uri::PathAndQuery;
 use parking_lot::Mutex;
 use prost::Message;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use tonic::metadata::MetadataValue;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
 use tonic::{Code, Status};
 
-use super::wire::{Empty, ListResponse, StatusResponse, TxnRequest, TxnResponse};
+use super::backoff::{POLL_PAUSE, pause};
+use super::wire::{Empty, ListResponse, RequestOp, StatusResponse, TxnRequest, TxnResponse};
 use crate::{Error, Result};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -24,6 +26,11 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const PING_INTERVAL: Duration = Duration::from_secs(6);
 
 const WINDOW_BYTES: u32 = 4 << 20;
+
+/// A member that is silent for longer than a restart takes is reported: its group has none to spare.
+const LONGEST_SILENCE: Duration = Duration::from_secs(10);
+
+const TXN: &str = "/etcdserverpb.KV/Txn";
 
 /// The PEM files with which to reach etcd over TLS.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +80,15 @@ pub struct Member {
     channel: Channel,
     /// When the first call was made that has not been followed by any answer.
     silent_since: Arc<Mutex<Option<Instant>>>,
+    progress: Arc<Progress>,
+}
+
+/// Lets one caller poll a member that is behind, on behalf of all that wait for it.
+#[derive(Default)]
+struct Progress {
+    polling: tokio::sync::Mutex<()>,
+    /// The revision that the member showed last. It only spares requests.
+    revision: AtomicI64,
 }
 
 impl Member {
@@ -97,6 +113,7 @@ impl Member {
             url: url.to_owned(),
             channel: endpoint.connect_lazy(),
             silent_since: Arc::default(),
+            progress: Arc::default(),
         })
     }
 
@@ -109,27 +126,78 @@ impl Member {
         self.silent_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
     }
 
+    pub(super) fn is_down(&self) -> bool {
+        self.silence() >= LONGEST_SILENCE
+    }
+
     /// The ids of the group's members, as far as this one has applied the log.
     pub(crate) async fn ids(&self) -> Result<BTreeSet<u64>, Failure> {
         let list: ListResponse = self.call("/etcdserverpb.Cluster/MemberList", Empty {}).await?;
         Ok(list.members.iter().map(|member| member.id).collect())
     }
 
-    /// The alarms that etcd has raised in the group, in its own words, and how many bytes of this
-    /// member's database are in use.
-    pub(crate) async fn status(&self) -> Result<(Vec<String>, i64), Failure> {
-        let status: StatusResponse =
-            self.call("/etcdserverpb.Maintenance/Status", Empty {}).await?;
-        let alarms = status.errors.into_iter().filter(|error| error.contains("alarm:"));
-        Ok((alarms.collect(), status.db_size_in_use))
+    pub(crate) async fn status(&self) -> Result<StatusResponse, Failure> {
+        self.call("/etcdserverpb.Maintenance/Status", Empty {}).await
     }
 
     pub(crate) async fn txn(&self, request: TxnRequest) -> Result<TxnResponse, Failure> {
-        self.call("/etcdserverpb.KV/Txn", request).await
+        self.call(TXN, request).await
+    }
+
+    /// A read of the member's own copy, which it answers during an election too.
+    pub(super) async fn read(&self, request: TxnRequest) -> Result<TxnResponse, Failure> {
+        self.send(TXN, tonic::Request::new(request)).await
+    }
+
+    /// The same for a request that may name a revision. It waits until the member has applied that.
+    pub(super) async fn read_when_applied(
+        &self,
+        request: &TxnRequest,
+    ) -> Result<TxnResponse, Failure> {
+        let began = Instant::now();
+        loop {
+            match self.read(request.clone()).await {
+                Err(Failure::InDoubt(cause)) if cause.ends_with("is a future revision") => {
+                    self.wait_until_applied(request.revision(), began).await?;
+                }
+                answer => return answer,
+            }
+        }
+    }
+
+    async fn wait_until_applied(&self, revision: i64, began: Instant) -> Result<(), Failure> {
+        let Progress { polling, revision: shown } = &*self.progress;
+        // The member has just said that it is behind, whatever it has shown before.
+        shown.fetch_min(revision - 1, Relaxed);
+        while shown.load(Relaxed) < revision {
+            let _turn = polling.lock().await;
+            if shown.load(Relaxed) < revision {
+                sleep(pause(began, POLL_PAUSE)).await;
+                let success = vec![RequestOp::get("never".into()).of_own_copy()];
+                let response = self.read(TxnRequest { success, ..TxnRequest::default() }).await?;
+                shown.store(response.header.unwrap_or_default().revision, Relaxed);
+            }
+        }
+        Ok(())
     }
 
     /// Calls any method of etcd's API. A member that has no leader refuses.
     pub async fn call<Q, A>(&self, method: &'static str, request: Q) -> Result<A, Failure>
+    where
+        Q: Message + 'static,
+        A: Message + Default + 'static,
+    {
+        let mut request = tonic::Request::new(request);
+        // A member that is cut off then refuses at once, where it would keep us waiting.
+        request.metadata_mut().insert("hasleader", MetadataValue::from_static("true"));
+        self.send(method, request).await
+    }
+
+    async fn send<Q, A>(
+        &self,
+        method: &'static str,
+        request: tonic::Request<Q>,
+    ) -> Result<A, Failure>
     where
         Q: Message + 'static,
         A: Message + Default + 'static,
@@ -141,9 +209,6 @@ impl Member {
             .ready()
             .await
             .map_err(|error| Failure::NotTaken(format!("{}: {error}", self.url)))?;
-        let mut request = tonic::Request::new(request);
-        // A member that is cut off then refuses at once, where it would keep us waiting.
-        request.metadata_mut().insert("hasleader", MetadataValue::from_static("true"));
         let (method, codec) =
             (PathAndQuery::from_static(method), tonic_prost::ProstCodec::default());
         match client.unary(request, method, codec).await {

@@ -16,6 +16,7 @@ pub(super) struct Metrics {
     pub(super) hedges: Counter,
     pub(super) glances: Counter,
     pub(super) logged_reads: Counter,
+    pub(super) repeated_reads: Counter,
     problems: Family<[(&'static str, String); 1], Gauge>,
     used_bytes: Family<[(&'static str, String); 1], Gauge>,
 }
@@ -52,7 +53,13 @@ impl Metrics {
             "Batches of reads that asked only one member",
             self.glances.clone(),
         );
-        registry.register("logged_reads", "Batches of reads that went through the log, because members differed or one was missing", self.logged_reads.clone());
+        registry.register(
+            "logged_reads",
+            "Batches of reads that went through the log, because no two members agreed",
+            self.logged_reads.clone(),
+        );
+        let help = "Reads sent again to a member that was behind another";
+        registry.register("repeated_reads", help, self.repeated_reads.clone());
         for (name, lane) in [("get", &self.gets), ("scan", &self.scans), ("commit", &self.commits)]
         {
             let registry = registry.sub_registry_with_prefix(name);

@@ -1,8 +1,9 @@
 //! The engine for clusters: partitions dealt out over independent etcd groups.
 //!
-//! A call waits in a [`lane`], travels in one of the [`batches`], and is steered by its [`group`]
-//! to a [`member`] that answers; most reads are [`unanimous`] instead. All of this is safe only if
-//! every start of a member passes its guard (`tessera-etcd-guard`).
+//! A call waits in a [`lane`], and travels in one of the [`batches`]. Its [`group`] sends writes to the
+//! [`leader`], or else to any [`member`] that answers. Reads are answered by [`pairs`] of members that show
+//! equal [`stamps`]. If no two agree, a read is [`unanimous`] or goes through the log. Every retry has a
+//! [`backoff`]. All of this is safe only if every start of a member passes its guard (`tessera-etcd-guard`).
 //!
 //! No [`answer`] is believed as it stands. It must be from the group that the node has [`joined`],
 //! and from a member on its [`roster`], and a second member must [`confirm`] what one has read.
@@ -13,6 +14,7 @@
 //! [`neighbours`] remember each other's progress. A group at its [`quota`] takes only the work that makes room.
 
 mod answer;
+mod backoff;
 pub(crate) mod batches;
 mod checkpoints;
 pub(crate) mod checksums;
@@ -24,14 +26,17 @@ mod inspection;
 mod joined;
 mod label;
 mod lane;
+mod leader;
 pub(crate) mod member;
 mod metrics;
 mod neighbours;
 mod pages;
+mod pairs;
 pub(crate) mod quota;
 mod receipts;
-mod roster;
+pub(crate) mod roster;
 mod runs;
+mod stamps;
 mod unanimous;
 mod wide;
 pub mod wire;
@@ -133,7 +138,7 @@ pub struct EtcdEngine {
     metrics: Metrics,
     has_newest_format: Arc<AtomicBool>,
     witness: Arc<OnceLock<Arc<dyn ProgressWitness>>>,
-    /// The inspection, the disputes and the checkpoints of each group. They end when the engine is dropped.
+    /// The tasks that look after each group. They end when the engine is dropped.
     background: Arc<Mutex<JoinSet<Infallible>>>,
 }
 
@@ -154,9 +159,8 @@ impl EtcdEngine {
         let join = async |number: usize| {
             let (members, joined) = settings.join(number).await?;
             let group = Arc::new(Group::new(members, joined, DEADLINE, metrics.clone()));
-            inspection::renew_roster(&group).await;
+            let mut problems = inspection::renew_and_inspect(&group).await.into_iter();
             group.read(Vec::new(), Freshness::Linearizable, Duration::ZERO).await?;
-            let mut problems = inspection::inspect(&group).await.into_iter();
             let is_bearable = |problem: &Error| {
                 matches!(
                     problem,
@@ -176,9 +180,10 @@ impl EtcdEngine {
             })
         };
         let groups = future::try_join_all((1..=settings.groups.len()).map(join)).await?;
-        let inspections =
-            groups.iter().map(|lanes| inspection::keep_inspecting(lanes.group.clone()));
-        let mut background: JoinSet<_> = inspections.collect();
+        let inspect =
+            |lanes: &Lanes| inspection::keep_inspecting(lanes.group.clone(), groups.len());
+        let mut background: JoinSet<_> = groups.iter().map(inspect).collect();
+        background.extend(groups.iter().map(|lanes| leader::keep_following(lanes.group.clone())));
         background.extend(groups.iter().map(|lanes| disputes::keep_deciding(lanes.group.clone())));
         let engine = Self {
             background: Arc::new(Mutex::new(background)),

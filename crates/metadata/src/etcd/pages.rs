@@ -70,7 +70,10 @@ pub(super) fn pages(
     let pages = stream::try_unfold((Some(first), 0), move |(cursor, revision)| async move {
         let Some(cursor) = cursor else { return Ok(None) };
         let read = cursor.read().at_revision(revision);
-        let mut answer = group.read(vec![read], Freshness::Linearizable, SCAN_GRACE).await?;
+        // A page of an earlier revision cannot change, so it needs no stamp.
+        let stamped = (revision == 0).then_some(partition);
+        let read = group.read_records(vec![read], stamped, Freshness::Linearizable, SCAN_GRACE);
+        let mut answer = read.await?;
         let result = answer.results.pop().expect("each read has a result");
         let revision = if revision == 0 { answer.revision } else { revision };
         let next = cursor.after(result.found());

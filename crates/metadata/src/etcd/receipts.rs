@@ -5,12 +5,11 @@
 //! whose conditions fail stores that number again, under its place in the batch. Those keys are the
 //! member's *receipt*.
 //!
-//! Invariant (saved): a commit is called committed, or a conflict, only if two members' receipts say so.
+//! Invariant (saved): a commit is called committed, or a conflict, only if the receipts of two members
+//! on the [roster](super::roster) say so.
 //!
 //! A receipt is found by the batch's number and not by a revision, which a damaged member may
 //! count wrongly.
-
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -19,14 +18,11 @@ use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::answer::Answer;
-use super::confirm::POLL_INTERVAL;
-use super::group::{CONFIRMATION_PATIENCE, Group, PAUSE};
+use super::backoff::{POLL_PAUSE, RETRY_PAUSE, pause};
+use super::group::{CONFIRMATION_PATIENCE, Group};
 use super::lane::MAX_BATCHES_IN_FLIGHT;
 use super::wire::{RequestOp, TxnRequest};
 use crate::engine::Verdict;
-
-/// How long one member gets to show its receipt before the next is asked too.
-const HEAD_START: Duration = Duration::from_millis(50);
 
 /// The keys of one process's receipts in one group. Each batch in flight has a slot to itself, and
 /// overwrites what the last one left there.
@@ -36,8 +32,6 @@ struct Slot {
     key: String,
     /// The number of the latest batch.
     batch: u64,
-    /// The place of the member that last confirmed one, and is asked first.
-    seconder: usize,
 }
 
 /// The receipt for one batch.
@@ -49,7 +43,7 @@ pub(super) struct Receipt<'a> {
 impl Receipts {
     pub(super) fn of_run(run: u64) -> Self {
         let key = |slot| format!("judged/{run:016x}/{slot}/");
-        Self(std::array::from_fn(|slot| Mutex::new(Slot { key: key(slot), batch: 0, seconder: 0 })))
+        Self(std::array::from_fn(|slot| Mutex::new(Slot { key: key(slot), batch: 0 })))
     }
 
     /// Hold it until the batch has its verdicts.
@@ -83,24 +77,24 @@ impl Receipt<'_> {
 
     /// The verdicts in `first`, as far as another member has the same. The rest are unknown.
     /// The last result of `first` must be that of [`Self::read`].
-    pub(super) async fn confirm(&mut self, group: &Group, first: &Answer) -> Vec<Verdict> {
+    pub(super) async fn confirm(&self, group: &Group, first: &Answer) -> Vec<Verdict> {
         let mut confirmed = vec![Verdict::Unknown; self.commits];
         let Some(verdicts) = self.verdicts(first) else { return confirmed };
         let count = group.members.len();
         if count == 1 {
             return verdicts;
         }
-        let (this, mut seconder) = (&*self, self.slot.seconder);
+        let (began, seconder) = (Instant::now(), group.quickest());
         let others = (seconder..seconder + count).map(|it| it % count);
         let ask = async |(place, turn)| {
             if turn > 0 {
-                sleep(turn * HEAD_START).await;
+                group.hedging.wait().await;
             }
-            this.ask(group, place).await
+            self.ask(group, place).await
         };
         let mut calls: FuturesUnordered<_> =
             others.filter(|place| *place != first.place).zip(0..).map(ask).collect();
-        let mut deadline = Instant::now() + super::DEADLINE;
+        let mut deadline = began + super::DEADLINE;
         while confirmed.contains(&Verdict::Unknown)
             && let Ok(Some(shown)) = timeout_at(deadline, calls.next()).await
         {
@@ -112,11 +106,11 @@ impl Receipt<'_> {
             for place in (0..self.commits).filter(|place| verdicts[*place] == theirs[*place]) {
                 confirmed[place] = verdicts[place];
             }
-            seconder = second.place;
+            group.note_quickest(second.place);
+            group.hedging.note(began.elapsed());
+            group.joined.raise_floor(first.state.progress.min(second.state.progress));
             deadline = deadline.min(Instant::now() + CONFIRMATION_PATIENCE);
         }
-        drop(calls);
-        self.slot.seconder = seconder;
         if confirmed != verdicts {
             tracing::warn!("no second etcd member confirmed what became of a write");
             group.pass_over(first.place);
@@ -126,17 +120,17 @@ impl Receipt<'_> {
 
     /// A member's verdicts, once it has applied the batch. `None` if it is not of our group.
     async fn ask(&self, group: &Group, place: usize) -> Option<(Answer, Vec<Verdict>)> {
-        let request = group.joined.of_own_copy([self.read()]);
+        let (began, request) = (Instant::now(), group.joined.of_own_copy([self.read()]));
         loop {
-            let Ok(response) = group.members[place].txn(request.clone()).await else {
-                sleep(PAUSE).await;
+            let Ok(response) = group.members[place].read(request.clone()).await else {
+                sleep(pause(began, RETRY_PAUSE)).await;
                 continue;
             };
             let answer = Some(Answer::new(place, response)).filter(|it| group.joined.owns(it))?;
-            if let Some(verdicts) = self.verdicts(&answer) {
+            if let Some(verdicts) = self.verdicts(&answer).filter(|_| group.counts(&answer)) {
                 return Some((answer, verdicts));
             }
-            sleep(POLL_INTERVAL).await;
+            sleep(pause(began, POLL_PAUSE)).await;
         }
     }
 

@@ -166,7 +166,7 @@ fn checksum(id: &[u8], sightings: &[u8]) -> [u8; 4] {
 }
 
 /// How many times the key that was read has been put.
-pub(super) fn count_in(result: Option<&ResponseOp>) -> u64 {
+fn count_in(result: Option<&ResponseOp>) -> u64 {
     let found = result.and_then(|result| result.range.as_ref()?.kvs.first());
     found.map_or(0, |found| found.version.unsigned_abs())
 }

@@ -1,5 +1,8 @@
 //! Reads that skip the log: every member is asked for its own copy, and all must give one answer.
 //!
+//! They are for a group in which no [pair](super::pairs) can be trusted: one with a damaged member, or
+//! at format level 1.
+//!
 //! Invariant (fresh): whatever was acknowledged or read before this read began had been applied by
 //! the member that said so. A member applies only what is committed, and after a restart it answers
 //! nothing until it has caught up. So the member that is furthest ahead gives a fresh answer, and

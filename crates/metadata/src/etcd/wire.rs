@@ -17,6 +17,23 @@ pub(crate) struct TxnRequest {
     pub(crate) failure: Vec<RequestOp>,
 }
 
+impl TxnRequest {
+    /// The same request, whose reads are [of that revision](RequestOp::at_revision) if it succeeds.
+    pub(crate) fn at_revision(self, revision: i64) -> Self {
+        let success = self.success.into_iter().map(|read| read.at_revision(revision)).collect();
+        Self { success, ..self }
+    }
+
+    /// The latest revision that its reads name, or zero.
+    pub(crate) fn revision(&self) -> i64 {
+        let named = self.success.iter().map(|operation| match &operation.request {
+            Some(Request::Range(range)) => range.revision,
+            _ => 0,
+        });
+        named.max().unwrap_or(0)
+    }
+}
+
 #[derive(Clone, PartialEq, Message)]
 pub(crate) struct TxnResponse {
     #[prost(message, optional, tag = "1")]

@@ -12,6 +12,7 @@ mod members;
 mod nodes;
 mod outage;
 mod overload;
+mod pairs;
 mod rollback;
 
 use std::path::Path;

@@ -1,0 +1,237 @@
+//! Reads that skip the log and the slowest member: two members that show the same state answer.
+//!
+//! Invariant (fresh): whatever was acknowledged or read before this read began had been applied by two
+//! members on the [roster](super::roster). One of those is in any pair, so a pair that agrees is fresh.
+//! For that, a read of keys that can be deleted must include their [stamps](super::stamps).
+//! `models/pairs.pml` checks this.
+//!
+//! The two members that answered the last read are asked, and the third only if they are late. If one is
+//! behind the other, it is asked for the other's revision. It reaches that revision during the read, so
+//! this is an answer that it could have given by itself.
+//!
+//! No leader, term or clock comes into it. The timers only decide whom to ask, and when to give up.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tessera_runtime::random;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::DEADLINE;
+use super::answer::Answer;
+use super::backoff::{RETRY_PAUSE, pause};
+use super::checksums::shows_damage;
+use super::group::Group;
+use super::member::{Failure, Member};
+use super::roster::GROUP_SIZE;
+use super::wire::{RequestOp, TxnRequest};
+use crate::{Error, Result};
+
+/// One read in this many asks all three members. That finds the quickest two, and damage in the third.
+const READS_PER_AUDIT: usize = 16;
+const AUDIT_PATIENCE: Duration = Duration::from_secs(1);
+
+/// How long the third member is awaited when two have answered, and neither is behind the other.
+const THIRD_PATIENCE: Duration = Duration::from_millis(250);
+
+/// How long a member that is behind is awaited. After that, its count of revisions may be damaged.
+const CATCH_UP_PATIENCE: Duration = Duration::from_secs(5);
+
+/// Which members of a group are asked.
+pub(super) struct Pairs {
+    /// The place of the member that was not in the last pair.
+    spare: AtomicUsize,
+    reads: AtomicUsize,
+    /// One audit at a time, so that requests do not pile up at a frozen member.
+    audit: Arc<Semaphore>,
+}
+
+impl Default for Pairs {
+    fn default() -> Self {
+        let spare = AtomicUsize::new(usize::from(random::<u16>()) % GROUP_SIZE);
+        Self { spare, reads: AtomicUsize::new(0), audit: Arc::new(Semaphore::new(1)) }
+    }
+}
+
+impl Pairs {
+    /// What two members agree on, as of the earlier of their revisions. `None` if members answer and
+    /// cannot agree, which is for the log to explain. Members that are only late never cause that.
+    pub(super) async fn read(&self, group: &Group, reads: &[RequestOp]) -> Result<Option<Answer>> {
+        let (began, floor, spare) =
+            (Instant::now(), group.joined.floor(), self.spare.load(Relaxed));
+        let call = |place: usize, revision: Option<i64>| {
+            let request = group.joined.of_own_copy(reads.iter().cloned());
+            ask(group.members[place].clone(), place, request, revision)
+        };
+        let audit = self.begin_audit();
+        let places = (0..GROUP_SIZE).filter(|place| *place != spare || audit.is_some());
+        let mut calls: FuturesUnordered<_> = places.map(|place| call(place, None)).collect();
+        let (mut hedge, mut has_asked_all) = (pin!(group.hedging.wait().fuse()), audit.is_some());
+        let (mut heard, mut first_answers) = (Vec::<Answer>::new(), Vec::<(usize, i64)>::new());
+        let (mut catching_up, mut give_up_at) = (0, None);
+        while !(has_asked_all && calls.is_empty()) {
+            let Reply { answer, was_behind } = tokio::select! {
+                biased;
+                Some(reply) = calls.next() => reply,
+                () = &mut hedge, if !has_asked_all => {
+                    group.metrics.hedges.inc();
+                    calls.push(call(spare, None));
+                    has_asked_all = true;
+                    continue;
+                }
+                () = sleep_until(give_up_at.unwrap_or(began + DEADLINE)), if has_asked_all => {
+                    let cause = format!("no two members of etcd group {} answered", group.number());
+                    return give_up_at.map(|_| None).ok_or(Error::Unavailable { cause });
+                }
+            };
+            catching_up -= usize::from(was_behind);
+            let Some(answer) = answer else { return Ok(None) };
+            let counts = group.counts(&answer);
+            if counts && heard.iter().any(|other| differ_at_one_revision(&answer, other)) {
+                return Ok(None);
+            }
+            if let Some(other) = heard.iter().position(|it| counts && is_pair(&answer, it, floor)) {
+                let mut pair = [heard.swap_remove(other), answer];
+                pair.sort_by_key(|answer| answer.revision);
+                self.spare.store(third_place(&pair), Relaxed);
+                group.hedging.note(began.elapsed());
+                group.joined.raise_floor(pair[0].state.progress.min(pair[1].state.progress));
+                if let Some(permit) = audit {
+                    tokio::spawn(finish_audit(group, permit, pair.clone(), calls));
+                }
+                let [earlier, _] = pair;
+                // Two copies can have the same damage.
+                return Ok(Some(earlier).filter(|answer| !shows_damage(answer)));
+            }
+            if !was_behind {
+                let ours = (answer.place, if counts { answer.revision } else { 0 });
+                for (place, revision) in first_answers.iter().filter_map(|it| behind(ours, *it)) {
+                    group.metrics.repeated_reads.inc();
+                    calls.push(call(place, Some(revision)));
+                    catching_up += 1;
+                }
+                first_answers.push(ours);
+            }
+            heard.extend(counts.then_some(answer));
+            let patience = if catching_up > 0 { CATCH_UP_PATIENCE } else { THIRD_PATIENCE };
+            give_up_at = (first_answers.len() > 1).then(|| Instant::now() + patience);
+        }
+        Ok(None)
+    }
+
+    fn begin_audit(&self) -> Option<OwnedSemaphorePermit> {
+        let is_due = self.reads.fetch_add(1, Relaxed).is_multiple_of(READS_PER_AUDIT);
+        is_due.then(|| self.audit.clone().try_acquire_owned().ok()).flatten()
+    }
+}
+
+struct Reply {
+    /// `None` if no member would take the request.
+    answer: Option<Answer>,
+    /// Whether the member was asked for another's revision.
+    was_behind: bool,
+}
+
+/// Asks a member until it answers from its own copy: as it is now, or as it is at `revision`.
+async fn ask(member: Member, place: usize, request: TxnRequest, revision: Option<i64>) -> Reply {
+    let request = revision.into_iter().fold(request, TxnRequest::at_revision);
+    let (began, was_behind) = (Instant::now(), revision.is_some());
+    loop {
+        match member.read_when_applied(&request).await {
+            Ok(response) => {
+                let answer = Answer::new(place, response);
+                let revision = revision.unwrap_or(answer.revision);
+                return Reply { answer: Some(Answer { revision, ..answer }), was_behind };
+            }
+            Err(Failure::Refused(_)) => return Reply { answer: None, was_behind },
+            Err(_) => sleep(pause(began, RETRY_PAUSE)).await,
+        }
+    }
+}
+
+/// Of two members, each with its revision, the one that is behind and the revision that it must reach.
+/// A revision of zero stands for an answer that does not count.
+fn behind(one: (usize, i64), other: (usize, i64)) -> Option<(usize, i64)> {
+    let (earlier, later) = if one.1 < other.1 { (one, other) } else { (other, one) };
+    (0 < earlier.1 && earlier.1 < later.1).then_some((earlier.0, later.1))
+}
+
+fn is_pair(one: &Answer, other: &Answer, floor: u64) -> bool {
+    let unstamped = |answer: &Answer| answer.revision - answer.state.stamped;
+    one.member_id != other.member_id
+        && one.results == other.results
+        && unstamped(one) == unstamped(other)
+        && one.state.roster.is_some()
+        && one.state.roster == other.state.roster
+        && one.state.progress.max(other.state.progress) >= floor
+}
+
+fn differ_at_one_revision(one: &Answer, other: &Answer) -> bool {
+    one.revision == other.revision && one.results != other.results
+}
+
+fn third_place([one, other]: &[Answer; 2]) -> usize {
+    (0..GROUP_SIZE)
+        .find(|place| ![one.place, other.place].contains(place))
+        .expect("there are three")
+}
+
+/// Compares the third member's answer with the pair's, after the read has returned.
+fn finish_audit<F: Future<Output = Reply>>(
+    group: &Group,
+    permit: OwnedSemaphorePermit,
+    pair: [Answer; 2],
+    mut calls: FuturesUnordered<F>,
+) -> impl Future<Output = ()> + use<F> {
+    let (disputes, attention) = (group.disputes.clone(), group.attention.clone());
+    let (cluster_id, member) = (group.joined.cluster_id, group.members[third_place(&pair)].clone());
+    async move {
+        let reply = timeout(AUDIT_PATIENCE, calls.next()).await;
+        drop(permit);
+        let Ok(Some(Reply { answer: Some(third), .. })) = reply else {
+            if member.is_down() {
+                attention.notify_one();
+            }
+            return;
+        };
+        if !(third.succeeded && third.cluster_id == cluster_id && third.is_on_roster()) {
+            attention.notify_one();
+        } else if pair.iter().any(|answer| differ_at_one_revision(&third, answer)) {
+            disputes.judge(&third, pair.each_ref());
+            attention.notify_one();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::answer::State;
+    use super::super::roster::Roster;
+    use super::*;
+
+    fn answer(member_id: u64, revision: i64, stamped: i64) -> Answer {
+        let state = State { stamped, roster: Some(Roster([0, 1, 2].into())), ..State::default() };
+        Answer { member_id, revision, state, ..Answer::default() }
+    }
+
+    #[test]
+    fn members_at_different_revisions_are_a_pair_only_if_all_between_has_stamps() {
+        assert!(is_pair(&answer(0, 10, 7), &answer(1, 12, 9), 0));
+        assert!(!is_pair(&answer(0, 10, 7), &answer(1, 12, 8), 0));
+    }
+
+    #[test]
+    fn a_pair_is_two_members_on_one_roster_of_which_one_has_reached_the_floor() {
+        let (one, mut other) = (answer(0, 10, 7), answer(1, 10, 7));
+        assert!(!is_pair(&one, &one, 0) && !is_pair(&one, &other, 1));
+        other.state.progress = 1;
+        assert!(is_pair(&one, &other, 1));
+        other.state.roster = Some(Roster([0, 1].into()));
+        assert!(!is_pair(&one, &other, 0));
+    }
+}

@@ -1,0 +1,125 @@
+//! Reads from two members of an etcd group, and what a client sends to a group that is slow.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::future;
+use lab_cluster::{Cluster, Options};
+use tessera_metadata::{Key, Partition, Transaction};
+use tokio::time::{sleep, timeout};
+
+use crate::{MEMBERS, Note, Notebook, ONE_ETCD_GROUP};
+
+/// The value of a member's metric whose line begins with `name`.
+async fn metric(cluster: &Cluster, member: usize, name: &str) -> Result<u64> {
+    let url = format!("{}/metrics", cluster.etcd_config().groups[0][member]);
+    let text = reqwest::Client::builder().no_proxy().build()?.get(url).send().await?.text().await?;
+    let value = text.lines().find(|it| it.starts_with(name)).and_then(|it| it.rsplit(' ').next());
+    Ok(value.context("no such metric")?.parse()?)
+}
+
+async fn requests(cluster: &Cluster, member: usize) -> Result<u64> {
+    metric(cluster, member, "grpc_server_started_total{grpc_method=\"Txn\"").await
+}
+
+async fn log_length(cluster: &Cluster, member: usize) -> Result<u64> {
+    metric(cluster, member, "etcd_server_proposals_committed_total").await
+}
+
+#[tokio::test]
+async fn reads_stay_out_of_the_log_whichever_member_is_frozen() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let notebook = Notebook::open(&cluster).await?;
+    notebook.write("old").await?;
+    for (frozen, name) in MEMBERS.into_iter().enumerate() {
+        cluster.pause(name)?;
+        let before = log_length(&cluster, (frozen + 1) % 3).await?;
+        for _ in 0..200 {
+            ensure!(notebook.has("old").await?);
+        }
+        // An election and the guards add a few entries.
+        let added = log_length(&cluster, (frozen + 1) % 3).await? - before;
+        ensure!(added < 20, "200 reads added {added} entries");
+        cluster.resume(name)?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_read_that_waits_for_two_frozen_members_leaves_the_third_alone() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let notebook = Notebook::open(&cluster).await?;
+    notebook.write("old").await?;
+    for name in &MEMBERS[1..] {
+        cluster.pause(name)?;
+    }
+    // A process stops only some time after its signal.
+    while timeout(Duration::from_millis(500), notebook.has("old")).await.is_ok() {}
+    let before = requests(&cluster, 0).await?;
+    let wake = async {
+        sleep(Duration::from_secs(6)).await;
+        let sent = requests(&cluster, 0).await? - before;
+        cluster.resume(MEMBERS[1]).map(|()| sent)
+    };
+    let (has_it, sent) = tokio::try_join!(notebook.has("old"), wake)?;
+    // If that member leads, its guard asks it twice a second.
+    ensure!(has_it && sent < 20, "it was sent {sent} requests");
+    Ok(())
+}
+
+/// A pin is absent both before it is put and after it is consumed. Two members that each lack it
+/// for one of those reasons must not be taken for a pair.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn whoever_reads_a_pin_and_then_its_root_finds_one_while_members_stutter() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let nodes = future::try_join_all((0..6).map(|_| Notebook::open(&cluster))).await?;
+    let (pinned, is_done) = (Cell::new(0), Cell::new(false));
+    let upload = async {
+        for (number, node) in (1..=300).zip(nodes.iter().cycle()) {
+            let [pin, root] = ["pin", "root"].map(|kind| format!("{kind} {number}"));
+            node.write(&pin).await?;
+            pinned.set(number);
+            let mut transaction = Transaction::new(Partition(0));
+            transaction.delete(&Key::<Note>::new(Partition(0)).with(&pin[..]));
+            transaction.put(&Key::new(Partition(0)).with(&root[..]), &Note);
+            ensure!(node.0.commit(transaction).await?.is_committed());
+        }
+        is_done.set(true);
+        Ok(())
+    };
+    let mark = async |node: &Notebook| {
+        while !is_done.get() {
+            let number = pinned.get();
+            let is_marked = node.has(&format!("pin {number}")).await?
+                || node.has(&format!("root {number}")).await?;
+            ensure!(is_marked || number == 0, "upload {number} has neither pin nor root");
+        }
+        Ok(())
+    };
+    let stutter = async |name| {
+        let moment = || sleep(Duration::from_millis(rand::random_range(0..10)));
+        while !is_done.get() {
+            cluster.pause(name)?;
+            moment().await;
+            cluster.resume(name)?;
+            moment().await;
+        }
+        anyhow::Ok(())
+    };
+    let marks = future::try_join_all(nodes.iter().map(mark));
+    tokio::try_join!(upload, marks, future::try_join_all(MEMBERS.map(stutter))).map(drop)
+}
+
+#[tokio::test]
+async fn a_member_that_was_replaced_while_no_node_ran_can_be_one_of_a_pair() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    Notebook::open(&cluster).await?.write("old").await?;
+    cluster.kill(MEMBERS[0]).await?;
+    cluster.empty_disk(MEMBERS[0])?;
+    cluster.start(MEMBERS[0]).await?;
+    cluster.kill(MEMBERS[1]).await?;
+    let notebook = Notebook::open(&cluster).await?;
+    ensure!(notebook.has("old").await?);
+    notebook.write("new").await
+}
