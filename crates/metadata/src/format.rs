@@ -26,6 +26,7 @@ impl FormatLevel {
     /// - blocked files, and those that a waiver of `missing-file` has given up
     /// - the signal of new orders, the list of nodes, and heartbeats outside the first partition
     /// - stamps on etcd's partitions, and with them reads from two members
+    /// - keys of their own for what etcd groups remember of each other, and a summary of those
     pub const TWO: Self = Self(2);
 
     /// The highest level that this release knows.

@@ -14,8 +14,8 @@ use bytes::Bytes;
 use super::answer::PROGRESS_KEY;
 use super::group::{Freshness, Group};
 use super::lane::Batch;
-use super::stamps;
 use super::wire::{Compare, KeyValue, Relation, RequestOp, ResponseOp, TxnRequest};
+use super::{sightings, stamps};
 use crate::engine::{Change, Entry, Verdict};
 use crate::{Error, MAX_BYTES, Partition, Result, Version};
 
@@ -166,15 +166,20 @@ impl Batch for Commits {
         }
         let Some(_turn) = fence.turn(round).await else { return Ok(vec![None; count]) };
         let receipt = group.joined.run.receipts.next(count);
-        let stamps = stamps::put(&self.written.iter().map(|(partition, _)| *partition).collect());
+        let partitions = self.written.iter().map(|(partition, _)| *partition).collect();
+        let (mut of_newest_level, mut of_first_level) = (stamps::put(&partitions), Vec::new());
+        if let Some(known) = group.neighbours.sightings().filter(|_| self.has_puts) {
+            of_newest_level.push(sightings::put(group.joined.run.position().run, &known));
+            of_first_level = if group.joined.is_newest() { Vec::new() } else { known };
+        }
         let mut operations = vec![
             fence.around(round, receipt.around(self.transactions)),
-            group.joined.if_newest(stamps),
+            group.joined.if_newest(of_newest_level),
         ];
         if self.has_puts {
             // The first put counts the group's progress. They also make etcd 3.4 enforce its own
             // quota, for which it overlooks nested puts.
-            let count = group.joined.run.count_batch(&group.neighbours.sightings());
+            let count = group.joined.run.count_batch(&of_first_level);
             let puts = vec![RequestOp::put(PROGRESS_KEY, Bytes::new()), count];
             operations.extend(if uses_overdraft { vec![RequestOp::nested(puts)] } else { puts });
             operations.push(group.joined.run.read_count());

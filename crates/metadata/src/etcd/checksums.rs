@@ -16,8 +16,8 @@ use super::batches::{RECORD_MARK, unpack};
 use super::group::Group;
 use super::member::Member;
 use super::pages::Cursor;
-use super::runs;
 use super::wire::{KeyValue, ResponseOp, TxnRequest};
+use super::{runs, sightings};
 use crate::{Error, Result, bucketed, record};
 
 const PAGE_PATIENCE: Duration = Duration::from_secs(20);
@@ -80,7 +80,7 @@ pub(super) fn holds_more(one: &Answer, other: &Answer) -> bool {
 pub fn is_damaged(found: &KeyValue) -> bool {
     let has_mark = found.key.starts_with(RECORD_MARK);
     (passes_checksum(found) != has_mark && !is_foreign(found))
-        || (!has_mark && runs::is_damaged(found))
+        || (!has_mark && (runs::is_damaged(found) || sightings::is_damaged(found)))
 }
 
 /// Another program's key, such as a probe's `ping`, may start with the mark. It is told from a damaged
@@ -122,7 +122,8 @@ mod tests {
             metadata.put(&Key::new(at).with("hash"), &Note(7)).await.unwrap();
             let (key, entry) = engine.scan(at, "a".into().."z".into(), 1).await.unwrap().remove(0);
             let value = [&entry.version.0, &[1][..], &entry.value].concat();
-            let sound = KeyValue { key: stored_key(at, &key).into(), version: 1, value };
+            let sound =
+                KeyValue { key: stored_key(at, &key).into(), version: 1, value, mod_revision: 1 };
             assert!(!is_damaged(&sound));
             for place in 0..sound.key.len() + entry.value.len() {
                 for bit in 0..8 {
@@ -138,7 +139,7 @@ mod tests {
     #[test]
     fn every_flipped_bit_of_a_runs_key_or_value_is_seen() {
         let (key, value) = (runs::key(7).into(), runs::seal(7, b"sightings").into());
-        let sound = KeyValue { key, version: 1, value };
+        let sound = KeyValue { key, version: 1, value, mod_revision: 1 };
         assert!(!is_damaged(&sound));
         assert!(!is_damaged(&KeyValue { value: Vec::new(), ..sound.clone() }));
         for place in 0..sound.key.len() + sound.value.len() {

@@ -11,7 +11,7 @@
 //! Where they differ, [`checksums`] decide the [`disputes`] that counting cannot.
 //! [`checkpoints`] keep each group's progress outside it, [`runs`] count each process's writes, a
 //! [`fence`] stops those that it has given up on, and [`inspection`] tells the operator.
-//! [`neighbours`] remember each other's progress. A group at its [`quota`] takes only the work that makes room.
+//! [`neighbours`] keep [`sightings`] of each other's progress. A group at its [`quota`] takes only the work that makes room.
 
 mod answer;
 mod backoff;
@@ -36,6 +36,7 @@ pub(crate) mod quota;
 mod receipts;
 pub(crate) mod roster;
 mod runs;
+mod sightings;
 mod stamps;
 mod unanimous;
 mod wide;

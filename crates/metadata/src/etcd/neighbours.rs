@@ -1,52 +1,30 @@
 //! Has each group remember how far the others had come, so that none can go back alone unnoticed.
 //!
 //! A write to one group often rests on an earlier write to another: a repository on its name in its
-//! owner's index, or the verdict of `verify` on all that it has read. So each batch says what its
-//! process then knew of the other groups, in the value of the key that [counts it](super::runs).
+//! owner's index, or the verdict of `verify` on all that it has read. So each batch stores what its
+//! process then knew of the other groups: its [sightings](super::sightings).
 //!
-//! Invariant (fresh): those values are read before the groups that they speak of. Each is of a state
+//! Invariant (fresh): sightings are read before the groups that they speak of. Each is of a state
 //! that a group once had, so a group that is behind one has lost writes, and is stopped.
 //! `models/neighbours.pml` checks this.
+//!
+//! Invariant (fresh): a summary leaves a sighting out only if it keeps one of a later batch in the same
+//! log, since a group cannot lose the first without the second. `models/summary.pml` checks this.
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock, Weak};
 
 use futures::future;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
-use super::batches::SCAN_GRACE;
-use super::group::{Freshness, Group};
-use super::pages::Cursor;
-use super::runs;
-use super::wire::KeyValue;
-use crate::{Position, Result};
+use super::group::Group;
+use super::runs::{self, Count};
+use super::sightings::{self, Reading, Sighting};
+use crate::Result;
 
 /// The other groups of a store.
 #[derive(Default)]
 pub(super) struct Neighbours(OnceLock<Vec<Weak<Group>>>);
-
-/// What a process knew of one group.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Sighting {
-    /// The checksum of the group's label, so it no longer counts once a loss has been accepted.
-    label: u32,
-    progress: u64,
-    run: u64,
-    batches: u64,
-}
-
-impl Sighting {
-    fn of(group: &Group) -> Self {
-        let Position { run, commits } = group.joined.run.position();
-        let label = crc32c::crc32c(group.joined.label_id().as_bytes());
-        Self { label, progress: group.joined.floor(), run, batches: commits }
-    }
-
-    fn is_about_the_same_group(&self, other: &Self) -> bool {
-        self.label == other.label && runs::group_of(self.run) == runs::group_of(other.run)
-    }
-}
 
 /// One sighting for each label and run. Every group has its own of each, which are too many to hold.
 #[derive(Default)]
@@ -70,11 +48,11 @@ impl Neighbours {
         }
     }
 
-    /// What this process knows of them now.
-    pub(super) fn sightings(&self) -> Vec<u8> {
+    /// What this process knows of them now, encoded. `None` if there are none.
+    pub(super) fn sightings(&self) -> Option<Vec<u8>> {
         let groups = self.0.get().into_iter().flatten().filter_map(Weak::upgrade);
         let sightings: Vec<_> = groups.map(|group| Sighting::of(&group)).collect();
-        postcard::to_extend(&sightings, Vec::new()).expect("numbers serialize")
+        (!sightings.is_empty()).then(|| sightings::encode(&sightings))
     }
 }
 
@@ -84,35 +62,41 @@ pub(super) async fn compare(groups: &[Arc<Group>]) -> Result<()> {
         return Ok(());
     }
     let furthest = Mutex::new(Furthest::default());
-    let note = |found: &KeyValue| {
-        let sightings = runs::unseal(found).and_then(|it| postcard::from_bytes(it).ok());
-        furthest.lock().include(sightings.unwrap_or_default());
-    };
-    future::try_join_all(groups.iter().map(|group| visit_runs(group, &note))).await?;
+    let note = |sightings| furthest.lock().include(sightings);
+    let readings = future::try_join_all(groups.iter().map(|it| Reading::of(it, &note))).await?;
     let sightings = Vec::from_iter(furthest.into_inner().0.into_values());
-    future::try_join_all(groups.iter().map(|group| verify(group, &sightings))).await.map(drop)
-}
-
-async fn verify(group: &Group, sightings: &[Sighting]) -> Result<()> {
-    let ours = Sighting::of(group);
-    let sightings = Vec::from_iter(sightings.iter().filter(|it| it.is_about_the_same_group(&ours)));
-    // From now on, every request to a group that is behind this fails and stops it.
-    group.joined.raise_floor(sightings.iter().map(|it| it.progress).max().unwrap_or(0));
-    let mut counts = HashMap::new();
-    visit_runs(group, |it| _ = counts.insert(it.key.clone(), it.version.unsigned_abs())).await?;
-    let count = |run| counts.get(&runs::key(run)[..]).copied().unwrap_or(0);
-    if sightings.iter().all(|it| count(it.run) >= it.batches) { Ok(()) } else { group.stop().await }
-}
-
-async fn visit_runs(group: &Group, mut visit: impl FnMut(&KeyValue)) -> Result<()> {
-    let mut next = Some(Cursor::new(runs::KEYS));
-    while let Some(cursor) = next {
-        let answer = group.read(vec![cursor.read()], Freshness::Linearizable, SCAN_GRACE).await?;
-        let page = answer.results[0].found();
-        page.iter().for_each(&mut visit);
-        next = cursor.after(page);
-    }
+    let kept = future::try_join_all(groups.iter().map(|group| verify(group, &sightings))).await?;
+    let summary = sightings::encode(&kept.concat());
+    future::join_all(readings.iter().map(|reading| reading.fold(&summary))).await;
     Ok(())
+}
+
+/// Checks those `sightings` that are of this group, and returns their summary.
+async fn verify(group: &Group, sightings: &[Sighting]) -> Result<Vec<Sighting>> {
+    let ours = Sighting::of(group);
+    let mut sightings = sightings.to_vec();
+    sightings.retain(|it| it.is_about_the_same_group(&ours));
+    let progress = sightings.iter().map(|it| it.progress).max().unwrap_or(0);
+    // From now on, every request to a group that is behind this fails and stops it.
+    group.joined.raise_floor(progress);
+    sightings.retain(|it| it.batches > 0);
+    // This keeps the progress, and has the group read even if no batch was sighted.
+    sightings.push(Sighting { progress, batches: 0, ..ours });
+    let counts = runs::counts_of(group, &Vec::from_iter(sightings.iter().map(|it| it.run))).await?;
+    if sightings.iter().zip(&counts).any(|(sighting, count)| count.batches < sighting.batches) {
+        group.stop().await?;
+    }
+    Ok(summarize(&sightings, &counts))
+}
+
+/// Leaves out the runs whose last batches came before the latest batch that was sighted.
+fn summarize(sightings: &[Sighting], counts: &[Count]) -> Vec<Sighting> {
+    let runs = || sightings.iter().zip(counts);
+    // A later batch than the sighted one will not do: after a loss, its process may write it anew.
+    let sighted_last = runs().filter(|(sighting, count)| sighting.batches == count.batches);
+    let latest = sighted_last.map(|(_, count)| count.revision).max().unwrap_or(0);
+    let kept = runs().filter(|(sighting, count)| sighting.batches == 0 || count.revision >= latest);
+    kept.map(|(sighting, _)| *sighting).collect()
 }
 
 #[cfg(test)]
@@ -126,5 +110,13 @@ mod tests {
         furthest.include(vec![seen(1, 9, 2), seen(1, 7, 3), seen(1, 1, 1), seen(2, 50, 50)]);
         let kept = furthest.0[&(1, 1)];
         assert_eq!((furthest.0.len(), kept.progress, kept.batches), (2, 9, 3));
+    }
+
+    #[test]
+    fn a_summary_has_the_latest_sighted_batch_and_the_runs_that_have_written_since() {
+        let sightings = [1, 2, 3, 4].map(|run| Sighting { label: 0, progress: 0, run, batches: 5 });
+        let counts = [(5, 10), (6, 11), (5, 12), (6, 13)];
+        let counts = counts.map(|(batches, revision)| Count { batches, revision });
+        assert_eq!(summarize(&sightings, &counts), sightings[2..]);
     }
 }

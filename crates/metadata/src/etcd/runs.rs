@@ -31,7 +31,7 @@ use super::group::{Freshness, Group};
 use super::receipts::Receipts;
 use super::wire::{Compare, KeyValue, Relation, RequestOp, ResponseOp};
 use crate::witness::Checkpoint;
-use crate::{Position, Result};
+use crate::{MAX_OPERATIONS, Position, Result};
 
 /// Where the keys of all runs lie.
 pub(super) const KEYS: Range<Bytes> =
@@ -66,6 +66,7 @@ impl Run {
         Position { run: self.id, commits: *self.batches.borrow() }
     }
 
+    /// The key holds the `sightings` only at format level 1.
     pub(super) fn count_batch(&self, sightings: &[u8]) -> RequestOp {
         self.sent.fetch_add(1, Relaxed);
         RequestOp::put(key(self.id), seal(self.id, sightings))
@@ -77,7 +78,8 @@ impl Run {
     }
 
     pub(super) fn note_count(&self, result: Option<&ResponseOp>) {
-        let count = count_in(result).min(self.sent.load(Relaxed));
+        let count =
+            result.map_or(0, |result| count_in(result).batches).min(self.sent.load(Relaxed));
         self.batches.send_modify(|batches| *batches = (*batches).max(count));
     }
 
@@ -92,11 +94,28 @@ pub(super) fn group_of(run: u64) -> usize {
     usize::from(run as u16)
 }
 
+/// What a group has of one run.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Count {
+    pub(super) batches: u64,
+    /// The revision of the last of them.
+    pub(super) revision: i64,
+}
+
 /// How many batches of the run with this id the group has.
 pub(super) async fn batches_of(group: &Group, run: u64) -> Result<u64> {
-    let read = vec![RequestOp::get(key(run))];
-    let answer = group.read(read, Freshness::Linearizable, Duration::ZERO).await?;
-    Ok(count_in(answer.results.first()))
+    Ok(counts_of(group, &[run]).await?[0].batches)
+}
+
+/// What the group has of each of these runs.
+pub(super) async fn counts_of(group: &Group, runs: &[u64]) -> Result<Vec<Count>> {
+    let mut counts = Vec::new();
+    for runs in runs.chunks(MAX_OPERATIONS) {
+        let reads = runs.iter().map(|run| RequestOp::get(key(*run))).collect();
+        let answer = group.read(reads, Freshness::Linearizable, Duration::ZERO).await?;
+        counts.extend(answer.results.iter().map(count_in));
+    }
+    Ok(counts)
 }
 
 /// The file in which a node keeps its run and that run's count for one group.
@@ -165,8 +184,9 @@ fn checksum(id: &[u8], sightings: &[u8]) -> [u8; 4] {
     crc32c::crc32c_append(crc32c::crc32c(id), sightings).to_le_bytes()
 }
 
-/// How many times the key that was read has been put.
-fn count_in(result: Option<&ResponseOp>) -> u64 {
-    let found = result.and_then(|result| result.range.as_ref()?.kvs.first());
-    found.map_or(0, |found| found.version.unsigned_abs())
+/// The count in the result of reading a run's key.
+fn count_in(result: &ResponseOp) -> Count {
+    let count =
+        |it: &KeyValue| Count { batches: it.version.unsigned_abs(), revision: it.mod_revision };
+    result.found().first().map(count).unwrap_or_default()
 }

@@ -101,7 +101,7 @@ mod tests {
     use super::*;
 
     fn answer(&(member_id, value): &(u64, u8)) -> Answer {
-        let kvs = vec![KeyValue { key: vec![0], version: 1, value: vec![value] }];
+        let kvs = vec![KeyValue { key: vec![0], version: 1, value: vec![value], mod_revision: 1 }];
         let results = vec![ResponseOp { range: Some(RangeResponse { kvs }), txn: None }];
         let state = State { roster: Some(Roster([0, 1, 2].into())), ..State::default() };
         Answer { member_id, results, state, ..Answer::default() }

@@ -222,16 +222,26 @@ pub(crate) struct RangeResponse {
     pub(crate) kvs: Vec<KeyValue>,
 }
 
-#[derive(Clone, PartialEq, Message)]
+#[derive(Clone, Message)]
 pub struct KeyValue {
     // Vectors, because a slice of the reply would keep the whole batch alive.
     #[prost(bytes = "vec", tag = "1")]
     pub key: Vec<u8>,
+    /// The revision of its last put.
+    #[prost(int64, tag = "3")]
+    pub mod_revision: i64,
     /// How many times the key has been put.
     #[prost(int64, tag = "4")]
     pub version: i64,
     #[prost(bytes = "vec", tag = "5")]
     pub value: Vec<u8>,
+}
+
+/// A damaged member may count revisions wrongly, and still hold the same record.
+impl PartialEq for KeyValue {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.key, self.version, &self.value) == (&other.key, other.version, &other.value)
+    }
 }
 
 #[derive(Message)]

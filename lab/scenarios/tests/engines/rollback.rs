@@ -3,10 +3,12 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::Bytes;
 use futures::future;
 use lab_cluster::{Cluster, LegacyHub, Node, Options, Ready, Shape};
 use lab_driver::{Client, Protocol, Repository};
@@ -15,9 +17,10 @@ use lab_scenarios::files::noise;
 use lab_scenarios::{ensure_file, eventually};
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use tessera_metadata::{Error, EtcdEngine, Key, Metadata, Partition, ProgressWitness};
 
 use crate::{
-    Notebook, ONE_ETCD_GROUP, ask, copy_disk, etcdctl, node_on, node_with, until_health_says,
+    Note, Notebook, ONE_ETCD_GROUP, ask, copy_disk, etcdctl, node_on, node_with, until_health_says,
 };
 
 const PATH: &str = "weights.bin";
@@ -192,7 +195,7 @@ async fn a_flipped_bit_in_what_one_group_remembers_of_another_is_no_loss() -> Re
     }
     node.process.kill();
     let first = &cluster.etcd_config().groups[0];
-    let runs = etcdctl(first, &["get", "--prefix", "batches/", "--write-out=json"])?;
+    let runs = etcdctl(first, &["get", "--prefix", "neighbours/", "--write-out=json"])?;
     let http = reqwest::Client::builder().no_proxy().build()?;
     for run in serde_json::from_str::<Value>(&runs)?["kvs"].as_array().context("no runs")? {
         let mut value = BASE64_STANDARD.decode(run["value"].as_str().context("no value")?)?;
@@ -203,6 +206,83 @@ async fn a_flipped_bit_in_what_one_group_remembers_of_another_is_no_loss() -> Re
     }
     node.process.restart().await?;
     client.model("owner0/another").create(false).await.map_err(Into::into)
+}
+
+/// A client of two groups with a partition in each. Only the groups remember what it writes.
+async fn start_without_memory(cluster: &Cluster) -> Result<Metadata, Error> {
+    let engine = EtcdEngine::connect(cluster.etcd_config()).await?;
+    engine.use_witness(Arc::new(Forgetful)).await?;
+    Ok(Metadata::new(engine, 2))
+}
+
+struct Forgetful;
+
+#[async_trait::async_trait]
+impl ProgressWitness for Forgetful {
+    async fn read(&self, _name: &str) -> Result<Vec<Bytes>, Error> {
+        Ok(Vec::new())
+    }
+
+    async fn write(&self, _name: &str, _checkpoint: Bytes) -> Result<(), Error> {
+        Ok(())
+    }
+
+    fn is_shared(&self) -> bool {
+        false
+    }
+
+    async fn notices(&self) -> Result<Vec<String>, Error> {
+        Ok(Vec::new())
+    }
+
+    async fn post_notice(&self, _name: &str) -> Result<Vec<String>, Error> {
+        Ok(Vec::new())
+    }
+
+    async fn remove_notice(&self, _name: &str) -> Result<(), Error> {
+        Ok(())
+    }
+
+    fn own_folder(&self) -> &Path {
+        Path::new("/nonexistent")
+    }
+}
+
+#[tokio::test]
+async fn what_groups_remember_does_not_grow_with_restarts_and_still_shows_a_loss() -> Result<()> {
+    let shape = Shape { etcd_groups: 2, ..ONE_ETCD_GROUP };
+    let cluster = Cluster::temporary(shape, Options::default()).await?;
+    let first = &cluster.etcd_config().groups[0];
+    let keys = || etcdctl(first, &["get", "--prefix", "neighbours/", "--keys-only"]);
+    let restart_and_write = async |partitions: &[u16]| {
+        let metadata = start_without_memory(&cluster).await?;
+        for partition in partitions {
+            metadata.put(&Key::new(Partition(*partition)), &Note).await?;
+        }
+        anyhow::Ok(metadata)
+    };
+    for _ in 0..100 {
+        restart_and_write(&[1, 0]).await?;
+    }
+    ensure!(keys()?.split_whitespace().count() <= 32, "{}", keys()?);
+    let summary = etcdctl(first, &["get", "neighbours", "--print-value-only", "--hex"])?;
+    ensure!((1..200).contains(&summary.matches("\\x").count()), "{summary}");
+
+    let old = exchange_disks(&cluster, None).await?;
+    restart_and_write(&[1, 0]).await?;
+    // Once a start has folded every key, only the summary remembers that write.
+    while !keys()?.trim().is_empty() {
+        restart_and_write(&[0]).await?;
+        restart_and_write(&[]).await?;
+    }
+    exchange_disks(&cluster, Some(&old)).await?;
+    // This client does not compare the groups, and takes the second past its earlier progress.
+    let other = Metadata::new(EtcdEngine::connect(cluster.etcd_config()).await?, 2);
+    for _ in 0..10 {
+        other.put(&Key::new(Partition(1)), &Note).await?;
+    }
+    ensure!(matches!(start_without_memory(&cluster).await, Err(Error::WentBack { group: 2 })));
+    Ok(())
 }
 
 async fn lose_entries_of_the_index(is_other_evidence_lost: bool) -> Result<()> {
@@ -407,10 +487,7 @@ async fn a_rollback_is_noticed_although_no_node_or_cell_remembers_the_lost_write
 async fn the_objects_of_lost_uploads_stay_until_the_operator_gives_them_up() -> Result<()> {
     let (cluster, cell, mut node, config) = lose_unwitnessed_uploads(2).await?;
     // An earlier release left the first group no memory of the second.
-    let first = &cluster.etcd_config().groups[0];
-    for run in etcdctl(first, &["get", "--prefix", "batches/", "--keys-only"])?.split_whitespace() {
-        etcdctl(first, &["put", run, ""])?;
-    }
+    etcdctl(&cluster.etcd_config().groups[0], &["del", "--prefix", "neighbours"])?;
     run_files(&node)?.keys().try_for_each(fs::remove_file)?;
     let (packs, operator) = (cell.packs(), node.operator.clone());
     node.process.restart().await?;
