@@ -23,8 +23,10 @@ const TUNING: &[&str] = &[
     "--snapshot-count=10000",
     "--auto-compaction-mode=periodic",
     "--auto-compaction-retention=5m",
-    "--backend-batch-limit=1000",
-    "--backend-batch-interval=20ms",
+    // A member answers no read while it syncs its database, so it should do that seldom. Each read
+    // copies the writes since the last sync, which up to 512 costs the same (`journal/etcd-cost.md`).
+    "--backend-batch-limit=500",
+    "--backend-batch-interval=500ms",
     "--grpc-keepalive-min-time=1s",
     "--logger=zap",
     "--log-level=warn",
