@@ -151,43 +151,59 @@ impl Group {
         counts
     }
 
-    /// The same as [`Self::read`], for reads of records in these `partitions`.
-    pub(super) async fn read_records(
-        &self,
-        mut reads: Vec<RequestOp>,
-        partitions: impl IntoIterator<Item = Partition>,
-        freshness: Freshness,
-        grace: Duration,
-    ) -> Result<Answer> {
-        let count = reads.len();
-        reads.extend(partitions.into_iter().map(stamps::read));
-        let mut answer = self.read(reads, freshness, grace).await?;
-        answer.results.truncate(count);
-        Ok(answer)
-    }
-
     /// Runs `reads` as of one instant. It may send them many times, though not within `grace` of
-    /// being overtaken. They must be of keys that are never deleted, or include a stamp for the others.
+    /// being overtaken.
     pub(super) async fn read(
         &self,
         reads: Vec<RequestOp>,
         freshness: Freshness,
         grace: Duration,
     ) -> Result<Answer> {
-        if freshness == Freshness::Linearizable {
-            return complete(self.read_fresh(&reads, grace).await?, reads.len());
-        }
+        let stamp = (!reads.is_empty()).then(stamps::read_of_group);
+        self.read_with_stamps(reads, stamp, freshness, grace).await
+    }
+
+    /// The same, for reads of records in these `partitions`. Writes to others do not delay it.
+    pub(super) async fn read_records(
+        &self,
+        reads: Vec<RequestOp>,
+        partitions: impl IntoIterator<Item = Partition>,
+        freshness: Freshness,
+        grace: Duration,
+    ) -> Result<Answer> {
+        let stamps = Vec::from_iter(partitions.into_iter().map(stamps::read));
+        self.read_with_stamps(reads, stamps, freshness, grace).await
+    }
+
+    async fn read_with_stamps(
+        &self,
+        mut reads: Vec<RequestOp>,
+        stamps: impl IntoIterator<Item = RequestOp>,
+        freshness: Freshness,
+        grace: Duration,
+    ) -> Result<Answer> {
+        let count = reads.len();
+        reads.extend(stamps);
+        let answer = match freshness {
+            Freshness::Linearizable => self.read_fresh(&reads, grace).await?,
+            Freshness::Glance => self.glance_or_read_fresh(&reads, grace).await?,
+        };
+        let mut answer = complete(answer, reads.len())?;
+        answer.results.truncate(count);
+        Ok(answer)
+    }
+
+    async fn glance_or_read_fresh(&self, reads: &[RequestOp], grace: Duration) -> Result<Answer> {
         let hedge = async {
             self.hedging.wait().await;
-            let answer = self.read_fresh(&reads, grace).await;
+            let answer = self.read_fresh(reads, grace).await;
             answer.inspect(|answer| self.note_quickest(answer.place))
         };
-        let answer = tokio::select! {
+        tokio::select! {
             biased;
-            Some(answer) = self.glance(&reads) => answer,
-            answer = hedge => answer?,
-        };
-        complete(answer, reads.len())
+            Some(answer) = self.glance(reads) => Ok(answer),
+            answer = hedge => answer,
+        }
     }
 
     async fn read_fresh(&self, reads: &[RequestOp], grace: Duration) -> Result<Answer> {

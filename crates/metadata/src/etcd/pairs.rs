@@ -2,7 +2,7 @@
 //!
 //! Invariant (fresh): whatever was acknowledged or read before this read began had been applied by two
 //! members on the [roster](super::roster). One of those is in any pair, so a pair that agrees is fresh.
-//! For that, a read of keys that can be deleted must include their [stamps](super::stamps).
+//! For that, a read must include its [stamps](super::stamps).
 //! `models/pairs.pml` checks this.
 //!
 //! The two members that answered the last read are asked, and the third only if they are late. If one is

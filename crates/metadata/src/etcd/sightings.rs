@@ -5,7 +5,7 @@
 //! [run](super::runs), and those are read until the first summary has been made.
 //!
 //! Invariant (fresh): a key is deleted only after a summary that includes its present value is stored.
-//! Each page is read together with the summary, which so serves as its [stamp](super::stamps).
+//! So the summary is read again with each page.
 
 use std::ops::Range;
 

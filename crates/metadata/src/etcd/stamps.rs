@@ -27,6 +27,11 @@ pub(super) fn read(partition: Partition) -> RequestOp {
     RequestOp::get(key(partition))
 }
 
+/// The count of all stamped batches, which serves as the stamp of every key in the group.
+pub(super) fn read_of_group() -> RequestOp {
+    RequestOp::get(STAMPED_KEY)
+}
+
 fn key(partition: Partition) -> Bytes {
     format!("changed/{:04x}", partition.0).into()
 }
