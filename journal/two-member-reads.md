@@ -1,0 +1,73 @@
+# Reading from the quicker two members
+
+## The problem
+
+A read asked all three members of its etcd group, and went through the log if one was 25 ms late. That had two effects.
+
+- **One slow member slowed every read.** On separate machines the main job was 78 to 93% on time with one member slow or frozen.
+- **Overload fed itself.** A late read became a write to the log, and then polled the other members every 2 ms. A write that took 250 ms started a
+  probe through the log every 50 ms. Idle clusters that shared eight cores with etcd collapsed at 265, 390 and 479 nodes. One stayed down for six minutes.
+
+## Which two answers are enough
+
+Two members have applied every acknowledged write, because each commit needs two receipts. So any two members include one that has it.
+
+| Rule | Result |
+|---|---|
+| Take the newer of two answers | Unsound. The next read may meet two older members. |
+| Take two equal answers | Unsound. A pin is absent before it is put and after it is consumed. On real etcd, 7 of 18,239 marks missed both pin and root. |
+| Take two equal answers with equal stamps | Chosen. The prototype missed 0 of 20,857. `models/pairs.pml` checks it. |
+
+The rule needs three more changes, each of which is a planted bug in the models. Only a member on the roster may confirm a write. Both remaining members must
+show the shorter roster before a successor is added, and the successor's guard now arranges that. And the guard's barrier passes through both other members.
+
+The prototype took a resolve's p99 from 208–282 ms to 10–35 with a leader that was stopped for 200 ms in 500. With 40 ms in 100 it took it from 53–73 to 10, 35 and 128.
+
+## What differs from the prototype
+
+| The prototype | Now | Why |
+|---|---|---|
+| Asks three members | Asks the last pair, and the third after twice the usual latency and 2 ms. One read in 16 asks all three. | etcd's cost is per request. |
+| Asks a member that is behind again, for its latest state | Asks it for the other's revision | On a busy partition the two could keep passing each other. Now one more request settles it. |
+| Uses the log after 250 ms | Uses it only when members answer and cannot agree | The log cannot help a read whose members are late. |
+| Believes a pair whose record fails its checksum | Asks all three | That keeps the protection against shared damage in a value. |
+| Distrusts pairs for ten minutes after a difference | Records a dispute, as a read of three does | One mechanism, which also names the member. |
+| Stamps at any format level | Stamps and pairs begin at level 2 | Older nodes let any member confirm a write. |
+| Sends writes to any member, and asks a second for its receipt after 50 ms | Sends them to the leader, and hedges the receipt like a read | A slow follower then delays no write. |
+
+## What is given up
+
+Both are planted in `pairs.pml`, and the model fails with either. [The manual](../docs/internals/etcd.md#reads-and-writes) lists what still guards against each.
+
+- Two members that lack the same record. The promises already assume one bad disk in a group.
+- A read that spans the restart of a member whose database applies nothing.
+
+## Less work for a struggling group
+
+| Loop | Before | Now |
+|---|---|---|
+| Waiting for a member that is behind | The whole read again, every 2 ms, for each batch | One caller polls its revision for all |
+| Any retry or poll | Every 2 or 15 ms | After a quarter of the time already spent, up to a second |
+| Probes while a write is late | Every 50 ms | The same for the length of an election, then as above, and never faster than writes have been |
+| Asking the third member | Always | At most a fifth of reads, unless they are over four times as slow as usual |
+| Inspection | 18 requests a minute for each group | 11 a minute in all |
+
+A pause that quadruples, as the study tried, takes fewer tries but can make a wait four times as long. With it one cluster still collapsed, since late reads still used the log.
+
+## The prototype's stall of 11 s
+
+One run of commits on a shared disk had 204 failures in 785 calls, and its logs were not kept. That load makes no reads, so pairs had no part in it.
+Two of etcd's timeouts of 6 s, one for the batches in flight and one for those queued behind them, would explain the longest wait. That needs a log that stands still, so we
+made it do so: `strace` held every member's `fdatasync` for 13 s, from 3.7 s into the same load.
+
+| 150 commits a second for 5 s, from 24 clients | Failed | p90, s | Longest, s | Requests | etcd's time, against no stall |
+|---|---|---|---|---|---|
+| The study's run | 204 of 785 | 10.6 | 11.8 | | 3.2 times |
+| The old client, without the prototype | 188 of 732 | 11.3 | 12.0 | 6,716 | 4.7 times |
+STALLROW
+
+So it was almost surely the disk. The extra processor time was the probes. A failure here is an unknown outcome, which `Metadata::commit` goes on to settle.
+
+## Results
+
+RESULTS
