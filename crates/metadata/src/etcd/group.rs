@@ -80,6 +80,8 @@ pub(super) struct Group {
     /// Wakes the search for the [leader](super::leader).
     pub(super) leader_is_unknown: Notify,
     pub(super) hedging: Hedging,
+    /// Apart from that of reads, because a receipt also waits for its member's disk.
+    pub(super) receipt_hedging: Hedging,
     pub(super) metrics: Metrics,
     unanimous: UnanimousReads,
     pairs: Pairs,
@@ -127,6 +129,7 @@ impl Group {
             attention,
             leader_is_unknown: Notify::new(),
             hedging: Hedging::default(),
+            receipt_hedging: Hedging::default(),
             metrics,
             unanimous,
             pairs: Pairs::default(),

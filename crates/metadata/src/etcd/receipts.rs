@@ -88,7 +88,7 @@ impl Receipt<'_> {
         let others = (seconder..seconder + count).map(|it| it % count);
         let ask = async |(place, turn)| {
             if turn > 0 {
-                group.hedging.wait().await;
+                group.receipt_hedging.wait().await;
             }
             self.ask(group, place).await
         };
@@ -107,7 +107,7 @@ impl Receipt<'_> {
                 confirmed[place] = verdicts[place];
             }
             group.note_quickest(second.place);
-            group.hedging.note(began.elapsed());
+            group.receipt_hedging.note(began.elapsed());
             group.joined.raise_floor(first.state.progress.min(second.state.progress));
             deadline = deadline.min(Instant::now() + CONFIRMATION_PATIENCE);
         }
