@@ -35,6 +35,7 @@ Since 3.5.33 and 3.6.14, etcd counts puts in nested transactions against its quo
 | **The leader's guard keeps a mark, which every answer carries** | Chosen. It costs nodes nothing, and the operator's flag keeps its meaning. |
 
 The mark follows the bytes in use, not the file's size, so a group takes writes again once its history is compacted, with no defragmenting and no alarm to disarm.
+At first a node trusted the mark alone, and so refused writes for up to half a second after room was made, which failed a test. Now it also asks a member for its size before it refuses.
 No current etcd was at hand: conda-forge's newest was 3.4.16. So the test shows only that a full group never raises etcd's own alarm.
 
 ## A start that grew with every restart

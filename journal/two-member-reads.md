@@ -64,10 +64,7 @@ made it do so: `strace` held every member's `fdatasync` for 13 s, from 3.7 s int
 |---|---|---|---|---|---|
 | The study's run | 204 of 785 | 10.6 | 11.8 | | 3.2 times |
 | The old client, without the prototype | 188 of 732 | 11.3 | 12.0 | 6,716 | 4.7 times |
-STALLROW
+| This client | 170 of 700 | 11.4 | 12.0 | 2,908 | 1.5 times |
 
 So it was almost surely the disk. The extra processor time was the probes. A failure here is an unknown outcome, which `Metadata::commit` goes on to settle.
 
-## Results
-
-RESULTS

@@ -43,9 +43,9 @@ impl Quota {
             if let Ok(status) = status(own).await
                 && status.is_leader()
             {
+                let exceeded = (status.db_size_in_use >= self.0).then_some(self.0);
                 // If it fails, the next check tries again.
-                let _ =
-                    timeout(STEP_TIMEOUT, mark_full(own, status.db_size_in_use >= self.0)).await;
+                let _ = timeout(STEP_TIMEOUT, mark_full(own, exceeded)).await;
             }
         }
     }

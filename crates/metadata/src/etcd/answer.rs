@@ -19,7 +19,7 @@ pub(super) const PROGRESS_KEY: Bytes = Bytes::from_static(b"quota");
 /// Holds the [`Roster`].
 pub(super) const ROSTER_KEY: Bytes = Bytes::from_static(b"roster");
 
-/// Present while the group is at its [quota](super::quota).
+/// Holds the group's [quota](super::quota), while that is used up.
 pub(super) const FULL_KEY: Bytes = Bytes::from_static(b"space-exceeded");
 
 /// Put by every batch that puts [stamps](super::stamps).
@@ -56,7 +56,8 @@ pub(super) struct State {
     /// How many of the revisions so far have stamps.
     pub(super) stamped: i64,
     pub(super) claim: Claim,
-    pub(super) is_full: bool,
+    /// The quota in bytes, if the group is marked as full.
+    pub(super) exceeded_quota: Option<i64>,
     /// `None` in a group that only version 0.1 has used.
     pub(super) roster: Option<Roster>,
 }
@@ -80,7 +81,7 @@ impl Answer {
             } else if found.key == STAMPED_KEY {
                 state.stamped = found.version;
             } else if found.key == FULL_KEY {
-                state.is_full = true;
+                state.exceeded_quota = found.value.try_into().ok().map(i64::from_be_bytes);
             } else if found.key == ROSTER_KEY {
                 state.roster = Some(Roster::decode(&found.value));
             }

@@ -140,7 +140,7 @@ async fn look_at(group: &Group, place: usize) -> Option<Look> {
     group.metrics.set_used_bytes(group.number(), status.db_size_in_use);
     let over_quota = Error::OverQuota { group: group.number() };
     look(match status.errors.iter().find(|error| error.contains("alarm:")) {
-        None => answer.state.is_full.then_some(over_quota),
+        None => answer.state.exceeded_quota.map(|_| over_quota),
         Some(alarm) if alarm.contains("NOSPACE") => Some(over_quota),
         Some(alarm) => Some(Error::DamagedStore { cause: format!("{url} reports {alarm}") }),
     })

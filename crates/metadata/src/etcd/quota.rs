@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use tokio::time::timeout;
 
 use super::answer::{Answer, FULL_KEY};
 use super::group::{Freshness, Group};
@@ -20,6 +21,8 @@ use crate::{Error, Result};
 
 /// It keeps a user who purges without end from filling the members' disks.
 const OVERDRAFT_BYTES: usize = 256 << 20;
+
+const STATUS_PATIENCE: Duration = Duration::from_secs(1);
 
 /// What one process knows of one group's quota.
 #[derive(Default)]
@@ -38,33 +41,37 @@ impl Quota {
 
     /// Fails if the group is full. It sends a request only if the group was full before.
     pub(super) async fn check(&self, group: &Group) -> Result<()> {
-        if self.was_full.load(Relaxed) {
-            let answer = group.read(Vec::new(), Freshness::Linearizable, Duration::ZERO).await?;
-            if answer.state.is_full {
-                return Err(Error::Full);
-            }
+        if !self.was_full.load(Relaxed) {
+            return Ok(());
         }
-        Ok(())
+        let answer = group.read(Vec::new(), Freshness::Linearizable, Duration::ZERO).await?;
+        let Some(quota) = answer.state.exceeded_quota else { return Ok(()) };
+        // The guard removes the mark only a moment after room has been made.
+        match timeout(STATUS_PATIENCE, group.members[answer.place].status()).await {
+            Ok(Ok(status)) if status.db_size_in_use < quota => Ok(()),
+            _ => Err(Error::Full),
+        }
     }
 
     /// Takes the answer to a batch that put something.
     pub(super) fn note(&self, answer: &Answer, used_overdraft: bool) {
-        self.was_full.store(answer.state.is_full, Relaxed);
-        if !used_overdraft && !answer.state.is_full {
+        let is_full = answer.state.exceeded_quota.is_some();
+        self.was_full.store(is_full, Relaxed);
+        if !used_overdraft && !is_full {
             self.overdrawn.store(0, Relaxed);
         }
     }
 }
 
-/// Sets or clears the group's mark through this member, unless it is already so.
-pub async fn mark_full(member: &Member, is_full: bool) -> Result<(), Failure> {
+/// Marks the group with the `quota` that it has exceeded, or clears the mark, unless it is already so.
+pub async fn mark_full(member: &Member, quota: Option<i64>) -> Result<(), Failure> {
     let request = |operation| TxnRequest { success: vec![operation], ..TxnRequest::default() };
     let shown = member.txn(request(RequestOp::get(FULL_KEY).of_own_copy())).await?;
-    let is_marked = shown.responses.iter().any(|result| !result.found().is_empty());
-    let change = match (is_marked, is_full) {
-        (false, true) => RequestOp::nested(vec![RequestOp::put(FULL_KEY, Bytes::new())]),
-        (true, false) => RequestOp::delete(FULL_KEY),
-        _ => return Ok(()),
-    };
-    member.txn(request(change)).await.map(drop)
+    let shown = shown.responses.iter().find_map(|result| result.found().first());
+    let mark = quota.map(|quota| Bytes::copy_from_slice(&quota.to_be_bytes()));
+    if shown.map(|shown| &shown.value[..]) == mark.as_deref() {
+        return Ok(());
+    }
+    let put = |mark| RequestOp::nested(vec![RequestOp::put(FULL_KEY, mark)]);
+    member.txn(request(mark.map_or(RequestOp::delete(FULL_KEY), put))).await.map(drop)
 }
