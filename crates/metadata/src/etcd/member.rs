@@ -30,6 +30,9 @@ const WINDOW_BYTES: u32 = 4 << 20;
 /// A member that is silent for longer than a restart takes is reported: its group has none to spare.
 const LONGEST_SILENCE: Duration = Duration::from_secs(10);
 
+/// A call that is dropped sooner, because another member was quicker, does not show silence.
+const LEAST_SILENCE: Duration = Duration::from_millis(500);
+
 const TXN: &str = "/etcdserverpb.KV/Txn";
 
 /// The PEM files with which to reach etcd over TLS.
@@ -89,6 +92,29 @@ struct Progress {
     polling: tokio::sync::Mutex<()>,
     /// The revision that the member showed last. It only spares requests.
     revision: AtomicI64,
+}
+
+/// Counts one call towards its member's silence.
+struct Waiting<'a> {
+    silent_since: &'a Mutex<Option<Instant>>,
+    began: Instant,
+    has_ended: bool,
+}
+
+impl<'a> Waiting<'a> {
+    fn begin(silent_since: &'a Mutex<Option<Instant>>) -> Self {
+        let began = Instant::now();
+        silent_since.lock().get_or_insert(began);
+        Self { silent_since, began, has_ended: false }
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        if !self.has_ended && self.began.elapsed() < LEAST_SILENCE {
+            self.silent_since.lock().take_if(|since| *since == self.began);
+        }
+    }
 }
 
 impl Member {
@@ -202,7 +228,21 @@ impl Member {
         Q: Message + 'static,
         A: Message + Default + 'static,
     {
-        self.silent_since.lock().get_or_insert_with(Instant::now);
+        let mut waiting = Waiting::begin(&self.silent_since);
+        let answer = self.exchange(method, request).await;
+        waiting.has_ended = true;
+        answer.inspect(|_| *self.silent_since.lock() = None)
+    }
+
+    async fn exchange<Q, A>(
+        &self,
+        method: &'static str,
+        request: tonic::Request<Q>,
+    ) -> Result<A, Failure>
+    where
+        Q: Message + 'static,
+        A: Message + Default + 'static,
+    {
         let mut client =
             tonic::client::Grpc::new(self.channel.clone()).max_decoding_message_size(usize::MAX);
         client
@@ -211,13 +251,8 @@ impl Member {
             .map_err(|error| Failure::NotTaken(format!("{}: {error}", self.url)))?;
         let (method, codec) =
             (PathAndQuery::from_static(method), tonic_prost::ProstCodec::default());
-        match client.unary(request, method, codec).await {
-            Ok(response) => {
-                *self.silent_since.lock() = None;
-                Ok(response.into_inner())
-            }
-            Err(status) => Err(self.classify(&status)),
-        }
+        let response = client.unary(request, method, codec).await;
+        response.map(tonic::Response::into_inner).map_err(|status| self.classify(&status))
     }
 
     fn classify(&self, status: &Status) -> Failure {
@@ -241,4 +276,23 @@ impl Member {
 
 fn misconfigured(what: impl std::fmt::Display, why: impl std::fmt::Display) -> Error {
     Error::Misconfigured { cause: format!("{what}: {why}") }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_call_that_is_soon_dropped_does_not_make_its_member_silent() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let member =
+            Member::new(&format!("http://{}", listener.local_addr().unwrap()), None).unwrap();
+        assert!(futures::FutureExt::now_or_never(member.status()).is_none());
+        assert_eq!(member.silence(), Duration::ZERO);
+        assert!(timeout(2 * LEAST_SILENCE, member.status()).await.is_err());
+        assert!(member.silence() >= LEAST_SILENCE);
+    }
 }
