@@ -18,7 +18,6 @@ use tessera_store::PackRecord;
 
 use crate::{Location, Result};
 
-const PARTITIONS_AT_ONCE: usize = 32;
 
 /// The cells that the store may have written to, and where the store itself is kept.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -140,7 +139,5 @@ pub(crate) async fn has_packs_in(metadata: &Metadata, cell: Cell) -> Result<bool
 
 /// The cell of each pack.
 pub(crate) fn cells_of_packs(metadata: &Metadata) -> BoxStream<'_, tessera_metadata::Result<Cell>> {
-    let scans = metadata.partitions().map(|each| metadata.scan_all(Key::<PackRecord>::new(each)));
-    let records = stream::iter(scans.collect::<Vec<_>>()).flatten_unordered(PARTITIONS_AT_ONCE);
-    records.map_ok(|(_, record)| record.value.object.cell).boxed()
+    metadata.scan_table::<PackRecord>().map_ok(|(_, record)| record.value.object.cell).boxed()
 }
