@@ -56,10 +56,11 @@ machine replaceable by election: running the command again there is enough, and 
 | Option | |
 |---|---|
 | A record for each repository's goal | An order is no longer one transaction, each switch costs three more reads, and "is everything to switch?" needs a scan. |
-| **One record for all goals, and its revision in the polled one** | Chosen. A node reads it only if it needs a goal, and once for each order. |
+| One record for all goals, and its revision in the polled one | Every node reads all the names at each order: for 14,000 names and 400 nodes, about 200 MB from one etcd group as a run begins. |
+| **The same, and the last order beside it** | Chosen. A node that is one order behind reads only that order. |
 
-Goals move there once they name over 32 repositories, and only at format level 2. The record is still one value, so an order of some tens of thousands
-of names is refused by the engine, as before. Name accounts for those.
+Goals move there once they have over 32 names, and only at format level 2. They are still one value, written in a transaction of at most 1 MiB, so
+some tens of thousands of names are refused, as before. Name accounts for those.
 
 ## Where a cluster on one machine spends its time
 

@@ -17,10 +17,9 @@ impl Migration {
             self.preflight().await?;
         }
         self.orders
-            .change(|control, transaction| {
+            .give(selection, goal, |control, transaction| {
                 let first = control.started.is_none();
                 control.started.get_or_insert_with(Timestamp::now);
-                control.goals.set(selection, goal);
                 if first || selection.is_everything() || !selection.accounts.is_empty() {
                     control.listings_asked += 1;
                     self.enqueue(

@@ -27,6 +27,7 @@ impl FormatLevel {
     /// - the signal of new orders, the list of nodes, and heartbeats outside the first partition
     /// - stamps on etcd's partitions, and with them reads from two members
     /// - keys of their own for what etcd groups remember of each other, and a summary of those
+    /// - migration's goals in records of their own, once they name many repositories
     pub const TWO: Self = Self(2);
 
     /// The highest level that this release knows.

@@ -13,6 +13,7 @@
 pub mod bounds;
 mod error;
 mod figures;
+mod many_goals;
 mod obstacle;
 mod orders;
 mod seal;

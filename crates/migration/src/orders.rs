@@ -14,6 +14,7 @@ use tessera_runtime::Timestamp;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::many_goals::GoalRecords;
 use crate::{Error, MAX_ATTEMPTS, Result};
 
 /// Where the few records that belong to no repository are kept.
@@ -32,7 +33,7 @@ pub struct Control {
     /// For all nodes together.
     pub bytes_per_second: Option<u64>,
     /// How far each repository is to be taken.
-    pub goals: Goals,
+    pub goals: Arc<Goals>,
     /// How many listings of the legacy hub have been asked for.
     pub listings_asked: u64,
     /// The last of them that ran to its end.
@@ -56,6 +57,8 @@ pub struct Control {
     /// Whether the last `verify` said that the legacy hub can be turned off. Earlier releases said
     /// so on less evidence, and in their records this reads as false.
     pub is_released: bool,
+    /// Set once the goals are stored apart. [`Orders`] then fills them in.
+    pub goals_revision: Option<Timestamp>,
 }
 
 impl Record for Control {
@@ -131,12 +134,16 @@ impl Goals {
         self.repositories.contains_key(name)
     }
 
+    pub(crate) fn name_count(&self) -> usize {
+        self.accounts.len() + self.repositories.len()
+    }
+
     /// The newest order wins, so it removes the narrower rules that it covers.
-    pub fn set(&mut self, selection: &Selection, goal: Goal) {
+    pub(crate) fn set(&mut self, selection: &Selection, goal: Goal) {
         if selection.is_everything() {
             *self = Self { everything: Some(goal), ..Self::default() };
         }
-        self.repositories.retain(|name, _| !selection.covers(name));
+        self.repositories.retain(|name, _| !selection.accounts.iter().any(|it| it == name.owner()));
         self.accounts.extend(selection.accounts.iter().map(|account| (account.clone(), goal)));
         self.repositories.extend(selection.repositories.iter().map(|name| (name.clone(), goal)));
     }
@@ -179,6 +186,7 @@ impl Selection {
 
 /// One node's view of the orders.
 pub struct Orders {
+    goals: GoalRecords,
     metadata: Metadata,
     /// The orders, and when the reading of them began.
     cached: Mutex<Option<(Arc<Control>, Instant)>>,
@@ -189,7 +197,13 @@ pub struct Orders {
 impl Orders {
     /// Makes no request. `news` is notified of each change that is made through this node.
     pub fn new(metadata: Metadata, news: Arc<Notify>) -> Self {
-        Self { metadata, cached: Mutex::default(), lifetime: CONTROL_LIFETIME.into(), news }
+        Self {
+            goals: GoalRecords::new(metadata.clone()),
+            metadata,
+            cached: Mutex::default(),
+            lifetime: CONTROL_LIFETIME.into(),
+            news,
+        }
     }
 
     /// Has [`Self::recent`] read the orders again after this long, if that is sooner than it must.
@@ -239,7 +253,8 @@ impl Orders {
     pub async fn current(&self) -> Result<Arc<Control>> {
         let read_at = Instant::now();
         let found = self.metadata.get(&Key::<Control>::new(HOME)).await?;
-        let control = Arc::new(found.map(|found| found.value).unwrap_or_default());
+        let control =
+            Arc::new(self.goals.fill(found.map(|it| it.value).unwrap_or_default()).await?);
         let mut cached = self.cached.lock();
         if cached.as_ref().is_none_or(|(_, cached_at)| *cached_at <= read_at) {
             *cached = Some((control.clone(), read_at));
@@ -249,12 +264,33 @@ impl Orders {
 
     /// Changes the orders, together with whatever `change` adds to the transaction.
     pub async fn change(&self, change: impl Fn(&mut Control, &mut Transaction)) -> Result<Control> {
+        self.commit(None, change).await
+    }
+
+    /// The same, and gives the selected repositories a goal in that transaction.
+    pub async fn give(
+        &self,
+        selection: &Selection,
+        goal: Goal,
+        change: impl Fn(&mut Control, &mut Transaction),
+    ) -> Result<Control> {
+        self.commit(Some((selection, goal)), change).await
+    }
+
+    async fn commit(
+        &self,
+        order: Option<(&Selection, Goal)>,
+        change: impl Fn(&mut Control, &mut Transaction),
+    ) -> Result<Control> {
         let key = Key::<Control>::new(HOME);
         for _ in 0..MAX_ATTEMPTS {
             let seen = self.metadata.get(&key).await?;
             let mut transaction = Transaction::new(HOME);
             transaction.require(&key, seen.as_ref().map(|seen| seen.version));
-            let mut control = seen.map(|seen| seen.value).unwrap_or_default();
+            let mut control = self.goals.fill(seen.map(|it| it.value).unwrap_or_default()).await?;
+            if let Some(order) = order {
+                self.goals.give(order, &mut control, &mut transaction).await?;
+            }
             let started = control.started;
             change(&mut control, &mut transaction);
             assert!(
@@ -262,7 +298,7 @@ impl Orders {
                 "the start is never taken back"
             );
             control.changed = Timestamp::now();
-            transaction.put(&key, &control);
+            transaction.put(&key, &GoalRecords::stored(&control));
             if Signal::commit(&self.metadata, transaction).await?.is_committed() {
                 self.current().await?;
                 self.news.notify_one();
