@@ -23,6 +23,7 @@ const LEAST_GBPS: f64 = 0.5;
 const RESOLUTION: f64 = 1.1;
 /// What a run stores for each byte that it reads, with room to spare.
 const DISK_PER_BYTE_READ: f64 = 0.3;
+/// For each 20 Gb/s, and at least once: every transfer's client is made before the load begins.
 const TIME_TO_PLAN: Duration = Duration::from_millis(200);
 
 #[derive(Debug, clap::Args)]
@@ -121,7 +122,8 @@ async fn run_once(workload: Workload, options: &SiteOptions) -> Result<Record> {
     prepare(&estate, &site.gateways, &site.operators[0]).await?;
     site.make_cold().await?;
 
-    let (daemons, start) = (site.daemons(), Instant::now() + TIME_TO_PLAN);
+    let time_to_plan = TIME_TO_PLAN.mul_f64((workload.gbps / 20.0).max(1.0));
+    let (daemons, start) = (site.daemons(), Instant::now() + time_to_plan);
     let (played, operated, watched) = tokio::join!(
         play(workload, &estate, &site.gateways, Share::ALL, start),
         operate(workload, &estate, &site.operators, start),

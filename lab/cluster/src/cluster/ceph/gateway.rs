@@ -59,8 +59,9 @@ impl Cell<'_> {
                     }
                 }
                 _ => {
-                    // Hundreds of machines may be asking.
-                    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+                    // Hundreds of machines may be asking, and the monitors hear 40 a second at most.
+                    let seconds = self.gateways().len().div_ceil(40) as u64;
+                    tokio::time::sleep(std::time::Duration::from_secs(seconds)).await;
                     return Ok(None);
                 }
             }
