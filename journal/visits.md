@@ -36,7 +36,8 @@ compared with the tables directly, and a mirror fills its blocks without zeroing
 
 We left the pushers' hashing, cutting and compressing alone. It could be done before the run, but a push's time includes it, so the load would be easier.
 
-MEASURED
+In a profile of the load and the hub before the change, making and comparing bytes took 17%. The rest is the kernel's copying and waking, and the pushers' own work.
+So the gain is small: at 10 Gb/s on a cluster, one run each, the load went from 1.14 to 1.02 cores and the hub from 0.62 to 0.56.
 
 ## The shares of machines
 
@@ -74,3 +75,12 @@ some tens of thousands of names are refused, as before. Name accounts for those.
 We had expected the processors to be full at 20 Gb/s. They were 70% idle, and etcd used less than at 10. Six etcd members and three copies of every object share one
 disk there, which is our guess at the cause. etcd's largest costs in the profile were waking and switching threads: each member took all 32 cores for its own. It now gets four, and `GOGC=400`.
 Ceph's tracker of operations and its remaining logs in memory are off. Its checksums stay on. **None of that is a gain of the product's.**
+
+We had guessed that this would halve etcd's cost. It did not. With the same `tessera` and seed, at 10 Gb/s, one run each and so within the noise:
+
+| Settings | On time, by the worse protocol | Cores: nodes, etcd, S3 gateways, storage daemons | Gb/s for each busy core |
+|---|---|---|---|
+| Before | 90.5% | 5.9, 5.4, 3.1, 2.4 | 0.59 |
+| After | 94.3% | 6.6, 5.0, 3.5, 2.6 | 0.56 |
+
+The engines' cost is therefore in the number of requests that nodes make, and not in their settings.

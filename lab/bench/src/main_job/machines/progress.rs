@@ -73,6 +73,11 @@ impl Progress {
 
     /// Notes that a machine has finished `step`. Only its first word on the present step counts.
     pub(super) fn finish(&mut self, machine: &str, step: usize, outcome: Outcome) {
+        if step > self.furthest.max(self.step) {
+            // The operator has been restarted, so a machine that is not heard now is not merely late.
+            let soon = Instant::now() + SILENCE;
+            self.silent_at.values_mut().for_each(|at| *at = soon.min(*at));
+        }
         self.furthest = self.furthest.max(step);
         if step < self.step || self.finished.contains_key(machine) {
             return;
