@@ -8,7 +8,7 @@ right hash.
 **Cause.** Only a request for a whole file was checked, and both clients fetch whole files as ranges.
 
 **Fix.** A gateway reads the file whole before it sends a range, keeps a hash of each block, and sends only blocks that still have theirs
-(`hub/src/forwarded/checks.rs`). It does so for every range of a file of up to 256 MiB. For a longer file it does so for ranges of 8 MiB or
+(now [one reading](../one-reading.md)). It does so for every range of a file of up to 256 MiB. For a longer file it does so for ranges of 8 MiB or
 more, if the hub can send the file in a minute. Beyond that, clients would give up first, and ranges are relayed unchecked as before.
 Leaving out the Xet headers would not do, since the library then refuses any file over 50 GB.
 

@@ -21,6 +21,7 @@ mod chunker;
 mod digest;
 mod hash;
 mod predict;
+mod prefix;
 mod sha256;
 mod tree;
 #[cfg(target_arch = "x86_64")]
@@ -30,5 +31,6 @@ pub use chunker::{Chunker, MAX_CHUNK_BYTES, MIN_CHUNK_BYTES};
 pub use digest::ParseHashError;
 pub use hash::{Hash, verification_hash};
 pub use predict::Predictor;
+pub use prefix::{HashedBlock, Prefix};
 pub use sha256::{Sha256, Sha256Hasher};
 pub use tree::TreeHasher;

@@ -42,8 +42,8 @@ mod verify;
 mod work;
 
 use std::ops::Deref;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -54,6 +54,8 @@ use tessera_chunking::Sha256;
 use tessera_legacy::{LegacyHub, Probe, Window};
 use tessera_metadata::{Key, Metadata, Partition, Record};
 use tessera_migration::{MAX_ATTEMPTS, Orders, Seals, Waivers};
+use tessera_reading::Readings;
+use tessera_runtime::Budget;
 use tessera_store::{RepositoryId, Store};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -64,6 +66,8 @@ pub use attachment::leftovers::Leftovers;
 pub use authority::forwarding_rule::{Attempt, Condition, Forwarded};
 pub use backfill::Backfill;
 pub use error::{Error, Result};
+pub use forward::answer_call;
+pub use import::{Call, OtherNodes};
 pub use names::old_copies::OldCopies;
 pub use recover::after_loss::{mend_after_loss, withdraw_release};
 pub use recover::salvage::Salvaged;
@@ -81,6 +85,9 @@ pub use verify::{Basis, Finding, ReadEarlier, Reread, Verification};
 /// The size of each cache of small things.
 const CACHED_ITEMS: usize = 50_000;
 
+/// How many files one node stores at once because they are pulled. One account gets half of that.
+const PULL_IMPORTS: u64 = 64;
+
 /// What can be tuned. No promise depends on any of it.
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -96,6 +103,8 @@ pub struct Settings {
     pub hold: Duration,
     /// How long the legacy hub's word on a token is relied on before it is asked again.
     pub token_lifetime: Duration,
+    /// Whether files that are pulled before `migrate start` are stored.
+    pub stores_pulls_early: bool,
 }
 
 impl Default for Settings {
@@ -107,6 +116,7 @@ impl Default for Settings {
             tolerated_latency: Duration::from_millis(250),
             hold: Duration::from_secs(25),
             token_lifetime: Duration::from_secs(30),
+            stores_pulls_early: false,
         }
     }
 }
@@ -127,6 +137,10 @@ pub struct Shared {
     recent_lists: names::recent_lists::RecentLists,
     refusals: rights::refusals::Refusals,
     sightings: names::seen::Sightings,
+    readings: Readings,
+    pull_imports: Budget,
+    owed: work::Owed,
+    other_nodes: OnceLock<Box<dyn OtherNodes>>,
     settings: Settings,
     metrics: report::metrics::Metrics,
     orders: Arc<Orders>,
@@ -243,6 +257,10 @@ impl Migration {
             accounts,
             legacy,
             metrics: report::metrics::Metrics::default(),
+            readings: Readings::default(),
+            pull_imports: Budget::new(PULL_IMPORTS),
+            owed: work::Owed::default(),
+            other_nodes: OnceLock::new(),
             found_credible: Mutex::new(None),
             found_silent: Mutex::new(None),
             makes_any_write: AtomicBool::new(false),
@@ -272,6 +290,11 @@ impl Migration {
     /// What the operator has asked for.
     pub fn orders(&self) -> &Orders {
         &self.orders
+    }
+
+    /// Lets this node share readings with the others. Only the first call counts.
+    pub fn share_with(&self, others: impl OtherNodes + 'static) {
+        self.other_nodes.set(Box::new(others)).ok();
     }
 
     /// The settings.

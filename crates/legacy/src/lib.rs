@@ -232,6 +232,11 @@ pub trait LegacyHub: Send + Sync + 'static {
     /// not the one given, it fails with [`Error::WrongSize`] before the first byte.
     fn download(&self, repository: &RepositoryName, object: Object, range: Range<u64>) -> Body;
 
+    /// False if the hub last answered a request for a part of a file with all of that file.
+    fn serves_ranges(&self) -> bool {
+        true
+    }
+
     /// Stores a large file. `body` is left unread if the repository has it already.
     async fn upload(&self, repository: &RepositoryName, object: Object, body: Body) -> Result<()>;
 

@@ -8,6 +8,7 @@
 //! or wrong costs one short wait.
 
 mod ask;
+mod calls;
 mod members;
 mod serve;
 mod steering;
@@ -18,6 +19,7 @@ use std::time::Duration;
 
 use tessera_accounts::Signer;
 
+pub use crate::calls::call_route;
 use crate::members::Members;
 pub use crate::serve::routes;
 pub use crate::steering::{Choice, Content, Download, Sample, Steering};

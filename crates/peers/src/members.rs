@@ -135,6 +135,10 @@ impl Members {
         peers.iter().take(count).map(|peer| peer.url.clone()).collect()
     }
 
+    pub(crate) fn count(&self) -> usize {
+        self.all.read().len()
+    }
+
     pub(crate) fn is_own(&self, member: &Member) -> bool {
         member.seed == self.own_seed
     }

@@ -3,11 +3,10 @@
 //! Content never changes and the legacy hub never loses any, so none of this depends on authority,
 //! and a download that began before the switch ends after it.
 //!
-//! Invariant (exact): a whole file is checked as it passes (`relay.rs`). A range has no hash of its
-//! own, so a small file is checked whole, and its ranges are cut from those very bytes. A larger one
-//! is checked first too, unless that would outlast the client (`checks.rs`), and then a download
-//! of all its parts cannot end before that (`last_part.rs`). No unchecked range is sent of a file
-//! whose last reading failed its hash.
+//! Invariant (exact): a whole file is checked as it passes. A range has no hash of its own, so its
+//! file is checked first, unless that would outlast the client (`pulls.rs`), and then a download of
+//! all its parts cannot end before that (`last_part.rs`). No unchecked range is sent of a file whose
+//! last reading failed its hash.
 
 use std::ops::Range;
 
@@ -18,7 +17,6 @@ use quick_cache::sync::Cache;
 use tessera_catalog::{BlobId, CommitId, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_legacy::{self as legacy, Object};
-use tessera_runtime::phase::{Phase, timed};
 use tessera_store::{FileId, RepositoryId};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -27,19 +25,12 @@ use super::cached::get_or_read;
 use super::relay::{Body, Origin};
 use tessera_hub::{ContentTicket, Error, Hub, Result, hold};
 
-/// A file of this size is kept in memory once it has been checked.
+/// A range of a file of this size has no status until the file has been checked.
 const SMALL_FILE_BYTES: u64 = 10 << 20;
 
-const CHECKED_BYTES: u64 = 128 << 20;
 const INLINE_BYTES: u64 = 32 << 20;
-/// Of all the files of one kind that are being read whole into memory.
+/// Of all the inline files that are being read whole into memory.
 const ARRIVING_BYTES: u32 = 128 << 20;
-
-pub(super) type CheckedFiles = Cache<FileId, Bytes, ByLength>;
-
-pub(super) fn checked_files() -> CheckedFiles {
-    Cache::with_weighter((CHECKED_BYTES / SMALL_FILE_BYTES) as usize, CHECKED_BYTES, ByLength)
-}
 
 pub(super) type InlineFiles = Cache<(RepositoryId, BlobId), Bytes, ByLength>;
 
@@ -102,6 +93,7 @@ impl Forwarding {
             file,
             size: object.size,
             failed_hash,
+            is_recorded: ticket.unrecorded.is_none(),
         };
         // The size that the bytes have is believed if their hash is going to be checked. Otherwise
         // the file may just as well have been cut short.
@@ -122,30 +114,16 @@ impl Forwarding {
             }
             error => error,
         };
-        if !is_whole && !range.is_empty() && is_small {
-            let check = async {
-                let _memory = self.arriving_checked.memory_for(object.size).await;
-                let (mut whole, mut content) =
-                    (origin.relay(0..object.size), Vec::with_capacity(object.size as usize));
-                while let Some(piece) = whole.next().await? {
-                    content.extend_from_slice(&piece);
-                }
-                Ok(Bytes::from(content))
-            };
-            let content = timed(Phase::FileCheck, self.checked.get_or_insert_async(&file, check))
-                .await
-                .map_err(explain)?;
-            return cut(ticket, &content, range);
-        }
-        if !is_whole && !range.is_empty() {
-            // The wait is part of the body, since clients wait longer for that than for headers.
-            let body = self.checks.clone().read(origin, range);
-            return Ok(body.try_flatten_stream().map_err(explain).boxed());
-        }
-        let mut relay = origin.relay(range);
-        // A failure to begin can still be given a status.
-        let first = relay.next().await.map_err(explain)?;
-        Ok(stream::iter(first.map(Ok)).chain(relay.into_body()).boxed())
+        let body = match is_whole {
+            _ if range.is_empty() => return Ok(stream::empty().boxed()),
+            true => origin.whole(),
+            false => origin.part(self.last_parts.clone(), range).try_flatten_stream().boxed(),
+        };
+        let mut body = body.map_err(explain).fuse();
+        // A failure to begin can still be given a status. But a large file's check is part of the
+        // body, since clients wait longer for that than for headers.
+        let first = if is_whole || is_small { body.try_next().await? } else { None };
+        Ok(stream::iter(first.map(Ok)).chain(body).boxed())
     }
 
     /// A range of an inline file whose commit has not been imported.

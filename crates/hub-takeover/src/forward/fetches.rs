@@ -9,6 +9,7 @@
 use std::time::Duration;
 
 use crate::Migration;
+use crate::import::{Cause, FileCopy};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, join_all};
 use quick_cache::sync::Cache;
@@ -16,9 +17,7 @@ use tessera_accounts::{Access, Caller};
 use tessera_catalog::{Repository, RepositoryName};
 use tessera_hub::upstream::FailedHash;
 use tessera_runtime::{Budget, Holder, fault};
-use tessera_store::{
-    Claim, Error as StoreError, FileId, Origin, Purged, Root, Store, WriteOptions,
-};
+use tessera_store::{Error as StoreError, FileId, Purged, Root, Store};
 use tokio::time::{Instant, timeout_at};
 
 use super::{CACHED_FILES, Forwarding, credential_of};
@@ -52,10 +51,19 @@ impl Fetches {
         let task = tokio::spawn(async move {
             turn.grow(1).await;
             fault::gate("upload-before-fetch").await;
-            let claim = Claim { size: object.size, sha256: Some(object.sha256) };
-            let options = WriteOptions { origin: Origin::Import, ..WriteOptions::default() };
-            let body = migration.legacy().download(&name, object, 0..object.size);
-            if let Err(error) = store.write(file.repository, claim, options, body).await {
+            let copy =
+                FileCopy { migration: &migration, name: &name, id: file, cause: Cause::Push };
+            // Another import of it may be waiting for the rate limit, so this one does not wait for that.
+            let copied = async {
+                let resumable = store.resume(file, object.size).await?;
+                copy.run(
+                    (resumable, object.size),
+                    Vec::new(),
+                    migration.readings.reserve(file).ok(),
+                )
+                .await
+            };
+            if let Err(error) = copied.await {
                 tracing::warn!(%error, %name, "a file that a push names could not be copied");
                 if matches!(error, StoreError::WrongSha256 { .. }) {
                     migration.note_hash(file, false).await.ok();

@@ -1,7 +1,7 @@
 //! Keeps a download in parts from ending before its file has been read whole.
 //!
-//! Some files take too long to be [checked](super::checks) first, and their parts are relayed as
-//! they are. But a client reports success only once it has them all. So one near the end is sent a
+//! Some files take too long to be [checked](super::pulls) first, and their parts are sent as
+//! they come. But a client reports success only once it has them all. So one near the end is sent a
 //! byte at a time, which keeps the client waiting, until the file's hash has been seen to be right.
 
 use std::ops::Range;
@@ -10,19 +10,18 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use tessera_legacy as legacy;
+use tessera_hub::Result;
 use tessera_runtime::phase::{Phase, timed};
 use tessera_store::FileId;
-use tokio::sync::{Semaphore, watch};
-use tokio::time::{Instant, timeout};
+use tokio::runtime::Handle;
+use tokio::time::{sleep, timeout};
 
-use super::checks::{DOWNLOADED_PART_BYTES, REMEMBERED_FILES};
+use super::pulls::DOWNLOADED_PART_BYTES;
 use super::relay::{Body, Origin};
 use super::relayed_parts::{Parts, Tally};
-use tessera_hub::{Error, Result};
 
 /// A gateway that has been asked for so many parts of a file takes that for a download of all of it.
 /// Someone who reads only the last tensor does not wait.
@@ -41,12 +40,11 @@ const DRIP: Duration = Duration::from_secs(2);
 const DRIPPED_BYTES: u64 = 64 << 10;
 /// A reading ends when no client has waited for it for this long.
 const ABANDONED_AFTER: Duration = Duration::from_secs(120);
-const READINGS_AT_ONCE: usize = 16;
+const REMEMBERED_FILES: usize = 1024;
 
 pub(super) struct LastParts {
     /// By file and by the size that its pointer states.
     files: Cache<(FileId, u64), Arc<Download>>,
-    turns: Arc<Semaphore>,
 }
 
 /// What the downloads of one file share.
@@ -54,22 +52,13 @@ pub(super) struct LastParts {
 pub(super) struct Download {
     parts: AtomicU64,
     taken_bytes: AtomicU64,
-    /// The latest reading of the whole file, with its outcome once it has one.
-    reading: Mutex<Option<watch::Receiver<Option<Outcome>>>>,
-    awaited_at: Mutex<Option<Instant>>,
-}
-
-#[derive(Clone)]
-enum Outcome {
-    Sound,
-    Damaged,
-    Unreadable(String),
+    /// How often a last part has been found still waiting.
+    waits: AtomicU64,
 }
 
 impl LastParts {
     pub(super) fn new() -> Self {
-        let turns = Arc::new(Semaphore::new(READINGS_AT_ONCE));
-        Self { files: Cache::new(REMEMBERED_FILES), turns }
+        Self { files: Cache::new(REMEMBERED_FILES) }
     }
 
     /// Counts a range as soon as it is asked for, if it is long enough to be a part of a download.
@@ -90,21 +79,19 @@ impl LastParts {
         origin: Origin,
         range: Range<u64>,
     ) -> Body {
-        let Some(download) = download else { return origin.relay(range).into_body() };
+        let Some(download) = download else { return origin.relay(range) };
         // The very last part may be too short to be told from a footer.
         if origin.size - range.end >= DOWNLOADED_PART_BYTES {
             return download.pass_on(&origin, range);
         }
         let held = range.end.saturating_sub(HELD_BYTES).max(range.start)..range.end;
-        let (start, turns) =
-            (download.pass_on(&origin, range.start..held.start), self.turns.clone());
+        let start = download.pass_on(&origin, range.start..held.start);
         let end = async move {
             if !download.is_of_whole_file(origin.size) && !Tally(&origin).shows_a_download().await?
             {
                 return Ok(download.pass_on(&origin, held));
             }
-            let reading = download.reading(&origin, &turns);
-            drip(download, reading, origin, held).await
+            drip(Wait { verdict: origin.verdict(), download, origin, is_over: false }, held).await
         };
         start.chain(end.try_flatten_stream()).boxed()
     }
@@ -129,7 +116,7 @@ impl Download {
                 Ok(piece)
             }
         };
-        origin.relay(range).into_body().and_then(count).boxed()
+        origin.passing(range).and_then(count).boxed()
     }
 
     /// Whether enough has been asked for, and taken, to make it likely that someone wants all of it.
@@ -139,78 +126,53 @@ impl Download {
         self.parts.load(Ordering::Relaxed) >= PARTS_OF_A_DOWNLOAD
             && file_bytes.saturating_sub(ASKED_AT_ONCE_BYTES) <= earned
     }
+}
 
-    /// Joins the reading that is under way or has succeeded, or else begins one.
-    fn reading(
-        self: &Arc<Self>,
-        origin: &Origin,
-        turns: &Arc<Semaphore>,
-    ) -> watch::Receiver<Option<Outcome>> {
-        *self.awaited_at.lock() = Some(Instant::now());
-        let mut latest = self.reading.lock();
-        latest.take_if(|it| !matches!(*it.borrow(), None | Some(Outcome::Sound)));
-        let begin = || {
-            let (sender, receiver) = watch::channel(None);
-            let (download, origin, turns) = (self.clone(), origin.clone(), turns.clone());
-            tokio::spawn(async move {
-                let _turn = turns.acquire().await;
-                sender.send_replace(Some(download.read_whole(&origin).await));
-            });
-            receiver
-        };
-        latest.get_or_insert_with(begin).clone()
-    }
+/// A last part that waits for the verdict on its file.
+struct Wait {
+    verdict: BoxFuture<'static, Result<()>>,
+    download: Arc<Download>,
+    origin: Origin,
+    is_over: bool,
+}
 
-    async fn read_whole(&self, origin: &Origin) -> Outcome {
-        let mut whole = origin.relay(0..origin.size);
-        while self.awaited_at.lock().is_some_and(|at| at.elapsed() < ABANDONED_AFTER) {
-            match whole.next().await {
-                Ok(Some(_)) => {}
-                Ok(None) => return Outcome::Sound,
-                Err(Error::DamagedOnLegacy(_)) => return Outcome::Damaged,
-                Err(error) => return Outcome::Unreadable(error.to_string()),
+impl Drop for Wait {
+    /// What was taken has paid for this reading. If everyone leaves that, it pays for no other.
+    fn drop(&mut self) {
+        let Some(runtime) = Handle::try_current().ok().filter(|_| !self.is_over) else { return };
+        let (download, origin) = (self.download.clone(), self.origin.clone());
+        let waits = download.waits.fetch_add(1, Ordering::Relaxed) + 1;
+        runtime.spawn(async move {
+            sleep(ABANDONED_AFTER).await;
+            if download.waits.load(Ordering::Relaxed) == waits {
+                download.taken_bytes.store(0, Ordering::Relaxed);
+                Tally(&origin).forget_taken().await;
             }
-        }
-        // What was taken has paid for this reading, and not for another.
-        self.taken_bytes.store(0, Ordering::Relaxed);
-        Tally(origin).forget_taken().await;
-        Outcome::Unreadable("nobody was waiting for the file".to_owned())
+        });
     }
 }
 
-/// Sends the start of `range` byte by byte until the reading has an outcome, and then the rest.
-async fn drip(
-    download: Arc<Download>,
-    reading: watch::Receiver<Option<Outcome>>,
-    origin: Origin,
-    range: Range<u64>,
-) -> Result<Body> {
-    let start = origin.relay(range.start..range.start + DRIPPED_BYTES).into_body();
+/// Sends the start of `range` byte by byte until the file has a verdict, and then the rest.
+async fn drip(wait: Wait, range: Range<u64>) -> Result<Body> {
+    let start = wait.origin.relay(range.start..range.start + DRIPPED_BYTES);
     let start = Bytes::from(start.try_collect::<Vec<_>>().await?.concat());
-    let next = move |sent: Option<usize>| {
-        let (download, mut reading, start) = (download.clone(), reading.clone(), start.clone());
-        let (origin, range) = (origin.clone(), range.clone());
+    let next = move |state: Option<(Wait, usize)>| {
+        let (start, range) = (start.clone(), range.clone());
         async move {
-            let Some(sent) = sent else { return Ok(None) };
-            *download.awaited_at.lock() = Some(Instant::now());
-            if timed(Phase::FileCheck, timeout(DRIP, reading.wait_for(Option::is_some)))
-                .await
-                .is_err()
-            {
+            let Some((mut wait, sent)) = state else { return Result::<_>::Ok(None) };
+            wait.download.waits.fetch_add(1, Ordering::Relaxed);
+            let Ok(verdict) = timed(Phase::FileCheck, timeout(DRIP, &mut wait.verdict)).await
+            else {
                 let byte = start.slice(sent..start.len().min(sent + 1));
                 let sent = sent + byte.len();
-                return Ok(Some((stream::iter([Ok(byte)]).boxed(), Some(sent))));
-            }
-            let rest = range.start + sent as u64..range.end;
-            let outcome = reading.borrow().clone();
-            match outcome.expect("a reading ends with its outcome") {
-                Outcome::Sound => Ok(Some((origin.relay(rest).into_body(), None))),
-                Outcome::Damaged => Err(Error::DamagedOnLegacy(origin.file.sha256.to_string())),
-                Outcome::Unreadable(reason) => Err(legacy::Error::Unknown { reason }.into()),
-            }
+                return Ok(Some((stream::iter([Ok(byte)]).boxed(), Some((wait, sent)))));
+            };
+            wait.is_over = true;
+            verdict?;
+            Ok(Some((wait.origin.passing(range.start + sent as u64..range.end), None)))
         }
     };
-    Ok(stream::try_unfold(Some(0), next).try_flatten().boxed())
+    Ok(stream::try_unfold(Some((wait, 0)), next).try_flatten().boxed())
 }
 
 #[cfg(test)]

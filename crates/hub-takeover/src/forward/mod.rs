@@ -12,7 +12,6 @@
 mod allowance;
 mod bytes;
 mod cached;
-mod checks;
 mod deadline;
 mod default_branch;
 mod detached_copy;
@@ -28,6 +27,7 @@ mod last_part;
 mod list_cursor;
 mod listing;
 mod objects;
+mod pulls;
 mod purge_race;
 mod queue;
 mod reads;
@@ -37,6 +37,7 @@ mod relay;
 mod relayed_parts;
 mod repository_pages;
 mod shard;
+mod sharing;
 mod traits;
 mod trees;
 mod uploads;
@@ -56,6 +57,7 @@ use tessera_runtime::{Budget, ErrorKind};
 use tessera_store::{FileId, RepositoryId, Store};
 use tokio::time::Instant;
 
+pub use sharing::answer_call;
 use writes::credential_of;
 
 use tessera_hub::upstream::{Request, hidden};
@@ -75,14 +77,9 @@ pub(crate) struct Forwarding {
     settings: Settings,
     /// The sizes of large files that had no root, since a Xet client comes back with only a hash.
     sizes: Arc<Cache<FileId, u64>>,
-    /// The bytes of small ones that this node has read whole from the legacy hub, and found sound.
-    checked: Arc<bytes::CheckedFiles>,
-    /// What it knows of larger ones.
-    checks: Arc<checks::Checks>,
-    /// The bytes of inline files that it has read there, by the repository that had them.
+    last_parts: Arc<last_part::LastParts>,
+    /// The bytes of inline files that this node has read from the legacy hub, by the repository that had them.
     inline_files: Arc<bytes::InlineFiles>,
-    arriving_checked: Arc<bytes::Arriving>,
-    /// These have room of their own, since they can be had while the legacy hub's bucket fails.
     arriving_inline: Arc<bytes::Arriving>,
     receipts: Arc<receipts::Receipts>,
     full_names: Arc<full_names::FullNames>,
@@ -132,10 +129,8 @@ impl Forwarding {
             returns_seen: Cache::new(CACHED_FILES).into(),
             migration,
             sizes: Cache::new(CACHED_FILES).into(),
-            checked: bytes::checked_files().into(),
-            checks: checks::Checks::new().into(),
+            last_parts: last_part::LastParts::new().into(),
             inline_files: bytes::inline_files().into(),
-            arriving_checked: bytes::Arriving::new().into(),
             arriving_inline: bytes::Arriving::new().into(),
             receipts: receipts::receipts().into(),
             full_names: Arc::default(),

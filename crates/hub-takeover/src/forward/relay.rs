@@ -1,21 +1,22 @@
-//! One download of a large file from the legacy hub.
-//!
-//! Invariant (exact): a read of a whole file releases its last bytes only once their hash has been
-//! seen to be right.
+//! Downloads from the legacy hub for a user, which outlast its outages and its being turned off.
 
 use std::ops::Range;
+use std::sync::Arc;
 
+use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use tessera_catalog::RepositoryName;
-use tessera_chunking::{Sha256, Sha256Hasher};
-use tessera_legacy::{self as legacy, Object};
+use tessera_hub::{Error, Hub, Result, hold};
+use tessera_legacy as legacy;
+use tessera_reading::{File, Origin as _};
+use tessera_runtime::Holder;
 use tessera_runtime::phase::{Phase, timed};
 use tessera_store::FileId;
 
 use crate::Migration;
-use tessera_hub::{Error, Hub, Result, hold};
+use crate::import::LegacyFile;
 
 pub(super) type Body = BoxStream<'static, Result<Bytes>>;
 
@@ -30,6 +31,8 @@ pub(super) struct Origin {
     pub(super) size: u64,
     /// Whether the last read of all of it had the wrong hash.
     pub(super) failed_hash: bool,
+    /// False if its repository has no record yet, under which it could be stored.
+    pub(super) is_recorded: bool,
 }
 
 impl Origin {
@@ -38,82 +41,87 @@ impl Origin {
         self.size <= self.hub.settings().always_checked_bytes
     }
 
-    pub(super) fn relay(&self, range: Range<u64>) -> Relay {
-        Relay {
-            origin: self.clone(),
-            source: self.download(range.clone()),
-            hasher: (range == (0..self.size)).then(Sha256Hasher::new),
-            left: range,
-        }
+    /// The file, for a reading. One that `expects_root` looks for that before each of its parts.
+    pub(super) fn to_file(&self, expects_root: bool) -> File {
+        let Self { file: id, size, failed_hash, .. } = *self;
+        let origin = Arc::new(Source { origin: self.clone(), expects_root });
+        File { id, size, holder: Holder::account(self.name.owner()), failed_hash, origin }
     }
 
-    fn download(&self, range: Range<u64>) -> Body {
-        let object = Object { sha256: self.file.sha256, size: self.size };
-        self.migration.relay(&self.name, object, range).err_into().boxed()
+    /// A range as the hub sends it.
+    pub(super) fn relay(&self, range: Range<u64>) -> Body {
+        self.hold_through_outages(self.download(range.clone(), false), range, false)
     }
 
-    /// The rest of a download that has failed, with its first piece. The legacy hub may have been
-    /// turned off by now, in which case the store has it.
-    async fn resume(&self, rest: Range<u64>) -> Result<(Option<Bytes>, Body)> {
+    /// A range from the store, if the file has a root by now.
+    pub(super) async fn stored(&self, range: Range<u64>) -> Result<Option<Body>> {
         let root = self.hub.served_root(self.file.repository, self.file.sha256).await?;
-        let mut source = match root.filter(|root| rest.end <= root.size) {
-            Some(root) => self.hub.store().read(&root, rest).err_into().boxed(),
-            None => self.download(rest),
+        let root = root.filter(|root| range.end <= root.size);
+        Ok(root.map(|root| self.hub.store().read(&root, range).err_into().boxed()))
+    }
+
+    fn on_legacy(&self) -> LegacyFile {
+        let (migration, name) = (self.migration.clone(), self.name.clone());
+        LegacyFile { migration, name, id: self.file, size: self.size }
+    }
+
+    fn download(&self, range: Range<u64>, is_imported: bool) -> Body {
+        self.on_legacy().download(range, is_imported).err_into().boxed()
+    }
+
+    /// From the store if it can be, since the legacy hub may have been turned off by now.
+    async fn open(&self, range: Range<u64>, is_imported: bool) -> Result<Body> {
+        Ok(self.stored(range.clone()).await?.unwrap_or_else(|| self.download(range, is_imported)))
+    }
+
+    fn hold_through_outages(&self, source: Body, range: Range<u64>, is_imported: bool) -> Body {
+        let next = move |(origin, mut source, left): (Self, Body, Range<u64>)| async move {
+            let resume = || async {
+                let mut source = origin.open(left.clone(), is_imported).await?;
+                Result::<_>::Ok((source.try_next().await?, source))
+            };
+            let piece;
+            (piece, source) = match timed(Phase::Legacy, source.try_next()).await {
+                Err(error @ Error::Legacy(legacy::Error::WrongSize { .. })) => return Err(error),
+                // It is held like any other read, since two errors put hf_xet to sleep for hours.
+                Err(Error::Legacy(_)) => Box::pin(hold(resume)).await?,
+                piece => (piece?, source),
+            };
+            let left = left.start + piece.as_ref().map_or(0, |it| it.len() as u64)..left.end;
+            Ok(piece.map(|piece| (piece, (origin, source, left))))
         };
-        Ok((source.try_next().await?, source))
+        stream::try_unfold((self.clone(), source, range), next).boxed()
     }
 }
 
-/// Passes on a download from the legacy hub.
-pub(super) struct Relay {
+struct Source {
     origin: Origin,
-    source: Body,
-    left: Range<u64>,
-    /// Present if the whole file is being read.
-    hasher: Option<Sha256Hasher>,
+    expects_root: bool,
 }
 
-impl Relay {
-    pub(super) fn into_body(self) -> Body {
-        let next = |mut relay: Self| async move { Ok(relay.next().await?.map(|it| (it, relay))) };
-        stream::try_unfold(self, next).boxed()
-    }
-
-    pub(super) async fn next(&mut self) -> Result<Option<Bytes>> {
-        let piece = match timed(Phase::Legacy, self.source.try_next()).await {
-            Err(error @ Error::Legacy(legacy::Error::WrongSize { .. })) => return Err(error),
-            // It is held like any other read, since two errors put hf_xet to sleep for hours.
-            Err(Error::Legacy(_)) => {
-                let (origin, left) = (&self.origin, &self.left);
-                let (piece, source) = Box::pin(hold(|| origin.resume(left.clone()))).await?;
-                self.source = source;
-                piece
+#[async_trait]
+impl tessera_reading::Origin for Source {
+    fn download(&self, range: Range<u64>, is_imported: bool) -> legacy::Body {
+        let (origin, part) = (self.origin.clone(), range.clone());
+        let source = match self.expects_root && range.start > 0 {
+            true => {
+                async move { origin.open(part, is_imported).await }.try_flatten_stream().boxed()
             }
-            piece => piece?,
+            false => origin.download(part, is_imported),
         };
-        let Some(piece) = piece else { return Ok(None) };
-        self.left.start += piece.len() as u64;
-        if let Some(hasher) = &mut self.hasher {
-            hasher.update(&piece);
-        }
-        if let Some(hasher) = self.hasher.take_if(|_| self.left.is_empty()) {
-            self.judge(hasher.finish()).await?;
-        }
-        Ok(Some(piece))
+        let as_legacy = |error| match error {
+            Error::Legacy(error) => error,
+            error => legacy::Error::Unknown { reason: error.to_string() },
+        };
+        self.origin.hold_through_outages(source, range, is_imported).map_err(as_legacy).boxed()
     }
 
-    /// Fails if the whole file had the wrong hash, but first sees to it that a retry fails too.
-    async fn judge(&mut self, actual: Sha256) -> Result<()> {
-        let Origin { ref hub, ref migration, file, failed_hash, .. } = self.origin;
-        let FileId { repository, sha256 } = file;
-        if failed_hash != (actual != sha256) {
-            migration.note_hash(file, actual == sha256).await.ok();
-            hub.forget_served(repository);
-        }
-        if actual != sha256 {
-            tracing::error!(%sha256, "a file on the legacy hub fails its hash");
-            return Err(Error::DamagedOnLegacy(sha256.to_string()));
-        }
-        Ok(())
+    fn serves_ranges(&self) -> bool {
+        self.origin.migration.legacy().serves_ranges()
+    }
+
+    async fn note_hash(&self, was_right: bool) {
+        self.origin.on_legacy().note_hash(was_right).await;
+        self.origin.hub.forget_served(self.origin.file.repository);
     }
 }

@@ -7,8 +7,8 @@ use tessera_catalog::{Subject, Topic};
 use tessera_chunking::Sha256;
 use tessera_store::FileId;
 
-use super::checks::DOWNLOADED_PART_BYTES;
 use super::last_part::{ASKED_AT_ONCE_BYTES, PARTS_OF_A_DOWNLOAD, READ_PER_TAKEN};
+use super::pulls::DOWNLOADED_PART_BYTES;
 use super::relay::Origin;
 use tessera_hub::{Result, hold};
 

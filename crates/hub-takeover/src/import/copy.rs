@@ -3,22 +3,35 @@
 //! Invariant (saved): a file gets a root only if its bytes have the hash that the legacy hub gave.
 //! One that is missing or different is reported by name, and skipped only if the operator gives it up.
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use tessera_catalog::{BlobId, CommitId, File, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_legacy::{self as legacy, Absent, LegacyHub};
+use tessera_reading::Reserved;
 use tessera_runtime::fault;
-use tessera_store::{self as store, Claim, FileId, Origin, RepositoryId, Resumable, WriteOptions};
+use tessera_store::{self as store, Claim, FileId, Origin, RepositoryId, Root, WriteOptions};
 
-use super::{Course, REQUESTS_AT_ONCE, Strand, Wanted};
+use super::{Cause, Claims, Course, FileCopy, Owner, REQUESTS_AT_ONCE, Strand, Wanted};
 use crate::switch::missing_files::MissingFiles;
 use crate::switch::waiver::require_waived;
 use crate::work::Haste;
-use crate::{Error, Migration, Obstacle, Reason, Result};
+use crate::{Error, MAX_ATTEMPTS, Migration, Obstacle, Reason, Result};
 
 /// How many bad files one attempt names before it gives up on the rest.
 const MAX_NAMED: usize = 20;
 const PATH_CHARACTERS_SHOWN: usize = 200;
+
+/// A file of up to this size is copied sooner than a worker could ask whether a pull has stored it.
+const SMALL_BYTES: u64 = 512 << 10;
+
+/// What becomes of a file that turns out to have a root.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum IfRooted {
+    /// A pull has stored it since it was found lacking.
+    Skip,
+    /// That root has failed to read, and a new copy heals it.
+    Heal,
+}
 
 impl Migration {
     /// Copies small files side by side and then the rest, newest first, going on past those that are bad.
@@ -27,9 +40,10 @@ impl Migration {
         name: &RepositoryName,
         repository: RepositoryId,
         files: Vec<Wanted>,
+        root: IfRooted,
     ) -> Result<()> {
         let copy = |file: Wanted| async move {
-            self.copy_large(name, repository, &file, &|| Haste::Ordinary).await
+            self.copy_large(name, repository, &file, &|| Haste::Ordinary, root).await
         };
         let (small, rest): (Vec<_>, Vec<_>) = files.into_iter().partition(Wanted::is_small);
         let strand = Strand { files: rest };
@@ -59,50 +73,35 @@ impl Migration {
         repository: RepositoryId,
         file: &Wanted,
         haste: &(dyn Fn() -> Haste + Sync),
+        root: IfRooted,
     ) -> Result<()> {
         fault::gate("worker-before-copy").await;
-        let sha256 = file.object.sha256;
-        let resumable = self.store.resume(FileId { repository, sha256 }, file.object.size).await?;
-        let offset = resumable.as_ref().map_or(0, Resumable::offset);
-        let (legacy::Object { size, .. }, download) =
-            match resumable.as_ref().and_then(Resumable::size) {
-                Some(size) => {
-                    self.metrics.resumed_bytes.inc_by(offset);
-                    let object = legacy::Object { sha256, size };
-                    (object, self.legacy.download(name, object, offset..size))
-                }
-                None => self.start_download(name, file.object).await,
-            };
-        let body =
-            stream::try_unfold((self.clone(), download), |(migration, mut download)| async move {
-                let Some(piece) = download.try_next().await? else { return Ok(None) };
-                migration.metrics.copied_bytes.inc_by(piece.len() as u64);
-                migration.pace(piece.len() as u64, haste()).await;
-                fault::gate("worker-mid-copy").await;
-                Ok::<_, Error>(Some((piece, (migration, download))))
-            });
-        let (like, body) = (file.like.clone(), body.boxed());
-        let written = match resumable {
-            Some(resumable) => Box::pin(resumable.write(size, like, body)).await,
-            None => {
-                let options = WriteOptions { like, origin: Origin::Import, inline: false };
-                let claim = Claim { size, sha256: Some(sha256) };
-                self.store.write(repository, claim, options, body).await
-            }
+        let (sha256, size) = (file.object.sha256, file.object.size);
+        let id = FileId { repository, sha256 };
+        let Some((reserved, is_claimed)) = self.turn_to_copy(name, id, size, root).await? else {
+            return Ok(());
         };
+        let copy = FileCopy { migration: self, name, id, cause: Cause::Job(haste) };
+        let resumable = self.store.resume(id, size).await?;
+        let offset = resumable.prefix().bytes();
+        let written =
+            Box::pin(copy.run((resumable, size), file.like.clone(), Some(reserved))).await;
+        if is_claimed {
+            Claims { migration: self, file: id }.release().await;
+        }
         let path = if file.path.is_empty() { "an uncommitted object" } else { &file.path };
         let named = format!("{path} (SHA-256 {sha256})");
         let reason = match written {
-            Ok(_) | Err(store::Error::Purged { .. }) => return Ok(()),
+            Ok(()) | Err(store::Error::Purged { .. }) => return Ok(()),
             // The wrong bytes may have been sent long ago. The store has forgotten them, and the hub
             // is blamed only if one whole reading fails.
             Err(store::Error::WrongSha256 { .. }) if offset > 0 => return Err(Error::Contended),
             Err(store::Error::WrongSha256 { actual, .. }) => {
-                self.note_hash(FileId { repository, sha256 }, false).await?;
+                self.note_hash(id, false).await?;
                 Ok(format!("the legacy hub's bytes have another hash, {actual}"))
             }
-            Err(store::Error::Body(cause)) => match cause.downcast_ref() {
-                Some(Error::Legacy(error)) => self.blame(name, &named, error.clone()).await,
+            Err(store::Error::Body(cause)) => match cause.downcast_ref::<legacy::Error>() {
+                Some(error) => self.blame(name, &named, error.clone()).await,
                 _ => return Err(store::Error::Body(cause).into()),
             },
             Err(error) => return Err(error.into()),
@@ -124,28 +123,41 @@ impl Migration {
         Err(Error::BadFiles(vec![obstacle.to_string()]))
     }
 
-    /// The whole of a large file, and its true size. A pointer that someone wrote by hand may have
-    /// the right hash and a wrong size, and it is the hash that decides whether the bytes are good.
-    async fn start_download(
+    /// Waits for any other import of a file, here or on another node. `None` if it has its root by
+    /// then, and otherwise the right to import it here, and whether that has been claimed.
+    async fn turn_to_copy(
         &self,
         name: &RepositoryName,
-        mut object: legacy::Object,
-    ) -> (legacy::Object, legacy::Body) {
-        let mut download = self.legacy.download(name, object, 0..object.size).fuse();
-        let first = download.next().await;
-        let actual = match &first {
-            Some(Err(legacy::Error::WrongSize { actual, .. })) => Some(*actual),
-            // No reply has stated a size: the hub refused the one that we gave, or we gave zero.
-            None | Some(Err(legacy::Error::Refused(_))) => {
-                self.legacy.sizes(name, &[object.sha256]).await.ok().and_then(|sizes| sizes[0])
+        file: FileId,
+        size: u64,
+        root: IfRooted,
+    ) -> Result<Option<(Reserved, bool)>> {
+        let claims = Claims { migration: self, file };
+        let counts = |found: &Root| root == IfRooted::Skip && !found.inline;
+        let mut has_waited = false;
+        for _ in 0..MAX_ATTEMPTS {
+            let reserved = match self.readings.reserve(file) {
+                Ok(reserved) => reserved,
+                Err(import) => {
+                    import.await;
+                    has_waited = true;
+                    continue;
+                }
+            };
+            if size <= SMALL_BYTES && !has_waited {
+                return Ok(Some((reserved, false)));
             }
-            Some(_) => None,
-        };
-        if let Some(actual) = actual.filter(|actual| *actual != object.size) {
-            object.size = actual;
-            return (object, self.legacy.download(name, object, 0..actual));
+            match claims.owner(claims.are_used(size).await?, counts).await? {
+                Owner::Store => return Ok(None),
+                Owner::Us => return Ok(Some((reserved, true))),
+                Owner::Nobody => return Ok(Some((reserved, false))),
+                Owner::Other(owner) => {
+                    drop(reserved);
+                    claims.outwait(owner, name, size).await;
+                }
+            }
         }
-        (object, stream::iter(first).chain(download).boxed())
+        Err(Error::Contended)
     }
 
     pub(crate) async fn copy_inline(

@@ -8,6 +8,7 @@ use tessera_hub::upstream::FailedHash;
 use tessera_metadata::Transaction;
 use tessera_store::{FileId, RepositoryId};
 
+use super::Claims;
 use crate::{Migration, Result};
 
 impl Migration {
@@ -24,8 +25,9 @@ impl Migration {
         Ok(self.metadata.commit(transaction).await.map(drop)?)
     }
 
-    /// Drops the marks of a repository that has switched or gone. One that is left does no harm.
+    /// Drops the marks and claims of a repository that has switched or gone. One that is left does no harm.
     pub(crate) async fn forget_failed_hashes(&self, repository: RepositoryId) {
         self.metadata.delete_all(repository.key::<FailedHash>()).await.ok();
+        Claims::forget_all(self, repository).await;
     }
 }

@@ -8,10 +8,12 @@
 //! files has one of the first two, or a place in a shorter strand, or has been given up (`switch/missing_files.rs`).
 
 mod ancestry;
+mod claims;
 mod conventions;
 mod copy;
 mod correction;
 pub(crate) mod failed_hash;
+mod file_copy;
 mod flattened;
 mod history;
 mod order;
@@ -31,8 +33,12 @@ use tessera_legacy::{StoredObject, all_pages};
 use tessera_metadata::Transaction;
 use tessera_store::{Purged, RepositoryId, Root};
 
+pub(crate) use claims::{CLAIMING, Claims, Owner};
+pub use claims::{Call, OtherNodes};
 pub(crate) use conventions::{keep_conventions, keep_missing_conventions};
+pub(crate) use copy::IfRooted;
 pub(crate) use correction::correct_refs;
+pub(crate) use file_copy::{Cause, FileCopy, LegacyFile, stores_pulls};
 pub(crate) use order::correct_order;
 pub(crate) use oversized::{is_too_long, long_path};
 pub(crate) use strand::{Course, Strand, StrandId, Wanted};
@@ -115,7 +121,12 @@ impl<'a> Import<'a> {
         let secure = |strand: Strand| async move {
             if on_the_spot {
                 match migration
-                    .copy_files(&repository.name, repository.id, strand.files.clone())
+                    .copy_files(
+                        &repository.name,
+                        repository.id,
+                        strand.files.clone(),
+                        IfRooted::Skip,
+                    )
                     .await
                 {
                     // As a job of its own it is retried, and reported, without holding up the rest.

@@ -56,9 +56,17 @@ impl Migration {
     pub fn register_metrics(&self, registry: &mut Registry) {
         let (registry, metrics) = (registry.sub_registry_with_prefix("migration"), &self.metrics);
         for (name, help, counter) in [
-            ("copied_bytes", "Bytes that workers read from the legacy hub", &metrics.copied_bytes),
+            (
+                "copied_bytes",
+                "Bytes of the legacy hub that workers and pulls stored",
+                &metrics.copied_bytes,
+            ),
             ("resumed_bytes", "Bytes that an earlier copy had saved", &metrics.resumed_bytes),
-            ("relayed_bytes", "Bytes passed on from it to users", &metrics.relayed_bytes),
+            (
+                "relayed_bytes",
+                "Bytes read from it for users, and not stored",
+                &metrics.relayed_bytes,
+            ),
             ("read_back_bytes", "Bytes that `verify` read back", &metrics.read_back_bytes),
             ("imported_commits", "Commits imported", &metrics.imported_commits),
             ("divided_strands", "Strands divided among idle workers", &metrics.divided_strands),

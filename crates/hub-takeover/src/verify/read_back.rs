@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 
 use super::file_reader::{FileReader, Reading};
 use super::verdict::{Round, Verdict};
-use crate::import::Wanted;
+use crate::import::{IfRooted, Wanted};
 use crate::switch::missing_files::MissingFiles;
 use crate::switch::waiver::Judged;
 use crate::work::{QUEUED_AT_ONCE, Task};
@@ -202,7 +202,7 @@ impl Migration {
         }
         let object = Object { sha256: file.sha256, size: file.size };
         let wanted = Wanted { object, path: path.clone(), like: Vec::new() };
-        self.copy_files(&ours.name, ours.id, vec![wanted]).await
+        self.copy_files(&ours.name, ours.id, vec![wanted], IfRooted::Heal).await
     }
 }
 

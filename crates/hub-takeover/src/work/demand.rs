@@ -1,7 +1,7 @@
 //! Moves first what users are pulling, so that it crosses the legacy hub's link once and not once
 //! for each of them.
 //!
-//! A gateway that relays a file marks its repository's jobs. For a few seconds such a job is taken
+//! A gateway that relays or stores a file for a pull marks its repository's jobs. For a few seconds such a job is taken
 //! before others, even by a full worker, begins with that file, and goes first within the rate limit.
 
 use std::ops::Range;
@@ -50,7 +50,7 @@ impl Migration {
         body.inspect_ok(move |piece| _ = relayed.inc_by(piece.len() as u64)).boxed()
     }
 
-    fn note_demand(&self, name: &RepositoryName, file: Sha256) {
+    pub(crate) fn note_demand(&self, name: &RepositoryName, file: Sha256) {
         if self.demanded.get(name).is_some_and(|noted| noted.elapsed() < LOOKING) {
             return;
         }

@@ -10,7 +10,7 @@ use tessera_store::{RepositoryId, Retired};
 use tokio::time::Instant;
 
 use super::{Haste, Job, Lease, Next, Task};
-use crate::import::{Course, Strand, StrandId, Wanted};
+use crate::import::{Course, IfRooted, Strand, StrandId, Wanted};
 use crate::{Error, Migration, Result};
 
 /// After this long a strand goes back into the queue, between two files, so that others get a turn.
@@ -65,7 +65,7 @@ impl Migration {
         let began = Instant::now();
         let lacking = self.lacking(repository, strand.files.clone()).await?;
         let (small, rest) = lacking.into_iter().partition(Wanted::is_small);
-        let mut bad = match self.copy_files(name, repository, small).await {
+        let mut bad = match self.copy_files(name, repository, small, IfRooted::Skip).await {
             Err(Error::BadFiles(named)) => named,
             copied => copied.map(|()| Vec::new())?,
         };
@@ -97,7 +97,7 @@ impl Migration {
                 is_urgent.fetch_or(lease.demand().is_some(), Ordering::Relaxed);
                 if is_urgent.load(Ordering::Relaxed) { Haste::Urgent } else { Haste::Ordinary }
             };
-            match self.copy_large(name, repository, &file, &haste).await {
+            match self.copy_large(name, repository, &file, &haste, IfRooted::Skip).await {
                 Err(Error::BadFiles(named)) => bad.extend(named),
                 copied => left -= copied.map(|()| file.object.size)?,
             }

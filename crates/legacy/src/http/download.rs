@@ -4,6 +4,7 @@
 //! neither repeats nor skips a byte. An object is named by its hash, so it cannot change meanwhile.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -100,6 +101,9 @@ impl Download {
         let expected = self.object.size;
         if let Some(actual) = file_size(&reply).filter(|actual| *actual != expected) {
             return Err(Error::WrongSize { expected, actual });
+        }
+        if self.wanted != (0..expected) {
+            self.hub.ignores_ranges.store(reply.status() == StatusCode::OK, Ordering::Relaxed);
         }
         match first_offset(&reply) {
             Some(offset) if offset <= self.wanted.start => Ok((reply, offset)),

@@ -17,6 +17,7 @@ mod urls;
 mod wire;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use quick_cache::sync::Cache;
@@ -55,6 +56,8 @@ pub struct HttpHub {
     clients: Clients,
     /// Signed URLs that the hub has handed out. Each saves a download one round trip, until it fails.
     urls: Arc<Cache<(RepositoryName, Sha256), Link>>,
+    /// See [`LegacyHub::serves_ranges`](crate::LegacyHub::serves_ranges).
+    ignores_ranges: Arc<AtomicBool>,
     /// Repositories that were described with very many paths.
     large_repositories: Arc<Cache<RepositoryName, ()>>,
 }
@@ -69,6 +72,7 @@ impl HttpHub {
             deadlines,
             clients: Clients::new(&HeaderMap::new())?,
             urls: Cache::new(CACHED_URLS).into(),
+            ignores_ranges: Arc::default(),
             large_repositories: Cache::new(CACHED_NAMES).into(),
         })
     }

@@ -1,6 +1,7 @@
 //! Which of the legacy hub's routes answers each call.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -288,6 +289,10 @@ impl LegacyHub for HttpHub {
         files: &[Sha256],
     ) -> Result<Vec<Option<u64>>> {
         self.find_sizes(repository, files).await
+    }
+
+    fn serves_ranges(&self) -> bool {
+        !self.ignores_ranges.load(Ordering::Relaxed)
     }
 
     fn download(&self, repository: &RepositoryName, object: Object, range: Range<u64>) -> Body {

@@ -28,6 +28,7 @@ mod rivals;
 mod seams;
 mod shelf;
 mod spool;
+mod trail;
 
 use std::convert::Infallible;
 

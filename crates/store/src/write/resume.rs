@@ -5,23 +5,26 @@
 //! own bytes, so the rest of the file is cut just as it would have been.
 //!
 //! Invariant (saved): the recorded state is that of exactly the bytes which the recorded manifest
-//! lists, since both come from one pass over the same chunks. So the hash of a resumed import is
+//! lists, since both come from the same blocks (`trail.rs`). So the hash of a resumed import is
 //! still the hash of all that its root will list.
 //!
 //! Invariant (reachable): nothing rests on the earlier import's pin, which only makes it likely that
 //! its chunks are still there. Whoever resumes pins and checks them like any others (`rely.rs`).
 
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::Stream;
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tessera_chunking::{Sha256, Sha256Hasher};
+use tessera_chunking::{HashedBlock, Prefix, Sha256};
 use tessera_metadata::{Key, Record, Transaction};
-use tessera_runtime::{Timestamp, background, fault};
+use tessera_runtime::{Timestamp, fault};
 use tokio::sync::mpsc;
 
 use super::cut::{self, Cut, MAX_BLOCKS_AHEAD};
+use super::trail::Trail;
 use super::{Claim, WriteOptions, Writer};
 use crate::checked::Checked;
 use crate::hint::Source;
@@ -34,9 +37,6 @@ use crate::{Error, FileId, Origin, Pin, Recent, Result, Root, Store, UploadId};
 const MAX_SAVES: u64 = 32;
 /// The collector drops a record that is older. By default its pins and chunks have gone by then.
 const LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
-/// How far hashing may run ahead of placing, and how much it does in one turn on a thread.
-const BLOCKS_AHEAD: usize = 32;
-const BLOCKS_PER_TURN: usize = 8;
 
 /// The part of a file that an unfinished import has stored.
 #[derive(Serialize, Deserialize)]
@@ -68,54 +68,51 @@ impl PartialImport {
     }
 }
 
-/// An import that saves its progress.
+/// An import, which saves its progress if the file is long enough for that to be worth the trouble.
 pub struct Resumable {
     store: Store,
     file: FileId,
     upload: UploadId,
-    hasher: Sha256Hasher,
+    trail: Arc<Trail>,
     /// The length of the whole file, and what has been saved of it.
     saved: Option<(u64, Secured)>,
 }
 
 impl Store {
-    /// Prepares to import a file, from where an earlier import stopped if there was one. `None` if
-    /// the file is too short for that to be worth the trouble.
-    pub async fn resume(&self, file: FileId, size: u64) -> Result<Option<Resumable>> {
+    /// Prepares to import a file, from where an earlier import stopped if there was one.
+    pub async fn resume(&self, file: FileId, size: u64) -> Result<Resumable> {
+        let (upload, trail) = (UploadId::random(), Trail::new(Prefix::default()).into());
+        let mut import = Resumable { store: self.clone(), file, upload, trail, saved: None };
         if size <= self.0.settings.resume_bytes {
-            return Ok(None);
+            return Ok(import);
         }
-        let (store, upload, hasher) = (self.clone(), UploadId::random(), Sha256Hasher::new());
-        let mut import = Resumable { store, file, upload, hasher, saved: None };
         let Some(found) = self.metadata().get(&PartialImport::key(file)).await? else {
-            return Ok(Some(import));
+            return Ok(import);
         };
         let PartialImport { size, prefix, hasher, upload: earlier, .. } = found.value;
         // The saved part may have lain for days, and the legacy hub still has its bytes.
-        if let Some(hasher) = Sha256Hasher::from_state(&hasher)
+        if let Some(hashed) = Prefix::from_state(prefix.size, &hasher)
             && self.inspect_file(&prefix).await?
         {
-            import.hasher = hasher;
-            match import.save(size, Draft::of(prefix)).await {
-                Ok(()) => {}
-                Err(Error::Gone { .. } | Error::Damaged { .. }) => {
-                    import.hasher = Sha256Hasher::new();
-                }
+            match import.save(size, Draft::of(prefix), &hashed).await {
+                Ok(()) => import.trail = Trail::new(hashed).into(),
+                Err(Error::Gone { .. } | Error::Damaged { .. }) => {}
                 Err(error) => return Err(error),
             }
         }
         self.metadata().delete_all(Pin::prefix(file.repository, earlier)).await.ok();
-        Ok(Some(import))
+        Ok(import)
     }
 }
 
 impl Resumable {
-    /// Like [`Store::write`] for a file of this `size`, whose bytes begin at [`Self::offset`].
+    /// Like [`Store::write`] for a file of this `size`. The blocks must go on from [`Self::prefix`],
+    /// and are not hashed again.
     pub async fn write<E>(
         mut self,
         size: u64,
         like: Vec<Sha256>,
-        rest: impl Stream<Item = Result<Bytes, E>> + Send,
+        rest: impl Stream<Item = Result<HashedBlock, E>> + Send,
     ) -> Result<(Sha256, Root)>
     where
         E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
@@ -123,14 +120,22 @@ impl Resumable {
         let (store, pins) = (self.store.clone(), Pins::of(self.file.repository, self.upload));
         let claim = Claim { size, sha256: Some(self.file.sha256) };
         let options = WriteOptions { like, origin: Origin::Import, inline: false };
+        let trail = self.trail.clone();
+        let pieces = move |block| stream::iter(trail.pass_on(block)).map(Ok::<_, E>);
+        let rest = rest.map_ok(pieces).try_flatten();
         let written = store.write_with(pins, claim, options, Some(&mut self), rest).await;
         let written = written.map(|(sha256, written)| (sha256, written.root().clone()));
         self.end(&written).await;
         written
     }
 
+    /// What is stored already.
+    pub fn prefix(&self) -> Prefix {
+        self.trail.prefix_at(self.offset())
+    }
+
     /// How much of the file is stored already.
-    pub fn offset(&self) -> u64 {
+    fn offset(&self) -> u64 {
         self.saved.as_ref().map_or(0, |(_, prefix)| prefix.root.size)
     }
 
@@ -155,19 +160,20 @@ impl Resumable {
         let place = async {
             let mut recent = Some(recent);
             loop {
-                let (hashed, to_place) = mpsc::channel(BLOCKS_AHEAD);
-                let (hasher, ()) = futures::try_join!(
-                    async { Ok(digest(self.hasher.clone(), interval, &mut cut, hashed).await) },
+                let (passed, to_place) = mpsc::channel(1);
+                let stretch = writer.offset..writer.offset.saturating_add(interval);
+                futures::try_join!(
+                    pass_on(&self.trail, stretch, &mut cut, passed).map(Ok),
                     writer.place_all(to_place, recent.take()),
                 )?;
+                let hashed = self.trail.prefix_at(writer.offset);
                 if writer.offset == size {
-                    return Ok(hasher.finish());
+                    return Ok(hashed.sha256());
                 }
-                self.hasher = hasher;
                 let runs = writer.packer.store_all(&mut writer.known).await?;
                 let progress = writer.offset - self.offset();
-                self.save(size, Draft::new(runs, writer.offset, writer.tree.file_hash(), false)?)
-                    .await?;
+                let prefix = Draft::new(runs, writer.offset, writer.tree.file_hash(), false)?;
+                self.save(size, prefix, &hashed).await?;
                 store.0.metrics.resumable_bytes.inc_by(progress);
                 fault::gate("import-after-saving").await;
             }
@@ -176,15 +182,15 @@ impl Resumable {
         Ok(futures::try_join!(cutting, place)?.1)
     }
 
-    /// Pins and checks a prefix whose bytes `self.hasher` has seen, and then records both.
-    async fn save(&mut self, size: u64, prefix: Draft) -> Result<()> {
+    /// Pins and checks a prefix of which `hashed` is the state, and then records both.
+    async fn save(&mut self, size: u64, prefix: Draft, hashed: &Prefix) -> Result<()> {
         let (store, repository) = (&self.store, self.file.repository);
         // With no earlier checks to rely on, the prefix gets a pin of its own, which outlives a failure.
         let prefix = store.secure((repository, self.upload), prefix, &Checked::default()).await?;
         let record = PartialImport {
             size,
             prefix: prefix.root.clone(),
-            hasher: self.hasher.state(),
+            hasher: hashed.state(),
             upload: self.upload,
             saved_at: Timestamp::now(),
         };
@@ -229,27 +235,19 @@ async fn replay(prefix: &Root, writer: &mut Writer<'_>) -> Result<()> {
     }
 }
 
-/// Hashes chunks and passes them on, until at least `bytes` have passed or there are no more.
-async fn digest(
-    mut hasher: Sha256Hasher,
-    mut bytes: u64,
+/// Passes on the chunks from the start of `stretch` until they reach its end, or there are no more.
+async fn pass_on(
+    trail: &Trail,
+    mut stretch: Range<u64>,
     cut: &mut mpsc::Receiver<Cut>,
-    hashed: mpsc::Sender<Cut>,
-) -> Sha256Hasher {
-    let mut blocks = Vec::new();
-    while bytes > 0 && cut.recv_many(&mut blocks, BLOCKS_PER_TURN).await > 0 {
-        (hasher, blocks, bytes) = background(move || {
-            for chunk in blocks.iter().flat_map(|(chunks, _): &Cut| chunks) {
-                hasher.update(&chunk.plain);
-                bytes = bytes.saturating_sub(chunk.plain.len() as u64);
-            }
-            (hasher, blocks, bytes)
-        })
-        .await;
-        for block in blocks.drain(..) {
-            // Placing ends early only with an error, which the caller is about to see.
-            hashed.send(block).await.ok();
-        }
+    passed: mpsc::Sender<Cut>,
+) {
+    while !stretch.is_empty()
+        && let Some(block) = cut.recv().await
+    {
+        stretch.start += block.0.iter().map(|chunk| chunk.plain.len() as u64).sum::<u64>();
+        trail.forget_before(stretch.start);
+        // Placing ends early only with an error, which the caller is about to see.
+        passed.send(block).await.ok();
     }
-    hasher
 }

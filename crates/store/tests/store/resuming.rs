@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
-use tessera_chunking::Sha256;
+use tessera_chunking::{HashedBlock, Prefix, Sha256};
 use tessera_metadata::Key;
 use tessera_store::{Error, FileId, PackRecord, PartialImport, Pin, Result, Root, Settings, Store};
 
@@ -25,15 +25,22 @@ fn id_of(content: &[u8]) -> FileId {
     FileId { repository: repository("ada"), sha256: Sha256::of(content) }
 }
 
-fn body(bytes: &[u8]) -> impl Stream<Item = Result<Bytes, Infallible>> + Send + use<> {
-    let pieces: Vec<_> = bytes.chunks(300_001).map(Bytes::copy_from_slice).map(Ok).collect();
-    stream::iter(pieces)
+fn body(
+    mut prefix: Prefix,
+    bytes: &[u8],
+) -> impl Stream<Item = Result<HashedBlock, Infallible>> + Send + use<> {
+    let pieces: Vec<_> = bytes.chunks(300_001).map(Bytes::copy_from_slice).collect();
+    stream::iter(pieces).map(move |piece| Ok(prefix.extend(vec![piece])))
 }
 
 /// Gives an import only these first bytes, and drops it, as a crash would, once it has saved some.
 async fn crash_during_import(store: &Store, file: FileId, size: usize, first_bytes: &[u8]) {
-    let import = store.resume(file, size as u64).await.unwrap().unwrap();
-    let import = import.write(size as u64, Vec::new(), body(first_bytes).chain(stream::pending()));
+    let import = store.resume(file, size as u64).await.unwrap();
+    let import = import.write(
+        size as u64,
+        Vec::new(),
+        body(Prefix::default(), first_bytes).chain(stream::pending()),
+    );
     let saved = async {
         while records::<PartialImport>(store).await.is_empty() {
             tokio::time::sleep(Duration::from_millis(1)).await;
@@ -48,9 +55,9 @@ async fn crash_during_import(store: &Store, file: FileId, size: usize, first_byt
 /// Imports the rest on another node. Returns where that began, and how it ended.
 async fn resume(store: &Store, file: FileId, content: &[u8]) -> (usize, Result<Root>) {
     let (store, size) = (store.reopen(settings()), content.len() as u64);
-    let import = store.resume(file, size).await.unwrap().unwrap();
-    let offset = import.offset() as usize;
-    let written = import.write(size, Vec::new(), body(&content[offset..])).await;
+    let import = store.resume(file, size).await.unwrap();
+    let (prefix, offset) = (import.prefix(), import.prefix().bytes() as usize);
+    let written = import.write(size, Vec::new(), body(prefix, &content[offset..])).await;
     (offset, written.map(|(_, root)| root))
 }
 

@@ -38,6 +38,7 @@ impl Legacy {
             seal_patience: settings.seal_patience,
             tolerated_latency: settings.legacy_tolerated_latency,
             token_lifetime: settings.legacy_token_lifetime,
+            stores_pulls_early: settings.legacy_store_pulls,
             ..tessera_hub_takeover::Settings::default()
         };
         Ok(Some(Self { address: url.to_string(), hub, token, settings }))

@@ -10,6 +10,7 @@ mod only_gateway;
 mod own_requests;
 mod peers;
 mod process;
+mod readings;
 mod replaced;
 mod services;
 mod starting;
@@ -83,7 +84,8 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
 
     let default_name = || format!("{}:{}", process::host_name(), operators.address.port());
     let name = settings.name.clone().unwrap_or_else(default_name);
-    let gateway_url = settings.roles.contains(&Role::Gateway).then(|| node_url(settings, &clients));
+    let own_url = node_url(settings, &clients);
+    let gateway_url = settings.roles.contains(&Role::Gateway).then(|| own_url.clone());
     let probes = direct_url.as_ref().map(|_| UdpSocket::bind(clients.address)).transpose();
     let probes = probes.with_context(|| format!("cannot listen for UDP on {}", clients.address))?;
     let drain_delay =
@@ -102,7 +104,7 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
 
     // A node must start on a full disk too, so that it can serve reads and be collected.
     let Assembly { gateway, s3, admin, mut workers, presence, warm_up, watch } =
-        Reserve::open_to(Assembly::new(settings, node, &admin_token, probes)).await?;
+        Reserve::open_to(Assembly::new(settings, (node, own_url), &admin_token, probes)).await?;
 
     let for_operators = refuse_once_replaced(admin.router(), &watch);
 

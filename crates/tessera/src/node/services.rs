@@ -51,7 +51,7 @@ pub(super) struct Assembly {
 impl Assembly {
     pub(super) async fn new(
         settings: &Settings,
-        node: Node,
+        (node, own_url): (Node, String),
         admin_token: &str,
         probes: Option<UdpSocket>,
     ) -> Result<Self> {
@@ -70,7 +70,7 @@ impl Assembly {
             .with_legacy_operator(legacy.as_ref().map(|legacy| &*legacy.token));
         let audit_log = tessera_accounts::AuditLog::new(metadata.clone(), &node.name);
         let peers = Peers::new(&node.name, signer.clone())?;
-        let for_peers = tessera_peers::routes(store.blocks().clone(), signer.clone());
+        let mut for_peers = tessera_peers::routes(store.blocks().clone(), signer.clone());
         let mut hub = Hub::new(
             store.clone(),
             accounts.clone(),
@@ -131,6 +131,9 @@ impl Assembly {
         }
         if let Some(migration) = migration.clone() {
             migration.register_metrics(&mut registry);
+            let readings =
+                super::readings::share((&hub, &migration), &peers, own_url, &settings.roles);
+            for_peers = for_peers.merge(readings);
             let backfill = Backfill::new(migration.clone(), attachment.clone());
             if !backfill.run().await {
                 workers.spawn(backfill.keep_trying());

@@ -282,6 +282,13 @@ pub(crate) struct Migration {
     #[arg(long, env = "TESSERA_LEGACY_CHECK_SIZE", value_name = "SIZE", default_value = "256MiB")]
     #[arg(value_parser = parse_bytes)]
     pub(crate) legacy_check_size: u64,
+    /// Whether the files that users pull are stored even before `migrate start`, so that each crosses
+    /// the legacy hub's link once. They then take room, and count in quotas
+    // A pulled file otherwise crosses up to three times. It is off since nobody has asked for a copy
+    // yet. Turn it on if the migration is sure to follow (journal/one-reading.md).
+    #[arg(long, env = "TESSERA_LEGACY_STORE_PULLS", value_name = "BOOL", default_value_t = false)]
+    #[arg(action = clap::ArgAction::Set, num_args = 0..=1, default_missing_value = "true")]
+    pub(crate) legacy_store_pulls: bool,
     /// How many large files a worker copies at once, and how many repositories it imports besides
     /// [default: one for each core, and at least 16]
     #[arg(long, env = "TESSERA_MIGRATION_JOBS", value_name = "COUNT")]

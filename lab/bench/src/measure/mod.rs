@@ -14,6 +14,7 @@ mod etcd;
 mod etcd_capacity;
 mod etcd_group;
 mod failover;
+mod first_pull;
 mod first_status;
 mod fleet;
 mod fragmentation;
@@ -93,6 +94,8 @@ enum Benchmark {
     EtcdGroup(etcd_group::Args),
     /// How long each kind of call waits while an etcd member is frozen.
     Failover(failover::Args),
+    /// The first `hf download` of an uncopied file, and how often it crosses the legacy link.
+    FirstPull(first_pull::Args),
     /// What the first `tessera status` reads after a restart.
     FirstStatus(first_status::Args),
     /// A thousand complete nodes on this machine: their start, their idle calls, and `status`.
@@ -169,6 +172,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::EtcdCapacity(args) => etcd_capacity::run(args).await?,
         Benchmark::EtcdGroup(args) => etcd_group::run(args).await?,
         Benchmark::Failover(args) => failover::run(args).await?,
+        Benchmark::FirstPull(args) => first_pull::run(args).await?,
         Benchmark::FirstStatus(args) => first_status::run(args)?,
         Benchmark::Fleet(args) => fleet::run(args).await?,
         Benchmark::Fragmentation(args) => fragmentation::run(args).await?,

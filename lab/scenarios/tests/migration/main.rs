@@ -36,6 +36,7 @@ mod oversized;
 mod purges;
 mod pushing;
 mod ranges;
+mod readings;
 mod real_hub;
 mod rehearsal;
 mod remade;

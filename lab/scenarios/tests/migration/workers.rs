@@ -13,6 +13,9 @@ use tokio::time::timeout;
 
 use crate::world::{Setup, WEIGHTS, World, counted, ensure_file, texts};
 
+/// With this a short range is relayed, and does not have its gateway read and store the whole file.
+const ONLY_RELAYING: &str = "--legacy-check-size=0B";
+
 /// Pushes versions of a checkpoint straight to the legacy hub, and returns the last.
 async fn push_chain(
     world: &World,
@@ -113,7 +116,8 @@ async fn a_small_account_does_not_wait_for_a_large_one() -> Result<()> {
 
 #[tokio::test]
 async fn a_file_that_is_being_pulled_moves_first_even_when_every_worker_is_busy() -> Result<()> {
-    let world = World::with(Setup { nodes: &["--migration-jobs=1"], ..Setup::default() }).await?;
+    let nodes = &["--migration-jobs=1", ONLY_RELAYING];
+    let world = World::with(Setup { nodes, ..Setup::default() }).await?;
     for id in ["ada/busy", "ada/hot"] {
         world.direct(id).create(false).await?;
     }
@@ -135,10 +139,14 @@ async fn a_file_that_is_being_pulled_moves_first_even_when_every_worker_is_busy(
     world.migrate(&["start", "--repository=ada/hot"]).await?;
     eventually("a pull spares the legacy hub", async || {
         let before = counted(&world.gateway, "relayed_bytes").await?;
-        ensure_file(&hot, "main", "step-0.bin", &oldest).await?;
+        let range =
+            hot.pull_range(Protocol::WholeFile, "main", "step-0.bin", 0..MIB as u64).await?;
+        ensure!(range == oldest[..MIB]);
         Ok(counted(&world.gateway, "relayed_bytes").await? == before)
     })
     .await?;
+    ensure_file(&hot, "main", "step-0.bin", &oldest).await?;
+    ensure!(counted(&world.gateway, "copied_bytes").await? == 0, "no worker had moved it");
     for id in ["ada/busy", "ada/hot"] {
         let status = world.migrate(&["status", id]).await?;
         ensure!(status["left_bytes"].as_u64() >= Some(16 * MIB as u64), "{status}");
@@ -166,8 +174,8 @@ async fn workers_whose_clocks_are_hours_apart_let_each_other_finish() -> Result<
 
 #[tokio::test]
 async fn a_job_that_has_outlived_several_workers_is_taken_while_users_pull() -> Result<()> {
-    let mut world =
-        World::with(Setup { nodes: &["--migration-lease=4s"], ..Setup::default() }).await?;
+    let nodes = &["--migration-lease=4s", ONLY_RELAYING];
+    let mut world = World::with(Setup { nodes, ..Setup::default() }).await?;
     let direct = world.direct("ada/hot");
     direct.create(false).await?;
     direct.push(Protocol::WholeFile, "main", WEIGHTS, noise(1, 32 * MIB)).await?;

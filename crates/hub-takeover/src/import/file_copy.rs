@@ -1,0 +1,192 @@
+//! Stores the blocks of one file's reading, at the pace that its cause allows.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::{StreamExt, stream};
+use tessera_catalog::RepositoryName;
+use tessera_chunking::Sha256;
+use tessera_legacy::{self as legacy, Body, Object};
+use tessera_reading::{File, Importer, Origin, Pace, Reserved, first_part};
+use tessera_runtime::{Holder, fault};
+use tessera_store::{self as store, FileId, Resumable};
+use tokio::time::sleep;
+
+use crate::Migration;
+use crate::work::Haste;
+
+const PAUSED_POLL: Duration = Duration::from_millis(100);
+
+/// Why a file is copied.
+#[derive(Clone, Copy)]
+pub(crate) enum Cause<'a> {
+    /// It keeps to the rate, and waits during a pause.
+    Job(&'a (dyn Fn() -> Haste + Sync)),
+    /// The same for what no pull reads, but it ends if the operator's orders no longer cover it.
+    Pull,
+    /// A push waits for it, so nothing holds it back.
+    Push,
+}
+
+pub(crate) struct FileCopy<'a> {
+    pub(crate) migration: &'a Migration,
+    pub(crate) name: &'a RepositoryName,
+    pub(crate) id: FileId,
+    pub(crate) cause: Cause<'a>,
+}
+
+impl FileCopy<'_> {
+    /// Reads and stores the rest of the file. Pulls can share that reading if it is `reserved`.
+    pub(crate) async fn run(
+        &self,
+        (resumable, size): (Resumable, u64),
+        like: Vec<Sha256>,
+        reserved: Option<Reserved>,
+    ) -> Result<(), store::Error> {
+        let (readings, from) = (&self.migration.readings, resumable.prefix());
+        let mut file = self.file(resumable.size().unwrap_or(size));
+        self.migration.metrics.resumed_bytes.inc_by(from.bytes());
+        let (opened, reserved) = match reserved {
+            Some(reserved) if from.bytes() == 0 => match size > 0 && readings.is_reading(&file) {
+                true => (None, reserved),
+                false => {
+                    let (size, opened) = self.open(size).await;
+                    file = self.file(size);
+                    (Some(opened), reserved)
+                }
+            },
+            _still_reserved => {
+                let blocks = readings.import_alone(&file, from, self);
+                return Box::pin(resumable.write(file.size, like, blocks)).await.map(drop);
+            }
+        };
+        if file.size == 0 {
+            let nothing = stream::empty::<legacy::Result<_>>();
+            return Box::pin(resumable.write(0, like, nothing)).await.map(drop);
+        }
+        self.follow(reserved.attach(&file, opened), resumable, like).await
+    }
+
+    /// Stores the blocks of a reading that has begun.
+    pub(crate) async fn follow(
+        &self,
+        importer: Importer,
+        resumable: Resumable,
+        like: Vec<Sha256>,
+    ) -> Result<(), store::Error> {
+        let blocks = importer.blocks(resumable.prefix(), self);
+        Box::pin(resumable.write(importer.size(), like, blocks)).await?;
+        importer.note_stored();
+        Ok(())
+    }
+
+    fn file(&self, size: u64) -> File {
+        let (migration, name, id) = (self.migration.clone(), self.name.clone(), self.id);
+        let holder = Holder::account(name.owner());
+        let origin = Arc::new(LegacyFile { migration, name, id, size });
+        File { id, size, holder, failed_hash: false, origin }
+    }
+
+    /// The true size of the file, and its first part. A pointer that someone wrote by hand may have
+    /// the right hash and a wrong size, and it is the hash that decides whether the bytes are good.
+    async fn open(&self, size: u64) -> (u64, Body) {
+        let (hub, name, sha256) = (&self.migration.legacy, self.name, self.id.sha256);
+        let begin = |size| hub.download(name, Object { sha256, size }, first_part(size));
+        let mut download = begin(size).fuse();
+        let first = download.next().await;
+        let actual = match &first {
+            Some(Err(legacy::Error::WrongSize { actual, .. })) => Some(*actual),
+            // No reply has stated a size: the hub refused the one that we gave, or we gave zero.
+            None | Some(Err(legacy::Error::Refused(_))) => {
+                hub.sizes(name, &[sha256]).await.ok().and_then(|sizes| sizes[0])
+            }
+            Some(_) => None,
+        };
+        match actual.filter(|actual| *actual != size) {
+            Some(actual) => (actual, begin(actual)),
+            None => (size, stream::iter(first).chain(download).boxed()),
+        }
+    }
+}
+
+#[async_trait]
+impl Pace for FileCopy<'_> {
+    async fn may_lead(&self) -> bool {
+        !matches!(self.cause, Cause::Pull)
+            || self.migration.orders.recent().await.is_ok_and(|it| it.is_working())
+    }
+
+    async fn pay(&self, bytes: u64) {
+        match self.cause {
+            Cause::Job(haste) => self.migration.pace(bytes, haste()).await,
+            Cause::Pull => self.migration.pace(bytes, Haste::Ordinary).await,
+            Cause::Push => {}
+        }
+    }
+
+    async fn take(&self, bytes: u64, was_pulled: bool) -> legacy::Result<()> {
+        let migration = self.migration;
+        match self.cause {
+            Cause::Job(_) => {
+                while was_pulled && migration.orders.recent().await.is_ok_and(|it| it.paused) {
+                    sleep(PAUSED_POLL).await;
+                }
+                fault::gate("worker-mid-copy").await;
+            }
+            // A hiccup of the metadata store is no order to stop.
+            Cause::Pull if !stores_pulls(migration, self.name).await.unwrap_or(true) => {
+                return Err(legacy::Error::NotSent { reason: "it is not to be copied now".into() });
+            }
+            Cause::Pull => fault::gate("pull-mid-copy").await,
+            Cause::Push => return Ok(()),
+        }
+        migration.metrics.copied_bytes.inc_by(bytes);
+        if was_pulled {
+            migration.owed.add(migration, bytes).await;
+        }
+        Ok(())
+    }
+}
+
+/// Whether the operator's orders let a pull of this repository's files store them.
+pub(crate) async fn stores_pulls(
+    migration: &Migration,
+    name: &RepositoryName,
+) -> crate::Result<bool> {
+    let control = migration.orders.recent().await?;
+    Ok(match control.started {
+        _ if control.paused => false,
+        Some(_) => control.goals.of(name).is_some(),
+        None => migration.settings.stores_pulls_early,
+    })
+}
+
+/// A large file on the legacy hub.
+pub(crate) struct LegacyFile {
+    pub(crate) migration: Migration,
+    pub(crate) name: RepositoryName,
+    pub(crate) id: FileId,
+    /// What its pointer states.
+    pub(crate) size: u64,
+}
+
+#[async_trait]
+impl Origin for LegacyFile {
+    fn download(&self, range: Range<u64>, is_imported: bool) -> Body {
+        let object = Object { sha256: self.id.sha256, size: self.size };
+        match is_imported {
+            true => self.migration.legacy.download(&self.name, object, range),
+            false => self.migration.relay(&self.name, object, range),
+        }
+    }
+
+    fn serves_ranges(&self) -> bool {
+        self.migration.legacy.serves_ranges()
+    }
+
+    async fn note_hash(&self, was_right: bool) {
+        self.migration.note_hash(self.id, was_right).await.ok();
+    }
+}

@@ -1,0 +1,192 @@
+//! Fetches a file in order, on one connection or on several.
+//!
+//! A worker copies many files at once, so each gets one connection. A user waits for this one file,
+//! so it gets more for as long as parts come quickly. On a link that is full anyway, more would only
+//! delay the part that is needed first.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use tessera_legacy::{Body, Result};
+use tessera_runtime::{Budget, Charge};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{File, unknown};
+
+const BLOCK_BYTES: u64 = 256 << 10;
+/// A slow hub's block is passed on unfinished after this long, so that clients hear something.
+const GATHERING: Duration = Duration::from_millis(500);
+/// The most blocks that are hashed in one turn on a thread.
+const BATCH_BLOCKS: usize = 16;
+pub(crate) const BATCH_BYTES: u64 = BATCH_BLOCKS as u64 * BLOCK_BYTES;
+
+/// A part that is fetched beside others has between one and two times this length.
+const SHORT_PART_BYTES: u64 = 4 << 20;
+/// A part that is fetched by itself. A pull that joins must wait for the rest of it.
+const LONG_PART_BYTES: u64 = 32 << 20;
+const FIRST_WIDTH: usize = 4;
+/// At 100 MB/s each, these are as fast as one core's SHA-256.
+const MOST_WIDTH: usize = 16;
+/// A part that takes less than this adds a connection, and one that takes twice as long removes one.
+const QUICK: Duration = Duration::from_secs(1);
+/// How many blocks of a part may wait for their reader without being charged for.
+const FREE_BLOCKS: usize = 2;
+
+/// What an import fetches before it begins a reading: see [`Reserved::attach`](crate::Reserved::attach).
+pub fn first_part(file_bytes: u64) -> Range<u64> {
+    0..file_bytes.min(LONG_PART_BYTES)
+}
+
+/// Who wants the next blocks.
+#[derive(Clone, Copy)]
+pub(crate) struct Demand {
+    /// Up to here they are fetched on several connections.
+    pub(crate) pulled_until: u64,
+    pub(crate) is_imported: bool,
+}
+
+pub(crate) struct Parts {
+    file: File,
+    /// Absent if nothing but [`FREE_BLOCKS`] may be kept.
+    memory: Option<Budget>,
+    under_way: VecDeque<Part>,
+    /// The end of what has been asked for, and of what has been passed on.
+    asked: u64,
+    given: u64,
+    /// Zero until the first bytes have come. They show that the size and the URL are right.
+    width: usize,
+    /// How much has arrived, in any order.
+    pub(crate) arrived: Arc<AtomicU64>,
+}
+
+struct Part {
+    end: u64,
+    blocks: mpsc::Receiver<Result<Vec<Bytes>>>,
+    began: Instant,
+    _task: AbortOnDropHandle<()>,
+    _memory: Option<Charge>,
+}
+
+impl Parts {
+    pub(crate) fn new(file: File, from: u64, memory: Option<Budget>) -> Self {
+        let (under_way, arrived) = Default::default();
+        Self { file, memory, under_way, asked: from, given: from, width: 0, arrived }
+    }
+
+    /// Takes over a download of the [`first_part`].
+    pub(crate) fn begin_with(&mut self, body: Body) {
+        self.begin(first_part(self.file.size).end, body, self.charge(BATCH_BYTES));
+    }
+
+    /// The next blocks, of which there must be some.
+    pub(crate) async fn next(&mut self, demand: Demand) -> Result<Vec<Vec<Bytes>>> {
+        let mut batch = Vec::new();
+        while batch.len() < BATCH_BLOCKS && self.given < self.file.size {
+            while self.ask_for_another(demand) {}
+            let part = self.under_way.front_mut().expect("one is asked for whenever none is left");
+            if part.blocks.is_empty() && !batch.is_empty() {
+                break;
+            }
+            let block = part.blocks.recv().await.ok_or_else(|| unknown("a part ends early"))??;
+            self.given += block.iter().map(|piece| piece.len() as u64).sum::<u64>();
+            batch.push(block);
+            if self.width == 0 {
+                self.width = FIRST_WIDTH;
+            }
+            if let Some(done) = self.under_way.pop_front_if(|part| part.end == self.given) {
+                self.width = match done.began.elapsed() {
+                    took if took < QUICK => MOST_WIDTH.min(self.width + 1),
+                    took if took > 2 * QUICK => 1.max(self.width - 1),
+                    _ => self.width,
+                };
+            }
+        }
+        Ok(batch)
+    }
+
+    fn ask_for_another(&mut self, Demand { pulled_until, is_imported }: Demand) -> bool {
+        let (size, origin) = (self.file.size, self.file.origin.clone());
+        let is_pulled = self.asked < pulled_until;
+        let (length, kept) = match (origin.serves_ranges(), is_pulled) {
+            (false, _) => (size, BATCH_BYTES),
+            (true, false) => (LONG_PART_BYTES, BATCH_BYTES),
+            (true, true) => {
+                let length = SHORT_PART_BYTES << u8::from(size > 64 * SHORT_PART_BYTES);
+                (length, length)
+            }
+        };
+        // A long part is asked for just before the last one ends, which hides the round trip.
+        let follows_at_once = pulled_until <= self.given
+            && self.under_way.len() == 1
+            && self.asked - self.given <= BATCH_BYTES;
+        let is_wanted = is_pulled && self.under_way.len() < self.width || follows_at_once;
+        let may_overlap = is_wanted && self.width > 0 && origin.serves_ranges();
+        if self.asked == size || !self.under_way.is_empty() && !may_overlap {
+            return false;
+        }
+        let memory = self.charge(kept.min(size - self.asked));
+        if memory.is_none() && !self.under_way.is_empty() {
+            return false;
+        }
+        let end = size.min(self.asked.saturating_add(length));
+        self.begin(end, origin.download(self.asked..end, is_imported), memory);
+        true
+    }
+
+    /// Memory for so many bytes, and the number of blocks that they are.
+    fn charge(&self, bytes: u64) -> Option<(Charge, usize)> {
+        let mut charge = self.memory.as_ref()?.open(self.file.holder);
+        charge.try_grow(bytes).then_some((charge, bytes.div_ceil(BLOCK_BYTES) as usize))
+    }
+
+    fn begin(&mut self, end: u64, body: Body, memory: Option<(Charge, usize)>) {
+        let (memory, blocks) = memory.unzip();
+        let (sender, blocks) = mpsc::channel(blocks.unwrap_or(0).max(FREE_BLOCKS));
+        let (left, arrived) = (end - self.asked, self.arrived.clone());
+        let task = AbortOnDropHandle::new(tokio::spawn(async move {
+            if let Err(error) = gather(body, left, &arrived, &sender).await {
+                sender.send(Err(error)).await.ok();
+            }
+        }));
+        let began = Instant::now();
+        self.under_way.push_back(Part { end, blocks, began, _task: task, _memory: memory });
+        self.asked = end;
+    }
+}
+
+/// Sends the first `left` bytes of a body, in blocks.
+async fn gather(
+    mut body: Body,
+    mut left: u64,
+    arrived: &AtomicU64,
+    blocks: &mpsc::Sender<Result<Vec<Bytes>>>,
+) -> Result<()> {
+    let mut rest = Bytes::new();
+    while left > 0 {
+        let (mut block, mut room) = (Vec::new(), left.min(BLOCK_BYTES) as usize);
+        let deadline = Instant::now() + GATHERING;
+        while room > 0 {
+            if rest.is_empty() {
+                let piece = match block.is_empty() {
+                    true => Ok(body.try_next().await),
+                    false => timeout_at(deadline, body.try_next()).await,
+                };
+                let Ok(piece) = piece else { break };
+                rest = piece?.ok_or_else(|| unknown("a part ends early"))?;
+                arrived.fetch_add(rest.len() as u64, Ordering::Relaxed);
+            }
+            let piece = rest.split_to(rest.len().min(room));
+            (room, left) = (room - piece.len(), left - piece.len() as u64);
+            block.push(piece);
+        }
+        blocks.send(Ok(block)).await.ok();
+    }
+    Ok(())
+}
