@@ -15,6 +15,7 @@ mod etcd_capacity;
 mod etcd_group;
 mod failover;
 mod first_pull;
+mod far_bucket;
 mod first_status;
 mod fleet;
 mod fragmentation;
@@ -33,6 +34,7 @@ mod migration_cost;
 mod migration_dedup;
 mod open_streams;
 mod outage;
+mod own_push;
 mod plan_accuracy;
 mod popular_base;
 mod programs;
@@ -46,6 +48,7 @@ mod switch;
 mod table;
 mod verification;
 mod warm_reads;
+mod write_cost;
 
 use lab_cluster::Node;
 use lab_driver::{Client, Repository};
@@ -96,6 +99,8 @@ enum Benchmark {
     Failover(failover::Args),
     /// The first `hf download` of an uncopied file, and how often it crosses the legacy link.
     FirstPull(first_pull::Args),
+    /// An upload with 30 ms to the bucket, against one with none.
+    FarBucket(far_bucket::Args),
     /// What the first `tessera status` reads after a restart.
     FirstStatus(first_status::Args),
     /// A thousand complete nodes on this machine: their start, their idle calls, and `status`.
@@ -132,6 +137,8 @@ enum Benchmark {
     OpenStreams(open_streams::Args),
     /// The main job on a cluster, while one process is frozen or dead.
     Outage(outage::Args),
+    /// `tessera push` of a large file against SHA-256, and of many small ones.
+    OwnPush(own_push::Args),
     /// `migrate plan` against the truth, when one account has a third of the bytes.
     PlanAccuracy(plan_accuracy::Args),
     /// What one more fine-tune takes after many others, and among many unrelated files.
@@ -152,6 +159,8 @@ enum Benchmark {
     Verification(verification::Args),
     /// Bytes served from memory for each processor second, against nginx and others.
     WarmReads(warm_reads::Args),
+    /// The processor time of each migrated or pushed byte.
+    WriteCost(write_cost::Args),
 }
 
 /// Runs one benchmark. Missing a target is an error only with `--check`.
@@ -173,6 +182,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::EtcdGroup(args) => etcd_group::run(args).await?,
         Benchmark::Failover(args) => failover::run(args).await?,
         Benchmark::FirstPull(args) => first_pull::run(args).await?,
+        Benchmark::FarBucket(args) => far_bucket::run(args).await?,
         Benchmark::FirstStatus(args) => first_status::run(args)?,
         Benchmark::Fleet(args) => fleet::run(args).await?,
         Benchmark::Fragmentation(args) => fragmentation::run(args).await?,
@@ -191,6 +201,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::MigrationDedup(args) => migration_dedup::run(args).await?,
         Benchmark::OpenStreams(args) => open_streams::run(args).await?,
         Benchmark::Outage(args) => outage::run(args).await?,
+        Benchmark::OwnPush(args) => own_push::run(args).await?,
         Benchmark::PlanAccuracy(args) => plan_accuracy::run(args).await?,
         Benchmark::PopularBase(args) => popular_base::run(args).await?,
         Benchmark::Resuming(args) => resuming::run(args)?,
@@ -201,6 +212,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::Switch(args) => switch::run(args).await?,
         Benchmark::Verification(args) => verification::run(args).await?,
         Benchmark::WarmReads(args) => warm_reads::run(args).await?,
+        Benchmark::WriteCost(args) => write_cost::run(args).await?,
     };
     crate::print(&table, args.json)?;
     anyhow::ensure!(!args.check || table.meets_targets(), "a target was missed");
