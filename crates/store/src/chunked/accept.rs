@@ -29,8 +29,8 @@ const CHUNKS_BETWEEN_YIELDS: usize = 512;
 const CHUNKS_PER_DIGEST_STEP: usize = 32;
 /// Hashing gives its memory to a waiting file only after so many steps, since it must then restart its read.
 const LEAST_DIGEST_STEPS: u32 = 16;
-/// The most that hashing a file, or inspecting a pack, has read and not yet used.
-pub(super) const READ_BYTES: u64 = 9 << 20;
+/// The most that hashing a file has read and not yet used.
+const READ_BYTES: u64 = 9 << 20;
 /// Each chunk of an excerpt may lie in a run of its own, and finding one run takes this much memory.
 const PART_BYTES: u64 = 192;
 /// The terms that are looked up together reach no further into their packs than this, all told.

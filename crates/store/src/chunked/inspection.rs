@@ -14,8 +14,8 @@ use tessera_metadata::Key;
 use tessera_runtime::ErrorKind;
 use tokio::time::Instant;
 
-use super::accept::READ_BYTES;
 use super::{Grantee, Upload};
+use crate::read::READ_BACK_BYTES;
 use crate::silence::Waiting;
 use crate::{Error, FileId, Pin, Pinned, RepositoryId, Result, Root, Store, UploadId};
 
@@ -107,7 +107,8 @@ impl<'a> Inspection<'a> {
         if pins.contains(&upload.pin_key(pack.as_bytes())) || pins.contains(&mark) {
             return Ok(());
         }
-        let bytes = READ_BYTES.min((chunks.len() * MAX_CHUNK_BYTES) as u64);
+        // Each chunk may be read with a gap as long as itself.
+        let bytes = READ_BACK_BYTES.min((2 * chunks.len() * MAX_CHUNK_BYTES) as u64);
         let memory = store.0.verifying.memory(store.payer(self.reader), bytes).await;
         if !store.inspect_pack(&pack, &chunks, Waiting::ForWritableCells).await? {
             return Err(Error::damaged(&pack, "it does not read back"));

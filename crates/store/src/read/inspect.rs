@@ -13,11 +13,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream, try_join};
 use tessera_chunking::{Hash, MAX_CHUNK_BYTES};
 use tessera_formats::{ChunkSet, Pack, Table};
 use tessera_objects::ObjectKey;
-use tessera_runtime::{ErrorKind, background};
+use tessera_runtime::{Buffer, ErrorKind, background};
+use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 use super::OpenPack;
@@ -26,11 +27,15 @@ use super::whole::ATTEMPTS;
 use crate::silence::Waiting;
 use crate::{Error, Result, Root, Store};
 
-/// About a megabyte, which is decoded while it is still in the processor's cache.
-const CHUNKS_PER_READ: usize = 16;
-/// About two megabytes of a new pack, which are only compared.
-const PARTS_PER_READ: usize = 32;
+/// A request costs an object store far more than its bytes do.
+const BYTES_PER_READ: u64 = 4 << 20;
+/// Chunks that lie this close together are read together, with what is between them.
+const LARGEST_GAP_BYTES: u64 = 128 << 10;
+/// The most that reading back one pack's chunks has in memory.
+pub(crate) const READ_BACK_BYTES: u64 = READS_AT_ONCE as u64 * BYTES_PER_READ;
 const READS_AT_ONCE: usize = 4;
+/// While memory is plentiful, all of a usual new pack is asked for at once.
+const NEW_PACK_READS_AT_ONCE: usize = 12;
 /// How far these reads give way to those of short downloads.
 const DEFERENCE: Duration = Duration::from_millis(400);
 
@@ -76,27 +81,21 @@ impl Store {
         inspect.await.or_else(|error| if error.is_engine() { Err(error) } else { Ok(false) })
     }
 
-    /// Records no damage to chunks. The second try is for a pack that has moved.
-    pub(crate) async fn reads_back(&self, pack: &Hash, chunks: &ChunkSet) -> bool {
-        let read = || async { self.read_back(self.open_current(pack).await?, chunks).await };
-        let twice = read().or_else(|_| {
-            self.forget_table(pack);
-            read()
-        });
-        self.unless_silent(Some(pack), Waiting::ForNone, Box::pin(twice)).await.is_ok()
-    }
-
     /// Whether a new object has the very bytes of `pack`.
     pub(crate) async fn was_kept(&self, object: &ObjectKey, pack: &Pack) -> Result<bool> {
-        let mut end = 0;
-        let reads: Vec<_> = (pack.parts.chunks(PARTS_PER_READ))
-            .map(|parts| {
-                let start = end;
-                end += parts.iter().map(|part| part.len() as u64).sum::<u64>();
-                self.has_parts(object, start..end, parts)
-            })
-            .collect();
-        stream::iter(reads).buffered(READS_AT_ONCE).try_all(ready).await
+        let (mut reads, mut rest, mut end) = (Vec::new(), &pack.parts[..], 0);
+        while !rest.is_empty() {
+            let start = end;
+            let count = rest.iter().position(|part| {
+                end += part.len() as u64;
+                end - start >= BYTES_PER_READ
+            });
+            let parts;
+            (parts, rest) = rest.split_at(count.map_or(rest.len(), |last| last + 1));
+            reads.push(self.has_parts(object, start..end, parts));
+        }
+        let at_once = if self.0.memory.is_plentiful() { NEW_PACK_READS_AT_ONCE } else { 2 };
+        stream::iter(reads).buffered(at_once).try_all(ready).await
     }
 
     /// One bad answer proves nothing, so a range that differs is asked for again.
@@ -127,33 +126,79 @@ impl Store {
     }
 
     async fn read_back(&self, pack: Arc<OpenPack>, chunks: &ChunkSet) -> Result<()> {
-        let front = self.objects().get(&pack.object, 0..pack.table.table_bytes().into()).await?;
-        if Table::parse(&front).ok().as_ref() != Some(&pack.table) {
-            return Err(Error::damaged(&pack.hash, "its table has changed"));
-        }
-        if !pack.table.present().contains_all(chunks) {
-            return Err(Error::Gone { pack: pack.hash });
-        }
-        let runs = chunks.ranges().flat_map(|run| {
-            let (start, end) = (run.start as usize, run.end as usize);
-            (start..end).step_by(CHUNKS_PER_READ).map(move |at| at..end.min(at + CHUNKS_PER_READ))
-        });
-        let reads: Vec<_> = runs.map(|run| self.read_run(pack.clone(), run)).collect();
-        stream::iter(reads).buffered(READS_AT_ONCE).try_collect().await
+        try_join!(self.read_back_table(&pack), self.read_back_chunks(&pack, chunks)).map(drop)
     }
 
-    async fn read_run(&self, pack: Arc<OpenPack>, run: Range<usize>) -> Result<()> {
+    async fn read_back_table(&self, pack: &OpenPack) -> Result<()> {
+        let front = self.objects().get(&pack.object, 0..pack.table.table_bytes().into()).await?;
+        let is_same = Table::parse(&front).ok().as_ref() == Some(&pack.table);
+        is_same.then_some(()).ok_or_else(|| Error::damaged(&pack.hash, "its table has changed"))
+    }
+
+    async fn read_back_chunks(&self, pack: &Arc<OpenPack>, chunks: &ChunkSet) -> Result<()> {
         let entries = pack.table.entries();
-        let span = entries[run.start].stored.start..entries[run.end - 1].stored.end;
-        let mut stored = self.get_in_turn(&pack.object, span).await?;
+        let mut groups = Vec::<(Range<u64>, Vec<u32>)>::new();
+        for number in chunks.iter() {
+            let entry = entries.get(number as usize).filter(|entry| entry.is_present());
+            let stored = entry.ok_or(Error::Gone { pack: pack.hash })?.stored.clone();
+            match groups.last_mut() {
+                Some((span, numbers))
+                    if stored.start - span.end <= LARGEST_GAP_BYTES
+                        && stored.end - span.start <= BYTES_PER_READ =>
+                {
+                    span.end = stored.end;
+                    numbers.push(number);
+                }
+                _ => groups.push((stored, vec![number])),
+            }
+        }
+        let reads = Vec::from_iter(groups.into_iter().map(|it| self.read_group(pack.clone(), it)));
+        stream::iter(reads).buffer_unordered(READS_AT_ONCE).try_collect().await
+    }
+
+    /// Checks the chunks with these numbers, which lie within `span`.
+    async fn read_group(
+        &self,
+        pack: Arc<OpenPack>,
+        (span, numbers): (Range<u64>, Vec<u32>),
+    ) -> Result<()> {
+        let stored = self.get_in_turn(&pack.object, span.clone()).await?;
         background(move || {
-            let mut plain = vec![0; MAX_CHUNK_BYTES];
-            pack.table.entries()[run].iter().try_for_each(|entry| {
-                let plain = &mut plain[..entry.plain_bytes as usize];
-                let decoded = entry.decode_into(&stored.split_to(entry.span().len()), plain);
+            let (mut plain, start) = (Buffer::new(MAX_CHUNK_BYTES), span.start as usize);
+            numbers.into_iter().try_for_each(|number| {
+                let entry = &pack.table.entries()[number as usize];
+                let stored = &stored[entry.span().start - start..entry.span().end - start];
+                let decoded = entry.decode_into(stored, &mut plain[..entry.plain_bytes as usize]);
                 decoded.map_err(|error| Error::damaged(&pack.hash, error))
             })
         })
         .await
+    }
+}
+
+/// One write's readings of one earlier pack. They share one look at its record and its table.
+pub(crate) struct PackReading {
+    pack: Hash,
+    open: OnceCell<Arc<OpenPack>>,
+    table_read_back: OnceCell<()>,
+}
+
+impl PackReading {
+    pub(crate) fn new(pack: Hash) -> Self {
+        Self { pack, open: OnceCell::new(), table_read_back: OnceCell::new() }
+    }
+
+    /// Records no damage to chunks. The second try is for a pack that has moved.
+    pub(crate) async fn reads_back(&self, store: &Store, chunks: &ChunkSet) -> bool {
+        let first = async {
+            let open = self.open.get_or_try_init(|| store.open_current(&self.pack)).await?;
+            let table = self.table_read_back.get_or_try_init(|| store.read_back_table(open));
+            try_join!(table, store.read_back_chunks(open, chunks)).map(drop)
+        };
+        let twice = first.or_else(|_| async {
+            store.forget_table(&self.pack);
+            store.read_back(store.open_current(&self.pack).await?, chunks).await
+        });
+        store.unless_silent(Some(&self.pack), Waiting::ForNone, Box::pin(twice)).await.is_ok()
     }
 }

@@ -45,6 +45,7 @@ pub use self::cold::ColdReader;
 use self::due::Timetable;
 use self::fetch::{Fetching, Interest};
 pub use self::form::Form;
+pub(crate) use self::inspect::{PackReading, READ_BACK_BYTES};
 pub use self::locations::Locations;
 pub(crate) use self::open::OpenPack;
 use self::open::{OpenPacks, Route};

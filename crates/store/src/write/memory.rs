@@ -85,7 +85,7 @@ impl Memory {
     }
 
     /// Whether there is so much spare memory that a quick upload may take more than it needs.
-    pub(super) fn is_plentiful(&self) -> bool {
+    pub(crate) fn is_plentiful(&self) -> bool {
         self.spare.available_permits() > self.spare_bytes - self.spare_bytes / 4
     }
 

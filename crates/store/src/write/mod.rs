@@ -29,6 +29,7 @@ mod seams;
 mod shelf;
 mod spool;
 mod trail;
+mod windows;
 
 use std::convert::Infallible;
 
@@ -57,6 +58,7 @@ use self::rivals::Rivals;
 pub(crate) use self::seams::Overhang;
 use self::seams::Seams;
 pub use self::shelf::Shelf;
+use self::windows::{WINDOW_BYTES, Window, Windows};
 use crate::advertise::Novelty;
 use crate::checked::Checked;
 use crate::hint::{Samples, Source};
@@ -70,8 +72,8 @@ use crate::{Error, FileId, Origin, Recent, RepositoryId, Result, Root, Store};
 pub(crate) const EMBEDDED_BYTES: u64 = 2 << 10;
 /// A smaller import is over sooner than it could tell the others of itself.
 const CLAIMING_BYTES: u64 = 512 << 10;
-/// Chunks are placed this much at a time, so a hint also helps the chunks just before it.
-const WINDOW_BYTES: usize = 8 << 20;
+/// While memory is plentiful, the reused chunks of so many further windows are being read back.
+const WINDOWS_AHEAD: usize = 6;
 /// How many other uploads one window may wait for.
 const MAX_LEADERS: usize = 16;
 
@@ -374,29 +376,22 @@ impl<'a> Writer<'a> {
     }
 
     /// The first call for a file is given its repository's `recent` files, to look among them.
-    async fn place_all(
-        &mut self,
-        mut cut: mpsc::Receiver<Cut>,
-        mut recent: Option<Recent>,
-    ) -> Result<()> {
-        let (mut window, mut rooms, mut window_bytes) = (Vec::new(), Vec::new(), 0);
-        while let Some((chunks, room)) = cut.recv().await {
-            // This runs while the rest of the first window arrives. A silent sender causes no work.
-            if let Some(recent) = recent.take() {
-                self.finder.begin_with_recent(recent, &mut self.known).await?;
-            }
-            window_bytes += chunks.iter().map(|chunk| chunk.plain.len()).sum::<usize>();
-            window.extend(chunks);
-            if rooms.push_mut(room).is_wanted_back || window_bytes >= WINDOW_BYTES {
-                self.place(std::mem::take(&mut window)).await?;
-                rooms.clear();
-                window_bytes = 0;
-            }
+    async fn place_all(&mut self, cut: mpsc::Receiver<Cut>, recent: Option<Recent>) -> Result<()> {
+        let mut windows = Windows::new(cut);
+        // This runs while the rest of the first window arrives. A silent sender causes no work.
+        if windows.receive().await
+            && let Some(recent) = recent
+        {
+            self.finder.begin_with_recent(recent, &mut self.known).await?;
         }
-        self.place(window).await
+        while let Some(Window { chunks, rooms, .. }) = windows.next().await {
+            self.place(chunks, &mut windows).await?;
+            drop(rooms);
+        }
+        Ok(())
     }
 
-    async fn place(&mut self, mut window: Vec<Chunk>) -> Result<()> {
+    async fn place(&mut self, mut window: Vec<Chunk>, later: &mut Windows) -> Result<()> {
         if window.is_empty() {
             return Ok(());
         }
@@ -412,6 +407,10 @@ impl<'a> Writer<'a> {
         }
         self.follow_others(&window).await?;
         if let Some(inspector) = &mut self.inspector {
+            let ahead = if self.store.0.memory.is_plentiful() { WINDOWS_AHEAD } else { 0 };
+            for chunks in [&window[..]].into_iter().chain(later.ahead(ahead)) {
+                inspector.begin(self.store, chunks, &self.known);
+            }
             inspector.look_at(self.store, &window, &mut self.known).await;
         }
         heritage.move_to(self.store, self.offset, self.size).await;
