@@ -14,6 +14,7 @@ use crate::transport::Transport;
 use crate::{Client, Error, Result};
 
 const RENEWAL_MARGIN: Duration = Duration::from_secs(120);
+const PREFIX_HEADER: &str = "x-tessera-prefix";
 const LIST_ENTRY_BYTES: usize = 36;
 
 #[derive(Debug, Deserialize)]
@@ -109,11 +110,28 @@ impl ChunkApi {
         transport.retry("sending a pack", attempt).await
     }
 
+    /// Has the hub hash the `stretch` of a file that follows `prefix`. Returns the longer prefix.
+    pub(crate) async fn extend_prefix(
+        &self,
+        prefix: Option<&str>,
+        stretch: &Shard,
+    ) -> Result<String> {
+        #[derive(Deserialize)]
+        struct Answer {
+            prefix: String,
+        }
+
+        let (transport, body) = (&self.client.transport, [Bytes::from(stretch.encode())]);
+        let request = showing(prefix, self.request(Method::POST, "/v1/prefixes").await?);
+        let answer = transport.send_body(request, &body, BodyKind::Shard).await?;
+        Ok(transport.json::<Answer>(answer).await?.prefix)
+    }
+
     /// Has the hub verify files and keep them. It shows signs of life while it reads them.
-    pub(crate) async fn send_shard(&self, shard: &Shard) -> Result<()> {
+    pub(crate) async fn send_shard(&self, shard: &Shard, prefix: Option<&str>) -> Result<()> {
         let (transport, body) = (&self.client.transport, [Bytes::from(shard.encode())]);
         let attempt = || async {
-            let request = self.request(Method::POST, "/v2/shards").await?;
+            let request = showing(prefix, self.request(Method::POST, "/v2/shards").await?);
             let mut answer = match transport.send_body(request, &body, BodyKind::Shard).await {
                 Err(Error::Answer { status: 400 | 404 | 409 | 410, message }) => {
                     return Err(Error::Refused(message));
@@ -182,4 +200,8 @@ impl ChunkApi {
 
 async fn ask(transport: &Transport, token_url: &Url) -> Result<Access> {
     transport.json(transport.send(transport.request(Method::GET, token_url)).await?).await
+}
+
+fn showing(prefix: Option<&str>, request: RequestBuilder) -> RequestBuilder {
+    prefix.into_iter().fold(request, |request, prefix| request.header(PREFIX_HEADER, prefix))
 }

@@ -20,7 +20,7 @@ use tessera_metadata::{Key, Record};
 use tessera_runtime::{Timestamp, random};
 use tessera_store::{
     Error as StoreError, FileId, Grantee, OfferedPack, Purges, Reach, RepositoryId, Root,
-    StatedFile, Upload, UploadId,
+    StatedFile, Upload, UploadId, VerifiedPrefix,
 };
 
 use crate::access::{Holder, origin_of};
@@ -329,6 +329,13 @@ impl Hub {
         if let Some(upstream) = self.upstream() {
             upstream.note_received(pass.repository, bytes);
         }
+    }
+
+    /// Hashes one more stretch of a file whose shard is yet to come.
+    pub async fn extend_prefix(&self, pass: &Pass, stretch: &StatedFile) -> Result<VerifiedPrefix> {
+        let upload = self.admit_upload(pass).await?;
+        let may_read = async |other| self.may_read(pass.holder(), other).await.unwrap_or(false);
+        Ok(Box::pin(VerifiedPrefix::extend(&self.store, &upload, stretch, &may_read)).await?)
     }
 
     /// Makes roots of the files of a shard. Success is the acknowledgement.

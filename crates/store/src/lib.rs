@@ -61,6 +61,7 @@ use tessera_objects::{NoDeleting, Objects};
 pub use blocklist::{Blocked, Blocklist, BlocklistChanged};
 pub use chunked::{
     Expected, FileHashAlias, Grant, Grantee, Offer, OfferedPack, Reach, StatedFile, Term, Upload,
+    VerifiedPrefix,
 };
 pub use counted::{Count, Counted, CountedRoots, Dropped, PinnedFile, Recount};
 pub use error::{Error, Result};

@@ -3,17 +3,20 @@
 //! ```text
 //! reader   cuts and hashes a file, on several threads
 //! packer   looks each chunk up in the index, and sends those that are new as packs
+//! prefix   has the hub hash what has arrived of a large file
 //! journal  notes each pack that arrived, for the next push if this one is interrupted
 //! finished checks that nothing is still writing the files
 //! commit   moves the branch
 //! ```
 
 mod commit;
+mod draft;
 mod finished;
 mod ignored;
 mod index;
 mod journal;
 mod packer;
+mod prefix;
 mod reader;
 mod selection;
 
@@ -22,7 +25,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_chunking::Sha256;
 use tessera_runtime::ErrorKind;
@@ -30,14 +33,15 @@ use tessera_xet::{ListedFile, Shard};
 
 use self::commit::Change;
 use self::packer::{Packer, Upload};
+use self::prefix::Follower;
 use self::selection::LocalFile;
 use crate::chunk_api::ChunkApi;
 use crate::{Client, Error, HEAD, Repository, Result, Retry, Summary};
 
 /// One SHA-256 cannot use more than one core, so several files are read side by side.
 const FILES_AT_ONCE: usize = 4;
-/// Small files share a shard until it describes this much.
-const SHARD_BYTES: u64 = 64 << 20;
+/// Small files share a shard until it describes this much. One that has a prefix needs its own.
+const SHARD_BYTES: u64 = prefix::SMALLEST_FILE_BYTES;
 const FILES_PER_SHARD: usize = 64;
 
 /// What to push, and where to.
@@ -173,11 +177,11 @@ impl Client {
             let upload = Arc::new(Upload::new(self, api, repository, trust).await);
             let listed = send_packs(&upload, files).await?;
             let hashes =
-                listed.iter().map(|file| file.sha256.expect("the reader hashes it")).collect();
+                listed.iter().map(|(file, _)| file.sha256.expect("the reader hashes it")).collect();
             // A file that is unchanged is stated too: if the hub's copy is damaged, that heals it.
             let shards = into_shards(listed);
             let verdict = stream::iter(0..shards.len())
-                .map(|index| upload.api.send_shard(&shards[index]))
+                .map(|index| upload.api.send_shard(&shards[index].0, shards[index].1.as_deref()))
                 .buffer_unordered(self.settings().streams)
                 .try_collect::<()>()
                 .await;
@@ -199,8 +203,14 @@ impl Client {
     }
 }
 
+/// A file or a shard, with the last prefix that the hub has given for it.
+type WithPrefix<T> = (T, Option<String>);
+
 /// Sends every new chunk of `files`, and describes each file by its terms.
-async fn send_packs(upload: &Arc<Upload>, files: &[LocalFile]) -> Result<Vec<ListedFile>> {
+async fn send_packs(
+    upload: &Arc<Upload>,
+    files: &[LocalFile],
+) -> Result<Vec<WithPrefix<ListedFile>>> {
     let next = AtomicUsize::new(0);
     let lane = |_| async {
         let (mut packer, mut drafts) = (Packer::new(upload.clone()), Vec::new());
@@ -215,20 +225,25 @@ async fn send_packs(upload: &Arc<Upload>, files: &[LocalFile]) -> Result<Vec<Lis
         try_join_all((0..FILES_AT_ONCE).map(lane)).await?.into_iter().flatten().collect();
     drafts.sort_by_key(|(place, _)| *place);
     // Only now does every pack have a name, since a lane may use chunks in another's open pack.
-    Ok(drafts.into_iter().map(|(_, draft)| upload.describe(draft)).collect())
+    let mut listed = Vec::new();
+    for (_, (draft, follower)) in drafts {
+        let prefix = OptionFuture::from(follower.map(Follower::finish)).await.flatten();
+        listed.push((upload.describe(draft), prefix));
+    }
+    Ok(listed)
 }
 
-fn into_shards(files: Vec<ListedFile>) -> Vec<Shard> {
-    let (mut shards, mut bytes) = (Vec::<Shard>::new(), 0);
-    for file in files {
+fn into_shards(files: Vec<WithPrefix<ListedFile>>) -> Vec<WithPrefix<Shard>> {
+    let (mut shards, mut bytes) = (Vec::<WithPrefix<Shard>>::new(), 0);
+    for (file, prefix) in files {
         bytes += file.bytes();
         match shards.last_mut() {
-            Some(shard) if bytes <= SHARD_BYTES && shard.files.len() < FILES_PER_SHARD => {
+            Some((shard, _)) if bytes <= SHARD_BYTES && shard.files.len() < FILES_PER_SHARD => {
                 shard.files.push(file)
             }
             _ => {
                 bytes = file.bytes();
-                shards.push(Shard { files: vec![file], packs: Vec::new() });
+                shards.push((Shard { files: vec![file], packs: Vec::new() }, prefix));
             }
         }
     }

@@ -1,20 +1,23 @@
 //! Decides which chunks to send, and sends them as packs while the file is still being read.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use parking_lot::Mutex;
-use tessera_chunking::{Hash, Sha256, TreeHasher, verification_hash};
+use tessera_chunking::{Hash, TreeHasher};
 use tessera_runtime::compute;
 use tessera_xet::xorb::{self, Scheme};
-use tessera_xet::{ListedChunk, ListedFile, ListedPack, Term};
-use tokio::sync::Semaphore;
+use tessera_xet::{ListedChunk, ListedFile, ListedPack};
+use tokio::sync::{OnceCell, Semaphore, watch};
 use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
 
 use super::Trust;
+use super::draft::{Draft, SHORT_RUN};
 use super::index::{Index, Place, Slot};
 use super::journal::Journal;
+use super::prefix::{self, Follower};
 use super::reader::{Chunk, Reader};
 use super::selection::LocalFile;
 use crate::chunk_api::ChunkApi;
@@ -24,10 +27,9 @@ use crate::{Client, Repository, Result};
 const QUERY_ONE_IN: u64 = 1024;
 /// Unrelated files share a few chunks, such as one of zeros. A relative shares more of some block.
 const RELATIVE_SHARES_ONE_IN: usize = 8;
-/// A file is fragmented while its latest terms average fewer chunks than `SHORT_RUN`. Shorter runs
-/// of old chunks are then sent again, because each costs every reader a seek.
-const SHORT_RUN: usize = 4;
-const LATEST_TERMS: usize = 128;
+/// The hub's guesses are the same for all files, and dear. So of those up to this length only the
+/// first asks for them. A longer one needs their later instalments.
+const SHORT_FILE_BYTES: u64 = 64 << 20;
 
 /// What the packers of one attempt at an upload share.
 pub(super) struct Upload {
@@ -40,6 +42,10 @@ pub(super) struct Upload {
     used: Mutex<HashSet<Hash>>,
     /// Bounds the memory of packs that are closed but not yet sent.
     sending: Arc<Semaphore>,
+    /// The packs that have been opened, and have not arrived yet.
+    pub(super) on_their_way: watch::Sender<BTreeSet<Slot>>,
+    /// The chunk with which a short file asked for the hub's guesses, once they are in the index.
+    first_asked: OnceCell<Hash>,
 }
 
 impl Upload {
@@ -68,70 +74,27 @@ impl Upload {
             journal,
             used: Mutex::default(),
             sending,
+            on_their_way: watch::Sender::default(),
+            first_asked: OnceCell::new(),
         }
     }
 
     /// Puts the packs' names in place of their slots.
     pub(super) fn describe(&self, draft: Draft) -> ListedFile {
-        let index = self.index.lock();
-        let name = |(slot, term): (Slot, Term)| Term { pack: index.name(slot), ..term };
-        let terms: Vec<Term> = draft.terms.into_iter().map(name).collect();
-        self.used.lock().extend(terms.iter().map(|term| term.pack));
-        ListedFile { hash: draft.tree.file_hash(), terms, sha256: draft.sha256 }
+        let file = draft.finish(&self.index.lock());
+        self.used.lock().extend(file.terms.iter().map(|term| term.pack));
+        file
+    }
+
+    /// Whether this push, or one that was interrupted, has put the chunk in a pack.
+    pub(super) fn has_sent(&self, chunk: &Hash) -> bool {
+        self.index.lock().sent(chunk).is_some()
     }
 
     /// Takes this upload out of the journal, once it has been committed or refused.
     pub(super) fn forget(&self) {
         if let Some(journal) = &self.journal {
             journal.forget(self.used.lock().drain());
-        }
-    }
-}
-
-/// A file's terms, whose packs may have no names yet.
-#[derive(Default)]
-pub(super) struct Draft {
-    terms: Vec<(Slot, Term)>,
-    /// The chunks of the last term.
-    run: Vec<Hash>,
-    tree: TreeHasher,
-    sha256: Option<Sha256>,
-}
-
-impl Draft {
-    fn is_continued_by(&self, place: Place) -> bool {
-        self.terms
-            .last()
-            .is_some_and(|(pack, term)| place == Place { pack: *pack, chunk: term.chunks.end })
-    }
-
-    fn is_fragmented(&self) -> bool {
-        self.terms.last_chunk::<LATEST_TERMS>().is_some_and(|latest| {
-            latest.iter().map(|(_, term)| term.chunks.len()).sum::<usize>()
-                < LATEST_TERMS * SHORT_RUN
-        })
-    }
-
-    fn push(&mut self, chunk: &Chunk, place: Place) {
-        if !self.is_continued_by(place) {
-            self.end_term();
-            let chunks = place.chunk..place.chunk;
-            self.terms.push((
-                place.pack,
-                Term { pack: Hash::default(), chunks, plain_bytes: 0, verification: None },
-            ));
-        }
-        let (_, term) = self.terms.last_mut().expect("one was just continued or begun");
-        term.chunks.end += 1;
-        term.plain_bytes += chunk.bytes.len() as u32;
-        self.run.push(chunk.hash);
-        self.tree.push(chunk.hash, chunk.bytes.len() as u64);
-    }
-
-    fn end_term(&mut self) {
-        if let Some((_, term)) = self.terms.last_mut() {
-            term.verification = Some(verification_hash(&self.run));
-            self.run.clear();
         }
     }
 }
@@ -185,26 +148,30 @@ impl Packer {
         Self { upload, open: None, sends: JoinSet::new() }
     }
 
-    pub(super) async fn pack(&mut self, file: &LocalFile) -> Result<Draft> {
+    pub(super) async fn pack(&mut self, file: &LocalFile) -> Result<(Draft, Option<Follower>)> {
         let (mut reader, mut draft) = (Reader::start(file), Draft::default());
-        let (mut offset, mut has_relative) = (0, self.upload.trust == Trust::Nothing);
+        let follower = (file.size > prefix::SMALLEST_FILE_BYTES)
+            .then(|| Follower::start(self.upload.clone(), file.size));
+        let mut has_relative = self.upload.trust == Trust::Nothing;
         while let Some(chunks) = reader.next().await {
-            self.ask_about(&chunks, draft.terms.is_empty()).await?;
-            has_relative = has_relative || self.look_for_relative(&chunks, offset).await?;
-            offset += chunks.iter().map(|chunk| chunk.bytes.len() as u64).sum::<u64>();
-            for at in 0..chunks.len() {
+            self.ask_about(&chunks, draft.bytes == 0, file.size).await?;
+            has_relative = has_relative || self.look_for_relative(&chunks, draft.bytes).await?;
+            let mut placed = Vec::with_capacity(chunks.len());
+            for (at, chunk) in chunks.iter().enumerate() {
                 let place = match self.find(&chunks[at..], &draft) {
                     Some(place) => place,
-                    None => self.add(&chunks[at]).await?,
+                    None => self.add(chunk).await?,
                 };
-                draft.push(&chunks[at], place);
-                self.upload.client.progress().process(chunks[at].bytes.len() as u64);
+                draft.push(*placed.push_mut((chunk.hash, chunk.bytes.len() as u32, place)));
+                self.upload.client.progress().process(chunk.bytes.len() as u64);
             }
             self.open.iter_mut().for_each(OpenPack::start_encoding);
+            if let Some(follower) = &follower {
+                follower.add(placed);
+            }
         }
-        draft.end_term();
         draft.sha256 = Some(reader.finish().await?);
-        Ok(draft)
+        Ok((draft, follower))
     }
 
     /// Sends the open pack, and waits until every pack has arrived.
@@ -216,17 +183,26 @@ impl Packer {
         Ok(())
     }
 
-    async fn ask_about(&self, chunks: &[Chunk], is_start_of_file: bool) -> Result<()> {
+    async fn ask_about(&self, chunks: &[Chunk], is_start: bool, file_bytes: u64) -> Result<()> {
         let upload = &self.upload;
+        let note =
+            |answer: Option<_>| answer.into_iter().for_each(|it| upload.index.lock().add_offer(it));
         for (at, Chunk { hash, .. }) in chunks.iter().enumerate() {
-            let is_sampled =
-                (is_start_of_file && at == 0) || hash.last_word().is_multiple_of(QUERY_ONE_IN);
-            if is_sampled
-                && upload.trust != Trust::Nothing
-                && self.is_worth_asking(hash, is_start_of_file)
-                && let Some(answer) = upload.api.query(*hash).await?
+            let is_sampled = (is_start && at == 0) || hash.last_word().is_multiple_of(QUERY_ONE_IN);
+            if !is_sampled
+                || upload.trust == Trust::Nothing
+                || !self.is_worth_asking(hash, is_start)
             {
-                upload.index.lock().add_offer(answer);
+                continue;
+            }
+            let with_guesses = || upload.api.query(*hash).map_ok(note);
+            if file_bytes > SHORT_FILE_BYTES {
+                with_guesses().await?;
+                continue;
+            }
+            let first = upload.first_asked.get_or_try_init(|| with_guesses().map_ok(|()| *hash));
+            if first.await? != hash && self.is_worth_asking(hash, is_start) {
+                note(upload.api.query_exactly(*hash).await?);
             }
         }
         Ok(())
@@ -285,7 +261,9 @@ impl Packer {
         let mut index = self.upload.index.lock();
         let pack = self.open.get_or_insert_with(|| {
             let (chunks, parts, unencoded) = Default::default();
-            OpenPack { slot: index.open_pack(), chunks, plain_bytes: 0, parts, unencoded }
+            let slot = index.open_pack();
+            self.upload.on_their_way.send_modify(|slots| _ = slots.insert(slot));
+            OpenPack { slot, chunks, plain_bytes: 0, parts, unencoded }
         });
         let place = Place { pack: pack.slot, chunk: pack.chunks.len() as u32 };
         index.add_sent(chunk.hash, place);
@@ -311,6 +289,7 @@ impl Packer {
                 futures::future::try_join_all(pack.parts).await.expect("encoding does not panic");
             upload.api.send_pack(hash, &body).await?;
             drop((body, turn));
+            upload.on_their_way.send_modify(|slots| _ = slots.remove(&pack.slot));
             if let Some(journal) = upload.journal.clone() {
                 compute(move || journal.note(ListedPack { hash, chunks: pack.chunks })).await;
             }

@@ -6,6 +6,7 @@
 mod download;
 mod framing;
 mod pass;
+mod prefix;
 mod shard;
 mod upload;
 
@@ -44,6 +45,7 @@ pub(crate) fn routes() -> Router<Shared> {
         ),
         (&["v2/reconstructions/{hash}"], get(download::reconstruction_v2)),
         (&["v1/chunk-lists/{hash}"], get(download::chunk_list)),
+        (&["v1/prefixes"], post(shard::extend_prefix)),
         (&["v1/upload"], delete(upload::close)),
     ];
     let mut router =

@@ -7,11 +7,13 @@ use std::time::Duration;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
+use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures::stream;
 use serde_json::{Value, json};
 use tessera_http::{Incoming, try_charge};
+use tessera_hub::Pass;
 use tessera_runtime::phase::inherit;
 use tessera_runtime::{Meter, background};
 use tessera_store::{StatedFile, Term};
@@ -20,6 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
 use super::pass::Shown;
+use super::prefix;
 use crate::Shared;
 use crate::error::{Error, Result};
 
@@ -36,9 +39,10 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 pub(super) async fn answer_once(
     State(gateway): State<Shared>,
     pass: Result<Shown>,
+    headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Value>> {
-    begin(gateway, pass, body).await?.await.expect("a shard does not panic")?;
+    begin(gateway, pass, &headers, body).await?.await.expect("a shard does not panic")?;
     Ok(Json(json!({ "result": 1 })))
 }
 
@@ -46,9 +50,10 @@ pub(super) async fn answer_once(
 pub(super) async fn answer_as_it_goes(
     State(gateway): State<Shared>,
     pass: Result<Shown>,
+    headers: HeaderMap,
     body: Body,
 ) -> Result<Response> {
-    let frames = stream::unfold(Some(begin(gateway, pass, body).await?), |task| async {
+    let frames = stream::unfold(Some(begin(gateway, pass, &headers, body).await?), |task| async {
         let mut task = task?;
         let (frame, task) = match tokio::time::timeout(PROGRESS_INTERVAL, &mut task).await {
             Err(_) => (json!({ "type": "validating", "verified": 0, "total": 1 }), Some(task)),
@@ -72,29 +77,59 @@ fn error_frame(Error { status, message, code, .. }: Error) -> Value {
     })
 }
 
+/// Our own addition: a shard whose one file is the next stretch of a file that is still being sent.
+pub(super) async fn extend_prefix(
+    State(gateway): State<Shared>,
+    pass: Result<Shown>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Json<Value>> {
+    let (pass, whole) = read(&gateway, pass, body).await?;
+    let (meter, signer) = (Meter::current().expect("every shard is metered"), gateway.hub.signer());
+    let work = async {
+        let [mut stretch] = <[_; 1]>::try_from(files(whole, &meter).await?)
+            .map_err(|_| Error::invalid("a prefix grows by exactly one file's terms"))?;
+        stretch.prefix = prefix::shown(signer, &headers);
+        Ok::<_, Error>(gateway.hub.extend_prefix(&pass, &stretch).await?)
+    };
+    let longer = gateway.limits.in_turns(&meter, std::pin::pin!(work)).await?;
+    Ok(Json(json!({ "prefix": prefix::write(signer, &longer) })))
+}
+
 /// Reads a shard, and starts to accept it in a task that ends if the connection does.
 async fn begin(
     gateway: Shared,
     pass: Result<Shown>,
+    headers: &HeaderMap,
     body: Body,
 ) -> Result<AbortOnDropHandle<Result<()>>> {
+    let (pass, whole) = read(&gateway, pass, body).await?;
+    let meter = Meter::current().expect("every shard is metered");
+    let prefix = prefix::shown(gateway.hub.signer(), headers);
+    // From here on a refusal is the task's, so that `/v2` sends it in a frame, which is shown.
+    let accept = async move {
+        let work = async {
+            let mut files = files(whole, &meter).await?;
+            if let [only] = &mut files[..] {
+                only.prefix = prefix;
+            }
+            Ok(gateway.hub.accept_files(&pass, &files).await?)
+        };
+        meter.run(gateway.limits.in_turns(&meter, std::pin::pin!(work))).await?
+    };
+    Ok(AbortOnDropHandle::new(tokio::spawn(inherit(accept.in_current_span()))))
+}
+
+async fn read(gateway: &Shared, pass: Result<Shown>, body: Body) -> Result<(Pass, Vec<u8>)> {
     let mut body = Incoming::new(body);
     let read = async {
         let Shown(pass) = pass?;
         gateway.hub.admit_upload(&pass).await?;
-        Ok::<_, Error>((pass, body.whole(MAX_SHARD_BYTES, "a shard is limited to 256 MiB").await?))
+        Ok((pass, body.whole(MAX_SHARD_BYTES, "a shard is limited to 256 MiB").await?))
     };
     let read = read.await;
     body.drain().await;
-    let (pass, whole) = read?;
-    let meter = Meter::current().expect("every shard is metered");
-    // From here on a refusal is the task's, so that `/v2` sends it in a frame, which is shown.
-    let accept = async move {
-        let work =
-            async { Ok(gateway.hub.accept_files(&pass, &files(whole, &meter).await?).await?) };
-        meter.run(gateway.limits.in_turns(&meter, std::pin::pin!(work))).await?
-    };
-    Ok(AbortOnDropHandle::new(tokio::spawn(inherit(accept.in_current_span()))))
+    read
 }
 
 /// A shard also lists its packs' chunks, but we believe only our own tables.
@@ -125,7 +160,12 @@ fn stated(ListedFile { hash, terms, sha256 }: ListedFile) -> StatedFile {
         plain_bytes,
         verification,
     };
-    StatedFile { file_hash: hash, sha256, terms: terms.into_iter().map(term).collect() }
+    StatedFile {
+        file_hash: hash,
+        sha256,
+        terms: terms.into_iter().map(term).collect(),
+        prefix: None,
+    }
 }
 
 #[cfg(test)]

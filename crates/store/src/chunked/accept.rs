@@ -16,7 +16,7 @@ use tessera_runtime::{background, charge, fault};
 
 use super::excerpt::{Excerpt, Sources};
 use super::inspection::Inspection;
-use super::{FileHashAlias, Upload};
+use super::{FileHashAlias, StoredPin, Upload, VerifiedPrefix};
 use crate::advertise::Novelty;
 use crate::checked::Checked;
 use crate::hint::{Samples, Source};
@@ -53,6 +53,14 @@ pub struct StatedFile {
     pub sha256: Option<Sha256>,
     /// Its chunks.
     pub terms: Vec<Term>,
+    /// What has been done ahead for the start of the file.
+    pub prefix: Option<VerifiedPrefix>,
+}
+
+impl StatedFile {
+    pub(super) fn size(&self) -> u64 {
+        self.terms.iter().map(|term| u64::from(term.plain_bytes)).sum()
+    }
 }
 
 /// Consecutive chunks of one pack.
@@ -78,16 +86,31 @@ struct Verified {
 }
 
 /// What all the files of one shard are verified against.
-struct Shard<'a> {
+pub(super) struct Shard<'a> {
     upload: &'a Upload,
     sources: Sources,
     checked: Checked,
     /// The keys of the upload's pins. Each pack that it has sent has one.
     pins: &'a BTreeSet<Key<Pin>>,
-    inspection: Inspection<'a>,
+    pub(super) inspection: Inspection<'a>,
 }
 
-impl Shard<'_> {
+impl<'a> Shard<'a> {
+    pub(super) async fn new<F: Future<Output = bool>>(
+        store: &'a Store,
+        (upload, pins, keys): (&'a Upload, &[StoredPin], &'a BTreeSet<Key<Pin>>),
+        files: &[StatedFile],
+        may_read: impl Fn(RepositoryId) -> F,
+    ) -> Result<Self> {
+        Ok(Self {
+            upload,
+            sources: store.sources((upload, pins), files, may_read).await?,
+            checked: store.0.checked_uploads.of(upload, pins),
+            pins: keys,
+            inspection: Inspection::new(store, upload, keys),
+        })
+    }
+
     /// Where the chunks of a term come from, given the name that it has for their pack.
     fn source_of(&self, name: &Hash) -> Source {
         match Excerpt::parse(name) {
@@ -132,18 +155,11 @@ impl Store {
         stop: impl Future<Output = ()> + Send,
     ) -> Result<Option<Vec<(Sha256, Root)>>> {
         const FILES_AT_ONCE: usize = 8;
-        let size = |file: &StatedFile| file.terms.iter().map(|it| u64::from(it.plain_bytes)).sum();
-        let sizes: Vec<_> = files.iter().map(|file| (size(file), file.sha256)).collect();
+        let sizes: Vec<_> = files.iter().map(|file| (file.size(), file.sha256)).collect();
         self.require_room(upload.repository, &sizes).await?;
         let pins = self.pins_of(upload).await?;
         let keys = &pins.iter().map(|(key, _)| key.clone()).collect();
-        let shard = &Shard {
-            upload,
-            sources: self.sources((upload, &pins), files, may_read).await?,
-            checked: self.0.checked_uploads.of(upload, &pins),
-            pins: keys,
-            inspection: Inspection::new(self, upload, keys),
-        };
+        let shard = &Shard::new(self, (upload, &pins, keys), files, may_read).await?;
         let (mut spent, keeps_pins) = self.spent_pins(pins, files).await;
         let (mut verified, mut failure, has_failed) = (Vec::new(), None, AtomicBool::new(false));
         // A future takes kilobytes, so each is made only when its turn comes. After a failure no
@@ -220,9 +236,72 @@ impl Store {
         file: &StatedFile,
         preview: &(dyn Fn(Sha256, &Root) + Sync),
     ) -> Result<Verified> {
-        let Shard { upload, sources, checked, .. } = shard;
+        let Shard { upload, checked, .. } = shard;
         // An empty file waits for nothing, and a shard may list a million of them.
         tokio::task::coop::consume_budget().await;
+        let (draft, samples, repeats) = self.check_terms(shard, file).await?;
+        let claim = Claim { size: draft.root.size, sha256: file.sha256 };
+        let secured = self.secure((upload.repository, upload.id), draft, checked).await?;
+        file.sha256.inspect(|sha256| preview(*sha256, &secured.root));
+        let digest = self.hash_and_inspect(shard, (file, &secured.root), repeats).await;
+        match digest.and_then(|found| claim.check_sha256(found.0).map(|()| found)) {
+            Ok((sha256, outset)) => {
+                Ok(Verified { secured, sha256, samples, outset: file.sha256.and(Some(outset)) })
+            }
+            Err(error) => {
+                self.abandon(secured).await;
+                Err(error)
+            }
+        }
+    }
+
+    /// Finds a file's SHA-256 and reads back its chunks, as far as that has not been done ahead.
+    async fn hash_and_inspect(
+        &self,
+        Shard { upload, inspection, .. }: &Shard<'_>,
+        (file, root): (&StatedFile, &Root),
+        repeats: u64,
+    ) -> Result<(Sha256, Outset)> {
+        let rest = match &file.prefix {
+            Some(prefix) => Box::pin(prefix.rest_of(self, upload, root)).await?,
+            None => None,
+        };
+        let (start, unread) = rest.map(|rest| (rest.start, rest.chunks)).unzip();
+        let digest = async {
+            let repository = upload.repository;
+            let stated = FileId { repository, sha256: file.sha256.unwrap_or(Sha256([0; 32])) };
+            let alias = FileHashAlias::key(repository, &root.file_hash);
+            match self.patiently(|| self.outset(stated, &alias)).await? {
+                (Outset { is_deleted: true, .. }, _) => Err(Error::Retired),
+                // This repository has seen the same chunks before.
+                (outset, Some(alias)) => Ok((alias.value.sha256, outset)),
+                (outset, None) => {
+                    let (digests, key) = (&self.0.partial_digests, (repository, root.file_hash));
+                    let starts = digests.get(&key).into_iter().chain(start);
+                    let start = starts.max_by_key(|(offset, _)| *offset).unwrap_or_default();
+                    let note = |so_far| digests.insert(key, so_far);
+                    let hasher = self.hash_from(upload, root, (start, repeats), note).await?;
+                    Ok((hasher.finish(), outset))
+                }
+            }
+        };
+        let inspection = async {
+            match unread {
+                Some(chunks) => inspection.of_chunks(chunks).await,
+                None => inspection.of(root).await,
+            }
+        };
+        Ok(futures::try_join!(digest, inspection)?.0)
+    }
+
+    /// Checks that a file's terms are true, and are the uploader's to name. With its draft comes how
+    /// many chunks it has for each distinct one.
+    pub(super) async fn check_terms(
+        &self,
+        shard: &Shard<'_>,
+        file: &StatedFile,
+    ) -> Result<(Draft, Samples, u64)> {
+        let Shard { upload, sources, checked, .. } = shard;
         // Grants come first, so that no other error tells a stranger whether a pack exists.
         let mut named = named_chunks(&file.terms)?;
         let stated: usize = file.terms.iter().map(|term| term.chunks.len()).sum();
@@ -237,30 +316,7 @@ impl Store {
             error => error,
         })?;
         let (draft, samples) = self.draft(shard, file, repeats).await?;
-        let claim = Claim { size: draft.root.size, sha256: file.sha256 };
-        let secured = self.secure((upload.repository, upload.id), draft, checked).await?;
-        file.sha256.inspect(|sha256| preview(*sha256, &secured.root));
-        let digest = async {
-            let (repository, root) = (upload.repository, &secured.root);
-            let stated = FileId { repository, sha256: file.sha256.unwrap_or(Sha256([0; 32])) };
-            let alias = FileHashAlias::key(repository, &root.file_hash);
-            match self.patiently(|| self.outset(stated, &alias)).await? {
-                (Outset { is_deleted: true, .. }, _) => Err(Error::Retired),
-                // This repository has seen the same chunks before.
-                (outset, Some(alias)) => Ok((alias.value.sha256, outset)),
-                (outset, None) => Ok((self.digest(upload, root, repeats).await?, outset)),
-            }
-        };
-        let digest = futures::try_join!(digest, shard.inspection.of(&secured.root));
-        match digest.and_then(|(found, ())| claim.check_sha256(found.0).map(|()| found)) {
-            Ok((sha256, outset)) => {
-                Ok(Verified { secured, sha256, samples, outset: file.sha256.and(Some(outset)) })
-            }
-            Err(error) => {
-                self.abandon(secured).await;
-                Err(error)
-            }
-        }
+        Ok((draft, samples, repeats))
     }
 
     /// Checks the terms and the file hash against our own tables, and builds the manifest.
@@ -326,10 +382,15 @@ impl Store {
         Ok((Draft::new(runs, size, file.file_hash, false)?, samples))
     }
 
-    /// A file's SHA-256: by reading it.
-    async fn digest(&self, upload: &Upload, root: &Root, repeats: u64) -> Result<Sha256> {
-        let (key, payer) = ((upload.repository, root.file_hash), self.payer(upload.repository));
-        let (mut offset, mut hasher) = self.0.partial_digests.get(&key).unwrap_or_default();
+    /// Gives `hasher` a file's bytes from `offset` on, and shows `note` how far it has got.
+    pub(super) async fn hash_from(
+        &self,
+        upload: &Upload,
+        root: &Root,
+        ((mut offset, mut hasher), repeats): ((u64, Sha256Hasher), u64),
+        note: impl Fn((u64, Sha256Hasher)),
+    ) -> Result<Sha256Hasher> {
+        let payer = self.payer(upload.repository);
         while offset < root.size {
             let bytes = READ_BYTES.min(root.size - offset);
             let memory = self.0.verifying.memory(payer, bytes).await;
@@ -345,14 +406,14 @@ impl Store {
                     hasher
                 });
                 (hasher, next) = futures::join!(hashing, steps.try_next());
-                self.0.partial_digests.insert(key, (offset, hasher.clone()));
+                note((offset, hasher.clone()));
                 taken += 1;
                 if taken >= LEAST_DIGEST_STEPS && memory.is_wanted_back() {
                     break;
                 }
             }
         }
-        Ok(hasher.finish())
+        Ok(hasher)
     }
 }
 

@@ -77,6 +77,11 @@ impl<'a> Inspection<'a> {
         self.of_packs(self.store.listed_chunks(&root.manifest).await?).await
     }
 
+    /// The same for part of a file.
+    pub(super) async fn of_chunks(&self, chunks: BTreeMap<Hash, ChunkSet>) -> Result<()> {
+        if self.store.0.settings.inspect_reused { self.of_packs(chunks).await } else { Ok(()) }
+    }
+
     /// Hands the duty of dropping this attempt's marks to the caller.
     pub(super) fn take_marks(&self) -> BTreeSet<Key<Pin>> {
         std::mem::take(&mut self.marks.lock())

@@ -11,6 +11,7 @@ mod grant;
 mod guess;
 mod inspection;
 mod offer;
+mod prefix;
 mod receive;
 mod turns;
 
@@ -33,6 +34,7 @@ pub use self::excerpt::Offer;
 pub use self::expected::Expected;
 pub use self::grant::{Grant, Grantee};
 pub use self::offer::{OfferedPack, Reach};
+pub use self::prefix::VerifiedPrefix;
 pub(crate) use self::turns::Turns;
 use crate::checked::{Checked, CheckedPin};
 use crate::{Pin, Pinned, RepositoryId, Result, Store, UploadId};

@@ -43,6 +43,7 @@ pub(crate) fn stated(pack: Hash, first: u32, chunks: &[Bytes]) -> StatedFile {
         verification: Some(verification_hash(&hashes)),
     };
     StatedFile {
+        prefix: None,
         file_hash: tree(chunks).file_hash(),
         sha256: Some(Sha256::of(&chunks.concat())),
         terms: vec![term],

@@ -11,6 +11,7 @@ mod glances;
 mod late_answers;
 mod lost_replies;
 mod parts;
+mod prefixes;
 mod quotas;
 mod ranges;
 mod read_back;

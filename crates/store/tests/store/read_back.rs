@@ -297,3 +297,27 @@ async fn an_upload_replaces_an_object_whose_reads_never_succeed() {
         assert_reads(&store, &second, &file).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_readings_of_several_windows_overlap() {
+    let (_thread, owner, first) = (on_this_thread(), repository("a"), noise(1, 60 * MIB));
+    let (bucket, store) = on_one_cell(inspecting());
+    write(&store, owner, &first).await;
+    let (next, began) = (edited(&first, 0..MIB, 2), Instant::now());
+    *bucket.each_get_takes.lock() = Duration::from_secs(1);
+    let root = write(&store, owner, &next).await;
+    // There are eight windows, and the new pack is read back too.
+    assert!(began.elapsed() <= Duration::from_secs(4), "{:?}", began.elapsed());
+    assert_reads(&store, &root, &next).await;
+}
+
+#[tokio::test]
+async fn damage_in_a_window_that_was_read_ahead_is_not_inherited() {
+    let base = noise(1, 40 * MIB);
+    for offset in [100, 11 * MIB, 39 * MIB] {
+        let (store, tuned) = (store(), edited(&base, 0..MIB, 2));
+        write(&store, repository("ada"), &base).await;
+        flip(&store, &records::<PackRecord>(&store).await[0], &[offset]).await;
+        assert_reads(&store, &write(&store, repository("ada"), &tuned).await, &tuned).await;
+    }
+}

@@ -134,3 +134,23 @@ async fn a_finished_push_keeps_nothing_that_it_was_offered_from_being_collected(
     assert!(stored.is_some_and(|bytes| bytes < 3 * MIB as u64), "{stored:?}");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_large_file_is_hashed_while_it_is_pushed() -> Result<()> {
+    let (desk, file) = (Desk::new().await?, noise(1, 200 * MIB));
+    desk.write("out/model.bin", &file)?;
+    let shard = desk.deployment.node().expect("it is embedded").gates.close("after-pin")?;
+    let hashed = async || desk.deployment.operator.counter("tessera_store_read_bytes_total").await;
+    let before_the_shard = async {
+        shard.reached().await?;
+        let bytes = hashed().await;
+        drop(shard);
+        bytes
+    };
+    // With two streams, packs arrive one at a time.
+    let (_, ahead) = tokio::try_join!(desk.run("push out --streams 2"), before_the_shard)?;
+    assert!(ahead > 0, "nothing was hashed ahead");
+    assert_eq!(hashed().await?, file.len() as u64, "each byte is hashed once");
+    desk.run("pull --to in").await?;
+    desk.holds("in/model.bin", &file)
+}

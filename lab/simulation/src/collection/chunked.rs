@@ -67,5 +67,5 @@ pub(crate) fn state(file: &Content, places: &BTreeMap<Hash, (Hash, u32)>) -> Sta
     });
     let lengths = file.chunks.iter().map(|(chunk, plain)| (*chunk, plain.len() as u64));
     let file_hash = lengths.collect::<TreeHasher>().file_hash();
-    StatedFile { file_hash, sha256: Some(file.sha256), terms: terms.collect() }
+    StatedFile { file_hash, sha256: Some(file.sha256), terms: terms.collect(), prefix: None }
 }

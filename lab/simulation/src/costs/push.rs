@@ -104,7 +104,12 @@ async fn send_chunks(node: &Node, log: &CallLog, pass: &Pass, bytes: Bytes) -> R
             verification: Some(verification_hash(run.iter().map(|(chunk, _)| chunk))),
         }
     });
-    Ok(StatedFile { file_hash: tree(&chunks).file_hash(), sha256: None, terms: terms.collect() })
+    Ok(StatedFile {
+        file_hash: tree(&chunks).file_hash(),
+        sha256: None,
+        terms: terms.collect(),
+        prefix: None,
+    })
 }
 
 fn tree<'a>(chunks: impl IntoIterator<Item = &'a (Hash, Bytes)>) -> TreeHasher {

@@ -1,0 +1,117 @@
+//! Hashes and reads back the start of a file while its client is still sending the rest.
+//!
+//! The client states each further stretch as terms, and is handed a [`VerifiedPrefix`] for all so far. It shows
+//! that with the next stretch and with its shard, so no gateway has to remember anything.
+//!
+//! Invariant (saved): a prefix names exactly the stored chunks that were hashed and read back, and the
+//! upload for which that was done. It is used only for a file of that upload which begins with those.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tessera_chunking::{Hash, Sha256Hasher};
+use tessera_formats::ChunkSet;
+use tessera_metadata::FormatLevel;
+
+use super::accept::Shard;
+use super::{StatedFile, Upload};
+use crate::checked::Checked;
+use crate::{Error, RepositoryId, Result, Root, Store, UploadId};
+
+/// Nothing stops the work on a stretch if its sender's rights end, so it must not be long.
+const LONGEST_STRETCH_BYTES: u64 = 8 << 30;
+
+/// What has been done for the first chunks of a file. Whoever hands one to a client must keep that
+/// from changing it, and from reading it, since it tells where chunks are stored.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VerifiedPrefix {
+    upload: (RepositoryId, UploadId),
+    bytes: u64,
+    /// Stands for the pack and number of each chunk, in order.
+    places: Hash,
+    /// The state of the SHA-256 after them.
+    hasher: Vec<u8>,
+}
+
+/// What is left to do for a file.
+pub(super) struct Rest {
+    /// Where its SHA-256 goes on from.
+    pub(super) start: (u64, Sha256Hasher),
+    /// What has yet to be read back.
+    pub(super) chunks: BTreeMap<Hash, ChunkSet>,
+}
+
+impl VerifiedPrefix {
+    /// The prefix that `stretch` names, if it names one, followed by its chunks.
+    ///
+    /// `may_read` says whether the uploader may read another repository.
+    pub async fn extend<F: Future<Output = bool>>(
+        store: &Store,
+        upload: &Upload,
+        stretch: &StatedFile,
+        may_read: impl Fn(RepositoryId) -> F,
+    ) -> Result<Self> {
+        store.metadata().require_format(FormatLevel::TWO).await?;
+        let earlier = stretch.prefix.as_ref().and_then(|it| Some((it, it.hasher_for(upload)?)));
+        let (start, mut places, hasher) =
+            earlier.map(|(it, hasher)| (it.bytes, it.places, hasher)).unwrap_or_default();
+        if stretch.size() > LONGEST_STRETCH_BYTES {
+            return Err(Error::TooLarge);
+        }
+        let bytes = start + stretch.size();
+        store.require_room(upload.repository, &[(bytes, None)]).await?;
+        let pins = store.pins_of(upload).await?;
+        let keys = pins.iter().map(|(key, _)| key.clone()).collect();
+        let stretches = std::slice::from_ref(stretch);
+        let shard = Shard::new(store, (upload, &pins, &keys), stretches, may_read).await?;
+        let (draft, _, repeats) = store.check_terms(&shard, stretch).await?;
+        let root = draft.root.clone();
+        // A manifest in pages can be read only once it is stored.
+        let mut secured = None;
+        if draft.pages.is_some() {
+            let upload = (upload.repository, upload.id);
+            secured = Some(store.secure(upload, draft, &Checked::default()).await?);
+        }
+        let outcome = futures::try_join!(
+            store.hash_from(upload, &root, ((0, hasher), repeats), |_| ()),
+            shard.inspection.of(&root),
+            store.visit_chunks(&root.manifest, |pack, number, _| add(&mut places, pack, number)),
+        );
+        if let Some(secured) = secured {
+            store.abandon(secured).await;
+        }
+        let hasher = outcome?.0.state();
+        Ok(Self { upload: (upload.repository, upload.id), bytes, places, hasher })
+    }
+
+    /// What is left to do for `root`, if that begins with this prefix.
+    pub(super) async fn rest_of(
+        &self,
+        store: &Store,
+        upload: &Upload,
+        root: &Root,
+    ) -> Result<Option<Rest>> {
+        let Some(hasher) = self.hasher_for(upload) else { return Ok(None) };
+        let (mut bytes, mut places, mut chunks) = (0, Hash::default(), BTreeMap::new());
+        let listing = store.visit_chunks(&root.manifest, |pack, number, entry| {
+            if bytes < self.bytes {
+                add(&mut places, pack, number);
+                bytes += u64::from(entry.plain_bytes);
+            } else {
+                chunks.entry(pack).or_insert_with(ChunkSet::new).insert(number);
+            }
+        });
+        listing.await?;
+        let is_its_start = (bytes, places) == (self.bytes, self.places);
+        Ok(is_its_start.then_some(Rest { start: (bytes, hasher), chunks }))
+    }
+
+    fn hasher_for(&self, upload: &Upload) -> Option<Sha256Hasher> {
+        Sha256Hasher::from_state(&self.hasher)
+            .filter(|_| self.upload == (upload.repository, upload.id))
+    }
+}
+
+fn add(places: &mut Hash, pack: Hash, number: u32) {
+    *places = Hash::of_chunk(&[&places.0[..], &pack.0, &number.to_le_bytes()].concat());
+}
