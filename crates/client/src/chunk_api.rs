@@ -3,9 +3,11 @@
 use std::time::{Duration, SystemTime};
 
 use bytes::{Buf, Bytes};
+use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder, Url};
 use serde::Deserialize;
 use tessera_chunking::{Hash, MAX_CHUNK_BYTES};
+use tessera_formats::Frame;
 use tessera_xet::{DedupAnswer, ListedChunk, Shard};
 use tokio::sync::Mutex;
 
@@ -23,12 +25,14 @@ struct Access {
     cas_url: String,
     access_token: String,
     exp: u64,
+    #[serde(skip)]
+    takes_frames: bool,
 }
 
 /// One line of the answer to a shard.
 #[derive(Deserialize)]
 #[serde(tag = "type", rename_all = "lowercase")]
-enum Frame {
+enum Line {
     Result,
     Error {
         message: String,
@@ -44,6 +48,8 @@ pub(crate) struct ChunkApi {
     client: Client,
     /// It names the upload's epoch, so it stays as it is when the token is renewed.
     pub(crate) url: String,
+    /// Whether packs go as frames, which are shorter than Xet's form and cost both sides less.
+    pub(crate) takes_frames: bool,
     token_url: Url,
     access: Mutex<Access>,
 }
@@ -54,7 +60,14 @@ impl ChunkApi {
         let transport = &client.transport;
         let access = transport.retry("getting a token", || ask(transport, &token_url)).await?;
         let url = access.cas_url.trim_end_matches('/').to_owned();
-        Ok(Self { client: client.clone(), url, token_url, access: Mutex::new(access) })
+        let takes_frames = access.takes_frames;
+        Ok(Self {
+            client: client.clone(),
+            url,
+            takes_frames,
+            token_url,
+            access: Mutex::new(access),
+        })
     }
 
     async fn request(&self, method: Method, route: &str) -> Result<RequestBuilder> {
@@ -98,7 +111,11 @@ impl ChunkApi {
     pub(crate) async fn send_pack(&self, pack: Hash, body: &[Bytes]) -> Result<()> {
         let transport = &self.client.transport;
         let attempt = || async {
-            let request = self.request(Method::POST, &format!("/v1/xorbs/default/{pack}")).await?;
+            let mut request =
+                self.request(Method::POST, &format!("/v1/xorbs/default/{pack}")).await?;
+            if self.takes_frames {
+                request = request.header(CONTENT_TYPE, Frame::MEDIA_TYPE);
+            }
             match transport.send_body(request, body, BodyKind::Pack).await {
                 // We made the pack, so it was sound when it left.
                 Err(error) if error.status() == Some(400) => {
@@ -144,12 +161,12 @@ impl ChunkApi {
                 while let Some(end) = unread.iter().position(|&byte| byte == b'\n') {
                     let line: Vec<u8> = unread.drain(..=end).collect();
                     match serde_json::from_slice(&line).map_err(Error::garbled)? {
-                        Frame::StillWorking => {}
-                        Frame::Result => return Ok(()),
-                        Frame::Error { message, retryable: false } => {
+                        Line::StillWorking => {}
+                        Line::Result => return Ok(()),
+                        Line::Error { message, retryable: false } => {
                             return Err(Error::Refused(message));
                         }
-                        Frame::Error { message, .. } => {
+                        Line::Error { message, .. } => {
                             return Err(Error::Answer { status: 503, message });
                         }
                     }
@@ -199,7 +216,10 @@ impl ChunkApi {
 }
 
 async fn ask(transport: &Transport, token_url: &Url) -> Result<Access> {
-    transport.json(transport.send(transport.request(Method::GET, token_url)).await?).await
+    let answer = transport.send(transport.request(Method::GET, token_url)).await?;
+    let takes_frames =
+        answer.headers().get("accept-post").is_some_and(|it| it == Frame::MEDIA_TYPE);
+    Ok(Access { takes_frames, ..transport.json(answer).await? })
 }
 
 fn showing(prefix: Option<&str>, request: RequestBuilder) -> RequestBuilder {

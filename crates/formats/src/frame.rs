@@ -1,4 +1,4 @@
-//! How a range of a file is sent to a client that can decode chunks itself.
+//! How a range of a file is sent to a client that can decode chunks itself, and how that sends a pack.
 //!
 //! The range is a sequence of frames. Decoded and joined, they are exactly its bytes.
 //!
@@ -10,8 +10,9 @@
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use tessera_chunking::MAX_CHUNK_BYTES;
+use tessera_runtime::Buffer;
 
-use crate::codec::{self, Codec};
+use crate::codec::{self, Codec, Encoded};
 use crate::{Error, Result};
 
 const HEADER_BYTES: usize = 9;
@@ -48,6 +49,21 @@ impl Frame {
         Ok(plain.into())
     }
 
+    /// A frame that holds one chunk: its plain bytes, and its form in a pack. Numbers stay as their
+    /// sender coded them, which saves coding them again. A zstd frame could hide other bytes.
+    pub fn into_chunk(self) -> Result<(Bytes, Encoded)> {
+        let Self { codec, plain_bytes, bytes } = self;
+        let mut plain = Buffer::new(plain_bytes);
+        codec::decode(codec, &bytes, &mut plain).ok_or(DAMAGED)?;
+        let encoded = if codec == Codec::Planes && codec::is_worthwhile(bytes.len(), plain_bytes) {
+            let (bytes, checksum) = (Buffer::copy_of(&bytes), codec::checksum(&plain));
+            Encoded { codec, bytes, plain_bytes: plain_bytes as u32, checksum }
+        } else {
+            codec::encode(&plain)
+        };
+        Ok((plain.freeze(), encoded))
+    }
+
     /// Headers and bodies, in the order in which they are sent. Raw bytes that are longer than a
     /// chunk go as several frames, so a client never needs more memory than that for one.
     pub fn on_wire(mut self) -> Vec<Bytes> {
@@ -69,6 +85,12 @@ impl Frame {
     }
 }
 
+impl From<Encoded> for Frame {
+    fn from(Encoded { codec, bytes, plain_bytes, .. }: Encoded) -> Self {
+        Self { codec, plain_bytes: plain_bytes as usize, bytes }
+    }
+}
+
 /// Cuts a body into frames as it arrives.
 #[derive(Debug, Default)]
 pub struct FrameParser(BytesMut);
@@ -77,6 +99,11 @@ impl FrameParser {
     /// Takes the next piece of the body.
     pub fn push(&mut self, piece: &[u8]) {
         self.0.extend_from_slice(piece);
+    }
+
+    /// Whether all that was pushed has been taken as frames.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     /// The next frame, or `None` until all of it has been pushed.
@@ -117,6 +144,24 @@ mod tests {
                 }
             }
             assert!(plain == [&text[..], &long].concat());
+        }
+    }
+
+    #[test]
+    fn a_sent_chunk_is_stored_as_we_would_have_coded_it_however_it_came() {
+        let number =
+            |at: u32| [(at.wrapping_mul(2_654_435_761) >> 13) as u8, 60 + (at % 11 % 3) as u8];
+        let numbers = Vec::from_iter((0..30_000).flat_map(number));
+        assert_eq!(encode(&numbers).codec, Codec::Planes);
+        for plain in [numbers, b"loss 0.25\n".repeat(500)] {
+            let ours = encode(&plain);
+            for frame in [Frame::from(ours.clone()), Frame::raw(plain.clone().into())] {
+                let (decoded, stored) = frame.into_chunk().unwrap();
+                assert!(decoded == plain && stored.bytes == ours.bytes);
+                assert_eq!((stored.codec, stored.checksum), (ours.codec, ours.checksum));
+            }
+            let cut_short = Frame { bytes: ours.bytes.slice(1..), ..Frame::from(ours.clone()) };
+            assert!(cut_short.into_chunk().is_err());
         }
     }
 

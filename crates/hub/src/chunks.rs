@@ -9,7 +9,6 @@
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::OptionFuture;
 use futures::{Stream, TryFutureExt};
 use serde::{Deserialize, Serialize};
@@ -20,7 +19,7 @@ use tessera_metadata::{Key, Record};
 use tessera_runtime::{Timestamp, random};
 use tessera_store::{
     Error as StoreError, FileId, Grantee, OfferedPack, Purges, Reach, RepositoryId, Root,
-    StatedFile, Upload, UploadId, VerifiedPrefix,
+    SentChunk, StatedFile, Upload, UploadId, VerifiedPrefix,
 };
 
 use crate::access::{Holder, origin_of};
@@ -312,11 +311,11 @@ impl Hub {
     }
 
     /// Stores a pack whose decoded chunks arrive in batches.
-    pub async fn receive_pack<E>(
+    pub async fn receive_pack<C: SentChunk, E>(
         &self,
         pass: &Pass,
         pack: Hash,
-        batches: impl Stream<Item = Result<Vec<Bytes>, E>> + Send,
+        batches: impl Stream<Item = Result<Vec<C>, E>> + Send,
     ) -> Result<()>
     where
         E: std::error::Error + Send + Sync + 'static,

@@ -60,8 +60,8 @@ use tessera_objects::{NoDeleting, Objects};
 
 pub use blocklist::{Blocked, Blocklist, BlocklistChanged};
 pub use chunked::{
-    Expected, FileHashAlias, Grant, Grantee, Offer, OfferedPack, Reach, StatedFile, Term, Upload,
-    VerifiedPrefix,
+    Expected, FileHashAlias, Grant, Grantee, Offer, OfferedPack, Reach, SentChunk, StatedFile,
+    Term, Upload, VerifiedPrefix,
 };
 pub use counted::{Count, Counted, CountedRoots, Dropped, PinnedFile, Recount};
 pub use error::{Error, Result};

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use parking_lot::Mutex;
 use tessera_chunking::{Hash, TreeHasher};
+use tessera_formats::Frame;
 use tessera_runtime::compute;
 use tessera_xet::xorb::{self, Scheme};
 use tessera_xet::{ListedChunk, ListedFile, ListedPack};
@@ -106,6 +107,7 @@ struct OpenPack {
     /// Stretches of the body, each being compressed on a thread of its own.
     parts: Vec<JoinHandle<Bytes>>,
     unencoded: Vec<Bytes>,
+    encode: fn(&[Bytes]) -> Bytes,
 }
 
 impl OpenPack {
@@ -116,15 +118,21 @@ impl OpenPack {
 
     /// Doing this after each block also lets go of the block, of which the chunks are slices.
     fn start_encoding(&mut self) {
-        let chunks = std::mem::take(&mut self.unencoded);
+        let (chunks, encode) = (std::mem::take(&mut self.unencoded), self.encode);
         if !chunks.is_empty() {
             self.parts.push(spawn_blocking(move || encode(&chunks)));
         }
     }
 }
 
+fn as_frames(chunks: &[Bytes]) -> Bytes {
+    let frames =
+        chunks.iter().flat_map(|chunk| Frame::from(tessera_formats::encode(chunk)).on_wire());
+    Vec::from_iter(frames).concat().into()
+}
+
 /// Compresses neighbouring chunks in the way that suits the first, if any way is worth the time.
-fn encode(chunks: &[Bytes]) -> Bytes {
+fn as_xorb(chunks: &[Bytes]) -> Bytes {
     let cost = |scheme: &Scheme| {
         xorb::encode(&chunks[..1], *scheme).len() * if *scheme == Scheme::Raw { 19 } else { 20 }
     };
@@ -263,7 +271,8 @@ impl Packer {
             let (chunks, parts, unencoded) = Default::default();
             let slot = index.open_pack();
             self.upload.on_their_way.send_modify(|slots| _ = slots.insert(slot));
-            OpenPack { slot, chunks, plain_bytes: 0, parts, unencoded }
+            let encode = if self.upload.api.takes_frames { as_frames } else { as_xorb };
+            OpenPack { slot, chunks, plain_bytes: 0, parts, unencoded, encode }
         });
         let place = Place { pack: pack.slot, chunk: pack.chunks.len() as u32 };
         index.add_sent(chunk.hash, place);

@@ -84,6 +84,6 @@ pub(crate) fn decode(codec: Codec, stored: &[u8], plain: &mut [u8]) -> Option<()
 }
 
 /// Decoding costs something on every cold read, so a tiny saving is declined.
-fn is_worthwhile(stored_bytes: usize, plain_bytes: usize) -> bool {
+pub(crate) fn is_worthwhile(stored_bytes: usize, plain_bytes: usize) -> bool {
     stored_bytes < plain_bytes - plain_bytes / 16
 }

@@ -3,6 +3,7 @@
 //! Two retryable errors in a row put some of these clients to sleep for hours. So requests are
 //! held while an engine is away, and a refusal that would be repeated is never marked retryable.
 
+mod batches;
 mod download;
 mod framing;
 mod pass;

@@ -6,7 +6,9 @@ use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use serde_json::json;
+use tessera_formats::Frame;
 use tessera_hub::{Access, IssuedPass, Pass};
+use tessera_metadata::FormatLevel;
 
 use crate::Shared;
 use crate::error::{Error, Result};
@@ -35,7 +37,11 @@ pub(super) async fn to_write(
     base: BaseUrl,
     Target { name, revision, .. }: Target,
 ) -> Result<Response> {
-    Ok(reply(gateway.hub.issue_pass(&caller, (&name, &revision), Access::Write).await?, &base))
+    let issued = gateway.hub.issue_pass(&caller, (&name, &revision), Access::Write).await?;
+    // Until that level, a pack may reach a gateway that knows no frames.
+    let takes_frames = gateway.hub.store().metadata().has_format(FormatLevel::TWO).await;
+    let accepted = takes_frames.unwrap_or(false).then_some([("accept-post", Frame::MEDIA_TYPE)]);
+    Ok((accepted, reply(issued, &base)).into_response())
 }
 
 fn reply(IssuedPass { pass, expires, memory }: IssuedPass, base: &BaseUrl) -> Response {

@@ -35,6 +35,7 @@ pub use self::expected::Expected;
 pub use self::grant::{Grant, Grantee};
 pub use self::offer::{OfferedPack, Reach};
 pub use self::prefix::VerifiedPrefix;
+pub use self::receive::SentChunk;
 pub(crate) use self::turns::Turns;
 use crate::checked::{Checked, CheckedPin};
 use crate::{Pin, Pinned, RepositoryId, Result, Store, UploadId};

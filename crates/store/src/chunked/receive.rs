@@ -5,23 +5,45 @@ use std::pin::pin;
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use tessera_chunking::Hash;
-use tessera_formats::encode;
+use tessera_formats::{Encoded, Frame, encode};
 use tessera_runtime::{Buffer, background};
 
 use super::Upload;
 use crate::write::{Chunk, Filling};
 use crate::{Error, Result, Store};
 
+/// A chunk as a client sent it. It is decoded, hashed and coded again in one turn on a thread, while
+/// it is in that core's cache.
+pub trait SentChunk: Send + 'static {
+    /// Its plain bytes, which must keep no other memory alive, and its form in a pack.
+    fn unpack(self) -> Result<(Bytes, Encoded), Malformed>;
+}
+
+/// Why a chunk cannot be decoded.
+type Malformed = Box<dyn std::error::Error + Send + Sync>;
+
+/// The plain bytes.
+impl SentChunk for Bytes {
+    fn unpack(self) -> Result<(Bytes, Encoded), Malformed> {
+        Ok((Buffer::copy_of(&self), encode(&self)))
+    }
+}
+
+impl SentChunk for Frame {
+    fn unpack(self) -> Result<(Bytes, Encoded), Malformed> {
+        Ok(self.into_chunk()?)
+    }
+}
+
 impl Store {
-    /// Stores the pack whose decoded chunks arrive in `batches`, and lets the sender name it.
+    /// Stores the pack whose chunks arrive in `batches`, and lets the sender name it.
     ///
-    /// Each chunk must own its memory. The answer is the same whether or not the pack was there
-    /// before.
-    pub async fn receive_pack<E>(
+    /// The answer is the same whether or not the pack was there before.
+    pub async fn receive_pack<C: SentChunk, E>(
         &self,
         upload: &Upload,
         declared: Hash,
-        batches: impl Stream<Item = Result<Vec<Bytes>, E>> + Send,
+        batches: impl Stream<Item = Result<Vec<C>, E>> + Send,
     ) -> Result<()>
     where
         E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
@@ -51,16 +73,21 @@ impl Store {
         Ok(())
     }
 
-    async fn add_chunks(&self, filling: &mut Filling, batch: Vec<Bytes>) -> Result<()> {
-        let prepare = |plain: Bytes| (encode(&plain), Chunk::new(plain));
-        let prepared: Vec<_> = background(move || batch.into_iter().map(prepare).collect()).await;
-        for (encoded, Chunk { hash, plain }) in prepared {
+    async fn add_chunks(&self, filling: &mut Filling, batch: Vec<impl SentChunk>) -> Result<()> {
+        let prepare = || {
+            let unpacked = batch.into_iter().map(SentChunk::unpack);
+            unpacked.map(|it| it.map(|(plain, encoded)| (encoded, Chunk::new(plain)))).collect()
+        };
+        let prepared: Result<Vec<_>, Malformed> = background(prepare).await;
+        for (encoded, Chunk { hash, plain }) in
+            prepared.map_err(|error| Error::Body(error.into()))?
+        {
             if !filling.chunks().fits(plain.len()) {
                 return Err(Error::WrongPackSize);
             }
             filling.push(hash, encoded);
             // The file's SHA-256 is about to be checked, which reads them again.
-            self.0.reading.chunks.insert(hash, Buffer::copy_of(&plain));
+            self.0.reading.chunks.insert(hash, plain);
         }
         filling.settle().await
     }
