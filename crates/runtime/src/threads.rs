@@ -10,6 +10,7 @@ use std::num::NonZero;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU8, Ordering};
 
+use futures::future::{Either, ready};
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 use tokio::task::JoinHandle;
 
@@ -48,8 +49,14 @@ static LOOKUPS: LazyLock<Runtime> = LazyLock::new(|| {
 });
 
 /// Like [`compute`], for short work that a request is waiting for. It queues only behind its like.
-pub async fn look_up<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    if simulation::is_active() { work() } else { join(spawn_on(LOOKUPS.handle(), work)).await }
+/// The work starts at once, and goes on if its result is dropped.
+pub fn look_up<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> impl Future<Output = T> {
+    match simulation::is_active() {
+        true => Either::Left(ready(work())),
+        false => Either::Right(join(spawn_on(LOOKUPS.handle(), work))),
+    }
 }
 
 /// Runs `work`, which may block, on a thread that serves no requests. A simulation runs it in place.

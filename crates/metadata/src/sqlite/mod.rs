@@ -47,6 +47,8 @@ use crate::witness::Checkpoint;
 use crate::{Error, FormatLevel, Partition, Position, ProgressWitness, Result, Version};
 
 const PAGE_ENTRIES: usize = 512;
+/// A read of more would keep the others of its batch waiting.
+const MAX_KEYS_IN_BATCH: usize = 16;
 const MAX_WAITING_CHANGES: usize = 1024;
 const MAX_CHANGES_PER_SYNC: usize = 256;
 
@@ -164,7 +166,8 @@ impl SqliteEngine {
 #[async_trait]
 impl Engine for SqliteEngine {
     async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
-        self.read(move |connection| {
+        let is_short = keys.len() <= MAX_KEYS_IN_BATCH;
+        let read = move |connection: &Connection| {
             let mut get =
                 connection.prepare_cached("SELECT * FROM entries WHERE part = ? AND key = ?")?;
             let get = |key: &Bytes| {
@@ -173,8 +176,12 @@ impl Engine for SqliteEngine {
                 versions::confirm(connection, partition, key, version).map(|()| found)
             };
             keys.iter().map(get).collect()
-        })
-        .await
+        };
+        if !is_short {
+            return self.read(read).await;
+        }
+        self.check_not_diverged()?;
+        self.readers.read_in_batch(read).await
     }
 
     async fn scan(
@@ -533,6 +540,25 @@ mod tests {
             engine.commit(Partition(0), change).await.unwrap();
             assert_eq!(Tally::open(&durable).unwrap().get(), commits);
         }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn reads_that_share_a_batch_each_see_their_own_last_write_though_others_give_up() {
+        let folder = tempfile::tempdir().unwrap();
+        let engine = &SqliteEngine::open(folder.path().join("metadata.db")).unwrap();
+        let write_and_read = async |reader: u8| {
+            let key = Bytes::from(vec![reader]);
+            for round in 0..20 {
+                let value = Bytes::from(vec![reader, round]);
+                let writes = vec![(key.clone(), Some(value.clone()))];
+                let change = Change { version: Version::random(), conditions: vec![], writes };
+                engine.commit(Partition(0), change).await.unwrap();
+                let get = || engine.get_many(Partition(0), vec![key.clone()]);
+                futures::FutureExt::now_or_never(get());
+                assert_eq!(get().await.unwrap()[0].as_ref().unwrap().value, value);
+            }
+        };
+        futures::future::join_all((0..200).map(write_and_read)).await;
     }
 
     #[test]
