@@ -226,6 +226,7 @@ impl Store {
 
     async fn index(&self, pack: &Hash) -> Result<Arc<Index>> {
         let load = async {
+            Box::pin(self.open_manifest(pack)).await?;
             let index = Index::parse(&self.chunk(pack, 0).await?);
             index.map(Arc::new).map_err(|error| Error::damaged(pack, error))
         };

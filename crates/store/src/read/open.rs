@@ -143,13 +143,18 @@ impl Store {
 
     /// A table from an old record is no worse than one that has been in the cache for as long.
     async fn find_table(&self, pack: &Hash) -> Result<Arc<OpenPack>> {
-        let key = PackRecord::key(self.metadata(), pack);
-        if let Ok(Some(record)) = self.metadata().glance().get(&key).await
-            && let Ok(open) = self.load_table(pack, record.value, Route::Cached).await
+        if let Some(record) = self.glance_at(pack).await
+            && let Ok(open) = self.load_table(pack, record, Route::Cached).await
         {
             return Ok(open);
         }
         self.with_current_object(pack, |record, route| self.load_table(pack, record, route)).await
+    }
+
+    /// A pack's record, which may be old.
+    pub(super) async fn glance_at(&self, pack: &Hash) -> Option<PackRecord> {
+        let key = PackRecord::key(self.metadata(), pack);
+        Some(self.metadata().glance().get(&key).await.ok()??.value)
     }
 
     /// Spares the first reader of a pack that this node has just published a fetch of its table.

@@ -11,7 +11,7 @@ use futures::stream::BoxStream;
 use tessera_cache::{Keepers, Span};
 use tessera_metadata::{Metadata, Transaction};
 use tessera_objects::{Bucket, MemoryBucket, Objects, Owner, Payload, Result};
-use tessera_store::{Intent, PackRecord, Root, Settings, Store};
+use tessera_store::{Intent, Manifest, PackRecord, Root, Settings, Store};
 
 use crate::fixture::{
     MIB, cold, counter, edited, moved, noise, read, records, repository, store, write,
@@ -36,6 +36,8 @@ impl Keepers for SteeredPeers {
 struct Hanging {
     bucket: MemoryBucket,
     name: OnceLock<String>,
+    /// How long every other read takes.
+    delay: OnceLock<Duration>,
 }
 
 #[async_trait]
@@ -47,6 +49,9 @@ impl Bucket for Hanging {
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
         if self.name.get().is_some_and(|hanging| hanging == name) {
             return future::pending().await;
+        }
+        if let Some(delay) = self.delay.get() {
+            tokio::time::sleep(*delay).await;
         }
         self.bucket.get(name, range).await
     }
@@ -95,6 +100,27 @@ async fn many_short_cold_reads_of_one_range_fetch_it_once() {
     let (root, node) = (write(&store, repository("a"), &file).await, steered(&store));
     try_join_all((0..50).map(|_| read(&node, &root, RANGE))).await.unwrap();
     assert_eq!(counter(&node, "fetches"), 2, "the table and the chunks");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_cold_read_of_a_long_manifest_waits_for_its_pages_once_and_then_for_its_bytes_once()
+{
+    const DELAY: Duration = Duration::from_millis(30);
+    let (bucket, file) = (Arc::new(Hanging::default()), noise(1, 80 * MIB));
+    let objects = Objects::new(Owner::default(), vec![bucket.clone()]);
+    let settings = Settings { pack_bytes: MIB as u64, ..Settings::default() };
+    let store = Store::new(Metadata::in_memory(4), objects, settings);
+    let root = write(&store, repository("a"), &file).await;
+    assert!(matches!(root.manifest, Manifest::Paged(_)));
+    bucket.delay.set(DELAY).unwrap();
+
+    let node = steered(&store);
+    for (start, round_trips) in [(70_000_000, 2), (30_000_000, 1), (5, 1)] {
+        let began = tokio::time::Instant::now();
+        let bytes = read(&node, &root, start as u64..start as u64 + 65_536).await.unwrap();
+        assert!(bytes == file[start..start + 65_536]);
+        assert_eq!(began.elapsed().as_millis() / DELAY.as_millis(), round_trips, "at {start}");
+    }
 }
 
 #[tokio::test]
