@@ -7,9 +7,8 @@ use std::time::Instant;
 
 use axum::Router;
 use axum::body::{Body, HttpBody};
-use axum::extract::{MatchedPath, Request, State};
+use axum::extract::{MatchedPath, Request};
 use axum::http::Method;
-use axum::middleware;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use http_body::{Frame, SizeHint};
@@ -138,21 +137,24 @@ const WRONG_LEGACY_HUB: &str =
     "this node was not given its store's legacy hub with --legacy: try again, and tell an operator";
 
 impl Admin {
-    /// The gateway's routes as clients meet them: counted, logged, and beside the health probes.
-    pub fn observe(&self, gateway: Router) -> Router {
-        // One layer, since each costs every request a dozen allocations.
-        let observe = |State(admin): State<Admin>, request, next: middleware::Next| {
-            with_id(async move |id| {
-                let answer = async |request| match admin.attachment.objection() {
-                    Some(_) => Error::new(ErrorKind::Retry, WRONG_LEGACY_HUB).into_response(),
-                    None => next.run(request).await,
-                };
-                count(&admin.0.traffic, id, request, answer).await
-            })
-        };
-        gateway
-            .layer(middleware::from_fn_with_state(self.clone(), observe))
-            .merge(crate::health::probes_for_clients().with_state(self.clone()))
+    /// Answers a client's request by `answer`, and counts and logs it.
+    pub fn observe<F: Future<Output = Response>>(
+        &self,
+        request: Request,
+        answer: impl FnOnce(Request) -> F,
+    ) -> impl Future<Output = Response> {
+        with_id(async move |id| {
+            let answer = async |request| match self.attachment.objection() {
+                Some(_) => Error::new(ErrorKind::Retry, WRONG_LEGACY_HUB).into_response(),
+                None => answer(request).await,
+            };
+            count(&self.0.traffic, id, request, answer).await
+        })
+    }
+
+    /// The health probes at the clients' address.
+    pub fn probes_for_clients(&self) -> Router {
+        crate::health::probes_for_clients().with_state(self.clone())
     }
 }
 

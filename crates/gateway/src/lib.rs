@@ -36,7 +36,7 @@ use tessera_peers::Steering;
 use crate::compat::cookies::FIRST_COOKIE;
 use crate::compat::head_memo::lacks_cookies;
 use crate::compat::stale_cache;
-pub use crate::compat::stale_cache::{Closing, guard_caches};
+pub use crate::compat::stale_cache::{Closing, guard_caches, needs_cache_guard};
 use crate::error::Error;
 pub use crate::request::shown_token;
 
@@ -84,9 +84,11 @@ pub fn router(hub: Hub, settings: Settings) -> Router {
     Router::new()
         .merge(api::routes())
         .merge(lfs::routes())
-        .merge(bridge::routes())
         .merge(chunk_api::routes())
         .route_layer(from_fn_with_state(gateway.clone(), around_routes))
+        // A download is streamed, and the store bounds its memory.
+        .merge(bridge::routes())
+        .merge(chunk_api::download_routes())
         .method_not_allowed_fallback(async || {
             Error::new(StatusCode::METHOD_NOT_ALLOWED, "this route takes another method")
         })
@@ -94,17 +96,13 @@ pub fn router(hub: Hub, settings: Settings) -> Router {
         .with_state(gateway)
 }
 
-/// What is done around every route. It is one layer, since each costs a dozen allocations.
+/// What is done around every route but a download. It is one layer, since each costs a dozen allocations.
 async fn around_routes(
     State(gateway): State<Shared>,
     route: MatchedPath,
     request: Request,
     next: Next,
 ) -> Response {
-    // A download is streamed, and the store bounds its memory.
-    if route.as_str().starts_with("/content/") {
-        return next.run(request).await;
-    }
     let needs_cookie = route.as_str().starts_with("/api/") && lacks_cookies(request.headers());
     let state = State(gateway.clone());
     let answer = |request| async move {

@@ -65,7 +65,7 @@ impl Hub {
     ) -> Result<BoxStream<'static, Result<Frame>>> {
         // If its repository has got a record since, that has the file's root or its tombstone.
         if let Some((name, legacy_id)) = &ticket.unrecorded
-            && let Some(now) = hold(|| self.catalog.lookup(name)).await?
+            && let Some(now) = Box::pin(hold(|| self.catalog.lookup(name))).await?
         {
             if now.authority.legacy_id() != Some(legacy_id) {
                 return Err(Error::ObjectNotFound(ticket.sha256));

@@ -36,7 +36,7 @@ pub(super) async fn refuse_spoiled_start(
 ) -> Result<()> {
     let trusts_its_start =
         Extent::of(request) == Extent::Rest && Client::of(request) != Some(Client::Aria2);
-    if trusts_its_start && hub.was_spoiled(ticket).await? {
+    if trusts_its_start && Box::pin(hub.was_spoiled(ticket)).await? {
         let reason = "damaged bytes of this file were once sent, and the part that you have may hold \
                       them: download it from its start (force_download=True), or give the range an end";
         return Err(Error::new(StatusCode::PRECONDITION_FAILED, reason));

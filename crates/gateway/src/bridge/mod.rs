@@ -58,7 +58,8 @@ pub(crate) async fn content(
     match answer(&gateway, &steerable, &ticket, &method, &request).await {
         // The file's pointer states a wrong size. As on the legacy hub, the true bytes are served.
         Err(Error { true_size: Some(size), .. }) => {
-            answer(&gateway, &steerable, &ContentTicket { size, ..ticket }, &method, &request).await
+            let ticket = ContentTicket { size, ..ticket };
+            Box::pin(answer(&gateway, &steerable, &ticket, &method, &request)).await
         }
         response => response,
     }
@@ -78,7 +79,9 @@ async fn answer(
         conditions::refuse_spoiled_start(&gateway.hub, ticket, request).await?;
     }
     let digest = match ticket.digest() {
-        None if Client::of(request) == Some(Client::Aria2) => Some(hash(gateway, ticket).await?),
+        None if Client::of(request) == Some(Client::Aria2) => {
+            Some(Box::pin(hash(gateway, ticket)).await?)
+        }
         known => known,
     };
     let wanted = if resumes_another_file { Wanted::Whole } else { Wanted::of(request, size) };

@@ -93,8 +93,9 @@ impl Steerable {
             _ if self.must_stay => Choice { elsewhere: None, is_crowded: false },
             _ => {
                 let (sampler, file, range) = (hub.clone(), ticket.clone(), range.clone());
-                let samples = async move { sampler.sample_chunks(&file, range).await };
-                steering.choose(content, samples, || hub.recent_root(ticket)).await
+                let samples = Box::pin(async move { sampler.sample_chunks(&file, range).await });
+                // Boxed, so that a gateway that does not steer allocates no room for it.
+                Box::pin(steering.choose(content, samples, || hub.recent_root(ticket))).await
             }
         };
         if let Some(node) = choice.elsewhere {

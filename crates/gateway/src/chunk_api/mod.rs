@@ -26,6 +26,11 @@ struct Named {
     hash: Hash,
 }
 
+/// The routes that send a file's bytes.
+pub(crate) fn download_routes() -> Router<Shared> {
+    Router::new().route("/content/{ticket}/{segment}/{chunks}", get(download::fetch))
+}
+
 /// No route grants storage for a pack, so the newest clients get a 404 and send it here. That also
 /// means that nobody is told "already stored" for a hash alone.
 pub(crate) fn routes() -> Router<Shared> {
@@ -49,8 +54,7 @@ pub(crate) fn routes() -> Router<Shared> {
         (&["v1/prefixes"], post(shard::extend_prefix)),
         (&["v1/upload"], delete(upload::close)),
     ];
-    let mut router =
-        Router::new().route("/content/{ticket}/{segment}/{chunks}", get(download::fetch));
+    let mut router = Router::new();
     for (spellings, handler) in by_spelling {
         for spelling in spellings {
             router =

@@ -49,6 +49,11 @@ pub fn guard_caches(router: Router, public_url: Option<&str>) -> Router {
         .layer(from_fn(fail_before_closing))
 }
 
+/// Whether [`guard_caches`] does anything to this request. Any other may go past it, which is cheaper.
+pub fn needs_cache_guard(request: &Request) -> bool {
+    Lookup::of(request).is_some()
+}
+
 /// The client also uses its cache if its connection is closed. It is not sent on to the next round,
 /// because a round's number must prove how long ago its download began.
 async fn fail_before_closing(request: Request, next: Next) -> Response {

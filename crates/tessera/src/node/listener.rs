@@ -44,6 +44,23 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30 * 60);
 const USUAL_PIECE_BYTES: usize = 512 << 10;
 const COPIED_PIECE_BYTES: usize = 128 << 10;
 
+/// Says which router answers a request.
+pub(super) trait ChooseRouter: Send + Sync + 'static {
+    fn choose(&self, request: &Request<axum::body::Body>) -> Router;
+}
+
+impl ChooseRouter for Router {
+    fn choose(&self, _: &Request<axum::body::Body>) -> Router {
+        self.clone()
+    }
+}
+
+impl<F: Fn(&Request<axum::body::Body>) -> Router + Send + Sync + 'static> ChooseRouter for F {
+    fn choose(&self, request: &Request<axum::body::Body>) -> Router {
+        self(request)
+    }
+}
+
 pub(super) struct Listener {
     socket: TcpListener,
     tls: Option<Tls>,
@@ -78,7 +95,13 @@ impl Listener {
     }
 
     /// Serves until `stop`, and returns once the requests in progress then have ended.
-    pub(super) async fn serve(self, router: Router, limits: Limits, stop: CancellationToken) {
+    pub(super) async fn serve(
+        self,
+        routers: impl ChooseRouter,
+        limits: Limits,
+        stop: CancellationToken,
+    ) {
+        let routers: Arc<dyn ChooseRouter> = Arc::new(routers);
         let (connections, places) = (TaskTracker::new(), Connections::new(limits));
         while let Some(accepted) = stop.run_until_cancelled(self.socket.accept()).await {
             match accepted {
@@ -88,7 +111,7 @@ impl Listener {
                         tls: self.tls.clone(),
                         peer: peer.ip(),
                         trusted_proxies: self.trusted_proxies.clone(),
-                        router: router.clone(),
+                        routers: routers.clone(),
                         stop: stop.child_token(),
                     };
                     connections.spawn(async move {
@@ -116,7 +139,7 @@ struct Connection {
     tls: Option<Tls>,
     peer: IpAddr,
     trusted_proxies: Arc<[IpNet]>,
-    router: Router,
+    routers: Arc<dyn ChooseRouter>,
     stop: CancellationToken,
 }
 
@@ -134,7 +157,7 @@ impl Connection {
     }
 
     async fn converse(self, stream: impl AsyncRead + AsyncWrite + Unpin, place: &Arc<Place>) {
-        let Self { tls, peer, trusted_proxies, router, stop } = self;
+        let Self { tls, peer, trusted_proxies, routers, stop } = self;
         let note_activity = |_: &[u8]| place.note_activity();
         let stream = InspectReader::new(InspectWriter::new(stream, note_activity), note_activity);
         let holder = place.usage.holder.clone();
@@ -151,7 +174,8 @@ impl Connection {
             }
             let transfer = is_long(request.size_hint().exact()).then(|| place.begin_transfer());
             let place = place.clone();
-            let response = router.clone().call(request).map_ok(forbid_caching_by_default);
+            let request = request.map(axum::body::Body::new);
+            let response = routers.choose(&request).call(request).map_ok(forbid_caching_by_default);
             response.map_ok(move |response| count(response, &place, transfer))
         });
         let connection = http1::Builder::new()

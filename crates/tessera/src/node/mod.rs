@@ -2,6 +2,7 @@
 
 mod availability;
 mod check;
+mod client_routes;
 mod connections;
 mod engines;
 mod legacy;
@@ -99,8 +100,8 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
     };
     let (ready, public_url) =
         (Arc::new(SetOnce::new()), network.public_url.as_ref().map(|url| url.as_str()));
-    let guarded = tessera_gateway::guard_caches(starting::hold_until(ready.clone()), public_url);
-    let serving = tokio::spawn(clients.serve(guarded, limits, stop.clone()));
+    let routers = starting::routers_for_clients(ready.clone(), public_url);
+    let serving = tokio::spawn(clients.serve(routers, limits, stop.clone()));
 
     // A node must start on a full disk too, so that it can serve reads and be collected.
     let Assembly { gateway, s3, admin, mut workers, presence, warm_up, watch } =

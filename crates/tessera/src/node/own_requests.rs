@@ -4,10 +4,7 @@
 //! Invariant (kept): every request to the legacy hub carries the store's mark, and a gateway answers
 //! none that carries its own. So `migrate verify` cannot compare the store with itself.
 
-use axum::Router;
-use axum::extract::{Request, State};
 use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
-use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use serde_json::json;
 use tessera_accounts::Signer;
@@ -29,18 +26,12 @@ impl StoreMark {
         HeaderMap::from_iter([(HEADER, self.0.clone())])
     }
 
-    /// Wraps all that clients reach.
-    pub(super) fn refuse_own(self, router: Router) -> Router {
-        router.layer(middleware::from_fn_with_state(self, answer))
+    /// The answer to a request that has this mark. It is a server's error, which no caller takes for
+    /// an absence.
+    pub(super) fn refusal(&self, request: &HeaderMap) -> Option<Response> {
+        let error = "the legacy hub's address leads back to this store's own gateways: give the hub an \
+            address of its own, name that in --legacy, and have the hub use it in its URLs";
+        let refuse = || (StatusCode::LOOP_DETECTED, axum::Json(json!({ "error": error })));
+        (request.get(HEADER) == Some(&self.0)).then(|| refuse().into_response())
     }
-}
-
-/// The refusal is a server's error, which no caller takes for an absence.
-async fn answer(State(mark): State<StoreMark>, request: Request, next: Next) -> Response {
-    if request.headers().get(HEADER) != Some(&mark.0) {
-        return next.run(request).await;
-    }
-    let error = "the legacy hub's address leads back to this store's own gateways: give the hub an \
-        address of its own, name that in --legacy, and have the hub use it in its URLs";
-    (StatusCode::LOOP_DETECTED, axum::Json(json!({ "error": error }))).into_response()
 }

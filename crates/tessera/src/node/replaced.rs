@@ -13,13 +13,14 @@ use tessera_runtime::ErrorKind;
 /// These still answer, so that the node is looked at and not merely restarted.
 const ALWAYS_ANSWERED: [&str; 2] = ["/health/live", "/metrics"];
 
-/// Clients' routes are wrapped before they are counted, so that the refusals raise an alert.
 pub(super) fn refuse_once_replaced(router: Router, watch: &Watch) -> Router {
+    let answer =
+        async |watch: State<Watch>, request, next| unless_replaced(&watch, request, next).await;
     router.layer(middleware::from_fn_with_state(watch.clone(), answer))
 }
 
 /// The second look keeps a write that was under way from being acknowledged.
-async fn answer(State(watch): State<Watch>, request: Request, next: Next) -> Response {
+pub(super) async fn unless_replaced(watch: &Watch, request: Request, next: Next) -> Response {
     if ALWAYS_ANSWERED.contains(&request.uri().path()) {
         return next.run(request).await;
     }

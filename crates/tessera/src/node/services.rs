@@ -24,6 +24,7 @@ use tokio::task::JoinSet;
 
 use super::Engines;
 use super::availability::is_available;
+use super::client_routes::for_clients;
 use super::engines::{log_wait, until_answered};
 use super::legacy::Legacy;
 use super::only_gateway::GatewayLocks;
@@ -215,9 +216,9 @@ impl Assembly {
         let (beating, following) = (admin.clone().beat(), admin.clone().follow(signals, upgrade));
         let presence = future::join(beating, following).map(drop).boxed();
         let warm_up = WarmUp { admin: admin.clone(), name, peers, is_gateway };
-        let [gateway, for_peers] = [gateway, for_peers].map(|it| refuse_once_replaced(it, &watch));
-        let gateway = for_peers.merge(mark.refuse_own(admin.observe(gateway)));
-        let s3 = admin.observe(refuse_once_replaced(s3, &watch));
+        let gateway = for_clients(gateway, &admin, &watch, Some(mark));
+        let gateway = refuse_once_replaced(for_peers, &watch).merge(gateway);
+        let s3 = for_clients(s3, &admin, &watch, None);
         Ok(Self { gateway, s3, admin, workers, presence, warm_up, watch })
     }
 }
