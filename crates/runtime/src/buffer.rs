@@ -87,6 +87,9 @@ impl Arena {
         let units = u32::try_from(bytes / UNIT_BYTES as u64).unwrap_or(u32::MAX).max(1);
         let length = units as usize * UNIT_BYTES;
         let memory = MmapRaw::from(MmapOptions::new().len(length).no_reserve_swap().map_anon()?);
+        // A kernel without huge pages refuses, which costs only speed.
+        #[cfg(target_os = "linux")]
+        memory.advise(memmap2::Advice::HugePage).ok();
         let most_places = (length / LEAST_BYTES + 2) as u32;
         Ok(Self { memory, units: Mutex::new(Allocator::with_max_allocs(units, most_places)) })
     }

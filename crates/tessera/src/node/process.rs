@@ -55,20 +55,12 @@ pub(super) fn make_room_for_files(count: u32) {
     rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest).ok();
 }
 
-/// Makes the arena for bytes that are cached, fetched or packed, and declines huge pages.
-///
-/// The allocator gives each thread a stretch of memory for each size. With huge pages, one value
-/// makes a whole stretch resident, and a node takes up to three times what it holds. In the arena
-/// they make sending cheaper, but a node that starts cold is late while they are first touched.
+/// Makes the arena for bytes that are cached, fetched or packed.
 pub(super) fn arrange_memory(limits: &Limits) {
     keep_freed_memory();
     let arena_bytes = limits.cache_memory + limits.read_memory + limits.upload_memory;
     if let Err(error) = Buffer::reserve(arena_bytes) {
         tracing::warn!(%error, "cannot reserve memory for the cache, so reads will cost more");
-    }
-    #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
-        tracing::warn!(%error, "cannot decline huge pages, so memory may exceed its limits");
     }
 }
 
