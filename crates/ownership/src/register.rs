@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt, future, stream};
+use futures::{StreamExt, TryStreamExt, future};
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Metadata, Partition, Record, Versioned};
 use tessera_objects::{BucketId, Cell, CellBucket, Claim, Claims, Error as ObjectsError, Objects};
