@@ -92,5 +92,6 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [A legacy hub that is real git](git-backed-hub.md) | That a hub which shares no code with us shares no beliefs either. |
 | | [Why our checks missed so much](missed.md) | That an engine either answers truly or does not answer. |
 | | [Why the same bugs kept coming](recurring-causes.md) | That the switch was the dangerous part. |
+| | [Taking migration out from under the hub](structure.md) | That 490 methods in one cycle need a redesign. |
 | | [Every run of the fault tests](fault-runs.md), [why no long copy was seen to resume](resumed-copies-under-load.md) | |
 | | [Every bug that was found](bugs.md) | |

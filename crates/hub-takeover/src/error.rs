@@ -40,7 +40,7 @@ pub enum Error {
     #[error(
         "the legacy hub has that repository as {0}, a name that another copy still reserves, so a drop would lose its commits: first run `tessera migrate waive {0} denied`"
     )]
-    HeirHasNoCopy(RepositoryName),
+    SuccessorHasNoCopy(RepositoryName),
     #[error(
         "the legacy hub had a repository named {0}, and may have it again: choose another name, or ask the operator to run `tessera migrate set-aside`"
     )]
@@ -109,7 +109,9 @@ impl Error {
                 ErrorKind::Corrupt
             }
             Self::NotStarted | Self::Paused | Self::Superseded => ErrorKind::Conflict,
-            Self::Blocked(_) | Self::StillNeeded(_) | Self::HeirHasNoCopy(_) => ErrorKind::Conflict,
+            Self::Blocked(_) | Self::StillNeeded(_) | Self::SuccessorHasNoCopy(_) => {
+                ErrorKind::Conflict
+            }
             Self::BadWaiver(_) | Self::UnfitHub(_) => ErrorKind::Invalid,
             Self::NotShown
             | Self::NotServed(..)

@@ -3,32 +3,37 @@
 //! Authority over a repository goes legacy -> sealed -> switched. Until it is switched, gateways
 //! forward to the legacy hub, and workers copy its content by SHA-256 and its history by commit id.
 //!
-//! | To follow | Start at |
-//! |---|---|
-//! | who has authority, and how a seal is made and broken | `migration/src/seal.rs` |
-//! | when a forwarded request may be answered | `authority/forwarding_rule.rs`, `authority/missed_commits.rs` |
-//! | the switch | `switch/mod.rs` |
-//! | which legacy repository a name stands for | `names/adopt.rs`, `names/identity.rs` |
-//! | what happens when the legacy hub denies a repository | `recover/set_aside.rs`, `names/free_name.rs`, `names/seen.rs`, `recover/deleted_or_lost.rs`, `recover/salvage.rs`, `recover/shadowed.rs` |
-//! | why a false list of refs does no harm | `refs/listing_check.rs`, `authority/write_log.rs`, `refs/branch_head.rs`, `refs/early_tags.rs`, `refs/after_restore.rs` |
-//! | what blocks a switch, and how it is waived | `switch/obstacle.rs` |
-//! | a rename on the legacy hub | `names/rename.rs`, `names/aliases.rs`, `purge/index.rs`, `names/old_copies.rs` |
-//! | what a legacy token may do, and when that ends | `rights/tokens.rs`, `rights/trials.rs`, `rights/late_trials.rs`, `rights/permits.rs`, `rights/confirmations.rs`, `rights/first_uses.rs`, `rights/revocations.rs`, `rights/name_conflicts.rs` |
-//! | how reads go on while the metadata is full | `authority/unrecorded.rs` |
-//! | purges, and files that the hub has lost | `work/hasten.rs`, `purge/tombstones.rs`, `switch/missing_files.rs` |
-//! | which legacy hub a node must have | `attachment/mod.rs`, `attachment/leftovers.rs` |
-//! | copying files and history | `import/mod.rs` |
-//! | jobs, fairness, demand and the rate limit | `work/mod.rs` |
-//! | plan, status and verify | `report/mod.rs` |
+//! | To change | Go to | Its types |
+//! |---|---|---|
+//! | how a client's request is put to the legacy hub | `forward/` | `Forwarding`, which is the hub's upstream |
+//! | when that answer counts, and what is recorded of a write | `authority/` | `ForwardingRule`, `WriteLog`, `PendingWrites`, `MissedCommits` |
+//! | which legacy repository a name stands for, and renames | `names/` | `NameRecords`, `Lookups` |
+//! | why a false list of refs does no harm | `refs/` | `RefChecks` |
+//! | what a legacy token may do, and when that ends | `rights/` | `TokenRights` |
+//! | how files and history are copied | `import/` | `RepositoryImporter`, `FileCopier`, `RefRecords` |
+//! | the switch, and what blocks it | `switch/` | `Switcher`, `ProgressRecords`, `PinnedCommits` |
+//! | how purged files stay hidden | `purge/` | `Tombstones` |
+//! | what happens when the legacy hub denies a repository | `recover/` | `Formers`, `Rescue` |
+//! | which legacy hub a node must have, and whether it is on | `attachment/` | `Attachment`, `Availability` |
+//! | `plan` and `status` | `report/` | `Reporter`, `Backlog` |
+//! | `verify` | `verify/` | `Verifier`, `OperatorToken` |
+//! | jobs, fairness, demand and rate limits | `work/` | `Queue`, `Pacer`, `DemandNotes` |
+//! | records that earlier releases did not write | `backfill/` | `Backfill` |
 //!
-//! The first three keep the promises, and are modelled in `models/takeover.pml`, `switch.pml` and `import.pml`.
+//! `wiring.rs` makes these in order, and each holds only earlier ones. [`Migration`] comes last: it runs
+//! the worker and takes the operator's commands. Orders, seals and waivers are in `tessera_migration`.
+//!
+//! `authority/` and `switch/mod.rs` keep the promises, and are modelled in `models/takeover.pml`,
+//! `switch.pml` and `import.pml`.
 
 mod attachment;
 mod authority;
 mod backfill;
+mod commands;
 mod error;
 mod forward;
 mod import;
+mod keys;
 mod names;
 mod purge;
 mod recover;
@@ -39,26 +44,41 @@ mod start;
 mod switch;
 mod upstream;
 mod verify;
+mod wiring;
 mod work;
 
 use std::ops::Deref;
-use std::sync::atomic::{AtomicBool, AtomicU32};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use quick_cache::sync::Cache;
-use tessera_accounts::{Accounts, TokenId};
-use tessera_catalog::{Catalog, CommitId, Repository, RepositoryName};
-use tessera_chunking::Sha256;
-use tessera_legacy::{LegacyHub, Probe, Window};
-use tessera_metadata::{Key, Metadata, Partition, Record};
+use tessera_catalog::Catalog;
+use tessera_legacy::{LegacyHub, Window};
+use tessera_metadata::{Metadata, Record};
 use tessera_migration::{MAX_ATTEMPTS, Orders, Seals, Waivers};
-use tessera_reading::Readings;
-use tessera_runtime::Budget;
-use tessera_store::{RepositoryId, Store};
+use tessera_store::Store;
 use tokio::sync::Notify;
-use tokio::time::Instant;
+
+use crate::attachment::turned_off::Availability;
+use crate::authority::forwarding_rule::ForwardingRule;
+use crate::authority::missed_commits::MissedCommits;
+use crate::import::{FileCopier, RepositoryImporter};
+use crate::names::NameRecords;
+use crate::names::lookups::Lookups;
+use crate::purge::Tombstones;
+use crate::recover::Rescue;
+use crate::refs::RefChecks;
+use crate::report::Reporter;
+use crate::report::backlog::Backlog;
+use crate::rights::TokenRights;
+use crate::switch::Switcher;
+use crate::switch::pinned_commits::PinnedCommits;
+use crate::switch::progress::ProgressRecords;
+use crate::verify::Verifier;
+use crate::verify::operator_token::OperatorToken;
+use crate::work::demand::DemandNotes;
+use crate::work::pace::Pacer;
+use crate::work::queue::Queue;
 
 pub use attachment::Attachment;
 pub use attachment::health::LegacyHealth;
@@ -84,9 +104,6 @@ pub use verify::{Basis, Finding, ReadEarlier, Reread, Verification};
 
 /// The size of each cache of small things.
 const CACHED_ITEMS: usize = 50_000;
-
-/// How many files one node stores at once because they are pulled. One account gets half of that.
-const PULL_IMPORTS: u64 = 64;
 
 /// What can be tuned. No promise depends on any of it.
 #[derive(Clone, Debug)]
@@ -130,64 +147,42 @@ pub struct Shared {
     metadata: Metadata,
     store: Store,
     catalog: Catalog,
-    accounts: Accounts,
     legacy: Arc<dyn LegacyHub>,
-    aliases: names::aliases::Aliases,
-    neighbours: recover::deleted_or_lost::Neighbours,
-    recent_lists: names::recent_lists::RecentLists,
-    refusals: rights::refusals::Refusals,
     sightings: names::seen::Sightings,
-    readings: Readings,
-    pull_imports: Budget,
-    owed: work::Owed,
-    other_nodes: OnceLock<Box<dyn OtherNodes>>,
     settings: Settings,
-    metrics: report::metrics::Metrics,
+    metrics: Arc<report::metrics::Metrics>,
     orders: Arc<Orders>,
     seals: Arc<Seals>,
     waivers: Arc<Waivers>,
-    /// When this node last found that the legacy hub's denials can be believed.
-    found_credible: Mutex<Option<Instant>>,
-    /// When this node last waited in vain for any answer from the legacy hub.
-    found_silent: Mutex<Option<Instant>>,
-    /// Whether the legacy hub has made a write that was meant to be refused (`refs/branch_head.rs`).
-    makes_any_write: AtomicBool,
-    /// Whether this node has seen that no repository is left to switch.
-    all_switched: tokio::sync::Mutex<bool>,
-    /// Never a reason to answer: see [`Migration::likely_legacy`].
-    lately_forwarded: Cache<RepositoryName, Repository>,
-    /// The commits that this node has noted as read by their ids.
-    pins_noted: Cache<(RepositoryId, CommitId), ()>,
-    unrecorded: authority::unrecorded::Unrecorded,
-    questions: rights::revocations::Questions,
-    /// What this node found when it tried a token on an owner's repositories, and when that was.
-    tokens_probed: Cache<(TokenId, String), (Probe, Instant)>,
-    strangers: rights::new_tokens::Strangers,
-    confirmations: rights::confirmations::Confirmations,
-    first_uses: rights::first_uses::FirstUses,
-    permits: rights::permits::Permits,
-    exceptions: rights::exceptions::Exceptions,
-    kept_tokens: rights::kept_tokens::KeptTokens,
-    rounds: rights::late_trials::Rounds,
-    /// When this node last said that a repository is in demand.
-    demanded: Cache<RepositoryName, Instant>,
-    workers: AtomicU32,
     /// Whether this node's worker has room for a job, and can find none.
     wants_work: AtomicBool,
     reach: work::Reach,
-    overload_limit: work::OverloadLimit,
-    /// One for each [`work::Haste`], so that an urgent copy never queues behind another's wait.
-    credit: [tokio::sync::Mutex<work::Credit>; 2],
-    /// The requests to the legacy hub that this node has booked and not yet made.
-    request_credit: tokio::sync::Mutex<work::Credit>,
     /// For requests to the legacy hub that no user is waiting for.
     window: Arc<Window>,
     round_trips: work::RoundTrips,
-    standstill: verify::Standstill,
-    census: Mutex<Option<report::Census>>,
-    census_turn: Arc<tokio::sync::Mutex<()>>,
     /// Tells this node's worker that there may be a new job.
     news: Arc<Notify>,
+    queue: Arc<Queue>,
+    pacer: Arc<Pacer>,
+    demand: Arc<DemandNotes>,
+    backlog: Arc<Backlog>,
+    progress: Arc<ProgressRecords>,
+    missed_commits: Arc<MissedCommits>,
+    lookups: Arc<Lookups>,
+    availability: Arc<Availability>,
+    operator_token: Arc<OperatorToken>,
+    copier: Arc<FileCopier>,
+    importer: Arc<RepositoryImporter>,
+    ref_checks: Arc<RefChecks>,
+    pinned_commits: Arc<PinnedCommits>,
+    tombstones: Arc<Tombstones>,
+    names: Arc<NameRecords>,
+    rule: Arc<ForwardingRule>,
+    rights: Arc<TokenRights>,
+    rescue: Arc<Rescue>,
+    switcher: Arc<Switcher>,
+    reporter: Arc<Reporter>,
+    verifier: Arc<Verifier>,
 }
 
 impl Deref for Migration {
@@ -203,90 +198,6 @@ impl Migration {
     pub const TOKEN_NOTES: [&str; 2] =
         [rights::kept_tokens::Entry::TABLE, rights::exceptions::Exception::TABLE];
 
-    /// Makes no request. Nothing is copied until someone runs [`Self::work`].
-    pub fn new(
-        store: Store,
-        catalog: Catalog,
-        accounts: Accounts,
-        legacy: Arc<dyn LegacyHub>,
-        settings: Settings,
-    ) -> Self {
-        let sightings = names::seen::Sightings::new(store.metadata().clone(), catalog.clone());
-        let (metadata, news) = (store.metadata(), Arc::new(Notify::new()));
-        let orders = Orders::new(metadata.clone(), news.clone());
-        orders.refresh_every(work::SHORTEST_POLL);
-        Self(Arc::new(Shared {
-            orders: orders.into(),
-            seals: Seals::new(metadata.clone(), catalog.clone(), settings.seal_patience).into(),
-            waivers: Waivers::new(metadata.clone(), catalog.clone()).into(),
-            metadata: store.metadata().clone(),
-            exceptions: rights::exceptions::Exceptions::new(
-                store.metadata().clone(),
-                accounts.clone(),
-            ),
-            strangers: rights::new_tokens::Strangers::default(),
-            first_uses: rights::first_uses::FirstUses::default(),
-            confirmations: rights::confirmations::Confirmations::new(
-                legacy.clone(),
-                settings.token_lifetime,
-            ),
-            kept_tokens: rights::kept_tokens::KeptTokens::new(
-                store.metadata().clone(),
-                accounts.clone(),
-            ),
-            permits: rights::permits::Permits::default(),
-            aliases: names::aliases::Aliases::new(
-                catalog.clone(),
-                legacy.clone(),
-                sightings.clone(),
-            ),
-            rounds: rights::late_trials::Rounds::default(),
-            neighbours: recover::deleted_or_lost::Neighbours::new(
-                store.metadata().clone(),
-                legacy.clone(),
-            ),
-            recent_lists: names::recent_lists::RecentLists::new(
-                legacy.clone(),
-                sightings.clone(),
-                settings.token_lifetime,
-            ),
-            refusals: rights::refusals::Refusals::new(store.metadata().clone(), legacy.clone()),
-            sightings,
-            store,
-            catalog,
-            accounts,
-            legacy,
-            metrics: report::metrics::Metrics::default(),
-            readings: Readings::default(),
-            pull_imports: Budget::new(PULL_IMPORTS),
-            owed: work::Owed::default(),
-            other_nodes: OnceLock::new(),
-            found_credible: Mutex::new(None),
-            found_silent: Mutex::new(None),
-            makes_any_write: AtomicBool::new(false),
-            all_switched: tokio::sync::Mutex::default(),
-            lately_forwarded: Cache::new(CACHED_ITEMS),
-            pins_noted: Cache::new(CACHED_ITEMS),
-            unrecorded: Mutex::default(),
-            questions: rights::revocations::Questions::default(),
-            tokens_probed: Cache::new(CACHED_ITEMS),
-            demanded: Cache::new(CACHED_ITEMS),
-            workers: AtomicU32::new(1),
-            wants_work: AtomicBool::new(false),
-            reach: work::Reach::default(),
-            overload_limit: Default::default(),
-            credit: Default::default(),
-            request_credit: Default::default(),
-            window: Arc::default(),
-            round_trips: work::RoundTrips::default(),
-            standstill: verify::Standstill::default(),
-            census: Mutex::new(None),
-            census_turn: Arc::default(),
-            news,
-            settings,
-        }))
-    }
-
     /// What the operator has asked for.
     pub fn orders(&self) -> &Orders {
         &self.orders
@@ -294,7 +205,7 @@ impl Migration {
 
     /// Lets this node share readings with the others. Only the first call counts.
     pub fn share_with(&self, others: impl OtherNodes + 'static) {
-        self.other_nodes.set(Box::new(others)).ok();
+        self.copier.other_nodes.set(Box::new(others)).ok();
     }
 
     /// The settings.
@@ -302,7 +213,7 @@ impl Migration {
         &self.settings
     }
 
-    /// The legacy hub. What it says of anything mutable counts only inside [`Self::read`].
+    /// The legacy hub. What it says of anything mutable counts only inside `ForwardingRule::read`.
     pub fn legacy(&self) -> &Arc<dyn LegacyHub> {
         &self.legacy
     }
@@ -311,18 +222,4 @@ impl Migration {
     pub fn token_lifetime(&self) -> Duration {
         self.settings.token_lifetime
     }
-
-    fn partition_of(&self, name: &RepositoryName) -> Partition {
-        self.catalog.name_key(name).partition()
-    }
-
-    fn by_name<R: Record>(&self, name: &RepositoryName) -> Key<R> {
-        by_name(&self.catalog, name)
-    }
-}
-
-/// What the keys of a name's records start with. The hash keeps one name from beginning another.
-fn by_name<R: Record>(catalog: &Catalog, name: &RepositoryName) -> Key<R> {
-    let hash = Sha256::of(name.to_string().as_bytes());
-    Key::new(catalog.name_key(name).partition()).with(hash.as_bytes())
 }

@@ -4,6 +4,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tessera_migration::{Goal, Selection};
 use tessera_runtime::Timestamp;
 
+use crate::keys::partition_of;
 use crate::work::{Purpose, QUEUED_AT_ONCE, Task};
 use crate::{Migration, Result};
 
@@ -22,7 +23,7 @@ impl Migration {
                 control.started.get_or_insert_with(Timestamp::now);
                 if first || selection.is_everything() || !selection.accounts.is_empty() {
                     control.listings_asked += 1;
-                    self.enqueue(
+                    self.queue.enqueue(
                         transaction,
                         Task::first_page(Purpose::Migrate { listing: control.listings_asked }),
                     );
@@ -30,9 +31,10 @@ impl Migration {
             })
             .await?;
         let tasks = selection.repositories.iter().cloned().map(Task::Repository);
-        let queueing = stream::iter(tasks.collect::<Vec<_>>()).map(|task| self.submit(task));
+        let queueing = stream::iter(tasks.collect::<Vec<_>>()).map(|task| self.queue.submit(task));
         queueing.buffered(QUEUED_AT_ONCE).boxed().try_collect::<()>().await?;
-        let partitions = selection.repositories.iter().map(|name| self.partition_of(name));
-        self.announce(partitions.collect()).await
+        let partitions =
+            selection.repositories.iter().map(|name| partition_of(&self.catalog, name));
+        self.queue.announce(partitions.collect()).await
     }
 }

@@ -70,7 +70,7 @@ pub enum Error {
     #[error(
         "nothing was deleted, because {path:?} on {reference} has the same bytes as object {sha256}, and would go with it: leave that object out, or first delete that file, branch or tag"
     )]
-    HasTwin { reference: String, path: String, sha256: Sha256 },
+    SharesBytes { reference: String, path: String, sha256: Sha256 },
     #[error(
         "only some of these objects were deleted, because {path:?} on {reference} has meanwhile been given the bytes of another: list them again"
     )]
@@ -157,7 +157,7 @@ impl Error {
             | Self::TokenUntried
             | Self::TokenNotLetIn
             | Self::PurgedMeanwhile(_) => ErrorKind::Retry,
-            Self::NotYetSwitched(_) | Self::PurgedUntilSwitched(_) | Self::HasTwin { .. } => {
+            Self::NotYetSwitched(_) | Self::PurgedUntilSwitched(_) | Self::SharesBytes { .. } => {
                 ErrorKind::Conflict
             }
             Self::Overtaken(_) | Self::PartlyMade(_) | Self::PurgeStopped { .. } => {

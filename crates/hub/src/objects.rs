@@ -6,7 +6,7 @@ use tessera_chunking::Sha256;
 use tessera_runtime::fault;
 use tessera_store::RepositoryId;
 
-use crate::twins::WithoutTwins;
+use crate::shared_bytes::Unshared;
 use crate::upstream::Reads;
 use crate::{Error, Hub, LfsFile, Page, Result, hold};
 
@@ -14,7 +14,7 @@ use crate::{Error, Hub, LfsFile, Page, Result, hold};
 pub struct Purge<'a> {
     repository: Repository,
     files: &'a [Sha256],
-    searched: WithoutTwins,
+    searched: Unshared,
 }
 
 impl Hub {
@@ -83,7 +83,7 @@ impl Hub {
         files: &'a [Sha256],
     ) -> Result<Purge<'a>> {
         let repository = self.open_to_purge(caller, name).await?;
-        let searched = self.spare_twins(repository.id, files).await;
+        let searched = self.refuse_if_shared(repository.id, files).await;
         let searched = self.explain_by_deletion(&repository, searched).await?;
         Ok(Purge { repository, files, searched })
     }
@@ -109,10 +109,14 @@ impl Hub {
     /// The second half, which may have taken files however it ends.
     pub async fn carry_out(&self, purge: Purge<'_>) -> Result<()> {
         let Purge { repository, files, searched } = purge;
+        assert!(
+            repository.authority.is_switched(),
+            "nothing orders a purge among an upstream's commits"
+        );
         let others = files.iter().copied().filter(|it| !searched.objects.contains_key(it));
         let others: Vec<_> = others.collect();
         fault::gate("purge-before-tombstones").await;
-        let purged = self.purge_without_twins(repository.id, searched).await;
+        let purged = self.purge_unshared(repository.id, searched).await;
         self.explain_by_deletion(&repository, purged).await?;
         self.purge_unsearched(repository.id, &others).await?;
         let old_copies = self.purge_old_copies(&repository, files).await;

@@ -3,7 +3,7 @@
 //! Invariant: it is answered as if it had come wholly before the deletion, or wholly after.
 //!
 //! - The collector may clear a deleted incarnation at once. So what a request *found* is good, but
-//!   what it *missed* is believed only if the incarnation is seen to be alive afterwards.
+//!   what it *missed* is trusted only if the incarnation is seen to be alive afterwards.
 //! - A write that has taken effect may have been seen, so it came before. It is acknowledged, and
 //!   whatever it had left to do is void.
 

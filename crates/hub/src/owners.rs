@@ -16,7 +16,7 @@ impl Hub {
         if caller.token().is_some() || self.is_the_hubs_name(owner).await? {
             return Ok(());
         }
-        // Whoever had those repositories may still have the name, or may have left it to a stranger.
+        // Whoever had those repositories may still have the name, or may have left it to someone else.
         if let Some(upstream) = self.upstream()
             && !hold(|| self.accounts.is_our_name(owner)).await?
             && Box::pin(hold(|| upstream.has_formers_of(owner))).await?

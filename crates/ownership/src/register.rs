@@ -18,7 +18,6 @@ use tessera_store::PackRecord;
 
 use crate::{Location, Result};
 
-
 /// The cells that the store may have written to, and where the store itself is kept.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Register {

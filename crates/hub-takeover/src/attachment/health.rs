@@ -58,15 +58,15 @@ impl Migration {
     async fn greet(&self) -> Result<()> {
         if self.legacy.operator().await?.is_none() {
             // A hub may accept a token that belongs to no user.
-            self.examine_token(&self.first_names().await?).await?;
+            self.operator_token.examine_token(&self.lookups.first_names().await?).await?;
         }
         Ok(())
     }
 
     async fn denial(&self) -> Result<Option<String>> {
-        let (sample, set_aside) = tokio::try_join!(sample(&self.metadata), self.set_aside())?;
+        let (sample, set_aside) = tokio::try_join!(sample(&self.metadata), self.names.set_aside())?;
         for aside in set_aside.iter().filter(|aside| aside.cause == Cause::Unexplained) {
-            if !self.denials(&aside.repository, &[Cause::Unexplained]).await?.is_empty() {
+            if !self.names.denials(&aside.repository, &[Cause::Unexplained]).await?.is_empty() {
                 return Ok(Some(format!(
                     "the legacy hub denies {}, which nobody deleted through a gateway: see \
                      `tessera migrate set-aside`",
@@ -75,13 +75,14 @@ impl Migration {
             }
         }
         for ours in &sample {
-            if is_listed(self, &ours.name).await? || holds(&*self.legacy, ours).await? {
+            if is_listed(&self.lookups, &ours.name).await? || holds(&*self.legacy, ours).await? {
                 return Ok(None);
             }
         }
         // Before the start, an owner may delete a repository directly, but hardly every repository.
         let had_some = set_aside.iter().any(|aside| aside.cause == Cause::BeforeTheStart);
-        let denies_all = !sample.is_empty() || had_some && self.first_names().await?.is_empty();
+        let denies_all =
+            !sample.is_empty() || had_some && self.lookups.first_names().await?.is_empty();
         Ok(denies_all.then(|| {
             "the legacy hub denies each repository that it was asked about, although it had them: \
              check its data, its address and TESSERA_LEGACY_TOKEN"

@@ -1,6 +1,6 @@
 //! What the first `migrate start` checks, since it cannot be taken back.
 
-use tessera_catalog::{Kind, RepositoryName};
+use tessera_catalog::RepositoryName;
 use tessera_legacy::{self as legacy, Absent, Credential, Folder, Listed, fits_a_url};
 use tessera_runtime::ErrorKind;
 
@@ -13,17 +13,18 @@ impl Migration {
     /// Fails unless the legacy hub has the routes that the import needs, and takes our token for
     /// its operator's.
     pub(crate) async fn preflight(&self) -> Result<()> {
-        let listed = self.first_listed().await?;
+        let listed = self.lookups.first_listed().await?;
         self.try_hub(&names_among(&listed)).await?;
         // The operator's word covers this listing too, and the workers' may come much later.
         self.sightings.note_listed(&listed).await
     }
 
     async fn try_hub(&self, names: &[RepositoryName]) -> Result<()> {
-        let evidence = self.examine_token(names).await.map_err(|error| match error {
-            Error::Legacy(error) => unfit("say what TESSERA_LEGACY_TOKEN may do", error),
-            error => error,
-        })?;
+        let evidence =
+            self.operator_token.examine_token(names).await.map_err(|error| match error {
+                Error::Legacy(error) => unfit("say what TESSERA_LEGACY_TOKEN may do", error),
+                error => error,
+            })?;
         if let Some((name, problem)) = evidence.against {
             return Err(Error::UnfitHub(format!("{name}: {problem}")));
         }
@@ -38,24 +39,6 @@ impl Migration {
             }
         }
         failure.map_or(Ok(()), Err)
-    }
-
-    /// The repositories on the first page of each kind.
-    pub(crate) async fn first_names(&self) -> Result<Vec<RepositoryName>> {
-        Ok(names_among(&self.first_listed().await?))
-    }
-
-    /// The first page of each kind.
-    pub(crate) async fn first_listed(&self) -> Result<Vec<Listed>> {
-        let mut listed = Vec::new();
-        for kind in Kind::ALL {
-            let page = self.list_page(kind, None, None).await.map_err(|error| match error {
-                Error::Legacy(error) => unfit(&format!("list its {}", kind.plural()), error),
-                error => error,
-            })?;
-            listed.extend(page.items);
-        }
-        Ok(listed)
     }
 
     /// Returns whether the repository had a file, without which one route cannot be tried.
@@ -98,11 +81,11 @@ impl Migration {
     }
 }
 
-fn names_among(listed: &[Listed]) -> Vec<RepositoryName> {
+pub(crate) fn names_among(listed: &[Listed]) -> Vec<RepositoryName> {
     listed.iter().filter_map(Listed::repository).map(|theirs| theirs.name.clone()).collect()
 }
 
-fn unfit(what: &str, error: legacy::Error) -> Error {
+pub(crate) fn unfit(what: &str, error: legacy::Error) -> Error {
     if error.kind() == ErrorKind::Retry {
         return error.into();
     }

@@ -6,14 +6,18 @@
 //! Invariant (kept): until `verify` has passed, only the hub's own word shows that a name is free.
 //! A listing may have left a repository out, and a node that was frozen finds every hub silent.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use tessera_legacy::Error as LegacyError;
+use parking_lot::Mutex;
 use tessera_legacy::pacing::unpaced;
+use tessera_legacy::{Error as LegacyError, LegacyHub};
+use tessera_migration::Orders;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::report::backlog::Backlog;
 use crate::rights::revocations::CONFIRMATION_TIMEOUT;
-use crate::{Error, Migration, Remaining, Result, Selection};
+use crate::{Error, Remaining, Result, Selection};
 
 /// How long a legacy hub that may be off gets to claim a name that Tessera has no record of.
 pub(crate) const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
@@ -24,9 +28,23 @@ const MORE_PATIENCE: Duration = Duration::from_secs(2);
 const SILENCE_REMEMBERED: Duration = Duration::from_secs(30);
 const BRIEF_PATIENCE: Duration = Duration::from_millis(100);
 
-impl Migration {
+/// Tells a legacy hub that has been turned off from one that is slow.
+pub(crate) struct Availability {
+    pub(crate) legacy: Arc<dyn LegacyHub>,
+    pub(crate) orders: Arc<Orders>,
+    /// When this node last waited in vain for any answer from the legacy hub.
+    pub(crate) found_silent: Mutex<Option<Instant>>,
+    /// Whether this node has seen that no repository is left to switch.
+    pub(crate) all_switched: tokio::sync::Mutex<bool>,
+    pub(crate) backlog: Arc<Backlog>,
+}
+
+impl Availability {
     /// The answer to `question`, or `None` if none comes soon and every repository has switched.
-    pub async fn unless_off<T>(&self, question: impl Future<Output = T>) -> Result<Option<T>> {
+    pub(crate) async fn unless_off<T>(
+        &self,
+        question: impl Future<Output = T>,
+    ) -> Result<Option<T>> {
         tokio::select! {
             biased;
             answer = question => Ok(Some(answer)),
@@ -36,7 +54,7 @@ impl Migration {
 
     /// The answer to `question`, or `None` if `verify` has passed and the legacy hub answers nothing
     /// at all. A hub that is slow with this one question, or fails it, is still there.
-    pub async fn unless_silent<T>(
+    pub(crate) async fn unless_silent<T>(
         &self,
         question: impl Future<Output = Result<T>>,
     ) -> Result<Option<T>> {
@@ -68,7 +86,7 @@ impl Migration {
 
     /// Silence alone never shows that the hub has gone for good, and the operator's word does not
     /// count against a hub that answers.
-    pub(crate) async fn believes_hub_gone(&self, operator_says_so: bool) -> bool {
+    pub(crate) async fn confirms_hub_gone(&self, operator_says_so: bool) -> bool {
         operator_says_so && self.is_silent(CONFIRMATION_TIMEOUT).await
     }
 
@@ -86,7 +104,10 @@ impl Migration {
             let mut all_switched = self.all_switched.lock().await;
             *all_switched = *all_switched
                 || self.orders.recent().await?.goals.switch_everything()
-                    && matches!(self.remaining(&Selection::default()).await?, Remaining::Nothing);
+                    && matches!(
+                        self.backlog.remaining(&Selection::default()).await?,
+                        Remaining::Nothing
+                    );
             if *all_switched {
                 break;
             }

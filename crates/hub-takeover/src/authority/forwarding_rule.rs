@@ -12,24 +12,35 @@
 //! after it. Authority is never cached, and a write whose outcome is unknown is never sent again.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use futures::future::try_join_all;
-use futures::{TryFutureExt, TryStreamExt};
+use quick_cache::sync::Cache;
+use tessera_accounts::Accounts;
 use tessera_catalog::{
-    CommitId, Error as CatalogError, RefName, Repository, RepositoryName, RepositoryRecord,
+    Catalog, CommitId, Error as CatalogError, RefName, Repository, RepositoryName, RepositoryRecord,
 };
-use tessera_legacy::{self as legacy, Absent, Credential, Write, all_pages};
-use tessera_metadata::Transaction;
-use tessera_migration::{is_legacy, is_sealed, is_switched};
+use tessera_legacy::{self as legacy, Credential, LegacyHub, Write};
+use tessera_metadata::{Metadata, Transaction};
+use tessera_migration::{Orders, Seals, is_legacy, is_sealed, is_switched};
 use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{ErrorKind, fault};
+use tessera_store::Store;
 use tokio::time::{Instant, sleep};
 
-use crate::authority::pending_writes::Note;
-use crate::authority::write_log::LogEntry;
+use crate::authority::pending_writes::{Note, PendingWrites};
+use crate::authority::unrecorded::Unrecorded;
+use crate::authority::write_log::{LogEntry, WriteLog};
 use crate::import::Occasion;
-use crate::{Error, MAX_ATTEMPTS, Migration, Result};
+use crate::import::refs::RefRecords;
+use crate::names::NameRecords;
+use crate::names::lookups::Lookups;
+use crate::recover::formers::Formers;
+use crate::refs::RefChecks;
+use crate::report::metrics::Metrics;
+use crate::{Error, MAX_ATTEMPTS, Result, Settings};
 
 /// How long a read waits for the legacy hub before it checks that it need do so.
 const SECOND_THOUGHT: Duration = Duration::from_millis(100);
@@ -69,9 +80,33 @@ pub struct Attempt {
     began: Instant,
 }
 
-impl Migration {
+/// Decides when the legacy hub's answer to a read or a write counts.
+#[derive(Clone)]
+pub(crate) struct ForwardingRule {
+    pub(crate) metadata: Metadata,
+    pub(crate) store: Store,
+    pub(crate) catalog: Catalog,
+    pub(crate) accounts: Accounts,
+    pub(crate) legacy: Arc<dyn LegacyHub>,
+    pub(crate) settings: Settings,
+    pub(crate) metrics: Arc<Metrics>,
+    pub(crate) orders: Arc<Orders>,
+    pub(crate) seals: Arc<Seals>,
+    /// Never a reason to answer: see `likely_legacy`.
+    pub(crate) lately_forwarded: Arc<Cache<RepositoryName, Repository>>,
+    pub(crate) unrecorded: Arc<Unrecorded>,
+    pub(crate) pending_writes: Arc<PendingWrites>,
+    pub(crate) ref_records: Arc<RefRecords>,
+    pub(crate) lookups: Arc<Lookups>,
+    pub(crate) formers: Arc<Formers>,
+    pub(crate) write_log: Arc<WriteLog>,
+    pub(crate) ref_checks: Arc<RefChecks>,
+    pub(crate) names: Arc<NameRecords>,
+}
+
+impl ForwardingRule {
     /// Whether a request that has found this record must go through [`Self::read`].
-    pub fn must_ask(&self, record: Option<&Repository>) -> bool {
+    pub(crate) fn must_ask(&self, record: Option<&Repository>) -> bool {
         record.is_none_or(|record| {
             !record.authority.is_switched()
                 || fault::planted("BUG_CACHED_AUTHORITY") && record.authority.legacy_id().is_some()
@@ -80,7 +115,7 @@ impl Migration {
 
     /// The record under which this node last forwarded a read of this name. It is only a guess at
     /// whom to ask first, and spares [`Self::read`] the round trip that would come before it.
-    pub fn likely_legacy(&self, name: &RepositoryName) -> Option<Repository> {
+    pub(crate) fn likely_legacy(&self, name: &RepositoryName) -> Option<Repository> {
         self.lately_forwarded.get(name)
     }
 
@@ -89,7 +124,7 @@ impl Migration {
     ///
     /// `seen` is the name's record, of any age if it is not a tombstone. `None` means that the
     /// catalog has the answer: the name is switched, or stands for nothing on either side.
-    pub async fn read<A, T, F: Future<Output = A>, G: Future<Output = T>>(
+    pub(crate) async fn read<A, T, F: Future<Output = A>, G: Future<Output = T>>(
         &self,
         name: &RepositoryName,
         mut seen: Option<Repository>,
@@ -101,14 +136,14 @@ impl Migration {
         }
         for _ in 0..MAX_ATTEMPTS {
             if seen.is_none() {
-                seen = match self.first_record(name).await {
+                seen = match self.names.first_record(name).await {
                     Err(error) if error.kind() == ErrorKind::Full => {
                         Some(Box::pin(self.stand_in(name)).await?.ok_or(error)?)
                     }
                     found => found?,
                 };
             } else if !is_switched(&seen) && !seen.as_ref().is_some_and(is_legacy) {
-                seen = self.confirm(name, seen).await?;
+                seen = self.names.confirm(name, seen).await?;
             }
             let Some(repository) = seen.filter(is_legacy) else {
                 self.lately_forwarded.remove(name);
@@ -143,7 +178,7 @@ impl Migration {
 
     /// The records of names that the legacy hub has just listed. As after any read, a seal is waited
     /// for, since the switch may drop a commit that the list shows.
-    pub async fn records_after_listing(
+    pub(crate) async fn records_after_listing(
         &self,
         names: &[&RepositoryName],
     ) -> Result<Vec<Option<RepositoryRecord>>> {
@@ -173,7 +208,7 @@ impl Migration {
     /// later incarnation of that name. Its first attempt `began` the time for which it is held.
     ///
     /// A new ref must start at a commit id, or its effect could not be recognised.
-    pub async fn prepare_attempt(
+    pub(crate) async fn prepare_attempt(
         &self,
         to: &Repository,
         write: &Write,
@@ -183,18 +218,18 @@ impl Migration {
         loop {
             // The wait comes first, so that what is recorded of the tag is not outdated by it.
             if let Some(tag) = write.tag() {
-                patiently(|| self.await_tag(to, tag)).await?;
+                patiently(|| self.pending_writes.await_tag(to, tag)).await?;
             }
             let (seen, mut entry) = tokio::try_join!(biased;
                 patiently(|| self.seals.settled(name).err_into()),
-                patiently(|| self.log_entry(to, write)),
+                patiently(|| self.write_log.log_entry(to, write)),
             )?;
             if is_switched(&seen) {
                 return Ok(None);
             }
             let Some(seen) = seen.filter(|seen| creates || !seen.deleted && seen.id == to.id)
             else {
-                match patiently(|| self.bring_back(to.id)).await? {
+                match patiently(|| self.names.bring_back(to.id)).await? {
                     Some(_) => continue,
                     None => return Err(CatalogError::RepositoryNotFound(name.clone()).into()),
                 }
@@ -212,13 +247,14 @@ impl Migration {
             }
             let mut note = None;
             if !matches!(write, Write::Commit(_)) {
-                note = patiently(|| self.note_write(&seen, &entry, write.tag())).await?;
+                note = patiently(|| self.pending_writes.note_write(&seen, &entry, write.tag()))
+                    .await?;
                 if note.is_none() {
                     continue;
                 }
             }
             if creates && patiently(|| self.orders.is_started().err_into()).await? {
-                self.drop_note(note).await;
+                self.pending_writes.drop_note(note).await;
                 return Ok(None);
             }
             return Ok(Some(Attempt { to: seen, entry, note, began }));
@@ -227,13 +263,13 @@ impl Migration {
 
     /// Gives up an attempt that has not reached the legacy hub.
     async fn call_off(&self, attempt: Attempt) {
-        self.withdraw(&attempt.entry).await;
-        self.drop_note(attempt.note).await;
+        self.write_log.withdraw(&attempt.entry).await;
+        self.pending_writes.drop_note(attempt.note).await;
     }
 
     /// Sends the write for which `attempt` was prepared. `None`, after a pause, if the legacy hub has
     /// turned it away, and another attempt is to be made.
-    pub async fn send(
+    pub(crate) async fn send(
         &self,
         attempt: Attempt,
         credential: &Credential,
@@ -242,7 +278,7 @@ impl Migration {
     ) -> Result<Option<Forwarded>> {
         fault::gate("write-before-forward").await;
         if attempt.note.is_some()
-            && let Err(error) = Box::pin(self.require_not_replaced()).await
+            && let Err(error) = Box::pin(self.ref_checks.require_not_replaced()).await
         {
             self.call_off(attempt).await;
             return Err(error);
@@ -252,12 +288,12 @@ impl Migration {
                 self.conclude(attempt, write, condition, answer).await.map(Some)
             }
             Err(error @ legacy::Error::Unknown { .. }) => {
-                self.drop_note(attempt.note).await;
+                self.pending_writes.drop_note(attempt.note).await;
                 Err(error.into())
             }
             Err(error) => {
-                self.withdraw_before_answering(&attempt.entry).await?;
-                self.drop_note(attempt.note).await;
+                self.write_log.withdraw_before_answering(&attempt.entry).await?;
+                self.pending_writes.drop_note(attempt.note).await;
                 if !matches!(error, legacy::Error::NotSent { .. }) {
                     return Err(error.into());
                 }
@@ -280,15 +316,15 @@ impl Migration {
             // These need not await a seal: a switch confirms the incarnation that they record.
             (Write::Create { .. } | Write::Delete, _) => {
                 let recorded = self.record_incarnation(&to, write, &entry, answer.is_ok()).await;
-                self.drop_note(note).await;
+                self.pending_writes.drop_note(note).await;
                 recorded?
             }
             (_, Ok(commit)) => self.record_landing(&to, write, &entry, note, *commit).await?,
             (_, Err(_)) => {
-                self.withdraw_before_answering(&entry).await?;
+                self.write_log.withdraw_before_answering(&entry).await?;
                 let nothing = Transaction::new(to.id.partition());
                 if let Some(note) = note
-                    && self.commit_under_note(nothing, note).await
+                    && self.pending_writes.commit_under_note(nothing, note).await
                 {
                     None
                 } else {
@@ -334,8 +370,8 @@ impl Migration {
 
     /// The commit that a legacy ref leads to. A tag may be listed by its own id, or lead to none.
     async fn commit_under(&self, name: &RepositoryName, of: &RefName) -> Result<Option<CommitId>> {
-        match self.legacy_refs(name).await?.into_iter().find(|(listed, _)| listed == of) {
-            Some((RefName::Tag(_), id)) => self.commit_there(name, &id.to_string()).await,
+        match self.lookups.legacy_refs(name).await?.into_iter().find(|(listed, _)| listed == of) {
+            Some((RefName::Tag(_), id)) => self.lookups.commit_there(name, &id.to_string()).await,
             listed => Ok(listed.map(|(_, id)| id)),
         }
     }
@@ -364,16 +400,16 @@ impl Migration {
         let deleted = matches!(write, Write::Delete)
             && (has_landed || fault::planted("BUG_REFUSED_DELETION_RETIRES"));
         // If ours had gone already, this deleted a later one. Its record stays, to explain that.
-        let struck_another = deleted && patiently(|| self.give_up(to)).await?;
+        let struck_another = deleted && patiently(|| self.names.give_up(to)).await?;
         if !struck_another {
-            self.withdraw_before_answering(entry).await?;
+            self.write_log.withdraw_before_answering(entry).await?;
         }
         if deleted && !struck_another {
             return patiently(|| async { Ok(self.catalog.lookup(&to.name).await?) }).await;
         }
         match has_landed && !deleted {
-            true => patiently(|| self.adopt_created(to)).await,
-            false => patiently(|| self.reconcile(&to.name)).await,
+            true => patiently(|| self.names.adopt_created(to)).await,
+            false => patiently(|| self.names.reconcile(&to.name)).await,
         }
     }
 
@@ -392,10 +428,12 @@ impl Migration {
         // Usually one transaction does both, by requiring that nothing has changed.
         let is_done = match note {
             Some(note) if let Some(tag) = write.tag() => {
-                let commit = || self.commit_with_message(&records, &note, (to.id, tag), write);
+                let commit = || {
+                    self.pending_writes.commit_with_message(&records, &note, (to.id, tag), write)
+                };
                 patiently(commit).await.map_err(|_| Error::TagUnrecorded)?
             }
-            Some(note) => self.commit_under_note(records.clone(), note).await,
+            Some(note) => self.pending_writes.commit_under_note(records.clone(), note).await,
             None if is_sealed(to) => false,
             None => {
                 let mut transaction = records.clone();
@@ -431,7 +469,7 @@ impl Migration {
             Write::Delete => false,
             Write::Create { .. } | Write::CreateRef { .. } | Write::DeleteRef(_) => true,
         };
-        let key = self.former_key(&to.name, to.authority.legacy_id().unwrap_or_default());
+        let key = self.formers.key(&to.name, to.authority.legacy_id().unwrap_or_default());
         Ok(match self.metadata.get(&key).await? {
             Some(former) => former.value.deleted || matches!(write, Write::Delete),
             None => !has_condition,
@@ -461,10 +499,10 @@ impl Migration {
             Write::Create { .. } => imported,
             Write::Delete => false,
             Write::DeleteRef(name) => {
-                imported && self.imported_ref(switched.id, name).await?.is_none()
+                imported && self.ref_records.imported_ref(switched.id, name).await?.is_none()
             }
             Write::CreateRef { name, revision, .. } => {
-                (self.imported_ref(switched.id, name).await?)
+                (self.ref_records.imported_ref(switched.id, name).await?)
                     .is_some_and(|head| head.commit.to_string() == *revision)
             }
             Write::Commit(new) => {
@@ -473,8 +511,8 @@ impl Migration {
                     return Ok(self.catalog.commit_by_id(switched.id, commit).await?.is_some());
                 }
                 let branch = RefName::Branch(new.branch.clone());
-                match self.imported_ref(switched.id, &branch).await? {
-                    Some(head) => self.reaches(switched.id, head, commit).await?,
+                match self.ref_records.imported_ref(switched.id, &branch).await? {
+                    Some(head) => self.ref_records.reaches(switched.id, head, commit).await?,
                     None => false,
                 }
             }
@@ -491,9 +529,9 @@ impl Migration {
         commit: CommitId,
     ) -> Result<bool> {
         Ok(*branch != RefName::main()
-            && self.branch_may_have_gone(entry).await?
+            && self.write_log.branch_may_have_gone(entry).await?
             && self.went_with_its_branch(switched, branch, commit).await?
-            && self.import_by_id(switched, Occasion::Late, commit).await?)
+            && self.ref_checks.import_by_id(switched, Occasion::Late, commit).await?)
     }
 
     /// Only a deletion takes a commit off a legacy branch. But one that came after the listing has
@@ -504,14 +542,17 @@ impl Migration {
         branch: &RefName,
         commit: CommitId,
     ) -> Result<bool> {
-        let imported = self.imported_ref(switched.id, branch).await?.map(|head| head.commit);
-        let mut heads = self.legacy_refs(&switched.name).await?;
+        let imported =
+            self.ref_records.imported_ref(switched.id, branch).await?.map(|head| head.commit);
+        let mut heads = self.lookups.legacy_refs(&switched.name).await?;
         heads.retain(|(name, _)| name == branch);
         // The branch is looked up by two routes, so that one stale answer cannot lose the commit.
         let listed = heads.first().map(|(_, head)| head.to_string());
         for revision in [listed, Some(branch.short().to_owned())] {
             let log = match &revision {
-                Some(revision) => self.log_down_to(&switched.name, revision, commit).await?,
+                Some(revision) => {
+                    self.lookups.log_down_to(&switched.name, revision, commit).await?
+                }
                 None => BTreeSet::new(),
             };
             if log.contains(&commit) || imported.is_some_and(|imported| !log.contains(&imported)) {
@@ -519,27 +560,6 @@ impl Migration {
             }
         }
         Ok(true)
-    }
-
-    /// The commits that a legacy revision reaches, up to `last`. None if there is no such revision.
-    pub(crate) async fn log_down_to(
-        &self,
-        name: &RepositoryName,
-        revision: &str,
-        last: CommitId,
-    ) -> Result<BTreeSet<CommitId>> {
-        let mut log =
-            all_pages(|at| self.legacy.commits(&Credential::Operator, name, revision, at));
-        let mut found = BTreeSet::new();
-        while !found.contains(&last) {
-            match log.try_next().await {
-                Ok(Some(commit)) => found.insert(commit.id),
-                Ok(None) => break,
-                Err(error) if error.absent() == Some(Absent::Revision) => break,
-                Err(error) => return Err(error.into()),
-            };
-        }
-        Ok(found)
     }
 }
 

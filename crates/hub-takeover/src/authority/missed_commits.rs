@@ -7,16 +7,18 @@
 //! That record and the one by which `verify` takes the commit in exclude each other, so no commit
 //! is both refused and given a branch.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use tessera_catalog::{AppliedAnew, CommitId, ForwardedCommit, Head, LateCommit, RefName};
-use tessera_metadata::Transaction;
+use tessera_catalog::{AppliedAnew, Catalog, CommitId, ForwardedCommit, Head, LateCommit, RefName};
+use tessera_metadata::{Metadata, Transaction};
 use tessera_runtime::phase::{Phase, timed};
-use tessera_store::RepositoryId;
+use tessera_store::{RepositoryId, Store};
 use tokio::time::{Instant, sleep};
 
 use crate::authority::forwarding_rule::patiently;
-use crate::{Error, Migration, Result};
+use crate::import::refs::RefRecords;
+use crate::{Error, Result};
 
 /// How long `verify` waits for a gateway that has been answered to say what it made of the commit.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -29,9 +31,17 @@ pub(crate) fn branch_for(name: &RefName, commit: CommitId) -> RefName {
     RefName::Branch(format!("legacy-{stem}-{:.12}", commit.to_string()))
 }
 
-impl Migration {
+/// Decides, once for each, what becomes of the commits that missed a switch.
+pub(crate) struct MissedCommits {
+    pub(crate) metadata: Metadata,
+    pub(crate) store: Store,
+    pub(crate) catalog: Catalog,
+    pub(crate) ref_records: Arc<RefRecords>,
+}
+
+impl MissedCommits {
     /// Tells `verify` that this legacy commit needs no branch of its own.
-    pub async fn note_applied_anew(
+    pub(crate) async fn note_applied_anew(
         &self,
         repository: RepositoryId,
         branch: &RefName,
@@ -43,7 +53,11 @@ impl Migration {
     }
 
     /// Tells `verify` to leave this legacy commit out. Its sender may be refused only if this succeeds.
-    pub async fn note_refused(&self, repository: RepositoryId, commit: CommitId) -> Result<()> {
+    pub(crate) async fn note_refused(
+        &self,
+        repository: RepositoryId,
+        commit: CommitId,
+    ) -> Result<()> {
         match patiently(|| self.decide(repository, commit, LateCommit::Refused)).await {
             Ok(LateCommit::Refused) => Ok(()),
             Ok(LateCommit::Imported) | Err(_) => Err(Error::CrossedTheSwitch),
@@ -104,7 +118,7 @@ impl Migration {
         let key = branch.key(repository);
         let Some(seen) = self.metadata.get(&key).await? else { return Ok(()) };
         let Some(head) = seen.value.0.filter(|head| head.commit == commit) else { return Ok(()) };
-        let before = self.imported_ref(repository, name).await?;
+        let before = self.ref_records.imported_ref(repository, name).await?;
         if self.all_applied_anew(repository, before, head).await? {
             let mut transaction = Transaction::new(key.partition());
             transaction.require(&key, Some(seen.version));

@@ -15,17 +15,18 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Repository, RepositoryName};
+use tessera_catalog::{Catalog, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_legacy::Write;
-use tessera_metadata::{Key, Record, Transaction, Version, Versioned};
+use tessera_metadata::{Key, Metadata, Record, Transaction, Version, Versioned};
 use tessera_migration::is_sealed;
 use tessera_runtime::{Timestamp, fault, random};
 use tessera_store::RepositoryId;
 use tokio::time::{Instant, sleep};
 
+use crate::Result;
 use crate::authority::write_log::LogEntry;
-use crate::{Migration, Result};
+use crate::keys::by_name;
 
 /// After this, a note is taken to be of a gateway that has died.
 const LIFETIME: Duration = Duration::from_secs(10);
@@ -52,10 +53,17 @@ impl Note {
     }
 }
 
-impl Migration {
+/// The notes of forwarded writes whose outcome is not known yet.
+pub(crate) struct PendingWrites {
+    pub(crate) metadata: Metadata,
+    pub(crate) catalog: Catalog,
+}
+
+impl PendingWrites {
     /// Waits until no write to this tag is noted, and returns the key for the next.
     pub(crate) async fn await_tag(&self, of: &Repository, tag: &str) -> Result<Key<UnderWay>> {
-        let key = self.by_name(&of.name).with(Sha256::of(format!("{} {tag}", of.id).as_bytes()).0);
+        let key = by_name(&self.catalog, &of.name)
+            .with(Sha256::of(format!("{} {tag}", of.id).as_bytes()).0);
         if let Some(note) = self.metadata.get(&key).await? {
             self.await_note(&key, &note, Instant::now()).await?;
         }
@@ -75,7 +83,7 @@ impl Migration {
         }
         let key = match tag {
             Some(tag) => self.await_tag(seen, tag).await?,
-            None => self.by_name(&seen.name).with(random::<u64>().to_be_bytes()),
+            None => by_name(&self.catalog, &seen.name).with(random::<u64>().to_be_bytes()),
         };
         let mut transaction = Transaction::new(key.partition());
         transaction.require(&key, None);
@@ -141,7 +149,7 @@ impl Migration {
     pub(crate) async fn await_noted_writes(&self, name: &RepositoryName) -> Result<()> {
         let began = Instant::now();
         let notes: Vec<_> =
-            self.metadata.scan_all(self.by_name::<UnderWay>(name)).try_collect().await?;
+            self.metadata.scan_all(by_name::<UnderWay>(&self.catalog, name)).try_collect().await?;
         for (key, note) in notes {
             self.await_note(&key, &note, began).await?;
         }

@@ -18,19 +18,20 @@ use tessera_accounts::{Caller, Vouched};
 use tessera_catalog::{Repository, RepositoryName};
 use tokio::time::sleep;
 
+use crate::authority::forwarding_rule::ForwardingRule;
 use crate::rights::tokens::as_stated;
-use crate::{CACHED_ITEMS, Migration, OldCopies, Result};
+use crate::{CACHED_ITEMS, OldCopies, Result};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// The stand-ins that this node has made, until their records are stored.
 pub(crate) type Unrecorded = Mutex<BTreeMap<RepositoryName, Repository>>;
 
-impl Migration {
+impl ForwardingRule {
     /// A stand-in for the record of the hub's repository of this name, if one will do.
     pub(crate) async fn stand_in(&self, name: &RepositoryName) -> Result<Option<Repository>> {
-        let Some(theirs) = self.incarnation_there(name).await? else { return Ok(None) };
-        let mut stand_in = Repository::unrecorded(name, self.record_for(&theirs, false));
+        let Some(theirs) = self.lookups.incarnation_there(name).await? else { return Ok(None) };
+        let mut stand_in = Repository::unrecorded(name, self.names.record_for(&theirs, false));
         // Under an earlier name it may have been purged, which only a record would inherit.
         if !OldCopies::new(&self.store, &self.catalog).names(&stand_in).await?.is_empty() {
             return Ok(None);
@@ -51,16 +52,16 @@ impl Migration {
     }
 
     /// What the record of the hub's repository of this name would say, to judge who may know of it.
-    pub async fn would_record(&self, name: &RepositoryName) -> Result<Option<Repository>> {
-        let theirs = self.incarnation_there(name).await?;
-        Ok(theirs.map(|theirs| Repository::unrecorded(name, self.record_for(&theirs, false))))
+    pub(crate) async fn would_record(&self, name: &RepositoryName) -> Result<Option<Repository>> {
+        let theirs = self.lookups.incarnation_there(name).await?;
+        Ok(theirs.map(|theirs| Repository::unrecorded(name, self.names.record_for(&theirs, false))))
     }
 
     /// A record brings a job, so the repository is migrated even if the hub's listing leaves it out.
     async fn record_when_there_is_room(self) {
         let mut next = self.unrecorded.lock().keys().next().cloned();
         while let Some(name) = next {
-            let is_done = self.reconcile(&name).await.is_ok();
+            let is_done = self.names.reconcile(&name).await.is_ok();
             if !is_done {
                 sleep(RETRY_PAUSE).await;
             }

@@ -8,17 +8,23 @@
 //! sees their effect finds the explanation. Once a deletion's record is withdrawn, no earlier
 //! attempt to write it can land, and a deletion's sender hears the hub's answer only after that.
 
+use std::sync::Arc;
+
 use futures::{TryFutureExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Acknowledged, CommitId, ForwardedCommit, RefChange, RefName, Repository};
+use tessera_catalog::{
+    Acknowledged, Catalog, CommitId, ForwardedCommit, RefChange, RefName, Repository,
+};
 use tessera_legacy::Write;
-use tessera_metadata::{Key, Record, Transaction, Version};
+use tessera_metadata::{Key, Metadata, Record, Transaction, Version};
+use tessera_migration::Orders;
 use tessera_runtime::{fault, random};
-use tessera_store::RepositoryId;
+use tessera_store::{RepositoryId, Store};
 
+use crate::Result;
 use crate::authority::forwarding_rule::patiently;
-use crate::recover::set_aside::Deletion;
-use crate::{Migration, Result};
+use crate::keys::{by_name, epoch};
+use crate::recover::formers::{Deletion, Formers};
 
 /// Rewritten whenever the record of a deletion under one name is withdrawn.
 #[derive(Serialize, Deserialize)]
@@ -45,12 +51,21 @@ pub(crate) struct LogEntry {
     withdrawals: Option<(Key<Withdrawals>, Option<Version>)>,
 }
 
-impl Migration {
+/// Makes and withdraws the records of forwarded writes.
+pub(crate) struct WriteLog {
+    pub(crate) metadata: Metadata,
+    pub(crate) store: Store,
+    pub(crate) catalog: Catalog,
+    pub(crate) orders: Arc<Orders>,
+    pub(crate) formers: Arc<Formers>,
+}
+
+impl WriteLog {
     /// Reads what the records of a write need. It must be called before the write is sent.
     pub(crate) async fn log_entry(&self, to: &Repository, write: &Write) -> Result<LogEntry> {
         let mut entry = LogEntry {
             repository: to.id,
-            epoch: self.epoch(),
+            epoch: epoch(&self.store),
             reference: None,
             change: None,
             commit: None,
@@ -58,14 +73,17 @@ impl Migration {
             withdrawals: None,
         };
         if matches!(write, Write::Delete | Write::DeleteRef(_)) {
-            let key = self.by_name(&to.name);
+            let key = by_name(&self.catalog, &to.name);
             let seen = self.metadata.get(&key).await?;
             entry.withdrawals = Some((key, seen.map(|seen| seen.version)));
         }
         let (name, creates) = match write {
             Write::Create { .. } => return Ok(entry),
             Write::Delete => {
-                return Ok(LogEntry { deletion: Some(self.new_deletion(to).await?), ..entry });
+                return Ok(LogEntry {
+                    deletion: Some(self.formers.new_deletion(to).await?),
+                    ..entry
+                });
             }
             Write::Commit(new) => (RefName::Branch(new.branch.clone()), None),
             Write::CreateRef { name, revision, .. } => {
@@ -101,7 +119,7 @@ impl Migration {
         Ok(changes.iter().filter(|change| !change.creates).count() as u64 != *ended)
     }
 
-    /// Like [`Self::withdraw`], but it fails if a deletion stays on record. That record would excuse
+    /// Like [`Self::withdraw`], but it fails if a deletion stays on record. That record would explain
     /// a false answer of the legacy hub, so its sender must not be told that nothing was deleted.
     pub(crate) async fn withdraw_before_answering(&self, entry: &LogEntry) -> Result<()> {
         if entry.withdrawals.is_none() || fault::planted("BUG_FAILED_WITHDRAWAL_IGNORED") {

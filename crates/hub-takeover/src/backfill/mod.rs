@@ -72,8 +72,10 @@ impl Backfill {
         if self.attachment.objection().is_some() || !migration.answers_promptly().await {
             return Ok(false);
         }
-        let done =
-            tokio::try_join!(migration.index_earlier_purges(), migration.keep_earlier_names())?;
+        let done = tokio::try_join!(
+            migration.index_earlier_purges(),
+            migration.rights.keep_earlier_names()
+        )?;
         if done != (true, true) {
             return Ok(false);
         }

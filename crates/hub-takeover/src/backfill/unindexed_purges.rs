@@ -40,7 +40,7 @@ impl Migration {
             return Ok(());
         }
         // That version filed no names, so nothing says what has been uploaded under a later one.
-        match self.has_left(&ours).await {
+        match self.names.has_left(&ours).await {
             Ok(false) => self.index_earlier_purges_of(&ours).await,
             Ok(true) | Err(Error::OtherIncarnation(_)) => Ok(()),
             Err(error) => Err(error),
@@ -56,7 +56,7 @@ impl Migration {
 
     /// This release gives each purge an `EarlyPurge`. If such a one is not indexed, it was refused.
     async fn unindexed_purges(&self, copy: &Repository) -> Result<Vec<Sha256>> {
-        let purges = self.purges_in(copy.id).await?.into_iter();
+        let purges = self.tombstones.purges_in(copy.id).await?.into_iter();
         let files = purges.filter_map(|(sha256, _, early)| early.is_none().then_some(sha256));
         self.purge_index_of(copy).lacking(&Vec::from_iter(files)).await
     }

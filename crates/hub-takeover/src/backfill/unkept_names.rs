@@ -11,10 +11,11 @@ use tessera_metadata::Key;
 use tessera_runtime::Timestamp;
 use tokio::time::timeout;
 
+use crate::Result;
 use crate::attachment::turned_off::CLAIM_TIMEOUT;
-use crate::{Migration, Result};
+use crate::rights::TokenRights;
 
-impl Migration {
+impl TokenRights {
     /// Keeps every name that was ours first. Returns whether that is done for all.
     pub(crate) async fn keep_earlier_names(&self) -> Result<bool> {
         let mut is_done = true;
@@ -39,7 +40,7 @@ impl Migration {
 
     /// Whether this name has yet to be kept. Accounts must be made while the hub is down too, and our
     /// catalog then decides.
-    pub async fn is_ours_first(&self, name: &str) -> Result<bool> {
+    pub(crate) async fn is_ours_first(&self, name: &str) -> Result<bool> {
         let Some(since) = self.ours_since(name).await? else { return Ok(false) };
         Ok(!matches!(timeout(CLAIM_TIMEOUT, self.lists_older(name, since)).await, Ok(Ok(true))))
     }

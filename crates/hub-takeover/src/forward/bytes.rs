@@ -16,6 +16,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tessera_catalog::{BlobId, CommitId, Repository, RepositoryName};
 use tessera_chunking::Sha256;
+use tessera_hub::{ContentTicket, Error, Hub, Result, hold};
 use tessera_legacy::{self as legacy, Object};
 use tessera_store::{FileId, RepositoryId};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -23,7 +24,6 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use super::Forwarding;
 use super::cached::get_or_read;
 use super::relay::{Body, Origin};
-use tessera_hub::{ContentTicket, Error, Hub, Result, hold};
 
 /// A range of a file of this size has no status until the file has been checked.
 const SMALL_FILE_BYTES: u64 = 10 << 20;
@@ -95,7 +95,7 @@ impl Forwarding {
             failed_hash,
             is_recorded: ticket.unrecorded.is_none(),
         };
-        // The size that the bytes have is believed if their hash is going to be checked. Otherwise
+        // The size that the bytes have is trusted if their hash is going to be checked. Otherwise
         // the file may just as well have been cut short.
         let is_small = object.size <= SMALL_FILE_BYTES && origin.is_always_checked();
         let sizes = self.sizes.clone();
@@ -147,7 +147,7 @@ impl Forwarding {
         let content = get_or_read(&self.inline_files, &(repository, blob), read).await?;
         let sha256 = Sha256::of(&content);
         // Only now is its hash known, and the ticket may be for a repository that has lost the name.
-        let holder = self.migration.holder_if_purged(name, sha256).err_into();
+        let holder = self.migration.names.holder_if_purged(name, sha256).err_into();
         let unless_blocked = hub.standing(repository, sha256);
         let (is_purged, holder, _) =
             futures::try_join!(self.is_purged(repository, sha256), holder, unless_blocked)?;
@@ -167,7 +167,7 @@ impl Forwarding {
     ) -> Result<Vec<Option<u64>>> {
         let Self { migration, sizes: known, .. } = self;
         // They were admitted to this incarnation, and not to one that has taken its name.
-        let now = migration.confirm(&repository.name, Some(repository.clone())).await?;
+        let now = migration.names.confirm(&repository.name, Some(repository.clone())).await?;
         if now.is_none_or(|now| now.id != repository.id) {
             return Ok(vec![None; files.len()]);
         }

@@ -9,32 +9,31 @@ use std::sync::Arc;
 use tessera_accounts::TokenId;
 use tessera_catalog::Repository;
 use tessera_chunking::Hash;
+use tessera_hub::Result;
 use tessera_runtime::phase::inherit;
 use tessera_runtime::{Budget, Charge, Holder, Turns};
 use tessera_store::{RepositoryId, StatedFile};
 use tokio::sync::OwnedMutexGuard;
-
-use tessera_hub::Result;
 
 /// One account gets half of them. Any more copies end with their requests.
 const MAX_COPIES: u64 = 256;
 /// A copy keeps a hash of each of its files, so it counts once more for every so many.
 const FILES_LIKE_A_COPY: usize = 4096;
 
-pub(crate) struct LastingCopies {
+pub(crate) struct DetachedCopies {
     /// A shard is known by its sender and its first file.
     shards: Turns<(TokenId, RepositoryId, Option<Hash>)>,
     budget: Budget,
 }
 
 /// One attempt's turn to copy a shard's files.
-pub(crate) struct LastingCopy {
+pub(crate) struct DetachedCopy {
     _turn: OwnedMutexGuard<()>,
     charge: Charge,
     units: u64,
 }
 
-impl LastingCopies {
+impl DetachedCopies {
     pub(super) fn new() -> Arc<Self> {
         Arc::new(Self { shards: Turns::default(), budget: Budget::new(MAX_COPIES) })
     }
@@ -44,9 +43,9 @@ impl LastingCopies {
         &self,
         (sender, repository): (TokenId, &Repository),
         files: &[StatedFile],
-    ) -> LastingCopy {
+    ) -> DetachedCopy {
         let shard = (sender, repository.id, files.first().map(|file| file.file_hash));
-        LastingCopy {
+        DetachedCopy {
             _turn: self.shards.take(shard).await,
             charge: self.budget.open(Holder::account(repository.name.owner())),
             units: 1 + (files.len() / FILES_LIKE_A_COPY) as u64,
@@ -54,7 +53,7 @@ impl LastingCopies {
     }
 }
 
-impl LastingCopy {
+impl DetachedCopy {
     /// Runs `copy` to its end, even if this call is dropped.
     pub(crate) async fn run(
         mut self,

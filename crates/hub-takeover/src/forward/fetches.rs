@@ -8,7 +8,6 @@
 
 use std::time::Duration;
 
-use crate::Migration;
 use crate::import::{Cause, FileCopy};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, join_all};
@@ -16,12 +15,13 @@ use quick_cache::sync::Cache;
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{Repository, RepositoryName};
 use tessera_hub::upstream::FailedHash;
+use tessera_hub::{Error, Hub, Object, Result, hold};
 use tessera_runtime::{Budget, Holder, fault};
 use tessera_store::{Error as StoreError, FileId, Purged, Root, Store};
 use tokio::time::{Instant, timeout_at};
 
 use super::{CACHED_FILES, Forwarding, credential_of};
-use tessera_hub::{Error, Hub, Object, Result, hold};
+use crate::Migration;
 
 /// One account gets half of them.
 const FETCHES_AT_ONCE: u64 = 16;
@@ -52,21 +52,21 @@ impl Fetches {
             turn.grow(1).await;
             fault::gate("upload-before-fetch").await;
             let copy =
-                FileCopy { migration: &migration, name: &name, id: file, cause: Cause::Push };
+                FileCopy { copier: &migration.copier, name: &name, id: file, cause: Cause::Push };
             // Another import of it may be waiting for the rate limit, so this one does not wait for that.
             let copied = async {
                 let resumable = store.resume(file, object.size).await?;
                 copy.run(
                     (resumable, object.size),
                     Vec::new(),
-                    migration.readings.reserve(file).ok(),
+                    migration.copier.readings.reserve(file).ok(),
                 )
                 .await
             };
             if let Err(error) = copied.await {
                 tracing::warn!(%error, %name, "a file that a push names could not be copied");
                 if matches!(error, StoreError::WrongSha256 { .. }) {
-                    migration.note_hash(file, false).await.ok();
+                    migration.copier.note_hash(file, false).await.ok();
                 }
             }
         });

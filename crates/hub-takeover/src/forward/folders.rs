@@ -1,15 +1,15 @@
 //! Refuses a forwarded commit that would make one path both a file and a folder, as the catalog does.
 //!
 //! Git would not refuse it. It would delete whichever of the two was there before, without a word.
-//! So one answer is not believed that nothing is in the way.
+//! So one answer is not trusted to say that nothing is in the way.
 
 use std::collections::BTreeSet;
 
 use tessera_catalog::{Change, CommitId, Error as CatalogError, RepositoryName};
+use tessera_hub::{Error, Result};
 use tessera_legacy::{self as legacy, Absent, Credential, Entry, Folder, Page};
 
 use super::Forwarding;
-use tessera_hub::{Error, Result};
 
 const PATHS_AT_ONCE: usize = 500;
 

@@ -7,12 +7,12 @@
 use std::time::Duration;
 
 use tessera_catalog::{CommitId, RefName};
+use tessera_hub::{Result, TreeEntry};
 use tessera_legacy as legacy;
 use tessera_runtime::ErrorKind;
 use tokio::time::timeout;
 
 use super::There;
-use tessera_hub::{Result, TreeEntry};
 
 /// How long a read waits for the hub to refuse a write.
 const REFUSAL_PATIENCE: Duration = Duration::from_secs(5);
@@ -75,7 +75,11 @@ impl There<'_> {
 
     /// A hub that takes no writes just now does not stop this read.
     async fn has_left(&self, branch: &str, head: CommitId) -> bool {
-        let answer = self.forwarding.migration.has_truly_left(&self.repository.name, branch, head);
+        let answer = self.forwarding.migration.ref_checks.has_truly_left(
+            &self.repository.name,
+            branch,
+            head,
+        );
         matches!(timeout(REFUSAL_PATIENCE, answer).await, Ok(Ok(true)))
     }
 }

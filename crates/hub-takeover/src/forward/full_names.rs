@@ -9,7 +9,7 @@ use tessera_hub::{Error, Result};
 use tessera_legacy::Error as LegacyError;
 
 /// A hub is taken not to understand full names once it has refused this many and accepted none.
-const REFUSALS_BELIEVED: u64 = 8;
+const REFUSALS_TO_STOP_ASKING: u64 = 8;
 /// Even then, one request in this many tries again, in case those refusals were false.
 const RETRY_INTERVAL: u64 = 16;
 
@@ -43,7 +43,7 @@ impl FullNames {
 
     fn are_worth_trying(&self) -> bool {
         self.was_accepted.load(Ordering::Relaxed)
-            || self.refusals.load(Ordering::Relaxed) < REFUSALS_BELIEVED
+            || self.refusals.load(Ordering::Relaxed) < REFUSALS_TO_STOP_ASKING
             || (self.skipped.fetch_add(1, Ordering::Relaxed) + 1).is_multiple_of(RETRY_INTERVAL)
     }
 }

@@ -15,9 +15,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use crate::{Condition, Forwarded};
 use futures::TryFutureExt;
 use tessera_catalog::{Change, CommitId, RefName, Repository};
+use tessera_hub::{Draft, Error, Hub, Result};
 use tessera_legacy::{self as legacy, Credential, NewCommit, Write};
 use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{ErrorKind, random};
@@ -27,7 +27,7 @@ use super::deadline::Patience;
 use super::queue::Turn;
 use super::rebase::check_rebase;
 use super::{Forwarding, conceal};
-use tessera_hub::{Draft, Error, Hub, Result};
+use crate::{Condition, Forwarded};
 
 const SHORTEST_TURN: Duration = Duration::from_secs(10);
 const LONGEST_TURN: Duration = Duration::from_secs(120);
@@ -128,7 +128,7 @@ impl Forwarding {
             });
             match checked.await {
                 // The hub's tree no longer counts, and the catalog will judge the commit.
-                Err(_) if self.migration.has_switched(repository).await? => Ok(None),
+                Err(_) if self.migration.names.has_switched(repository).await? => Ok(None),
                 judged => judged,
             }
         };
@@ -147,7 +147,7 @@ impl Forwarding {
         loop {
             // However long the hub stalls, the checks stay few.
             timed(Phase::Seal, sleep(SWITCH_POLL.max(began.elapsed() / 16))).await;
-            if let Ok(true) = self.migration.has_switched(repository).await {
+            if let Ok(true) = self.migration.names.has_switched(repository).await {
                 return;
             }
         }
@@ -168,7 +168,7 @@ impl Forwarding {
         if head.is_some_and(|head| refused.contains(&head))
             && let Some(theirs) = self.head_in_log(draft, refused).await?
         {
-            // A hub that is wrong on two routes is not believed on one that it has nothing in the way.
+            // A hub that is wrong on two routes is not trusted on one to say that it has nothing in the way.
             self.refuse_by_whole_tree(&theirs, &proposal.changes).await?;
             return check(theirs.commit).await.map(|()| theirs.commit);
         }
@@ -201,7 +201,7 @@ impl Forwarding {
             && !refused.contains(&head)
             && head.to_string().starts_with(&parent)
             // An id is never reused. If the name still has it, the list was of this incarnation.
-            && (!is_secret(draft) || self.migration.has_its_name(repository).await?)
+            && (!is_secret(draft) || self.migration.names.has_its_name(repository).await?)
         {
             return Ok(Some(head));
         }

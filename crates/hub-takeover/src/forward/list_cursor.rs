@@ -7,10 +7,10 @@
 use serde::{Deserialize, Serialize};
 use tessera_catalog::Error as CatalogError;
 use tessera_chunking::Sha256;
+use tessera_hub::Result;
 use tessera_legacy::{Cursor, Repository};
 
-use super::repository_pages::{TheirList, TheirPage};
-use tessera_hub::Result;
+use super::repository_pages::{LegacyList, LegacyPage};
 
 /// How many repositories are remembered on each side. They must fit in a URL.
 const NEIGHBOURS: usize = 16;
@@ -19,7 +19,7 @@ const NEIGHBOURS: usize = 16;
 type Mark = [u8; 6];
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Bookmark {
+pub(super) struct ListCursor {
     /// The nearest come first in both.
     behind: Vec<Mark>,
     ahead: Vec<Mark>,
@@ -35,15 +35,15 @@ enum Resume {
     AtPage(Option<Cursor>),
 }
 
-impl Bookmark {
+impl ListCursor {
     /// Whether the place after the first `passed` repositories has neighbours in the next page.
-    pub(super) fn reaches_beyond(page: &TheirPage, passed: usize) -> bool {
+    pub(super) fn reaches_beyond(page: &LegacyPage, passed: usize) -> bool {
         page.next.is_some() && page.repositories.len() - passed < NEIGHBOURS
     }
 
     /// The place after the first `passed` repositories of a page. `following` is the next page, if
     /// nothing lies between the two.
-    pub(super) fn new(page: &TheirPage, passed: usize, following: Option<&TheirPage>) -> Self {
+    pub(super) fn new(page: &LegacyPage, passed: usize, following: Option<&LegacyPage>) -> Self {
         let (behind, ahead) = page.repositories.split_at(passed);
         let ahead = ahead.iter().chain(following.iter().flat_map(|it| &it.repositories));
         let reaches_the_start = page.cursor.is_none() && behind.len() <= NEIGHBOURS;
@@ -63,9 +63,9 @@ impl Bookmark {
     /// what the hub now gives for the one that had it. `None` if too much has been deleted to tell.
     pub(super) async fn find(
         &self,
-        list: &TheirList<'_>,
-        page: TheirPage,
-    ) -> Result<Option<(TheirPage, usize)>> {
+        list: &LegacyList<'_>,
+        page: LegacyPage,
+    ) -> Result<Option<(LegacyPage, usize)>> {
         if let Some(passed) = self.find_in(&page) {
             return Ok(Some((page, passed)));
         }
@@ -74,14 +74,14 @@ impl Bookmark {
         }
         Ok(match self.if_all_are_gone.clone() {
             Some(Resume::After(passed)) => Some((page, passed)),
-            Some(Resume::AtPage(None)) => Some((TheirPage::default(), 0)),
+            Some(Resume::AtPage(None)) => Some((LegacyPage::default(), 0)),
             Some(Resume::AtPage(next)) => Some((list.read(next).await?, 0)),
             None => None,
         })
     }
 
     /// A far neighbour at the edge of a page is no guide, since nearer ones may lie beyond that edge.
-    fn find_in(&self, page: &TheirPage) -> Option<usize> {
+    fn find_in(&self, page: &LegacyPage) -> Option<usize> {
         if let Some((distance, at)) = nearest(&self.behind, page) {
             let is_at_edge = at + 1 == page.repositories.len() && page.next.is_some();
             return (distance == 0 || !is_at_edge).then_some(at + 1);
@@ -92,7 +92,7 @@ impl Bookmark {
     }
 
     /// Looks through the list from its start. A search by name costs the hub as much.
-    async fn search(&self, list: &TheirList<'_>) -> Result<Option<(TheirPage, usize)>> {
+    async fn search(&self, list: &LegacyList<'_>) -> Result<Option<(LegacyPage, usize)>> {
         let (mut page, mut found) = (list.read(None).await?, None);
         loop {
             if let Some((_, at)) = nearest(&self.ahead, &page) {
@@ -112,7 +112,7 @@ impl Bookmark {
 }
 
 /// Of the neighbours on one side that a page has, the nearest's distance and its place in the page.
-fn nearest(side: &[Mark], page: &TheirPage) -> Option<(usize, usize)> {
+fn nearest(side: &[Mark], page: &LegacyPage) -> Option<(usize, usize)> {
     let marks: Vec<_> = page.repositories.iter().map(mark).collect();
     let place_of = |wanted| marks.iter().position(|mark| mark == wanted);
     side.iter().enumerate().find_map(|(distance, it)| Some((distance, place_of(it)?)))

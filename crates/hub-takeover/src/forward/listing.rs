@@ -14,9 +14,9 @@ use tessera_legacy as legacy;
 use tessera_runtime::Timestamp;
 
 use super::Forwarding;
-use super::list_cursor::Bookmark;
+use super::list_cursor::ListCursor;
 use super::reads::summarise;
-use super::repository_pages::{TheirList, TheirPage};
+use super::repository_pages::{LegacyList, LegacyPage};
 use crate::Migration;
 
 const PURPOSE: &str = "listing";
@@ -36,16 +36,16 @@ enum Place {
 struct After {
     /// Never written. It keeps its place, and a cursor that has nothing else is refused.
     last: Option<(RepositoryName, Timestamp)>,
-    bookmark: Option<Bookmark>,
+    bookmark: Option<ListCursor>,
 }
 
 impl After {
     /// The page that has this place now, and how many of its repositories lie before it.
     async fn find(
         &self,
-        list: &TheirList<'_>,
+        list: &LegacyList<'_>,
         cursor: Option<legacy::Cursor>,
-    ) -> Result<Option<(TheirPage, usize)>> {
+    ) -> Result<Option<(LegacyPage, usize)>> {
         let page = list.read(cursor).await?;
         match &self.bookmark {
             Some(bookmark) => bookmark.find(list, page).await,
@@ -78,7 +78,7 @@ impl Forwarding {
         while items.len() < limit {
             place = match place {
                 Place::There { page, after } => {
-                    let list = TheirList { migration: &self.migration, filter };
+                    let list = LegacyList { migration: &self.migration, filter };
                     let listed =
                         self.list_there(hub, &list, caller, (page, after), limit, &mut items);
                     unless_turned_off(list.migration, Box::pin(listed)).await?
@@ -113,7 +113,7 @@ impl Forwarding {
     async fn list_there(
         &self,
         hub: &Hub,
-        list: &TheirList<'_>,
+        list: &LegacyList<'_>,
         caller: &Caller,
         (cursor, after): (Option<legacy::Cursor>, After),
         limit: usize,
@@ -125,11 +125,11 @@ impl Forwarding {
             let rest = &page.repositories[passed..];
             if let Some(last) = self.add_listed(hub, list, caller, rest, limit, items).await? {
                 let passed = page.repositories.iter().take_while(|it| it.name != last).count() + 1;
-                let following = match Bookmark::reaches_beyond(&page, passed) {
+                let following = match ListCursor::reaches_beyond(&page, passed) {
                     true => list.following(&page).await?,
                     false => None,
                 };
-                let bookmark = Some(Bookmark::new(&page, passed, following.as_ref()));
+                let bookmark = Some(ListCursor::new(&page, passed, following.as_ref()));
                 let after = After { last: None, bookmark };
                 return Ok(Place::There { page: page.cursor, after });
             }
@@ -139,7 +139,7 @@ impl Forwarding {
             (page, passed) = match list.following(&page).await? {
                 Some(following) => (following, 0),
                 None => {
-                    let end = Bookmark::new(&page, page.repositories.len(), None);
+                    let end = ListCursor::new(&page, page.repositories.len(), None);
                     let found = end.find(list, list.read(page.cursor).await?).await?;
                     found.ok_or(CatalogError::Contended)?
                 }
@@ -151,7 +151,7 @@ impl Forwarding {
     async fn add_listed(
         &self,
         hub: &Hub,
-        list: &TheirList<'_>,
+        list: &LegacyList<'_>,
         caller: &Caller,
         theirs: &[legacy::Repository],
         limit: usize,
@@ -162,7 +162,7 @@ impl Forwarding {
 
         // The records are read after the list, as the forwarding rule requires.
         let names: Vec<_> = theirs.iter().map(|it| &it.name).collect();
-        let records = list.migration.records_after_listing(&names).await?;
+        let records = list.migration.rule.records_after_listing(&names).await?;
         for (theirs, record) in theirs.into_iter().zip(records) {
             let last = theirs.name.clone();
             let mut summary = summarise(theirs);
@@ -206,5 +206,5 @@ async fn unless_turned_off(
             listed => Ok(listed),
         }
     };
-    migration.unless_silent(asked).await?.ok_or(CatalogError::InvalidCursor)?
+    migration.availability.unless_silent(asked).await?.ok_or(CatalogError::InvalidCursor)?
 }

@@ -58,7 +58,7 @@ use tessera_store::{FileId, RepositoryId, Store};
 use tokio::time::Instant;
 
 pub use sharing::answer_call;
-use writes::credential_of;
+pub(super) use writes::credential_of;
 
 use tessera_hub::upstream::{Request, hidden};
 use tessera_hub::{Error, Hub, Result, Settings, hold};
@@ -93,7 +93,7 @@ pub(crate) struct Forwarding {
     /// Files that are being sent from the store to the legacy hub.
     copies: Budget,
     fetches: Arc<fetches::Fetches>,
-    lasting_copies: Arc<detached_copy::LastingCopies>,
+    detached_copies: Arc<detached_copy::DetachedCopies>,
     allowances: Arc<allowance::Allowances>,
 }
 
@@ -123,7 +123,7 @@ impl Forwarding {
             settings: hub.settings().clone(),
             copies: Budget::new(COPIES_TO_LEGACY),
             fetches: fetches::Fetches::new().into(),
-            lasting_copies: detached_copy::LastingCopies::new(),
+            detached_copies: detached_copy::DetachedCopies::new(),
             allowances: allowance::Allowances::new(hub.settings().daily_copy_bytes),
             inline_hashes: Cache::new(CACHED_FILES).into(),
             returns_seen: Cache::new(CACHED_FILES).into(),
@@ -141,7 +141,7 @@ impl Forwarding {
 
     /// See [`Migration::confirm_if_purged`].
     async fn confirm_if_purged(&self, seen: &Repository, files: &[Sha256]) -> Result<()> {
-        Ok(self.migration.confirm_if_purged(seen, files).await?)
+        Ok(self.migration.names.confirm_if_purged(seen, files).await?)
     }
 
     /// Puts a question to the legacy hub. `None` means that the catalog has the answer after all.
@@ -183,7 +183,7 @@ impl Forwarding {
             .map(|answer| (private, answer))
         };
         let complete = |(private, answer)| complete(answer).map(|answer| (private, answer));
-        let answer = hold(|| self.migration.read(name, seen.clone(), ask, complete)).await;
+        let answer = hold(|| self.migration.rule.read(name, seen.clone(), ask, complete)).await;
         let answer = hub.conceal_lack_of_room(caller, name, answer).await?;
         let Some((private, answer)) = answer else { return Ok(None) };
         // Some errors arise before the hub has checked anybody's rights, such as that for a revision

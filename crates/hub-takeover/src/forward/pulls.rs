@@ -40,7 +40,7 @@ impl Origin {
     pub(super) fn whole(&self) -> Body {
         self.until_stop(self.ask(Ask::Whole), Phase::Legacy, 0..self.size, |origin, stop, rest| {
             let (Stop::Missed | Stop::Lost) = stop else { return origin.end(stop, rest.range) };
-            let alone = origin.migration.readings.read_on(&origin.to_file(true), rest.given);
+            let alone = origin.migration.copier.readings.read_on(&origin.to_file(true), rest.given);
             let end = |origin: Self, stop, rest: Rest| origin.end(stop, rest.range);
             origin.until_stop(alone, Phase::Legacy, rest.range, end)
         })
@@ -61,7 +61,7 @@ impl Origin {
         if is_checked {
             return Ok(self.checked(range, may_give_up, 0, Box::new(unchecked)));
         }
-        Ok(match self.migration.readings.recall(&self.to_file(false), range.clone()) {
+        Ok(match self.migration.copier.readings.recall(&self.to_file(false), range.clone()) {
             Some(answer) => self.until_stop(answer, Phase::Legacy, range, |origin, stop, rest| {
                 origin.end(stop, rest.range)
             }),

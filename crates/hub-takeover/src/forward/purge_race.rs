@@ -6,13 +6,13 @@
 
 use tessera_catalog::{CommitId, Error as CatalogError};
 use tessera_chunking::Sha256;
+use tessera_hub::Result;
 use tessera_legacy as legacy;
 use tessera_metadata::Version;
 use tessera_runtime::fault;
 use tokio::time::Instant;
 
 use super::There;
-use tessera_hub::Result;
 
 impl There<'_> {
     /// Fails, to be asked again, unless the files of `commit` that have just been found purged, or
@@ -37,7 +37,7 @@ impl There<'_> {
             are_older || self.revision(revision).await.is_ok_and(|now| now.commit == Some(commit));
         let holds = holds
             && (fault::planted("BUG_CACHED_AUTHORITY")
-                || !self.forwarding.migration.has_switched(&self.repository).await?);
+                || !self.forwarding.migration.names.has_switched(&self.repository).await?);
         holds.then_some(()).ok_or(CatalogError::Contended.into())
     }
 

@@ -17,6 +17,11 @@ use tessera_catalog::{
     BlobId, CommitId, DEFAULT_BRANCH, HistoryCursor, RefName, Repository, XetFile, check_path,
 };
 use tessera_chunking::{Hash, Sha256};
+use tessera_hub::upstream::{LISTED_FILE_BYTES, Sighting, if_unrecorded};
+use tessera_hub::{
+    ContentTicket, Error, FileInfo, Info, Item, LogEntry, Page, Resolved, Result, Summary,
+    TreeEntry,
+};
 use tessera_legacy::{
     self as legacy, Content, Folder, all_commits, fits_a_url, revision_fits_a_url,
 };
@@ -26,13 +31,6 @@ use tokio::time::Instant;
 
 use super::trees::Listing;
 use super::{Forwarding, There};
-use tessera_hub::upstream::LISTED_FILE_BYTES;
-use tessera_hub::upstream::Sighting;
-use tessera_hub::upstream::if_unrecorded;
-use tessera_hub::{
-    ContentTicket, Error, FileInfo, Info, Item, LogEntry, Page, Resolved, Result, Summary,
-    TreeEntry,
-};
 
 /// What the legacy hub says of a path.
 pub(crate) struct Named<'a> {
@@ -147,7 +145,11 @@ impl<'a> There<'a> {
 
     async fn note_served(&self, revision: &str, commit: Option<CommitId>) {
         if let Some(commit) = commit.filter(|_| self.repository.is_recorded()) {
-            self.forwarding.migration.note_served(self.repository.id, revision, commit).await;
+            self.forwarding
+                .migration
+                .pinned_commits
+                .note_served(self.repository.id, revision, commit)
+                .await;
         }
     }
 
@@ -308,7 +310,7 @@ impl<'a> There<'a> {
         let theirs = self.legacy().revision(&self.credential, &ours.name, &asked).await?;
         if ours.authority.legacy_id() != Some(&theirs.id) {
             // If that changes the record, the read is made again with the right purges.
-            self.forwarding.migration.confirm(&ours.name, Some(ours.clone())).await?;
+            self.forwarding.migration.names.confirm(&ours.name, Some(ours.clone())).await?;
         }
         self.note_served(revision, theirs.commit).await;
         Ok(theirs)

@@ -11,15 +11,14 @@
 use std::time::Duration;
 
 use quick_cache::sync::Cache;
-
 use tessera_accounts::{Caller, SealedText, TokenId};
 use tessera_catalog::RepositoryName;
+use tessera_hub::upstream::Receipt;
 use tessera_legacy::Object;
 use tessera_runtime::Timestamp;
 use tessera_store::FileId;
 
 use super::{CACHED_FILES, Forwarding};
-use tessera_hub::upstream::Receipt;
 
 /// A longer URL is left out, since proxies limit a reply's headers to a few kilobytes.
 const MAX_URL_BYTES: usize = 640;
@@ -46,7 +45,7 @@ impl Forwarding {
     ) -> String {
         let Self { migration, receipts, .. } = self;
         let (token, at) = (caller.token_id(), Timestamp::now());
-        migration.note_download(token, file.repository, Duration::ZERO);
+        migration.rights.note_download(token, file.repository, Duration::ZERO);
         let receipt = Receipt { token, file, size, legacy_url, at };
         receipts.insert((token, file), receipt.clone());
         receipt.sign(&self.signer, at + self.settings.url_lifetime)
@@ -55,7 +54,7 @@ impl Forwarding {
     /// Takes a receipt for the legacy hub's word on its holder's rights. `false` if it is too old.
     pub(crate) fn honour(&self, receipt: &Receipt) -> bool {
         let (migration, age) = (&self.migration, receipt.at.age());
-        migration.note_download(receipt.token, receipt.file.repository, age);
+        migration.rights.note_download(receipt.token, receipt.file.repository, age);
         age < migration.token_lifetime()
     }
 

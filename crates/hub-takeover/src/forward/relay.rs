@@ -61,8 +61,8 @@ impl Origin {
     }
 
     fn on_legacy(&self) -> LegacyFile {
-        let (migration, name) = (self.migration.clone(), self.name.clone());
-        LegacyFile { migration, name, id: self.file, size: self.size }
+        let (copier, name) = (self.migration.copier.clone(), self.name.clone());
+        LegacyFile { copier, name, id: self.file, size: self.size }
     }
 
     fn download(&self, range: Range<u64>, is_imported: bool) -> Body {

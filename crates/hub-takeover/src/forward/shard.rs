@@ -12,13 +12,13 @@ use tessera_hub::{Error, Result};
 use tessera_store::{Root, StatedFile};
 
 use super::Forwarding;
-use super::detached_copy::LastingCopy;
+use super::detached_copy::DetachedCopy;
 use super::early_copy::EarlyCopy;
 
 pub(super) struct Shard {
     forwarding: Forwarding,
     repository: Repository,
-    turn: LastingCopy,
+    turn: DetachedCopy,
     /// In a shard of several files, the first would have to wait until all had been checked.
     may_begin_early: bool,
     early_copy: OnceLock<Option<EarlyCopy>>,
@@ -33,7 +33,7 @@ impl Shard {
         files: &[StatedFile],
     ) -> Self {
         Self {
-            turn: forwarding.lasting_copies.turn((sender, repository), files).await,
+            turn: forwarding.detached_copies.turn((sender, repository), files).await,
             forwarding: forwarding.clone(),
             repository: repository.clone(),
             may_begin_early: files.len() == 1,

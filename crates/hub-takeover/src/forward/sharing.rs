@@ -23,10 +23,10 @@ impl Origin {
     }
 
     async fn find_reading(self, ask: Ask) -> Answer {
-        if let Some(answer) = self.migration.readings.join(&self.to_file(false), &ask) {
+        if let Some(answer) = self.migration.copier.readings.join(&self.to_file(false), &ask) {
             return answer;
         }
-        let claims = Claims { migration: &self.migration, file: self.file };
+        let claims = Claims { copier: &self.migration.copier, file: self.file };
         let (mut turn, may_store) = (None, self.may_store().await);
         // A range far into a file begins no reading.
         if may_store && !matches!(&ask, Ask::Passing(range) if range.start > REACH_BYTES) {
@@ -53,18 +53,18 @@ impl Origin {
     }
 
     async fn may_store(&self) -> bool {
-        let orders = timeout(CLAIMING, stores_pulls(&self.migration, &self.name));
+        let orders = timeout(CLAIMING, stores_pulls(&self.migration.copier, &self.name));
         self.is_recorded && matches!(orders.await, Ok(Ok(true)))
     }
 
     fn turn_to_store(&self) -> Option<Charge> {
-        let mut turn = self.migration.pull_imports.open(Holder::account(self.name.owner()));
+        let mut turn = self.migration.copier.pull_imports.open(Holder::account(self.name.owner()));
         turn.try_grow(1).then_some(turn)
     }
 
     fn read_here(&self, ask: &Ask, turn: Option<Charge>, is_claimed: bool) -> Answer {
         let file = self.to_file(false);
-        let (answer, importer) = self.migration.readings.answer(&file, ask, turn.is_some());
+        let (answer, importer) = self.migration.copier.readings.answer(&file, ask, turn.is_some());
         if let Some((importer, turn)) = importer.zip(turn) {
             tokio::spawn(Box::pin(self.clone().store(importer, turn, is_claimed)));
         }
@@ -74,8 +74,8 @@ impl Origin {
     /// A failure costs only time, since a worker copies every file that has no root.
     async fn store(self, importer: Importer, _turn: Charge, is_claimed: bool) {
         let Self { migration, name, file, size, .. } = &self;
-        migration.note_demand(name, file.sha256);
-        let copy = FileCopy { migration, name, id: *file, cause: Cause::Pull };
+        migration.demand.note_demand(name, file.sha256);
+        let copy = FileCopy { copier: &migration.copier, name, id: *file, cause: Cause::Pull };
         let stored = async {
             let resumable = migration.store.resume(*file, *size).await?;
             match resumable.size().is_none_or(|saved| saved == *size) {
@@ -87,7 +87,7 @@ impl Origin {
             tracing::debug!(%error, %name, "a file that was pulled has not been stored");
         }
         if is_claimed {
-            Claims { migration, file: *file }.release().await;
+            Claims { copier: &migration.copier, file: *file }.release().await;
         }
     }
 }
@@ -99,7 +99,7 @@ pub fn answer_call(hub: &Hub, migration: &Migration, call: Call) -> BoxStream<'s
     let origin = Origin { hub, migration, name, file, size, failed_hash, is_recorded: true };
     let answer = async move {
         fault::gate("reading-called").await;
-        let readings = &origin.migration.readings;
+        let readings = &origin.migration.copier.readings;
         let Some(ask) = ask else {
             if let Err(import) = readings.reserve(file) {
                 import.await;

@@ -31,15 +31,15 @@ impl Rights for Forwarding {
         secret: &str,
         intent: Option<Intent<'_>>,
     ) -> Result<Option<Caller>> {
-        Ok(self.migration.authenticate(secret, intent).await?)
+        Ok(self.migration.rights.authenticate(secret, intent).await?)
     }
 
     async fn authenticate_if_known(&self, secret: &str, may_read: bool) -> Result<Option<Caller>> {
-        Ok(self.migration.authenticate_if_known(secret, may_read).await?)
+        Ok(self.migration.rights.authenticate_if_known(secret, may_read).await?)
     }
 
     async fn after_trials(&self, caller: Option<Caller>) -> Result<Option<Caller>> {
-        Ok(self.migration.after_trials(caller).await?)
+        Ok(self.migration.rights.after_trials(caller).await?)
     }
 
     async fn try_for_request(
@@ -48,7 +48,7 @@ impl Rights for Forwarding {
         repository: &Repository,
         access: Access,
     ) -> Result<Option<bool>> {
-        Ok(self.migration.try_for_request(caller, repository, access).await?)
+        Ok(self.migration.rights.try_for_request(caller, repository, access).await?)
     }
 
     async fn permit(
@@ -57,34 +57,34 @@ impl Rights for Forwarding {
         repository: &Repository,
         access: Access,
     ) -> Result<Permit> {
-        Ok(self.migration.permit(caller, repository, access).await?)
+        Ok(self.migration.rights.permit(caller, repository, access).await?)
     }
 
     fn forget_permit_to_write(&self, token: TokenId, repository: RepositoryId) {
-        self.migration.forget_permit_to_write(token, repository)
+        self.migration.rights.forget_permit_to_write(token, repository)
     }
 
     async fn confirm_token(&self, caller: &Caller, repository: &Repository) -> Result<bool> {
-        Ok(self.migration.confirm_token(caller, repository).await?)
+        Ok(self.migration.rights.confirm_token(caller, repository).await?)
     }
 
     async fn recheck_visibility(&self, token: TokenId, ours: Repository) -> Result<Repository> {
-        Ok(self.migration.recheck_visibility(token, ours).await?)
+        Ok(self.migration.rights.recheck_visibility(token, ours).await?)
     }
 
     async fn has_token_of(&self, name: &str) -> Result<bool> {
-        Ok(self.migration.has_token_of(name).await?)
+        Ok(self.migration.rights.has_token_of(name).await?)
     }
 }
 
 #[async_trait]
 impl Names for Forwarding {
     fn must_ask(&self, record: Option<&Repository>) -> bool {
-        self.migration.must_ask(record)
+        self.migration.rule.must_ask(record)
     }
 
     fn likely_legacy(&self, name: &RepositoryName) -> Option<Repository> {
-        self.migration.likely_legacy(name)
+        self.migration.rule.likely_legacy(name)
     }
 
     async fn confirm(
@@ -92,7 +92,7 @@ impl Names for Forwarding {
         name: &RepositoryName,
         seen: Option<Repository>,
     ) -> Result<Option<Repository>> {
-        Ok(self.migration.confirm(name, seen).await?)
+        Ok(self.migration.names.confirm(name, seen).await?)
     }
 
     async fn confirm_afresh(
@@ -100,31 +100,31 @@ impl Names for Forwarding {
         name: &RepositoryName,
         seen: Option<Repository>,
     ) -> Result<Option<Repository>> {
-        Ok(self.migration.confirm_afresh(name, seen).await?)
+        Ok(self.migration.names.confirm_afresh(name, seen).await?)
     }
 
     async fn would_record(&self, name: &RepositoryName) -> Result<Option<Repository>> {
-        Ok(self.migration.would_record(name).await?)
+        Ok(self.migration.rule.would_record(name).await?)
     }
 
     async fn bring_back(&self, id: RepositoryId) -> Result<Option<Repository>> {
-        Ok(self.migration.bring_back(id).await?)
+        Ok(self.migration.names.bring_back(id).await?)
     }
 
     async fn learn_alias(&self, name: &RepositoryName) -> Result<Option<Alias>> {
-        Ok(self.migration.learn_alias(name).await?)
+        Ok(self.migration.names.learn_alias(name).await?)
     }
 
     async fn settle_old_names(&self, repository: &Repository) -> Result<Vec<RepositoryId>> {
-        Ok(self.migration.settle_old_names(repository).await?)
+        Ok(self.migration.names.settle_old_names(repository).await?)
     }
 
     async fn has_repositories_of(&self, owner: &str) -> Result<bool> {
-        Ok(self.migration.has_repositories_of(owner).await?)
+        Ok(self.migration.rights.has_repositories_of(owner).await?)
     }
 
     async fn has_formers_of(&self, owner: &str) -> Result<bool> {
-        Ok(self.migration.has_formers_of(owner).await?)
+        Ok(self.migration.names.has_formers_of(owner).await?)
     }
 
     async fn list(
@@ -138,7 +138,7 @@ impl Names for Forwarding {
         let both = self.list_both(hub, caller, filter, cursor, limit);
         // A listing cannot change its kind of cursor once it has begun.
         match cursor {
-            None => Ok(self.migration.unless_off(both).await?.transpose()?.flatten()),
+            None => Ok(self.migration.availability.unless_off(both).await?.transpose()?.flatten()),
             Some(_) => both.await,
         }
     }
@@ -415,7 +415,7 @@ impl Writes for Forwarding {
         branch: &str,
         head: CommitId,
     ) -> Result<bool> {
-        Ok(self.migration.truly_stands_at(name, branch, head).await?)
+        Ok(self.migration.ref_checks.truly_stands_at(name, branch, head).await?)
     }
 
     async fn commit(&self, hub: &Hub, draft: &mut Draft) -> Result<CommitId> {
@@ -432,6 +432,6 @@ impl Writes for Forwarding {
         old_copies: &[RepositoryId],
         files: &[Sha256],
     ) -> Result<()> {
-        Ok(self.migration.index_purge(purged, old_copies, files).await?)
+        Ok(self.migration.tombstones.index_purge(purged, old_copies, files).await?)
     }
 }

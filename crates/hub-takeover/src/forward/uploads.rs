@@ -13,19 +13,19 @@
 
 use std::pin::pin;
 
-use crate::Error as MigrationError;
 use bytes::Bytes;
 use futures::channel::{mpsc, oneshot};
 use futures::{SinkExt, Stream, StreamExt, TryStreamExt, stream};
 use tessera_catalog::Repository;
 use tessera_chunking::Sha256;
+use tessera_hub::{Error, Object, Result, hold};
 use tessera_legacy::{self as legacy, Body};
 use tessera_runtime::{Holder, fault};
 use tessera_store::{Claim, RepositoryId, Root, WriteOptions};
 
 use super::early_copy::hold_last_piece;
 use super::{Forwarding, not_the_users_fault};
-use tessera_hub::{Error, Object, Result, hold};
+use crate::Error as MigrationError;
 
 /// How far the store may run ahead of the legacy hub, in pieces of a body.
 const QUEUED_PIECES: usize = 16;
@@ -44,7 +44,7 @@ impl Forwarding {
             let check = (left == 0).then(|| (migration.clone(), incarnation.clone()));
             async move {
                 let Some((migration, to)) = check else { return Ok(piece) };
-                let reason = match migration.has_its_name(&to).await {
+                let reason = match migration.names.has_its_name(&to).await {
                     Ok(true) => return Ok(piece),
                     Ok(false) => format!("{} has been deleted", to.name),
                     Err(error) => error.to_string(),
@@ -141,7 +141,7 @@ impl Forwarding {
     /// name, since only what the hub has follows it through a rename.
     pub(crate) async fn mirror(&self, repository: RepositoryId, files: &[Sha256]) -> Result<()> {
         let is_sent = self.send_while_named(repository, files).await?;
-        match is_sent || hold(|| self.migration.has_ended_there(repository)).await? {
+        match is_sent || hold(|| self.migration.names.has_ended_there(repository)).await? {
             true => Ok(()),
             false => Err(MigrationError::NotShown.into()),
         }
@@ -151,14 +151,15 @@ impl Forwarding {
     async fn send_while_named(&self, repository: RepositoryId, files: &[Sha256]) -> Result<bool> {
         hold(|| async {
             let repository = match self.catalog.find(repository).await? {
-                None => self.migration.bring_back(repository).await?,
+                None => self.migration.names.bring_back(repository).await?,
                 found => found,
             };
-            let Some(repository) = repository.filter(|it| self.migration.must_ask(Some(it))) else {
+            let Some(repository) = repository.filter(|it| self.migration.rule.must_ask(Some(it)))
+            else {
                 return Ok(false);
             };
             match self.send_lacking(&repository, files).await {
-                Err(_) if self.migration.has_left(&repository).await? => Ok(false),
+                Err(_) if self.migration.names.has_left(&repository).await? => Ok(false),
                 // The name still stands for it, so the hub has contradicted itself.
                 Err(Error::Legacy(denial)) if denial.absent().is_some() => {
                     Err(legacy::Error::NotSent { reason: denial.to_string() }.into())

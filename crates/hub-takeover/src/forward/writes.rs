@@ -3,22 +3,21 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use crate::{Condition, Error as MigrationError, Forwarded};
 use futures::TryFutureExt;
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{
     Change, CommitId, Error as CatalogError, File, RefName, Repository, RepositoryName,
 };
 use tessera_chunking::Sha256;
+use tessera_hub::upstream::{leaves_doubt, resembles_a_pointer};
+use tessera_hub::{Draft, Error, Hub, Result, hold};
 use tessera_legacy::{self as legacy, Absent, Credential, NewCommit, Write};
 use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{ErrorKind, charge, fault};
 use tokio::time::{Instant, sleep};
 
 use super::{Forwarding, conceal, not_the_users_fault, not_uploaded};
-use tessera_hub::upstream::leaves_doubt;
-use tessera_hub::upstream::resembles_a_pointer;
-use tessera_hub::{Draft, Error, Hub, Result, hold};
+use crate::{Condition, Error as MigrationError, Forwarded};
 
 /// The legacy hub takes a commit as one request, so it has to be in memory as a whole.
 const MAX_INLINE_BYTES: u64 = 256 << 20;
@@ -37,8 +36,10 @@ impl Forwarding {
     ) -> Result<Forwarded> {
         let (migration, credential) = (&self.migration, credential_of(caller));
         let (began, told) = (Instant::now(), |error| as_told_to(caller, to, error));
-        while let Some(attempt) = migration.prepare_attempt(to, write, began).await.map_err(told)? {
-            let sent = migration.send(attempt, &credential, write, condition).await;
+        while let Some(attempt) =
+            migration.rule.prepare_attempt(to, write, began).await.map_err(told)?
+        {
+            let sent = migration.rule.send(attempt, &credential, write, condition).await;
             if let Some(outcome) = sent.map_err(told)? {
                 return Ok(outcome);
             }
@@ -73,8 +74,10 @@ impl Forwarding {
         creator: &Credential,
         name: &RepositoryName,
     ) -> Result<Option<Repository>> {
-        self.hold_before_writing(|| self.migration.prepare_to_create(creator, name).err_into())
-            .await
+        self.hold_before_writing(|| {
+            self.migration.names.prepare_to_create(creator, name).err_into()
+        })
+        .await
     }
 
     /// The incarnation with the branch's head, or with no commit if it is empty. `None` if it has switched.
@@ -100,7 +103,7 @@ impl Forwarding {
         }
         match answer {
             Ok(theirs) if to.authority.legacy_id() == Some(&theirs.id) => Ok(Some(theirs)),
-            _ if self.migration.has_switched(to).await? => Ok(None),
+            _ if self.migration.names.has_switched(to).await? => Ok(None),
             Ok(_) => Err(CatalogError::RepositoryNotFound(to.name.clone()).into()),
             Err(error) => Err(conceal(caller, &to.name, error)),
         }
@@ -108,7 +111,7 @@ impl Forwarding {
 }
 
 /// A caller who has a legacy token acts with it, and so stays the author.
-pub(super) fn credential_of(caller: &Caller) -> Credential {
+pub(crate) fn credential_of(caller: &Caller) -> Credential {
     let is_adopted = caller.token().is_some_and(|token| token.adoption.is_some());
     match caller.secret().filter(|_| is_adopted) {
         Some(secret) => Credential::User(secret.to_owned()),
@@ -162,7 +165,7 @@ impl Forwarding {
         let head = self.fitting_head(draft, &BTreeSet::new()).await?;
         let mut write = Write::Commit(spell_commit(hub, draft).await?);
         if let Some(refusal) = self.refusal_for_purged(draft).await? {
-            return match hold(|| self.migration.has_switched(&draft.repository)).await? {
+            return match hold(|| self.migration.names.has_switched(&draft.repository)).await? {
                 true => commit_here_after_all(hub, draft).await,
                 false => Err(refusal),
             };
@@ -184,12 +187,14 @@ impl Forwarding {
         let Some(missed) = missed else { return outcome };
         match &outcome {
             Ok(_) => {
-                if let Err(error) = migration.note_applied_anew(id, &branch, missed).await {
+                if let Err(error) =
+                    migration.missed_commits.note_applied_anew(id, &branch, missed).await
+                {
                     tracing::warn!(%error, %missed, "verification will keep a needless branch for this commit");
                 }
             }
             Err(error) if leaves_doubt(error) => {}
-            Err(_) => migration.note_refused(id, missed).await?,
+            Err(_) => migration.missed_commits.note_refused(id, missed).await?,
         }
         outcome
     }

@@ -10,7 +10,7 @@
 //!   known commit below it. If the history is anything else, the chain is halved until each merge
 //!   stands alone. Only merges, and short histories, are listed whole.
 //!
-//! A listing may lack commits, so none is believed alone. Those within a chain confirm each other.
+//! A listing may lack commits, so none is trusted alone. Those within a chain confirm each other.
 //! The top of a chain is asked for twice. Where two listings disagree, they seem to show a merge, so
 //! a merge must list the parent of all that it lists, and its own parent is asked for twice.
 

@@ -5,6 +5,7 @@
 //! file make the same root.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -18,7 +19,8 @@ use tessera_reading::{Answer, Ask, Stop, wire};
 use tessera_store::{FileId, RepositoryId, Root};
 use tokio::time::timeout;
 
-use crate::{Migration, Result};
+use super::FileCopier;
+use crate::Result;
 
 /// A smaller file is read sooner than it could be claimed.
 const CLAIMED_BYTES: u64 = 10 << 20;
@@ -74,27 +76,27 @@ pub(crate) struct OtherOwner {
 
 /// The claims to one file.
 pub(crate) struct Claims<'a> {
-    pub(crate) migration: &'a Migration,
+    pub(crate) copier: &'a Arc<FileCopier>,
     pub(crate) file: FileId,
 }
 
 impl Claims<'_> {
     /// Whether a file of this size is claimed by whoever imports it.
     pub(crate) async fn are_used(&self, size: u64) -> Result<bool> {
-        let migration = self.migration;
-        let has_company = migration.other_nodes.get().is_some_and(|others| {
-            others.has_other_roles() || migration.workers.load(Ordering::Relaxed) > 1
+        let copier = self.copier;
+        let has_company = copier.other_nodes.get().is_some_and(|others| {
+            others.has_other_roles() || copier.queue.workers.load(Ordering::Relaxed) > 1
         });
         let is_worth_it = has_company && size > CLAIMED_BYTES;
-        Ok(is_worth_it && migration.metadata.has_format(FormatLevel::TWO).await?)
+        Ok(is_worth_it && copier.metadata.has_format(FormatLevel::TWO).await?)
     }
 
     /// Finds the owner. If there is none and it `takes`, this node becomes that, unless the file has a
     /// root that `counts`.
     pub(crate) async fn owner(&self, takes: bool, counts: impl Fn(&Root) -> bool) -> Result<Owner> {
-        let (metadata, key) = (&self.migration.metadata, self.key());
+        let (metadata, key) = (&self.copier.metadata, self.key());
         let root_key = Root::key(self.file.repository, &self.file.sha256);
-        let own_url = self.migration.other_nodes.get().map(|others| others.own_url());
+        let own_url = self.copier.other_nodes.get().map(|others| others.own_url());
         // The second turn finds whoever got in between.
         for _ in 0..2 {
             let (root, claim) = metadata.get_together((&root_key, &key)).await?;
@@ -109,7 +111,7 @@ impl Claims<'_> {
                 _ => break,
             };
             let mut transaction = Transaction::new(key.partition());
-            self.migration.store.require_alive(&mut transaction, self.file.repository);
+            self.copier.store.require_alive(&mut transaction, self.file.repository);
             transaction.require(&root_key, root.map(|root| root.version));
             transaction.require(&key, None);
             transaction.put(&key, &Claim { url });
@@ -122,13 +124,13 @@ impl Claims<'_> {
 
     /// Calls the owner. If that ends in [`Stop::Lost`], its claim has been removed first.
     pub(crate) fn call(&self, owner: OtherOwner, call: &Call) -> Answer {
-        let others = self.migration.other_nodes.get().expect("only then is there another owner");
-        let (migration, file, version) = (self.migration.clone(), self.file, owner.version);
+        let others = self.copier.other_nodes.get().expect("only then is there another owner");
+        let (copier, file, version) = (self.copier.clone(), self.file, owner.version);
         let unclaim_if_lost = move |stop| {
-            let migration = migration.clone();
+            let copier = copier.clone();
             async move {
                 if matches!(stop, Stop::Lost) {
-                    Claims { migration: &migration, file }.remove(Some(version)).await;
+                    Claims { copier: &copier, file }.remove(Some(version)).await;
                 }
                 Err(stop)
             }
@@ -154,12 +156,12 @@ impl Claims<'_> {
         let mut transaction = Transaction::new(self.key().partition());
         version.into_iter().for_each(|version| transaction.require(&self.key(), Some(version)));
         transaction.delete(&self.key());
-        timeout(CLAIMING, self.migration.metadata.commit(transaction)).await.ok();
+        timeout(CLAIMING, self.copier.metadata.commit(transaction)).await.ok();
     }
 
     /// Drops the claims that dead nodes have left in a repository which has switched or gone.
-    pub(crate) async fn forget_all(migration: &Migration, repository: RepositoryId) {
-        migration.metadata.delete_all(repository.key::<Claim>()).await.ok();
+    pub(crate) async fn forget_all(copier: &FileCopier, repository: RepositoryId) {
+        copier.metadata.delete_all(repository.key::<Claim>()).await.ok();
     }
 
     fn key(&self) -> Key<Claim> {

@@ -11,11 +11,13 @@ use tessera_reading::Reserved;
 use tessera_runtime::fault;
 use tessera_store::{self as store, Claim, FileId, Origin, RepositoryId, Root, WriteOptions};
 
-use super::{Cause, Claims, Course, FileCopy, Owner, REQUESTS_AT_ONCE, Strand, Wanted};
+use super::{
+    Cause, Claims, Course, FileCopy, Owner, REQUESTS_AT_ONCE, RepositoryImporter, Strand, Wanted,
+};
 use crate::switch::missing_files::MissingFiles;
 use crate::switch::waiver::require_waived;
 use crate::work::Haste;
-use crate::{Error, MAX_ATTEMPTS, Migration, Obstacle, Reason, Result};
+use crate::{Error, MAX_ATTEMPTS, Obstacle, Reason, Result};
 
 /// How many bad files one attempt names before it gives up on the rest.
 const MAX_NAMED: usize = 20;
@@ -33,7 +35,7 @@ pub(crate) enum IfRooted {
     Heal,
 }
 
-impl Migration {
+impl RepositoryImporter {
     /// Copies small files side by side and then the rest, newest first, going on past those that are bad.
     pub(crate) async fn copy_files(
         &self,
@@ -81,13 +83,13 @@ impl Migration {
         let Some((reserved, is_claimed)) = self.turn_to_copy(name, id, size, root).await? else {
             return Ok(());
         };
-        let copy = FileCopy { migration: self, name, id, cause: Cause::Job(haste) };
+        let copy = FileCopy { copier: &self.copier, name, id, cause: Cause::Job(haste) };
         let resumable = self.store.resume(id, size).await?;
         let offset = resumable.prefix().bytes();
         let written =
             Box::pin(copy.run((resumable, size), file.like.clone(), Some(reserved))).await;
         if is_claimed {
-            Claims { migration: self, file: id }.release().await;
+            Claims { copier: &self.copier, file: id }.release().await;
         }
         let path = if file.path.is_empty() { "an uncommitted object" } else { &file.path };
         let named = format!("{path} (SHA-256 {sha256})");
@@ -97,7 +99,7 @@ impl Migration {
             // is blamed only if one whole reading fails.
             Err(store::Error::WrongSha256 { .. }) if offset > 0 => return Err(Error::Contended),
             Err(store::Error::WrongSha256 { actual, .. }) => {
-                self.note_hash(id, false).await?;
+                self.copier.note_hash(id, false).await?;
                 Ok(format!("the legacy hub's bytes have another hash, {actual}"))
             }
             Err(store::Error::Body(cause)) => match cause.downcast_ref::<legacy::Error>() {
@@ -132,11 +134,11 @@ impl Migration {
         size: u64,
         root: IfRooted,
     ) -> Result<Option<(Reserved, bool)>> {
-        let claims = Claims { migration: self, file };
+        let claims = Claims { copier: &self.copier, file };
         let counts = |found: &Root| root == IfRooted::Skip && !found.inline;
         let mut has_waited = false;
         for _ in 0..MAX_ATTEMPTS {
-            let reserved = match self.readings.reserve(file) {
+            let reserved = match self.copier.readings.reserve(file) {
                 Ok(reserved) => reserved,
                 Err(import) => {
                     import.await;

@@ -13,21 +13,22 @@ use tessera_catalog::{Commit, Head, ImportedRef, Ref, RefName, RefsWritten};
 use tessera_metadata::{Metadata, Record, Transaction, Versioned};
 use tessera_store::RepositoryId;
 
-use crate::{Error, Migration, Result};
+use super::RepositoryImporter;
+use crate::{Error, Result};
 
 /// Returns the branches that users have committed to since they were imported with a wrong tree.
 /// Those later commits were made from that tree, and are not changed.
 pub(crate) async fn correct_refs(
-    migration: &Migration,
+    importer: &RepositoryImporter,
     repository: RepositoryId,
 ) -> Result<Vec<(RefName, Head)>> {
-    let metadata = &migration.metadata;
+    let metadata = &importer.metadata;
     correct(metadata, repository, |Ref(head)| head.as_mut()).await?;
     let corrected = correct(metadata, repository, |ImportedRef(_, head, ..)| Some(head)).await?;
     if corrected.is_empty() {
         return Ok(Vec::new());
     }
-    let now = BTreeMap::from_iter(migration.catalog.refs(repository).await?);
+    let now = BTreeMap::from_iter(importer.catalog.refs(repository).await?);
     let corrected = corrected.into_iter().map(|ImportedRef(name, head, ..)| (name, head));
     Ok(corrected.filter(|(name, head)| now.get(name).is_some_and(|now| now != head)).collect())
 }

@@ -8,13 +8,13 @@ use tessera_hub::upstream::FailedHash;
 use tessera_metadata::Transaction;
 use tessera_store::{FileId, RepositoryId};
 
-use super::Claims;
-use crate::{Migration, Result};
+use super::{Claims, FileCopier};
+use crate::Result;
 
-impl Migration {
+impl FileCopier {
     /// Marks a file that was read whole from the legacy hub, or unmarks a marked one if its hash
     /// was right.
-    pub async fn note_hash(&self, file: FileId, was_right: bool) -> Result<()> {
+    pub(crate) async fn note_hash(&self, file: FileId, was_right: bool) -> Result<()> {
         let key = FailedHash::key(file.repository, file.sha256);
         let mut transaction = Transaction::new(key.partition());
         transaction.put(&Spoiled::key(file), &Spoiled);

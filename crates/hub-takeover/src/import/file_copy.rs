@@ -1,23 +1,48 @@
 //! Stores the blocks of one file's reading, at the pace that its cause allows.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
 use tessera_catalog::RepositoryName;
 use tessera_chunking::Sha256;
-use tessera_legacy::{self as legacy, Body, Object};
-use tessera_reading::{File, Importer, Origin, Pace, Reserved, first_part};
-use tessera_runtime::{Holder, fault};
-use tessera_store::{self as store, FileId, Resumable};
+use tessera_legacy::{self as legacy, Body, LegacyHub, Object};
+use tessera_metadata::Metadata;
+use tessera_migration::Orders;
+use tessera_reading::{File, Importer, Origin, Pace, Readings, Reserved, first_part};
+use tessera_runtime::{Budget, Holder, fault};
+use tessera_store::{self as store, FileId, Resumable, Store};
 use tokio::time::sleep;
 
-use crate::Migration;
+use super::OtherNodes;
+use crate::report::metrics::Metrics;
 use crate::work::Haste;
+use crate::work::demand::DemandNotes;
+use crate::work::pace::Pacer;
+use crate::work::queue::Queue;
 
 const PAUSED_POLL: Duration = Duration::from_millis(100);
+
+/// How many files one node stores at once because they are pulled. One account gets half of that.
+pub(crate) const PULL_IMPORTS: u64 = 64;
+
+/// Reads large files from the legacy hub, for jobs, pulls and pushes alike.
+pub(crate) struct FileCopier {
+    pub(crate) metadata: Metadata,
+    pub(crate) store: Store,
+    pub(crate) legacy: Arc<dyn LegacyHub>,
+    pub(crate) stores_pulls_early: bool,
+    pub(crate) metrics: Arc<Metrics>,
+    pub(crate) orders: Arc<Orders>,
+    pub(crate) readings: Readings,
+    pub(crate) pull_imports: Budget,
+    pub(crate) other_nodes: OnceLock<Box<dyn OtherNodes>>,
+    pub(crate) queue: Arc<Queue>,
+    pub(crate) pacer: Arc<Pacer>,
+    pub(crate) demand: Arc<DemandNotes>,
+}
 
 /// Why a file is copied.
 #[derive(Clone, Copy)]
@@ -31,7 +56,7 @@ pub(crate) enum Cause<'a> {
 }
 
 pub(crate) struct FileCopy<'a> {
-    pub(crate) migration: &'a Migration,
+    pub(crate) copier: &'a Arc<FileCopier>,
     pub(crate) name: &'a RepositoryName,
     pub(crate) id: FileId,
     pub(crate) cause: Cause<'a>,
@@ -45,9 +70,9 @@ impl FileCopy<'_> {
         like: Vec<Sha256>,
         reserved: Option<Reserved>,
     ) -> Result<(), store::Error> {
-        let (readings, from) = (&self.migration.readings, resumable.prefix());
+        let (readings, from) = (&self.copier.readings, resumable.prefix());
         let mut file = self.file(resumable.size().unwrap_or(size));
-        self.migration.metrics.resumed_bytes.inc_by(from.bytes());
+        self.copier.metrics.resumed_bytes.inc_by(from.bytes());
         let (opened, reserved) = match reserved {
             Some(reserved) if from.bytes() == 0 => match size > 0 && readings.is_reading(&file) {
                 true => (None, reserved),
@@ -83,16 +108,16 @@ impl FileCopy<'_> {
     }
 
     fn file(&self, size: u64) -> File {
-        let (migration, name, id) = (self.migration.clone(), self.name.clone(), self.id);
+        let (copier, name, id) = (self.copier.clone(), self.name.clone(), self.id);
         let holder = Holder::account(name.owner());
-        let origin = Arc::new(LegacyFile { migration, name, id, size });
+        let origin = Arc::new(LegacyFile { copier, name, id, size });
         File { id, size, holder, failed_hash: false, origin }
     }
 
     /// The true size of the file, and its first part. A pointer that someone wrote by hand may have
     /// the right hash and a wrong size, and it is the hash that decides whether the bytes are good.
     async fn open(&self, size: u64) -> (u64, Body) {
-        let (hub, name, sha256) = (&self.migration.legacy, self.name, self.id.sha256);
+        let (hub, name, sha256) = (&self.copier.legacy, self.name, self.id.sha256);
         let begin = |size| hub.download(name, Object { sha256, size }, first_part(size));
         let mut download = begin(size).fuse();
         let first = download.next().await;
@@ -115,36 +140,36 @@ impl FileCopy<'_> {
 impl Pace for FileCopy<'_> {
     async fn may_lead(&self) -> bool {
         !matches!(self.cause, Cause::Pull)
-            || self.migration.orders.recent().await.is_ok_and(|it| it.is_working())
+            || self.copier.orders.recent().await.is_ok_and(|it| it.is_working())
     }
 
     async fn pay(&self, bytes: u64) {
         match self.cause {
-            Cause::Job(haste) => self.migration.pace(bytes, haste()).await,
-            Cause::Pull => self.migration.pace(bytes, Haste::Ordinary).await,
+            Cause::Job(haste) => self.copier.pacer.pace(bytes, haste()).await,
+            Cause::Pull => self.copier.pacer.pace(bytes, Haste::Ordinary).await,
             Cause::Push => {}
         }
     }
 
     async fn take(&self, bytes: u64, was_pulled: bool) -> legacy::Result<()> {
-        let migration = self.migration;
+        let copier = self.copier;
         match self.cause {
             Cause::Job(_) => {
-                while was_pulled && migration.orders.recent().await.is_ok_and(|it| it.paused) {
+                while was_pulled && copier.orders.recent().await.is_ok_and(|it| it.paused) {
                     sleep(PAUSED_POLL).await;
                 }
                 fault::gate("worker-mid-copy").await;
             }
             // A hiccup of the metadata store is no order to stop.
-            Cause::Pull if !stores_pulls(migration, self.name).await.unwrap_or(true) => {
+            Cause::Pull if !stores_pulls(copier, self.name).await.unwrap_or(true) => {
                 return Err(legacy::Error::NotSent { reason: "it is not to be copied now".into() });
             }
             Cause::Pull => fault::gate("pull-mid-copy").await,
             Cause::Push => return Ok(()),
         }
-        migration.metrics.copied_bytes.inc_by(bytes);
+        copier.metrics.copied_bytes.inc_by(bytes);
         if was_pulled {
-            migration.owed.add(migration, bytes).await;
+            copier.pacer.owe(bytes).await;
         }
         Ok(())
     }
@@ -152,20 +177,20 @@ impl Pace for FileCopy<'_> {
 
 /// Whether the operator's orders let a pull of this repository's files store them.
 pub(crate) async fn stores_pulls(
-    migration: &Migration,
+    copier: &FileCopier,
     name: &RepositoryName,
 ) -> crate::Result<bool> {
-    let control = migration.orders.recent().await?;
+    let control = copier.orders.recent().await?;
     Ok(match control.started {
         _ if control.paused => false,
         Some(_) => control.goals.of(name).is_some(),
-        None => migration.settings.stores_pulls_early,
+        None => copier.stores_pulls_early,
     })
 }
 
 /// A large file on the legacy hub.
 pub(crate) struct LegacyFile {
-    pub(crate) migration: Migration,
+    pub(crate) copier: Arc<FileCopier>,
     pub(crate) name: RepositoryName,
     pub(crate) id: FileId,
     /// What its pointer states.
@@ -177,16 +202,16 @@ impl Origin for LegacyFile {
     fn download(&self, range: Range<u64>, is_imported: bool) -> Body {
         let object = Object { sha256: self.id.sha256, size: self.size };
         match is_imported {
-            true => self.migration.legacy.download(&self.name, object, range),
-            false => self.migration.relay(&self.name, object, range),
+            true => self.copier.legacy.download(&self.name, object, range),
+            false => self.copier.demand.relay(&self.name, object, range),
         }
     }
 
     fn serves_ranges(&self) -> bool {
-        self.migration.legacy.serves_ranges()
+        self.copier.legacy.serves_ranges()
     }
 
     async fn note_hash(&self, was_right: bool) {
-        self.migration.note_hash(self.id, was_right).await.ok();
+        self.copier.note_hash(self.id, was_right).await.ok();
     }
 }

@@ -11,10 +11,11 @@ use std::collections::BTreeMap;
 use futures::TryStreamExt;
 use tessera_catalog::{Commit, CommitId, Head, Repository};
 
+use super::RepositoryImporter;
 use super::ancestry::{Ancestry, Lineage};
-use crate::{Migration, Result};
+use crate::Result;
 
-impl Migration {
+impl RepositoryImporter {
     /// Whether the hub lists another history than ours for a commit that the imported refs reach.
     pub(crate) async fn is_flattened(&self, ours: &Repository) -> Result<bool> {
         let lineages = self.true_lineages(ours).await?;
@@ -28,10 +29,11 @@ impl Migration {
     /// What an import would find if nothing were stored, each commit after its ancestors.
     async fn true_lineages(&self, ours: &Repository) -> Result<Vec<(CommitId, Lineage)>> {
         let mut ancestry = Ancestry::new(&*self.legacy, &self.metadata, ours).afresh();
-        for Head { commit: tip, .. } in self.imported_refs(ours.id).await?.into_values() {
+        for Head { commit: tip, .. } in self.ref_records.imported_refs(ours.id).await?.into_values()
+        {
             // The hub may have dropped a ref since the switch, and its commits with it.
             if !ancestry.unknown(&[tip]).await?.is_empty()
-                && self.commit_there(&ours.name, &tip.to_string()).await? == Some(tip)
+                && self.lookups.commit_there(&ours.name, &tip.to_string()).await? == Some(tip)
             {
                 ancestry.add(tip).await?;
             }

@@ -73,8 +73,8 @@ struct Stored {
 impl Import<'_> {
     /// Imports every commit that these refs reach, and secures every file that is wanted.
     pub(crate) async fn history(mut self, refs: &[(RefName, CommitId)]) -> Result<Imported> {
-        let (migration, repository) = (self.migration, self.repository);
-        let mut ancestry = Ancestry::new(&*migration.legacy, &migration.metadata, repository);
+        let (importer, repository) = (self.importer, self.repository);
+        let mut ancestry = Ancestry::new(&*importer.legacy, &importer.metadata, repository);
         let (tags, reached_by) = self.find_commits(refs, &mut ancestry).await?;
         let (unseen, heads) = ancestry.finish();
         let new_commits = unseen.len();
@@ -82,10 +82,10 @@ impl Import<'_> {
         let mut stored = Stored { heads, version: repository.version, has_no_commit: false };
         if new_commits > 0 && stored_before.is_empty() {
             let commits = repository.id.key::<Commit>();
-            stored.has_no_commit = migration.metadata.scan(&commits, None, 1).await?.is_empty();
+            stored.has_no_commit = importer.metadata.scan(&commits, None, 1).await?.is_empty();
         }
         let edges = unseen.iter().map(|(commit, lineage)| (commit.id, lineage.parent)).collect();
-        let mut trees = Trees::new(migration, repository, &stored_before, edges);
+        let mut trees = Trees::new(importer, repository, &stored_before, edges);
 
         let limit =
             if self.occasion == Occasion::Sealed { SEALED_BATCH_ITEMS } else { BATCH_ITEMS };
@@ -94,7 +94,7 @@ impl Import<'_> {
             let (before, after) = trees.next().await?;
             let cuts = [cut_text(&mut commit, &lineage), long_path(commit.id, after)];
             require_waived(
-                &migration.waivers,
+                &importer.waivers,
                 &repository.name,
                 cuts.into_iter().flatten().collect(),
             )
@@ -136,7 +136,7 @@ impl Import<'_> {
         files: &Files,
     ) -> Result<()> {
         assert!(self.occasion == Occasion::Correction, "nodes would go on using the old tree");
-        let (catalog, repository) = (&self.migration.catalog, self.repository);
+        let (catalog, repository) = (&self.importer.catalog, self.repository);
         let Commit { parent, height, title, message, authors, date, merge, .. } = old;
         let mut stored =
             Stored { heads: BTreeMap::new(), version: repository.version, has_no_commit: false };
@@ -171,7 +171,7 @@ impl Import<'_> {
             reached_by.resize(ancestry.new_commits(), name);
         }
         let annotated =
-            AnnotatedTags::find(&self.migration.metadata, self.repository.id, refs, ancestry)
+            AnnotatedTags::find(&self.importer.metadata, self.repository.id, refs, ancestry)
                 .await?;
         let sound = tags.iter().filter(|(_, id)| !annotated.broken.contains(id));
         let tagged: Vec<_> = sound.clone().map(|(_, id)| annotated.peel(*id)).collect();
@@ -207,7 +207,7 @@ impl Import<'_> {
         // A listing does not say which incarnation it is of, and commit ids may repeat in the next.
         // An id is never reused, so if the name has ours now, it had it during every listing.
         if !batch.is_empty() {
-            let theirs = self.migration.legacy.repository(&self.repository.name).await?;
+            let theirs = self.importer.legacy.repository(&self.repository.name).await?;
             if self.repository.authority.legacy_id() != Some(&theirs.id) {
                 return Err(Error::Overtaken);
             }
@@ -261,15 +261,15 @@ impl Import<'_> {
                 }
             }
         }
-        let (migration, repository) = (self.migration, self.repository);
+        let (importer, repository) = (self.importer, self.repository);
         let paced = self.occasion == Occasion::Backlog;
         let copy = |(blob, (commit, path, size)): (BlobId, (CommitId, String, u64))| async move {
             let file = match fits_a_url(&path) {
-                true => migration.copy_inline(repository, commit, &path, blob).await?,
-                false => migration.leave_behind(repository, &path, blob, size).await?,
+                true => importer.copy_inline(repository, commit, &path, blob).await?,
+                false => importer.leave_behind(repository, &path, blob, size).await?,
             };
             if paced {
-                migration.pace(file.size, Haste::Ordinary).await;
+                importer.pacer.pace(file.size, Haste::Ordinary).await;
             }
             Ok((blob, file))
         };
@@ -282,8 +282,8 @@ impl Import<'_> {
         inline: &BTreeMap<BlobId, File>,
         stored: &mut Stored,
     ) -> Result<()> {
-        let (migration, repository) = (self.migration, self.repository);
-        let mut tree = migration.catalog.tree(repository.id, TreeId::default());
+        let (importer, repository) = (self.importer, self.repository);
+        let mut tree = importer.catalog.tree(repository.id, TreeId::default());
         let mut commits = Vec::new();
         let is_long = together[0].message_bytes() > MESSAGE_BYTES_TOGETHER;
         for Pending { commit, lineage, reached_by, changes } in together {
@@ -299,10 +299,7 @@ impl Import<'_> {
         let mut writes = tree.save().await?;
         for (id, _, reached_by, edit) in &commits {
             let reached_by = reached_by.as_ref();
-            migration
-                .catalog
-                .index_paths(&mut writes, repository.id, *id, reached_by, edit)
-                .await?;
+            importer.catalog.index_paths(&mut writes, repository.id, *id, reached_by, edit).await?;
         }
         if is_long {
             let rest = std::mem::replace(&mut writes, Transaction::new(repository.id.partition()));
@@ -319,30 +316,29 @@ impl Import<'_> {
             writes.put(&repository.id.key(), &Purges);
         }
         self.store(writes, stored).await?;
-        migration.metrics.imported_commits.inc_by(commits.len() as u64);
+        importer.metrics.imported_commits.inc_by(commits.len() as u64);
         Ok(())
     }
 
     /// Makes these writes, unless the repository has switched or gone since the import began.
     async fn store(&self, mut writes: Transaction, stored: &mut Stored) -> Result<()> {
-        let (migration, repository) = (self.migration, self.repository);
+        let (importer, repository) = (self.importer, self.repository);
         // This import began after the switch. Its repository may have another name here than on
         // the hub (`recover/shadowed.rs`), and only a deletion can overtake it.
         if repository.authority.is_switched() {
-            migration.store.require_alive(&mut writes, repository.id);
-            let is_stored = migration.metadata.commit(writes).await?.is_committed();
+            importer.store.require_alive(&mut writes, repository.id);
+            let is_stored = importer.metadata.commit(writes).await?.is_committed();
             return is_stored.then_some(()).ok_or(Error::Overtaken);
         }
         for _ in 0..MAX_ATTEMPTS {
             let mut transaction = writes.clone();
-            transaction
-                .require(&migration.catalog.name_key(&repository.name), Some(stored.version));
-            if migration.metadata.commit(transaction).await?.is_committed() {
+            transaction.require(&importer.catalog.name_key(&repository.name), Some(stored.version));
+            if importer.metadata.commit(transaction).await?.is_committed() {
                 return Ok(());
             }
             // A seal that was made or broken meanwhile does not matter. A switch does.
             let still_ours = |now: &Repository| now.id == repository.id && is_legacy(now);
-            let now = migration.catalog.lookup(&repository.name).await?;
+            let now = importer.catalog.lookup(&repository.name).await?;
             stored.version = now.filter(still_ours).ok_or(Error::Overtaken)?.version;
         }
         Err(Error::Contended)

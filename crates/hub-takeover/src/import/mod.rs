@@ -18,13 +18,24 @@ mod flattened;
 mod history;
 mod order;
 mod oversized;
-mod refs;
+pub(crate) mod refs;
 mod short_ids;
 mod strand;
 mod tags;
 mod trees;
 
+use crate::import::refs::RefRecords;
+use crate::names::lookups::Lookups;
+use crate::report::metrics::Metrics;
+use crate::work::pace::Pacer;
+use crate::work::queue::Queue;
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use tessera_catalog::Catalog;
+use tessera_legacy::LegacyHub;
+use tessera_metadata::Metadata;
+use tessera_migration::Waivers;
+use tessera_store::Store;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{Repository, RepositoryName};
@@ -38,13 +49,13 @@ pub use claims::{Call, OtherNodes};
 pub(crate) use conventions::{keep_conventions, keep_missing_conventions};
 pub(crate) use copy::IfRooted;
 pub(crate) use correction::correct_refs;
-pub(crate) use file_copy::{Cause, FileCopy, LegacyFile, stores_pulls};
+pub(crate) use file_copy::{Cause, FileCopier, FileCopy, LegacyFile, PULL_IMPORTS, stores_pulls};
 pub(crate) use order::correct_order;
 pub(crate) use oversized::{is_too_long, long_path};
 pub(crate) use strand::{Course, Strand, StrandId, Wanted};
 
 use crate::work::Task;
-use crate::{Error, Migration, Result};
+use crate::{Error, Result};
 
 /// How many requests for small things one import keeps in flight.
 const REQUESTS_AT_ONCE: usize = 8;
@@ -68,7 +79,7 @@ pub(crate) enum Occasion {
 
 /// One pass over one repository.
 pub(crate) struct Import<'a> {
-    migration: &'a Migration,
+    importer: &'a RepositoryImporter,
     repository: &'a Repository,
     occasion: Occasion,
     /// Large files that the commits in hand add, in history order.
@@ -81,20 +92,20 @@ pub(crate) struct Import<'a> {
 
 impl<'a> Import<'a> {
     pub(crate) fn new(
-        migration: &'a Migration,
+        importer: &'a RepositoryImporter,
         repository: &'a Repository,
         occasion: Occasion,
     ) -> Self {
         let (wanted, objects, secured) = Default::default();
-        Self { migration, repository, occasion, wanted, objects, secured }
+        Self { importer, repository, occasion, wanted, objects, secured }
     }
 
     /// Extends the pass to objects that no commit names. Returns the size of all objects.
     pub(crate) async fn want_all_objects(&mut self) -> Result<u64> {
-        self.objects = self.migration.legacy_objects(&self.repository.name).await?;
+        self.objects = self.importer.legacy_objects(&self.repository.name).await?;
         if self.objects.is_empty() {
             // Nothing else tells of an object that no commit names, and asking again costs little.
-            self.objects = self.migration.legacy_objects(&self.repository.name).await?;
+            self.objects = self.importer.legacy_objects(&self.repository.name).await?;
         }
         Ok(self.objects.iter().map(|stored| stored.object.size).sum())
     }
@@ -106,10 +117,10 @@ impl<'a> Import<'a> {
 
     /// Sees to it that every wanted file has a root, a tombstone or a place in a stored strand.
     async fn secure_wanted(&mut self) -> Result<()> {
-        let (migration, repository) = (self.migration, self.repository);
+        let (importer, repository) = (self.importer, self.repository);
         let mut wanted = std::mem::take(&mut self.wanted);
         wanted.retain(|file| self.secured.insert(file.object.sha256));
-        let strands = Strand::spin(migration.lacking(repository.id, wanted).await?);
+        let strands = Strand::spin(importer.lacking(repository.id, wanted).await?);
         let on_the_spot = match self.occasion {
             Occasion::Sealed => false,
             Occasion::Late | Occasion::Correction => true,
@@ -120,7 +131,7 @@ impl<'a> Import<'a> {
         let late = matches!(self.occasion, Occasion::Late | Occasion::Correction);
         let secure = |strand: Strand| async move {
             if on_the_spot {
-                match migration
+                match importer
                     .copy_files(
                         &repository.name,
                         repository.id,
@@ -134,14 +145,30 @@ impl<'a> Import<'a> {
                     copied => return copied,
                 }
             }
-            migration.store_strand(&repository.name, repository.id, &strand, strand.bytes()).await
+            importer.store_strand(&repository.name, repository.id, &strand, strand.bytes()).await
         };
         let at_once = if on_the_spot { 1 } else { REQUESTS_AT_ONCE };
         stream::iter(strands).map(secure).buffered(at_once).try_collect().await
     }
 }
 
-impl Migration {
+/// Copies files and history into the store and the catalog.
+#[derive(Clone)]
+pub(crate) struct RepositoryImporter {
+    pub(crate) copier: Arc<FileCopier>,
+    pub(crate) metadata: Metadata,
+    pub(crate) store: Store,
+    pub(crate) catalog: Catalog,
+    pub(crate) legacy: Arc<dyn LegacyHub>,
+    pub(crate) metrics: Arc<Metrics>,
+    pub(crate) waivers: Arc<Waivers>,
+    pub(crate) queue: Arc<Queue>,
+    pub(crate) pacer: Arc<Pacer>,
+    pub(crate) ref_records: Arc<RefRecords>,
+    pub(crate) lookups: Arc<Lookups>,
+}
+
+impl RepositoryImporter {
     /// A repository's large files on the legacy hub, in order of upload.
     pub(crate) async fn legacy_objects(&self, name: &RepositoryName) -> Result<Vec<StoredObject>> {
         let pages = all_pages(|cursor| self.legacy.objects(name, cursor));
@@ -191,14 +218,18 @@ impl Migration {
         files: &Strand,
         bytes_left: u64,
     ) -> Result<()> {
+        assert!(
+            !files.files.is_empty(),
+            "a stored strand blocks the switch, so it must hold a file"
+        );
         let (name, strand) = (name.clone(), files.id());
         let mut transaction = Transaction::new(repository.partition());
         self.store.require_alive(&mut transaction, repository);
         transaction.put(&Strand::key(repository, strand), files);
-        self.enqueue(&mut transaction, Task::Strand { name, repository, strand, bytes_left });
+        self.queue.enqueue(&mut transaction, Task::Strand { name, repository, strand, bytes_left });
         if !self.metadata.commit(transaction).await?.is_committed() {
             return Err(Error::Overtaken);
         }
-        self.announce([repository.partition()].into()).await
+        self.queue.announce([repository.partition()].into()).await
     }
 }

@@ -15,17 +15,18 @@ use tessera_catalog::{Commit, CommitId, Repository};
 use tessera_legacy::{Credential, all_commits};
 use tessera_metadata::Transaction;
 
+use super::RepositoryImporter;
 use super::ancestry::{Ancestry, MAX_RUNS, WHOLE_PAGE_COMMITS};
-use crate::{Error, Migration, Result};
+use crate::{Error, Result};
 
 /// Makes our history of the first commit in `theirs` equal to that list, and returns the merges that
 /// it had to correct. `None` if the two differ in more than their order.
 pub(crate) async fn correct_order(
-    migration: &Migration,
+    importer: &RepositoryImporter,
     repository: &Repository,
     theirs: &[CommitId],
 ) -> Result<Option<Vec<CommitId>>> {
-    let (histories, mut corrected) = (Histories { migration, repository }, Vec::new());
+    let (histories, mut corrected) = (Histories { importer, repository }, Vec::new());
     loop {
         let ours = histories.ours(theirs).await?;
         if ours.iter().map(|(id, _)| id).eq(theirs) {
@@ -42,14 +43,14 @@ pub(crate) async fn correct_order(
 }
 
 struct Histories<'a> {
-    migration: &'a Migration,
+    importer: &'a RepositoryImporter,
     repository: &'a Repository,
 }
 
 impl Histories<'_> {
     /// Our history of the first commit in `theirs`, each commit with its parent.
     async fn ours(&self, theirs: &[CommitId]) -> Result<Vec<(CommitId, Option<CommitId>)>> {
-        let (catalog, limit) = (&self.migration.catalog, theirs.len() + 1);
+        let (catalog, limit) = (&self.importer.catalog, theirs.len() + 1);
         let (history, _) = catalog.history(self.repository.id, theirs[0].into(), limit).await?;
         Ok(history.into_iter().map(|(id, commit)| (id, commit.parent)).collect())
     }
@@ -61,7 +62,7 @@ impl Histories<'_> {
         chain: &[CommitId],
         theirs: &[CommitId],
     ) -> Result<Vec<CommitId>> {
-        let (legacy, name) = (&*self.migration.legacy, &self.repository.name);
+        let (legacy, name) = (&*self.importer.legacy, &self.repository.name);
         let (mut differs, mut agrees, mut history) = (0, chain.len(), theirs.to_vec());
         while differs + 1 < agrees {
             let middle = differs.midpoint(agrees);
@@ -83,7 +84,7 @@ impl Histories<'_> {
 
     /// Stores `history` as that of its first commit, unless more than the order would change.
     async fn adopt_order(&self, history: &[CommitId]) -> Result<bool> {
-        let (migration, id) = (self.migration, self.repository.id);
+        let (importer, id) = (self.importer, self.repository.id);
         let ours = self.ours(history).await?;
         if ours.len() != history.len()
             || BTreeSet::from_iter(ours.iter().map(|(id, _)| id)) != BTreeSet::from_iter(history)
@@ -91,9 +92,9 @@ impl Histories<'_> {
         {
             return Ok(false);
         }
-        let mut ancestry = Ancestry::new(&*migration.legacy, &migration.metadata, self.repository);
+        let mut ancestry = Ancestry::new(&*importer.legacy, &importer.metadata, self.repository);
         let key = Commit::key(id, history[0]);
-        let seen = migration.metadata.get(&key).await?.ok_or(Error::Overtaken)?;
+        let seen = importer.metadata.get(&key).await?.ok_or(Error::Overtaken)?;
         if !ancestry.unknown(history).await?.is_empty() {
             return Err(Error::Overtaken);
         }
@@ -102,10 +103,10 @@ impl Histories<'_> {
             return Err(Error::MergeTooLarge(history[0]));
         }
         let mut transaction = Transaction::new(id.partition());
-        migration.store.require_alive(&mut transaction, id);
+        importer.store.require_alive(&mut transaction, id);
         transaction.require(&key, Some(seen.version));
         transaction.put(&key, &Commit { merge: Some(merge), ..seen.value });
-        let outcome = migration.metadata.commit(transaction).await?;
+        let outcome = importer.metadata.commit(transaction).await?;
         outcome.is_committed().then_some(true).ok_or(Error::Contended)
     }
 }

@@ -7,18 +7,28 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
-use tessera_catalog::{CommitId, Head, ImportedRef, RefName, RefsWritten, Repository, TagObject};
-use tessera_metadata::{MAX_BYTES, MAX_OPERATIONS, Transaction, Version};
+use tessera_catalog::{
+    Catalog, CommitId, Head, ImportedRef, RefName, RefsWritten, Repository, TagObject,
+};
+use tessera_metadata::{MAX_BYTES, MAX_OPERATIONS, Metadata, Transaction, Version};
 use tessera_runtime::fault;
-use tessera_store::RepositoryId;
+use tessera_store::{RepositoryId, Store};
 
+use crate::keys::epoch;
 use crate::refs::listing_check::Listing;
-use crate::{Error, Migration, Result};
+use crate::{Error, Result};
 
 /// A change spells its ref's name in one condition, two keys and one record.
 const NAMES_PER_CHANGE: usize = 4;
 
-impl Migration {
+/// The refs as they were imported.
+pub(crate) struct RefRecords {
+    pub(crate) metadata: Metadata,
+    pub(crate) store: Store,
+    pub(crate) catalog: Catalog,
+}
+
+impl RefRecords {
     /// Makes these the repository's only refs. `seen` must have been read before they were listed,
     /// and the listing must have been [checked](Self::check_listing).
     pub(crate) async fn write_refs(
@@ -29,7 +39,7 @@ impl Migration {
     ) -> Result<()> {
         assert!(!seen.authority.is_switched(), "a switched repository's refs are its users'");
         let (mut old, deletions_ended) = (listing.imported.clone(), listing.deletions_ended());
-        let (mut changes, epoch) = (Vec::new(), self.epoch());
+        let (mut changes, epoch) = (Vec::new(), epoch(&self.store));
         for (name, head) in heads {
             let ended = deletions_ended.get(&name).copied().unwrap_or(0);
             let (old, new) = (old.remove(&name), ImportedRef(name.clone(), head, ended, epoch));

@@ -4,13 +4,14 @@ use tessera_catalog::{FewestDigits, RefName, Repository};
 use tessera_legacy::{self as legacy, Credential};
 use tessera_metadata::Transaction;
 
-use crate::{Error, Migration, Result};
+use super::RepositoryImporter;
+use crate::{Error, Result};
 
-impl Migration {
+impl RepositoryImporter {
     /// Most hubs take no fewer than the usual number, which one request shows.
     pub(crate) async fn keep_short_ids(&self, repository: &Repository) -> Result<()> {
-        let head = match self.imported_ref(repository.id, &RefName::main()).await? {
-            None => self.imported_refs(repository.id).await?.into_values().next(),
+        let head = match self.ref_records.imported_ref(repository.id, &RefName::main()).await? {
+            None => self.ref_records.imported_refs(repository.id).await?.into_values().next(),
             main => main,
         };
         let Some(head) = head else { return Ok(()) };

@@ -76,7 +76,7 @@ impl Strand {
 
     /// Sorts files, given in history order, into strands.
     pub(crate) fn spin(wanted: Vec<Wanted>) -> Vec<Self> {
-        let mut families = BTreeMap::<String, Vec<Wanted>>::new();
+        let (count, mut families) = (wanted.len(), BTreeMap::<String, Vec<Wanted>>::new());
         for mut file in wanted {
             let family = families.entry(family_of(&file.path)).or_default();
             file.path = shortened(&file.path, PHRASE_BYTES);
@@ -96,6 +96,8 @@ impl Strand {
                 _ => strands.push(Self { files: run.to_vec() }),
             }
         }
+        let placed: usize = strands.iter().map(|strand| strand.files.len()).sum();
+        assert_eq!(placed, count, "every file has a place in a strand");
         strands
     }
 }

@@ -17,8 +17,8 @@ use tessera_catalog::{CommitId, Head, Repository};
 use tessera_legacy::{Files, LARGE_TREE_FILES, Listing, confirm_files, list_files};
 use tessera_runtime::fault;
 
-use super::REQUESTS_AT_ONCE;
-use crate::{Migration, Result};
+use super::{REQUESTS_AT_ONCE, RepositoryImporter};
+use crate::Result;
 
 /// After this many large trees in a row in which little was skipped, skipping is given up.
 const MAX_DISAPPOINTMENTS: usize = 3;
@@ -26,7 +26,7 @@ const MAX_DISAPPOINTMENTS: usize = 3;
 const TREES_BEFORE_RETRY: usize = 16;
 
 pub(super) struct Trees<'a> {
-    migration: &'a Migration,
+    importer: &'a RepositoryImporter,
     repository: &'a Repository,
     stored: &'a BTreeMap<CommitId, Head>,
     /// The commits that have yet to be returned, each with its parent.
@@ -43,14 +43,14 @@ pub(super) struct Trees<'a> {
 impl<'a> Trees<'a> {
     /// Each of `commits` comes with its parent, which is earlier in the list or is `stored`.
     pub(super) fn new(
-        migration: &'a Migration,
+        importer: &'a RepositoryImporter,
         repository: &'a Repository,
         stored: &'a BTreeMap<CommitId, Head>,
         commits: VecDeque<(CommitId, Option<CommitId>)>,
     ) -> Self {
         let ahead = FuturesOrdered::new();
         Self {
-            migration,
+            importer,
             repository,
             stored,
             parents: commits.iter().filter_map(|(_, parent)| *parent).collect(),
@@ -63,14 +63,14 @@ impl<'a> Trees<'a> {
 
     /// The files of the next commit's parent, and its own.
     pub(super) async fn next(&mut self) -> Result<(Files, &Files)> {
-        let (migration, repository) = (self.migration, self.repository);
+        let (importer, repository) = (self.importer, self.repository);
         let (commit, parent) = *self.queue.front().expect("a commit is left");
         let before = self.files_of(parent).await?;
         if before.len() <= LARGE_TREE_FILES || self.disappointments >= MAX_DISAPPOINTMENTS {
             for &(commit, _) in self.queue.iter().take(REQUESTS_AT_ONCE).skip(self.ahead.len()) {
                 let is_newest = !self.parents.contains(&commit);
                 let files = async move {
-                    Ok(list(migration, repository, commit, &Files::new(), is_newest).await?.files)
+                    Ok(list(importer, repository, commit, &Files::new(), is_newest).await?.files)
                 };
                 self.ahead.push_back(files.boxed());
             }
@@ -86,7 +86,7 @@ impl<'a> Trees<'a> {
             }
             None => {
                 let is_newest = !self.parents.contains(&commit);
-                let listing = list(migration, repository, commit, &before, is_newest).await?;
+                let listing = list(importer, repository, commit, &before, is_newest).await?;
                 let was_worthwhile = listing.spared >= before.len() / 2;
                 self.disappointments = if was_worthwhile { 0 } else { self.disappointments + 1 };
                 listing.files
@@ -103,11 +103,11 @@ impl<'a> Trees<'a> {
         if last == Some(parent) {
             return Ok(files);
         }
-        let (migration, repository) = (self.migration, self.repository);
+        let (importer, repository) = (self.importer, self.repository);
         let Some(head) = self.stored.get(&parent) else {
-            return Ok(list(migration, repository, parent, &files, false).await?.files);
+            return Ok(list(importer, repository, parent, &files, false).await?.files);
         };
-        let tree = migration.catalog.tree(repository.id, head.tree);
+        let tree = importer.catalog.tree(repository.id, head.tree);
         let files = tree.files("", "", usize::MAX).await?.into_iter();
         Ok(files.map(|(path, file)| (path, file.into())).collect())
     }
@@ -116,13 +116,13 @@ impl<'a> Trees<'a> {
 /// Lists a commit and confirms the listing. The newest commit of a ref gets the strongest check
 /// whatever its size, since the commits that users make after the switch inherit its files.
 async fn list(
-    migration: &Migration,
+    importer: &RepositoryImporter,
     repository: &Repository,
     commit: CommitId,
     similar: &Files,
     is_newest: bool,
 ) -> Result<Listing> {
-    let (legacy, name) = (&*migration.legacy, &repository.name);
+    let (legacy, name) = (&*importer.legacy, &repository.name);
     let Listing { files, spared } = list_files(legacy, name, commit, similar).await?;
     if fault::planted("BUG_TREES_BELIEVED") {
         return Ok(Listing { files, spared });

@@ -13,28 +13,30 @@ use std::time::Duration;
 use tessera_catalog::{
     Alias, Authority, Error as CatalogError, Repository, RepositoryName, RepositoryRecord,
 };
-use tessera_legacy::{self as legacy, Absent, Credential};
+use tessera_legacy::{self as legacy, Credential};
 use tessera_metadata::Transaction;
 use tessera_migration::{is_legacy, is_switched};
 use tessera_runtime::{Timestamp, fault};
 use tessera_store::RepositoryId;
 use tokio::time::timeout;
 
+use super::NameRecords;
+use crate::keys::partition_of;
 use crate::names::rename::follow_rename;
 use crate::purge::index::PurgeIndex;
 use crate::recover::set_aside::{Former, UNSEEN};
 use crate::work::Task;
-use crate::{Cause, Error, MAX_ATTEMPTS, Migration, OldCopies, Result};
+use crate::{Cause, Error, MAX_ATTEMPTS, OldCopies, Result};
 
 const NEIGHBOURS_TIMEOUT: Duration = Duration::from_secs(1);
 
-impl Migration {
+impl NameRecords {
     /// A name's record, which may be a tombstone, with its incarnation and visibility confirmed.
     /// `seen` is what a read since the request began has found.
     ///
     /// Until the start, a repository may be deleted and made again behind our back, so this costs
     /// a round trip. After it, that is paid once.
-    pub async fn confirm(
+    pub(crate) async fn confirm(
         &self,
         name: &RepositoryName,
         seen: Option<Repository>,
@@ -49,7 +51,7 @@ impl Migration {
         if self.orders.recent().await?.hub_is_released() {
             return Ok(seen);
         }
-        match self.unless_silent(self.reconcile(name)).await? {
+        match self.availability.unless_silent(self.reconcile(name)).await? {
             Some(record) => Ok(record),
             None => Ok(self.catalog.lookup(name).await?),
         }
@@ -57,7 +59,7 @@ impl Migration {
 
     /// The name's record, if the repository should be made on the legacy hub. If not, it is to be
     /// born switched, and the legacy hub has no more say over the name.
-    pub async fn prepare_to_create(
+    pub(crate) async fn prepare_to_create(
         &self,
         creator: &Credential,
         name: &RepositoryName,
@@ -73,7 +75,7 @@ impl Migration {
                 seen = self.reconcile_from(name, seen).await?;
             }
             if seen.as_ref().is_some_and(|seen| seen.deleted) {
-                self.await_noted_writes(name).await?;
+                self.pending_writes.await_noted_writes(name).await?;
             }
             let now = match self.confirm(name, seen).await {
                 Err(Error::OtherIncarnation(name)) => return Err(Error::NameSetAside(name)),
@@ -86,7 +88,7 @@ impl Migration {
             if now.as_ref().is_some_and(is_legacy) {
                 return Err(CatalogError::RepositoryExists(name.clone()).into());
             }
-            self.require_vacant(creator, name).await?;
+            self.require_free_name(creator, name).await?;
             // The name is claimed on condition that nothing has been adopted or set aside since.
             let claim = self.tombstone(name, Authority::Switched { legacy_id: None });
             return self
@@ -108,20 +110,20 @@ impl Migration {
     }
 
     /// Whether an incarnation has switched or been deleted, if only on the legacy hub until now.
-    pub async fn has_left(&self, repository: &Repository) -> Result<bool> {
+    pub(crate) async fn has_left(&self, repository: &Repository) -> Result<bool> {
         let now = self.reconcile(&repository.name).await?;
         Ok(now.is_none_or(|now| !is_legacy(&now) || now.id != repository.id))
     }
 
     /// Whether an incarnation's name has switched. The legacy hub is not asked.
-    pub async fn has_switched(&self, repository: &Repository) -> Result<bool> {
+    pub(crate) async fn has_switched(&self, repository: &Repository) -> Result<bool> {
         Ok(is_switched(&self.catalog.lookup(&repository.name).await?))
     }
 
     /// Gives an incarnation its name back, if it is set aside and the legacy hub shows it again.
     /// Whoever finds an incarnation gone calls this first, so that no request is refused because
     /// of a false answer that somebody else was given.
-    pub async fn bring_back(&self, id: RepositoryId) -> Result<Option<Repository>> {
+    pub(crate) async fn bring_back(&self, id: RepositoryId) -> Result<Option<Repository>> {
         let Some(name) = self.catalog.name_of(id).await? else { return Ok(None) };
         let (mut now, aside) = self.copies_named(&name).await?;
         if aside.iter().any(|former| former.record.id == id) {
@@ -131,14 +133,14 @@ impl Migration {
     }
 
     /// Whether an incarnation still has its name, on whichever side has authority.
-    pub async fn has_its_name(&self, repository: &Repository) -> Result<bool> {
+    pub(crate) async fn has_its_name(&self, repository: &Repository) -> Result<bool> {
         let seen = self.catalog.lookup(&repository.name).await?;
         let now = self.confirm(&repository.name, seen).await?;
         Ok(now.is_some_and(|now| now.id == repository.id && !now.deleted))
     }
 
     /// Like [`Self::confirm`], but the hub is asked even about a record that it has confirmed.
-    pub async fn confirm_afresh(
+    pub(crate) async fn confirm_afresh(
         &self,
         name: &RepositoryName,
         seen: Option<Repository>,
@@ -151,7 +153,7 @@ impl Migration {
 
     /// Where a name leads that stands for nothing here, by the legacy hub's word. Once `verify` has
     /// passed the hub may have been turned off, and is no longer waited for.
-    pub async fn learn_alias(&self, name: &RepositoryName) -> Result<Option<Alias>> {
+    pub(crate) async fn learn_alias(&self, name: &RepositoryName) -> Result<Option<Alias>> {
         let stored = async || Ok(self.catalog.aliases(name).await?.current().cloned());
         if !self.orders.is_verified().await? {
             let started = self.orders.recent().await?.started.is_some();
@@ -179,7 +181,7 @@ impl Migration {
         let record = RepositoryRecord { deleted: false, ..tombstone.clone() };
         let former = Former { name: name.clone(), record, since: Timestamp::now(), deleted: false };
         let mut transaction = self.catalog.replacing(name, Some(unseen), &tombstone);
-        transaction.put(&self.former_key(name, UNSEEN), &former);
+        transaction.put(&self.formers.key(name, UNSEEN), &former);
         self.commit_record(name, transaction, tombstone).await?.ok_or(Error::Contended).map(Some)
     }
 
@@ -200,7 +202,7 @@ impl Migration {
             }
             let ours = seen.as_ref().filter(|seen| !seen.deleted);
             let version = seen.as_ref().map(|seen| seen.version);
-            let agreed = match (ours, self.incarnation_there(name).await?) {
+            let agreed = match (ours, self.lookups.incarnation_there(name).await?) {
                 (None, None) => return Ok(seen),
                 (None, Some(theirs)) => {
                     let adoption = self.adopt(seen.as_ref(), &theirs, started);
@@ -217,7 +219,7 @@ impl Migration {
             };
             if let Some(agreed) = agreed {
                 if !agreed.deleted && Some(agreed.version) != version {
-                    self.announce([self.partition_of(name)].into()).await?;
+                    self.queue.announce([partition_of(&self.catalog, name)].into()).await?;
                 }
                 return Ok(Some(agreed));
             }
@@ -235,7 +237,7 @@ impl Migration {
             let adoption = self.adopt(None, &theirs, false);
             let adopted = tokio::join!(biased; adoption, self.note_neighbours(&theirs, false)).0?;
             // `migrate start` may have come meanwhile, and the workers must then hear of its job.
-            self.announce([self.partition_of(name)].into()).await?;
+            self.queue.announce([partition_of(&self.catalog, name)].into()).await?;
             let now = match adopted {
                 Some(adopted) => Some(adopted),
                 None => self.catalog.lookup(name).await?,
@@ -296,17 +298,17 @@ impl Migration {
         let (name_key, copies) =
             (self.catalog.name_key(name), OldCopies::new(&self.store, &self.catalog));
         let (purges, copies, name_key) = (&purges, &copies, &name_key);
-        let follow_purges = |heir| async move {
+        let follow_purges = |successor| async move {
             let unnamed = (name_key, tombstone.map(|tombstone| tombstone.version));
-            tokio::try_join!(biased; copies.add_name(&theirs.id, name), purges.pass_on(heir, unnamed))
+            tokio::try_join!(biased; copies.add_name(&theirs.id, name), purges.pass_on(successor, unnamed))
         };
         let Some(tombstone) = tombstone else {
             follow_purges(record.id).await?;
             return self.replace(name, None, record).await;
         };
-        let mut formers = self.formers(name).await?;
+        let mut formers = self.formers.of(name).await?;
         if fault::planted("BUG_DELETED_ADOPTED_AGAIN") {
-            self.metadata.delete(&self.former_key(name, &theirs.id)).await?;
+            self.metadata.delete(&self.formers.key(name, &theirs.id)).await?;
             formers.clear();
         }
         let same = formers.iter().find(|former| former.value.legacy_id() == theirs.id);
@@ -327,32 +329,21 @@ impl Migration {
         }
         follow_purges(record.id).await?;
         let mut transaction = self.catalog.replacing(name, Some(tombstone), &record);
-        let key = self.former_key(name, &theirs.id);
+        let key = self.formers.key(name, &theirs.id);
         transaction.require(&key, same.map(|same| same.version));
         transaction.delete(&key);
         if let Some(unseen) = formers.iter().find(|former| former.value.legacy_id() == UNSEEN)
             && same.is_none()
         {
-            transaction.delete(&self.former_key(name, UNSEEN));
+            transaction.delete(&self.formers.key(name, UNSEEN));
             self.store.retire(&mut transaction, unseen.value.record.id);
         }
         let newest =
             formers.iter().map(|it| &it.value).max_by_key(|it| it.record.id == tombstone.id);
         if let Some(aside) = newest.filter(|newest| same.is_none() && !newest.deleted) {
-            self.inherit_purges(aside, &record, &mut transaction).await?;
+            self.tombstones.inherit_purges(aside, &record, &mut transaction).await?;
         }
         self.commit_record(name, transaction, record).await
-    }
-
-    /// `None` only if the legacy hub denies the name in so many words.
-    pub(crate) async fn incarnation_there(
-        &self,
-        name: &RepositoryName,
-    ) -> Result<Option<legacy::Repository>> {
-        match self.legacy.repository(name).await {
-            Err(error) if error.absent() == Some(Absent::Repository) => Ok(None),
-            found => Ok(Some(found?)),
-        }
     }
 
     /// A record that says who answers for a name, while it stands for no repository.
@@ -416,9 +407,9 @@ impl Migration {
         mut transaction: Transaction,
         record: RepositoryRecord,
     ) -> Result<Option<Repository>> {
-        transaction.delete(&self.progress_key(name));
+        transaction.delete(&self.progress.key(name));
         if !record.deleted {
-            self.enqueue(&mut transaction, Task::Repository(name.clone()));
+            self.queue.enqueue(&mut transaction, Task::Repository(name.clone()));
         }
         let version = self.metadata.commit(transaction).await?.version();
         Ok(version.map(|version| Repository { name: name.clone(), record, version }))

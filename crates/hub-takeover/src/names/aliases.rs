@@ -20,9 +20,10 @@ use tessera_legacy::{self as legacy, Absent, LegacyHub};
 use tessera_metadata::Partition;
 use tokio::time::{Instant, timeout};
 
+use super::NameRecords;
 use crate::attachment::turned_off::CLAIM_TIMEOUT;
 use crate::names::seen::{Sighting, Sightings};
-use crate::{Error, MAX_ATTEMPTS, Migration, Obstacle, Reason, Result};
+use crate::{Error, MAX_ATTEMPTS, Obstacle, Reason, Result};
 
 /// A hub that gave no answer is not asked again for this long, so that a missing name is not slow.
 const SILENCE_REMEMBERED: Duration = Duration::from_secs(10);
@@ -87,7 +88,7 @@ impl Aliases {
         Err(Error::Contended)
     }
 
-    /// Whether to believe that the hub has stopped redirecting a name. A hub that has lost its disk,
+    /// Whether to accept that the hub has stopped redirecting a name. A hub that has lost its disk,
     /// or hides the repository from our token, would not show it under its other name either.
     async fn has_lapsed(&self, name: &RepositoryName, old: &Alias) -> Result<bool> {
         if old.state != AliasState::Redirected {
@@ -168,12 +169,12 @@ impl Aliases {
     }
 }
 
-impl Migration {
+impl NameRecords {
     /// Asks the hub about every old name. The migration must have started.
     pub(crate) async fn learn_old_names_again(&self) -> Result<()> {
         let checks =
             stream::iter(self.metadata.partitions()).map(|it| self.aliases.learn_again(it));
-        checks.buffered(self.partitions_at_once()).boxed().try_collect().await
+        checks.buffered(self.queue.partitions_at_once()).boxed().try_collect().await
     }
 
     /// The old names that would be lost with the hub, although nothing that a gateway did has ended them.
@@ -194,7 +195,7 @@ impl Migration {
             }
             Ok(denied)
         });
-        scans.buffered(self.partitions_at_once()).boxed().try_concat().await
+        scans.buffered(self.queue.partitions_at_once()).boxed().try_concat().await
     }
 }
 

@@ -13,10 +13,11 @@ use tessera_migration::is_legacy;
 use tessera_runtime::fault;
 use tokio::time::Instant;
 
+use super::NameRecords;
 use crate::names::recent_lists::List;
 use crate::names::seen::Sighting;
 use crate::verify::{is_holders, trial_order};
-use crate::{Cause, Error, Migration, Obstacle, Reason, Result};
+use crate::{Cause, Error, Obstacle, Reason, Result};
 
 /// Two are enough: an ordinary user's token is unlikely to write for two accounts taken at random.
 const ACCOUNTS_TRIED: usize = 2;
@@ -33,9 +34,9 @@ struct Trial<'a> {
     is_outdated: bool,
 }
 
-impl Migration {
+impl NameRecords {
     /// Fails unless a name that the legacy hub has just denied is really free there.
-    pub(crate) async fn require_vacant(
+    pub(crate) async fn require_free_name(
         &self,
         creator: &Credential,
         name: &RepositoryName,
@@ -66,7 +67,7 @@ impl Migration {
                 );
                 shown?.map_or(credible.map(|()| None), |id| Ok(Some(id)))
             };
-            self.unless_silent(asked).await?.flatten()
+            self.availability.unless_silent(asked).await?.flatten()
         } else {
             let (to_creator, listed, credible) = tokio::join!(biased;
                 self.shown_to(creator, name),
@@ -84,7 +85,7 @@ impl Migration {
             to_creator?.or(listed?).map_or(credible.map(|()| None), |id| Ok(Some(id)))?
         };
         let Some(legacy_id) = shown else { return Ok(()) };
-        match self.metadata.get(&self.former_key(name, &legacy_id)).await? {
+        match self.metadata.get(&self.formers.key(name, &legacy_id)).await? {
             Some(former) if former.value.deleted => Ok(()),
             _ => Err(CatalogError::RepositoryExists(name.clone()).into()),
         }
@@ -145,7 +146,7 @@ impl Migration {
         if list.is_empty && self.should_list_any(name).await? {
             return Err(Error::HubNotCredible("lists none of the repositories that it had"));
         }
-        if !trial.was_refused || self.writes_for_strangers(&list, began, trial).await? {
+        if !trial.was_refused || self.writes_for_others(&list, began, trial).await? {
             return Ok(());
         }
         Err(Error::HubNotCredible("does not treat our token as an operator's"))
@@ -169,7 +170,7 @@ impl Migration {
         for other in trial_order(BTreeSet::from_iter(known).into_iter()) {
             let reason = match self.legacy.refuses_operator(other).await? {
                 true => Reason::Closed,
-                false if self.incarnation_there(other).await?.is_some() => return Ok(()),
+                false if self.lookups.incarnation_there(other).await?.is_some() => return Ok(()),
                 false if self.should_be_there(other).await? => Reason::Denied,
                 false => continue,
             };
@@ -209,7 +210,7 @@ impl Migration {
 
     /// Whether the token writes where its holder could not. Then the repositories that refused it
     /// may be closed to everybody. Two of its holder's own accounts show nothing.
-    async fn writes_for_strangers(
+    async fn writes_for_others(
         &self,
         list: &List,
         began: Instant,
@@ -217,10 +218,10 @@ impl Migration {
     ) -> Result<bool> {
         let stopped_early = trial.writes_for.len() >= ACCOUNTS_TRIED;
         let Some(holder) = self.legacy.operator().await? else { return Ok(stopped_early) };
-        let is_a_stranger = |owner: &str| !is_holders(&holder, owner);
-        Ok(trial.writes_for.into_iter().any(is_a_stranger)
+        let is_another = |owner: &str| !is_holders(&holder, owner);
+        Ok(trial.writes_for.into_iter().any(is_another)
             || stopped_early
-                && !self.try_operator(list, began, is_a_stranger).await?.writes_for.is_empty())
+                && !self.try_operator(list, began, is_another).await?.writes_for.is_empty())
     }
 
     /// Tries the token on repositories of the owners that are `chosen`.
@@ -239,7 +240,7 @@ impl Migration {
             // A repository that is gone, or hidden, does not refuse anybody.
             let is_there = async {
                 Ok::<_, Error>(
-                    list.asked_at >= began || self.incarnation_there(name).await?.is_some(),
+                    list.asked_at >= began || self.lookups.incarnation_there(name).await?.is_some(),
                 )
             };
             let (refuses, is_there) =
@@ -264,7 +265,7 @@ impl Migration {
         if ours.iter().any(|ours| is_legacy(ours) && ours.seen_since_start) {
             return Ok(true);
         }
-        if let Some(lost) = self.lost_since_proof().await?
+        if let Some(lost) = self.operator_token.lost_since_proof().await?
             && lost.repository.starts_with(name.kind().plural())
         {
             return Ok(true);

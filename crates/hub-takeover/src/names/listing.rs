@@ -2,7 +2,7 @@
 //!
 //! A hub may page by offset. Then a repository that is deleted from a page that has been read moves
 //! every later one forward, and one of them is on neither page. The next pass lacks the deleted
-//! repository, since ids are never reused. So a pass is believed only if the next one is the same.
+//! repository, since ids are never reused. So a pass is trusted only if the next one is the same.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,8 +12,9 @@ use tessera_chunking::Sha256;
 use tessera_legacy::{Listed, Repository};
 use tessera_runtime::ErrorKind;
 
+use crate::Result;
+use crate::names::lookups::Lookups;
 use crate::names::seen::Sighting;
-use crate::{Migration, Result};
 
 /// A busy hub may never give the same listing twice, so the passes are limited.
 const MAX_PASSES: usize = 4;
@@ -34,15 +35,15 @@ pub(crate) struct WholeListing {
 
 impl WholeListing {
     /// Lists models, datasets and spaces until two passes agree.
-    pub(crate) async fn take(migration: &Migration) -> Result<Self> {
+    pub(crate) async fn take(lookups: &Lookups) -> Result<Self> {
         let (mut listing, mut previous) = (Self::default(), None);
         for _ in 0..MAX_PASSES {
-            let mut digest = pass(migration, |listed| match listed {
+            let mut digest = pass(lookups, |listed| match listed {
                 Listed::Repository(theirs) => drop(listing.repositories.insert(theirs.name)),
                 Listed::Misnamed(name) => drop(listing.misnamed.insert(name)),
             })
             .await?;
-            listing.add_spaces(migration, &mut digest).await?;
+            listing.add_spaces(lookups, &mut digest).await?;
             listing.is_steady = previous.replace(digest) == Some(digest);
             if listing.is_steady {
                 break;
@@ -51,11 +52,11 @@ impl WholeListing {
         Ok(listing)
     }
 
-    async fn add_spaces(&mut self, migration: &Migration, digest: &mut Digest) -> Result<()> {
+    async fn add_spaces(&mut self, lookups: &Lookups, digest: &mut Digest) -> Result<()> {
         let mut cursor = None;
-        while let Some(page) = migration.legacy.spaces(cursor).await? {
+        while let Some(page) = lookups.legacy.spaces(cursor).await? {
             let sightings = page.items.iter().cloned().map(Sighting::Unservable);
-            migration.sightings.note(sightings.collect()).await?;
+            lookups.sightings.note(sightings.collect()).await?;
             page.items.iter().for_each(|name| digest.add(name));
             self.spaces.get_or_insert_default().extend(page.items);
             let Some(next) = page.next else { break };
@@ -67,12 +68,12 @@ impl WholeListing {
 
 /// The repositories that are not among `known`, from passes that are repeated until two agree.
 pub(crate) async fn others_than(
-    migration: &Migration,
+    lookups: &Lookups,
     known: &BTreeSet<RepositoryName>,
 ) -> Result<Vec<Repository>> {
     let (mut others, mut previous) = (BTreeMap::new(), None);
     for _ in 0..MAX_PASSES {
-        let digest = pass(migration, |listed| {
+        let digest = pass(lookups, |listed| {
             if let Listed::Repository(theirs) = listed
                 && !known.contains(&theirs.name)
             {
@@ -88,8 +89,8 @@ pub(crate) async fn others_than(
 }
 
 /// Whether the listing of a repository's owner shows it. It costs far less than a whole listing.
-pub(crate) async fn is_listed(migration: &Migration, name: &RepositoryName) -> Result<bool> {
-    let items = migration.list_all(name.kind(), Some(name.owner()));
+pub(crate) async fn is_listed(lookups: &Lookups, name: &RepositoryName) -> Result<bool> {
+    let items = lookups.list_all(name.kind(), Some(name.owner()));
     let is_it = |listed| matches!(listed, Listed::Repository(theirs) if theirs.name == *name);
     items.try_any(|listed| std::future::ready(is_it(listed))).await
 }
@@ -97,14 +98,14 @@ pub(crate) async fn is_listed(migration: &Migration, name: &RepositoryName) -> R
 /// The name under which the hub lists this `_id`: among the repositories of its former owner, or
 /// else as far as a search goes.
 pub(crate) async fn listed_name(
-    migration: &Migration,
+    lookups: &Lookups,
     former: &RepositoryName,
     id: &str,
 ) -> Result<Option<RepositoryName>> {
-    let anyones = migration.list_all(former.kind(), None).take(MAX_SEARCHED);
+    let anyones = lookups.list_all(former.kind(), None).take(MAX_SEARCHED);
     // That owner may have left the hub.
     let is_owner_gone = |it: &Result<_>| matches!(it, Err(it) if it.kind() == ErrorKind::NotFound);
-    let owners = migration.list_all(former.kind(), Some(former.owner()));
+    let owners = lookups.list_all(former.kind(), Some(former.owner()));
     let mut items = owners.take_while(|it| std::future::ready(!is_owner_gone(it))).chain(anyones);
     while let Some(listed) = items.try_next().await? {
         if let Listed::Repository(theirs) = listed
@@ -118,10 +119,10 @@ pub(crate) async fn listed_name(
 
 /// Whether any owner has a repository with this `_id`. `None` if the listing is too long or too
 /// unsteady to tell.
-pub(crate) async fn lists_id(migration: &Migration, kind: Kind, id: &str) -> Result<Option<bool>> {
+pub(crate) async fn lists_id(lookups: &Lookups, kind: Kind, id: &str) -> Result<Option<bool>> {
     let mut previous = None;
     for _ in 0..MAX_PASSES {
-        let mut items = migration.list_all(kind, None);
+        let mut items = lookups.list_all(kind, None);
         let (mut digest, mut searched) = (Digest::default(), 0);
         while let Some(listed) = items.try_next().await? {
             searched += 1;
@@ -140,10 +141,10 @@ pub(crate) async fn lists_id(migration: &Migration, kind: Kind, id: &str) -> Res
 }
 
 /// Shows every model and dataset to `visit`.
-async fn pass(migration: &Migration, mut visit: impl FnMut(Listed)) -> Result<Digest> {
+async fn pass(lookups: &Lookups, mut visit: impl FnMut(Listed)) -> Result<Digest> {
     let mut digest = Digest::default();
     for kind in Kind::ALL {
-        let mut items = migration.list_all(kind, None);
+        let mut items = lookups.list_all(kind, None);
         while let Some(listed) = items.try_next().await? {
             match &listed {
                 Listed::Repository(theirs) => digest.add(&format!("{} {}", theirs.name, theirs.id)),

@@ -6,7 +6,65 @@ pub(crate) mod first_pages;
 pub(crate) mod free_name;
 pub(crate) mod identity;
 pub(crate) mod listing;
+pub(crate) mod lookups;
 pub(crate) mod old_copies;
 pub(crate) mod recent_lists;
 pub(crate) mod rename;
 pub(crate) mod seen;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tessera_catalog::Catalog;
+use tessera_legacy::LegacyHub;
+use tessera_metadata::Metadata;
+use tessera_migration::{Orders, Waivers};
+use tessera_store::Store;
+use tokio::time::Instant;
+
+use crate::Settings;
+use crate::attachment::turned_off::Availability;
+use crate::authority::pending_writes::PendingWrites;
+use crate::authority::write_log::WriteLog;
+use crate::import::RepositoryImporter;
+use crate::names::aliases::Aliases;
+use crate::names::lookups::Lookups;
+use crate::names::recent_lists::RecentLists;
+use crate::names::seen::Sightings;
+use crate::purge::Tombstones;
+use crate::recover::deleted_or_lost::Neighbours;
+use crate::recover::formers::Formers;
+use crate::report::metrics::Metrics;
+use crate::switch::pinned_commits::PinnedCommits;
+use crate::switch::progress::ProgressRecords;
+use crate::verify::operator_token::OperatorToken;
+use crate::work::queue::Queue;
+
+/// Keeps each name's record in step with the legacy hub.
+pub(crate) struct NameRecords {
+    pub(crate) metadata: Metadata,
+    pub(crate) store: Store,
+    pub(crate) catalog: Catalog,
+    pub(crate) legacy: Arc<dyn LegacyHub>,
+    pub(crate) aliases: Arc<Aliases>,
+    pub(crate) neighbours: Arc<Neighbours>,
+    pub(crate) recent_lists: RecentLists,
+    pub(crate) sightings: Sightings,
+    pub(crate) settings: Settings,
+    pub(crate) metrics: Arc<Metrics>,
+    pub(crate) orders: Arc<Orders>,
+    pub(crate) waivers: Arc<Waivers>,
+    /// When this node last found that the legacy hub's denials can be trusted.
+    pub(crate) found_credible: Mutex<Option<Instant>>,
+    pub(crate) queue: Arc<Queue>,
+    pub(crate) progress: Arc<ProgressRecords>,
+    pub(crate) pending_writes: Arc<PendingWrites>,
+    pub(crate) lookups: Arc<Lookups>,
+    pub(crate) formers: Arc<Formers>,
+    pub(crate) availability: Arc<Availability>,
+    pub(crate) operator_token: Arc<OperatorToken>,
+    pub(crate) importer: Arc<RepositoryImporter>,
+    pub(crate) write_log: Arc<WriteLog>,
+    pub(crate) pinned_commits: Arc<PinnedCommits>,
+    pub(crate) tombstones: Arc<Tombstones>,
+}

@@ -19,16 +19,21 @@ use tessera_metadata::{MAX_OPERATIONS, Metadata, Transaction, Versioned};
 use tessera_migration::is_legacy;
 use tessera_store::{RepositoryId, Store};
 
+use super::NameRecords;
+use crate::keys::epoch;
 use crate::names::listing::listed_name;
 use crate::recover::set_aside::Former;
 use crate::refs::early_tags::is_still_owed;
 use crate::refs::listing_check::label;
-use crate::{Error, Migration, OldCopies, Result};
+use crate::{Error, OldCopies, Result};
 
-impl Migration {
+impl NameRecords {
     /// Sets aside each copy that still has one of this repository's old names, because nobody has
     /// asked for that name since the rename. Returns all the copies that are set aside under those.
-    pub async fn settle_old_names(&self, repository: &Repository) -> Result<Vec<RepositoryId>> {
+    pub(crate) async fn settle_old_names(
+        &self,
+        repository: &Repository,
+    ) -> Result<Vec<RepositoryId>> {
         let copies = OldCopies::new(&self.store, &self.catalog);
         let names = copies.names(repository).await?;
         if names.is_empty() {
@@ -52,7 +57,7 @@ impl Migration {
     /// Whether a repository that has left this name is missing under its later names too. A rename
     /// then no longer explains why the hub denies this one.
     pub(crate) async fn may_be_renamed_back(&self, name: &RepositoryName) -> Result<bool> {
-        for Versioned { value: former, version } in self.formers(name).await? {
+        for Versioned { value: former, version } in self.formers.of(name).await? {
             let copy = Repository { name: name.clone(), record: former.record.clone(), version };
             if !former.deleted
                 && !self.settle_old_names(&copy).await?.is_empty()
@@ -74,10 +79,10 @@ impl Migration {
         let legacy_id = old.legacy_id();
         if !hub_is_gone
             && self.renamed_copy(old).await?.is_none()
-            && let Some(name) = listed_name(self, &old.name, legacy_id).await?
+            && let Some(name) = listed_name(&self.lookups, &old.name, legacy_id).await?
         {
             match self.reconcile(&name).await {
-                Err(Error::OtherIncarnation(_)) => return Err(Error::HeirHasNoCopy(name)),
+                Err(Error::OtherIncarnation(_)) => return Err(Error::SuccessorHasNoCopy(name)),
                 adopted => drop(adopted?),
             }
         }
@@ -87,15 +92,19 @@ impl Migration {
     }
 
     /// Without its mark, a commit would count as a direct push (`purge/tombstones.rs`).
-    async fn inherit_forwarded_marks(&self, old: RepositoryId, heir: RepositoryId) -> Result<()> {
+    async fn inherit_forwarded_marks(
+        &self,
+        old: RepositoryId,
+        successor: RepositoryId,
+    ) -> Result<()> {
         let marks = self.metadata.scan_all(old.key::<ForwardedCommit>());
         let keys: Vec<_> = marks.map_ok(|(key, _)| key).try_collect().await?;
         for batch in keys.chunks(MAX_OPERATIONS) {
-            let mut transaction = Transaction::new(heir.partition());
-            self.store.require_alive(&mut transaction, heir);
+            let mut transaction = Transaction::new(successor.partition());
+            self.store.require_alive(&mut transaction, successor);
             for key in batch {
                 let commit = &key.suffix()[size_of::<RepositoryId>()..];
-                transaction.put(&heir.key().with(commit), &ForwardedCommit);
+                transaction.put(&successor.key().with(commit), &ForwardedCommit);
             }
             let _deleted_if_it_conflicts = self.metadata.commit(transaction).await?;
         }
@@ -118,7 +127,7 @@ impl Migration {
     /// Has the import of `new` take in the commits and tags' messages of a copy that it has left under an old name.
     pub(crate) async fn carry_over(&self, old: RepositoryId, new: &Repository) -> Result<()> {
         self.catalog.inherit_tag_messages(old, new.id).await?;
-        self.inherit_pins(old, new.id).await?;
+        self.pinned_commits.inherit_pins(old, new.id).await?;
         let commits = BTreeSet::from_iter(self.commits_to_carry(old, new).await?);
         // A commit keeps the refs that had it, so that a stale listing cannot take it from them.
         let mut records = BTreeSet::from_iter(commits.iter().map(|it| (*it, label(*it))));
@@ -129,7 +138,7 @@ impl Migration {
             for (commit, name) in batch.iter().cloned() {
                 let key = new.id.key::<Acknowledged>().with(commit.0);
                 let key = key.with(Sha256::of(name.to_string().as_bytes()).as_bytes());
-                let epoch = self.epoch();
+                let epoch = epoch(&self.store);
                 transaction.put(&key, &Acknowledged { name, commit, deletions_ended: None, epoch });
             }
             let _deleted_if_it_conflicts = self.metadata.commit(transaction).await?;
@@ -147,7 +156,8 @@ impl Migration {
         let seen: Vec<_> =
             seen.map_ok(|(_, it)| (it.value.commit, it.value.name)).try_collect().await?;
         let has_tags = seen.iter().any(|(_, name)| matches!(name, RefName::Tag(_)));
-        let changes = if has_tags { self.ref_changes(old, None).await? } else { Vec::new() };
+        let changes =
+            if has_tags { self.write_log.ref_changes(old, None).await? } else { Vec::new() };
         let (mut left, kept): (Vec<_>, Vec<_>) = seen.into_iter().partition(|(commit, name)| {
             matches!(name, RefName::Tag(_)) && !is_still_owed(name, *commit, &changes)
         });
@@ -194,64 +204,64 @@ pub(crate) async fn is_superseded(store: &Store, catalog: &Catalog, copy: &Forme
 
 /// If the hub redirects the name of `old`, records that, and gives the new name its record and its
 /// job. The listing of the hub may be long over, and then nothing else would find that name.
-pub(crate) async fn follow_rename(migration: &Migration, old: &Repository) -> Result<()> {
+pub(crate) async fn follow_rename(names: &NameRecords, old: &Repository) -> Result<()> {
     // Version 0.1 did not file names under the hub's ids.
     let (copies, legacy_id) =
-        (OldCopies::new(&migration.store, &migration.catalog), old.authority.legacy_id());
+        (OldCopies::new(&names.store, &names.catalog), old.authority.legacy_id());
     copies.add_name(legacy_id.unwrap_or_default(), &old.name).await?;
-    let Some(alias) = migration.aliases.learn(&old.name).await? else { return Ok(()) };
+    let Some(alias) = names.aliases.learn(&old.name).await? else { return Ok(()) };
     let is_the_same = |new: &Repository| is_legacy(new) && new.authority.legacy_id() == legacy_id;
-    let mut new = migration.catalog.lookup(&alias.to).await?;
+    let mut new = names.catalog.lookup(&alias.to).await?;
     if new.as_ref().is_none_or(|new| new.deleted) {
-        new = Box::pin(migration.reconcile(&alias.to)).await?;
+        new = Box::pin(names.reconcile(&alias.to)).await?;
     }
     // Its job does this too, but the operator may have dropped the old copy by then.
     match new.filter(is_the_same) {
-        Some(new) => migration.carry_over(old.id, &new).await,
+        Some(new) => names.carry_over(old.id, &new).await,
         None => Ok(()),
     }
 }
 
 /// Whether a copy that is set aside was renamed, and holds no commit that the new name has lost.
-pub(crate) async fn was_renamed(migration: &Migration, former: &Former) -> Result<bool> {
-    let Some(new_name) = new_name_of(migration, former).await? else { return Ok(false) };
+pub(crate) async fn was_renamed(names: &NameRecords, former: &Former) -> Result<bool> {
+    let Some(new_name) = new_name_of(names, former).await? else { return Ok(false) };
     // Until the new name has switched, it fails `verify` itself.
-    let new = migration.catalog.lookup(&new_name).await?;
+    let new = names.catalog.lookup(&new_name).await?;
     match new.filter(|new| !new.deleted && new.authority.legacy_id() == Some(former.legacy_id())) {
         Some(new) if new.authority.is_switched() => {
-            Ok(migration.commits_to_carry(former.record.id, &new).await?.is_empty())
+            Ok(names.commits_to_carry(former.record.id, &new).await?.is_empty())
         }
         Some(_) => Ok(true),
-        None => Ok(!leads_back(migration, former, new_name).await?),
+        None => Ok(!leads_back(names, former, new_name).await?),
     }
 }
 
 /// Whether the renames that follow a copy's own end at its name again, and no copy is alive.
 async fn leads_back(
-    migration: &Migration,
+    names: &NameRecords,
     former: &Former,
     mut name: RepositoryName,
 ) -> Result<bool> {
     let mut passed = BTreeSet::new();
     while name != former.name {
         // An alias outlasts the copy, which the operator may have dropped.
-        let aliases = migration.catalog.aliases(&name).await?;
+        let aliases = names.catalog.aliases(&name).await?;
         match aliases.latest().filter(|it| it.legacy_id == former.legacy_id()) {
             Some(next) if passed.insert(name) => name = next.to.clone(),
             _ => return Ok(false),
         }
     }
-    Ok(migration.renamed_copy(former).await?.is_none())
+    Ok(names.renamed_copy(former).await?.is_none())
 }
 
 /// The name that a copy's repository was given. Its old name may lead to a later repository by now.
-async fn new_name_of(migration: &Migration, former: &Former) -> Result<Option<RepositoryName>> {
-    let aliases = migration.catalog.aliases(&former.name).await?;
+async fn new_name_of(names: &NameRecords, former: &Former) -> Result<Option<RepositoryName>> {
+    let aliases = names.catalog.aliases(&former.name).await?;
     let Some(alias) = aliases.latest() else { return Ok(None) };
     if alias.legacy_id == former.legacy_id() {
         return Ok(Some(alias.to.clone()));
     }
-    Ok(migration.renamed_copy(former).await?.map(|new| new.name))
+    Ok(names.renamed_copy(former).await?.map(|new| new.name))
 }
 
 /// The commits from which all that a copy has stored or acknowledged can be reached.

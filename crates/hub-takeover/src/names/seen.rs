@@ -16,7 +16,8 @@ use tessera_metadata::{Key, Metadata, Record, Transaction};
 use tessera_migration::HOME;
 use tessera_runtime::ErrorKind;
 
-use crate::{Migration, Result};
+use crate::Result;
+use crate::names::lookups::Lookups;
 
 const NOTED_AT_ONCE: usize = 200;
 
@@ -123,9 +124,9 @@ impl Sightings {
     }
 }
 
-impl Migration {
+impl Lookups {
     /// One page of the legacy hub's repositories. `verify` will miss none of them.
-    pub async fn list_page(
+    pub(crate) async fn list_page(
         &self,
         kind: Kind,
         owner: Option<&str>,
@@ -165,7 +166,7 @@ impl Migration {
     }
 
     /// Whether the hub has a repository under a name that has switched, and so cannot adopt it.
-    pub(crate) async fn has_namesake_there(&self, name: &RepositoryName) -> Result<bool> {
+    pub(crate) async fn is_name_taken_there(&self, name: &RepositoryName) -> Result<bool> {
         let Some(theirs) = self.incarnation_there(name).await? else { return Ok(false) };
         self.sightings.note(vec![Sighting::of(&theirs)]).await.map(|()| true)
     }

@@ -10,11 +10,11 @@
 //!
 //! Invariant (saved): an incarnation inherits a purge at most once, and none does after the file
 //! has been uploaded again under any name. One that gets its name back then loses its tombstone.
-//! Tombstones are passed on only while the heir has no name, so a node that stalled cannot purge
+//! Tombstones are passed on only while the successor has no name, so a node that stalled cannot purge
 //! what a user has uploaded there since.
 //!
 //! A copy that is dropped may be the only one that knows of a purge, or of the upload that ended it.
-//! So it first gets an heir that never has a name, and holds nothing but its tombstones.
+//! So it first gets a successor that never has a name, and holds nothing but its tombstones.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,21 +26,22 @@ use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction, Version, Versio
 use tessera_runtime::fault;
 use tessera_store::{Purged, Purges, RepositoryId, Retired, Store};
 
-use crate::{Error, Migration, Result};
+use super::Tombstones;
+use crate::{Error, Result};
 
-/// A file takes up to four writes in its heir's transaction.
+/// A file takes up to four writes in its successor's transaction.
 const FILES_AT_ONCE: usize = MAX_OPERATIONS / 5;
 
 /// The incarnations that know of one purge of one file. Each has the tombstone, unless the file has
 /// been uploaded again.
 #[derive(Serialize, Deserialize)]
-struct PurgedIn(Vec<RepositoryId>);
+pub(crate) struct PurgedIn(Vec<RepositoryId>);
 
 impl Record for PurgedIn {
     const TABLE: &'static str = "migration-purged-in";
 }
 
-/// Stands while a new heir has been given only some of its tombstones. A backup may copy the heir
+/// Stands while a new successor has been given only some of its tombstones. A backup may copy the successor
 /// just then, and the index when that names it for all of them.
 #[derive(Serialize, Deserialize)]
 struct Inheriting;
@@ -49,10 +50,7 @@ impl Record for Inheriting {
     const TABLE: &'static str = "migration-inheriting";
 }
 
-impl Migration {
-    /// The table of the index. A backup must copy it after the repositories, so that it names every heir.
-    pub const PURGE_INDEX: &str = PurgedIn::TABLE;
-}
+impl Tombstones {}
 
 /// The purges of one of the legacy hub's repositories, under all the names that it has had.
 pub(crate) struct PurgeIndex<'a> {
@@ -93,18 +91,18 @@ impl<'a> PurgeIndex<'a> {
         Ok(())
     }
 
-    /// Gives `heir` the tombstones that still stand, and takes the others from it. That is done
-    /// only while this record, whose change will give the heir its place, still has this version.
+    /// Gives `successor` the tombstones that still stand, and takes the others from it. That is done
+    /// only while this record, whose change will give the successor its place, still has this version.
     pub(crate) async fn pass_on<R: Record>(
         &self,
-        heir: RepositoryId,
+        successor: RepositoryId,
         (record, record_version): (&Key<R>, Option<Version>),
     ) -> Result<()> {
         let metadata = self.store.metadata();
         let entries: Vec<_> = metadata.scan_all(self.prefix.clone()).try_collect().await?;
         let batches = entries.len().div_ceil(FILES_AT_ONCE);
         // One that has purged before may be the only one that knows of an upload, and must go on saying so.
-        let is_new = batches > 1 && metadata.get(&heir.key::<Purges>()).await?.is_none();
+        let is_new = batches > 1 && metadata.get(&successor.key::<Purges>()).await?.is_none();
         for (batch, number) in entries.chunks(FILES_AT_ONCE).zip(1..) {
             if number > 1 {
                 fault::gate("heir-between-batches").await;
@@ -114,33 +112,34 @@ impl<'a> PurgeIndex<'a> {
             for (key, Versioned { value: PurgedIn(holders), version }) in batch {
                 let sha256 = file_in(key);
                 match self.witness_to(sha256, holders).await? {
-                    Some(_) if holders.contains(&heir) => {}
+                    Some(_) if holders.contains(&successor) => {}
                     Some(holder) => {
                         let early = metadata.get(&EarlyPurge::key(holder, &sha256)).await?;
                         inherited.insert(sha256, early);
                     }
                     None => ended.push(sha256),
                 }
-                if !holders.contains(&heir) {
+                if !holders.contains(&successor) {
                     index.require(key, Some(*version));
-                    index.put(key, &PurgedIn([holders, &[heir][..]].concat()));
+                    index.put(key, &PurgedIn([holders, &[successor][..]].concat()));
                 }
             }
             let files = Vec::from_iter(inherited.keys().copied());
-            let mut changes = self.store.purging(heir, &files).await?.ok_or(Error::Contended)?;
+            let mut changes =
+                self.store.purging(successor, &files).await?.ok_or(Error::Contended)?;
             changes.require(record, record_version);
             for (sha256, early) in &inherited {
                 if let Some(early) = early {
-                    changes.put(&EarlyPurge::key(heir, sha256), &early.value);
+                    changes.put(&EarlyPurge::key(successor, sha256), &early.value);
                 }
             }
             for sha256 in &ended {
-                changes.delete(&Purged::key(heir, sha256));
+                changes.delete(&Purged::key(successor, sha256));
             }
             if number == batches {
-                changes.delete(&heir.key::<Inheriting>());
+                changes.delete(&successor.key::<Inheriting>());
             } else if is_new {
-                changes.put(&heir.key(), &Inheriting);
+                changes.put(&successor.key(), &Inheriting);
             }
             for transaction in [changes, index].into_iter().filter(|it| !it.is_empty()) {
                 if !metadata.commit(transaction).await?.is_committed() {
@@ -166,7 +165,7 @@ impl<'a> PurgeIndex<'a> {
 
     /// The first holder that has the tombstone, if the purge still stands. An upload removes a
     /// tombstone, and so ends the purge. One that was cleared with its incarnation says nothing.
-    /// Nor does an heir that has never purged anything, or is still inheriting: a restore may have lost
+    /// Nor does a successor that has never purged anything, or is still inheriting: a restore may have lost
     /// what it was given.
     async fn witness_to(
         &self,

@@ -14,7 +14,8 @@ use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record};
 use tessera_store::RepositoryId;
 
-use crate::{Error, Migration, Result};
+use crate::names::NameRecords;
+use crate::{Error, Result};
 
 /// Says that some repository has purged the file with this hash, or was about to.
 #[derive(Serialize, Deserialize)]
@@ -25,10 +26,14 @@ impl Record for PurgedHash {
     const REPEATABLE: bool = true;
 }
 
-impl Migration {
+impl NameRecords {
     /// Fails if a purge may concern one of these files, which the legacy hub has just shown, and the
     /// name now stands for another repository. The record has then been corrected for the next try.
-    pub async fn confirm_if_purged(&self, seen: &Repository, files: &[Sha256]) -> Result<()> {
+    pub(crate) async fn confirm_if_purged(
+        &self,
+        seen: &Repository,
+        files: &[Sha256],
+    ) -> Result<()> {
         if seen.seen_since_start || !self.is_any_marked(files).await? {
             return Ok(());
         }
@@ -36,7 +41,7 @@ impl Migration {
     }
 
     /// The incarnation that has this name now, if some repository has purged this file.
-    pub async fn holder_if_purged(
+    pub(crate) async fn holder_if_purged(
         &self,
         name: &RepositoryName,
         file: Sha256,

@@ -24,9 +24,11 @@ use tessera_metadata::Transaction;
 use tessera_runtime::Timestamp;
 use tessera_store::{Purged, RepositoryId};
 
+use super::Tombstones;
 use crate::purge::index::PurgeIndex;
+use crate::recover::salvage::SalvagedFrom;
 use crate::recover::set_aside::Former;
-use crate::{Migration, Obstacle, Reason, Result};
+use crate::{Obstacle, Reason, Result};
 
 const FILES_AT_ONCE: usize = 32;
 
@@ -51,10 +53,10 @@ impl Before {
     }
 }
 
-impl Migration {
+impl Tombstones {
     /// Makes a purge hold under any name that the legacy hub gives the repository later. Call it
     /// after the purge, which has also been made in `old_copies`.
-    pub async fn index_purge(
+    pub(crate) async fn index_purge(
         &self,
         purged: &Repository,
         old_copies: &[RepositoryId],
@@ -68,24 +70,28 @@ impl Migration {
         PurgeIndex::of(&self.store, legacy_id).add(&holders, files).await
     }
 
-    /// Copies the purges of a copy that is set aside to `heir`, if that is the same repository.
+    /// Copies the purges of a copy that is set aside to `successor`, if that is the same repository.
     /// `adoption` is made to conflict with any purge that is missed.
     pub(crate) async fn inherit_purges(
         &self,
         aside: &Former,
-        heir: &RepositoryRecord,
+        successor: &RepositoryRecord,
         adoption: &mut Transaction,
     ) -> Result<()> {
         self.store.witness_roots(aside.record.id, &[]).await?.require(adoption);
         let purges = self.purges_in(aside.record.id).await?;
-        if purges.is_empty() || !self.are_one_repository(&aside.name, [&aside.record, heir]).await?
+        if purges.is_empty()
+            || !self.are_one_repository(&aside.name, [&aside.record, successor]).await?
         {
             return Ok(());
         }
         let files: Vec<_> = purges.iter().map(|(sha256, ..)| *sha256).collect();
-        self.write_early_purges(heir.id, purges.into_iter().map(|(file, _, early)| (file, early)))
-            .await?;
-        Ok(self.store.purge(heir.id, &files).await?)
+        self.write_early_purges(
+            successor.id,
+            purges.into_iter().map(|(file, _, early)| (file, early)),
+        )
+        .await?;
+        Ok(self.store.purge(successor.id, &files).await?)
     }
 
     /// Where the default branch stood at one of the purges from before the start.
@@ -201,6 +207,20 @@ impl Migration {
             let _deleted_if_it_conflicts = self.metadata.commit(transaction).await?;
         }
         Ok(())
+    }
+
+    /// If this repository was salvaged, makes a purge in it hold for the hub's repository too.
+    pub(crate) async fn index_salvaged_purge(
+        &self,
+        purged: &Repository,
+        files: &[Sha256],
+    ) -> Result<()> {
+        let Some(origin) = self.metadata.get(&SalvagedFrom::key(purged.id)).await? else {
+            return Ok(());
+        };
+        let SalvagedFrom { legacy_id, successor } = origin.value;
+        self.store.purge(successor, files).await?;
+        PurgeIndex::of(&self.store, &legacy_id).add(&[purged.id, successor], files).await
     }
 }
 

@@ -2,7 +2,46 @@
 
 pub(crate) mod after_loss;
 pub(crate) mod deleted_or_lost;
+pub(crate) mod formers;
 pub(crate) mod salvage;
 pub(crate) mod salvages_begun;
 pub(crate) mod set_aside;
 pub(crate) mod shadowed;
+
+use std::sync::Arc;
+
+use tessera_catalog::Catalog;
+use tessera_metadata::Metadata;
+use tessera_store::Store;
+
+use crate::attachment::turned_off::Availability;
+use crate::authority::write_log::WriteLog;
+use crate::import::RepositoryImporter;
+use crate::import::refs::RefRecords;
+use crate::names::NameRecords;
+use crate::names::aliases::Aliases;
+use crate::names::lookups::Lookups;
+use crate::names::seen::Sightings;
+use crate::recover::formers::Formers;
+use crate::rights::TokenRights;
+use crate::switch::progress::ProgressRecords;
+use crate::work::queue::Queue;
+
+/// Makes live repositories of copies that were set aside, or hidden by a new repository.
+pub(crate) struct Rescue {
+    pub(crate) metadata: Metadata,
+    pub(crate) store: Store,
+    pub(crate) catalog: Catalog,
+    pub(crate) aliases: Arc<Aliases>,
+    pub(crate) sightings: Sightings,
+    pub(crate) queue: Arc<Queue>,
+    pub(crate) progress: Arc<ProgressRecords>,
+    pub(crate) ref_records: Arc<RefRecords>,
+    pub(crate) lookups: Arc<Lookups>,
+    pub(crate) formers: Arc<Formers>,
+    pub(crate) availability: Arc<Availability>,
+    pub(crate) importer: Arc<RepositoryImporter>,
+    pub(crate) write_log: Arc<WriteLog>,
+    pub(crate) names: Arc<NameRecords>,
+    pub(crate) rights: Arc<TokenRights>,
+}

@@ -27,12 +27,13 @@ use tessera_metadata::{FormatLevel, Key, Record, Versioned};
 use tessera_runtime::{Timestamp, fault};
 use tessera_store::{RepositoryId, Store};
 
+use super::Rescue;
 use crate::import::{Strand, Wanted};
 use crate::purge::index::PurgeIndex;
 use crate::refs::listing_check::label;
 use crate::switch::many_refs::scan_imported;
 use crate::switch::missing_files::MissingFiles;
-use crate::{Error, Migration, OldCopies, Result};
+use crate::{Error, OldCopies, Result};
 
 /// What a salvaged repository lacks, as far as Tessera knows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -54,10 +55,10 @@ pub struct Salvaged {
 
 /// Where a salvaged repository came from. Its own record no longer says, since the hub has no say over it.
 #[derive(Serialize, Deserialize)]
-struct SalvagedFrom {
-    legacy_id: String,
+pub(crate) struct SalvagedFrom {
+    pub(crate) legacy_id: String,
     /// An incarnation without a name, which keeps the tombstones of the owner's purges.
-    heir: RepositoryId,
+    pub(crate) successor: RepositoryId,
 }
 
 impl Record for SalvagedFrom {
@@ -65,7 +66,7 @@ impl Record for SalvagedFrom {
 }
 
 impl SalvagedFrom {
-    fn key(repository: RepositoryId) -> Key<Self> {
+    pub(crate) fn key(repository: RepositoryId) -> Key<Self> {
         repository.key()
     }
 }
@@ -79,10 +80,10 @@ pub(crate) async fn legacy_id_of(store: &Store, repository: &Repository) -> Resu
     Ok(origin.map(|it| it.value.legacy_id))
 }
 
-impl Migration {
+impl Rescue {
     /// Gives a copy that is set aside its name, as a repository that the legacy hub has no say over.
     /// Unless `accept_loss` is set, it fails if the copy is, or may be, incomplete.
-    pub async fn salvage(
+    pub(crate) async fn salvage(
         &self,
         name: &RepositoryName,
         legacy_id: &str,
@@ -97,9 +98,9 @@ impl Migration {
             let salvaged = self.count_losses(id, name, legacy_id).await?;
             return self.finish_salvage(name, id).await.map(|()| salvaged);
         }
-        let hub_is_gone = self.believes_hub_gone(hub_is_gone).await;
+        let hub_is_gone = self.availability.confirms_hub_gone(hub_is_gone).await;
         let Versioned { value: former, version } =
-            self.still_set_aside(name, legacy_id, hub_is_gone).await?;
+            self.names.still_set_aside(name, legacy_id, hub_is_gone).await?;
         let holder = self.catalog.lookup(name).await?;
         if holder.as_ref().is_some_and(|holder| !holder.deleted) {
             return Err(CatalogError::RepositoryExists(name.clone()).into());
@@ -114,8 +115,8 @@ impl Migration {
         }
 
         // Grants guard only this repository, and a later holder of the name could use what is made under it.
-        self.note_salvage(&former).await?;
-        self.doubt_late_holders(&former, hub_is_gone).await?;
+        self.rights.note_salvage(&former).await?;
+        self.rights.doubt_late_holders(&former, hub_is_gone).await?;
         let authority = Authority::Switched { legacy_id: None };
         // As in a switch, a gated repository becomes private.
         let private = former.record.private || former.record.gated;
@@ -128,12 +129,12 @@ impl Migration {
             ..former.record.clone()
         };
         let mut transaction = self.catalog.replacing(name, holder.as_ref(), &record);
-        let key = self.former_key(name, legacy_id);
+        let key = self.formers.key(name, legacy_id);
         transaction.require(&key, Some(version));
         transaction.delete(&key);
-        let heir = RepositoryId::new(key.partition(), name.owner());
-        PurgeIndex::of(&self.store, legacy_id).pass_on(heir, (&key, Some(version))).await?;
-        let origin = SalvagedFrom { legacy_id: legacy_id.to_owned(), heir };
+        let successor = RepositoryId::new(key.partition(), name.owner());
+        PurgeIndex::of(&self.store, legacy_id).pass_on(successor, (&key, Some(version))).await?;
+        let origin = SalvagedFrom { legacy_id: legacy_id.to_owned(), successor };
         transaction.put(&SalvagedFrom::key(id), &origin);
         if !salvaged.has_history {
             let head = empty_commit().put(&mut transaction, id, CommitId::random());
@@ -153,8 +154,8 @@ impl Migration {
     /// again, so a failure holds nothing up.
     pub(crate) async fn prepare_for_salvage(&self, ours: &Repository) {
         let keeping = async {
-            let heads = Vec::from_iter(self.imported_refs(ours.id).await?);
-            self.keep_conventions_so_far(ours, &heads).await
+            let heads = Vec::from_iter(self.ref_records.imported_refs(ours.id).await?);
+            self.importer.keep_conventions_so_far(ours, &heads).await
         };
         if let Err(error) = Box::pin(keeping).await {
             tracing::warn!(%error, repository = %ours.name, "its default branch is not yet known");
@@ -165,25 +166,11 @@ impl Migration {
     pub(crate) async fn keep_spellings_for_salvage(&self, ours: &Repository) {
         let keeping = async {
             self.aliases.keep_any_case(ours).await?;
-            self.keep_short_ids(ours).await
+            self.importer.keep_short_ids(ours).await
         };
         if let Err(error) = Box::pin(keeping).await {
             tracing::warn!(%error, repository = %ours.name, "its other spellings are not yet known");
         }
-    }
-
-    /// If this repository was salvaged, makes a purge in it hold for the hub's repository too.
-    pub(crate) async fn index_salvaged_purge(
-        &self,
-        purged: &Repository,
-        files: &[Sha256],
-    ) -> Result<()> {
-        let Some(origin) = self.metadata.get(&SalvagedFrom::key(purged.id)).await? else {
-            return Ok(());
-        };
-        let SalvagedFrom { legacy_id, heir } = origin.value;
-        self.store.purge(heir, files).await?;
-        PurgeIndex::of(&self.store, &legacy_id).add(&[purged.id, heir], files).await
     }
 
     /// The repository of this name, if a salvage has named it and was then interrupted. No other
@@ -191,13 +178,13 @@ impl Migration {
     async fn half_salvaged(&self, name: &RepositoryName) -> Result<Option<Repository>> {
         let holder = self.catalog.lookup(name).await?.filter(|it| it.is_rescued && !it.deleted);
         let Some(holder) = holder else { return Ok(None) };
-        Ok(self.has_strands(holder.id).await?.then_some(holder))
+        Ok(self.importer.has_strands(holder.id).await?.then_some(holder))
     }
 
     async fn finish_salvage(&self, name: &RepositoryName, id: RepositoryId) -> Result<()> {
         self.store.purge_unless_stored(id, &Vec::from_iter(self.lost_files(id).await?)).await?;
-        self.clear_work_of(name, id).await;
-        self.look_again(name).await
+        self.names.clear_work_of(name, id).await;
+        self.queue.look_again(name).await
     }
 
     async fn count_losses(
@@ -230,7 +217,7 @@ impl Migration {
     ) -> Result<Vec<RepositoryId>> {
         let mut copies = Vec::new();
         for name in OldCopies::new(&self.store, &self.catalog).other_names(legacy_id, than).await? {
-            let (holder, aside) = self.copies_named(&name).await?;
+            let (holder, aside) = self.names.copies_named(&name).await?;
             let holder = holder.filter(|it| !it.deleted).map(|it| it.record);
             let records = aside.into_iter().map(|it| it.record).chain(holder);
             let same = records.filter(|it| it.authority.legacy_id() == Some(legacy_id));
@@ -241,14 +228,16 @@ impl Migration {
 
     /// The large files that are still to be copied, and those that the operator has given up.
     async fn lost_files(&self, repository: RepositoryId) -> Result<BTreeSet<Sha256>> {
-        let given_up = MissingFiles::of(self, repository).all().await?;
+        let given_up = MissingFiles::of(&self.importer, repository).all().await?;
         let uncopied = self.uncopied_files(repository).await?;
         Ok(uncopied.iter().map(|it| it.object.sha256).chain(given_up).collect())
     }
 
     pub(crate) async fn uncopied_files(&self, repository: RepositoryId) -> Result<Vec<Wanted>> {
         let strands = self.metadata.scan_all(repository.key::<Strand>());
-        self.lacking(repository, strands.map_ok(|(_, it)| it.value.files).try_concat().await?).await
+        self.importer
+            .lacking(repository, strands.map_ok(|(_, it)| it.value.files).try_concat().await?)
+            .await
     }
 
     async fn count_unimported(
@@ -282,7 +271,7 @@ impl Migration {
             stale.extend((!is_reached).then_some(name));
         }
         let mut deletions = BTreeMap::<RefName, u64>::new();
-        for change in self.ref_changes(repository, None).await? {
+        for change in self.write_log.ref_changes(repository, None).await? {
             *deletions.entry(change.name).or_default() +=
                 u64::from(change.ended && !change.creates);
         }
@@ -300,12 +289,15 @@ impl Migration {
     ) -> Result<BTreeSet<RefName>> {
         let acknowledged = self.acknowledged_in(other).await?.into_iter();
         let mut theirs = Vec::from_iter(acknowledged.map(|it| (it.name, it.commit)));
-        theirs.extend(self.imported_refs(other).await?.into_iter().map(|it| (it.0, it.1.commit)));
-        let (ours, mut changed) = (self.imported_refs(repository).await?, BTreeSet::new());
+        theirs.extend(
+            self.ref_records.imported_refs(other).await?.into_iter().map(|it| (it.0, it.1.commit)),
+        );
+        let (ours, mut changed) =
+            (self.ref_records.imported_refs(repository).await?, BTreeSet::new());
         for (name, commit) in theirs {
             let is_accounted_for = match ours.get(&name) {
                 Some(head) => self.catalog.reaches(repository, head.commit, commit).await?,
-                // A deletion in this copy excuses nothing, since it may have been the earlier write.
+                // A deletion in this copy explains nothing, since it may have been the earlier write.
                 None => name == label(commit),
             };
             changed.extend((!is_accounted_for).then_some(name));
@@ -316,7 +308,7 @@ impl Migration {
     }
 
     async fn deleted_refs(&self, copy: RepositoryId) -> Result<BTreeSet<RefName>> {
-        let changes = self.ref_changes(copy, None).await?.into_iter();
+        let changes = self.write_log.ref_changes(copy, None).await?.into_iter();
         Ok(changes.filter(|it| it.ended && !it.creates).map(|it| it.name).collect())
     }
 

@@ -14,7 +14,8 @@ use tessera_accounts::{SecondLooks, Token, TokenId};
 use tessera_metadata::{Key, Record};
 
 use crate::recover::set_aside::Former;
-use crate::{Error, MAX_ATTEMPTS, Migration, Result};
+use crate::rights::TokenRights;
+use crate::{Error, MAX_ATTEMPTS, Result};
 
 /// The copy, as it was set aside. This stays, whether or not the salvage succeeds.
 #[derive(Serialize, Deserialize)]
@@ -25,7 +26,7 @@ impl Record for SalvageBegun {
     const REPEATABLE: bool = true;
 }
 
-impl Migration {
+impl TokenRights {
     pub(crate) async fn note_salvage(&self, lost: &Former) -> Result<()> {
         let key = self.salvages_key(lost.name.owner()).with(lost.record.id.to_string());
         Ok(self.metadata.put(&key, &SalvageBegun(lost.clone())).await?)
@@ -39,7 +40,7 @@ impl Migration {
 
     /// Whether a copy is still set aside as it was then, so that its salvage may yet succeed.
     pub(crate) async fn is_still_aside(&self, lost: &Former) -> Result<bool> {
-        let now = self.metadata.get(&self.former_key(&lost.name, lost.legacy_id())).await?;
+        let now = self.metadata.get(&self.formers.key(&lost.name, lost.legacy_id())).await?;
         Ok(now.is_some_and(|now| !now.value.deleted && now.value.since == lost.since))
     }
 

@@ -4,29 +4,31 @@
 //! records stay as they are. The collector therefore keeps its files. If the hub shows the same
 //! incarnation again, `names/adopt.rs` gives the copy its name back.
 //!
-//! Invariant (kept): an incarnation that has not switched is retired only by [`Migration::give_up`],
+//! Invariant (kept): an incarnation that has not switched is retired only by [`NameRecords::give_up`],
 //! once the legacy hub has confirmed a deletion that a gateway forwarded, and by
-//! [`Migration::drop_set_aside`], which is the operator's command (`models/switch.pml`) and
+//! [`NameRecords::drop_set_aside`], which is the operator's command (`models/switch.pml`) and
 //! works without a hub too (`attachment/leftovers.rs`). A copy
 //! under an old name also goes when the same repository is deleted under its new one (`names/old_copies.rs`).
 
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{
-    Authority, Catalog, ForwardedCommit, ProbablyDeleted, Repository, RepositoryName,
-    RepositoryRecord,
+    Authority, Catalog, ProbablyDeleted, Repository, RepositoryName, RepositoryRecord,
 };
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Metadata, Record, Transaction, Versioned};
 use tessera_migration::is_legacy;
-use tessera_runtime::{Timestamp, fault, random};
+use tessera_runtime::{Timestamp, fault};
 use tessera_store::{RepositoryId, Store};
 
 use crate::import::Strand;
+use crate::keys::by_name;
+use crate::names::NameRecords;
 use crate::names::rename::was_renamed;
 use crate::purge::index::PurgeIndex;
+use crate::recover::formers::Deletion;
 use crate::switch::obstacle::denial_of;
-use crate::{Error, MAX_ATTEMPTS, Migration, Obstacle, Result, by_name};
+use crate::{Error, MAX_ATTEMPTS, Obstacle, Result};
 
 /// Stands for the `_id` of a repository that the hub made for a gateway, and has denied ever since.
 pub(crate) const UNSEEN: &str = "unseen";
@@ -137,17 +139,6 @@ pub(crate) fn denial(name: &RepositoryName, id: &str) -> Obstacle {
     denial_of(id, detail)
 }
 
-/// A deletion of a repository that a gateway is forwarding, or whose outcome it never learned.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Deletion {
-    /// The incarnation that it was meant for, and how many commits gateways had made there by then.
-    follows: Option<(RepositoryId, u64)>,
-}
-
-impl Record for Deletion {
-    const TABLE: &'static str = "migration-deletion";
-}
-
 impl Deletion {
     async fn is_on_record(
         metadata: &Metadata,
@@ -194,16 +185,16 @@ pub enum Cause {
     Unexplained,
 }
 
-impl Migration {
+impl NameRecords {
     /// Every repository that is set aside.
-    pub async fn set_aside(&self) -> Result<Vec<SetAside>> {
+    pub(crate) async fn set_aside(&self) -> Result<Vec<SetAside>> {
         let formers = self.metadata.scan_table::<Former>().map_ok(|(_, former)| former.value);
         let kept = formers.err_into().try_filter(|former| std::future::ready(!former.deleted));
         let described = kept.map_ok(|former| async move {
             Ok::<_, Error>(former.describe(self.cause(&former).await?))
         });
         let mut all: Vec<_> =
-            described.try_buffered(self.partitions_at_once()).boxed().try_collect().await?;
+            described.try_buffered(self.queue.partitions_at_once()).boxed().try_collect().await?;
         all.sort_by(|one, other| {
             (&one.repository, one.since).cmp(&(&other.repository, other.since))
         });
@@ -213,22 +204,22 @@ impl Migration {
     /// Gives up our copy of a repository that is set aside, so that the collector frees it.
     ///
     /// The legacy hub is asked once more first, and a repository that it shows again is not dropped.
-    pub async fn drop_set_aside(
+    pub(crate) async fn drop_set_aside(
         &self,
         name: &RepositoryName,
         legacy_id: &str,
         hub_is_gone: bool,
     ) -> Result<()> {
-        let hub_is_gone = self.believes_hub_gone(hub_is_gone).await;
+        let hub_is_gone = self.availability.confirms_hub_gone(hub_is_gone).await;
         let former = self.still_set_aside(name, legacy_id, hub_is_gone).await?;
         // A read of the name's next holder may have been noted under this copy's record.
         if let Some(holder) = self.catalog.lookup(name).await?.filter(|it| !it.deleted) {
-            self.inherit_pins(former.value.record.id, holder.id).await?;
+            self.pinned_commits.inherit_pins(former.value.record.id, holder.id).await?;
         }
         self.carry_over_before_drop(&former.value, hub_is_gone).await?;
         drop_former(&self.store, &self.catalog, &former).await?;
         self.forget_former(&former.value).await;
-        self.look_again(name).await
+        self.queue.look_again(name).await
     }
 
     /// The record of a copy that is set aside, after the legacy hub has denied it once more.
@@ -249,7 +240,7 @@ impl Migration {
         } else if let Some(ours) = self.catalog.lookup(name).await?.filter(is_meant) {
             self.put_aside(&ours).await?.ok_or(Error::Contended)?;
         }
-        let found = self.metadata.get(&self.former_key(name, legacy_id)).await?;
+        let found = self.metadata.get(&self.formers.key(name, legacy_id)).await?;
         let missing = || Error::NotSetAside { name: name.clone(), legacy_id: legacy_id.to_owned() };
         found.filter(|found| !found.value.deleted).ok_or_else(missing)
     }
@@ -260,7 +251,7 @@ impl Migration {
         let mut transaction = self.catalog.setting_aside(ours, &tombstone);
         match fault::planted("BUG_DENIAL_RETIRES") {
             true => self.store.retire(&mut transaction, ours.id),
-            false => transaction.put(&self.former_key(&ours.name, former.legacy_id()), &former),
+            false => transaction.put(&self.formers.key(&ours.name, former.legacy_id()), &former),
         }
         if self.has_unconfirmed_deletion(&ours.name).await? {
             transaction.put(&ours.id.key(), &ProbablyDeleted);
@@ -279,7 +270,7 @@ impl Migration {
     pub(crate) async fn give_up(&self, sent_to: &Repository) -> Result<bool> {
         let name = &sent_to.name;
         let (tombstone, former) = ended(sent_to, true);
-        let key = self.former_key(name, former.legacy_id());
+        let key = self.formers.key(name, former.legacy_id());
         for _ in 0..MAX_ATTEMPTS {
             // A return from being set aside moves it from the second record to the first.
             let keys = (&self.catalog.name_key(name), &key);
@@ -309,16 +300,10 @@ impl Migration {
         Err(Error::Contended)
     }
 
-    /// The incarnations that this name stood for earlier, both deleted and set aside.
-    pub(crate) async fn formers(&self, name: &RepositoryName) -> Result<Vec<Versioned<Former>>> {
-        let formers = self.metadata.scan_all(self.by_name::<Former>(name));
-        Ok(formers.map_ok(|(_, former)| former).try_collect().await?)
-    }
-
     /// Whether the legacy hub has had a repository of this owner's that ended before its switch.
-    pub async fn has_formers_of(&self, owner: &str) -> Result<bool> {
+    pub(crate) async fn has_formers_of(&self, owner: &str) -> Result<bool> {
         for record in self.catalog.select(owner, usize::MAX, |_| true).await? {
-            if !self.formers(&record.name).await?.is_empty() {
+            if !self.formers.of(&record.name).await?.is_empty() {
                 return Ok(true);
             }
         }
@@ -334,7 +319,7 @@ impl Migration {
         let mut before = self.catalog.lookup(name).await?;
         fault::gate("copies-between-reads").await;
         for _ in 0..MAX_ATTEMPTS {
-            let formers = self.formers(name).await?.into_iter().map(|it| it.value);
+            let formers = self.formers.of(name).await?.into_iter().map(|it| it.value);
             let now = self.catalog.lookup(name).await?;
             if now.as_ref().map(|it| it.version) == before.map(|it| it.version) {
                 return Ok((now, formers.filter(|it| !it.deleted).collect()));
@@ -352,7 +337,7 @@ impl Migration {
         causes: &[Cause],
     ) -> Result<Vec<Obstacle>> {
         let mut obstacles = Vec::new();
-        for Versioned { value: former, .. } in self.formers(name).await? {
+        for Versioned { value: former, .. } in self.formers.of(name).await? {
             if !former.deleted && causes.contains(&self.cause(&former).await?) {
                 obstacles.push(former.obstacle());
             }
@@ -374,35 +359,20 @@ impl Migration {
     /// Whether a copy that is set aside under this name has taken a commit since every deletion that
     /// is on record. Its owner has then gone on using it, and only the hub says that it is gone.
     pub(crate) async fn has_outlived_deletions(&self, name: &RepositoryName) -> Result<bool> {
-        let deletions = self.metadata.scan_all(self.by_name::<Deletion>(name));
+        let deletions = self.metadata.scan_all(by_name::<Deletion>(&self.catalog, name));
         let deletions: Vec<_> = deletions.map_ok(|(_, it)| it.value).try_collect().await?;
         if deletions.is_empty() {
             return Ok(false);
         }
-        for former in self.formers(name).await?.iter().filter(|it| !it.value.deleted) {
+        for former in self.formers.of(name).await?.iter().filter(|it| !it.value.deleted) {
             let copy = former.value.record.id;
             let counts = deletions.iter().filter_map(|it| it.follows).filter(|it| it.0 == copy);
             let before = counts.map(|(_, commits)| commits).max().unwrap_or(0);
-            if self.count_forwarded_commits(copy).await? > before {
+            if self.formers.count_forwarded_commits(copy).await? > before {
                 return Ok(true);
             }
         }
         Ok(false)
-    }
-
-    async fn count_forwarded_commits(&self, id: RepositoryId) -> Result<u64> {
-        let commits = self.metadata.scan_all(id.key::<ForwardedCommit>());
-        Ok(commits.try_fold(0, |count, _| std::future::ready(Ok(count + 1))).await?)
-    }
-
-    pub(crate) fn former_key(&self, name: &RepositoryName, legacy_id: &str) -> Key<Former> {
-        Former::key(&self.catalog, name, legacy_id)
-    }
-
-    /// A deletion goes by name, as the legacy hub's own route does.
-    pub(crate) async fn new_deletion(&self, of: &Repository) -> Result<(Key<Deletion>, Deletion)> {
-        let follows = Some((of.id, self.count_forwarded_commits(of.id).await?));
-        Ok((self.by_name(&of.name).with(random::<u64>().to_be_bytes()), Deletion { follows }))
     }
 
     /// Clears what is kept for an incarnation that is retired. A failure leaves garbage, or has
@@ -414,10 +384,10 @@ impl Migration {
 
     /// Clears what workers kept for an incarnation that is retired or salvaged.
     pub(crate) async fn clear_work_of(&self, name: &RepositoryName, id: RepositoryId) {
-        self.forget_failed_hashes(id).await;
+        self.importer.copier.forget_failed_hashes(id).await;
         self.metadata.delete_all(id.key::<Strand>()).await.ok();
         // Its blocked jobs would otherwise take minutes to notice.
-        self.retry_strands(name).await.ok();
+        self.queue.retry_strands(name).await.ok();
     }
 }
 
@@ -429,8 +399,8 @@ pub(crate) async fn drop_former(
 ) -> Result<()> {
     let key = Former::key(catalog, &former.name, former.legacy_id());
     // The legacy hub may still have the repository, under a name that nobody has asked for yet.
-    let heir = RepositoryId::new(key.partition(), former.name.owner());
-    PurgeIndex::of(store, former.legacy_id()).pass_on(heir, (&key, Some(*version))).await?;
+    let successor = RepositoryId::new(key.partition(), former.name.owner());
+    PurgeIndex::of(store, former.legacy_id()).pass_on(successor, (&key, Some(*version))).await?;
     let mut transaction = Transaction::new(key.partition());
     transaction.require(&key, Some(*version));
     transaction.delete(&key);

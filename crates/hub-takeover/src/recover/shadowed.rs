@@ -19,8 +19,10 @@ use tessera_metadata::{FormatLevel, Key, Record, Transaction};
 use tessera_migration::is_switched;
 use tessera_store::{RepositoryId, Retired};
 
+use super::Rescue;
+use crate::keys::epoch;
 use crate::purge::index::{PurgeIndex, by_legacy_id};
-use crate::{Error, Migration, Obstacle, Reason, Result};
+use crate::{Error, Obstacle, Reason, Result};
 
 /// The repository into which a shadowed one is copied. It is filed under the hub's id for that.
 #[derive(Serialize, Deserialize)]
@@ -53,16 +55,17 @@ pub(crate) fn shadowed(name: &RepositoryName) -> Obstacle {
     Obstacle::new(Reason::Shadowed, detail)
 }
 
-impl Migration {
+impl Rescue {
     /// The legacy hub's repository of this name. Fails unless it is shadowed, and can be recovered.
-    pub async fn find_shadowed(&self, name: &RepositoryName) -> Result<legacy::Repository> {
+    pub(crate) async fn find_shadowed(&self, name: &RepositoryName) -> Result<legacy::Repository> {
         self.metadata.require_format(FormatLevel::TWO).await?;
         let refuse = || Error::NotShadowed(name.clone());
         if !is_switched(&self.catalog.lookup(name).await?) {
             return Err(refuse());
         }
-        let theirs = self.incarnation_there(name).await?.ok_or_else(refuse)?;
-        let was_imported = self.progress(name).await?.is_some_and(|it| it.legacy_id == theirs.id);
+        let theirs = self.lookups.incarnation_there(name).await?.ok_or_else(refuse)?;
+        let was_imported =
+            self.progress.of(name).await?.is_some_and(|it| it.legacy_id == theirs.id);
         if was_imported || matches!(self.recovery(&theirs).await?, Recovery::Into(_)) {
             return Err(refuse());
         }
@@ -70,7 +73,7 @@ impl Migration {
     }
 
     /// Has every later `verify` copy a shadowed repository into this new one.
-    pub async fn recover_into(
+    pub(crate) async fn recover_into(
         &self,
         theirs: &legacy::Repository,
         new: &Repository,
@@ -144,7 +147,7 @@ impl Migration {
         self.store.require_alive(&mut transaction, repository);
         transaction.require(&key, seen.map(|seen| seen.version));
         name.put(&mut transaction, repository, Some(head));
-        let imported = ImportedRef(name.clone(), head, 0, self.epoch());
+        let imported = ImportedRef(name.clone(), head, 0, epoch(&self.store));
         transaction.put(&ImportedRef::key(repository, name), &imported);
         transaction.put(&repository.key(), &RefsWritten::default());
         self.metadata

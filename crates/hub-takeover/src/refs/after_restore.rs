@@ -6,9 +6,9 @@
 //! it has been undone, just as one from before the start does (`listing_check.rs`).
 //! A takeover counts as a restore, since its metadata may be an old copy.
 //!
-//! Invariant (kept): a restore excuses nothing that was recorded after it, and no loss from the
-//! default branch, which no gateway can have deleted (`models/switch.pml`). Nor does it excuse a
-//! commit that the hub has lost altogether, and `verify` names each one that it does excuse.
+//! Invariant (kept): a restore explains nothing that was recorded after it, and no loss from the
+//! default branch, which no gateway can have deleted (`models/switch.pml`). Nor does it explain a
+//! commit that the hub has lost altogether, and `verify` names each one that it does explain.
 //! `verify` also names each deleted ref that is let back in.
 
 use std::collections::BTreeSet;
@@ -23,20 +23,18 @@ use tessera_runtime::fault;
 use tessera_store::{Error as StoreError, RepositoryId};
 use tokio::time::timeout;
 
+use super::RefChecks;
+use crate::Result;
+use crate::keys::epoch;
 use crate::refs::listing_check::Heads;
-use crate::{Migration, Result};
 
 /// A write to a ref needs no cell, so it waits no longer than this for one.
 const CELL_PATIENCE: Duration = Duration::from_secs(1);
 
-impl Migration {
-    pub(crate) fn epoch(&self) -> u64 {
-        self.store.objects().owner().epoch
-    }
-
+impl RefChecks {
     /// Whether writes may have been forgotten since a record of this epoch was made.
-    pub(crate) fn is_restored(&self, epoch: u64) -> bool {
-        epoch != self.epoch() && !fault::planted("BUG_RESTORE_IGNORED")
+    pub(crate) fn is_restored(&self, recorded: u64) -> bool {
+        recorded != epoch(&self.store) && !fault::planted("BUG_RESTORE_IGNORED")
     }
 
     /// Whether a listing must still show the commits that a ref had before a restore.
@@ -61,7 +59,7 @@ impl Migration {
         }
         // A ref's deletion leaves its commits on the hub. A disk that has gone back does not.
         for commit in &missing {
-            if self.commit_there(&seen.name, &commit.to_string()).await?.is_none()
+            if self.lookups.commit_there(&seen.name, &commit.to_string()).await?.is_none()
                 && !fault::planted("BUG_LOST_COMMIT_EXCUSED")
             {
                 return Ok(true);
@@ -125,7 +123,7 @@ impl Migration {
         for (name, head) in heads {
             if matches!(name, RefName::Branch(_))
                 && !deleted.contains(name)
-                && self.reaches(id, *head, commit).await?
+                && self.ref_records.reaches(id, *head, commit).await?
             {
                 return Ok(false);
             }
@@ -147,7 +145,7 @@ impl Migration {
         Ok(())
     }
 
-    /// What `verify` says of each commit that a restore has excused a ref from having.
+    /// What `verify` says of each commit that a restore allows a ref to lack.
     pub(crate) async fn notes_on_dropped(&self, id: RepositoryId) -> Result<Vec<String>> {
         let notes = self.metadata.scan_all(id.key()).map_ok(|(_, found)| {
             let DroppedCommit(name, commit) = found.value;

@@ -13,7 +13,8 @@ use tessera_chunking::Sha256;
 use tessera_legacy::{self as legacy, Absent, Change, Credential, NewCommit, Write};
 use tessera_runtime::random;
 
-use crate::{Migration, Result};
+use super::RefChecks;
+use crate::Result;
 
 /// What the hub holds against such a commit.
 #[derive(PartialEq, Eq)]
@@ -24,14 +25,14 @@ enum Objection {
     Other,
 }
 
-impl Migration {
+impl RefChecks {
     /// Whether the hub would refuse any commit to this branch, because it has no such branch.
     pub(crate) async fn truly_lacks(&self, name: &RepositoryName, branch: &str) -> Result<bool> {
         Ok(self.objection(name, branch, CommitId::random()).await? == Objection::Branch)
     }
 
     /// Whether the hub's next commit to this branch would follow `head`. False if it does not say.
-    pub async fn truly_stands_at(
+    pub(crate) async fn truly_stands_at(
         &self,
         name: &RepositoryName,
         branch: &str,
@@ -43,7 +44,7 @@ impl Migration {
     }
 
     /// Whether the hub would refuse a commit to this branch that followed `head`. False if it does not say.
-    pub async fn has_truly_left(
+    pub(crate) async fn has_truly_left(
         &self,
         name: &RepositoryName,
         branch: &str,

@@ -14,10 +14,11 @@ use std::sync::atomic::Ordering;
 use tessera_catalog::{CommitId, RefChange, RefName, RepositoryName};
 use tessera_legacy::{self as legacy, Absent, Credential, Write};
 
+use super::RefChecks;
+use crate::Result;
 use crate::refs::listing_check::{Heads, revision_for};
-use crate::{Migration, Result};
 
-impl Migration {
+impl RefChecks {
     /// What a listing has wrong about a tag, which gateways saw at these `commits` before the start.
     pub(crate) async fn doubt_early_tag(
         &self,

@@ -24,16 +24,17 @@ use futures::TryStreamExt;
 use tessera_catalog::{
     Acknowledged, CommitId, Head, RefChange, RefName, RefsWritten, Repository, RepositoryName,
 };
-use tessera_legacy::{Absent, Credential};
+use tessera_legacy::Absent;
 use tessera_metadata::{Key, MAX_OPERATIONS, Transaction};
 use tessera_runtime::fault;
 use tessera_store::RepositoryId;
 
+use super::RefChecks;
 use crate::import::{Import, Occasion};
 use crate::refs::early_tags::was_made_again;
 use crate::switch::many_refs::{ImportedRefs, scan_imported};
 use crate::switch::waiver::require_waived;
-use crate::{Error, MAX_ATTEMPTS, Migration, Obstacle, Reason, Result};
+use crate::{Error, MAX_ATTEMPTS, Obstacle, Reason, Result};
 
 /// The legacy hub's refs, with what was known of them before they were listed.
 pub(crate) struct Listing {
@@ -51,14 +52,14 @@ pub(crate) fn by_name(heads: &[(RefName, Head)]) -> Heads<'_> {
 }
 
 /// Whether a ref's short name is also that of another.
-pub(crate) fn has_namesake(heads: &Heads<'_>, name: &RefName) -> bool {
+pub(crate) fn is_both_branch_and_tag(heads: &Heads<'_>, name: &RefName) -> bool {
     let kinds = [RefName::Branch, RefName::Tag].map(|kind| kind(name.short().to_owned()));
     kinds.iter().any(|other| other != name && heads.contains_key(other))
 }
 
 /// Not every hub knows full names, so one is used only where the short one may mean another ref.
 pub(crate) fn revision_for(heads: &Heads<'_>, name: &RefName) -> String {
-    match has_namesake(heads, name) {
+    match is_both_branch_and_tag(heads, name) {
         true => name.to_string(),
         false => name.short().to_owned(),
     }
@@ -103,7 +104,7 @@ impl Listing {
     }
 }
 
-impl Migration {
+impl RefChecks {
     /// Reads our records first, so that the listing must show all that they describe.
     pub(crate) async fn list_refs(&self, seen: &Repository) -> Result<Listing> {
         self.list_refs_after(seen, scan_imported(&self.metadata, seen.id)).await
@@ -120,9 +121,14 @@ impl Migration {
         let (imported, acknowledged, changes) = tokio::try_join!(biased;
             imported,
             acknowledged.err_into().try_collect(),
-            self.ref_changes(seen.id, None),
+            self.write_log.ref_changes(seen.id, None),
         )?;
-        Ok(Listing { refs: self.legacy_refs(&seen.name).await?, imported, acknowledged, changes })
+        Ok(Listing {
+            refs: self.lookups.legacy_refs(&seen.name).await?,
+            imported,
+            acknowledged,
+            changes,
+        })
     }
 
     /// Imports the acknowledged commits that no ref reaches, and fails if the listing has gone
@@ -145,7 +151,7 @@ impl Migration {
         // A deletion that began during the listing may explain it, so only a first difference
         // makes it worth reading the changes again.
         if !self.differences(seen, listing, heads, &listing.changes).await?.is_empty() {
-            let changes = self.ref_changes(seen.id, None).await?;
+            let changes = self.write_log.ref_changes(seen.id, None).await?;
             details.extend(self.differences(seen, listing, heads, &changes).await?);
         }
         self.refuse_going_backwards(&seen.name, details).await
@@ -169,7 +175,7 @@ impl Migration {
         let other = self.head_by_another_route(seen, &heads, &main).await?;
         if self.only_listing_lacks(seen, heads.get(&main), other, vec![commit]).await?.is_empty() {
             for (_, head) in heads.iter().filter(|(name, _)| matches!(name, RefName::Branch(_))) {
-                if self.reaches(seen.id, *head, commit).await? {
+                if self.ref_records.reaches(seen.id, *head, commit).await? {
                     return Ok(());
                 }
             }
@@ -212,13 +218,13 @@ impl Migration {
             return Ok(true);
         }
         let import = |tip| async move {
-            Import::new(self, seen, occasion).history(&[(label(tip), tip)]).await
+            Import::new(&self.importer, seen, occasion).history(&[(label(tip), tip)]).await
         };
         match import(commit).await {
             Err(Error::Legacy(error)) if error.absent() == Some(Absent::Revision) => Ok(false),
             // Earlier releases recorded a deleted annotated tag by the tag's own id.
             Err(broken @ Error::BrokenHistory(_)) => {
-                match self.commit_there(&seen.name, &commit.to_string()).await? {
+                match self.lookups.commit_there(&seen.name, &commit.to_string()).await? {
                     Some(tagged) if tagged != commit => import(tagged).await.map(|_| true),
                     _ => Err(broken),
                 }
@@ -394,7 +400,7 @@ impl Migration {
     ) -> Result<Vec<CommitId>> {
         let log = match (other, missing.last()) {
             (Some(head), Some(&oldest)) if listed.is_none_or(|listed| listed.commit != head) => {
-                self.log_down_to(&seen.name, &head.to_string(), oldest).await?
+                self.lookups.log_down_to(&seen.name, &head.to_string(), oldest).await?
             }
             _ => BTreeSet::new(),
         };
@@ -427,19 +433,7 @@ impl Migration {
         heads: &Heads<'_>,
         name: &RefName,
     ) -> Result<Option<CommitId>> {
-        self.commit_there(&seen.name, &revision_for(heads, name)).await
-    }
-
-    /// The commit that a revision means on the legacy hub, if it means any.
-    pub(crate) async fn commit_there(
-        &self,
-        name: &RepositoryName,
-        revision: &str,
-    ) -> Result<Option<CommitId>> {
-        match self.legacy.revision(&Credential::Operator, name, revision).await {
-            Err(error) if error.absent() == Some(Absent::Revision) => Ok(None),
-            found => Ok(found?.commit),
-        }
+        self.lookups.commit_there(&seen.name, &revision_for(heads, name)).await
     }
 
     /// Whether a ref is missing, or stands at an ancestor of `commit`.
@@ -451,7 +445,7 @@ impl Migration {
     ) -> Result<bool> {
         match (head, self.catalog.commit_by_id(repository, commit).await?) {
             (Some(head), Some(later)) if later.height > head.height => {
-                self.reaches(repository, later.head(commit), head.commit).await
+                self.ref_records.reaches(repository, later.head(commit), head.commit).await
             }
             _ => Ok(head.is_none()),
         }
@@ -477,7 +471,8 @@ impl Migration {
         for wanted in stored {
             let mut is_reached = false;
             for from in [nearest, head.filter(|_| nearest != head)].into_iter().flatten() {
-                is_reached = is_reached || self.reaches(repository, from, wanted.commit).await?;
+                is_reached =
+                    is_reached || self.ref_records.reaches(repository, from, wanted.commit).await?;
             }
             match is_reached {
                 true => nearest = Some(wanted),

@@ -4,3 +4,32 @@ pub(crate) mod after_restore;
 pub(crate) mod branch_head;
 pub(crate) mod early_tags;
 pub(crate) mod listing_check;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use tessera_catalog::Catalog;
+use tessera_legacy::LegacyHub;
+use tessera_metadata::Metadata;
+use tessera_migration::Waivers;
+use tessera_store::Store;
+
+use crate::authority::write_log::WriteLog;
+use crate::import::RepositoryImporter;
+use crate::import::refs::RefRecords;
+use crate::names::lookups::Lookups;
+
+/// Checks the legacy hub's refs against what is known of them.
+pub(crate) struct RefChecks {
+    pub(crate) metadata: Metadata,
+    pub(crate) store: Store,
+    pub(crate) catalog: Catalog,
+    pub(crate) legacy: Arc<dyn LegacyHub>,
+    pub(crate) waivers: Arc<Waivers>,
+    /// Whether the legacy hub has made a write that was meant to be refused (`refs/branch_head.rs`).
+    pub(crate) makes_any_write: AtomicBool,
+    pub(crate) ref_records: Arc<RefRecords>,
+    pub(crate) lookups: Arc<Lookups>,
+    pub(crate) importer: Arc<RepositoryImporter>,
+    pub(crate) write_log: Arc<WriteLog>,
+}

@@ -19,9 +19,10 @@ use tessera_migration::{AccountStatus, Blocked, Control, Remaining, Stage, Tally
 use tessera_runtime::Timestamp;
 use tokio::time::{Instant, timeout};
 
+use super::Reporter;
+use crate::Result;
 use crate::switch::progress::Progress;
 use crate::work::{Job, Task};
-use crate::{Migration, Result};
 
 const SMALL_ESTATE_REPOSITORIES: u64 = 10_000;
 const REST_FACTOR: u32 = 10;
@@ -94,7 +95,7 @@ impl Facts {
     }
 }
 
-impl Migration {
+impl Reporter {
     /// With `recount`, this is a count that began after the call.
     pub(super) async fn census(
         &self,
@@ -122,9 +123,9 @@ impl Migration {
         if last.next_due <= asked
             && let Ok(turn) = self.census_turn.clone().try_lock_owned()
         {
-            let migration = self.clone();
+            let reporter = self.clone();
             tokio::spawn(async move {
-                if let Err(error) = migration.count(remaining).await {
+                if let Err(error) = reporter.count(remaining).await {
                     tracing::warn!(%error, "the migration could not be counted");
                 }
                 drop(turn);
@@ -140,7 +141,7 @@ impl Migration {
         let metadata = &self.metadata;
         let tables = metadata.scan_partitions([]).zip(metadata.scan_partitions([]));
         let partitions = tables.zip(metadata.scan_partitions([])).map(facts_in);
-        let mut partitions = partitions.buffered(self.partitions_at_once()).boxed();
+        let mut partitions = partitions.buffered(self.queue.partitions_at_once()).boxed();
         while let Some(repositories) = partitions.try_next().await? {
             for (repository, facts) in repositories {
                 if let Some(account) =
@@ -201,7 +202,7 @@ impl Migration {
         let mut theirs = BTreeMap::<String, u64>::new();
         let listing = async {
             for kind in Kind::ALL {
-                let mut all = self.list_all(kind, None);
+                let mut all = self.lookups.list_all(kind, None);
                 while let Some(listed) = all.try_next().await.ok()? {
                     if let Listed::Repository(repository) = listed {
                         *theirs.entry(repository.name.owner().to_owned()).or_default() += 1;

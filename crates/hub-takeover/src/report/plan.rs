@@ -21,9 +21,10 @@ use tessera_migration::is_switched;
 use tessera_runtime::{background, random};
 use tokio::time::Instant;
 
+use super::Reporter;
 use super::priority_sample::PrioritySample;
 use crate::import::{Strand, Wanted};
-use crate::{Migration, Result, Selection};
+use crate::{Result, Selection};
 
 /// How many files are held in memory, to estimate the distinct bytes and to place the windows in.
 const SAMPLED_FILES: usize = 4096;
@@ -63,10 +64,10 @@ struct Candidate {
     predecessor: Option<Object>,
 }
 
-impl Migration {
+impl Reporter {
     /// Samples the selected repositories. `limit` is the rate that the operator has in mind.
-    pub async fn plan(&self, selection: &Selection, limit: Option<u64>) -> Result<Plan> {
-        let (mut plan, files) = self.pacing().run(self.list_estate(selection)).await?;
+    pub(crate) async fn plan(&self, selection: &Selection, limit: Option<u64>) -> Result<Plan> {
+        let (mut plan, files) = self.pacer.pacing().run(self.list_estate(selection)).await?;
         let scale = plan.repositories as f64 / plan.sampled_repositories.max(1) as f64;
         plan.files = (plan.files as f64 * scale) as u64;
         plan.bytes = (plan.bytes as f64 * scale) as u64;
@@ -97,7 +98,7 @@ impl Migration {
         // The names are read first, since a cursor may not last for as long as the rest takes.
         let mut names = Vec::new();
         for kind in Kind::ALL {
-            let mut all = self.list_all(kind, None);
+            let mut all = self.lookups.list_all(kind, None);
             while let Some(listed) = all.try_next().await? {
                 let Listed::Repository(theirs) = listed else { continue };
                 names.extend(selection.covers(&theirs.name).then_some(theirs.name));
@@ -137,7 +138,7 @@ impl Migration {
     }
 
     async fn candidates_in(&self, name: RepositoryName) -> Result<Vec<Candidate>> {
-        let objects = match self.legacy_objects(&name).await {
+        let objects = match self.importer.legacy_objects(&name).await {
             Err(error) if error.is_overtaken() => Vec::new(),
             objects => objects?,
         };

@@ -1,91 +1,21 @@
 //! How far the migration has come, and what is in its way.
 
-use std::future::ready;
-
 use futures::TryStreamExt;
-use futures::future::try_join_all;
 use tessera_catalog::{Error as CatalogError, RepositoryName};
-use tessera_metadata::{Key, Versioned};
 use tessera_migration::{Phase, Remaining, RepositoryStatus, Stage, Status};
 
+use super::Reporter;
 use super::census::Facts;
-use crate::work::{Job, Task};
-use crate::{Goal, Migration, Result, Selection};
+use crate::{Goal, Result, Selection};
 
 const ACCOUNTS_SHOWN: usize = 50;
 
-impl Migration {
-    /// Whether workers have anything left to do for the selected repositories.
-    pub async fn remaining(&self, selection: &Selection) -> Result<Remaining> {
-        // The listing is looked at first, since it queues jobs in every partition.
-        let control = self.orders.current().await?;
-        if control.started.is_none() {
-            return Ok(Remaining::NotStarted);
-        }
-        // A repository that was selected by name was queued without a listing.
-        let by_name = |name| control.goals.names(name);
-        let needs_listing = selection.repositories.is_empty()
-            || !selection.accounts.is_empty()
-            || !selection.repositories.iter().all(by_name);
-        if needs_listing && control.listings_done < control.listings_asked {
-            return Ok(Remaining::Work);
-        }
-        let is_moving = |job: &Job| is_work(job) && !job.is_blocked() && !job.awaits_strands();
-        Ok(if !self.any_job(selection, is_work).await? {
-            if let Some(error) = self.unmatched(selection, |_| false).await?.pop() {
-                return Err(error);
-            }
-            if control.goals.concern(selection) {
-                Remaining::Nothing
-            } else {
-                Remaining::NotStarted
-            }
-        } else if !self.any_job(selection, is_moving).await?
-            && self.any_job(selection, |job| is_work(job) && job.is_blocked()).await?
-        {
-            Remaining::Blocked
-        } else {
-            Remaining::Work
-        })
-    }
-
-    /// Whether any job of the selected repositories is `wanted`.
-    pub(crate) async fn any_job(
-        &self,
-        selection: &Selection,
-        wanted: fn(&Job) -> bool,
-    ) -> Result<bool> {
-        // What the keys of these jobs start with, in any partition.
-        let mut parts = Vec::from_iter(selection.accounts.iter().map(|it| format!("{it}\0")));
-        parts.extend(selection.is_everything().then(String::new));
-        let mut queues = Vec::from_iter(selection.repositories.iter().map(|it| self.jobs_of(it)));
-        // While there is work, a queue on the board usually answers.
-        if let Some(noticed) = self.noticed_partitions().await?.pop_first() {
-            queues.extend(parts.iter().map(|part| Key::new(noticed).with(part)));
-        }
-        let is_wanted = move |(_, job): (_, Versioned<Job>)| ready(wanted(&job.value));
-        let (mut queues, mut at_once) = (queues.into_iter().peekable(), 1);
-        while queues.peek().is_some() {
-            let looks = queues.by_ref().take(at_once);
-            let looks = looks.map(|queue| self.metadata.scan_all(queue).try_any(is_wanted));
-            if try_join_all(looks).await?.contains(&true) {
-                return Ok(true);
-            }
-            at_once = self.partitions_at_once().min(at_once * 2);
-        }
-        for part in parts {
-            if self.metadata.scan_partitions(part).try_flatten().try_any(is_wanted).await? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
+impl Reporter {
     /// The whole migration, with the share of one account or of those with the most left to do.
     /// A large estate is counted afresh only with `recount`.
-    pub async fn status(&self, account: Option<&str>, recount: bool) -> Result<Status> {
+    pub(crate) async fn status(&self, account: Option<&str>, recount: bool) -> Result<Status> {
         let (remaining, control) =
-            (self.remaining(&Selection::default()).await?, self.orders.current().await?);
+            (self.backlog.remaining(&Selection::default()).await?, self.orders.current().await?);
         let census = self.census(remaining, &control, recount).await?;
         let total = census.total;
         let phase = match remaining {
@@ -122,15 +52,18 @@ impl Migration {
     }
 
     /// Who has authority over one repository, and what blocks its switch.
-    pub async fn repository_status(&self, name: &RepositoryName) -> Result<RepositoryStatus> {
+    pub(crate) async fn repository_status(
+        &self,
+        name: &RepositoryName,
+    ) -> Result<RepositoryStatus> {
         let record = match self.catalog.lookup(name).await? {
             Some(record) if !record.deleted => Some(record),
-            seen => self.confirm(name, seen).await?.filter(|record| !record.deleted),
+            seen => self.names.confirm(name, seen).await?.filter(|record| !record.deleted),
         };
         let record = record.ok_or_else(|| CatalogError::RepositoryNotFound(name.clone()))?;
-        let (authority, progress) = (Some(record.record.authority), self.progress(name).await?);
+        let (authority, progress) = (Some(record.record.authority), self.progress.of(name).await?);
         let mut facts = Facts { authority, progress, ..Facts::default() };
-        let mut jobs = self.metadata.scan_all(self.jobs_of(name));
+        let mut jobs = self.metadata.scan_all(self.queue.jobs_of(name));
         while let Some((_, job)) = jobs.try_next().await? {
             facts.add_job(job.value);
         }
@@ -156,8 +89,4 @@ impl Migration {
             waiting_for,
         })
     }
-}
-
-fn is_work(job: &Job) -> bool {
-    matches!(job.task, Task::Repository(_) | Task::Strand { .. })
 }

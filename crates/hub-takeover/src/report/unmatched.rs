@@ -8,9 +8,10 @@ use std::future::ready;
 use futures::TryStreamExt;
 use tessera_catalog::{Kind, RepositoryRecord};
 
-use crate::{Error, Migration, Result, Selection};
+use crate::report::backlog::Backlog;
+use crate::{Error, Result, Selection};
 
-impl Migration {
+impl Backlog {
     /// An error for each account and repository of the selection that the catalog knows nothing of.
     /// Those for which `is_listed` holds are left out.
     pub(crate) async fn unmatched(

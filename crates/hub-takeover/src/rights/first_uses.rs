@@ -24,9 +24,10 @@ use tessera_runtime::Stopwatch;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
+use super::TokenRights;
 use crate::rights::revocations::OPINION_TIMEOUT;
 use crate::rights::tokens::as_stated;
-use crate::{CACHED_ITEMS, Migration, Result};
+use crate::{CACHED_ITEMS, Result};
 
 /// What is made of a new token without examining it.
 pub(crate) enum FirstUse {
@@ -49,7 +50,7 @@ impl FirstUses {
     /// Judges a request by a token that has no valid record. Requests that arrive together share a yes.
     pub(crate) async fn judge(
         &self,
-        migration: &Migration,
+        rights: &TokenRights,
         secret: &str,
         (name, access): Intent<'_>,
     ) -> Result<FirstUse> {
@@ -59,29 +60,28 @@ impl FirstUses {
         if first.is_none() {
             drop(lock.lock().await);
         }
-        match migration.accounts.provisional_caller(secret, &name.to_string(), access) {
+        match rights.accounts.provisional_caller(secret, &name.to_string(), access) {
             Some(caller) => Ok(FirstUse::Admitted(caller)),
             None if first.is_none() => Ok(FirstUse::Undecided),
-            None => ask(migration, secret, id, (name, access)).await,
+            None => ask(rights, secret, id, (name, access)).await,
         }
     }
 }
 
 async fn ask(
-    migration: &Migration,
+    rights: &TokenRights,
     secret: &str,
     id: TokenId,
     (name, access): Intent<'_>,
 ) -> Result<FirstUse> {
-    let Migration(shared) = migration;
-    let (accounts, legacy, owner) = (&shared.accounts, &shared.legacy, name.owner());
+    let (accounts, legacy, owner) = (&rights.accounts, &rights.legacy, name.owner());
     let (asked_at, began) = (Stopwatch::start(), Instant::now());
     let (ours, holder, record, salvages, orders) = futures::try_join!(
-        async { Ok(shared.catalog.lookup(name).await?) },
+        async { Ok(rights.catalog.lookup(name).await?) },
         async { Ok(accounts.holder_of(owner).await?) },
         async { Ok(accounts.token(id).await?) },
-        migration.salvages_under(owner),
-        async { Ok(shared.orders.recent().await?) },
+        rights.salvages_under(owner),
+        async { Ok(rights.orders.recent().await?) },
     )?;
     // Once the hub may be off, nobody waits for it twice.
     let is_usual = record.is_none() && salvages.is_empty() && orders.verified.is_none();
@@ -93,10 +93,10 @@ async fn ask(
     };
 
     let user = Credential::User(secret.to_owned());
-    let rights =
+    let trial =
         join(legacy.revision(&user, name, DEFAULT_BRANCH), legacy.allows(&user, name, access));
     let (identity, theirs) =
-        match timeout(OPINION_TIMEOUT, join(legacy.whoami(secret), rights)).await {
+        match timeout(OPINION_TIMEOUT, join(legacy.whoami(secret), trial)).await {
             Ok((Ok(None), _)) => return Ok(FirstUse::Unknown),
             Ok((Ok(Some(identity)), (Ok(theirs), Ok(true)))) => (identity, theirs),
             _ => return Ok(FirstUse::Undecided),
@@ -117,7 +117,7 @@ async fn ask(
         return Ok(FirstUse::Undecided);
     };
     // This was the trial that its record will call for.
-    shared.permits.grant((id, ours.id, access), began);
-    migration.examine_later(secret);
+    rights.permits.grant((id, ours.id, access), began);
+    rights.examine_later(secret);
     Ok(FirstUse::Admitted(caller))
 }

@@ -19,9 +19,10 @@ use tessera_catalog::{Authority, Repository, RepositoryName};
 use tessera_runtime::ErrorKind;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::TokenRights;
 use crate::rights::revocations::CONFIRMATION_TIMEOUT;
 use crate::rights::trials::Trial;
-use crate::{CACHED_ITEMS, Error, Migration, Obstacle, Reason, Result};
+use crate::{CACHED_ITEMS, Error, Obstacle, Reason, Result};
 
 const TRIALS_AT_ONCE: usize = 16;
 const OWNERS_AT_ONCE: usize = 4;
@@ -51,9 +52,9 @@ impl Default for Rounds {
     }
 }
 
-impl Migration {
+impl TokenRights {
     /// The caller, once the trials of rights that their token has just gained have ended or are overdue.
-    pub async fn after_trials(&self, caller: Option<Caller>) -> Result<Option<Caller>> {
+    pub(crate) async fn after_trials(&self, caller: Option<Caller>) -> Result<Option<Caller>> {
         let shown = caller.as_ref().and_then(|it| it.token().zip(it.secret()));
         let Some((token, secret)) = shown else { return Ok(caller) };
         let Some(round) = self.round_for(token, secret) else { return Ok(caller) };
@@ -77,11 +78,11 @@ impl Migration {
         if latest.as_ref().is_some_and(|it| it.ended.peek().is_none_or(|next| now < *next)) {
             return latest;
         }
-        let (migration, secret) = (self.clone(), secret.to_owned());
+        let (rights, secret) = (self.clone(), secret.to_owned());
         let trying = async move {
-            let outcome = migration.try_where_untried(id, &secret).await;
+            let outcome = rights.try_where_untried(id, &secret).await;
             // Another node may have been quicker, and those who wait must not go by the earlier record.
-            migration.accounts.read_again(id);
+            rights.accounts.read_again(id);
             if let Err(error) = &outcome {
                 tracing::debug!(%error, token = %id, "a token's trials will be repeated");
             }
@@ -196,7 +197,7 @@ impl Migration {
 
     /// Whether our copy of this name is set aside, or has been given its name again since.
     async fn is_lost_on_the_hub(&self, name: &RepositoryName) -> Result<bool> {
-        Ok(self.formers(name).await?.iter().any(|former| !former.value.deleted)
+        Ok(self.formers.of(name).await?.iter().any(|former| !former.value.deleted)
             || self
                 .catalog
                 .lookup(name)
@@ -206,7 +207,7 @@ impl Migration {
 
     /// Whether the hub now gives the caller this access to a switched repository in which their token
     /// is untried. A no may leave the token with fewer rights. `None` if an answer may yet come.
-    pub async fn try_for_request(
+    pub(crate) async fn try_for_request(
         &self,
         caller: &Caller,
         repository: &Repository,

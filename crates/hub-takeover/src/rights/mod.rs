@@ -13,3 +13,65 @@ pub(crate) mod refusals;
 pub(crate) mod revocations;
 pub(crate) mod tokens;
 pub(crate) mod trials;
+
+use std::sync::Arc;
+
+use quick_cache::sync::Cache;
+use tessera_accounts::{Accounts, TokenId};
+use tessera_catalog::Catalog;
+use tessera_legacy::{LegacyHub, Probe, Window};
+use tessera_metadata::Metadata;
+use tessera_migration::{Orders, Waivers};
+use tokio::time::Instant;
+
+use crate::Settings;
+use crate::attachment::turned_off::Availability;
+use crate::authority::forwarding_rule::ForwardingRule;
+use crate::names::NameRecords;
+use crate::names::lookups::Lookups;
+use crate::recover::formers::Formers;
+use crate::rights::confirmations::Confirmations;
+use crate::rights::exceptions::Exceptions;
+use crate::rights::first_uses::FirstUses;
+use crate::rights::kept_tokens::KeptTokens;
+use crate::rights::late_trials::Rounds;
+use crate::rights::new_tokens::NewTokens;
+use crate::rights::permits::Permits;
+use crate::rights::refusals::Refusals;
+use crate::rights::revocations::Questions;
+use crate::verify::operator_token::OperatorToken;
+use crate::work::pace::Pacer;
+use crate::work::queue::Queue;
+
+/// Finds out, remembers and rechecks what legacy tokens may do.
+#[derive(Clone)]
+pub(crate) struct TokenRights {
+    pub(crate) metadata: Metadata,
+    pub(crate) catalog: Catalog,
+    pub(crate) accounts: Accounts,
+    pub(crate) legacy: Arc<dyn LegacyHub>,
+    pub(crate) refusals: Arc<Refusals>,
+    pub(crate) settings: Settings,
+    pub(crate) orders: Arc<Orders>,
+    pub(crate) waivers: Arc<Waivers>,
+    pub(crate) questions: Arc<Questions>,
+    /// What this node found when it tried a token on an owner's repositories, and when that was.
+    pub(crate) tokens_probed: Arc<Cache<(TokenId, String), (Probe, Instant)>>,
+    pub(crate) new_tokens: Arc<NewTokens>,
+    pub(crate) confirmations: Arc<Confirmations>,
+    pub(crate) first_uses: Arc<FirstUses>,
+    pub(crate) permits: Arc<Permits>,
+    pub(crate) exceptions: Arc<Exceptions>,
+    pub(crate) kept_tokens: Arc<KeptTokens>,
+    pub(crate) rounds: Arc<Rounds>,
+    /// For requests to the legacy hub that no user is waiting for.
+    pub(crate) window: Arc<Window>,
+    pub(crate) queue: Arc<Queue>,
+    pub(crate) pacer: Arc<Pacer>,
+    pub(crate) lookups: Arc<Lookups>,
+    pub(crate) formers: Arc<Formers>,
+    pub(crate) availability: Arc<Availability>,
+    pub(crate) operator_token: Arc<OperatorToken>,
+    pub(crate) names: Arc<NameRecords>,
+    pub(crate) rule: Arc<ForwardingRule>,
+}

@@ -1,6 +1,6 @@
 //! Tells the account that a name means here from one that has registered it on the legacy hub since.
 //!
-//! A namesake's token has no rights of Tessera's under that name. The hub still judges it in the
+//! The token of such a newcomer has no rights of Tessera's under that name. The hub still judges it in the
 //! repositories that have not switched, and it blocks their switch as any token of unknown rights does.
 //!
 //! Invariant: while Tessera holds anything of one account's, its name passes to another id only on the
@@ -18,17 +18,18 @@ use tessera_legacy::{Identity, Listed};
 use tessera_migration::is_legacy;
 use tessera_runtime::Timestamp;
 
+use super::TokenRights;
+use crate::Result;
 use crate::attachment::sample::{SAMPLE_SIZE, holds};
 use crate::recover::set_aside::Former;
-use crate::{Migration, Result};
 
 /// How far an owner's listing is searched for a repository that shows the account's age.
 const MOST_PAGES: usize = 16;
 const COPIES_AT_ONCE: usize = 16;
 
-impl Migration {
-    /// For each of a token's names, its id if it is a namesake's. That is empty if the hub gives none.
-    pub(crate) async fn find_namesakes(
+impl TokenRights {
+    /// For each of a token's names, its id if it is another account's. That is empty if the hub gives none.
+    pub(crate) async fn find_name_conflicts(
         &self,
         identity: &Identity,
         record: Option<&Token>,
@@ -71,7 +72,7 @@ impl Migration {
     }
 
     /// To be called before a copy is salvaged. A token that came by its owner's name after the loss may
-    /// be a namesake's, and so may the id that came with it.
+    /// be another account's, and so may the id that came with it.
     pub(crate) async fn doubt_late_holders(&self, lost: &Former, hub_is_gone: bool) -> Result<()> {
         let (name, mut tokens) = (lost.name.owner(), self.accounts.tokens().await?);
         tokens.retain(|it| it.adoption.is_some() && has_had(it, name));
@@ -104,7 +105,7 @@ impl Migration {
         for record in self.catalog.select(name, usize::MAX, |_| true).await? {
             // A copy that is set aside, or is about to be, can still be salvaged.
             if !record.deleted && !holds(&*self.legacy, &record).await?
-                || self.formers(&record.name).await?.iter().any(|it| !it.value.deleted)
+                || self.formers.of(&record.name).await?.iter().any(|it| !it.value.deleted)
             {
                 return Ok(true);
             }
@@ -157,7 +158,7 @@ impl Migration {
                 // A repository in which the hub fails has not been lost.
                 let is_held = holds(&*self.legacy, &copy).await.unwrap_or(true);
                 if !is_held {
-                    self.reconcile(&copy.name).await?;
+                    self.names.reconcile(&copy.name).await?;
                 }
                 Result::<_>::Ok(is_held)
             });
@@ -177,7 +178,7 @@ impl Migration {
         for kind in Kind::ALL {
             let mut cursor = None;
             for _ in 0..MOST_PAGES {
-                let page = self.list_page(kind, Some(name), cursor).await?;
+                let page = self.lookups.list_page(kind, Some(name), cursor).await?;
                 if page.items.iter().any(is_older) {
                     return Ok(true);
                 }

@@ -17,7 +17,8 @@ use tessera_legacy::Pacing;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep};
 
-use crate::{CACHED_ITEMS, Migration, Result};
+use super::TokenRights;
+use crate::{CACHED_ITEMS, Result};
 
 /// A token that finds this many waiting is examined when it is next shown.
 const MAX_WAITING: usize = 4096;
@@ -28,7 +29,7 @@ const HEAD_START: Duration = Duration::from_secs(2);
 /// No hub's tokens are longer, and those that wait are held in memory.
 const MAX_TOKEN_BYTES: usize = 4096;
 
-pub(crate) struct Strangers {
+pub(crate) struct NewTokens {
     /// Locked while a request is waiting for that token to be examined.
     in_progress: Cache<TokenId, Arc<Mutex<()>>>,
     vouched_for: Cache<TokenId, ()>,
@@ -38,7 +39,7 @@ pub(crate) struct Strangers {
     turns: Semaphore,
 }
 
-impl Default for Strangers {
+impl Default for NewTokens {
     fn default() -> Self {
         Self {
             in_progress: Cache::new(CACHED_ITEMS),
@@ -50,7 +51,7 @@ impl Default for Strangers {
     }
 }
 
-impl Strangers {
+impl NewTokens {
     /// Whether the hub has said whose a token is, since this node last asked.
     pub(crate) fn is_vouched_for(&self, secret: &str) -> bool {
         self.vouched_for.get(&id_of(secret)).is_some()
@@ -64,12 +65,12 @@ impl Strangers {
     }
 }
 
-impl Migration {
+impl TokenRights {
     /// Examines a token for a request that is waiting. A client sends many at once, and they share
     /// one examination if that adopts the token.
     pub(crate) async fn examine_now(&self, secret: &str) -> Result<()> {
         let new_lock = || Ok::<_, std::convert::Infallible>(Arc::default());
-        let Ok(lock) = self.strangers.in_progress.get_or_insert_with(&id_of(secret), new_lock);
+        let Ok(lock) = self.new_tokens.in_progress.get_or_insert_with(&id_of(secret), new_lock);
         if let Ok(_first) = lock.try_lock() {
             return self.ask_about(secret, None).await.map(drop);
         }
@@ -79,21 +80,23 @@ impl Migration {
 
     /// Has a token examined when the legacy hub has time, unless workers can ask about it already.
     pub(crate) fn examine_later(&self, secret: &str) {
-        let (strangers, id) = (&self.strangers, id_of(secret));
-        let is_queued =
-            strangers.queued.get(&id).is_some_and(|at| at.elapsed() < self.settings.token_lifetime);
+        let (new_tokens, id) = (&self.new_tokens, id_of(secret));
+        let is_queued = new_tokens
+            .queued
+            .get(&id)
+            .is_some_and(|at| at.elapsed() < self.settings.token_lifetime);
         if is_queued || secret.len() > MAX_TOKEN_BYTES {
             return;
         }
-        let Ok(place) = strangers.places.clone().try_acquire_owned() else { return };
-        strangers.queued.insert(id, Instant::now());
-        let (migration, secret) = (self.clone(), secret.to_owned());
+        let Ok(place) = new_tokens.places.clone().try_acquire_owned() else { return };
+        new_tokens.queued.insert(id, Instant::now());
+        let (rights, secret) = (self.clone(), secret.to_owned());
         let pacing = Pacing { window: self.window.clone(), limit: None };
         tokio::spawn(pacing.run(async move {
             let _held = place;
-            if let Err(error) = migration.examine_unless_kept(&secret).await {
+            if let Err(error) = rights.examine_unless_kept(&secret).await {
                 tracing::debug!(%error, token = %id, "a token will be examined when it is next shown");
-                migration.strangers.queued.remove(&id);
+                rights.new_tokens.queued.remove(&id);
             }
         }));
     }
@@ -112,9 +115,9 @@ impl Migration {
     /// A client shows its token to several gateways at once, and the one that lists it under its user
     /// examines it. Returns false if this one has lost, which it can only if it `may_yield`.
     async fn examine_in_turn(&self, secret: &str, may_yield: bool) -> Result<bool> {
-        let _turn = self.strangers.turns.acquire().await;
+        let _turn = self.new_tokens.turns.acquire().await;
         // If the read has been refused meanwhile, its own examination is under way.
-        if let Some(lock) = self.strangers.in_progress.get(&id_of(secret)) {
+        if let Some(lock) = self.new_tokens.in_progress.get(&id_of(secret)) {
             drop(lock.lock().await);
         }
         if self.is_kept(secret).await? {

@@ -15,9 +15,10 @@ use tessera_migration::HOME;
 use tessera_runtime::{ErrorKind, Timestamp};
 use tokio::time::sleep;
 
+use super::TokenRights;
+use crate::Result;
 use crate::rights::kept_tokens::Entry;
 use crate::rights::revocations::CONFIRMATION_TIMEOUT;
-use crate::{Migration, Result};
 
 /// A lap asks about one token at a time for each worker of the cluster, up to this many.
 const MOST_AT_ONCE: usize = 16;
@@ -47,16 +48,16 @@ impl Dated for Patrol {
     }
 }
 
-impl Migration {
+impl TokenRights {
     /// Takes part in asking about every kept token, again and again, until the future is dropped.
-    pub async fn watch_tokens(&self) {
+    pub(crate) async fn watch_tokens(&self) {
         loop {
             sleep(self.settings.token_lifetime).await;
-            let outcome = self.pacing().run(lap_if_due(self)).await;
+            let outcome = self.pacer.pacing().run(lap_if_due(self)).await;
             if let Err(error) = &outcome {
                 tracing::debug!(%error, "cannot ask the legacy hub about its tokens");
             }
-            if !matches!(outcome, Ok(true)) && self.worker_count() > 1 {
+            if !matches!(outcome, Ok(true)) && self.queue.worker_count() > 1 {
                 // Another worker may reach the hub, or hold the key, so it gets the next lap.
                 sleep(self.settings.token_lifetime).await;
             }
@@ -65,19 +66,19 @@ impl Migration {
 }
 
 /// Returns false if it made a lap, and could not decrypt some token.
-async fn lap_if_due(migration: &Migration) -> Result<bool> {
-    let (key, pause) = (Key::<Patrol>::new(HOME), migration.settings.token_lifetime);
-    match Lease::take_if_due(&migration.metadata, key, pause).await {
-        Ok(Some(lease)) => lease.renew_during(lap(migration)).await,
+async fn lap_if_due(rights: &TokenRights) -> Result<bool> {
+    let (key, pause) = (Key::<Patrol>::new(HOME), rights.settings.token_lifetime);
+    match Lease::take_if_due(&rights.metadata, key, pause).await {
+        Ok(Some(lease)) => lease.renew_during(lap(rights)).await,
         Ok(None) => Ok(true),
         // A revocation counts even where it cannot be stored.
-        Err(error) if error.kind() == ErrorKind::Full => lap(migration).await,
+        Err(error) if error.kind() == ErrorKind::Full => lap(rights).await,
         Err(error) => Err(error.into()),
     }
 }
 
-async fn lap(migration: &Migration) -> Result<bool> {
-    let glance = migration.metadata.glance();
+async fn lap(rights: &TokenRights) -> Result<bool> {
+    let glance = rights.metadata.glance();
     let entries = glance.table::<Entry>().await?.into_iter().map(|(_, it)| it.value.token);
     let kept = BTreeMap::from_iter(entries.map(|kept| (kept.id, kept)));
     if kept.is_empty() {
@@ -85,20 +86,19 @@ async fn lap(migration: &Migration) -> Result<bool> {
     }
     let tokens = glance.table::<Token>().await?.into_iter().map(|(_, it)| it.value);
     let tokens = tokens.filter(|it| it.adoption.is_some() && !it.revoked);
-    let secrets =
-        tokens.filter_map(|it| Some((migration.accounts.recall(kept.get(&it.id())?), it)));
+    let secrets = tokens.filter_map(|it| Some((rights.accounts.recall(kept.get(&it.id())?), it)));
     let secrets = Vec::from_iter(secrets);
     let has_every_secret = secrets.iter().all(|(secret, _)| secret.is_some());
     let questions = stream::iter(secrets).map(|(secret, token)| async move {
         let Some(secret) = secret else { return Ok(()) };
         sleep(PAUSE).await;
-        match migration.recheck_listed(&token, &secret).await {
-            Err(error) if migration.is_silent(CONFIRMATION_TIMEOUT).await => Err(error),
+        match rights.recheck_listed(&token, &secret).await {
+            Err(error) if rights.availability.is_silent(CONFIRMATION_TIMEOUT).await => Err(error),
             // One token that cannot be asked about must not shield those after it.
             _ => Ok(()),
         }
     });
-    let at_once = MOST_AT_ONCE.min(migration.worker_count() as usize);
+    let at_once = MOST_AT_ONCE.min(rights.queue.worker_count() as usize);
     questions.buffer_unordered(at_once).boxed().try_collect::<()>().await?;
     Ok(has_every_secret)
 }

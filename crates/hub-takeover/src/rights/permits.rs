@@ -22,7 +22,8 @@ use tessera_store::RepositoryId;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::Instant;
 
-use crate::{CACHED_ITEMS, Migration, Result};
+use super::TokenRights;
+use crate::{CACHED_ITEMS, Result};
 
 pub(crate) type Question = (TokenId, RepositoryId, Access);
 
@@ -64,9 +65,9 @@ impl Permits {
     }
 }
 
-impl Migration {
+impl TokenRights {
     /// Whether the caller's legacy token has this access to a repository that has not switched.
-    pub async fn permit(
+    pub(crate) async fn permit(
         &self,
         caller: &Caller,
         repository: &Repository,
@@ -132,14 +133,14 @@ impl Migration {
                     now.filter(|now| !is_legacy(now)).ok_or(error)?
                 }
             },
-            Some(now) = self.found_ended(&repository.name) => now,
+            Some(now) = self.rule.found_ended(&repository.name) => now,
         };
         Ok(ended(now))
     }
 
     /// Notes that the legacy hub gave a token one of a repository's large files so long `ago`, which
     /// spares the question that its client's next request would cause.
-    pub fn note_download(&self, token: TokenId, repository: RepositoryId, ago: Duration) {
+    pub(crate) fn note_download(&self, token: TokenId, repository: RepositoryId, ago: Duration) {
         let (question, granted) = ((token, repository, Access::Read), &self.permits.granted);
         if let Some(at) = Instant::now().checked_sub(ago)
             && ago < self.settings.token_lifetime
@@ -154,7 +155,11 @@ impl Migration {
     ///
     /// The hub is not asked if it has just given this token a file. Otherwise only its answer makes the
     /// repository public: one that it denies may have been hidden from the operator's token too.
-    pub async fn recheck_visibility(&self, token: TokenId, ours: Repository) -> Result<Repository> {
+    pub(crate) async fn recheck_visibility(
+        &self,
+        token: TokenId,
+        ours: Repository,
+    ) -> Result<Repository> {
         let question = (TokenId::ANONYMOUS, ours.id, Access::Read);
         if self.is_granted((token, ours.id, Access::Read)) || self.is_granted(question) {
             return Ok(ours);
@@ -168,11 +173,11 @@ impl Migration {
             if self.is_granted(question) {
                 return Ok(ours.clone());
             }
-            let Some(theirs) = self.incarnation_there(&ours.name).await? else {
+            let Some(theirs) = self.lookups.incarnation_there(&ours.name).await? else {
                 return Ok(restricted(true, false));
             };
             if theirs.private || theirs.gated {
-                self.reconcile(&ours.name).await?;
+                self.names.reconcile(&ours.name).await?;
             } else {
                 self.permits.grant(question, began);
             }
@@ -183,7 +188,7 @@ impl Migration {
     }
 
     /// Makes the next [`Self::permit`] to write ask the hub, for a write that cannot be undone.
-    pub fn forget_permit_to_write(&self, token: TokenId, repository: RepositoryId) {
+    pub(crate) fn forget_permit_to_write(&self, token: TokenId, repository: RepositoryId) {
         self.permits.granted.remove(&(token, repository, Access::Write));
     }
 

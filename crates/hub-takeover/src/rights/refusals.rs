@@ -1,4 +1,4 @@
-//! Tells when the legacy hub's refusal of a token is too unlikely to be believed.
+//! Tells when the legacy hub's refusal of a token is too unlikely to be trusted.
 //!
 //! What the hub says of a token also decides in the repositories that have switched. So a false
 //! refusal would lock a user out of repositories over which the hub has no authority any more.

@@ -20,9 +20,10 @@ use tessera_legacy::{Credential, Identity};
 use tessera_runtime::{ErrorKind, patiently, random};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::TokenRights;
 use crate::rights::kept_tokens::Entry;
 use crate::rights::tokens::as_stated;
-use crate::{Attachment, CACHED_ITEMS, Error, Migration, Result};
+use crate::{Attachment, CACHED_ITEMS, Error, Result};
 
 /// How long a request waits for the legacy hub's opinion, when it can do without.
 pub(crate) const OPINION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -60,7 +61,7 @@ impl Default for Questions {
     }
 }
 
-impl Migration {
+impl TokenRights {
     /// Whether the caller has a legacy token whose last examination is too old.
     pub(crate) fn is_due(&self, caller: &Caller) -> bool {
         age_of_record(caller) >= Some(self.settings.token_lifetime)
@@ -111,9 +112,9 @@ impl Migration {
             began.elapsed() < recent || ended.peek().is_none() && began.elapsed() < OPINION_TIMEOUT
         };
         latest.get(&id).filter(is_recent).unwrap_or_else(|| {
-            let (migration, secret) = (self.clone(), secret.to_owned());
+            let (rights, secret) = (self.clone(), secret.to_owned());
             let asking = async move {
-                if let Err(error) = migration.ask_about(&secret, None).await {
+                if let Err(error) = rights.ask_about(&secret, None).await {
                     tracing::debug!(%error, token = %id, "cannot examine a token again");
                 }
             };
@@ -126,7 +127,11 @@ impl Migration {
 
     /// Brings a legacy token's rights up to date, before it does something in `repository` that cannot
     /// be undone. Returns whether the caller may go on to be admitted by them.
-    pub async fn confirm_token(&self, caller: &Caller, repository: &Repository) -> Result<bool> {
+    pub(crate) async fn confirm_token(
+        &self,
+        caller: &Caller,
+        repository: &Repository,
+    ) -> Result<bool> {
         if caller.token().is_none_or(|token| token.adoption.is_none()) {
             return Ok(true);
         }
@@ -173,7 +178,7 @@ impl Migration {
     }
 
     /// Keeps a token that is about to be imported, so that the hub is asked about it like any other.
-    pub async fn keep_imported(&self, secret: &str, stated: &Vouched) -> Result<()> {
+    pub(crate) async fn keep_imported(&self, secret: &str, stated: &Vouched) -> Result<()> {
         for owner in stated.names() {
             self.kept_tokens.note_new(owner, secret).await?;
         }
@@ -196,7 +201,7 @@ impl Migration {
 
     /// To be called when the operator has limited a `user` in an organisation. Any of their tokens that
     /// still has a former name gets this one, and so the limit. If the hub fails, its next examination does that.
-    pub async fn notice_rename(&self, organisation: &str, user: &str) {
+    pub(crate) async fn notice_rename(&self, organisation: &str, user: &str) {
         let asking = timeout(RENAME_TIMEOUT, self.rename_tokens(organisation, user));
         if !matches!(asking.await, Ok(Ok(()))) {
             tracing::warn!(user, "cannot ask the legacy hub whether this user has been renamed");

@@ -14,11 +14,12 @@ use tessera_legacy::{Credential, Identity, Listed, Probe, Role};
 use tessera_runtime::{ErrorKind, fault};
 use tokio::time::{Instant, timeout};
 
+use super::TokenRights;
+use crate::Result;
 use crate::attachment::turned_off::CLAIM_TIMEOUT;
 use crate::rights::confirmations::digest_of;
 use crate::rights::first_uses::FirstUse;
 use crate::rights::name_conflicts::has_had;
-use crate::{Migration, Result};
 
 /// Trying a token takes several requests, so the result is kept for this many token lifetimes.
 const PROBE_LIFETIMES: u32 = 20;
@@ -29,17 +30,17 @@ const SECOND_CHANCES: usize = 2;
 /// How many of an owner's records are looked through for one that came from the legacy hub.
 const RECORDS_TRIED: usize = 100;
 
-impl Migration {
+impl TokenRights {
     /// Who holds this token, whichever side issued it. `None` if nobody does. If the request's `intent` is
     /// given, only that right is brought up to date.
-    pub async fn authenticate(
+    pub(crate) async fn authenticate(
         &self,
         secret: &str,
         intent: Option<Intent<'_>>,
     ) -> Result<Option<Caller>> {
         let caller = match self.accounts.authenticate(secret).await? {
             Some(caller) => self.revalidate(caller, secret, intent).await?,
-            None => self.authenticate_stranger(secret, intent).await?,
+            None => self.authenticate_new_token(secret, intent).await?,
         };
         caller.iter().filter_map(Caller::token).for_each(|token| self.try_soon(token, secret));
         Ok(caller)
@@ -48,7 +49,7 @@ impl Migration {
     /// The same for a request that may do without rights. A token counts as nobody's if the legacy hub
     /// would have to be asked about it, and one that no gateway has seen is examined afterwards. Unless it
     /// `may_read` the metadata, so does a legacy token that is not in this node's memory.
-    pub async fn authenticate_if_known(
+    pub(crate) async fn authenticate_if_known(
         &self,
         secret: &str,
         may_read: bool,
@@ -65,7 +66,7 @@ impl Migration {
         Ok(caller)
     }
 
-    async fn authenticate_stranger(
+    async fn authenticate_new_token(
         &self,
         secret: &str,
         intent: Option<Intent<'_>>,
@@ -81,19 +82,19 @@ impl Migration {
             }
         }
         let mut examination = Box::pin(self.examine_now(secret));
-        let outcome = match self.unless_off(&mut examination).await? {
+        let outcome = match self.availability.unless_off(&mut examination).await? {
             // The hub is not off, but a repository in which it fails takes time.
-            None if self.strangers.is_vouched_for(secret) => Some(examination.await),
+            None if self.new_tokens.is_vouched_for(secret) => Some(examination.await),
             outcome => outcome,
         };
         if let Some(Err(error)) = outcome {
             if error.kind() == ErrorKind::Full {
-                return Box::pin(self.authenticate_unrecorded(secret))
+                return Box::pin(self.rule.authenticate_unrecorded(secret))
                     .await?
                     .ok_or(error)
                     .map(Some);
             }
-            if self.strangers.is_vouched_for(secret) || !self.orders.is_verified().await? {
+            if self.new_tokens.is_vouched_for(secret) || !self.orders.is_verified().await? {
                 return Err(error);
             }
         }
@@ -108,9 +109,9 @@ impl Migration {
         also: Option<&RepositoryName>,
     ) -> Result<BTreeSet<String>> {
         let before = self.accounts.token(TokenId::of(Sha256::of(secret.as_bytes()))).await?;
-        self.strangers.note_vouched_for(secret, false);
+        self.new_tokens.note_vouched_for(secret, false);
         let identity = self.legacy.whoami(secret).await?;
-        self.strangers.note_vouched_for(secret, identity.is_some());
+        self.new_tokens.note_vouched_for(secret, identity.is_some());
         self.examine(secret, before.as_ref(), identity, also).await
     }
 
@@ -166,7 +167,7 @@ impl Migration {
         let keeping = Vec::from_iter(new_names.iter().map(|it| self.keep_if_ours_first(it)));
         (_, vouched.second_looks) =
             try_join(try_join_all(keeping), self.ended_salvages(&new_names)).await?;
-        vouched.namesakes = self.find_namesakes(&identity, record).await?;
+        vouched.namesakes = self.find_name_conflicts(&identity, record).await?;
         if vouched.is_limited {
             let tried = || probes.iter().flat_map(|(_, probe, _)| &probe.tried);
             let most = tried().filter_map(|(_, access)| *access).max().unwrap_or(Access::Read);
@@ -188,8 +189,8 @@ impl Migration {
         }
         // A token may stay limited, so it is noted also for an organisation that its user joins later.
         for owner in vouched.names() {
-            let is_namesake = vouched.namesakes.get(owner).is_some_and(Option::is_some);
-            if vouched.is_limited || limited.is_some() || is_namesake {
+            let is_in_conflict = vouched.namesakes.get(owner).is_some_and(Option::is_some);
+            if vouched.is_limited || limited.is_some() || is_in_conflict {
                 self.exceptions.note_limited(owner, id).await?;
             }
         }
@@ -250,7 +251,7 @@ impl Migration {
                 return Ok((probe, false));
             }
         }
-        let mut probe = self.probe_hub(secret, owner, also).await?;
+        let mut probe = self.lookups.probe_hub(secret, owner, also).await?;
         // The token is listed before the catalog is read, and a worker reads the list after its
         // repository is in the catalog. So one of the two tries the token on that repository.
         if probe.role.is_none() {
@@ -258,11 +259,11 @@ impl Migration {
             if also.is_none()
                 && let Some(known) = self.any_from_the_hub(owner).await?
             {
-                probe = self.probe_hub(secret, owner, Some(&known)).await?;
+                probe = self.lookups.probe_hub(secret, owner, Some(&known)).await?;
             }
         }
         if let Some(hidden) = probe.hidden_from_operator.clone() {
-            self.note_hidden(hidden).await?;
+            self.operator_token.note_hidden(hidden).await?;
         }
         self.tokens_probed.insert(key, (probe.clone(), Instant::now()));
         Ok((probe, true))
@@ -298,14 +299,14 @@ impl Migration {
     }
 
     /// Whether a kept token shows that this name is a user's, and not an organisation's.
-    pub async fn has_token_of(&self, name: &str) -> Result<bool> {
+    pub(crate) async fn has_token_of(&self, name: &str) -> Result<bool> {
         // Every token under a user's name is theirs, and none under an organisation's is.
         let Some(entry) = self.kept_tokens.of(name).await?.pop() else { return Ok(false) };
         Ok(self.accounts.token(entry.token.id).await?.is_some_and(|token| token.user == name))
     }
 
     /// Whether the legacy hub is known to have, or to have had, repositories under this name.
-    pub async fn has_repositories_of(&self, owner: &str) -> Result<bool> {
+    pub(crate) async fn has_repositories_of(&self, owner: &str) -> Result<bool> {
         if self.any_from_the_hub(owner).await?.is_some() {
             return Ok(true);
         }
@@ -314,7 +315,7 @@ impl Migration {
         }
         for kind in Kind::ALL {
             // Accounts must be made while the hub is down too. They are then local.
-            let page = timeout(CLAIM_TIMEOUT, self.list_page(kind, Some(owner), None));
+            let page = timeout(CLAIM_TIMEOUT, self.lookups.list_page(kind, Some(owner), None));
             let is_owned =
                 |it: &Listed| matches!(it, Listed::Repository(it) if it.name.owner() == owner);
             if matches!(page.await, Ok(Ok(page)) if page.items.iter().any(is_owned)) {
@@ -338,7 +339,7 @@ impl Migration {
             for owner in caller.roles().into_keys().chain([token.user]) {
                 // No repository has this name, so a token that is limited to some does not count.
                 if caller.may(Access::Write, &format!("models/{owner}/*"), Origin::Both)
-                    && !(caller.acts_for_local(&owner) && self.has_namesake(&owner).await?)
+                    && !(caller.acts_for_local(&owner) && self.has_name_conflict(&owner).await?)
                 {
                     owners.remove(&owner);
                 }
@@ -348,7 +349,7 @@ impl Migration {
     }
 
     /// Whether a repository under a local account's name belongs to the hub's account of that name alone.
-    async fn has_namesake(&self, local: &str) -> Result<bool> {
+    async fn has_name_conflict(&self, local: &str) -> Result<bool> {
         let is_theirs = |it: &Repository| it.is_from_the_hub() && !it.made_for_local && !it.deleted;
         Ok(!self.catalog.select(local, 1, is_theirs).await?.is_empty())
     }
@@ -367,7 +368,7 @@ pub(crate) fn as_stated(identity: &Identity) -> Vouched {
     judge(identity, &owners.map(|owner| (owner.as_str(), None)).collect())
 }
 
-/// Combines what the hub says of a token with what trying it has shown, and believes the lesser.
+/// Combines what the hub says of a token with what trying it has shown, and takes the lesser.
 fn judge(identity: &Identity, tried: &BTreeMap<&str, Option<Role>>) -> Vouched {
     let access_of = |role: &Option<Role>| match role {
         Some(Role::Everywhere(access)) => Some(*access),

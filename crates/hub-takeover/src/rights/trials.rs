@@ -19,10 +19,11 @@ use tessera_legacy::{Credential, Error as LegacyError, Identity, Role};
 use tessera_runtime::{ErrorKind, patiently};
 use tokio::time::{sleep, timeout};
 
+use super::TokenRights;
 use crate::attachment::turned_off::CLAIM_TIMEOUT;
 use crate::rights::kept_tokens::Entry;
 use crate::rights::revocations::TOKENS_AT_ONCE;
-use crate::{Error, Migration, Obstacle, Reason, Result};
+use crate::{Error, Obstacle, Reason, Result};
 
 /// Clients may be waiting for a seal while the records of an owner's tokens are read.
 const RECORDS_AT_ONCE: usize = 64;
@@ -59,7 +60,7 @@ enum Occasion {
     Verify,
 }
 
-impl Migration {
+impl TokenRights {
     /// Tries every token that is kept under its owner on this repository again. A limit that this shows
     /// is recorded with the token. Returns an obstacle if a token's rights stay in doubt.
     pub(crate) async fn try_tokens(&self, name: &RepositoryName) -> Result<Option<Obstacle>> {

@@ -13,22 +13,36 @@ pub(crate) mod unsupported;
 pub(crate) mod waiver;
 
 use std::pin::pin;
+use std::sync::Arc;
 
 use futures::future::maybe_done;
-use tessera_catalog::{CommitId, RefName, Repository, RepositoryName};
-use tessera_legacy::{Credential, pacing};
-use tessera_migration::{Seal, is_legacy, is_sealed};
+use tessera_catalog::{Catalog, Repository, RepositoryName};
+use tessera_legacy::{LegacyHub, pacing};
+use tessera_metadata::Metadata;
+use tessera_migration::{Orders, Seal, Seals, Waivers, is_legacy, is_sealed};
 use tessera_runtime::fault;
 
-use crate::import::{Import, Occasion, keep_conventions};
+use crate::authority::pending_writes::PendingWrites;
+use crate::import::refs::RefRecords;
+use crate::import::{Import, Occasion, RepositoryImporter, keep_conventions};
+use crate::names::NameRecords;
+use crate::names::aliases::Aliases;
+use crate::names::lookups::Lookups;
+use crate::purge::Tombstones;
+use crate::recover::Rescue;
+use crate::refs::RefChecks;
 use crate::refs::listing_check::Listing;
+use crate::report::metrics::Metrics;
+use crate::rights::TokenRights;
+use crate::rights::exceptions::Exceptions;
 use crate::rights::trials::Tried;
 use crate::switch::many_refs::{EarlyRefs, MANY_REFS, divide};
 use crate::switch::missing_files::MissingFiles;
-use crate::switch::progress::Progress;
+use crate::switch::progress::{Progress, ProgressRecords};
 use crate::switch::unsupported::{broken_refs, unsupported};
 use crate::switch::waiver::require_waived;
-use crate::{Cause, Error, Goal, Migration, Result};
+use crate::work::queue::Queue;
+use crate::{Cause, Error, Goal, Result};
 
 /// A pass that found no more commits than this leaves little for the seal.
 const FEW_COMMITS: usize = 4;
@@ -56,26 +70,50 @@ struct Pass {
     refs: usize,
 }
 
-impl Migration {
+/// Takes repositories to their goals.
+pub(crate) struct Switcher {
+    pub(crate) metadata: Metadata,
+    pub(crate) catalog: Catalog,
+    pub(crate) legacy: Arc<dyn LegacyHub>,
+    pub(crate) aliases: Arc<Aliases>,
+    pub(crate) metrics: Arc<Metrics>,
+    pub(crate) orders: Arc<Orders>,
+    pub(crate) seals: Arc<Seals>,
+    pub(crate) waivers: Arc<Waivers>,
+    pub(crate) exceptions: Arc<Exceptions>,
+    pub(crate) queue: Arc<Queue>,
+    pub(crate) progress: Arc<ProgressRecords>,
+    pub(crate) pending_writes: Arc<PendingWrites>,
+    pub(crate) ref_records: Arc<RefRecords>,
+    pub(crate) lookups: Arc<Lookups>,
+    pub(crate) importer: Arc<RepositoryImporter>,
+    pub(crate) ref_checks: Arc<RefChecks>,
+    pub(crate) tombstones: Arc<Tombstones>,
+    pub(crate) names: Arc<NameRecords>,
+    pub(crate) rights: Arc<TokenRights>,
+    pub(crate) rescue: Arc<Rescue>,
+}
+
+impl Switcher {
     /// Takes a repository towards its goal. It needs no lease: any number of workers may be at it.
-    pub async fn advance(&self, name: &RepositoryName) -> Result<Left> {
+    pub(crate) async fn advance(&self, name: &RepositoryName) -> Result<Left> {
         if self.orders.current().await?.goals.of(name).is_none() {
             return Ok(Left::Finished);
         }
         // Another worker's seal gets the same patience from us as from anyone.
         self.seals.settled(name).await?;
         fault::gate("worker-after-settling").await;
-        let seen = match self.reconcile(name).await {
+        let seen = match self.names.reconcile(name).await {
             Err(Error::OtherIncarnation(_)) => None,
             seen => seen?,
         };
         if let Some(switched) = seen.as_ref().filter(|it| it.authority.is_switched()) {
-            MissingFiles::of(self, switched.id).bury().await?;
+            MissingFiles::of(&self.importer, switched.id).bury().await?;
             return Ok(Left::Finished);
         }
         let Some(seen) = seen.filter(is_legacy) else {
             // The job stays, so that `wait` does not succeed and the hub is asked again.
-            let denials = self.denials(name, &[Cause::Unexplained]).await?;
+            let denials = self.names.denials(name, &[Cause::Unexplained]).await?;
             return if denials.is_empty() {
                 Ok(Left::Finished)
             } else {
@@ -86,19 +124,19 @@ impl Migration {
         if is_sealed(&seen) {
             return Err(Error::Overtaken);
         }
-        if self.has_strands(seen.id).await? {
-            self.resume_strands(&seen).await?;
+        if self.importer.has_strands(seen.id).await? {
+            self.queue.resume_strands(&seen).await?;
             return Ok(Left::Copying);
         }
         // A copy under an old name may know of commits that no ref reaches.
-        for old in self.settle_old_names(&seen).await? {
-            self.carry_over(old, &seen).await?;
+        for old in self.names.settle_old_names(&seen).await? {
+            self.names.carry_over(old, &seen).await?;
         }
         let was_parked =
-            self.progress(name).await?.is_some_and(|it| it.repository == seen.id && it.parked);
+            self.progress.of(name).await?.is_some_and(|it| it.repository == seen.id && it.parked);
         let (progress, last_pass) = self.catch_up(&seen).await?;
-        if self.has_strands(seen.id).await? {
-            self.prepare_for_salvage(&seen).await;
+        if self.importer.has_strands(seen.id).await? {
+            self.rescue.prepare_for_salvage(&seen).await;
             return Ok(Left::Copying);
         }
 
@@ -109,38 +147,42 @@ impl Migration {
         }
         if control.goals.of(name) != Some(Goal::Switch) {
             if !was_parked {
-                self.keep_spellings_for_salvage(&seen).await;
+                self.rescue.keep_spellings_for_salvage(&seen).await;
             }
-            self.prepare_for_salvage(&seen).await;
-            self.note_progress(&seen, &Progress { parked: true, ..progress }).await?;
+            self.rescue.prepare_for_salvage(&seen).await;
+            self.progress.note_progress(&seen, &Progress { parked: true, ..progress }).await?;
             return Ok(Left::Finished);
         }
         let started = control.started.ok_or(Error::NotStarted)?;
         let switching = async {
-            require_waived(&self.waivers, name, self.pushed_after_purge(&seen, started).await?)
-                .await?;
+            require_waived(
+                &self.waivers,
+                name,
+                self.tombstones.pushed_after_purge(&seen, started).await?,
+            )
+            .await?;
             self.aliases.keep_any_case(&seen).await?;
-            self.keep_short_ids(&seen).await?;
+            self.importer.keep_short_ids(&seen).await?;
             self.switch(seen.clone(), last_pass.refs >= MANY_REFS).await
         };
         let left = switching.await;
         if matches!(left, Err(Error::Blocked(_)))
             && let Some(released) = self.catalog.find(seen.id).await?.filter(is_legacy)
         {
-            self.prepare_for_salvage(&released).await;
+            self.rescue.prepare_for_salvage(&released).await;
         }
         left
     }
 
     /// Imports while everyone keeps writing, for as long as that leaves less and less to do.
     async fn catch_up(&self, seen: &Repository) -> Result<(Progress, Pass)> {
-        let known = self.progress(&seen.name).await?.filter(|known| known.repository == seen.id);
+        let known = self.progress.of(&seen.name).await?.filter(|known| known.repository == seen.id);
         let mut last = Pass { commits: usize::MAX, refs: 0 };
         let progress = match known.filter(|known| !known.parked) {
             // Whatever has been uploaded since came through a gateway, and has a root already.
             Some(known) => known,
             None => {
-                let mut import = Import::new(self, seen, Occasion::Backlog);
+                let mut import = Import::new(&self.importer, seen, Occasion::Backlog);
                 let bytes = import.want_all_objects().await?;
                 last = self.pass(import, seen).await?;
                 let legacy_id = seen.authority.legacy_id().unwrap_or_default().to_owned();
@@ -152,20 +194,22 @@ impl Migration {
                     was_private: seen.private,
                     was_public: !seen.private,
                 };
-                self.note_progress(seen, &progress).await?;
+                self.progress.note_progress(seen, &progress).await?;
                 progress
             }
         };
         // This may take long, and so comes before the passes that leave little for the seal.
-        if progress.bytes > 0 && !self.has_strands(seen.id).await? {
-            self.keep_push_dates(seen.id, &self.legacy_objects(&seen.name).await?).await?;
+        if progress.bytes > 0 && !self.importer.has_strands(seen.id).await? {
+            self.importer
+                .keep_push_dates(seen.id, &self.importer.legacy_objects(&seen.name).await?)
+                .await?;
         }
         for _ in 0..MAX_PASSES {
-            if last.commits <= FEW_COMMITS || self.has_strands(seen.id).await? {
+            if last.commits <= FEW_COMMITS || self.importer.has_strands(seen.id).await? {
                 break;
             }
             let before = last.commits;
-            last = self.pass(Import::new(self, seen, Occasion::CatchUp), seen).await?;
+            last = self.pass(Import::new(&self.importer, seen, Occasion::CatchUp), seen).await?;
             if last.commits >= before {
                 break;
             }
@@ -176,21 +220,21 @@ impl Migration {
     /// Imports all that the legacy refs reach now.
     async fn pass(&self, import: Import<'_>, seen: &Repository) -> Result<Pass> {
         fault::gate("worker-before-listing").await;
-        let listing = self.list_refs(seen).await?;
+        let listing = self.ref_checks.list_refs(seen).await?;
         let imported = import.history(&listing.refs).await?;
-        self.check_listing(seen, Occasion::CatchUp, &listing, &imported.heads).await?;
+        self.ref_checks.check_listing(seen, Occasion::CatchUp, &listing, &imported.heads).await?;
         // With its first refs the copy can be salvaged as whole, and the hub may be gone by then.
         if listing.imported.is_empty() {
-            match Box::pin(self.keep_conventions_so_far(seen, &imported.heads)).await {
+            match Box::pin(self.importer.keep_conventions_so_far(seen, &imported.heads)).await {
                 // A doubt holds up only the switch.
                 Ok(()) | Err(Error::Blocked(_)) => {}
                 Err(error) => return Err(error),
             }
         }
         fault::gate("worker-before-refs").await;
-        self.write_refs(seen, &listing, imported.heads).await?;
+        self.ref_records.write_refs(seen, &listing, imported.heads).await?;
         fault::gate("worker-after-refs").await;
-        self.forget_acknowledged(&listing).await?;
+        self.ref_checks.forget_acknowledged(&listing).await?;
         let commits = imported.new_commits + imported.listed_files / FILES_LIKE_A_COMMIT;
         Ok(Pass { commits, refs: listing.refs.len() })
     }
@@ -202,7 +246,7 @@ impl Migration {
         self.require_tried(&seen.name, &mut tried).await?;
         for _ in 0..MAX_PASSES {
             let early = match fault::planted("BUG_LIST_BEFORE_SEAL") {
-                true => Some(self.list_refs(&seen).await?),
+                true => Some(self.ref_checks.list_refs(&seen).await?),
                 false => None,
             };
             let early_refs = match has_many_refs {
@@ -223,20 +267,20 @@ impl Migration {
             if matches!(left, Ok(Left::Finished)) {
                 tracing::info!(repository = %seen.name, "switched");
                 self.metrics.switches.inc();
-                self.forget_failed_hashes(seen.id).await;
+                self.importer.copier.forget_failed_hashes(seen.id).await;
                 fault::gate("worker-after-switch").await;
-                MissingFiles::of(self, seen.id).bury().await?;
+                MissingFiles::of(&self.importer, seen.id).bury().await?;
                 return left;
             }
             self.seals.release(seal).await?;
             if !matches!(left, Err(Error::Overtaken)) || self.orders.current().await?.paused {
                 return left;
             }
-            let now = self.reconcile(&seen.name).await?;
+            let now = self.names.reconcile(&seen.name).await?;
             seen = now.filter(|now| is_legacy(now) && now.id == seen.id).ok_or(Error::Overtaken)?;
             // If it was set aside and has returned, its objects must be listed again. That deleted
             // its progress and changed its record, so the next seal fails if it happens after this.
-            if self.progress(&seen.name).await?.is_none() {
+            if self.progress.of(&seen.name).await?.is_none() {
                 break;
             }
         }
@@ -245,7 +289,7 @@ impl Migration {
 
     /// Tries the owner's tokens that `tried` does not cover, and fails if one's rights stay in doubt.
     async fn require_tried(&self, name: &RepositoryName, tried: &mut Tried) -> Result<()> {
-        let obstacle = Box::pin(self.try_other_tokens(name, tried)).await?;
+        let obstacle = Box::pin(self.rights.try_other_tokens(name, tried)).await?;
         require_waived(&self.waivers, name, Vec::from_iter(obstacle)).await
     }
 
@@ -270,32 +314,33 @@ impl Migration {
         let noted_writes = async {
             match fault::planted("BUG_NOTES_IGNORED") {
                 true => Ok(()),
-                false => self.await_noted_writes(&sealed.name).await,
+                false => self.pending_writes.await_noted_writes(&sealed.name).await,
             }
         };
         let (before, ()) =
-            tokio::try_join!(biased; self.incarnation_there(&sealed.name), noted_writes)?;
-        // A false denial must not excuse the listing from being compared with the head.
+            tokio::try_join!(biased; self.lookups.incarnation_there(&sealed.name), noted_writes)?;
+        // A false denial must not keep the listing from being compared with the head.
         let described = before.ok_or(Error::Overtaken)?.commit.filter(|_| early.is_none());
         let mut other_refs = pin!(maybe_done(self.legacy.other_refs(&sealed.name)));
         let listing = match (early, early_refs) {
             (Some(listing), _) => listing,
-            (None, None) => self.list_refs(sealed).await?,
+            (None, None) => self.ref_checks.list_refs(sealed).await?,
             // Both questions get the same long reply, so they are asked at once.
             (None, Some(early_refs)) => {
-                let listing = self.list_refs_after(sealed, early_refs.now(&self.metadata));
+                let listing =
+                    self.ref_checks.list_refs_after(sealed, early_refs.now(&self.metadata));
                 tokio::join!(biased; listing, &mut other_refs).0?
             }
         };
         let refs = &listing.refs;
         let (mut heads, to_import) = divide(refs, &listing.imported);
         // An id is never reused. If the name still has it after the listing, it had it throughout.
-        let import = Import::new(self, sealed, Occasion::Sealed);
+        let import = Import::new(&self.importer, sealed, Occasion::Sealed);
         let (there, (), exceptions, tokens, imported) = tokio::join!(biased;
-            self.incarnation_there(&sealed.name),
+            self.lookups.incarnation_there(&sealed.name),
             &mut other_refs,
             self.exceptions.of(&sealed.name),
-            self.other_tokens(sealed.name.owner(), tried),
+            self.rights.other_tokens(sealed.name.owner(), tried),
             import.history(&to_import),
         );
         let other_refs = other_refs.take_output().expect("it has been awaited");
@@ -310,26 +355,19 @@ impl Migration {
         require_waived(&self.waivers, &sealed.name, obstacles).await?;
         heads.extend(imported?.heads);
         heads.sort_by(|(one, _), (other, _)| one.cmp(other));
-        self.check_listing(sealed, Occasion::Sealed, &listing, &heads).await?;
-        self.check_described_head(sealed, described, &heads).await?;
+        self.ref_checks.check_listing(sealed, Occasion::Sealed, &listing, &heads).await?;
+        self.ref_checks.check_described_head(sealed, described, &heads).await?;
         // A commit is stored only once each of its files has a root, a tombstone or a strand.
-        if self.has_strands(sealed.id).await? {
+        if self.importer.has_strands(sealed.id).await? {
             return Ok(Left::Copying);
         }
-        keep_conventions(self, sealed, &there, &heads).await?;
-        self.write_refs(sealed, &listing, heads).await?;
+        keep_conventions(&self.importer, sealed, &there, &heads).await?;
+        self.ref_records.write_refs(sealed, &listing, heads).await?;
         if there.gated {
-            self.note_switch_as_private(sealed).await?;
+            self.progress.note_switch_as_private(sealed).await?;
         }
         fault::gate("worker-before-switch").await;
         self.seals.take_authority(seal, there.private || there.gated).await?;
         Ok(Left::Finished)
-    }
-
-    pub(crate) async fn legacy_refs(
-        &self,
-        name: &RepositoryName,
-    ) -> Result<Vec<(RefName, CommitId)>> {
-        Ok(self.legacy.refs(&Credential::Operator, name).await?)
     }
 }

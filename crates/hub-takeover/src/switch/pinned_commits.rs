@@ -2,25 +2,44 @@
 //!
 //! The legacy hub serves a commit by its id after its history has been squashed, but no route lists
 //! such commits, so the import never finds them. They are not imported when somebody asks for one,
-//! or a stranger could preserve what its owner meant to remove.
+//! or someone else could preserve what its owner meant to remove.
 //!
 //! Invariant (kept): `verify` fails for each commit that a gateway has served by its id, and that
 //! the legacy hub has and we lack, unless the operator waives it.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use futures::TryStreamExt;
+use quick_cache::sync::Cache;
 use tessera_catalog::{Commit, CommitId, FewestDigits, PinnedCommit, Repository, RepositoryName};
-use tessera_metadata::{MAX_OPERATIONS, Transaction};
-use tessera_store::RepositoryId;
+use tessera_metadata::{MAX_OPERATIONS, Metadata, Transaction};
+use tessera_store::{RepositoryId, Store};
 
-use crate::{Migration, Obstacle, Reason, Result};
+use crate::names::lookups::Lookups;
+use crate::recover::formers::Formers;
+use crate::{Obstacle, Reason, Result};
 
-impl Migration {
+/// Notes the commits that were read by id, and finds those that were not imported.
+pub(crate) struct PinnedCommits {
+    pub(crate) metadata: Metadata,
+    pub(crate) store: Store,
+    /// The commits that this node has noted as read by their ids.
+    pub(crate) pins_noted: Cache<(RepositoryId, CommitId), ()>,
+    pub(crate) lookups: Arc<Lookups>,
+    pub(crate) formers: Arc<Formers>,
+}
+
+impl PinnedCommits {
     /// Notes that the legacy hub has served this commit, if `revision` named it by its id.
     ///
     /// No read fails for this, so that a full disk stops none. The next read tries again.
-    pub async fn note_served(&self, repository: RepositoryId, revision: &str, commit: CommitId) {
+    pub(crate) async fn note_served(
+        &self,
+        repository: RepositoryId,
+        revision: &str,
+        commit: CommitId,
+    ) {
         let is_id = revision.len() >= FewestDigits::IN_GIT
             && commit.to_string().starts_with(&revision.to_ascii_lowercase());
         if !is_id || self.pins_noted.get(&(repository, commit)).is_some() {
@@ -35,13 +54,17 @@ impl Migration {
         }
     }
 
-    /// Gives `heir` the notes of a copy that is set aside, so that they outlive it.
-    pub(crate) async fn inherit_pins(&self, old: RepositoryId, heir: RepositoryId) -> Result<()> {
+    /// Gives `successor` the notes of a copy that is set aside, so that they outlive it.
+    pub(crate) async fn inherit_pins(
+        &self,
+        old: RepositoryId,
+        successor: RepositoryId,
+    ) -> Result<()> {
         for batch in self.pins_in(old).await?.chunks(MAX_OPERATIONS) {
-            let mut transaction = Transaction::new(heir.partition());
-            self.store.require_alive(&mut transaction, heir);
+            let mut transaction = Transaction::new(successor.partition());
+            self.store.require_alive(&mut transaction, successor);
             for commit in batch {
-                transaction.put(&heir.key().with(commit.0), &PinnedCommit(*commit));
+                transaction.put(&successor.key().with(commit.0), &PinnedCommit(*commit));
             }
             let _deleted_if_it_conflicts = self.metadata.commit(transaction).await?;
         }
@@ -60,9 +83,9 @@ impl Migration {
         old_copies: &[RepositoryId],
     ) -> Result<Vec<Obstacle>> {
         // A read may have been made under the record of the repository that had the name before.
-        let namesakes = self.formers(&ours.name).await?.into_iter().map(|it| it.value.record.id);
+        let formers = self.formers.of(&ours.name).await?.into_iter().map(|it| it.value.record.id);
         let mut commits = BTreeSet::new();
-        for copy in namesakes.chain(old_copies.iter().copied()).chain([ours.id]) {
+        for copy in formers.chain(old_copies.iter().copied()).chain([ours.id]) {
             commits.extend(self.pins_in(copy).await?);
         }
         let keys: Vec<_> = commits.iter().map(|commit| Commit::key(ours.id, *commit)).collect();
@@ -82,7 +105,7 @@ impl Migration {
     /// Two routes are asked, so that one false denial does not lose the commit.
     async fn is_served_there(&self, name: &RepositoryName, commit: CommitId) -> Result<bool> {
         let id = commit.to_string();
-        Ok(self.commit_there(name, &id).await? == Some(commit)
-            || self.log_down_to(name, &id, commit).await?.contains(&commit))
+        Ok(self.lookups.commit_there(name, &id).await? == Some(commit)
+            || self.lookups.log_down_to(name, &id, commit).await?.contains(&commit))
     }
 }

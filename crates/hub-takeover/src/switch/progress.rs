@@ -1,11 +1,12 @@
 //! How far the workers have come with one name.
 
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Repository, RepositoryName};
-use tessera_metadata::{Key, Record, Transaction};
+use tessera_catalog::{Catalog, Repository, RepositoryName};
+use tessera_metadata::{Key, Metadata, Record, Transaction};
 use tessera_store::RepositoryId;
 
-use crate::{Error, Migration, Result};
+use crate::keys::partition_of;
+use crate::{Error, Result};
 
 /// Written once a repository's objects have all been listed, and copied or put in strands.
 ///
@@ -30,30 +31,36 @@ impl Record for Progress {
     const TABLE: &'static str = "migration-progress";
 }
 
-impl Migration {
-    pub(crate) fn progress_key(&self, name: &RepositoryName) -> Key<Progress> {
-        Key::new(self.partition_of(name)).with(name.to_string())
+/// Reads and writes [`Progress`].
+pub(crate) struct ProgressRecords {
+    pub(crate) metadata: Metadata,
+    pub(crate) catalog: Catalog,
+}
+
+impl ProgressRecords {
+    pub(crate) fn key(&self, name: &RepositoryName) -> Key<Progress> {
+        Key::new(partition_of(&self.catalog, name)).with(name.to_string())
     }
 
-    pub(crate) async fn progress(&self, name: &RepositoryName) -> Result<Option<Progress>> {
-        Ok(self.metadata.get(&self.progress_key(name)).await?.map(|found| found.value))
+    pub(crate) async fn of(&self, name: &RepositoryName) -> Result<Option<Progress>> {
+        Ok(self.metadata.get(&self.key(name)).await?.map(|found| found.value))
     }
 
     /// Whether a repository has switched as a private one, whatever its owner has made it since.
     pub(crate) async fn switched_as_private(&self, ours: &Repository) -> Result<bool> {
         Ok(ours.authority.is_switched()
-            && self.progress(&ours.name).await?.is_some_and(|it| it.was_private))
+            && self.of(&ours.name).await?.is_some_and(|it| it.was_private))
     }
 
     pub(crate) async fn note_switch_as_private(&self, sealed: &Repository) -> Result<()> {
-        let Some(progress) = self.progress(&sealed.name).await? else { return Ok(()) };
+        let Some(progress) = self.of(&sealed.name).await? else { return Ok(()) };
         self.note_progress(sealed, &Progress { was_private: true, ..progress }).await
     }
 
     pub(crate) async fn note_progress(&self, seen: &Repository, progress: &Progress) -> Result<()> {
         let mut transaction = Transaction::new(seen.id.partition());
         transaction.require(&self.catalog.name_key(&seen.name), Some(seen.version));
-        transaction.put(&self.progress_key(&seen.name), progress);
+        transaction.put(&self.key(&seen.name), progress);
         self.metadata
             .commit(transaction)
             .await?

@@ -31,9 +31,11 @@ impl Migration {
             shown = self.problems_of(name).await?;
             if reason == Reason::MissingFile
                 && let Some(ours) = self.catalog.lookup(name).await?
-                && MissingFiles::of(self, ours.id).give_up(std::mem::take(&mut shown)).await?
+                && MissingFiles::of(&self.importer, ours.id)
+                    .give_up(std::mem::take(&mut shown))
+                    .await?
             {
-                return self.retry_strands(name).await;
+                return self.queue.retry_strands(name).await;
             }
             shown.retain(|problem| problem.starts_with(&format!("{reason}: ")));
             if shown.is_empty() {
@@ -56,11 +58,11 @@ impl Migration {
             && let Some(ours) = self.catalog.lookup(&name).await?
             && ours.authority.is_switched()
             && !ours.deleted
-            && !self.switched_as_private(&ours).await?
+            && !self.progress.switched_as_private(&ours).await?
         {
             self.catalog.set_private(&ours, true).await?;
         }
-        self.retry_strands(&name).await
+        self.queue.retry_strands(&name).await
     }
 
     /// Takes a waiver back. A repository that has switched meanwhile stays switched.
@@ -76,7 +78,7 @@ impl Migration {
     /// The repositories of which there is a copy under this name, or else those that the hub has shown
     /// under it. One that waits for a copy to give the name up has been shown too, and is not meant.
     async fn legacy_ids_of(&self, name: &RepositoryName) -> Result<Vec<String>> {
-        let (holder, aside) = self.copies_named(name).await?;
+        let (holder, aside) = self.names.copies_named(name).await?;
         let mut ids = Vec::from_iter(holder.and_then(live_legacy_id));
         ids.extend(aside.iter().map(|copy| copy.legacy_id().to_owned()));
         if ids.is_empty() {
@@ -91,7 +93,7 @@ impl Migration {
     }
 
     async fn problems_of(&self, name: &RepositoryName) -> Result<Vec<String>> {
-        let jobs = self.metadata.scan_all(self.jobs_of(name));
+        let jobs = self.metadata.scan_all(self.queue.jobs_of(name));
         Ok(jobs.map_ok(|(_, job)| job.value.problems).try_concat().await?)
     }
 }

@@ -19,6 +19,7 @@ use tessera_legacy::{
     self as legacy, Credential, Files, Object, all_commits, confirm_files, list_files,
 };
 
+use super::Verifier;
 use super::operator_token::ADVICE;
 use super::read_back::{Content, Contents};
 use super::verdict::Verdict;
@@ -26,7 +27,7 @@ use crate::import::{Import, Occasion, correct_order, correct_refs, is_too_long, 
 use crate::names::listing::is_listed;
 use crate::recover::shadowed::{Recovery, shadowed};
 use crate::switch::unsupported::{broken_refs, unsupported};
-use crate::{Cause, Error, Goal, Migration, Obstacle, Reason, Result};
+use crate::{Cause, Error, Goal, Obstacle, Reason, Result};
 
 const TREES_AT_ONCE: usize = 8;
 const PAGE_COMMITS: usize = 1000;
@@ -34,9 +35,9 @@ const PAGE_COMMITS: usize = 1000;
 /// A stored commit's files, sorted by their paths.
 type Tree = Vec<(String, File)>;
 
-impl Migration {
+impl Verifier {
     pub(super) async fn compare(&self, name: &RepositoryName, verdict: &mut Verdict) -> Result<()> {
-        let Some(theirs) = self.incarnation_there(name).await? else {
+        let Some(theirs) = self.lookups.incarnation_there(name).await? else {
             return self.judge_denial(name, verdict).await;
         };
         if self.legacy.refuses_operator(name).await? {
@@ -54,17 +55,18 @@ impl Migration {
             return Ok(());
         };
 
-        let (mut refs, objects) = (self.legacy_refs(name).await?, self.legacy_objects(name).await?);
+        let (mut refs, objects) =
+            (self.lookups.legacy_refs(name).await?, self.importer.legacy_objects(name).await?);
         self.doubt_empty_lists(&ours, refs.is_empty(), objects.is_empty(), verdict).await?;
         let mut obstacles = unsupported(&theirs, &refs, &self.legacy.other_refs(name).await?);
-        if theirs.gated && (ours.private || self.switched_as_private(&ours).await?) {
+        if theirs.gated && (ours.private || self.progress.switched_as_private(&ours).await?) {
             obstacles.retain(|obstacle| obstacle.reason != Reason::Gated);
         }
         obstacles.extend(self.hidden_since_switch(&ours, &theirs).await?);
         if verdict.is_unswitched {
             obstacles.extend(Box::pin(self.rehearse_trials(&ours, theirs.private)).await?);
         } else {
-            obstacles.extend(Box::pin(self.try_tokens(name)).await?);
+            obstacles.extend(Box::pin(self.rights.try_tokens(name)).await?);
         }
         let mut judged = self.waivers.apply(&name.to_string(), obstacles).await?;
         if !verdict.is_unswitched {
@@ -77,19 +79,19 @@ impl Migration {
         }
         let broken = if verdict.is_unswitched {
             // Its users have gone on writing since it was copied, and that is not late.
-            let mut import = Import::new(self, &ours, Occasion::Late);
+            let mut import = Import::new(&self.importer, &ours, Occasion::Late);
             import.want_all_objects().await?;
             import.history(&refs).await?.broken_refs
         } else {
             self.take_in_late(&ours, &mut refs, &objects, verdict).await?
         };
         verdict.add(self.waivers.apply(&name.to_string(), broken_refs(&broken)).await?);
-        let old_copies = self.settle_old_names(&ours).await?;
+        let old_copies = self.names.settle_old_names(&ours).await?;
         self.take_in_from_old_names(&ours, &old_copies, verdict).await?;
         // The head came by another route, and before the refs. So it shows whether they were stale.
         if let Some(head) = theirs.commit
             && self.catalog.commit_by_id(ours.id, head).await?.is_none()
-            && !self.was_refused(ours.id, head).await?
+            && !self.missed_commits.was_refused(ours.id, head).await?
         {
             let detail =
                 format!("the legacy hub calls {head} its head, but lists no ref that has it");
@@ -98,28 +100,28 @@ impl Migration {
         refs.retain(|(name, _)| !broken.contains(name));
         let (compared, mut contents) = self.compare_history(&ours, &refs, verdict).await?;
         if verdict.is_unswitched {
-            self.import_acknowledged(&ours).await?;
+            self.ref_checks.import_acknowledged(&ours).await?;
         }
-        let pinned = self.lacking_pinned(&ours, &old_copies).await?;
+        let pinned = self.pinned_commits.lacking_pinned(&ours, &old_copies).await?;
         verdict.add(self.waivers.apply(&name.to_string(), pinned).await?);
         for legacy::StoredObject { object: Object { sha256, size }, .. } in objects {
             let (path, file) = ("an uncommitted object".to_owned(), File::lfs(sha256, size));
             contents.entry(sha256).or_insert(Content { path, commit: None, file });
         }
         Box::pin(self.add_unreached(&ours, &compared, &mut contents)).await?;
-        verdict.notes.extend(self.early_purges(ours.id).await?.iter().map(|sha256| {
+        verdict.notes.extend(self.tombstones.early_purges(ours.id).await?.iter().map(|sha256| {
             format!(
                 "{sha256} was purged before the start, and stays purged. If someone has pushed it to \
                  the legacy hub directly since, it must be uploaded again through a gateway"
             )
         }));
         for copy in old_copies.into_iter().chain([ours.id]) {
-            verdict.notes.extend(self.notes_on_dropped(copy).await?);
-            verdict.notes.extend(self.notes_on_revived(copy).await?);
+            verdict.notes.extend(self.ref_checks.notes_on_dropped(copy).await?);
+            verdict.notes.extend(self.ref_checks.notes_on_revived(copy).await?);
         }
         self.read_all_back(&ours, contents, verdict).await?;
         if verdict.is_recovered && verdict.problems.is_empty() {
-            self.note_recovered(&theirs, ours.id).await?;
+            self.rescue.note_recovered(&theirs, ours.id).await?;
         }
         if verdict.is_unswitched {
             Box::pin(self.rehearse_history(&ours)).await?;
@@ -136,7 +138,7 @@ impl Migration {
         if !theirs.private || ours.private || !ours.authority.is_switched() {
             return Ok(None);
         }
-        let progress = self.progress(&theirs.name).await?;
+        let progress = self.progress.of(&theirs.name).await?;
         if progress.as_ref().is_some_and(|it| it.was_private) {
             return Ok(None);
         }
@@ -150,21 +152,21 @@ impl Migration {
         Ok(Some(Obstacle::new(Reason::Hidden, detail)))
     }
 
-    /// The legacy hub says that it has no such repository. That is believed only if its listing
+    /// The legacy hub says that it has no such repository. That is trusted only if its listing
     /// now agrees, and Tessera has no repository that came from it under that name.
     async fn judge_denial(&self, name: &RepositoryName, verdict: &mut Verdict) -> Result<()> {
         let ours = self.catalog.lookup(name).await?;
         let is_held =
             ours.is_some_and(|ours| !ours.deleted && ours.authority.legacy_id().is_some());
         // This round has listed the name, so a copy of it was hardly deleted before the start.
-        let is_set_aside = !self.denials(name, &[Cause::BeforeTheStart]).await?.is_empty();
-        if is_held || is_set_aside || is_listed(self, name).await? {
+        let is_set_aside = !self.names.denials(name, &[Cause::BeforeTheStart]).await?.is_empty();
+        if is_held || is_set_aside || is_listed(&self.lookups, name).await? {
             self.report_denial(name, "the legacy hub says that it is not there", verdict).await?;
         }
         Ok(())
     }
 
-    /// An empty list leaves nothing to compare, so it is not believed of a repository that had refs
+    /// An empty list leaves nothing to compare, so it is not trusted for a repository that had refs
     /// or large files. The hub never drops its large files, and its last branch cannot be deleted.
     async fn doubt_empty_lists(
         &self,
@@ -173,10 +175,10 @@ impl Migration {
         has_no_objects: bool,
         verdict: &mut Verdict,
     ) -> Result<()> {
-        if has_no_refs && !self.imported_refs(ours.id).await?.is_empty() {
+        if has_no_refs && !self.ref_records.imported_refs(ours.id).await?.is_empty() {
             self.report_denial(&ours.name, "the legacy hub now lists no refs", verdict).await?;
         }
-        if has_no_objects && self.progress(&ours.name).await?.is_some_and(|it| it.bytes > 0) {
+        if has_no_objects && self.progress.of(&ours.name).await?.is_some_and(|it| it.bytes > 0) {
             let detail = "the legacy hub now lists no large files";
             self.report_denial(&ours.name, detail, verdict).await?;
         }
@@ -207,13 +209,13 @@ impl Migration {
         verdict: &mut Verdict,
     ) -> Result<Option<Repository>> {
         let name = &theirs.name;
-        let ours = self.reconcile(name).await?.ok_or(Error::Overtaken)?;
-        let progress = self.progress(name).await?.filter(|it| it.legacy_id == theirs.id);
+        let ours = self.names.reconcile(name).await?.ok_or(Error::Overtaken)?;
+        let progress = self.progress.of(name).await?.filter(|it| it.legacy_id == theirs.id);
         if !ours.authority.is_switched() {
             if ours.deleted {
                 return Err(Error::Overtaken);
             }
-            let status = self.repository_status(name).await?;
+            let status = self.reporter.repository_status(name).await?;
             verdict.is_unswitched = status.goal == Some(Goal::Convert)
                 && progress
                     .is_some_and(|progress| progress.parked && progress.repository == ours.id);
@@ -224,7 +226,7 @@ impl Migration {
             return Ok(verdict.is_unswitched.then_some(ours));
         }
         let Some(progress) = progress else {
-            match self.recovery(theirs).await? {
+            match self.rescue.recovery(theirs).await? {
                 Recovery::Into(copy) => {
                     verdict.is_recovered = true;
                     return Ok(Some(copy));
@@ -256,13 +258,13 @@ impl Migration {
             let theirs: Vec<_> = theirs.map_ok(|commit| commit.id).try_collect().await?;
             let tip = *theirs.first().ok_or(Error::BrokenHistory(id))?;
             if self.catalog.commit_by_id(ours.id, tip).await?.is_some() {
-                match correct_order(self, ours, &theirs).await? {
+                match correct_order(&self.importer, ours, &theirs).await? {
                     Some(merges) => verdict.notes.extend(merges.iter().map(|merge| {
                         format!("put the history of merge {merge} in the legacy hub's order")
                     })),
                     None => {
                         for id in &theirs {
-                            self.import_by_id(ours, Occasion::Late, *id).await?;
+                            self.ref_checks.import_by_id(ours, Occasion::Late, *id).await?;
                         }
                         let detail = format!("the history of {name} differs from the legacy hub's");
                         let obstacles = vec![Obstacle::new(Reason::HistoryDiffers, detail)];
@@ -287,7 +289,7 @@ impl Migration {
                     .map(|(path, file)| (file.sha256, Content { path, commit: Some(id), file })),
             );
         }
-        for (name, Head { commit, .. }) in correct_refs(self, ours.id).await? {
+        for (name, Head { commit, .. }) in correct_refs(&self.importer, ours.id).await? {
             verdict.notes.push(format!(
                 "{name} has had commits since the switch, which were made from the wrong files of \
                  commit {commit}: tell its owner to compare it with that commit"
@@ -341,7 +343,9 @@ impl Migration {
                 return Ok((files, found));
             }
         }
-        Import::new(self, ours, Occasion::Correction).replace_files(id, commit, &theirs).await?;
+        Import::new(&self.importer, ours, Occasion::Correction)
+            .replace_files(id, commit, &theirs)
+            .await?;
         found.notes.push(format!("gave commit {id} the files that the legacy hub lists for it"));
         Ok((self.stored_files(ours, id).await?.ok_or(Error::Overtaken)?.1, found))
     }

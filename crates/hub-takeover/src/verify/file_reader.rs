@@ -12,8 +12,9 @@ use tessera_metadata::{Transaction, Version, Versioned};
 use tessera_runtime::{ErrorKind, Timestamp, background, fault, random};
 use tessera_store::{ColdReader, RepositoryId, Root};
 
+use super::Verifier;
 use super::verdict::Round;
-use crate::{Migration, Result};
+use crate::Result;
 
 /// The hash's state is saved this many times in a long file, but not more often than every 8 MiB.
 const SAVES_PER_FILE: u64 = 32;
@@ -29,7 +30,7 @@ pub(super) enum Reading {
 
 /// Reads a few files of one repository.
 pub(super) struct FileReader<'a> {
-    migration: &'a Migration,
+    verifier: &'a Verifier,
     repository: RepositoryId,
     round: &'a Round,
     cold: ColdReader,
@@ -45,12 +46,8 @@ struct Attempt {
 }
 
 impl<'a> FileReader<'a> {
-    pub(super) fn new(
-        migration: &'a Migration,
-        repository: RepositoryId,
-        round: &'a Round,
-    ) -> Self {
-        Self { migration, repository, round, cold: ColdReader::new(&migration.store) }
+    pub(super) fn new(verifier: &'a Verifier, repository: RepositoryId, round: &'a Round) -> Self {
+        Self { verifier, repository, round, cold: ColdReader::new(&verifier.store) }
     }
 
     /// Whether a record shows that the file need not be read. It reads none of the file's bytes.
@@ -58,14 +55,14 @@ impl<'a> FileReader<'a> {
         if record.progress != ReadProgress::Whole || !self.round.accepts(record.round) {
             return Ok(false);
         }
-        let root = self.migration.store.root(self.repository, &file.sha256).await?;
+        let root = self.verifier.store.root(self.repository, &file.sha256).await?;
         let Some(root) = root else { return Ok(false) };
         Ok(self.fingerprint(&root, file).await? == Some(record.fingerprint))
     }
 
     /// Reads as much of a file as its record does not vouch for.
     pub(super) async fn read(&self, file: File) -> Result<Reading> {
-        let Some(root) = self.migration.store.root(self.repository, &file.sha256).await? else {
+        let Some(root) = self.verifier.store.root(self.repository, &file.sha256).await? else {
             return Ok(Reading::Faulty("it has not been copied".to_owned()));
         };
         let mut attempt = self.begin(&root, file).await?;
@@ -90,8 +87,7 @@ impl<'a> FileReader<'a> {
     /// Goes on from the file's record if that still holds, and otherwise from the start.
     async fn begin(&self, root: &Root, file: File) -> Result<Attempt> {
         let fingerprint = self.fingerprint(root, file).await?;
-        let seen =
-            self.migration.metadata.get(&ReadBack::key(self.repository, file.sha256)).await?;
+        let seen = self.verifier.metadata.get(&ReadBack::key(self.repository, file.sha256)).await?;
         let replaces = seen.as_ref().map(|seen| seen.version);
         let holds = |record: &ReadBack| {
             Some(record.fingerprint) == fingerprint
@@ -131,7 +127,7 @@ impl<'a> FileReader<'a> {
                 Err(error) => return Ok(Some(error.to_string())),
             };
             offset += block.len() as u64;
-            self.migration.metrics.read_back_bytes.inc_by(block.len() as u64);
+            self.verifier.metrics.read_back_bytes.inc_by(block.len() as u64);
             if !file.lfs {
                 inline.extend_from_slice(&block);
             }
@@ -161,7 +157,7 @@ impl<'a> FileReader<'a> {
             return;
         }
         let (metadata, key) =
-            (&self.migration.metadata, ReadBack::key(self.repository, file.sha256));
+            (&self.verifier.metadata, ReadBack::key(self.repository, file.sha256));
         let Ok(seen) = metadata.get(&key).await else { return };
         let is_ours = |seen: &Versioned<ReadBack>| seen.value.attempt == attempt.record.attempt;
         let version = seen.as_ref().map(|seen| seen.version);
@@ -174,12 +170,12 @@ impl<'a> FileReader<'a> {
 
     /// Replaces whatever record the file has. It conflicts only if the repository has been deleted.
     async fn record_failure(&self, file: File, record: &ReadBack) -> Result<()> {
-        Ok(self.migration.metadata.commit(self.writing(file, record)).await.map(drop)?)
+        Ok(self.verifier.metadata.commit(self.writing(file, record)).await.map(drop)?)
     }
 
     fn writing(&self, file: File, record: &ReadBack) -> Transaction {
         let mut transaction = Transaction::new(self.repository.partition());
-        self.migration.store.require_alive(&mut transaction, self.repository);
+        self.verifier.store.require_alive(&mut transaction, self.repository);
         transaction.put(&ReadBack::key(self.repository, file.sha256), record);
         transaction
     }

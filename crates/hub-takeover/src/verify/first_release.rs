@@ -5,10 +5,11 @@
 
 use tessera_catalog::{CommitId, Conventions, RefName, Repository};
 
+use super::Verifier;
 use super::verdict::Verdict;
-use crate::{Migration, Obstacle, Reason, Result};
+use crate::{Obstacle, Reason, Result};
 
-impl Migration {
+impl Verifier {
     /// `head` is the commit in the hub's description, and `refs` are those that it lists now.
     pub(super) async fn check_first_release(
         &self,
@@ -18,7 +19,7 @@ impl Migration {
         verdict: &mut Verdict,
     ) -> Result<()> {
         let mut obstacles = Vec::new();
-        if self.is_flattened(ours).await? {
+        if self.importer.is_flattened(ours).await? {
             let detail = "the legacy hub lists other ancestors for some commits than version 0.1 has \
                           stored. That version stored a history with merges as one chain";
             obstacles.push(Obstacle::new(Reason::HistoryDiffers, detail));

@@ -15,19 +15,21 @@ use tessera_metadata::{Key, Partition};
 use tessera_migration::Control;
 use tessera_store::RepositoryId;
 
+use super::Verifier;
 use super::verdict::{Reread, Round, Verdict};
 use crate::work::{QUEUED_AT_ONCE, Task};
-use crate::{Migration, Result, Selection};
+use crate::{Result, Selection};
 
 /// A repository may be duplicated and deleted while it waits to be read, so the catalog is walked
 /// again. But on a busy store each walk finds new ones.
 const MAX_CATCH_UPS: u32 = 4;
 
-impl Migration {
+impl Verifier {
     /// Whether workers have yet to finish the latest round.
     pub(super) async fn is_round_going_on(&self, control: &Control) -> Result<bool> {
         Ok(control.rounds_listed < control.rounds_asked
             || self
+                .backlog
                 .any_job(&Selection::default(), |job| matches!(job.task, Task::Verify { .. }))
                 .await?)
     }
@@ -43,7 +45,8 @@ impl Migration {
         }
         let partitions = stream::iter(self.metadata.partitions());
         let walks = partitions.map(|each| self.queue_unread_in(each, round.number, read));
-        let found: Vec<_> = walks.buffered(self.partitions_at_once()).boxed().try_collect().await?;
+        let found: Vec<_> =
+            walks.buffered(self.queue.partitions_at_once()).boxed().try_collect().await?;
         let has_queued = found.contains(&true);
         if has_queued {
             self.amend_round(round.number, |it| it.catch_ups = round.catch_ups + 1).await?;

@@ -9,13 +9,14 @@ use tessera_catalog::{CommitId, Error as CatalogError, Head, RefName, Repository
 use tessera_legacy::{Credential, StoredObject, all_commits};
 use tessera_store::RepositoryId;
 
+use super::Verifier;
 use super::verdict::Verdict;
 use crate::authority::missed_commits::branch_for;
 use crate::import::{Import, Occasion, Wanted};
-use crate::refs::listing_check::{Heads, by_name, has_namesake, lost};
-use crate::{Migration, Obstacle, Reason, Result};
+use crate::refs::listing_check::{Heads, by_name, is_both_branch_and_tag, lost};
+use crate::{Obstacle, Reason, Result};
 
-impl Migration {
+impl Verifier {
     /// Takes the refused commits off `refs`. Returns the refs for which the legacy hub shows no commit.
     pub(super) async fn take_in_late(
         &self,
@@ -26,11 +27,11 @@ impl Migration {
     ) -> Result<Vec<RefName>> {
         self.leave_out_refused(ours, refs, verdict).await?;
         let wanted = objects.iter().cloned().map(Wanted::from);
-        let late = self.lacking(ours.id, wanted.collect()).await?;
-        let mut import = Import::new(self, ours, Occasion::Late);
+        let late = self.importer.lacking(ours.id, wanted.collect()).await?;
+        let mut import = Import::new(&self.importer, ours, Occasion::Late);
         import.want(late.clone());
         let imported = import.history(refs).await?;
-        self.keep_push_dates(ours.id, objects).await?;
+        self.importer.keep_push_dates(ours.id, objects).await?;
         if !verdict.is_recovered {
             let note =
                 |file: &Wanted| format!("imported {}, which arrived late", file.object.sha256);
@@ -46,14 +47,14 @@ impl Migration {
         refs: &mut Vec<(RefName, CommitId)>,
         verdict: &mut Verdict,
     ) -> Result<()> {
-        let at_switch = self.imported_refs(ours.id).await?;
+        let at_switch = self.ref_records.imported_refs(ours.id).await?;
         for (name, listed) in std::mem::take(refs) {
             let before = at_switch.get(&name).map(|head| head.commit);
             let mut head = Some(listed);
             while let Some(commit) = head
                 && head != before
                 && matches!(name, RefName::Branch(_))
-                && !self.may_import(ours.id, commit).await?
+                && !self.missed_commits.may_import(ours.id, commit).await?
             {
                 verdict.notes.push(format!(
                     "legacy commit {commit} missed the switch and was refused, so it is left out"
@@ -75,10 +76,10 @@ impl Migration {
         verdict: &mut Verdict,
     ) -> Result<()> {
         for old in old_copies {
-            for commit in self.commits_to_carry(*old, ours).await? {
+            for commit in self.names.commits_to_carry(*old, ours).await? {
                 // The operator may have given it up already, to let the repository switch.
                 let given_up = vec![Obstacle::new(Reason::WentBackwards, lost(commit))];
-                if !self.import_by_id(ours, Occasion::Late, commit).await?
+                if !self.ref_checks.import_by_id(ours, Occasion::Late, commit).await?
                     && self.waivers.apply(&ours.name.to_string(), given_up).await?.waived.is_empty()
                 {
                     self.report_denial(&ours.name, &lost(commit), verdict).await?;
@@ -95,11 +96,12 @@ impl Migration {
         heads: Vec<(RefName, Head)>,
         verdict: &mut Verdict,
     ) -> Result<()> {
-        let (mut at_switch, listed) = (self.imported_refs(ours.id).await?, by_name(&heads));
+        let (mut at_switch, listed) =
+            (self.ref_records.imported_refs(ours.id).await?, by_name(&heads));
         if verdict.is_recovered && at_switch.is_empty() {
-            self.keep_conventions_so_far(ours, &heads).await?;
+            self.importer.keep_conventions_so_far(ours, &heads).await?;
             if !listed.contains_key(&RefName::main()) {
-                self.remove_unused_main(ours.id).await?;
+                self.rescue.remove_unused_main(ours.id).await?;
             }
         }
         for (name, head) in &heads {
@@ -107,7 +109,7 @@ impl Migration {
             if before.is_some_and(|before| before.commit == commit) {
                 continue;
             }
-            if self.all_applied_anew(ours.id, before, *head).await? {
+            if self.missed_commits.all_applied_anew(ours.id, before, *head).await? {
                 verdict.notes.push(format!(
                     "legacy commit {commit} missed the switch, and was applied anew"
                 ));
@@ -115,11 +117,11 @@ impl Migration {
             }
             self.doubt_listing(ours, &listed, name, verdict).await?;
             // A ref is recovered only once, so it must not come from a stale list.
-            if verdict.is_recovered && self.recover_ref(ours.id, name, *head).await? {
+            if verdict.is_recovered && self.rescue.recover_ref(ours.id, name, *head).await? {
                 continue;
             }
             if let Some(before) = before
-                && self.reaches(ours.id, before, commit).await?
+                && self.ref_records.reaches(ours.id, before, commit).await?
             {
                 verdict.notes.push(format!(
                     "{name} was moved back to commit {commit} on the legacy hub after the switch, \
@@ -134,7 +136,7 @@ impl Migration {
                     Ok(()) | Err(CatalogError::RefExists(_)) => {}
                     Err(error) => return Err(error.into()),
                 }
-                self.drop_needless_branch(ours.id, name, commit).await?;
+                self.missed_commits.drop_needless_branch(ours.id, name, commit).await?;
             }
             verdict.notes.push(format!(
                 "{name} moved to commit {commit} on the legacy hub after the switch, by a write that \
@@ -163,11 +165,11 @@ impl Migration {
         if matches!(name, RefName::Other(_)) {
             return Ok(());
         }
-        let agrees = match self.head_by_another_route(ours, listed, name).await? {
+        let agrees = match self.ref_checks.head_by_another_route(ours, listed, name).await? {
             Some(other) if listed.get(name).is_some_and(|head| head.commit == other) => true,
-            Some(other) => self.was_refused(ours.id, other).await?,
+            Some(other) => self.missed_commits.was_refused(ours.id, other).await?,
             // Such a ref is asked for by its full name, which not every hub knows.
-            None => !listed.contains_key(name) || has_namesake(listed, name),
+            None => !listed.contains_key(name) || is_both_branch_and_tag(listed, name),
         };
         if agrees {
             return Ok(());

@@ -13,46 +13,112 @@ mod first_release;
 mod inventory;
 mod last_reading;
 mod late_writes;
-mod operator_token;
+pub(crate) mod operator_token;
 mod own_files;
 mod read_back;
 mod scope;
 mod stalled;
 mod switch_check;
 mod tokens;
+pub(crate) mod unaccounted;
 mod unreached;
 mod vanished;
 mod verdict;
 
 pub(crate) use operator_token::{is_holders, trial_order};
-pub(crate) use stalled::Standstill;
+pub(crate) use stalled::StallWatch;
 pub use verdict::{Basis, Finding, ReadEarlier, Reread, Verification};
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tessera_catalog::RepositoryName;
-use tessera_metadata::Key;
+use quick_cache::sync::Cache;
+use tessera_accounts::{Accounts, TokenId};
+use tessera_catalog::{Catalog, RepositoryName};
+use tessera_legacy::{LegacyHub, Probe};
+use tessera_metadata::{Key, Metadata};
+use tessera_migration::{Orders, Waivers};
 use tessera_runtime::{ErrorKind, Timestamp, fault};
-use tessera_store::RepositoryId;
+use tessera_store::{RepositoryId, Store};
+use tokio::time::Instant;
 
 use self::own_files::read_own_files;
 use self::verdict::{FINDINGS_SHOWN, Round, Verdict};
-use crate::recover::deleted_or_lost::Neighbourhood;
+use crate::attachment::turned_off::Availability;
+use crate::authority::missed_commits::MissedCommits;
+use crate::import::RepositoryImporter;
+use crate::import::refs::RefRecords;
+use crate::names::NameRecords;
+use crate::names::lookups::Lookups;
+use crate::names::seen::Sightings;
+use crate::purge::Tombstones;
+use crate::recover::Rescue;
+use crate::recover::deleted_or_lost::{Neighbourhood, Neighbours};
+use crate::recover::formers::Formers;
 use crate::recover::set_aside::{UNSEEN, denial};
+use crate::refs::RefChecks;
+use crate::report::Reporter;
+use crate::report::backlog::Backlog;
+use crate::report::metrics::Metrics;
+use crate::rights::TokenRights;
+use crate::rights::exceptions::Exceptions;
+use crate::rights::kept_tokens::KeptTokens;
+use crate::rights::refusals::Refusals;
+use crate::switch::pinned_commits::PinnedCommits;
+use crate::switch::progress::ProgressRecords;
+use crate::verify::operator_token::OperatorToken;
+use crate::work::queue::Queue;
 use crate::work::{Purpose, Task};
-use crate::{Cause, Error, Migration, Result, Selection, SetAside};
+use crate::{Cause, Error, Result, Selection, SetAside};
 
 /// After this many failed attempts, a repository is reported as one that could not be checked.
 pub(crate) const MAX_FAILURES: u32 = 3;
 /// What a finding about no one repository is filed under.
 pub(super) const THE_LISTING: &str = "the listing of the legacy hub";
 
-impl Migration {
+/// Runs the rounds of `verify`.
+pub(crate) struct Verifier {
+    pub(crate) metadata: Metadata,
+    pub(crate) store: Store,
+    pub(crate) catalog: Catalog,
+    pub(crate) accounts: Accounts,
+    pub(crate) legacy: Arc<dyn LegacyHub>,
+    pub(crate) neighbours: Arc<Neighbours>,
+    pub(crate) refusals: Arc<Refusals>,
+    pub(crate) sightings: Sightings,
+    pub(crate) metrics: Arc<Metrics>,
+    pub(crate) orders: Arc<Orders>,
+    pub(crate) waivers: Arc<Waivers>,
+    /// What this node found when it tried a token on an owner's repositories, and when that was.
+    pub(crate) tokens_probed: Arc<Cache<(TokenId, String), (Probe, Instant)>>,
+    pub(crate) exceptions: Arc<Exceptions>,
+    pub(crate) kept_tokens: Arc<KeptTokens>,
+    pub(crate) standstill: StallWatch,
+    pub(crate) queue: Arc<Queue>,
+    pub(crate) backlog: Arc<Backlog>,
+    pub(crate) progress: Arc<ProgressRecords>,
+    pub(crate) ref_records: Arc<RefRecords>,
+    pub(crate) missed_commits: Arc<MissedCommits>,
+    pub(crate) lookups: Arc<Lookups>,
+    pub(crate) formers: Arc<Formers>,
+    pub(crate) availability: Arc<Availability>,
+    pub(crate) operator_token: Arc<OperatorToken>,
+    pub(crate) importer: Arc<RepositoryImporter>,
+    pub(crate) ref_checks: Arc<RefChecks>,
+    pub(crate) pinned_commits: Arc<PinnedCommits>,
+    pub(crate) tombstones: Arc<Tombstones>,
+    pub(crate) names: Arc<NameRecords>,
+    pub(crate) rights: Arc<TokenRights>,
+    pub(crate) rescue: Arc<Rescue>,
+    pub(crate) reporter: Arc<Reporter>,
+}
+
+impl Verifier {
     /// Has workers compare the selected repositories with the legacy hub's. Returns the round.
     ///
     /// `inventory` is the operator's own list of the legacy hub's repositories.
-    pub async fn begin_verification(
+    pub(crate) async fn begin_verification(
         &self,
         selection: &Selection,
         inventory: Option<&[String]>,
@@ -65,7 +131,7 @@ impl Migration {
         }
         // Workers would wait for a hub that is off or rejects the token, but the operator would
         // rather be told.
-        self.examine_token(&self.first_names().await?).await?;
+        self.operator_token.examine_token(&self.lookups.first_names().await?).await?;
 
         let (mut basis, mut not_found) = (Basis::default(), Vec::new());
         if let Some(inventory) = inventory {
@@ -91,14 +157,14 @@ impl Migration {
                 };
                 transaction.put(&Round::key(), &round);
                 let purpose = Purpose::Verify { round: number, selection: selection.clone() };
-                self.enqueue(transaction, Task::first_page(purpose));
+                self.queue.enqueue(transaction, Task::first_page(purpose));
             })
             .await?;
         Ok(control.rounds_asked)
     }
 
     /// What a round found, or `None` while it is going on.
-    pub async fn verification(&self, round: u64) -> Result<Option<Verification>> {
+    pub(crate) async fn verification(&self, round: u64) -> Result<Option<Verification>> {
         let control = self.orders.current().await?;
         if control.rounds_asked != round {
             return Err(Error::Superseded);
@@ -112,7 +178,7 @@ impl Migration {
                 return Ok(None);
             }
         }
-        let set_aside = self.set_aside().await?;
+        let set_aside = self.names.set_aside().await?;
         let (mut report, read) = self.add_up(round, &set_aside).await?;
         fault::gate("verify-after-adding-up").await;
         report.whole = control.round_is_whole;
@@ -176,7 +242,8 @@ impl Migration {
             let verdicts = self.metadata.scan_all(Key::<Verdict>::new(each));
             verdicts.collect::<Vec<_>>()
         });
-        let mut verdicts = pages.buffered(self.partitions_at_once()).flat_map(stream::iter).boxed();
+        let mut verdicts =
+            pages.buffered(self.queue.partitions_at_once()).flat_map(stream::iter).boxed();
         while let Some((key, verdict)) = verdicts.try_next().await? {
             let (repository, verdict) = (String::from_utf8_lossy(key.suffix()), verdict.value);
             if verdict.round != round {
@@ -197,7 +264,7 @@ impl Migration {
             report.add_findings(&repository, verdict);
         }
         self.add_set_aside(set_aside, &record.selection, &mut report).await?;
-        report.owners_without_tokens = self.without_tokens(owners).await?;
+        report.owners_without_tokens = self.rights.without_tokens(owners).await?;
         Ok((report, read))
     }
 
@@ -239,16 +306,20 @@ impl Migration {
 
     /// Whether the hub shows that it has not simply lost a repository that vanished before the start.
     async fn was_deleted_directly(&self, name: &RepositoryName, legacy_id: &str) -> Result<bool> {
-        let former = self.metadata.get(&self.former_key(name, legacy_id)).await?;
+        let former = self.metadata.get(&self.formers.key(name, legacy_id)).await?;
         let Some(former) = former.map(|found| found.value) else { return Ok(false) };
         // A listing that hides it gives it no job, so nobody else asks the hub about it again.
         if legacy_id == UNSEEN
-            || self.incarnation_there(name).await?.is_some_and(|theirs| theirs.id == legacy_id)
+            || self
+                .lookups
+                .incarnation_there(name)
+                .await?
+                .is_some_and(|theirs| theirs.id == legacy_id)
         {
-            self.reconcile(name).await?;
+            self.names.reconcile(name).await?;
             return Ok(false);
         }
-        Ok(match self.neighbours.of(&former, &self.first_listed().await?).await? {
+        Ok(match self.neighbours.of(&former, &self.lookups.first_listed().await?).await? {
             Neighbourhood::Stands => true,
             // A script that pushes every hour makes its repository again, also on an empty hub.
             Neighbourhood::Gone => false,
@@ -261,7 +332,7 @@ impl Migration {
         let is_other = |id: &str| !id.is_empty() && id != legacy_id;
         let now = self.catalog.lookup(name).await?;
         Ok(now.is_some_and(|now| now.authority.legacy_id().is_some_and(is_other))
-            || self.progress(name).await?.is_some_and(|progress| is_other(&progress.legacy_id)))
+            || self.progress.of(name).await?.is_some_and(|progress| is_other(&progress.legacy_id)))
     }
 
     /// What can still stand in the way when every repository's own verdict is good. `judged` are
@@ -273,12 +344,12 @@ impl Migration {
                 repository: see that nothing reaches the legacy hub except through gateways";
             findings.push(Finding::new(THE_LISTING, message));
         }
-        findings.extend(self.lost_since_proof().await?);
-        for (name, denial) in self.denied_old_names().await? {
+        findings.extend(self.operator_token.lost_since_proof().await?);
+        for (name, denial) in self.names.denied_old_names().await? {
             let standing = self.waivers.apply(&name.to_string(), vec![denial]).await?.standing;
             findings.extend(standing.iter().map(|it| Finding::new(&name, it.to_string())));
         }
-        if !basis.covers_every_owner() && self.any_token_was_proved().await? {
+        if !basis.covers_every_owner() && self.operator_token.any_token_was_proved().await? {
             let message = "an earlier TESSERA_LEGACY_TOKEN was shown to be an operator's, and \
                 nothing shows that this one is: correct it, or give --inventory";
             findings.push(Finding::new(THE_LISTING, message));
@@ -286,7 +357,7 @@ impl Migration {
         // A gateway may have found a repository since the round was listed.
         let partitions = stream::iter(self.metadata.partitions());
         let partitions = partitions.map(|each| self.unswitched_in(each, judged));
-        let mut partitions = partitions.buffered(self.partitions_at_once()).boxed();
+        let mut partitions = partitions.buffered(self.queue.partitions_at_once()).boxed();
         while let Some(names) = partitions.try_next().await? {
             let names = names.iter().take(FINDINGS_SHOWN.saturating_sub(findings.len()));
             findings.extend(names.map(|name| Finding::new(name, "is not switched")));
@@ -322,7 +393,9 @@ impl Migration {
             Err(Error::Superseded) => return Ok(()),
             Err(error) if may_pass(&error) && failures < MAX_FAILURES => return Err(error),
             // This worker's own trouble says nothing of the repository.
-            Err(error) if error.is_unanswered() && !self.reaches_hub().await => return Err(error),
+            Err(error) if error.is_unanswered() && !self.lookups.reaches_hub().await => {
+                return Err(error);
+            }
             Err(error @ Error::Blocked(_)) => verdict.problems.push(error.to_string()),
             Err(error) => verdict.problems.push(format!("could not be checked: {error}")),
             Ok(()) => {}

@@ -8,15 +8,20 @@
 //! inventory vouches for the listing.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tessera_catalog::RepositoryName;
-use tessera_legacy::{Error as LegacyError, Identity};
-use tessera_metadata::{Key, Record, Transaction};
-use tessera_migration::HOME;
+use tessera_catalog::{Catalog, RepositoryName};
+use tessera_legacy::{Error as LegacyError, Identity, LegacyHub};
+use tessera_metadata::{Key, Metadata, Record, Transaction};
+use tessera_migration::{HOME, Orders, Waivers};
 
 use super::verdict::Finding;
-use crate::{Migration, Result};
+use crate::Result;
+use crate::names::lookups::Lookups;
+use crate::recover::formers::Formers;
+use crate::rights::refusals::Refusals;
+use crate::switch::progress::ProgressRecords;
 
 pub(super) const ADVICE: &str = "so it is not an operator's, and other repositories may be hidden \
     from it: correct it on every node, and run `tessera migrate start` again";
@@ -72,7 +77,20 @@ pub(crate) fn trial_order<'a>(
     firsts.into_iter().chain(rest).take(REPOSITORIES_TRIED).collect()
 }
 
-impl Migration {
+/// Checks that the legacy token is an operator's.
+pub(crate) struct OperatorToken {
+    pub(crate) metadata: Metadata,
+    pub(crate) catalog: Catalog,
+    pub(crate) legacy: Arc<dyn LegacyHub>,
+    pub(crate) refusals: Arc<Refusals>,
+    pub(crate) orders: Arc<Orders>,
+    pub(crate) waivers: Arc<Waivers>,
+    pub(crate) progress: Arc<ProgressRecords>,
+    pub(crate) lookups: Arc<Lookups>,
+    pub(crate) formers: Arc<Formers>,
+}
+
+impl OperatorToken {
     /// Records that a user sees this repository, and this node's operator's token does not.
     pub(crate) async fn note_hidden(&self, hidden: RepositoryName) -> Result<()> {
         tracing::error!("TESSERA_LEGACY_TOKEN cannot see {hidden}, {ADVICE}");
@@ -110,7 +128,11 @@ impl Migration {
         }
         // A token that had only lost its role for a while sees that private repository again.
         if let Some(found) = self.metadata.get(&self.token_key::<Impostor>()).await?
-            && !self.incarnation_there(&found.value.hidden).await?.is_some_and(|it| it.private)
+            && !self
+                .lookups
+                .incarnation_there(&found.value.hidden)
+                .await?
+                .is_some_and(|it| it.private)
         {
             let problem = format!("TESSERA_LEGACY_TOKEN cannot see it, {ADVICE}");
             (proof, against) = (None, Some((found.value.hidden, problem)));

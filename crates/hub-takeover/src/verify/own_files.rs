@@ -11,26 +11,27 @@ use tessera_chunking::Sha256;
 use tessera_metadata::Metadata;
 use tessera_store::RepositoryId;
 
+use super::Verifier;
 use super::read_back::Faults;
 use super::verdict::Verdict;
-use crate::{Migration, Result};
+use crate::Result;
 
 /// Does nothing in a round for a selection, which cannot release the hub.
 pub(super) async fn read_own_files(
-    migration: &Migration,
+    verifier: &Verifier,
     name: &RepositoryName,
     verdict: &mut Verdict,
 ) -> Result<()> {
-    let (catalog, store) = (&migration.catalog, &migration.store);
+    let (catalog, store) = (&verifier.catalog, &verifier.store);
     let ours = catalog.lookup(name).await?.filter(|it| !it.deleted && it.authority.is_switched());
-    let is_whole = migration.round_record(verdict.round).await?.selection.is_everything();
+    let is_whole = verifier.round_record(verdict.round).await?.selection.is_everything();
     let Some(ours) = ours.filter(|_| is_whole) else { return Ok(()) };
     let roots = store.all_roots(ours.id).map_ok(|(sha256, root)| File::lfs(sha256, root.size));
     let mut files: Vec<_> = roots.try_collect().await?;
     files.retain(|file| !verdict.judged.contains(&(ours.id, file.sha256)));
-    let faults = migration.find_faulty(&ours, files, verdict).await?;
+    let faults = verifier.find_faulty(&ours, files, verdict).await?;
     if !faults.is_empty() && catalog.find(ours.id).await?.is_some() {
-        let paths = paths_of(&migration.metadata, catalog, ours.id, &faults).await?;
+        let paths = paths_of(&verifier.metadata, catalog, ours.id, &faults).await?;
         verdict.problems.extend(faults.iter().map(|(sha256, fault)| {
             let path = paths.get(sha256).map_or("an uncommitted object", String::as_str);
             format!(

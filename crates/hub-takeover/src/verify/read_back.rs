@@ -18,13 +18,15 @@ use tessera_runtime::fault;
 use tessera_store::RepositoryId;
 use tokio::time::{Instant, sleep};
 
+use super::Verifier;
 use super::file_reader::{FileReader, Reading};
 use super::verdict::{Round, Verdict};
 use crate::import::{IfRooted, Wanted};
+use crate::keys::partition_of;
 use crate::switch::missing_files::MissingFiles;
 use crate::switch::waiver::Judged;
 use crate::work::{QUEUED_AT_ONCE, Task};
-use crate::{Error, Migration, Obstacle, Reason, Result};
+use crate::{Error, Obstacle, Reason, Result};
 
 const FILES_AT_ONCE: usize = 4;
 /// The most files in one job, and for one [`FileReader`].
@@ -49,7 +51,7 @@ pub(super) type Contents = BTreeMap<Sha256, Content>;
 /// What is wrong with each of some files.
 pub(super) type Faults = BTreeMap<Sha256, String>;
 
-impl Migration {
+impl Verifier {
     /// A file that fails is copied again, while the legacy hub still has it.
     pub(super) async fn read_all_back(
         &self,
@@ -144,20 +146,20 @@ impl Migration {
     }
 
     async fn queue_read_backs(&self, ours: &Repository, files: &[File]) -> Result<()> {
-        let partition = self.partition_of(&ours.name);
+        let partition = partition_of(&self.catalog, &ours.name);
         for batches in batches(files).chunks(QUEUED_AT_ONCE) {
             let mut transaction = Transaction::new(partition);
             for files in batches.iter().cloned() {
                 let task = Task::ReadBack { name: ours.name.clone(), repository: ours.id, files };
-                self.enqueue(&mut transaction, task);
+                self.queue.enqueue(&mut transaction, task);
             }
             let _unconditional = self.metadata.commit(transaction).await?;
         }
-        self.announce([partition].into()).await
+        self.queue.announce([partition].into()).await
     }
 
     async fn await_read_backs(&self, ours: &Repository, round: &Round) -> Result<()> {
-        let (began, jobs) = (Instant::now(), self.read_backs_of(&ours.name));
+        let (began, jobs) = (Instant::now(), self.queue.read_backs_of(&ours.name));
         while !self.metadata.scan(&jobs, None, 1).await?.is_empty() {
             if self.orders.recent().await?.rounds_asked > round.number {
                 return Err(Error::Superseded);
@@ -181,7 +183,7 @@ impl Migration {
             match reading {
                 Reading::Sound(read_in, at) => verdict.add_file(file.size, round, read_in, at),
                 Reading::Faulty(_)
-                    if MissingFiles::of(self, ours.id).contains(&file.sha256).await? =>
+                    if MissingFiles::of(&self.importer, ours.id).contains(&file.sha256).await? =>
                 {
                     let detail = format!("the file with SHA-256 {} was not copied", file.sha256);
                     let waived = vec![Obstacle::new(Reason::MissingFile, detail)];
@@ -198,11 +200,11 @@ impl Migration {
     async fn copy_again(&self, ours: &Repository, content: &Content) -> Result<()> {
         let Content { path, commit, file } = content;
         if let Some(commit) = commit.filter(|_| !file.lfs) {
-            return self.copy_inline(ours, commit, path, file.blob).await.map(drop);
+            return self.importer.copy_inline(ours, commit, path, file.blob).await.map(drop);
         }
         let object = Object { sha256: file.sha256, size: file.size };
         let wanted = Wanted { object, path: path.clone(), like: Vec::new() };
-        self.copy_files(&ours.name, ours.id, vec![wanted], IfRooted::Heal).await
+        self.importer.copy_files(&ours.name, ours.id, vec![wanted], IfRooted::Heal).await
     }
 }
 

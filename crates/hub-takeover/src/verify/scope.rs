@@ -10,17 +10,19 @@ use tessera_catalog::{Repository, RepositoryName, RepositoryRecord};
 use tessera_metadata::{Key, Partition};
 use tessera_runtime::fault;
 
+use super::Verifier;
 use super::verdict::{FINDINGS_KEPT, Finding, Verdict};
+use crate::keys::partition_of;
 use crate::names::listing::WholeListing;
 use crate::recover::set_aside::Former;
 use crate::work::{QUEUED_AT_ONCE, Task};
-use crate::{Migration, Obstacle, Reason, Result, Selection, SetAside};
+use crate::{Obstacle, Reason, Result, Selection, SetAside};
 
-impl Migration {
+impl Verifier {
     /// Queues the jobs of a round, and records what the round's listing rests on.
     pub(crate) async fn list_round(&self, round: u64, selection: &Selection) -> Result<()> {
-        let listing = WholeListing::take(self).await?;
-        let token = self.examine_token(&listing.repositories).await?;
+        let listing = WholeListing::take(&self.lookups).await?;
+        let token = self.operator_token.examine_token(&listing.repositories).await?;
         fault::gate("worker-before-enrolling").await;
 
         let listed: Vec<_> =
@@ -30,16 +32,16 @@ impl Migration {
         }
         let partitions = stream::iter(self.metadata.partitions());
         let walks = partitions.map(|each| self.report_unlisted(each, &listing, selection, round));
-        walks.buffered(self.partitions_at_once()).boxed().try_collect::<()>().await?;
+        walks.buffered(self.queue.partitions_at_once()).boxed().try_collect::<()>().await?;
         if selection.is_everything() {
-            self.learn_old_names_again().await?;
+            self.names.learn_old_names_again().await?;
         }
         let unservable = self.report_unservable(&listing, selection, round).await?;
         let is_listed = |part: &Selection| {
             let mut others = listing.misnamed.iter().chain(listing.spaces.iter().flatten());
             listed.iter().any(|it| part.covers(it)) || others.any(|it| part.covers_text(it))
         };
-        let unmatched = self.unmatched(selection, is_listed).await?;
+        let unmatched = self.backlog.unmatched(selection, is_listed).await?;
 
         self.amend_round(round, |record| {
             record.unmatched = unmatched
@@ -64,11 +66,11 @@ impl Migration {
         names: Vec<RepositoryName>,
         round: u64,
     ) -> Result<()> {
-        let partitions = names.iter().map(|name| self.partition_of(name)).collect();
+        let partitions = names.iter().map(|name| partition_of(&self.catalog, name)).collect();
         let queueing =
-            stream::iter(names).map(|name| self.submit_once(Task::Verify { name, round }));
+            stream::iter(names).map(|name| self.queue.submit_once(Task::Verify { name, round }));
         queueing.buffered(QUEUED_AT_ONCE).boxed().try_collect::<()>().await?;
-        self.announce(partitions).await
+        self.queue.announce(partitions).await
     }
 
     /// Fails each repository of a partition that came from the legacy hub and is not in its listing.
@@ -88,7 +90,7 @@ impl Migration {
                 continue;
             }
             if !is_adopted(&ours) {
-                if ours.authority.is_switched() && self.has_namesake_there(&name).await? {
+                if ours.authority.is_switched() && self.lookups.is_name_taken_there(&name).await? {
                     self.queue_comparisons(vec![name], round).await?;
                 }
                 continue;
@@ -139,7 +141,7 @@ impl Migration {
             let Some(legacy_id) = legacy_id else { continue };
             if ours.deleted {
                 let name = &ours.name;
-                let keys = (self.catalog.name_key(name), self.former_key(name, legacy_id));
+                let keys = (self.catalog.name_key(name), self.formers.key(name, legacy_id));
                 let (now, former) = self.metadata.get_together(keys).await?;
                 let is_new = |former: &Former| {
                     let is_same =

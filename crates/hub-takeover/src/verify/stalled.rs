@@ -9,10 +9,10 @@ use parking_lot::Mutex;
 use tessera_metadata::Key;
 use tokio::time::Instant;
 
-use super::THE_LISTING;
 use super::verdict::{FINDINGS_SHOWN, Finding};
+use super::{THE_LISTING, Verifier};
 use crate::work::{Job, MAX_PASSING_FAILURES};
-use crate::{Migration, Result, Selection};
+use crate::{Result, Selection};
 
 /// A look may read every queue.
 const LOOK_INTERVAL: Duration = Duration::from_secs(10);
@@ -21,7 +21,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 /// What this node has seen of the round that it was last asked about.
 #[derive(Default)]
-pub(crate) struct Standstill(Mutex<Option<Look>>);
+pub(crate) struct StallWatch(Mutex<Option<Look>>);
 
 #[derive(Clone)]
 struct Look {
@@ -42,7 +42,7 @@ struct Queues {
     sum_of_leases: u64,
 }
 
-impl Migration {
+impl Verifier {
     /// What an unfinished round still waits for, if it has stood still for too long.
     pub(super) async fn standstill(&self, round: u64, is_paused: bool) -> Result<Vec<Finding>> {
         let now = Instant::now();
@@ -56,7 +56,10 @@ impl Migration {
             return Ok(Vec::new());
         }
         let (mut look, mut waiting) = (moving, Vec::new());
-        if !self.any_job(&Selection::default(), |job| is_promising(job) && job.is_running()).await?
+        if !self
+            .backlog
+            .any_job(&Selection::default(), |job| is_promising(job) && job.is_running())
+            .await?
         {
             let mut turns = BTreeSet::new();
             look.queues = Some(self.read_queues(&mut waiting, &mut turns).await?);

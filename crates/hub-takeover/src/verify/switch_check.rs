@@ -1,22 +1,23 @@
-//! Asks of a copy that waits for the order to switch what the switch will ask (`switch/mod.rs`).
+//! Runs the switch's checks (`switch/mod.rs`) on a copy that is still waiting for the order to switch.
 //!
 //! The operator can still back out then. A copy that an earlier release has left waiting gets no other
 //! job, so this is also where it learns what a salvage needs to know.
 
 use tessera_catalog::Repository;
 
+use super::Verifier;
 use crate::import::{Import, Occasion, keep_missing_conventions};
 use crate::switch::waiver::require_waived;
-use crate::{Error, Migration, Obstacle, Result};
+use crate::{Error, Obstacle, Result};
 
-impl Migration {
+impl Verifier {
     /// Tries the owner's tokens on the copy. Returns the obstacles of those that would lose rights.
     pub(super) async fn rehearse_trials(
         &self,
         ours: &Repository,
         is_private: bool,
     ) -> Result<Vec<Obstacle>> {
-        let mut obstacles = Vec::from_iter(self.try_tokens(&ours.name).await?);
+        let mut obstacles = Vec::from_iter(self.rights.try_tokens(&ours.name).await?);
         obstacles.extend(self.exceptions.of(&ours.name).await?.obstacle(is_private));
         Ok(obstacles)
     }
@@ -25,16 +26,17 @@ impl Migration {
     /// under way can look like such an obstacle, and a failure has the repository compared again.
     pub(super) async fn rehearse_history(&self, ours: &Repository) -> Result<()> {
         let started = self.orders.current().await?.started.ok_or(Error::NotStarted)?;
-        let listing = self.list_refs(ours).await?;
-        let heads = Import::new(self, ours, Occasion::Late).history(&listing.refs).await?.heads;
+        let listing = self.ref_checks.list_refs(ours).await?;
+        let heads =
+            Import::new(&self.importer, ours, Occasion::Late).history(&listing.refs).await?.heads;
         let mut standing = Vec::new();
         for outcome in [
-            self.check_listing(ours, Occasion::Late, &listing, &heads).await,
-            keep_missing_conventions(self, ours, &heads).await,
+            self.ref_checks.check_listing(ours, Occasion::Late, &listing, &heads).await,
+            keep_missing_conventions(&self.importer, ours, &heads).await,
             require_waived(
                 &self.waivers,
                 &ours.name,
-                self.pushed_after_purge(ours, started).await?,
+                self.tombstones.pushed_after_purge(ours, started).await?,
             )
             .await,
         ] {

@@ -8,16 +8,17 @@ use tessera_accounts::{Token, TokenId};
 use tessera_legacy::Error as LegacyError;
 use tessera_runtime::patiently;
 
+use super::Verifier;
 use super::verdict::Verdict;
 use crate::rights::revocations::{CONFIRMATION_TIMEOUT, TOKENS_AT_ONCE};
-use crate::{Error, Migration, Result};
+use crate::{Error, Result};
 
 /// What a finding about them is filed under.
 const THE_TOKENS: &str = "the tokens of the legacy hub";
 const MADE_UP_TOKEN: &str = "hf_tessera_made_this_up";
 const TOKENS_NAMED: usize = 1000;
 
-impl Migration {
+impl Verifier {
     pub(crate) async fn verify_tokens(&self, round: u64) -> Result<()> {
         self.tokens_probed.clear();
         // A token is kept before it is recorded, so in this order a new one is not taken for unkept.
@@ -31,7 +32,7 @@ impl Migration {
         match tries.buffered(TOKENS_AT_ONCE).boxed().try_collect().await {
             // A hub that is down is waited for, as it is by every other job.
             Err(error @ (Error::TokenUnconfirmed(_) | Error::TokenUntried(_)))
-                if !self.is_silent(CONFIRMATION_TIMEOUT).await =>
+                if !self.availability.is_silent(CONFIRMATION_TIMEOUT).await =>
             {
                 verdict.problems.push(error.to_string());
             }
@@ -49,10 +50,10 @@ impl Migration {
             return Ok(());
         }
         let ask = || async {
-            match self.ask_about(secret, None).await {
+            match self.rights.ask_about(secret, None).await {
                 Err(Error::Legacy(_)) if self.tells_no_tokens_apart().await? => Ok(()),
                 Err(error) => Err(error),
-                Ok(_) => self.try_where_untried(id, secret).await,
+                Ok(_) => self.rights.try_where_untried(id, secret).await,
             }
         };
         // One passing failure among thousands of tokens must not cost a whole round.
@@ -68,7 +69,7 @@ impl Migration {
         let answer = self.legacy.whoami(MADE_UP_TOKEN).await;
         Ok(matches!(answer, Err(LegacyError::Unintelligible | LegacyError::Refused(_)))
             && !self.refusals.forgets_operator().await?
-            && !self.is_silent(CONFIRMATION_TIMEOUT).await)
+            && !self.availability.is_silent(CONFIRMATION_TIMEOUT).await)
     }
 }
 

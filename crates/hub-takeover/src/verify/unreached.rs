@@ -8,10 +8,11 @@ use std::collections::BTreeSet;
 use futures::TryStreamExt;
 use tessera_catalog::{Commit, CommitId, Repository};
 
+use super::Verifier;
 use super::read_back::{Content, Contents};
-use crate::{Migration, Result};
+use crate::Result;
 
-impl Migration {
+impl Verifier {
     /// Adds the inline files of each stored commit that the hub has, and that is not among the `compared`.
     pub(super) async fn add_unreached(
         &self,
@@ -30,7 +31,7 @@ impl Migration {
         let mut only_here = BTreeSet::new();
         for (_, id, parent, tree) in others {
             if parent.is_some_and(|parent| only_here.contains(&parent))
-                || self.commit_there(&ours.name, &id.to_string()).await? != Some(id)
+                || self.lookups.commit_there(&ours.name, &id.to_string()).await? != Some(id)
             {
                 only_here.insert(id);
                 continue;

@@ -9,15 +9,16 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::RepositoryName;
 use tessera_migration::is_switched;
 
+use super::Verifier;
 use super::scope::unservable;
 use super::verdict::{FINDINGS_SHOWN, Finding};
 use crate::names::seen::Sighting;
 use crate::recover::shadowed::shadowed;
 use crate::switch::obstacle::denial_of;
 use crate::work::QUEUED_AT_ONCE;
-use crate::{Cause, Migration, Obstacle, OldCopies, Reason, Result, Selection};
+use crate::{Cause, Obstacle, OldCopies, Reason, Result, Selection};
 
-impl Migration {
+impl Verifier {
     /// The first of the selected sightings that nothing accounts for. It is meant for a round that
     /// has found no problem, and so has dealt with all that the hub shows now.
     pub(super) async fn vanished(&self, selection: &Selection) -> Result<Vec<Finding>> {
@@ -47,7 +48,7 @@ impl Migration {
         name: &RepositoryName,
         legacy_id: &str,
     ) -> Result<Option<Obstacle>> {
-        if self.has_had(name, legacy_id).await? || self.was_recovered(legacy_id).await? {
+        if self.has_had(name, legacy_id).await? || self.rescue.was_recovered(legacy_id).await? {
             return Ok(None);
         }
         for other in OldCopies::new(&self.store, &self.catalog).other_names(legacy_id, name).await?
@@ -71,13 +72,13 @@ impl Migration {
 
     /// Whether this incarnation has a record under this name, by which a round judges it.
     async fn has_had(&self, name: &RepositoryName, legacy_id: &str) -> Result<bool> {
-        let keys = (self.catalog.name_key(name), self.former_key(name, legacy_id));
+        let keys = (self.catalog.name_key(name), self.formers.key(name, legacy_id));
         let (record, former) = self.metadata.get_together(keys).await?;
         if let Some(former) = former.map(|found| found.value) {
-            return Ok(former.deleted || self.cause(&former).await? != Cause::BeforeTheStart);
+            return Ok(former.deleted || self.names.cause(&former).await? != Cause::BeforeTheStart);
         }
         // If it was deleted and made again here, the name's record no longer shows where it came from.
         Ok(record.is_some_and(|it| it.value.authority.legacy_id() == Some(legacy_id))
-            || self.progress(name).await?.is_some_and(|it| it.legacy_id == legacy_id))
+            || self.progress.of(name).await?.is_some_and(|it| it.legacy_id == legacy_id))
     }
 }

@@ -10,8 +10,9 @@ use tessera_migration::bounds::first_lines;
 use tessera_runtime::Timestamp;
 use tessera_store::RepositoryId;
 
+use super::Verifier;
 use crate::switch::waiver::Judged;
-use crate::{Error, Migration, Result, Selection};
+use crate::{Error, Result, Selection};
 
 /// How many findings of each kind are kept for one repository, and shown for a whole round.
 pub(super) const FINDINGS_KEPT: usize = 100;
@@ -138,7 +139,7 @@ impl ReadEarlier {
     }
 }
 
-/// Why a round believes that it has seen all that the legacy hub holds.
+/// Why a round concludes that it has seen all that the legacy hub holds.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Basis {
     /// How many of the selected repositories the legacy hub listed.
@@ -230,7 +231,7 @@ impl Verification {
     }
 }
 
-impl Migration {
+impl Verifier {
     pub(super) fn verdict_key(&self, name: &str) -> Key<Verdict> {
         Key::new(self.metadata.partition_of(name.as_bytes())).with(name)
     }

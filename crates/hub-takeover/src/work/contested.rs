@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use super::Job;
 
-/// Until a job has been taken this often, its date is believed.
+/// Until a job has been taken this often, its date is trusted.
 const UNCONTESTED_TURNS: u32 = 3;
 /// What was seen is forgotten after this many leases.
 const LEASES_REMEMBERED: u32 = 10;

@@ -5,20 +5,26 @@
 //! before others, even by a full worker, begins with that file, and goes first within the rate limit.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
+use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::RepositoryName;
+use tessera_catalog::{Catalog, RepositoryName};
 use tessera_chunking::Sha256;
-use tessera_legacy::{Body, Object};
-use tessera_metadata::Transaction;
+use tessera_legacy::{Body, LegacyHub, Object};
+use tessera_metadata::{Metadata, Transaction};
+use tessera_migration::Orders;
 use tessera_runtime::Timestamp;
 use tokio::time::{Instant, sleep};
 
-use super::board::Notice;
+use super::notices::Notice;
 use super::{Job, Lease, Task};
-use crate::{Migration, Result};
+use crate::Result;
+use crate::keys::partition_of;
+use crate::report::metrics::Metrics;
+use crate::work::queue::Queue;
 
 const LIFETIME: Duration = Duration::from_secs(3);
 /// A job's mark is renewed at most this often, however many gateways there are.
@@ -41,9 +47,22 @@ impl Demand {
     }
 }
 
-impl Migration {
+/// Notes which files users are pulling, so that their jobs go first.
+#[derive(Clone)]
+pub(crate) struct DemandNotes {
+    pub(crate) metadata: Metadata,
+    pub(crate) catalog: Catalog,
+    pub(crate) legacy: Arc<dyn LegacyHub>,
+    pub(crate) metrics: Arc<Metrics>,
+    pub(crate) orders: Arc<Orders>,
+    /// When this node last said that a repository is in demand.
+    pub(crate) demanded: Arc<Cache<RepositoryName, Instant>>,
+    pub(crate) queue: Arc<Queue>,
+}
+
+impl DemandNotes {
     /// Part of a large file from the legacy hub, for a user.
-    pub fn relay(&self, name: &RepositoryName, object: Object, range: Range<u64>) -> Body {
+    pub(crate) fn relay(&self, name: &RepositoryName, object: Object, range: Range<u64>) -> Body {
         self.note_demand(name, object.sha256);
         let relayed = self.metrics.relayed_bytes.clone();
         let body = self.legacy.download(name, object, range);
@@ -55,9 +74,9 @@ impl Migration {
             return;
         }
         self.demanded.insert(name.clone(), Instant::now());
-        let (migration, name) = (self.clone(), name.clone());
+        let (demand, name) = (self.clone(), name.clone());
         tokio::spawn(async move {
-            if let Err(error) = migration.mark(name, file).await {
+            if let Err(error) = demand.mark(name, file).await {
                 tracing::debug!(%error, "a repository in demand keeps its place in the queue");
             }
         });
@@ -67,10 +86,10 @@ impl Migration {
         if !self.orders.recent().await?.is_working() {
             return Ok(());
         }
-        let partition = self.partition_of(&name);
+        let partition = partition_of(&self.catalog, &name);
         let (mut transaction, mut marked) = (Transaction::new(partition), Vec::new());
         for (key, seen) in
-            self.metadata.glance().scan(&self.jobs_of(&name), None, MAX_JOBS_MARKED).await?
+            self.metadata.glance().scan(&self.queue.jobs_of(&name), None, MAX_JOBS_MARKED).await?
         {
             let job = seen.value;
             let can_hurry = match job.task {
@@ -89,7 +108,7 @@ impl Migration {
             && self.metadata.commit(transaction).await?.is_committed()
             && marked.iter().any(Job::is_due)
         {
-            self.post(&[Notice::of_demand(partition, name)]).await?;
+            self.queue.post(&[Notice::of_demand(partition, name)]).await?;
         }
         Ok(())
     }

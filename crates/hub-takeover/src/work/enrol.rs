@@ -11,6 +11,7 @@ use tessera_runtime::fault;
 
 use super::ramp::Ramp;
 use super::{Job, Lease, Next, Task};
+use crate::keys::partition_of;
 use crate::names::listing::others_than;
 use crate::{Error, MAX_ATTEMPTS, Migration, Result, Selection};
 
@@ -36,18 +37,18 @@ impl Migration {
             Purpose::Migrate { .. } => {
                 let mut enrolled = self.enrol_pages(lease, purpose, kind, cursor).await?;
                 // Some may have fallen between two pages, if the listing moved meanwhile.
-                let others = others_than(self, &enrolled).await?;
+                let others = others_than(&self.lookups, &enrolled).await?;
                 is_empty = enrolled.is_empty() && others.is_empty();
                 self.enrol_all(&others, &mut Ramp::default()).await?;
                 enrolled.extend(others.into_iter().map(|theirs| theirs.name));
                 self.enrol_unlisted(&enrolled).await?;
                 // This only lets `verify` doubt a later denial, so it must not hold up the listing.
-                self.learn_old_names_again().await.ok();
+                self.names.learn_old_names_again().await.ok();
             }
             Purpose::Verify { round, selection } => {
-                self.list_round(*round, selection).await?;
+                self.verifier.list_round(*round, selection).await?;
                 if selection.is_everything() {
-                    self.verify_tokens(*round).await?;
+                    self.verifier.verify_tokens(*round).await?;
                 }
             }
         }
@@ -99,7 +100,7 @@ impl Migration {
                 }
             }
             let task = Task::Enrol { purpose: purpose.clone(), kind, cursor: cursor.clone() };
-            self.amend(lease, |job| Some(Job { task: task.clone(), ..job })).await?;
+            self.queue.amend(lease, |job| Some(Job { task: task.clone(), ..job })).await?;
         }
     }
 
@@ -109,7 +110,9 @@ impl Migration {
             (step, repositories) = repositories.split_at(ramp.admit(repositories.len()).await);
             let enrolments = stream::iter(step.to_vec()).map(|it| self.enrol_to_migrate(it));
             enrolments.buffered(ramp.at_once()).boxed().try_collect::<()>().await?;
-            self.announce(step.iter().map(|it| self.partition_of(&it.name)).collect()).await?;
+            self.queue
+                .announce(step.iter().map(|it| partition_of(&self.catalog, &it.name)).collect())
+                .await?;
         }
         Ok(())
     }
@@ -118,15 +121,16 @@ impl Migration {
     /// then has ended if an earlier start gave it no goal, and nothing else would set it aside.
     async fn enrol_unlisted(&self, listed: &BTreeSet<RepositoryName>) -> Result<()> {
         let control = self.orders.current().await?;
-        let partitions = stream::iter(self.metadata.partitions()).map(|it| self.records_in(it));
-        let mut partitions = partitions.buffered(self.partitions_at_once()).boxed();
+        let partitions =
+            stream::iter(self.metadata.partitions()).map(|it| self.verifier.records_in(it));
+        let mut partitions = partitions.buffered(self.queue.partitions_at_once()).boxed();
         while let Some(records) = partitions.try_next().await? {
             for Ours { name, .. } in records.into_iter().filter(is_legacy) {
                 if !listed.contains(&name)
                     && control.goals.of(&name).is_some()
-                    && self.metadata.get(&self.jobs_of(&name)).await?.is_none()
+                    && self.metadata.get(&self.queue.jobs_of(&name)).await?.is_none()
                 {
-                    self.look_again(&name).await?;
+                    self.queue.look_again(&name).await?;
                 }
             }
         }
@@ -141,7 +145,7 @@ impl Migration {
             let ours = match self.catalog.lookup(name).await? {
                 Some(ours) if ours.authority.is_switched() => return Ok(()),
                 Some(ours) if !ours.deleted => ours,
-                vacant => match self.adopt(vacant.as_ref(), &theirs, true).await {
+                vacant => match self.names.adopt(vacant.as_ref(), &theirs, true).await {
                     Ok(None) => continue,
                     Ok(Some(_)) => return Ok(()),
                     // The job reports this, so that it does not hold up the listing.
@@ -155,13 +159,13 @@ impl Migration {
             // A listing need not mention a gate, so it lifts no restriction by itself.
             let would_open = ours.private && !theirs.private || ours.gated && !theirs.gated;
             if would_open || ours.authority.legacy_id() != Some(&theirs.id) {
-                self.reconcile(name).await?;
+                self.names.reconcile(name).await?;
             } else {
-                self.refresh(&ours, &theirs, true).await?;
+                self.names.refresh(&ours, &theirs, true).await?;
             }
         }
         if self.orders.recent().await?.goals.of(name).is_some() {
-            self.submit(Task::Repository(name.clone())).await?;
+            self.queue.submit(Task::Repository(name.clone())).await?;
         }
         Ok(())
     }

@@ -9,6 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Task;
 use super::demand::MAX_JOBS_MARKED;
+use crate::keys::partition_of;
 use crate::{Goal, Migration, Result};
 
 /// Shorter than the 30 s after which many proxies give a request up.
@@ -37,14 +38,14 @@ impl Migration {
         {
             return Ok(false);
         }
-        let jobs = self.metadata.scan(&self.jobs_of(name), None, MAX_JOBS_MARKED).await?;
+        let jobs = self.metadata.scan(&self.queue.jobs_of(name), None, MAX_JOBS_MARKED).await?;
         if jobs.is_empty() {
             // The listing of the estate may be hours away from it.
-            self.submit_once(Task::Repository(name.clone())).await?;
-            self.announce([self.partition_of(name)].into()).await?;
+            self.queue.submit_once(Task::Repository(name.clone())).await?;
+            self.queue.announce([partition_of(&self.catalog, name)].into()).await?;
         }
         // No file is wanted before the others.
-        self.mark(name.clone(), Sha256::default()).await?;
+        self.demand.mark(name.clone(), Sha256::default()).await?;
         Ok(!jobs.iter().any(|(_, job)| job.value.is_blocked()))
     }
 }

@@ -8,15 +8,15 @@
 //! `slowdown` makes requests to the legacy hub give way to users.
 //! `reach` makes a worker stand back while the legacy hub does not answer it.
 
-mod board;
 mod contested;
-mod demand;
+pub(crate) mod demand;
 mod enrol;
 mod hasten;
+mod notices;
 mod overload;
 mod owed;
-mod pace;
-mod queue;
+pub(crate) mod pace;
+pub(crate) mod queue;
 mod ramp;
 mod reach;
 mod room;
@@ -34,10 +34,9 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 pub(crate) use self::overload::OverloadLimit;
-pub(crate) use board::SHORTEST_POLL;
 pub(crate) use enrol::Purpose;
-pub(crate) use owed::Owed;
-pub(crate) use pace::{Credit, Haste};
+pub(crate) use notices::SHORTEST_POLL;
+pub(crate) use pace::Haste;
 pub(crate) use queue::{Job, Lease, MAX_PASSING_FAILURES, Task};
 pub(crate) use reach::Reach;
 pub(crate) use slowdown::RoundTrips;
@@ -45,7 +44,7 @@ pub(crate) use slowdown::RoundTrips;
 use crate::switch::Left;
 use crate::verify::MAX_FAILURES;
 use crate::{Error, Migration, Result};
-use board::Notice;
+use notices::Notice;
 use queue::LONGEST_DELAY;
 use room::Room;
 use search::Search;
@@ -79,7 +78,7 @@ impl Migration {
             biased;
             _ = self.follow_slowdowns() => {}
             _ = self.dispatch(signal) => {}
-            _ = self.patrol() => {}
+            _ = self.queue.patrol() => {}
             _ = self.settle_doubts() => {}
             _ = self.watch_link() => {}
         }
@@ -99,12 +98,12 @@ impl Migration {
             if let Some((key, seen)) = search.next(&room, running).await {
                 let (migration, task) = (self.clone(), seen.value.task.clone());
                 let job = jobs.spawn(async move {
-                    if let Ok(Some(lease)) = migration.take(key, seen).await {
-                        migration.pacing().run(migration.run(lease)).await;
+                    if let Ok(Some(lease)) = migration.queue.take(key, seen).await {
+                        migration.pacer.pacing().run(migration.run(lease)).await;
                     }
                 });
                 if task.moves_bytes() {
-                    next_strand_at = Instant::now() + self.round();
+                    next_strand_at = Instant::now() + self.queue.round();
                 }
                 tasks.insert(job.id(), task);
                 self.wants_work.store(false, Ordering::Relaxed);
@@ -153,11 +152,11 @@ impl Migration {
         let put_back = |job| {
             Some(Job { due: due?, holder: None, failures, problems: problems.clone(), ..job })
         };
-        if let Err(error) = self.amend(&lease, put_back).await {
+        if let Err(error) = self.queue.amend(&lease, put_back).await {
             tracing::debug!(%error, "a job was left as it is");
         } else if let Some(due) = due.filter(|_| delay < Some(self.settings.lease)) {
             // Its queue's notice may have been put off until the end of the lease.
-            self.post(&[Notice::at(due, lease.key.partition())]).await.ok();
+            self.queue.post(&[Notice::at(due, lease.key.partition())]).await.ok();
         }
     }
 
@@ -170,22 +169,24 @@ impl Migration {
                 tokio::select! {
                     biased;
                     next = self.copy_strand(lease, name, *repository, *strand) => next,
-                    never = self.watch_demand(lease) => never,
+                    never = self.demand.watch_demand(lease) => never,
                 }
             }
-            Task::Verify { name, round } => {
-                self.verify_repository(name, *round, lease.job.failures).await.map(|()| Next::Done)
-            }
+            Task::Verify { name, round } => self
+                .verifier
+                .verify_repository(name, *round, lease.job.failures)
+                .await
+                .map(|()| Next::Done),
             // The job that queued this one reads what it leaves, and reports what is wrong.
             Task::ReadBack { .. } if lease.job.failures >= MAX_FAILURES => Ok(Next::Done),
             Task::ReadBack { repository, files, .. } => {
-                self.read_batch_back(*repository, files).await.map(|()| Next::Done)
+                self.verifier.read_batch_back(*repository, files).await.map(|()| Next::Done)
             }
             Task::Repository(name) => {
                 if lease.job.turns == 1 {
-                    self.retry_strands(name).await?;
+                    self.queue.retry_strands(name).await?;
                 }
-                Ok(match self.advance(name).await? {
+                Ok(match self.switcher.advance(name).await? {
                     Left::Finished => Next::Done,
                     Left::Copying => Next::After(STRAND_POLL),
                 })
@@ -198,7 +199,7 @@ impl Migration {
         loop {
             sleep(self.settings.lease / 3).await;
             let extend = |job| Some(Job { due: Timestamp::now() + self.settings.lease, ..job });
-            if let Err(Error::LeaseLost) = self.amend(lease, extend).await {
+            if let Err(Error::LeaseLost) = self.queue.amend(lease, extend).await {
                 return;
             }
         }

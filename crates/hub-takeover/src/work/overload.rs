@@ -2,7 +2,7 @@
 
 use tessera_runtime::Throttle;
 
-use crate::Migration;
+use crate::work::pace::Pacer;
 
 /// This is enough to keep connections to the legacy hub alive, and copies from starting again.
 const BYTES_PER_SECOND_IN_OVERLOAD: u64 = 4_000_000;
@@ -17,10 +17,10 @@ impl OverloadLimit {
     }
 }
 
-impl Migration {
+impl Pacer {
     /// Tells this node whether most gateways are overloaded. While they are, it copies very little,
     /// except for the files that users are waiting for.
-    pub fn set_gateways_overloaded(&self, are_overloaded: bool) {
+    pub(crate) fn set_gateways_overloaded(&self, are_overloaded: bool) {
         self.overload_limit.0.set(are_overloaded.then_some(BYTES_PER_SECOND_IN_OVERLOAD));
     }
 }

@@ -12,12 +12,14 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
-use tessera_legacy::Pacing;
-use tessera_metadata::{Key, Record, Transaction};
+use tessera_legacy::{Pacing, Window};
+use tessera_metadata::{Key, Metadata, Record, Transaction};
+use tessera_migration::Orders;
 use tessera_runtime::{Timestamp, random};
 use tokio::time::sleep;
 
-use crate::{Migration, Result};
+use crate::Result;
+use crate::work::OverloadLimit;
 
 const SLOT: Duration = Duration::from_millis(100);
 const LANE_BYTES_PER_SECOND: u64 = 200_000_000;
@@ -78,7 +80,23 @@ pub(crate) struct Credit {
     per_second: u64,
 }
 
-impl Migration {
+/// Holds this node's copying to the operator's limits.
+#[derive(Clone)]
+pub(crate) struct Pacer {
+    pub(crate) metadata: Metadata,
+    pub(crate) orders: Arc<Orders>,
+    pub(crate) overload_limit: Arc<OverloadLimit>,
+    /// One for each `Haste`, so that an urgent copy never queues behind another's wait.
+    pub(crate) credit: Arc<[tokio::sync::Mutex<Credit>; 2]>,
+    /// The requests to the legacy hub that this node has booked and not yet made.
+    pub(crate) request_credit: Arc<tokio::sync::Mutex<Credit>>,
+    /// The bytes that pulls have stored and this node has yet to book. A task is booking them whenever there are any.
+    pub(crate) owed: Arc<parking_lot::Mutex<u64>>,
+    /// For requests to the legacy hub that no user is waiting for.
+    pub(crate) window: Arc<Window>,
+}
+
+impl Pacer {
     /// Waits until the migration is not paused, and `bytes` more fit within its rate.
     pub(crate) async fn pace(&self, bytes: u64, haste: Haste) {
         if haste == Haste::Ordinary {
@@ -89,11 +107,10 @@ impl Migration {
 
     /// Makes a job's requests to the legacy hub keep to the operator's limit and to the hub's speed.
     pub(crate) fn pacing(&self) -> Pacing {
-        let migration = self.clone();
+        let pacer = self.clone();
         let limit = move || {
-            let migration = migration.clone();
-            async move { migration.wait_for_credit(Unit::Requests, 1, Haste::Ordinary).await }
-                .boxed()
+            let pacer = pacer.clone();
+            async move { pacer.wait_for_credit(Unit::Requests, 1, Haste::Ordinary).await }.boxed()
         };
         Pacing { window: self.window.clone(), limit: Some(Arc::new(limit)) }
     }

@@ -5,23 +5,28 @@
 //!
 //! A lease only spares work. No promise rests on it, and two workers on one job are never wrong.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{File, Kind, RepositoryName};
+use tessera_catalog::{Catalog, File, Kind, Repository, RepositoryName};
 use tessera_chunking::Sha256;
-use tessera_legacy::Cursor;
-use tessera_metadata::{Key, Record, Transaction, Versioned};
-use tessera_migration::HOME;
+use tessera_legacy::{Cursor, Window};
+use tessera_metadata::{Key, Metadata, Record, Transaction, Versioned};
+use tessera_migration::{HOME, Orders};
 use tessera_runtime::{Timestamp, random};
 use tessera_store::RepositoryId;
+use tokio::sync::Notify;
 
 use super::Purpose;
-use super::board::Notice;
 use super::demand::Demand;
-use crate::import::StrandId;
-use crate::{Error, MAX_ATTEMPTS, Migration, Result};
+use super::notices::Notice;
+use crate::import::{Strand, StrandId};
+use crate::keys::partition_of;
+use crate::{Error, MAX_ATTEMPTS, Result, Settings};
 
 /// No job is put off for longer. One that seems to be was dated by a wrong clock.
 pub(super) const LONGEST_DELAY: Duration = Duration::from_secs(600);
@@ -150,11 +155,24 @@ impl Lease {
     }
 }
 
-impl Migration {
+/// The queue of jobs, and the notices that say where jobs are.
+pub(crate) struct Queue {
+    pub(crate) metadata: Metadata,
+    pub(crate) catalog: Catalog,
+    pub(crate) settings: Settings,
+    pub(crate) orders: Arc<Orders>,
+    pub(crate) workers: AtomicU32,
+    /// For requests to the legacy hub that no user is waiting for.
+    pub(crate) window: Arc<Window>,
+    /// Tells this node's worker that there may be a new job.
+    pub(crate) news: Arc<Notify>,
+}
+
+impl Queue {
     /// The key of a repository's own job, and the prefix of its strands' jobs. An account's jobs
     /// are adjacent, so that a search can leap over them.
     pub(crate) fn jobs_of(&self, name: &RepositoryName) -> Key<Job> {
-        (Key::new(self.partition_of(name)).with(name.owner()).with([0])).with(format!(
+        (Key::new(partition_of(&self.catalog, name)).with(name.owner()).with([0])).with(format!(
             "{}/{}\0",
             name.kind().plural(),
             name.name()
@@ -199,13 +217,13 @@ impl Migration {
     /// Has a worker look at a repository now, and retry whatever blocks it.
     pub(crate) async fn look_again(&self, name: &RepositoryName) -> Result<()> {
         self.submit(Task::Repository(name.clone())).await?;
-        self.announce([self.partition_of(name)].into()).await
+        self.announce([partition_of(&self.catalog, name)].into()).await
     }
 
     /// Queues a task afresh, in a transaction of its own.
     pub(crate) async fn submit(&self, task: Task) -> Result<()> {
         let mut transaction =
-            Transaction::new(task.name().map_or(HOME, |name| self.partition_of(name)));
+            Transaction::new(task.name().map_or(HOME, |name| partition_of(&self.catalog, name)));
         self.enqueue(&mut transaction, task);
         let _unconditional = self.metadata.commit(transaction).await?;
         Ok(())
@@ -258,5 +276,51 @@ impl Migration {
             }
         }
         Err(Error::Contended)
+    }
+
+    /// Brings forward those of a repository's jobs that were put off, for having failed or to wait
+    /// for one that has.
+    pub(crate) async fn retry_strands(&self, name: &RepositoryName) -> Result<()> {
+        let mut jobs = self.metadata.scan_all::<Job>(self.jobs_of(name));
+        while let Some((key, seen)) = jobs.try_next().await? {
+            if (seen.value.failures > 0 && !seen.value.is_running()) || seen.value.awaits_strands()
+            {
+                let mut transaction = Transaction::new(key.partition());
+                transaction.require(&key, Some(seen.version));
+                self.enqueue(&mut transaction, seen.value.task);
+                if self.metadata.commit(transaction).await?.is_committed() {
+                    self.announce([key.partition()].into()).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives a job to each strand that has none, which happens while its repository is set aside.
+    pub(crate) async fn resume_strands(&self, repository: &Repository) -> Result<()> {
+        let mut strands = self.metadata.scan_all(repository.id.key::<Strand>());
+        while let Some((_, found)) = strands.try_next().await? {
+            let (name, strand) = (repository.name.clone(), found.value.id());
+            let key = self.jobs_of(&name).with(strand);
+            if self.metadata.get(&key).await?.is_none() {
+                let mut transaction = Transaction::new(key.partition());
+                transaction.require(&key, None);
+                let (repository, bytes_left) = (repository.id, found.value.bytes());
+                self.enqueue(
+                    &mut transaction,
+                    Task::Strand { name, repository, strand, bytes_left },
+                );
+                let _has_a_job_either_way = self.metadata.commit(transaction).await?;
+                self.announce([key.partition()].into()).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Queue {
+    /// Few large partitions would fill memory, and thousands of small ones take long one by one.
+    pub(crate) fn partitions_at_once(&self) -> usize {
+        (self.metadata.partitions().len() / 32).clamp(8, 128)
     }
 }

@@ -67,9 +67,9 @@ impl Migration {
     pub(super) async fn settle_doubts(&self) -> ! {
         loop {
             self.reach.doubts.notified().await;
-            while !self.reaches_hub().await {
+            while !self.lookups.reaches_hub().await {
                 tracing::warn!("this worker leaves jobs to others until it reaches the legacy hub");
-                sleep(self.poll_interval()).await;
+                sleep(self.queue.poll_interval()).await;
             }
             self.reach.is_doubted.store(false, Ordering::Relaxed);
             self.news.notify_one();
@@ -80,17 +80,15 @@ impl Migration {
     pub(super) async fn watch_link(&self) -> ! {
         loop {
             self.reach.slow_jobs.notified().await;
-            if self.is_silent(PATIENCE).await
-                && !matches!(timeout(PATIENCE, unpaced(self.first_names())).await, Ok(Ok(_)))
+            if self.availability.is_silent(PATIENCE).await
+                && !matches!(
+                    timeout(PATIENCE, unpaced(self.lookups.first_names())).await,
+                    Ok(Ok(_))
+                )
             {
                 self.reach.silences.notify_waiters();
             }
             sleep(PATIENCE).await;
         }
-    }
-
-    /// Two routes are tried, since one that is broken must not stop every worker.
-    pub(crate) async fn reaches_hub(&self) -> bool {
-        matches!(self.legacy.operator().await, Ok(Some(_))) || self.first_names().await.is_ok()
     }
 }

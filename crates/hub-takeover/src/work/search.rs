@@ -1,6 +1,6 @@
 //! Finds the next job at a cost that does not grow with the queue, and shares work between accounts.
 //!
-//! A survey takes a few notices from the board, in rotation, and reads one page of each one's queue.
+//! A survey takes a few notices from the notices, in rotation, and reads one page of each one's queue.
 //! It keeps a few jobs of every account that it meets and leaps over the rest, so an account with
 //! one job is found as soon as one with a million. Of what it kept, a job in demand goes first, and
 //! then the account with the fewest jobs running here, and then the longest strand.
@@ -20,8 +20,8 @@ use tessera_runtime::{Timestamp, random};
 use tokio::time::Instant;
 
 use super::Job;
-use super::board::{Notice, PAGE_NOTICES};
 use super::contested::Contested;
+use super::notices::{Notice, PAGE_NOTICES};
 use super::room::Room;
 use crate::{Migration, Result};
 
@@ -41,7 +41,7 @@ type Queue = (Partition, Option<RepositoryName>);
 pub(super) struct Search<'a> {
     migration: &'a Migration,
     /// The notice after which the next page starts, when more are due than fit in one.
-    board_cursor: Option<Key<Notice>>,
+    notice_cursor: Option<Key<Notice>>,
     /// For each queue that is longer than a page, the key after which its next page starts.
     cursors: BTreeMap<Queue, Key<Job>>,
     candidates: Vec<Found>,
@@ -54,8 +54,8 @@ pub(super) struct Search<'a> {
     expected_at: Instant,
     /// Whether the last survey cleared notices away, behind which there may be others.
     pub(super) is_making_way: bool,
-    /// Whether the board had less than a page of notices that were due.
-    is_board_short: bool,
+    /// Whether the notices had less than a page of notices that were due.
+    has_few_notices: bool,
 }
 
 impl<'a> Search<'a> {
@@ -64,7 +64,7 @@ impl<'a> Search<'a> {
         let start = Partition(random::<u16>() % migration.metadata.partitions().len() as u16);
         Self {
             migration,
-            board_cursor: Some(Notice::at(Notice::AT_ONCE, start).key()),
+            notice_cursor: Some(Notice::at(Notice::AT_ONCE, start).key()),
             cursors: BTreeMap::new(),
             candidates: Vec::new(),
             handed_out: Vec::new(),
@@ -72,7 +72,7 @@ impl<'a> Search<'a> {
             surveyed_at: Instant::now(),
             expected_at: Instant::now(),
             is_making_way: false,
-            is_board_short: false,
+            has_few_notices: false,
         }
     }
 
@@ -87,10 +87,10 @@ impl<'a> Search<'a> {
         // A worker that would turn some jobs down looks no more often than an idle one.
         let is_spent = match room.is_ample() {
             true => !self.candidates.iter().any(|(_, job)| fits(&job.value)),
-            false => age >= self.migration.poll_interval(),
+            false => age >= self.migration.queue.poll_interval(),
         };
         self.is_making_way = false;
-        if is_spent || age > SURVEY_LIFETIME.max(self.migration.poll_interval()) {
+        if is_spent || age > SURVEY_LIFETIME.max(self.migration.queue.poll_interval()) {
             if let Err(error) = self.survey(room).await {
                 tracing::debug!(%error, "cannot read the board");
             }
@@ -111,7 +111,7 @@ impl<'a> Search<'a> {
     /// How long to wait before looking again.
     pub(super) fn pause(&self) -> Duration {
         let is_idle = self.expected_at.elapsed() >= IDLE_AFTER;
-        self.migration.poll_interval().max(if is_idle { IDLE_POLL } else { Duration::ZERO })
+        self.migration.queue.poll_interval().max(if is_idle { IDLE_POLL } else { Duration::ZERO })
     }
 
     pub(super) fn expect_work(&mut self) {
@@ -120,7 +120,7 @@ impl<'a> Search<'a> {
 
     /// Whether there seem to be more workers than jobs.
     pub(super) fn is_work_scarce(&self) -> bool {
-        self.is_board_short && self.candidates.is_empty()
+        self.has_few_notices && self.candidates.is_empty()
     }
 
     async fn survey(&mut self, room: &Room) -> Result<()> {
@@ -139,7 +139,8 @@ impl<'a> Search<'a> {
         }
         let cursors = &self.cursors;
         let pages = join_all(queues.keys().map(|queue| async move {
-            let prefix = queue.1.as_ref().map_or(Key::new(queue.0), |it| migration.jobs_of(it));
+            let prefix =
+                queue.1.as_ref().map_or(Key::new(queue.0), |it| migration.queue.jobs_of(it));
             migration.metadata.scan(&prefix, cursors.get(queue), PAGE_JOBS).await
         }))
         .await;
@@ -168,7 +169,7 @@ impl<'a> Search<'a> {
             }
         }
         let moved =
-            join_all(moves.iter().map(|(notice, due)| migration.refile(notice, *due))).await;
+            join_all(moves.iter().map(|(notice, due)| migration.queue.refile(notice, *due))).await;
         self.is_making_way = moved.contains(&true);
         Ok(())
     }
@@ -177,11 +178,11 @@ impl<'a> Search<'a> {
     async fn next_notices(&mut self, room: &Room) -> Result<Vec<Versioned<Notice>>> {
         let is_of_demand = |notice: &Versioned<Notice>| notice.value.in_demand.is_some();
         let mut notices = self.due_notices(None).await?;
-        self.is_board_short = notices.len() < PAGE_NOTICES;
+        self.has_few_notices = notices.len() < PAGE_NOTICES;
         if room.is_only_for_demand() {
             notices.retain(is_of_demand);
-        } else if !self.is_board_short {
-            let next = match self.board_cursor.take() {
+        } else if !self.has_few_notices {
+            let next = match self.notice_cursor.take() {
                 Some(cursor) => self.due_notices(Some(&cursor)).await?,
                 None => Vec::new(),
             };
@@ -189,10 +190,10 @@ impl<'a> Search<'a> {
                 notices.retain(is_of_demand);
                 notices.extend(next);
             }
-            self.board_cursor = notices.last().map(|last| last.value.key());
+            self.notice_cursor = notices.last().map(|last| last.value.key());
         }
         notices.sort_by_cached_key(|notice| (!is_of_demand(notice), random::<u32>()));
-        notices.truncate(self.migration.notices_to_follow());
+        notices.truncate(self.migration.queue.notices_to_follow());
         Ok(notices)
     }
 

@@ -108,7 +108,7 @@ impl Migration {
         self.window.shrink();
         // In a large cluster only a sample of gateways write. So the record is written a few times
         // in a round at most, and one gateway with trouble of its own does not slow every worker.
-        if random::<f64>() * self.worker_count() as f64 <= 4.0 {
+        if random::<f64>() * self.queue.worker_count() as f64 <= 4.0 {
             let migration = self.clone();
             tokio::spawn(async move { migration.report_slowdown().await.ok() });
         }

@@ -3,13 +3,12 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::TryStreamExt;
-use tessera_catalog::{Repository, RepositoryName};
+use tessera_catalog::RepositoryName;
 use tessera_metadata::Transaction;
 use tessera_store::{RepositoryId, Retired};
 use tokio::time::Instant;
 
-use super::{Haste, Job, Lease, Next, Task};
+use super::{Haste, Lease, Next, Task};
 use crate::import::{Course, IfRooted, Strand, StrandId, Wanted};
 use crate::{Error, Migration, Result};
 
@@ -36,7 +35,7 @@ impl Migration {
                 Ok(Next::Done) => {}
                 Err(error) if error.is_overtaken() => {
                     // If the legacy repository has gone, this sets ours aside, and so ends the job.
-                    self.reconcile(name).await?;
+                    self.names.reconcile(name).await?;
                     return Err(error);
                 }
                 unfinished => return unfinished,
@@ -49,8 +48,8 @@ impl Migration {
         let mut transaction = Transaction::new(key.partition());
         transaction.delete(&key);
         let _unconditional = self.metadata.commit(transaction).await?;
-        if is_alive && !self.has_strands(repository).await? {
-            self.look_again(name).await?;
+        if is_alive && !self.importer.has_strands(repository).await? {
+            self.queue.look_again(name).await?;
         }
         Ok(Next::Done)
     }
@@ -63,9 +62,10 @@ impl Migration {
         strand: Strand,
     ) -> Result<Next> {
         let began = Instant::now();
-        let lacking = self.lacking(repository, strand.files.clone()).await?;
+        let lacking = self.importer.lacking(repository, strand.files.clone()).await?;
         let (small, rest) = lacking.into_iter().partition(Wanted::is_small);
-        let mut bad = match self.copy_files(name, repository, small, IfRooted::Skip).await {
+        let mut bad = match self.importer.copy_files(name, repository, small, IfRooted::Skip).await
+        {
             Err(Error::BadFiles(named)) => named,
             copied => copied.map(|()| Vec::new())?,
         };
@@ -80,7 +80,9 @@ impl Migration {
                 is_long && bad.is_empty() && self.wants_work.load(Ordering::Relaxed);
             if should_divide && let Some(parts) = course.divided() {
                 for part in parts {
-                    self.store_strand(name, repository, &part, course.bytes_in(&part)).await?;
+                    self.importer
+                        .store_strand(name, repository, &part, course.bytes_in(&part))
+                        .await?;
                 }
                 self.metrics.divided_strands.inc();
                 return Ok(Next::Done);
@@ -97,7 +99,7 @@ impl Migration {
                 is_urgent.fetch_or(lease.demand().is_some(), Ordering::Relaxed);
                 if is_urgent.load(Ordering::Relaxed) { Haste::Urgent } else { Haste::Ordinary }
             };
-            match self.copy_large(name, repository, &file, &haste, IfRooted::Skip).await {
+            match self.importer.copy_large(name, repository, &file, &haste, IfRooted::Skip).await {
                 Err(Error::BadFiles(named)) => bad.extend(named),
                 copied => left -= copied.map(|()| file.object.size)?,
             }
@@ -105,53 +107,15 @@ impl Migration {
                 continue;
             }
             reported = Instant::now();
-            self.amend(lease, |mut job| {
-                if let Task::Strand { bytes_left, .. } = &mut job.task {
-                    *bytes_left = left;
-                }
-                Some(job)
-            })
-            .await?;
+            self.queue
+                .amend(lease, |mut job| {
+                    if let Task::Strand { bytes_left, .. } = &mut job.task {
+                        *bytes_left = left;
+                    }
+                    Some(job)
+                })
+                .await?;
         }
         if bad.is_empty() { Ok(Next::Done) } else { Err(Error::BadFiles(bad)) }
-    }
-
-    /// Gives a job to each strand that has none, which happens while its repository is set aside.
-    pub(crate) async fn resume_strands(&self, repository: &Repository) -> Result<()> {
-        let mut strands = self.metadata.scan_all(repository.id.key::<Strand>());
-        while let Some((_, found)) = strands.try_next().await? {
-            let (name, strand) = (repository.name.clone(), found.value.id());
-            let key = self.jobs_of(&name).with(strand);
-            if self.metadata.get(&key).await?.is_none() {
-                let mut transaction = Transaction::new(key.partition());
-                transaction.require(&key, None);
-                let (repository, bytes_left) = (repository.id, found.value.bytes());
-                self.enqueue(
-                    &mut transaction,
-                    Task::Strand { name, repository, strand, bytes_left },
-                );
-                let _has_a_job_either_way = self.metadata.commit(transaction).await?;
-                self.announce([key.partition()].into()).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Brings forward those of a repository's jobs that were put off, for having failed or to wait
-    /// for one that has.
-    pub(crate) async fn retry_strands(&self, name: &RepositoryName) -> Result<()> {
-        let mut jobs = self.metadata.scan_all::<Job>(self.jobs_of(name));
-        while let Some((key, seen)) = jobs.try_next().await? {
-            if (seen.value.failures > 0 && !seen.value.is_running()) || seen.value.awaits_strands()
-            {
-                let mut transaction = Transaction::new(key.partition());
-                transaction.require(&key, Some(seen.version));
-                self.enqueue(&mut transaction, seen.value.task);
-                if self.metadata.commit(transaction).await?.is_committed() {
-                    self.announce([key.partition()].into()).await?;
-                }
-            }
-        }
-        Ok(())
     }
 }

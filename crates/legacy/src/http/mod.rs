@@ -146,7 +146,7 @@ impl HttpHub {
     }
 }
 
-/// To a bad token the hub says that private repositories do not exist. That must not be believed.
+/// To a bad token the hub says that private repositories do not exist. That must not be trusted.
 fn blame_setting(credential: &Credential, error: Error) -> Error {
     if *credential == Credential::Operator && error.status() == Some(401) {
         return Error::OperatorRejected;

@@ -9,7 +9,7 @@ use tessera_chunking::Sha256;
 use super::{HttpHub, wire};
 use crate::{Absent, Credential, Error, Listed, Object, Probe, Refusal, Repository, Result, Role};
 
-/// How often each of two tokens is tried before we believe that the hub treats them differently.
+/// How often each of two tokens is tried before we conclude that the hub treats them differently.
 ///
 /// That belief lasts, so it must not come from a hub that is denying requests at random. Whatever
 /// share it denies, it refuses one token this often and admits the other as often less than once in

@@ -24,7 +24,7 @@ impl HttpHub {
         mut url: Url,
         silence: Duration,
     ) -> Result<Resolved> {
-        // The first reply that states each of these is believed. Later ones may come from a cache
+        // The first reply that states each of these is trusted. Later ones may come from a cache
         // or a bucket, which has ETags of its own.
         let (mut commit, mut etag) = (None, None);
         for _ in 0..=MAX_REDIRECTS {

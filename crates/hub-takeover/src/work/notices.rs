@@ -1,9 +1,9 @@
-//! The board, which says in which partitions there are jobs, so that idle workers read one page
+//! Notices, which say in which partitions there are jobs, so that idle workers read one page
 //! instead of searching thousands of queues.
 //!
 //! Whoever queues a job then posts a notice. Whoever follows a notice and finds nothing due moves it
 //! to the time when something will be, or takes it down, unless it has been posted again meanwhile.
-//! A notice that a crash kept off the board costs only time: the patrol finds its job.
+//! A notice that a crash kept from being posted costs only time: the patrol finds its job.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
@@ -17,9 +17,10 @@ use tessera_runtime::{Timestamp, random};
 use tokio::time::sleep;
 
 use super::Job;
-use crate::{Migration, Result};
+use crate::Result;
+use crate::work::queue::Queue;
 
-/// All workers together look at the board at most this often, however many there are.
+/// All workers together look at the notices at most this often, however many there are.
 const POLL_SPACING: Duration = Duration::from_millis(20);
 pub(crate) const SHORTEST_POLL: Duration = Duration::from_millis(250);
 const POLLS_PER_PATROL: u32 = 8;
@@ -60,10 +61,10 @@ impl Notice {
     }
 }
 
-impl Migration {
+impl Queue {
     /// Tells this node how many workers there are, itself included, so that it can do its share of
     /// the polling and leave others their share of the work.
-    pub fn set_workers(&self, count: usize) {
+    pub(crate) fn set_workers(&self, count: usize) {
         self.workers.store(count.max(1) as u32, Ordering::Relaxed);
         self.window.share_with(count, self.poll_interval());
         self.orders.refresh_every(self.poll_interval());
@@ -73,7 +74,7 @@ impl Migration {
         self.workers.load(Ordering::Relaxed)
     }
 
-    /// How long it takes for every worker to have looked at the board.
+    /// How long it takes for every worker to have looked at the notices.
     pub(super) fn round(&self) -> Duration {
         POLL_SPACING * self.workers.load(Ordering::Relaxed)
     }

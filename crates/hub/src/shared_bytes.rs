@@ -1,4 +1,4 @@
-//! Keeps the purge of an object from taking a file that its sender was not shown: its twin.
+//! Keeps the purge of an object from taking a file that its sender was not shown, and that has the same bytes.
 //!
 //! A purge goes by content, and `lfs-files` gives each object one path. So a purge is refused if the
 //! head of a branch, or a tag, has the same bytes at another path, or if a branch has them inline.
@@ -26,18 +26,18 @@ const LONGEST_RACING: Duration = Duration::from_secs(120);
 /// Objects and their sizes.
 type Sizes = BTreeMap<Sha256, u64>;
 
-/// Objects that had no twins at these versions of [`FileAdded`].
-pub(crate) struct WithoutTwins {
+/// Objects whose bytes no other file had at these versions of [`FileAdded`].
+pub(crate) struct Unshared {
     pub(crate) objects: Sizes,
     versions: BTreeMap<Option<u64>, Option<Version>>,
 }
 
-/// How far a purge has come, which decides what becomes of it if it meets a twin.
+/// How far a purge has come, which decides what becomes of it if it finds shared bytes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Stage {
     /// It has taken nothing, and is refused.
     Untouched,
-    /// It has taken some objects. It counts as earlier than a commit that carried the twin's bytes, and
+    /// It has taken some objects. It counts as earlier than a commit that carried those bytes, and
     /// so leaves those. A commit that only named them cannot have come later, so it then stops.
     Begun,
     /// These objects were uploaded after it began. It counts as earlier than that, and leaves them.
@@ -45,12 +45,12 @@ enum Stage {
 }
 
 impl Hub {
-    /// Refuses the purge of `files` if any is an object with a twin.
-    pub(crate) async fn spare_twins(
+    /// Refuses the purge of `files` if any is an object whose bytes another file has.
+    pub(crate) async fn refuse_if_shared(
         &self,
         repository: RepositoryId,
         files: &[Sha256],
-    ) -> Result<WithoutTwins> {
+    ) -> Result<Unshared> {
         let mut objects = Sizes::new();
         for batch in files.chunks(ROOTS_AT_ONCE) {
             let roots = batch.iter().zip(hold(|| self.store.roots(repository, batch)).await?);
@@ -58,19 +58,19 @@ impl Hub {
                 roots.filter_map(|(it, root)| Some((*it, root.filter(|it| !it.inline)?.size))),
             );
         }
-        self.search_for_twins(repository, objects, Stage::Untouched).await
+        self.search_other_paths(repository, objects, Stage::Untouched).await
     }
 
-    /// Purges objects in which [`Self::spare_twins`] found nothing to spare.
-    pub(crate) async fn purge_without_twins(
+    /// Purges objects in which [`Self::refuse_if_shared`] found no shared bytes.
+    pub(crate) async fn purge_unshared(
         &self,
         repository: RepositoryId,
-        objects: WithoutTwins,
+        objects: Unshared,
     ) -> Result<()> {
         self.purge_objects(repository, objects, Stage::Untouched).await
     }
 
-    /// Purges the files that [`Self::spare_twins`] had no need to search for.
+    /// Purges the files that [`Self::refuse_if_shared`] had no need to search for.
     pub(crate) async fn purge_unsearched(
         &self,
         repository: RepositoryId,
@@ -78,14 +78,14 @@ impl Hub {
     ) -> Result<()> {
         let left = self.store.purge_except(repository, files, |root| !root.inline).await?;
         let objects = left.into_iter().map(|(sha256, root)| (sha256, root.size)).collect();
-        let objects = self.search_for_twins(repository, objects, Stage::AtLateUploads).await?;
+        let objects = self.search_other_paths(repository, objects, Stage::AtLateUploads).await?;
         self.purge_objects(repository, objects, Stage::AtLateUploads).await
     }
 
     async fn purge_objects(
         &self,
         repository: RepositoryId,
-        mut left: WithoutTwins,
+        mut left: Unshared,
         mut stage: Stage,
     ) -> Result<()> {
         let (began, mut queue) = (Instant::now(), Queue::default());
@@ -98,7 +98,7 @@ impl Hub {
                 batch.iter().for_each(|sha256| _ = left.objects.remove(sha256));
                 (stage, queue) = (stage.max(Stage::Begun), Queue::default());
             } else if began.elapsed() < LONGEST_RACING {
-                left = self.search_for_twins(repository, left.objects, stage).await?;
+                left = self.search_other_paths(repository, left.objects, stage).await?;
             } else {
                 return Err(CatalogError::Contended.into());
             }
@@ -106,21 +106,21 @@ impl Hub {
         Ok(())
     }
 
-    async fn search_for_twins(
+    async fn search_other_paths(
         &self,
         repository: RepositoryId,
         mut objects: Sizes,
         stage: Stage,
-    ) -> Result<WithoutTwins> {
+    ) -> Result<Unshared> {
         if objects.is_empty() {
-            return Ok(WithoutTwins { objects, versions: BTreeMap::new() });
+            return Ok(Unshared { objects, versions: BTreeMap::new() });
         }
         let sizes = BTreeSet::from_iter(objects.values().copied().map(Some).chain([None]));
         let fences = Vec::from_iter(sizes.iter().map(|it| FileAdded::key(repository, *it)));
         let found = hold(|| self.store.metadata().get_many(&fences).err_into::<CatalogError>());
         let versions = found.await?.into_iter().map(|found| Some(found?.version));
         let versions = sizes.into_iter().zip(versions).collect();
-        // The twin of an object that has been purged already is gone too.
+        // A file with the bytes of an object that has been purged already is gone too.
         let hashes = Vec::from_iter(objects.keys().copied());
         let purged = hold(|| self.store.purged(repository, &hashes)).await?;
         let live =
@@ -130,11 +130,11 @@ impl Hub {
             let Twin { sha256, reference, path, is_inline } = twin;
             let reference = reference.short().to_owned();
             match stage {
-                Stage::Untouched => return Err(Error::HasTwin { reference, path, sha256 }),
+                Stage::Untouched => return Err(Error::SharesBytes { reference, path, sha256 }),
                 Stage::Begun if !is_inline => return Err(Error::PurgeStopped { reference, path }),
                 Stage::Begun | Stage::AtLateUploads => _ = objects.remove(&sha256),
             }
         }
-        Ok(WithoutTwins { objects, versions })
+        Ok(Unshared { objects, versions })
     }
 }
