@@ -1,4 +1,4 @@
-//! Clients of S3.
+//! Clients and servers of S3.
 
 use std::path::PathBuf;
 
@@ -32,11 +32,17 @@ pub fn gitea() -> Result<PathBuf> {
     conda_forge("gitea", "1.25.5")
 }
 
+/// The program minio, a server.
+pub fn minio() -> Result<PathBuf> {
+    Ok(conda_forge("minio-server", "2025.01.20.14.49.07")?.with_file_name("minio"))
+}
+
 /// A fetch of each.
-pub const FETCHES: [fn() -> Result<()>; 5] = [
+pub const FETCHES: [fn() -> Result<()>; 6] = [
     || boto3().map(drop),
     || s3fs().map(drop),
     || rclone().map(drop),
     || s5cmd().map(drop),
     || gitea().map(drop),
+    || minio().map(drop),
 ];
