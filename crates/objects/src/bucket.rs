@@ -46,6 +46,11 @@ pub trait Bucket: Send + Sync + 'static {
     /// It never misses an object that stands from its first poll to its last.
     fn list(&self, prefix: &str) -> BoxStream<'static, Result<(String, u64)>>;
 
+    /// Whether its calls cross a network, so that one can hang while another would be answered.
+    fn is_remote(&self) -> bool {
+        false
+    }
+
     /// Whether the latest write showed that the bucket keeps what is deleted, as an old version.
     fn is_versioned(&self) -> bool {
         false

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use crate::deletions::DELETIONS;
 use crate::health::{Health, Slowest};
+use crate::hedge::{Budget, Pulse};
 use crate::markers::MARKERS;
 use crate::metrics::Metrics;
 use crate::owner::CLAIMS;
@@ -65,6 +66,7 @@ pub struct Objects<Rights = MayDelete> {
     writable: Arc<[Cell]>,
     /// A cell that holds objects of the store, and is not among `cells`.
     left_out: Arc<OnceLock<Cell>>,
+    hedges: Arc<Budget>,
     metrics: Arc<Metrics>,
 }
 
@@ -72,6 +74,7 @@ struct CellState {
     bucket: Arc<dyn Bucket>,
     standing: Standing,
     health: Health,
+    pulse: Pulse,
 }
 
 impl Objects {
@@ -85,6 +88,7 @@ impl Objects {
             bucket,
             standing: Standing::default(),
             health: Health::new(slowest.clone()),
+            pulse: Pulse::default(),
         };
         Self {
             rights: PhantomData,
@@ -93,6 +97,7 @@ impl Objects {
             cells: buckets.into_iter().map(cell).collect(),
             writable: (0..count).map(Cell).collect(),
             left_out: Arc::default(),
+            hedges: Arc::default(),
             metrics: Arc::new(Metrics::new()),
         }
     }
@@ -138,9 +143,18 @@ impl Objects {
 impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
     /// A handle to the same cells that cannot delete.
     pub fn without_deleting(&self) -> Objects<NoDeleting> {
-        let Self { rights: _, owner, checks_claims, cells, writable, left_out, metrics } =
+        let Self { rights: _, owner, checks_claims, cells, writable, left_out, hedges, metrics } =
             self.clone();
-        Objects { rights: PhantomData, owner, checks_claims, cells, writable, left_out, metrics }
+        Objects {
+            rights: PhantomData,
+            owner,
+            checks_claims,
+            cells,
+            writable,
+            left_out,
+            hedges,
+            metrics,
+        }
     }
 
     /// Says that the metadata lists `cell`, with this id for its bucket.
@@ -286,12 +300,30 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
         result
     }
 
-    /// Exactly the bytes of `range`. An object that ends sooner is reported as damaged.
+    /// Exactly the bytes of `range`. An object that ends sooner is reported as damaged. A slow
+    /// request is sent again, within a budget.
     pub async fn get(&self, key: &ObjectKey, range: Range<u64>) -> Result<Bytes> {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
+        self.note_cell_in_use(key.cell);
+        let (state, first) = (self.state(key.cell)?, self.get_once(key, range.clone()));
+        if !state.bucket.is_remote() {
+            return first.await;
+        }
+        let again = async {
+            self.metrics.note_hedge(key.cell);
+            let bytes = Box::pin(self.get_once(key, range.clone())).await?;
+            self.metrics.note_hedge_won(key.cell);
+            Ok(bytes)
+        };
+        self.hedges.hedge(state.pulse.patience(range.end - range.start), first, again).await
+    }
+
+    async fn get_once(&self, key: &ObjectKey, range: Range<u64>) -> Result<Bytes> {
+        let began = Instant::now();
         let bytes = self.get_up_to(key, range.clone()).await?;
+        self.state(key.cell)?.pulse.note_answer(bytes.len() as u64, began.elapsed());
         if bytes.len() as u64 != range.end - range.start {
             return Err(Error::Truncated { name: key.to_string(), end: range.end });
         }
@@ -342,7 +374,7 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
             .boxed()
     }
 
-    /// Adds `objects_bytes`, `objects_failures` and `objects_seconds`, by cell and call.
+    /// Adds `objects_bytes`, `objects_failures` and `objects_seconds`, by cell and call, and counts of hedges.
     pub fn register_metrics(&self, registry: &mut Registry) {
         self.metrics.register(self.cells(), registry);
     }

@@ -13,6 +13,7 @@ mod error;
 mod failover;
 mod handle;
 mod health;
+mod hedge;
 mod heir;
 mod lasting_log;
 mod markers;

@@ -20,13 +20,24 @@ pub(crate) struct Metrics {
     bytes: Family<Labels, Counter>,
     failures: Family<Labels, Counter>,
     seconds: Family<Labels, Histogram>,
+    hedges: Family<Labels, Counter>,
+    hedges_won: Family<Labels, Counter>,
 }
 
 impl Metrics {
     pub(crate) fn new() -> Self {
         let histogram = || Histogram::new(exponential_buckets(0.001, 4.0, 9));
         let seconds = Family::new_with_constructor(histogram as fn() -> Histogram);
-        Self { bytes: Family::default(), failures: Family::default(), seconds }
+        let (bytes, failures, hedges, hedges_won) = Default::default();
+        Self { bytes, failures, seconds, hedges, hedges_won }
+    }
+
+    pub(crate) fn note_hedge(&self, slow: Cell) {
+        self.hedges.get_or_create(&Labels { cell: slow.0, call: "get" }).inc();
+    }
+
+    pub(crate) fn note_hedge_won(&self, slow: Cell) {
+        self.hedges_won.get_or_create(&Labels { cell: slow.0, call: "get" }).inc();
     }
 
     pub(crate) fn record(
@@ -58,5 +69,8 @@ impl Metrics {
         registry.register("bytes", "Bytes moved to or from a cell", self.bytes.clone());
         registry.register("failures", "Calls to a cell that failed", self.failures.clone());
         registry.register("seconds", "Time that calls to a cell took", self.seconds.clone());
+        registry.register("hedges", "Slow GETs that were sent a second time", self.hedges.clone());
+        let help = "Second GETs that were answered before the first";
+        registry.register("hedges_won", help, self.hedges_won.clone());
     }
 }

@@ -289,6 +289,10 @@ impl Bucket for S3Bucket {
         pages.try_flatten().boxed()
     }
 
+    fn is_remote(&self) -> bool {
+        true
+    }
+
     fn is_versioned(&self) -> bool {
         self.is_versioned.load(Relaxed)
     }
