@@ -942,6 +942,7 @@ components:
         stored_bytes: { type: integer }
         bytes_per_second: { type: integer }
         seconds: { type: integer }
+        obstacles: { type: array, items: { type: string }, description: What would block a bucket's switch. }
     Start:
       description: A Selection, and whether to switch it or only to copy.
       type: object
@@ -1033,6 +1034,7 @@ components:
         waived: { type: array, items: { $ref: "#/components/schemas/Finding" } }
         whole: { type: boolean }
         unswitched: { type: integer }
+        keys: { type: [integer, "null"], description: How many keys of a legacy bucket were compared. }
         basis: { $ref: "#/components/schemas/Basis" }
         owners_without_tokens: { type: array, items: { type: string } }
     Finding:

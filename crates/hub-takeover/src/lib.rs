@@ -92,15 +92,14 @@ pub use names::old_copies::OldCopies;
 pub use recover::after_loss::{mend_after_loss, withdraw_release};
 pub use recover::salvage::Salvaged;
 pub use recover::set_aside::{Cause, SetAside};
-pub use report::Plan;
 pub use switch::Left;
 pub use switch::obstacle::{Obstacle, Reason};
 pub use tessera_migration::{
-    AccountStatus, Blocked, Goal, Phase, Remaining, RepositoryStatus, Selection, Stage, Status,
-    Tally,
+    AccountStatus, Basis, Blocked, Finding, Goal, Phase, Plan, ReadEarlier, Remaining,
+    RepositoryStatus, Selection, Stage, Status, Tally, Verification,
 };
 pub use upstream::{StoredRecords, take_over};
-pub use verify::{Basis, Finding, ReadEarlier, Reread, Verification};
+pub use verify::Reread;
 
 /// The size of each cache of small things.
 const CACHED_ITEMS: usize = 50_000;

@@ -91,11 +91,9 @@ impl Migration {
             news: news.clone(),
         });
         let pacer = Arc::new(Pacer {
-            metadata: metadata.clone(),
+            rates: Arc::new(tessera_migration::Rates::new(metadata.clone(), orders.clone())),
             orders: orders.clone(),
             overload_limit: Arc::default(),
-            credit: Arc::default(),
-            request_credit: Arc::default(),
             owed: Arc::default(),
             window: window.clone(),
         });

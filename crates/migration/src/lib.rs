@@ -5,7 +5,8 @@
 //! | read and change what the operator has asked for | [`Orders`] |
 //! | move authority from legacy through sealed to switched | [`Seals`] |
 //! | block a switch by name until the operator agrees | [`Obstacle`], [`Waivers`] |
-//! | tell progress | [`Status`] |
+//! | keep to the operator's limits | [`Rates`] |
+//! | tell what is to come, how it goes, and what came of it | [`Plan`], [`Status`], [`Verification`] |
 //! | keep a report small enough to store | [`bounds`] |
 //!
 //! Nothing here talks to the legacy store.
@@ -16,7 +17,11 @@ mod figures;
 mod many_goals;
 mod obstacle;
 mod orders;
+mod plan;
+mod priority_sample;
+mod rates;
 mod seal;
+mod verification;
 mod waiver;
 
 pub use error::{Error, Result};
@@ -25,7 +30,11 @@ pub use figures::{
 };
 pub use obstacle::{Extent, Obstacle, Waivable};
 pub use orders::{Control, Goal, Goals, HOME, Orders, Selection};
+pub use plan::{Plan, Sampled};
+pub use priority_sample::PrioritySample;
+pub use rates::{Haste, Rates};
 pub use seal::{Seal, Seals, is_legacy, is_sealed, is_switched};
+pub use verification::{Basis, Finding, ReadEarlier, Verification};
 pub use waiver::{EVERY_REPOSITORY, Judged, Waiver, Waivers, live_legacy_id};
 
 /// How often a read-then-write is tried while others keep getting in between.

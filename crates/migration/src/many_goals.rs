@@ -44,13 +44,18 @@ impl Record for LastOrder {
 
 /// Moves the goals between a [`Control`] in memory and the records that hold them.
 pub(crate) struct GoalRecords {
+    name: &'static str,
     metadata: Metadata,
     cached: Mutex<Option<ManyGoals>>,
 }
 
 impl GoalRecords {
-    pub(crate) fn new(metadata: Metadata) -> Self {
-        Self { metadata, cached: Mutex::new(None) }
+    pub(crate) fn new(name: &'static str, metadata: Metadata) -> Self {
+        Self { name, metadata, cached: Mutex::new(None) }
+    }
+
+    fn key<R: Record>(&self) -> Key<R> {
+        Key::new(HOME).with(self.name)
     }
 
     /// Gives a stored record its goals, as they were when it was read or later. If their record
@@ -60,14 +65,14 @@ impl GoalRecords {
         // Callers wait for each other, so that an order costs each node one read.
         let mut cached = self.cached.lock().await;
         if let Some(known) = cached.as_mut().filter(|it| it.revision != wanted)
-            && let Some(last) = self.metadata.get(&Key::<LastOrder>::new(HOME)).await?
+            && let Some(last) = self.metadata.get(&self.key::<LastOrder>()).await?
             && (last.value.from, last.value.to) == (known.revision, wanted)
         {
             Arc::make_mut(&mut known.goals).set(&last.value.selection, last.value.goal);
             known.revision = wanted;
         }
         if cached.as_ref().is_none_or(|it| it.revision != wanted) {
-            *cached = self.metadata.get(&Key::<ManyGoals>::new(HOME)).await?.map(|it| it.value);
+            *cached = self.metadata.get(&self.key::<ManyGoals>()).await?.map(|it| it.value);
         }
         control.goals = cached.as_ref().map(|it| it.goals.clone()).unwrap_or_default();
         Ok(control)
@@ -90,11 +95,11 @@ impl GoalRecords {
         }
         let to = Timestamp::now().max(Timestamp(from.map_or(0, |from| from.0 + 1)));
         control.goals_revision = Some(to);
-        transaction.put(&Key::new(HOME), &ManyGoals { revision: to, goals: control.goals.clone() });
+        transaction.put(&self.key(), &ManyGoals { revision: to, goals: control.goals.clone() });
         let names = selection.accounts.len() + selection.repositories.len();
         if let Some(from) = from.filter(|_| names <= MOST_NAMES_IN_LAST_ORDER) {
             let selection = selection.clone();
-            transaction.put(&Key::new(HOME), &LastOrder { from, to, selection, goal });
+            transaction.put(&self.key(), &LastOrder { from, to, selection, goal });
         }
         Ok(())
     }

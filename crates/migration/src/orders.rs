@@ -186,6 +186,7 @@ impl Selection {
 
 /// One node's view of the orders.
 pub struct Orders {
+    key: Key<Control>,
     goals: GoalRecords,
     metadata: Metadata,
     /// The orders, and when the reading of them began.
@@ -197,8 +198,14 @@ pub struct Orders {
 impl Orders {
     /// Makes no request. `news` is notified of each change that is made through this node.
     pub fn new(metadata: Metadata, news: Arc<Notify>) -> Self {
+        Self::named("", metadata, news)
+    }
+
+    /// Orders that are kept apart from a hub's, which have no name.
+    pub fn named(name: &'static str, metadata: Metadata, news: Arc<Notify>) -> Self {
         Self {
-            goals: GoalRecords::new(metadata.clone()),
+            key: Key::new(HOME).with(name),
+            goals: GoalRecords::new(name, metadata.clone()),
             metadata,
             cached: Mutex::default(),
             lifetime: CONTROL_LIFETIME.into(),
@@ -252,7 +259,7 @@ impl Orders {
     /// The orders, by a linearizable read.
     pub async fn current(&self) -> Result<Arc<Control>> {
         let read_at = Instant::now();
-        let found = self.metadata.get(&Key::<Control>::new(HOME)).await?;
+        let found = self.metadata.get(&self.key).await?;
         let control =
             Arc::new(self.goals.fill(found.map(|it| it.value).unwrap_or_default()).await?);
         let mut cached = self.cached.lock();
@@ -282,7 +289,7 @@ impl Orders {
         order: Option<(&Selection, Goal)>,
         change: impl Fn(&mut Control, &mut Transaction),
     ) -> Result<Control> {
-        let key = Key::<Control>::new(HOME);
+        let key = self.key.clone();
         for _ in 0..MAX_ATTEMPTS {
             let seen = self.metadata.get(&key).await?;
             let mut transaction = Transaction::new(HOME);

@@ -4,7 +4,6 @@ pub(crate) mod backlog;
 mod census;
 pub(crate) mod metrics;
 mod plan;
-mod priority_sample;
 mod status;
 mod unmatched;
 
@@ -25,7 +24,6 @@ use crate::work::pace::Pacer;
 use crate::work::queue::Queue;
 
 pub(crate) use census::Census;
-pub use plan::Plan;
 
 /// Makes plans, and tells how far the migration has come.
 #[derive(Clone)]

@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{Repository, RepositoryName};
 
 use super::Verifier;
-use super::verdict::Finding;
+use crate::Finding;
 use crate::work::QUEUED_AT_ONCE;
 use crate::{Error, Obstacle, Reason, Result, Selection};
 

@@ -27,7 +27,7 @@ mod verdict;
 
 pub(crate) use operator_token::{is_holders, trial_order};
 pub(crate) use stalled::StallWatch;
-pub use verdict::{Basis, Finding, ReadEarlier, Reread, Verification};
+pub use verdict::Reread;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -38,6 +38,7 @@ use tessera_accounts::{Accounts, TokenId};
 use tessera_catalog::{Catalog, RepositoryName};
 use tessera_legacy::{LegacyHub, Probe};
 use tessera_metadata::{Key, Metadata};
+use tessera_migration::{Basis, Finding, Verification};
 use tessera_migration::{Orders, Waivers};
 use tessera_runtime::{ErrorKind, Timestamp, fault};
 use tessera_store::{RepositoryId, Store};
@@ -261,7 +262,7 @@ impl Verifier {
             report.files += verdict.files;
             report.bytes += verdict.bytes;
             report.read_earlier.add(&verdict.read_earlier);
-            report.add_findings(&repository, verdict);
+            verdict.add_findings(&mut report, &repository);
         }
         self.add_set_aside(set_aside, &record.selection, &mut report).await?;
         report.owners_without_tokens = self.rights.without_tokens(owners).await?;
@@ -299,7 +300,7 @@ impl Verifier {
                 }
                 verdict.add(self.waivers.apply(&name.to_string(), obstacles).await?);
             }
-            report.add_findings(&name.to_string(), verdict);
+            verdict.add_findings(report, &name.to_string());
         }
         Ok(())
     }

@@ -16,7 +16,7 @@ use tessera_legacy::{Error as LegacyError, Identity, LegacyHub};
 use tessera_metadata::{Key, Metadata, Record, Transaction};
 use tessera_migration::{HOME, Orders, Waivers};
 
-use super::verdict::Finding;
+use crate::Finding;
 use crate::Result;
 use crate::names::lookups::Lookups;
 use crate::recover::formers::Formers;

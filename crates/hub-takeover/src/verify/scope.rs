@@ -11,7 +11,8 @@ use tessera_metadata::{Key, Partition};
 use tessera_runtime::fault;
 
 use super::Verifier;
-use super::verdict::{FINDINGS_KEPT, Finding, Verdict};
+use super::verdict::{FINDINGS_KEPT, Verdict};
+use crate::Finding;
 use crate::keys::partition_of;
 use crate::names::listing::WholeListing;
 use crate::recover::set_aside::Former;

@@ -9,8 +9,9 @@ use parking_lot::Mutex;
 use tessera_metadata::Key;
 use tokio::time::Instant;
 
-use super::verdict::{FINDINGS_SHOWN, Finding};
+use super::verdict::FINDINGS_SHOWN;
 use super::{THE_LISTING, Verifier};
+use crate::Finding;
 use crate::work::{Job, MAX_PASSING_FAILURES};
 use crate::{Result, Selection};
 

@@ -3,9 +3,9 @@
 use tessera_catalog::RepositoryName;
 use tessera_migration::is_switched;
 
+use crate::Finding;
 use crate::verify::operator_token::OperatorToken;
 use crate::verify::scope::unservable;
-use crate::verify::verdict::Finding;
 use crate::{Obstacle, Reason, Result};
 
 impl OperatorToken {

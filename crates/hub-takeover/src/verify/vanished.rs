@@ -11,7 +11,8 @@ use tessera_migration::is_switched;
 
 use super::Verifier;
 use super::scope::unservable;
-use super::verdict::{FINDINGS_SHOWN, Finding};
+use super::verdict::FINDINGS_SHOWN;
+use crate::Finding;
 use crate::names::seen::Sighting;
 use crate::recover::shadowed::shadowed;
 use crate::switch::obstacle::denial_of;

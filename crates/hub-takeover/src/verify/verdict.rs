@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record};
-use tessera_migration::HOME;
 use tessera_migration::bounds::first_lines;
+use tessera_migration::{Basis, Finding, HOME, ReadEarlier, Verification};
 use tessera_runtime::Timestamp;
 use tessera_store::RepositoryId;
 
@@ -119,111 +119,12 @@ pub enum Reread {
     OnlyChanged,
 }
 
-/// The files that a round did not read from their start, because an earlier round had, and nothing
-/// that they are stored in has changed since.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct ReadEarlier {
-    /// How many there are.
-    pub files: u64,
-    /// Their size.
-    pub bytes: u64,
-    /// When the oldest of those reads began.
-    pub oldest: Option<Timestamp>,
-}
-
-impl ReadEarlier {
-    pub(super) fn add(&mut self, other: &Self) {
-        self.files += other.files;
-        self.bytes += other.bytes;
-        self.oldest = self.oldest.into_iter().chain(other.oldest).min();
-    }
-}
-
-/// Why a round concludes that it has seen all that the legacy hub holds.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Basis {
-    /// How many of the selected repositories the legacy hub listed.
-    pub listed: u64,
-    /// Whether it gave the same listing twice in a row.
-    pub listing_was_steady: bool,
-    /// Whether it has a route that lists spaces.
-    pub spaces_were_listed: bool,
-    /// Whose token it says that `TESSERA_LEGACY_TOKEN` is.
-    pub token_holder: Option<String>,
-    /// Another owner's repository that the token may write to, as only an operator's token may.
-    pub token_proved_on: Option<String>,
-    /// How many of the selected repositories the operator's inventory named, if there was one.
-    pub inventory: Option<u64>,
-}
-
-impl Basis {
-    /// Whether there is an inventory, and it is no shorter than the listing that it should confirm.
-    pub fn has_whole_inventory(&self) -> bool {
-        self.inventory.is_some_and(|names| names >= self.listed)
-    }
-
-    /// Whether anything shows that no repository was hidden from the token.
-    pub fn covers_every_owner(&self) -> bool {
-        self.token_proved_on.is_some() || self.has_whole_inventory()
-    }
-}
-
-/// Something about one repository.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Finding {
-    /// Its name.
-    pub repository: String,
-    /// What was found.
-    pub message: String,
-}
-
-impl Finding {
-    pub(super) fn new(repository: impl ToString, message: impl ToString) -> Self {
-        Self { repository: repository.to_string(), message: message.to_string() }
-    }
-}
-
-/// The outcome of a whole round.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Verification {
-    /// Whether there were no problems.
-    pub passed: bool,
-    /// Whether there were none, the round covered every repository, each has switched, and
-    /// something shows that none was hidden from the token.
-    pub legacy_can_be_turned_off: bool,
-    /// Whether the round covered every repository, and not a selection.
-    pub whole: bool,
-    /// How many repositories were compared.
-    pub repositories: u64,
-    /// How many of them have been copied and not switched, as the operator asked.
-    pub unswitched: u64,
-    /// How many commits were compared, each with its whole tree.
-    pub commits: u64,
-    /// How many files have been read back, in this round or an earlier one.
-    pub files: u64,
-    /// Their size.
-    pub bytes: u64,
-    /// Those of them for which this round relies on an earlier one.
-    #[serde(default)]
-    pub read_earlier: ReadEarlier,
-    /// The first of the reasons why the legacy hub must stay on.
-    pub problems: Vec<Finding>,
-    /// The first of the things that should be known, such as what reached the legacy hub late.
-    pub notes: Vec<Finding>,
-    /// The first of the problems that the operator has waived.
-    pub waived: Vec<Finding>,
-    /// Accounts for which no token is known. Once the hub is off, they will need new ones.
-    pub owners_without_tokens: Vec<String>,
-    /// What the verdict rests on.
-    pub basis: Basis,
-}
-
-impl Verification {
-    pub(super) fn add_findings(&mut self, repository: &str, verdict: Verdict) {
+impl Verdict {
+    pub(super) fn add_findings(self, report: &mut Verification, repository: &str) {
         for (shown, found) in [
-            (&mut self.problems, verdict.problems),
-            (&mut self.notes, verdict.notes),
-            (&mut self.waived, verdict.waived),
+            (&mut report.problems, self.problems),
+            (&mut report.notes, self.notes),
+            (&mut report.waived, self.waived),
         ] {
             let found = found.into_iter().take(FINDINGS_SHOWN.saturating_sub(shown.len()));
             shown.extend(found.map(|message| Finding::new(repository, message)));

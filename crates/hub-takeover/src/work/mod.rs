@@ -36,10 +36,10 @@ use tokio::time::{Instant, sleep, sleep_until};
 pub(crate) use self::overload::OverloadLimit;
 pub(crate) use enrol::Purpose;
 pub(crate) use notices::SHORTEST_POLL;
-pub(crate) use pace::Haste;
 pub(crate) use queue::{Job, Lease, MAX_PASSING_FAILURES, Task};
 pub(crate) use reach::Reach;
 pub(crate) use slowdown::RoundTrips;
+pub(crate) use tessera_migration::Haste;
 
 use crate::switch::Left;
 use crate::verify::MAX_FAILURES;

@@ -6,27 +6,32 @@
 
 use std::collections::BTreeMap;
 
-use tessera_legacy::Object;
+use tessera_chunking::Sha256;
 
-pub(super) struct PrioritySample<T> {
-    capacity: usize,
+/// How many files are held in memory.
+const CAPACITY: usize = 4096;
+
+/// The sample so far.
+pub struct PrioritySample<T> {
     /// By priority and then by hash. Each comes with its size.
     kept: BTreeMap<(u128, [u8; 32]), (u64, T)>,
     /// The highest priority that was not kept.
     threshold: u128,
 }
 
-impl<T> PrioritySample<T> {
-    pub(super) fn new(capacity: usize) -> Self {
-        Self { capacity, kept: BTreeMap::new(), threshold: 0 }
+impl<T> Default for PrioritySample<T> {
+    fn default() -> Self {
+        Self { kept: BTreeMap::new(), threshold: 0 }
     }
+}
 
+impl<T> PrioritySample<T> {
     /// Of several copies of a file, the first one's `item` is kept.
-    pub(super) fn add(&mut self, Object { sha256, size }: Object, item: T) {
+    pub fn add(&mut self, (sha256, size): (Sha256, u64), item: T) {
         let random = u64::from_be_bytes(*sha256.0.first_chunk().expect("a hash is longer"));
         let priority = (u128::from(size) << 64) / (u128::from(random) + 1);
         self.kept.entry((priority, sha256.0)).or_insert((size, item));
-        if self.kept.len() > self.capacity {
+        if self.kept.len() > CAPACITY {
             let ((lowest, _), _) = self.kept.pop_first().expect("it is over its capacity");
             self.threshold = self.threshold.max(lowest);
         }
@@ -34,7 +39,7 @@ impl<T> PrioritySample<T> {
 
     /// Each item that was kept, with the bytes that it stands for. Those add up to the size of all
     /// distinct files: exactly if all were kept, and otherwise within about 1 / sqrt(capacity).
-    pub(super) fn finish(self) -> Vec<(T, f64)> {
+    pub fn finish(self) -> Vec<(T, f64)> {
         let weighted = |(size, item)| (item, self.threshold.max(u128::from(size)) as f64);
         self.kept.into_values().map(weighted).collect()
     }
@@ -42,16 +47,14 @@ impl<T> PrioritySample<T> {
 
 #[cfg(test)]
 mod tests {
-    use tessera_chunking::Sha256;
-
     use super::*;
 
     /// The estimated bytes of small files and of large ones. Every file is added three times.
     fn estimate(small: u64, large: u64) -> [f64; 2] {
-        let mut sample = PrioritySample::new(4096);
+        let mut sample = PrioritySample::default();
         for number in (0..3).flat_map(|_| 0..small + large) {
             let size = if number < small { 1000 } else { 10_000_000 };
-            sample.add(Object { sha256: Sha256::of(&number.to_le_bytes()), size }, number >= small);
+            sample.add((Sha256::of(&number.to_le_bytes()), size), number >= small);
         }
         let mut sums = [0.0; 2];
         for (is_large, bytes) in sample.finish() {
