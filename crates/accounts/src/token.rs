@@ -172,6 +172,31 @@ impl Accounts {
         Ok(Some(token))
     }
 
+    /// [`Self::token`] for each of `ids`, in two reads of each partition.
+    pub async fn tokens_of(&self, ids: &[TokenId]) -> Result<Vec<Option<Token>>> {
+        let mut tokens = self.stored_tokens(ids).await?;
+        // They are read last, since a ceiling is written before a record that relies on it.
+        let keys = Vec::from_iter(ids.iter().map(|id| self.ceiling_key(*id)));
+        for (token, ceiling) in tokens.iter_mut().zip(self.metadata.get_many(&keys).await?) {
+            if let (Some(token), Some(ceiling)) = (token, ceiling) {
+                ceiling.value.apply_to(token);
+            }
+        }
+        Ok(tokens)
+    }
+
+    /// [`Token::gains`] for each of `ids` that has a record, in one read of each partition.
+    pub async fn gains_of(&self, ids: &[TokenId]) -> Result<Vec<Option<u32>>> {
+        Ok(self.stored_tokens(ids).await?.iter().map(|it| it.as_ref().map(Token::gains)).collect())
+    }
+
+    /// Without their ceilings.
+    async fn stored_tokens(&self, ids: &[TokenId]) -> Result<Vec<Option<Token>>> {
+        let keys = Vec::from_iter(ids.iter().map(|id| self.token_key(*id)));
+        let found = self.metadata.get_many(&keys).await?;
+        Ok(found.into_iter().map(|it| it.map(|it| it.value)).collect())
+    }
+
     /// Every token, valid or not, by user and age. This reads every partition, so it is for
     /// operators.
     pub async fn tokens(&self) -> Result<Vec<Token>> {

@@ -186,17 +186,24 @@ impl TokenRights {
     }
 
     /// Asks about the tokens of an owner whose repository is about to be tried. A failure does not hold
-    /// that up, since they will all be asked about again.
-    pub(crate) async fn recheck_all_of(&self, entries: &[Entry]) {
-        let rechecks = stream::iter(entries).map(|Entry { token, .. }| async move {
-            match self.accounts.recall(token) {
-                Some(secret) => self.recheck(token.id, &secret).await,
-                None => Ok(()),
+    /// that up, since they will all be asked about again. Returns whether their `records` may have changed.
+    pub(crate) async fn recheck_all_of(
+        &self,
+        entries: &[Entry],
+        records: &[Option<Token>],
+    ) -> bool {
+        let rechecks = stream::iter(0..entries.len()).map(|index| async move {
+            let record = records[index].as_ref().filter(|it| !it.revoked);
+            match record.zip(self.accounts.recall(&entries[index].token)) {
+                Some((record, secret)) => self.recheck_listed(record, &secret).await,
+                None => Ok(false),
             }
         });
-        if let Err(error) = rechecks.buffered(TOKENS_AT_ONCE).boxed().try_collect::<()>().await {
-            tracing::warn!(%error, "cannot ask the legacy hub whose its tokens are");
-        }
+        let news = rechecks.buffer_unordered(TOKENS_AT_ONCE).boxed().try_collect::<Vec<_>>().await;
+        news.inspect_err(
+            |error| tracing::warn!(%error, "cannot ask the legacy hub whose its tokens are"),
+        )
+        .map_or(true, |news| news.contains(&true))
     }
 
     /// To be called when the operator has limited a `user` in an organisation. Any of their tokens that
@@ -232,16 +239,17 @@ impl TokenRights {
     }
 
     /// Asks about a token whose record was `listed` a while ago. Only news makes it read the record.
-    pub(super) async fn recheck_listed(&self, listed: &Token, secret: &str) -> Result<()> {
+    /// Returns whether there was any.
+    pub(super) async fn recheck_listed(&self, listed: &Token, secret: &str) -> Result<bool> {
         let (id, began) = (listed.id(), Instant::now());
         if self.is_lately_rechecked(id) {
-            return Ok(());
+            return Ok(false);
         }
         if self.is_news(listed, self.whose(id, secret).await?.as_ref()) {
-            return self.recheck(id, secret).await;
+            return self.recheck(id, secret).await.map(|()| true);
         }
         self.questions.rechecked.insert(id, began);
-        Ok(())
+        Ok(false)
     }
 
     fn is_lately_rechecked(&self, id: TokenId) -> bool {

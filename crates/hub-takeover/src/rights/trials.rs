@@ -25,13 +25,20 @@ use crate::rights::kept_tokens::Entry;
 use crate::rights::revocations::TOKENS_AT_ONCE;
 use crate::{Error, Obstacle, Reason, Result};
 
-/// Clients may be waiting for a seal while the records of an owner's tokens are read.
-const RECORDS_AT_ONCE: usize = 64;
 /// One passing failure among hundreds of requests must not make them all begin again.
 const TRIAL_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The tokens that have been tried for a switch, each with how often it had gained rights by then.
 pub(crate) type Tried = BTreeMap<TokenId, u32>;
+
+/// Which of the tokens that have been tried are read again, to see whether they have gained rights.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Look {
+    /// Only those that had never gained any, as while they are being adopted. This only spares a seal.
+    Quick,
+    /// All of them.
+    Thorough,
+}
 
 /// What the hub's answers show of a token in one repository.
 #[derive(Clone, Copy, PartialEq)]
@@ -68,25 +75,36 @@ impl TokenRights {
         self.try_each(entries, name, Occasion::Verify, &mut Tried::new()).await
     }
 
-    /// The same before a switch, for the tokens that `tried` does not cover. They are added to it.
+    /// The same before a switch, for the tokens that `tried` is found not to cover. They are added to it.
     pub(crate) async fn try_other_tokens(
         &self,
         name: &RepositoryName,
         tried: &mut Tried,
+        look: Look,
     ) -> Result<Option<Obstacle>> {
-        let entries = self.other_tokens(name.owner(), tried).await?;
+        let entries = self.other_tokens(name.owner(), tried, look).await?;
         self.try_each(entries, name, Occasion::Switch, tried).await
     }
 
-    /// Those of an owner's tokens that are not in `tried`, or have gained rights since.
-    pub(crate) async fn other_tokens(&self, owner: &str, tried: &Tried) -> Result<Vec<Entry>> {
-        let others = stream::iter(self.kept_tokens.of(owner).await?).map(|entry| async move {
-            let Some(gains) = tried.get(&entry.token.id) else { return Ok(Some(entry)) };
-            let token = self.accounts.token(entry.token.id).await?;
-            Result::<_>::Ok(token.filter(|it| it.gains() != *gains).map(|_| entry))
-        });
-        let others: Vec<_> = others.buffered(RECORDS_AT_ONCE).boxed().try_collect().await?;
-        Ok(others.into_iter().flatten().collect())
+    /// Those of an owner's tokens that are not in `tried`, or are found to have gained rights since.
+    pub(crate) async fn other_tokens(
+        &self,
+        owner: &str,
+        tried: &Tried,
+        look: Look,
+    ) -> Result<Vec<Entry>> {
+        let entries = self.kept_tokens.of(owner).await?.into_iter();
+        let (mut known, mut others): (Vec<_>, Vec<_>) =
+            entries.partition(|it| tried.contains_key(&it.token.id));
+        known.retain(|it| look == Look::Thorough || tried[&it.token.id] == 0);
+        let gains = self.accounts.gains_of(&ids_of(&known)).await?;
+        let known = known.into_iter().zip(gains);
+        others.extend(
+            known
+                .filter(|(it, now)| now.is_some_and(|now| now != tried[&it.token.id]))
+                .map(|(it, _)| it),
+        );
+        Ok(others)
     }
 
     async fn try_each(
@@ -96,12 +114,16 @@ impl TokenRights {
         occasion: Occasion,
         tried: &mut Tried,
     ) -> Result<Option<Obstacle>> {
-        self.recheck_all_of(&entries).await;
-        let trials = stream::iter(entries).map(|entry| async move {
-            let mut token = self.accounts.token(entry.token.id).await?;
-            let doubt = self.try_token(&entry, &mut token, name, occasion).await?;
-            Result::<_>::Ok((entry.token.id, token.map_or(0, |it| it.gains()), doubt))
-        });
+        let ids = ids_of(&entries);
+        let mut records = self.accounts.tokens_of(&ids).await?;
+        if self.recheck_all_of(&entries, &records).await {
+            records = self.accounts.tokens_of(&ids).await?;
+        }
+        let trials =
+            stream::iter(entries.into_iter().zip(records)).map(|(entry, mut token)| async move {
+                let doubt = self.try_token(&entry, &mut token, name, occasion).await?;
+                Result::<_>::Ok((entry.token.id, token.map_or(0, |it| it.gains()), doubt))
+            });
         let outcomes: Vec<_> = trials.buffered(TOKENS_AT_ONCE).boxed().try_collect().await?;
         tried.extend(outcomes.iter().map(|(id, gains, _)| (*id, *gains)));
         let doubt =
@@ -136,7 +158,7 @@ impl TokenRights {
         {
             return Ok(None);
         }
-        self.examine_on(&secret, id, token.take(), name).await?;
+        self.examine_on(&secret, id, self.accounts.token(id).await?, name).await?;
         self.kept_tokens.note_tried(name.owner(), id).await?;
         *token = self.accounts.token(id).await?;
         match token {
@@ -262,6 +284,10 @@ impl TokenRights {
         let may_pass = |error: &LegacyError| error.kind() == ErrorKind::Retry;
         Ok(patiently(TRIAL_PATIENCE, may_pass, || self.legacy.allows(who, name, to)).await?)
     }
+}
+
+fn ids_of(entries: &[Entry]) -> Vec<TokenId> {
+    entries.iter().map(|entry| entry.token.id).collect()
 }
 
 /// What the record of an adopted token implies that the hub last said of it, if it still works.

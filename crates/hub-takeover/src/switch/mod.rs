@@ -35,7 +35,7 @@ use crate::refs::listing_check::Listing;
 use crate::report::metrics::Metrics;
 use crate::rights::TokenRights;
 use crate::rights::exceptions::Exceptions;
-use crate::rights::trials::Tried;
+use crate::rights::trials::{Look, Tried};
 use crate::switch::many_refs::{EarlyRefs, MANY_REFS, divide};
 use crate::switch::missing_files::MissingFiles;
 use crate::switch::progress::{Progress, ProgressRecords};
@@ -243,8 +243,8 @@ impl Switcher {
     /// while they are held, and each break buys more time.
     async fn switch(&self, mut seen: Repository, has_many_refs: bool) -> Result<Left> {
         let mut tried = Tried::new();
-        self.require_tried(&seen.name, &mut tried).await?;
-        for _ in 0..MAX_PASSES {
+        self.require_tried(&seen.name, &mut tried, Look::Thorough).await?;
+        for attempt in 0..MAX_PASSES {
             let early = match fault::planted("BUG_LIST_BEFORE_SEAL") {
                 true => Some(self.ref_checks.list_refs(&seen).await?),
                 false => None,
@@ -260,7 +260,8 @@ impl Switcher {
                 self.require_order_to_switch(&seen.name).await?;
             }
             // If those that have arrived meanwhile waited for a turn too, more could keep coming.
-            pacing::unpaced(self.require_tried(&seen.name, &mut tried)).await?;
+            let look = if attempt == 0 { Look::Quick } else { Look::Thorough };
+            pacing::unpaced(self.require_tried(&seen.name, &mut tried, look)).await?;
             let seal = self.seals.seal(&seen).await?;
             let left = pacing::unpaced(self.switch_under(&seal, early, early_refs, &tried)).await;
             drop(turn);
@@ -288,8 +289,13 @@ impl Switcher {
     }
 
     /// Tries the owner's tokens that `tried` does not cover, and fails if one's rights stay in doubt.
-    async fn require_tried(&self, name: &RepositoryName, tried: &mut Tried) -> Result<()> {
-        let obstacle = Box::pin(self.rights.try_other_tokens(name, tried)).await?;
+    async fn require_tried(
+        &self,
+        name: &RepositoryName,
+        tried: &mut Tried,
+        look: Look,
+    ) -> Result<()> {
+        let obstacle = Box::pin(self.rights.try_other_tokens(name, tried, look)).await?;
         require_waived(&self.waivers, name, Vec::from_iter(obstacle)).await
     }
 
@@ -340,7 +346,7 @@ impl Switcher {
             self.lookups.incarnation_there(&sealed.name),
             &mut other_refs,
             self.exceptions.of(&sealed.name),
-            self.rights.other_tokens(sealed.name.owner(), tried),
+            self.rights.other_tokens(sealed.name.owner(), tried, Look::Thorough),
             import.history(&to_import),
         );
         let other_refs = other_refs.take_output().expect("it has been awaited");
