@@ -21,6 +21,10 @@ impl Hub {
         let repository = ticket.repository;
         let name = hold(|| self.catalog.name_of(repository)).await?;
         let name = name.or_else(|| Some(ticket.unrecorded.clone()?.0)).ok_or_else(missing)?;
+        // A bucket's file goes with its last key, and leaves no tombstone.
+        if hold(|| self.catalog.has_keys(&name, repository)).await? {
+            return Err(missing());
+        }
         if let (Some(path), Some(commit), Some(blob)) =
             (&ticket.unhashed_path, ticket.commit, ticket.blob)
         {

@@ -55,6 +55,13 @@ async fn a_block_holds_for_keys_and_for_presigned_urls() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_read_that_is_overtaken_gets_the_new_object_during_a_migration_too() -> Result<()> {
+    let legacy = LegacyHub::start_with(&["--user=ada:hf_ada"]).await?;
+    let site = Site::with(Node::options().legacy(&legacy.url)).await?;
+    site.call("races", "a_read_or_a_copy_that_is_overtaken_gets_the_new_object").await
+}
+
+#[tokio::test]
 async fn a_bucket_hides_no_repository_of_the_legacy_hub() -> Result<()> {
     let legacy = LegacyHub::start_with(&["--user=ada:hf_ada"]).await?;
     let site = Site::with(Node::options().legacy(&legacy.url)).await?;
