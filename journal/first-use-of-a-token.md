@@ -45,3 +45,11 @@ A due token pushes in the same way as it reads. The earlier entry declined to tr
 | Examinations of a token that reaches n gateways at once | up to n | 1 |
 
 These are counted from the code.
+
+## What an independent reading found
+
+No right was widened, by reading or in the recorder's act `newcomers`. But a private read no longer means that its token will outlive the hub.
+
+- **An examination that failed was never repeated** unless the token was shown again. With a backlog, one restart of the hub would have dropped every token in it. It is now repeated for a token that was let in.
+- **A gateway's death still empties its queue** (`token_shown_once_is_forgotten`). Once the token is listed under its user, which is the first step, workers and `verify` do the rest.
+- **Six scenarios ask `whoami` after their first read.** Their assertions are unchanged, but none then had a limited token meet a switch without a record. One more does. Two others had come to race the examination, and now ask too.

@@ -118,6 +118,6 @@ async fn ask(
     };
     // This was the trial that its record will call for.
     rights.permits.grant((id, ours.id, access), began);
-    rights.examine_later(secret);
+    rights.examine_admitted(secret);
     Ok(FirstUse::Admitted(caller))
 }

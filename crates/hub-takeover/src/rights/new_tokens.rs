@@ -26,6 +26,9 @@ const MAX_WAITING: usize = 4096;
 const EXAMINED_AT_ONCE: usize = 4;
 /// How long a gateway leaves a token to another that has begun to examine it.
 const HEAD_START: Duration = Duration::from_secs(2);
+/// The pauses between the examinations of a token that has been let in. They add up to 17 minutes.
+const FIRST_PAUSE: Duration = Duration::from_secs(1);
+const RETRIES: u32 = 10;
 /// No hub's tokens are longer, and those that wait are held in memory.
 const MAX_TOKEN_BYTES: usize = 4096;
 
@@ -33,6 +36,8 @@ pub(crate) struct NewTokens {
     /// Locked while a request is waiting for that token to be examined.
     in_progress: Cache<TokenId, Arc<Mutex<()>>>,
     vouched_for: Cache<TokenId, ()>,
+    /// Those that have been let in without a record, and that no task is trying again yet.
+    admitted: Cache<TokenId, ()>,
     /// When each token was last put in the queue.
     queued: Cache<TokenId, Instant>,
     places: Arc<Semaphore>,
@@ -44,6 +49,7 @@ impl Default for NewTokens {
         Self {
             in_progress: Cache::new(CACHED_ITEMS),
             vouched_for: Cache::new(CACHED_ITEMS),
+            admitted: Cache::new(CACHED_ITEMS),
             queued: Cache::new(CACHED_ITEMS),
             places: Semaphore::new(MAX_WAITING).into(),
             turns: Semaphore::new(EXAMINED_AT_ONCE),
@@ -78,6 +84,13 @@ impl TokenRights {
         self.examine_unless_known(secret).await
     }
 
+    /// Like [`Self::examine_later`] for a token that has been let in. It may not be shown again while
+    /// there is a hub to ask, so a failed examination is repeated.
+    pub(crate) fn examine_admitted(&self, secret: &str) {
+        self.new_tokens.admitted.insert(id_of(secret), ());
+        self.examine_later(secret);
+    }
+
     /// Has a token examined when the legacy hub has time, unless workers can ask about it already.
     pub(crate) fn examine_later(&self, secret: &str) {
         let (new_tokens, id) = (&self.new_tokens, id_of(secret));
@@ -94,9 +107,17 @@ impl TokenRights {
         let pacing = Pacing { window: self.window.clone(), limit: None };
         tokio::spawn(pacing.run(async move {
             let _held = place;
-            if let Err(error) = rights.examine_unless_kept(&secret).await {
-                tracing::debug!(%error, token = %id, "a token will be examined when it is next shown");
+            let mut pauses = (0..RETRIES).map(|retry| FIRST_PAUSE * (1 << retry));
+            let mut was_admitted = false;
+            while let Err(error) = rights.examine_unless_kept(&secret).await {
                 rights.new_tokens.queued.remove(&id);
+                was_admitted |= rights.new_tokens.admitted.remove(&id).is_some();
+                let Some(pause) = pauses.next().filter(|_| was_admitted) else {
+                    tracing::debug!(%error, token = %id, "a token will be examined when it is next shown");
+                    break;
+                };
+                tracing::info!(%error, token = %id, "a token will be examined again");
+                sleep(pause).await;
             }
         }));
     }

@@ -40,6 +40,21 @@ async fn first_pulls_and_pushes_wait_for_no_record_and_the_token_gets_one_afterw
 }
 
 #[tokio::test]
+async fn a_token_that_is_shown_once_gets_its_record_though_its_examination_fails() -> Result<()> {
+    let (world, liar) = with_three_switched().await?;
+    let listings = Lie::refuse(|_, path| path == "/api/models", 503, "");
+    let failing = liar.tell(listings.sparing(lab_cluster::LEGACY_TOKEN));
+    through(&world, CAT, "lab/a").resolve("main", WEIGHTS).await?;
+    failing.told(1).await?;
+    let has_failed = async || Ok(world.gateway.process.log().contains("will be examined again"));
+    lab_scenarios::eventually("the examination fails", has_failed).await?;
+    failing.end();
+    let is_listed =
+        async || Ok(world.gateway.operator.run(&["token", "list"]).await?.contains("cat"));
+    lab_scenarios::eventually("the token is recorded", is_listed).await
+}
+
+#[tokio::test]
 async fn a_first_read_before_the_switch_waits_for_no_record() -> Result<()> {
     let (world, _liar) = with_three().await?;
     let _gate = world.gateway.gates.close("token-before-adoption")?;

@@ -44,6 +44,7 @@ async fn a_token_is_tried_on_a_repository_that_was_made_after_it_was_seen() -> R
     let world = World::with(Setup { legacy, ..Setup::default() }).await?;
     secret(&world, "ada/one").await?;
     ensure_readable(&through(&world, "hf_narrow", "ada/one")).await?;
+    show(&world, "hf_narrow").await?;
     secret(&world, "ada/two").await?;
     world.migrate(&["start"]).await?;
     world.blocked_by("unknown-rights").await?;
@@ -64,6 +65,7 @@ async fn a_token_that_is_first_seen_after_the_switch_is_tried_on_every_repositor
 async fn verify_finds_a_limit_that_was_set_after_the_switch() -> Result<()> {
     let (mut world, liar) = with_three().await?;
     ensure_readable(&through(&world, CAT, "lab/a")).await?;
+    show(&world, CAT).await?;
     world.switch_all().await?;
     let _limit = limit_cat(&liar);
     world.turn_off().await?;
@@ -90,6 +92,19 @@ async fn a_token_that_is_first_seen_just_before_the_seal_is_tried_too() -> Resul
     show(&world, CAT).await?;
     sealing.open();
     world.blocked_by("unknown-rights").await?;
+    ensure_cat_does_not_write(&world).await
+}
+
+#[tokio::test]
+async fn a_token_that_has_read_and_has_no_record_yet_is_tried_before_the_switch() -> Result<()> {
+    let (world, liar) = with_three().await?;
+    let _limit = limit_cat(&liar);
+    let adoption = world.gateway.gates.close("token-before-adoption")?;
+    ensure_readable(&through(&world, CAT, "lab/a")).await?;
+    adoption.reached().await?;
+    world.migrate(&["start", "--repository", "lab/c"]).await?;
+    world.blocked_by("unknown-rights").await?;
+    adoption.open();
     ensure_cat_does_not_write(&world).await
 }
 
