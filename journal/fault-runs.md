@@ -1549,6 +1549,7 @@ Six more owners now purge and keep theirs. The others, the minimum and the judge
 **In 640405, two acknowledged purges were not in the audit log (P48).** They came while an etcd member had an old disk and its peer lagged. Each of a purge's two entries was given up after two seconds,
 and the purge itself went through. 020d30f has the same code, and documents it: the operator must be able to act during an outage. That reason does not hold for users.
 So the fix makes a user's action wait for its first entry, and fail if that cannot be stored. The price is that users cannot delete while the group with the day's entries is down.
-Writing the entry later would avoid that, but lose it with the node. The operator's actions are as before. `load` has not run on the fix.
+Writing the entry later would avoid that, but lose it with the node. The operator's actions are as before. On the fix, fc46293f, the cluster's `load` **passed** with seed 640405: 40,192 requests, 32 faults, no breach,
+all 13 planted errors caught, and one documented 412 (P10, weakened).
 
 On e44b1059, a store filled by 020d30f gave the same 629 answers after the upgrade, the migration and a restore, embedded and on the cluster, except for the change to `tags` that the changelog has.

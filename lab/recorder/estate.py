@@ -47,6 +47,7 @@ class Estate:
         self.legacy, self.cluster = f"http://127.0.0.1:{LEGACY_PORT}", f"{folder}/cluster"
         self.hub_for_nodes = self.legacy  # or a proxy in front of it
         self.env, self.own_env = {**os.environ, **SETTINGS, "TESSERA_ADMIN_TOKEN": ADMIN_TOKEN}, collections.defaultdict(dict)
+        self.s3_port_offset = None  # from each gateway's port, if the nodes are to speak S3
         self.nodes, self.pids, self.groups, self.down = ["node-0", "node-1", "node-2"], {}, {}, set()
         self.legacy_flags = ["--commit-delay", "40ms", "--page-size", "50", *(w for u in USERS for w in ("--user", f"{u}:{u}"))] + ["--git"] * git
         os.makedirs(f"{self.cluster}/logs")
@@ -60,6 +61,8 @@ class Estate:
             self.gateways, self.admins = described["gateways"], described["admin_urls"]
             self.store = ["--config", f"{self.cluster}/run/node-0.toml"]
             self.pids.update({p["name"]: os.getpgid(p["pid"]) for p in described["processes"]})
+        for node in self.nodes if self.s3_port_offset else []:
+            self.own_env[node]["TESSERA_S3_LISTEN"] = f"127.0.0.1:{self.port(node) + self.s3_port_offset}"
         for name in self.named("etcd") + self.nodes:  # started again, to give each its group id
             self.kill(name)
             if not self.embedded and name in ("node-0", "etcd-1"):

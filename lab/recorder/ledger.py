@@ -2,7 +2,8 @@
 import collections
 import json
 
-from judge import Judge, digest_of, may_have_acted, ok, original, put_off
+from judge import Judge, digest_of, may_have_acted, ok, original, put_off, refused
+from keys import Keys
 
 THERE, GONE = "there", "gone"
 
@@ -27,6 +28,11 @@ LEAST = {"names": {"acknowledged rename": 30, "acknowledged purge": 10, "P34 ans
          "copies": {"P28 amounts judged": 3, "P28 saved files read": 3},
          "rejoins": {"P53 disks that dropped an unsynced file": 12, "P13 saved files read": 100},
          "refusals": {"P24 forbidden requests judged": 25, "P24 answers compared": 75, "P50 runs of push judged": 4, "P50 amounts judged": 3},
+         "members": {"P54 operations on keys": 3000, "P54 bodies of keys compared": 200},
+         "readings": {"P55 pulls that ended well": 200, "P55 bodies that the hub spoilt": 10, "P55 pulls of spoilt files that failed": 10, "P55 saved files read": 30},
+         "newcomers": {"P56 forbidden requests judged": 200, "P56 saved files read": 50},
+         "buckets": {"P57 operations on keys": 1000, "P57 bodies of keys compared": 100, "P57 uploads in parts": 5, "P57 copies": 10, "P57 conditions that failed": 10,
+                     "P58 answers for one commit id compared": 50},
          "space": {"P36 amounts judged": 4, "P36 saved files read": 10}}
 
 
@@ -45,7 +51,7 @@ def effects(e):
 
 class Ledger(Judge):
     def checks(self):
-        return self.presence, self.contents, self.answers, self.attempts, self.commands, self.outcomes, self.modes, self.memory, self.amounts, self.tolerances, self.failures
+        return self.presence, self.contents, self.pulls, Keys(self).judge, self.answers, self.attempts, self.commands, self.outcomes, self.modes, self.memory, self.amounts, self.tolerances, self.failures
 
     def faults_during(self, e, before=0):
         """A full disk excuses the load beside the act, and nothing of the act's own."""
@@ -106,6 +112,20 @@ class Ledger(Judge):
                     self.counts["P38 reads of a damaged file that gave an error"] += 1
                 elif not self.faults_during(e):
                     self.breach("P38", e, "this file was acknowledged or imported after the damage, and cannot be read")
+
+    # P55: a pull that ends well has the right bytes. One of a file that the hub spoils may fail, and only such a one may begin with wrong bytes.
+
+    def pulls(self):
+        recipes = {e["etag"]: tuple(e["recipe"]) for e in self.by_op["content"]}
+        self.counts["P55 bodies that the hub spoilt"] = len(self.by_op["spoilt"])
+        for e in self.by_op["pull"]:
+            ended_well = ok(e) and e["whole"]
+            self.counts["P55 pulls that ended well"] += ended_well
+            if e["is_spoilt"] and not ended_well and not refused(e):
+                self.allow(e)
+                self.counts["P55 pulls of spoilt files that failed"] += 1
+            elif ok(e) and (e["digest"] != digest_of(recipes[e["etag"]], e["first"], e["length"]) or ended_well and e["length"] != e["asked"]):
+                self.breach("P55", e, "these are not the file's bytes")
 
     # P17, P34: a gateway answers as the legacy hub does, before the switch and after it. P24: a refusal changes no answer.
 

@@ -1,4 +1,6 @@
 """Shows that the judge can fail: each plant falsifies one answer in a copy of the record, and the judge must then name its promise."""
+import collections
+
 from judge import Judge, kind, ok
 from ledger import Ledger
 
@@ -96,10 +98,17 @@ def missed_plants_in_act(entries):
     removed = {(e["identity"], e.get("etag")) for e in entries if e["op"] in ("purge", "delete")}
     kept = {e["commit"] for e in entries if e["op"] == "read" and ok(e) and e.get("last") and not removed & {(e["identity"], None), (e["identity"], e["etag"])}}
     oldest = next((e["commit"] for e in entries if e["op"] == "commit" and ok(e) and e["commit"] in kept), "none")
+    written = collections.Counter(e["value"] for e in entries if e["op"] == "key-write")
+    first_key = next((e for e in entries if e["op"] == "key-write" and ok(e) and written[e["value"]] == 1 and not e["key"].startswith("own/")), {})
+    shown = {(e["commit"], e["key"]) for e in entries if e["op"] == "key-resolve" and ok(e) and e["rev"] == "main"}
     plants = {"a file vanishes": ("read", lambda e: ok(e) and e["commit"] == oldest, dict(status=404)),
               "a byte is wrong": ("read", lambda e: ok(e) and not e.get("last"), dict(digest="0" * 64)),
               "an answer changes": ("answer", lambda e: ok(e) and e["moment"].startswith("after"), dict(value="another")),
               "a forbidden request passes": ("attempt", lambda e: e["forbidden"] and not ok(e), dict(status=200)),
+              "a pull ends well on wrong bytes": ("pull", lambda e: ok(e) and e["is_spoilt"], dict(whole=True, digest="0" * 64)),
+              "a key's byte is wrong": ("key-read", lambda e: "digest" in e, dict(digest="0" * 64)),
+              "a key goes back": ("key-read", lambda e: ok(e) and e["key"] == first_key.get("key"), dict(s3_etag=first_key.get("s3_etag"))),
+              "a commit id changes its meaning": ("key-resolve", lambda e: ok(e) and e["rev"] != "main" and (e["commit"], e["key"]) in shown, dict(value="0" * 64)),
               "a node swells": ("memory", lambda e: True, dict(peak=1 << 20)),
               "an amount is wrong": ("amount", lambda e: True, dict(found=-1)),
               "a command ends otherwise": ("command", lambda e: e.get("expect") == e["exit"], dict(exit=99))}

@@ -38,6 +38,10 @@ class Liar(http.server.ThreadingHTTPServer):
                 self.stage.record.add(op="lie", repo=repo, lie=lie, path=path)
             return told
 
+    def spoil(self, body):
+        """What becomes of any other body."""
+        return body
+
 
 class Relay(http.server.BaseHTTPRequestHandler):
     protocol_version, disable_nagle_algorithm = "HTTP/1.1", True
@@ -65,7 +69,7 @@ class Relay(http.server.BaseHTTPRequestHandler):
             if name not in ("transfer-encoding", "connection"):
                 self.send_header(name, value)
         self.end_headers()
-        self.wfile.write(body if self.command != "HEAD" else b"")
+        self.wfile.write(self.server.spoil(body) if self.command != "HEAD" else b"")
 
     do_GET = do_HEAD = do_POST = do_PUT = do_DELETE = relay
 
