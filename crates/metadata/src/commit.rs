@@ -63,7 +63,9 @@ impl Metadata {
         transaction.check_limits()?;
         let partition = self.checked(transaction.partition());
         let version = Version::random();
-        let attempt = self.engine().commit(partition, transaction.attempt(version));
+        let change = transaction.attempt(version);
+        self.calls.count("commit", change.writes.first().map_or(&[], |(key, _)| key));
+        let attempt = self.engine().commit(partition, change);
         match timed(Phase::Metadata, attempt).await? {
             Verdict::Committed => Ok(Outcome::Committed(version)),
             Verdict::Conflict => Ok(Outcome::Conflict),

@@ -9,6 +9,7 @@ use futures::{StreamExt, TryStreamExt, future};
 use prometheus_client::registry::Registry;
 use tessera_runtime::phase::{Phase, timed};
 
+use crate::calls::Calls;
 use crate::engine::Engine;
 use crate::record::decode;
 use crate::{
@@ -27,13 +28,19 @@ pub struct Metadata {
     engine: Arc<dyn Engine>,
     glancing: Arc<dyn Engine>,
     partitions: u16,
+    pub(crate) calls: Arc<Calls>,
 }
 
 impl Metadata {
     /// Takes an engine on trust, as a simulation does. A node calls [`Self::open`] instead.
     pub fn new(engine: Arc<dyn Engine>, partitions: u16) -> Self {
         assert!(partitions > 0, "a store has at least one partition");
-        Self { glancing: engine.glancing().unwrap_or_else(|| engine.clone()), engine, partitions }
+        Self {
+            glancing: engine.glancing().unwrap_or_else(|| engine.clone()),
+            engine,
+            partitions,
+            calls: Arc::default(),
+        }
     }
 
     /// An empty store that forgets everything when dropped.
@@ -66,6 +73,7 @@ impl Metadata {
         let partition = encoded[0].0;
         assert!(encoded.iter().all(|(other, _)| *other == partition), "no read spans partitions");
         assert!(encoded.len() <= MAX_OPERATIONS, "too many keys for one instant");
+        self.calls.count("get", &encoded[0].1);
         let encoded = encoded.into_iter().map(|(_, key)| key).collect();
         let read = self.engine.get_many(self.checked(partition), encoded);
         keys.decode(&mut timed(Phase::Metadata, read).await?.iter())
@@ -82,6 +90,7 @@ impl Metadata {
         for (&partition, places) in &places_by_partition {
             for places in places.chunks(MAX_OPERATIONS) {
                 let encoded = places.iter().map(|&place| keys[place].to_bytes()).collect();
+                self.calls.count("get", keys[places[0]].as_bytes());
                 calls.push(self.engine.get_many(partition, encoded));
             }
         }
@@ -111,6 +120,7 @@ impl Metadata {
         if limit == 0 || range.is_empty() {
             return Ok(Vec::new());
         }
+        self.calls.count("scan", prefix.as_bytes());
         let entries =
             timed(Phase::Metadata, self.engine.scan(partition, range, limit)).await?.into_iter();
         entries
@@ -156,9 +166,11 @@ impl Metadata {
         self.engine
     }
 
-    /// Adds whatever the engine counts, under `metadata_`.
+    /// Adds the calls by table, and whatever the engine counts, under `metadata_`.
     pub fn register_metrics(&self, registry: &mut Registry) {
-        self.engine.register_metrics(registry.sub_registry_with_prefix("metadata"));
+        let registry = registry.sub_registry_with_prefix("metadata");
+        self.calls.register(registry);
+        self.engine.register_metrics(registry);
     }
 
     pub(crate) fn engine(&self) -> &dyn Engine {

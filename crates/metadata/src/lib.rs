@@ -25,6 +25,7 @@
 //! ```
 
 mod bucketed;
+mod calls;
 mod commit;
 mod error;
 mod etcd;

@@ -55,6 +55,7 @@ impl Metadata {
             if window.is_empty() {
                 return Result::Ok(None);
             }
+            metadata.calls.count("wide_scan", prefix.as_bytes());
             let read = metadata.engine().scan_each(&window, prefix.range(None), FIRST_PAGE_RECORDS);
             let pages = timed(Phase::Metadata, read).await?;
             let found: usize = pages.iter().map(Page::len).sum();

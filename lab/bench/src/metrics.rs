@@ -7,7 +7,7 @@ use lab_cluster::Operator;
 use serde::{Deserialize, Serialize};
 
 /// Counters by name, without the `tessera_` and `_total`, summed over labels and nodes. A
-/// histogram's `_count` is one too.
+/// histogram's `_count` is one too. Metadata calls are also kept by their labels, as in `calls get token`.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Metrics(BTreeMap<String, f64>);
 
@@ -27,6 +27,9 @@ impl Metrics {
         for (name, value) in page.lines().filter_map(counter) {
             *metrics.0.entry(name.into()).or_default() += value;
         }
+        for (name, value) in page.lines().filter_map(table_calls) {
+            metrics.0.insert(name, value);
+        }
         Ok(metrics)
     }
 
@@ -44,6 +47,11 @@ impl Metrics {
         self.0.iter_mut().for_each(|(name, value)| *value -= earlier.get(name));
         self
     }
+}
+
+fn table_calls(line: &str) -> Option<(String, f64)> {
+    let mut parts = line.strip_prefix("tessera_metadata_table_calls_total{")?.split('"');
+    Some((format!("calls {} {}", parts.nth(1)?, parts.nth(1)?), counter(line)?.1))
 }
 
 fn counter(line: &str) -> Option<(&str, f64)> {

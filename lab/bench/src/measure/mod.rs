@@ -29,6 +29,7 @@ mod lfs_files;
 mod long_backup;
 mod long_manifest;
 mod many_repositories;
+mod many_workers;
 mod metadata_calls;
 mod migration_cost;
 mod migration_dedup;
@@ -127,6 +128,8 @@ enum Benchmark {
     LongManifest(long_manifest::Args),
     /// The cost and memory of migrating 400,000 small repositories.
     ManyRepositories(many_repositories::Args),
+    /// How soon up to a thousand workers reach full speed, and how much they then migrate.
+    ManyWorkers(many_workers::Args),
     /// The metadata calls of a push and of a migrated file, and which of them follow each other.
     MetadataCalls(metadata_calls::Args),
     /// Pulls at p99 with migration running, against without.
@@ -196,6 +199,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::LongBackup(args) => long_backup::run(args).await?,
         Benchmark::LongManifest(args) => long_manifest::run(args).await?,
         Benchmark::ManyRepositories(args) => many_repositories::run(args).await?,
+        Benchmark::ManyWorkers(args) => many_workers::run(args),
         Benchmark::MetadataCalls(args) => metadata_calls::run(args)?,
         Benchmark::MigrationCost(args) => migration_cost::run(args).await?,
         Benchmark::MigrationDedup(args) => migration_dedup::run(args).await?,

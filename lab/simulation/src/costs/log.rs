@@ -70,6 +70,11 @@ impl Call {
         matches!(self.service, Service::Read | Service::Commit)
     }
 
+    /// Whether it is about the orders or the notices that lie in the first partition.
+    pub(super) fn is_of_first_partition(&self) -> bool {
+        self.what.ends_with(" in 0") || self.what == "get migration/"
+    }
+
     /// Whether it is about files and their chunks.
     pub fn is_of_files(&self) -> bool {
         self.is_of_metadata() && TABLES_OF_FILES.iter().any(|table| self.what.contains(table))
@@ -111,14 +116,23 @@ impl fmt::Display for Cost {
 pub(crate) struct CallLog {
     calls: Mutex<Vec<Call>>,
     request: Mutex<&'static str>,
+    /// How much longer than another request to the legacy hub a download takes.
+    download_time: Duration,
 }
 
 impl CallLog {
+    pub(super) fn with_downloads_of(download_time: Duration) -> Self {
+        Self { download_time, ..Self::default() }
+    }
+
     /// Notes a call that begins now, and returns how long it is to take.
     pub(crate) fn note(&self, kind: Kind<'_>, what: String) -> Duration {
         let (request, service) = (*self.request.lock(), Service::of(kind));
         self.calls.lock().push(Call { request, service, what, began: Instant::now() });
-        service.latency()
+        match kind {
+            Kind::Read("download", _) => service.latency() + self.download_time,
+            _ => service.latency(),
+        }
     }
 
     /// Attributes the calls that follow to this request.

@@ -10,6 +10,7 @@
 
 mod log;
 mod push;
+mod workers;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +28,7 @@ pub(crate) use self::log::CallLog;
 pub use self::log::{Call, Cost, Service};
 pub use self::push::Protocol;
 use self::push::push;
+pub use self::workers::{Throughput, throughput, time_to_full_speed};
 use crate::node::Node;
 use crate::schedule::enter;
 use crate::world::World;
@@ -112,10 +114,17 @@ fn seed(
     name: &RepositoryName,
     files: impl Iterator<Item = (String, Bytes)>,
 ) -> Result<()> {
+    seed_hashed(world, name, files.map(|(path, bytes)| (path, Sha256::of(&bytes), bytes)))
+}
+
+fn seed_hashed(
+    world: &World,
+    name: &RepositoryName,
+    files: impl IntoIterator<Item = (String, Sha256, Bytes)>,
+) -> Result<()> {
     let mut legacy = world.legacy.lock();
     legacy.write(name, Write::Create { private: Some(false) })?;
-    for (path, bytes) in files {
-        let sha256 = Sha256::of(&bytes);
+    for (path, sha256, bytes) in files {
         legacy.open(name)?.objects.insert(sha256, bytes);
         let (branch, title, message) = ("main".into(), path.clone(), String::new());
         let changes = vec![Change::Large { path, sha256, size: None }];

@@ -25,6 +25,8 @@ use crate::falsehood::Falsehood;
 use crate::link::{Failure, Kind, Link};
 
 const PAGE_ITEMS: usize = 3;
+/// Where calls are counted, repositories are listed as a real hub lists them.
+const REAL_PAGE_REPOSITORIES: usize = 1000;
 
 impl Link {
     async fn ask<T: Debug + Send + 'static>(
@@ -128,13 +130,15 @@ impl LegacyHub for Link {
         _: Option<&str>,
         cursor: Option<Cursor>,
     ) -> Result<Page<Listed>> {
+        let length =
+            if self.world.call_log.is_some() { REAL_PAGE_REPOSITORIES } else { PAGE_ITEMS };
         self.ask(Kind::Read("repositories", b"legacy"), move |estate| {
             let of_kind = estate.repositories.iter().filter(|(name, _)| name.kind() == kind);
             let listed = of_kind.map(|(name, found)| {
                 let main = found.version("main").expect("main is never deleted");
                 (name.to_string(), Listed::Repository(found.describe(name, main)))
             });
-            Ok(page(listed, cursor))
+            Ok(page_of(length, listed, cursor))
         })
         .await
     }
@@ -336,7 +340,15 @@ impl LegacyHub for Link {
 
 /// The items after `cursor`, from a listing in the order of its keys.
 fn page<T>(keyed: impl Iterator<Item = (String, T)>, cursor: Option<Cursor>) -> Page<T> {
+    page_of(PAGE_ITEMS, keyed, cursor)
+}
+
+fn page_of<T>(
+    length: usize,
+    keyed: impl Iterator<Item = (String, T)>,
+    cursor: Option<Cursor>,
+) -> Page<T> {
     let later = keyed.filter(|(key, _)| cursor.as_ref().is_none_or(|Cursor(last)| key > last));
-    let (keys, items): (Vec<_>, _) = later.take(PAGE_ITEMS).unzip();
-    Page { items, next: keys.get(PAGE_ITEMS - 1).cloned().map(Cursor) }
+    let (keys, items): (Vec<_>, _) = later.take(length).unzip();
+    Page { items, next: keys.get(length - 1).cloned().map(Cursor) }
 }

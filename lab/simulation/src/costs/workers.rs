@@ -1,0 +1,124 @@
+//! Many workers on many repositories: how soon they are all busy, and how much they then do.
+//!
+//! Calls have their usual times and never queue. So this shows what the workers' own rules allow, and
+//! how many calls the busiest partition would have to answer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tessera_catalog::{Kind, RepositoryName};
+use tessera_chunking::Sha256;
+use tessera_hub::Result;
+use tessera_hub_takeover::{Goal, Selection, Settings};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Call, CallLog, Service, seed_hashed};
+use crate::node::Node;
+use crate::schedule::enter;
+use crate::world::World;
+
+const ACCOUNTS: usize = 30;
+/// Large enough to get a job of its own.
+const LARGE_BYTES: usize = 17 << 20;
+const SMALL_FILE_TIME: Duration = Duration::from_secs(10);
+/// How many small repositories there are for each place that a worker has.
+const WAVES: usize = 3;
+const PATIENCE: Duration = Duration::from_secs(600);
+
+/// What workers did with an estate of small repositories.
+#[derive(Debug)]
+pub struct Throughput {
+    /// From `migrate start` until nine in ten had switched.
+    pub switched_each_second: f64,
+    /// For each repository, and without those of its file.
+    pub commits: f64,
+    /// The same for reads of the metadata.
+    pub reads: f64,
+    /// The reads of the orders, and the scans, that the first partition had to answer.
+    pub first_partition_each_second: f64,
+}
+
+/// How long after `migrate start` nine in ten of all places copy a large file. None ever ends.
+pub fn time_to_full_speed(workers: usize) -> Duration {
+    let places = workers * Settings::default().jobs;
+    let is_download = |call: &Call| call.what == "legacy download";
+    let file = Bytes::from(vec![0; LARGE_BYTES]);
+    let run = Run { workers, repositories: places * 3 / 2, file, download_time: PATIENCE * 2 };
+    run.until(places * 9 / 10, is_download, |_| {})
+}
+
+/// Migrates repositories of one file, whose download is slow, so that jobs mostly wait for bytes.
+pub fn throughput(workers: usize) -> Throughput {
+    let repositories = workers * Settings::default().jobs * WAVES;
+    let (file, wanted) = (Bytes::from_static(b"weights"), repositories * 9 / 10);
+    let (mut commits, mut reads, mut first_partition) = (0, 0, 0);
+    // Only a switch reads this table.
+    let is_switch = |call: &Call| call.what.starts_with("scan migration-failed-hash/");
+    let run = Run { workers, repositories, file, download_time: SMALL_FILE_TIME };
+    let took = run.until(wanted, is_switch, |call| {
+        commits += usize::from(call.service == Service::Commit && !call.is_of_files());
+        reads += usize::from(call.service == Service::Read && !call.is_of_files());
+        first_partition += usize::from(call.is_of_first_partition());
+    });
+    Throughput {
+        switched_each_second: wanted as f64 / took.as_secs_f64(),
+        commits: commits as f64 / repositories as f64,
+        reads: reads as f64 / repositories as f64,
+        first_partition_each_second: first_partition as f64 / took.as_secs_f64(),
+    }
+}
+
+struct Run {
+    workers: usize,
+    repositories: usize,
+    file: Bytes,
+    download_time: Duration,
+}
+
+impl Run {
+    /// The time until `wanted` calls have been made that `count`. All calls until then are shown to `watch`.
+    fn until(
+        self,
+        wanted: usize,
+        counts: impl Fn(&Call) -> bool,
+        mut watch: impl FnMut(&Call),
+    ) -> Duration {
+        let (runtime, _simulation) = enter(1, None);
+        let log = Arc::new(CallLog::with_downloads_of(self.download_time));
+        let run = async {
+            let workers = self.start(&log).await.expect("there are no faults");
+            let began = Instant::now();
+            for worker in workers {
+                tokio::spawn(async move { worker.migration().work().await });
+            }
+            let counting = async {
+                let mut count = 0;
+                while count < wanted {
+                    sleep(Duration::from_millis(100)).await;
+                    count +=
+                        log.take().0.iter().inspect(|it| watch(it)).filter(|it| counts(it)).count();
+                }
+            };
+            timeout(PATIENCE, counting).await.ok();
+            began.elapsed()
+        };
+        runtime.block_on(run)
+    }
+
+    /// One account has a third of the repositories.
+    async fn start(&self, log: &Arc<CallLog>) -> Result<Vec<Node>> {
+        let (world, sha256) = (World::counting_calls(log.clone()), Sha256::of(&self.file));
+        world.put_in_front_of_legacy_hub(Settings::default());
+        for number in 0..self.repositories {
+            let owner = format!("owner-{:02}", if number % 3 == 0 { 0 } else { number % ACCOUNTS });
+            let name = RepositoryName::new(Kind::Model, &owner, &format!("model-{number:06}"))?;
+            seed_hashed(&world, &name, [("model.bin".to_owned(), sha256, self.file.clone())])?;
+        }
+        let workers = Vec::from_iter((0..self.workers).map(|_| Node::start(&world, "worker")));
+        workers.iter().for_each(|worker| worker.migration().set_workers(self.workers));
+        workers[0].migration().start(&Selection::default(), Goal::Switch).await?;
+        log.take();
+        Ok(workers)
+    }
+}
