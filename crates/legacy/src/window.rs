@@ -16,6 +16,8 @@ const LARGEST_SIZE: f64 = 1024.0;
 const SMALLEST_SIZE: f64 = 1.0 / 64.0;
 /// Small, because the news that the hub has become slow may be two rounds late.
 const GROWTH: f64 = 1.2;
+/// Until it first proves too large, it grows as fast as if its rounds were no longer than this.
+const USUAL_ROUND: Duration = Duration::from_millis(250);
 const SHORTEST_ROUND: Duration = Duration::from_millis(200);
 /// A request that takes longer gives up its place, so that one which hangs does not stop the rest.
 const LONGEST_TURN: Duration = Duration::from_secs(2);
@@ -35,6 +37,7 @@ struct State {
     /// It grows no sooner than this.
     grows_at: Instant,
     shrunk_at: Option<Instant>,
+    was_too_large: bool,
     /// When each request that holds a place began, by the number of its turn.
     in_flight: BTreeMap<u64, Instant>,
     turns_given: u64,
@@ -55,6 +58,7 @@ impl Default for Window {
             round: SHORTEST_ROUND,
             grows_at: Instant::now(),
             shrunk_at: None,
+            was_too_large: false,
             in_flight: BTreeMap::new(),
             turns_given: 0,
             paused_until: Instant::now(),
@@ -96,6 +100,7 @@ impl Window {
         let (mut state, now) = (self.state.lock(), Instant::now());
         state.grows_at = now + 2 * state.round;
         if state.shrunk_at.is_none_or(|at| now >= at + state.round) {
+            state.was_too_large |= state.size >= 1.0;
             state.size = (state.size / 2.0).max(state.least_size);
             state.shrunk_at = Some(now);
         }
@@ -138,7 +143,12 @@ impl State {
             return Ok(self.turns_given);
         }
         if self.grows_at <= now {
-            self.size = (self.size * GROWTH).min(LARGEST_SIZE);
+            let rounds = if self.was_too_large {
+                1.0
+            } else {
+                self.round.div_duration_f64(USUAL_ROUND).max(1.0)
+            };
+            self.size = (self.size * GROWTH.powf(rounds)).min(LARGEST_SIZE);
             self.grows_at = now + self.round;
             return Err(now);
         }

@@ -25,6 +25,9 @@ use crate::rights::kept_tokens::Entry;
 use crate::rights::revocations::TOKENS_AT_ONCE;
 use crate::{Error, Obstacle, Reason, Result};
 
+/// Clients wait for a seal. So only this many tokens are tried under one, and for only this long.
+const TRIED_UNDER_A_SEAL: usize = 4 * TOKENS_AT_ONCE;
+const TRIALS_UNDER_A_SEAL: Duration = Duration::from_millis(250);
 /// One passing failure among hundreds of requests must not make them all begin again.
 const TRIAL_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -86,13 +89,20 @@ impl TokenRights {
         self.try_each(entries, name, Occasion::Switch, tried).await
     }
 
+    /// Whether every token of the owner's has been tried on a repository that is sealed. A few that have
+    /// only just come are tried now, or an account whose members keep coming would never switch.
+    pub(crate) async fn are_all_tried(&self, name: &RepositoryName, tried: &Tried) -> Result<bool> {
+        let others = self.other_tokens(name.owner(), tried, Look::Thorough).await?;
+        if others.is_empty() || others.len() > TRIED_UNDER_A_SEAL {
+            return Ok(others.is_empty());
+        }
+        let mut also_tried = Tried::new();
+        let trials = Box::pin(self.try_each(others, name, Occasion::Switch, &mut also_tried));
+        Ok(matches!(timeout(TRIALS_UNDER_A_SEAL, trials).await, Ok(Ok(None))))
+    }
+
     /// Those of an owner's tokens that are not in `tried`, or are found to have gained rights since.
-    pub(crate) async fn other_tokens(
-        &self,
-        owner: &str,
-        tried: &Tried,
-        look: Look,
-    ) -> Result<Vec<Entry>> {
+    async fn other_tokens(&self, owner: &str, tried: &Tried, look: Look) -> Result<Vec<Entry>> {
         let entries = self.kept_tokens.of(owner).await?.into_iter();
         let (mut known, mut others): (Vec<_>, Vec<_>) =
             entries.partition(|it| tried.contains_key(&it.token.id));
@@ -180,7 +190,10 @@ impl TokenRights {
     ) -> Result<bool> {
         let access = token.access_after_switch(name.owner());
         // It may only just have lost the rest, and a gateway may still go by its earlier record.
-        if let Some(adoption) = token.adoption.as_ref().filter(|_| access < Some(Access::Write)) {
+        // A reader's first record has none before it.
+        if let Some(adoption) = token.adoption.as_ref().filter(|_| access < Some(Access::Write))
+            && (access.is_none() || adoption.checked_at != token.created_at)
+        {
             sleep(REVOCATION_DELAY.saturating_sub(adoption.checked_at.age())).await;
         }
         let Some(access) = access else { return Ok(true) };

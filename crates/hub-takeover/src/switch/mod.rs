@@ -97,7 +97,10 @@ pub(crate) struct Switcher {
 impl Switcher {
     /// Takes a repository towards its goal. It needs no lease: any number of workers may be at it.
     pub(crate) async fn advance(&self, name: &RepositoryName) -> Result<Left> {
-        if self.orders.current().await?.goals.of(name).is_none() {
+        // A repository never loses its goal, so only the lack of one needs to be current.
+        if self.orders.recent().await?.goals.of(name).is_none()
+            && self.orders.current().await?.goals.of(name).is_none()
+        {
             return Ok(Left::Finished);
         }
         // Another worker's seal gets the same patience from us as from anyone.
@@ -342,21 +345,25 @@ impl Switcher {
         let (mut heads, to_import) = divide(refs, &listing.imported);
         // An id is never reused. If the name still has it after the listing, it had it throughout.
         let import = Import::new(&self.importer, sealed, Occasion::Sealed);
-        let (there, (), exceptions, tokens, imported) = tokio::join!(biased;
+        // A trial may add an exception.
+        let rights = async {
+            if !self.rights.are_all_tried(&sealed.name, tried).await? {
+                return Err(Error::Overtaken);
+            }
+            self.exceptions.of(&sealed.name).await
+        };
+        let (there, (), exceptions, imported) = tokio::join!(biased;
             self.lookups.incarnation_there(&sealed.name),
             &mut other_refs,
-            self.exceptions.of(&sealed.name),
-            self.rights.other_tokens(sealed.name.owner(), tried, Look::Thorough),
+            rights,
             import.history(&to_import),
         );
         let other_refs = other_refs.take_output().expect("it has been awaited");
         let there = there?.filter(|there| sealed.authority.legacy_id() == Some(&there.id));
         let there = there.ok_or(Error::Overtaken)?;
-        if !tokens?.is_empty() {
-            return Err(Error::Overtaken);
-        }
+        let exceptions = exceptions?;
         let mut obstacles = unsupported(&there, refs, &other_refs?);
-        obstacles.extend(exceptions?.obstacle(there.private));
+        obstacles.extend(exceptions.obstacle(there.private));
         obstacles.extend(imported.iter().flat_map(|it| broken_refs(&it.broken_refs)));
         require_waived(&self.waivers, &sealed.name, obstacles).await?;
         heads.extend(imported?.heads);

@@ -39,7 +39,7 @@ impl Migration {
                 // Some may have fallen between two pages, if the listing moved meanwhile.
                 let others = others_than(&self.lookups, &enrolled).await?;
                 is_empty = enrolled.is_empty() && others.is_empty();
-                self.enrol_all(&others, &mut Ramp::default()).await?;
+                self.enrol_all(&others, &mut Ramp::new(self.queue.wanted_boards())).await?;
                 enrolled.extend(others.into_iter().map(|theirs| theirs.name));
                 self.enrol_unlisted(&enrolled).await?;
                 // This only lets `verify` doubt a later denial, so it must not hold up the listing.
@@ -75,7 +75,7 @@ impl Migration {
         mut kind: Kind,
         mut cursor: Option<Cursor>,
     ) -> Result<BTreeSet<RepositoryName>> {
-        let (mut enrolled, mut ramp) = (BTreeSet::new(), Ramp::default());
+        let (mut enrolled, mut ramp) = (BTreeSet::new(), Ramp::new(self.queue.wanted_boards()));
         loop {
             let page = self.legacy.repositories(kind, None, cursor).await?;
             fault::gate("worker-before-enrolling").await;

@@ -3,7 +3,7 @@
 //! Any number of nodes may run one, and any may vanish at any moment. Nothing that a job has
 //! stored is done again by whoever takes it next.
 //!
-//! `queue` holds the jobs, `board` says where, and `search` picks one for which there is `room`.
+//! `queue` holds the jobs, `notices` say where, and `search` picks one for which there is `room`.
 //! `demand` puts first what users are pulling. `pace` keeps to the operator's limits. Below them,
 //! `slowdown` makes requests to the legacy hub give way to users.
 //! `reach` makes a worker stand back while the legacy hub does not answer it.
@@ -79,6 +79,7 @@ impl Migration {
             _ = self.follow_slowdowns() => {}
             _ = self.dispatch(signal) => {}
             _ = self.queue.patrol() => {}
+            _ = self.queue.clear_unused_boards() => {}
             _ = self.settle_doubts() => {}
             _ = self.watch_link() => {}
         }
@@ -112,7 +113,7 @@ impl Migration {
             self.wants_work.store(room.is_ample() && search.is_work_scarce(), Ordering::Relaxed);
             let pause = match search.is_making_way && room.is_ample() {
                 true => SHORTEST_PAUSE,
-                false => search.pause().mul_f64(0.75 + random::<f64>() / 2.0),
+                false => search.pause(&room).mul_f64(0.75 + random::<f64>() / 2.0),
             };
             tokio::select! {
                 biased;

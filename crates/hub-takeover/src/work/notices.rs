@@ -3,15 +3,23 @@
 //!
 //! Whoever queues a job then posts a notice. Whoever follows a notice and finds nothing due moves it
 //! to the time when something will be, or takes it down, unless it has been posted again meanwhile.
+//! There is one board of notices for each dozen workers, so neither the load on a board nor the time that a
+//! worker takes to find jobs grows with their number. Each worker reads all boards in turn.
+//!
 //! A notice that a crash kept from being posted costs only time: the patrol finds its job.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::TryStreamExt;
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::RepositoryName;
-use tessera_metadata::{Key, MAX_OPERATIONS, Partition, Record, Transaction, Versioned};
+use tessera_metadata::{
+    FormatLevel, Key, MAX_OPERATIONS, Partition, Record, Transaction, Versioned,
+};
 use tessera_migration::HOME;
 use tessera_runtime::{Timestamp, random};
 use tokio::time::sleep;
@@ -20,7 +28,13 @@ use super::Job;
 use crate::Result;
 use crate::work::queue::Queue;
 
-/// All workers together look at the notices at most this often, however many there are.
+const WORKERS_PER_BOARD: u32 = 12;
+const MOST_BOARDS: u16 = 128;
+const CLEARING_INTERVAL: Duration = Duration::from_secs(5);
+/// All workers together read whether the legacy hub is slow about this often, and each at least once a second.
+const SLOWDOWN_SPACING: Duration = Duration::from_millis(4);
+const LONGEST_WINDOW_ROUND: Duration = Duration::from_secs(1);
+/// All workers together look at one board at most this often.
 const POLL_SPACING: Duration = Duration::from_millis(20);
 pub(crate) const SHORTEST_POLL: Duration = Duration::from_millis(250);
 const POLLS_PER_PATROL: u32 = 8;
@@ -51,13 +65,13 @@ impl Notice {
         Self { due: Timestamp(0), partition: partition.0, in_demand: Some(name) }
     }
 
-    pub(super) fn key(&self) -> Key<Self> {
+    pub(super) fn key(&self, board: Partition) -> Key<Self> {
         let name = self.in_demand.as_ref().map(ToString::to_string).unwrap_or_default();
-        Key::new(HOME).with(self.due.0.to_be_bytes()).with(self.partition.to_be_bytes()).with(name)
+        Key::new(board).with(self.due.0.to_be_bytes()).with(self.partition.to_be_bytes()).with(name)
     }
 
     pub(super) fn post_in(&self, transaction: &mut Transaction) {
-        transaction.put(&self.key(), self);
+        transaction.put(&self.key(transaction.partition()), self);
     }
 }
 
@@ -66,26 +80,53 @@ impl Queue {
     /// the polling and leave others their share of the work.
     pub(crate) fn set_workers(&self, count: usize) {
         self.workers.store(count.max(1) as u32, Ordering::Relaxed);
-        self.window.share_with(count, self.poll_interval());
-        self.orders.refresh_every(self.poll_interval());
+        let news_of_the_hub = SLOWDOWN_SPACING * self.worker_count();
+        self.window.share_with(count, news_of_the_hub.clamp(SHORTEST_POLL, LONGEST_WINDOW_ROUND));
+        self.orders.refresh_every(self.slow_poll());
     }
 
     pub(crate) fn worker_count(&self) -> u32 {
         self.workers.load(Ordering::Relaxed)
     }
 
-    /// How long it takes for every worker to have looked at the notices.
+    /// How many boards this many workers need.
+    pub(super) fn wanted_boards(&self) -> u16 {
+        let wanted = self.worker_count().div_ceil(WORKERS_PER_BOARD).next_power_of_two();
+        wanted.min(self.most_boards().into()) as u16
+    }
+
+    fn most_boards(&self) -> u16 {
+        MOST_BOARDS.min(self.metadata.partitions().len() as u16)
+    }
+
+    /// How many are in use. Board `n` lies in partition `n`.
+    pub(super) async fn boards(&self) -> Result<u16> {
+        let wanted = self.wanted_boards();
+        Ok(if wanted > 1 && self.metadata.has_format(FormatLevel::TWO).await? { wanted } else { 1 })
+    }
+
+    fn workers_per_board(&self) -> u32 {
+        self.worker_count().div_ceil(self.wanted_boards().into())
+    }
+
+    /// How long it takes for each board to have been read once for each of its workers.
     pub(super) fn round(&self) -> Duration {
-        POLL_SPACING * self.workers.load(Ordering::Relaxed)
+        POLL_SPACING * self.workers_per_board()
     }
 
-    /// Together, the workers follow about two pages of notices in a round.
+    /// Together, the workers follow about two pages of each board in a round.
     pub(super) fn notices_to_follow(&self) -> usize {
-        (2 * PAGE_NOTICES / self.workers.load(Ordering::Relaxed) as usize).max(2)
+        (2 * PAGE_NOTICES / self.workers_per_board() as usize).max(2)
     }
 
+    /// How often a worker that wants a job looks for one.
     pub(crate) fn poll_interval(&self) -> Duration {
         self.round().max(SHORTEST_POLL)
+    }
+
+    /// How often each does what all of them together should do only a few dozen times a second.
+    pub(super) fn slow_poll(&self) -> Duration {
+        (POLL_SPACING * self.worker_count()).max(SHORTEST_POLL)
     }
 
     /// Says that jobs have just been queued in these partitions.
@@ -95,26 +136,40 @@ impl Queue {
     }
 
     pub(super) async fn post(&self, notices: &[Notice]) -> Result<()> {
-        for batch in notices.chunks(MAX_OPERATIONS) {
-            let mut transaction = Transaction::new(HOME);
-            batch.iter().for_each(|notice| notice.post_in(&mut transaction));
-            let _unconditional = self.metadata.commit(transaction).await?;
-            self.news.notify_one();
+        let (boards, mut by_board) = (self.boards().await?, BTreeMap::<_, Vec<_>>::new());
+        for notice in notices {
+            by_board.entry(notice.partition % boards).or_default().push(notice);
         }
-        Ok(())
+        let mut commits = Vec::new();
+        for (board, notices) in by_board {
+            for batch in notices.chunks(MAX_OPERATIONS) {
+                let mut transaction = Transaction::new(Partition(board));
+                batch.iter().for_each(|notice| notice.post_in(&mut transaction));
+                commits.push(self.metadata.commit(transaction));
+            }
+        }
+        // One group that is down must not keep the notices from the other boards.
+        let outcomes = join_all(commits).await;
+        self.news.notify_one();
+        Ok(outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))?)
     }
 
-    /// The partitions of the first few notices.
+    /// The partitions of the first few notices on the first board.
     pub(crate) async fn noticed_partitions(&self) -> Result<BTreeSet<Partition>> {
         let page = self.metadata.scan(&Key::<Notice>::new(HOME), None, PAGE_NOTICES).await?;
         Ok(page.into_iter().map(|(_, notice)| Partition(notice.value.partition)).collect())
     }
 
     /// Moves a notice to another time, or takes it down. Returns whether it was still as `seen`.
-    pub(super) async fn refile(&self, seen: &Versioned<Notice>, due: Option<Timestamp>) -> bool {
-        let mut transaction = Transaction::new(HOME);
-        transaction.require(&seen.value.key(), Some(seen.version));
-        transaction.delete(&seen.value.key());
+    pub(super) async fn refile(
+        &self,
+        board: Partition,
+        seen: &Versioned<Notice>,
+        due: Option<Timestamp>,
+    ) -> bool {
+        let (key, mut transaction) = (seen.value.key(board), Transaction::new(board));
+        transaction.require(&key, Some(seen.version));
+        transaction.delete(&key);
         if let Some(due) = due {
             Notice { due, ..seen.value.clone() }.post_in(&mut transaction);
         }
@@ -126,12 +181,42 @@ impl Queue {
         let count = self.metadata.partitions().len() as u16;
         let mut partition = Partition(random::<u16>() % count);
         loop {
-            sleep(self.poll_interval() * POLLS_PER_PATROL).await;
+            sleep(self.slow_poll() * POLLS_PER_PATROL).await;
             partition.0 = (partition.0 + 1) % count;
             let first = self.metadata.glance().scan(&Key::<Job>::new(partition), None, 1).await;
             if first.is_ok_and(|first| !first.is_empty()) {
                 self.announce([partition].into()).await.ok();
             }
         }
+    }
+
+    /// Moves the notices from boards that have gone out of use, because there are fewer workers than
+    /// there were. That may have happened before this one started.
+    pub(super) async fn clear_unused_boards(&self) -> ! {
+        let mut perhaps_used = self.most_boards();
+        loop {
+            sleep(CLEARING_INTERVAL).await;
+            let used = self.wanted_boards();
+            if used >= perhaps_used || self.clear_boards(used..perhaps_used).await.is_ok() {
+                perhaps_used = used;
+            }
+        }
+    }
+
+    async fn clear_boards(&self, boards: Range<u16>) -> Result<()> {
+        if self.orders.recent().await?.started.is_none() {
+            return Ok(());
+        }
+        let clear = async |board| {
+            let all = Key::<Notice>::new(Partition(board));
+            let found: Vec<_> =
+                self.metadata.scan_all(all).map_ok(|(_, it)| it).try_collect().await?;
+            if !found.is_empty() {
+                self.post(&Vec::from_iter(found.iter().map(|it| it.value.clone()))).await?;
+                join_all(found.iter().map(|it| self.refile(Partition(board), it, None))).await;
+            }
+            Ok(())
+        };
+        join_all(boards.map(clear)).await.into_iter().collect()
     }
 }

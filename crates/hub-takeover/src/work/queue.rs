@@ -143,6 +143,8 @@ pub(crate) struct Lease {
     pub(crate) job: Job,
     /// Its mark as last seen.
     demand: Mutex<Option<Demand>>,
+    /// The job as this worker last wrote it, which spares a read before the next write.
+    written: Mutex<Option<Versioned<Job>>>,
 }
 
 impl Lease {
@@ -250,8 +252,10 @@ impl Queue {
         let mut transaction = Transaction::new(key.partition());
         transaction.require(&key, Some(seen.version));
         transaction.put(&key, &job);
-        let lease = Lease { key, demand: Mutex::new(job.demand), job };
-        Ok(self.metadata.commit(transaction).await?.is_committed().then_some(lease))
+        Ok(self.metadata.commit(transaction).await?.version().map(|version| {
+            let written = Mutex::new(Some(Versioned { value: job.clone(), version }));
+            Lease { key, demand: Mutex::new(job.demand), written, job }
+        }))
     }
 
     /// Replaces a held job with what `change` makes of it, or with nothing.
@@ -261,17 +265,24 @@ impl Queue {
         change: impl Fn(Job) -> Option<Job>,
     ) -> Result<()> {
         for _ in 0..MAX_ATTEMPTS {
-            let seen = self.metadata.get(&lease.key).await?;
+            // Gateways keep changing a job that is in demand.
+            let written = lease.written.lock().take().filter(|_| lease.demand().is_none());
+            let seen = match written {
+                None => self.metadata.get(&lease.key).await?,
+                written => written,
+            };
             let seen = seen.filter(|seen| seen.value.holder == lease.job.holder);
             let Versioned { value, version } = seen.ok_or(Error::LeaseLost)?;
             lease.note(&value);
             let mut transaction = Transaction::new(lease.key.partition());
             transaction.require(&lease.key, Some(version));
-            match change(value) {
-                Some(job) => transaction.put(&lease.key, &job),
+            let changed = change(value);
+            match &changed {
+                Some(job) => transaction.put(&lease.key, job),
                 None => transaction.delete(&lease.key),
             }
-            if self.metadata.commit(transaction).await?.is_committed() {
+            if let Some(version) = self.metadata.commit(transaction).await?.version() {
+                *lease.written.lock() = changed.map(|value| Versioned { value, version });
                 return Ok(());
             }
         }

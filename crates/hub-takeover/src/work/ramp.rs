@@ -22,15 +22,17 @@ pub(super) struct Ramp {
     count: usize,
     left: usize,
     ends_at: Instant,
-}
-
-impl Default for Ramp {
-    fn default() -> Self {
-        Self { count: FIRST_COUNT, left: FIRST_COUNT, ends_at: Instant::now() + STEP }
-    }
+    most_at_once: usize,
 }
 
 impl Ramp {
+    /// For a cluster with so many boards, which has that much more use for records and room for commits.
+    pub(super) fn new(boards: u16) -> Self {
+        let (count, most_at_once) =
+            (FIRST_COUNT * usize::from(boards), QUEUED_AT_ONCE * usize::from(boards));
+        Self { count, left: count, ends_at: Instant::now() + STEP, most_at_once }
+    }
+
     /// Waits until some of `wanted` repositories may go, and returns how many.
     pub(super) async fn admit(&mut self, wanted: usize) -> usize {
         if self.left == 0 {
@@ -45,7 +47,7 @@ impl Ramp {
 
     /// How many of them may be dealt with side by side.
     pub(super) fn at_once(&self) -> usize {
-        (self.count / TURNS_PER_STEP).min(QUEUED_AT_ONCE)
+        (self.count / TURNS_PER_STEP).min(self.most_at_once)
     }
 }
 
@@ -55,7 +57,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn it_begins_slowly_and_does_not_hold_up_a_large_estate() {
-        let (mut ramp, began, mut admitted) = (Ramp::default(), Instant::now(), 0);
+        let (mut ramp, began, mut admitted) = (Ramp::new(1), Instant::now(), 0);
         while admitted < 400_000 {
             admitted += ramp.admit(1000).await;
             assert!(admitted < 100 || began.elapsed() >= Duration::from_secs(1));

@@ -1,6 +1,6 @@
 //! Finds the next job at a cost that does not grow with the queue, and shares work between accounts.
 //!
-//! A survey takes a few notices from the notices, in rotation, and reads one page of each one's queue.
+//! A survey takes a few notices from one board, in rotation, and reads one page of each one's queue.
 //! It keeps a few jobs of every account that it meets and leaps over the rest, so an account with
 //! one job is found as soon as one with a million. Of what it kept, a job in demand goes first, and
 //! then the account with the fewest jobs running here, and then the longest strand.
@@ -15,7 +15,6 @@ use std::time::Duration;
 use futures::future::join_all;
 use tessera_catalog::RepositoryName;
 use tessera_metadata::{Key, Partition, Version, Versioned};
-use tessera_migration::HOME;
 use tessera_runtime::{Timestamp, random};
 use tokio::time::Instant;
 
@@ -41,7 +40,9 @@ type Queue = (Partition, Option<RepositoryName>);
 pub(super) struct Search<'a> {
     migration: &'a Migration,
     /// The notice after which the next page starts, when more are due than fit in one.
-    notice_cursor: Option<Key<Notice>>,
+    notice_cursor: Option<Notice>,
+    /// Counts on from a random number, and so gives the next board to read.
+    turn: u16,
     /// For each queue that is longer than a page, the key after which its next page starts.
     cursors: BTreeMap<Queue, Key<Job>>,
     candidates: Vec<Found>,
@@ -54,7 +55,7 @@ pub(super) struct Search<'a> {
     expected_at: Instant,
     /// Whether the last survey cleared notices away, behind which there may be others.
     pub(super) is_making_way: bool,
-    /// Whether the notices had less than a page of notices that were due.
+    /// Whether the last board had less than a page of notices that were due.
     has_few_notices: bool,
 }
 
@@ -64,7 +65,8 @@ impl<'a> Search<'a> {
         let start = Partition(random::<u16>() % migration.metadata.partitions().len() as u16);
         Self {
             migration,
-            notice_cursor: Some(Notice::at(Notice::AT_ONCE, start).key()),
+            notice_cursor: Some(Notice::at(Notice::AT_ONCE, start)),
+            turn: start.0,
             cursors: BTreeMap::new(),
             candidates: Vec::new(),
             handed_out: Vec::new(),
@@ -87,10 +89,10 @@ impl<'a> Search<'a> {
         // A worker that would turn some jobs down looks no more often than an idle one.
         let is_spent = match room.is_ample() {
             true => !self.candidates.iter().any(|(_, job)| fits(&job.value)),
-            false => age >= self.migration.queue.poll_interval(),
+            false => age >= self.interval(room),
         };
         self.is_making_way = false;
-        if is_spent || age > SURVEY_LIFETIME.max(self.migration.queue.poll_interval()) {
+        if is_spent || age > SURVEY_LIFETIME.max(self.interval(room)) {
             if let Err(error) = self.survey(room).await {
                 tracing::debug!(%error, "cannot read the board");
             }
@@ -109,9 +111,19 @@ impl<'a> Search<'a> {
     }
 
     /// How long to wait before looking again.
-    pub(super) fn pause(&self) -> Duration {
+    pub(super) fn pause(&self, room: &Room) -> Duration {
         let is_idle = self.expected_at.elapsed() >= IDLE_AFTER;
-        self.migration.queue.poll_interval().max(if is_idle { IDLE_POLL } else { Duration::ZERO })
+        self.interval(room).max(if is_idle { IDLE_POLL } else { Duration::ZERO })
+    }
+
+    /// A full worker looks only for jobs in demand, which any other can take too.
+    fn interval(&self, room: &Room) -> Duration {
+        let queue = &self.migration.queue;
+        if room.is_only_for_demand() {
+            queue.slow_poll().min(IDLE_POLL)
+        } else {
+            queue.poll_interval()
+        }
     }
 
     pub(super) fn expect_work(&mut self) {
@@ -127,7 +139,9 @@ impl<'a> Search<'a> {
         self.candidates.clear();
         self.handed_out.retain(|(.., at)| at.elapsed() < SURVEY_LIFETIME);
         let migration = self.migration;
-        let notices = self.next_notices(room).await?;
+        self.turn = self.turn.wrapping_add(1);
+        let board = Partition(self.turn % migration.queue.boards().await?);
+        let notices = self.next_notices(board, room).await?;
         if notices.is_empty() || !migration.orders.recent().await?.is_working() {
             return Ok(());
         }
@@ -169,37 +183,46 @@ impl<'a> Search<'a> {
             }
         }
         let moved =
-            join_all(moves.iter().map(|(notice, due)| migration.queue.refile(notice, *due))).await;
+            join_all(moves.iter().map(|(notice, due)| migration.queue.refile(board, notice, *due)))
+                .await;
         self.is_making_way = moved.contains(&true);
         Ok(())
     }
 
     /// This worker's share of the first notices of demand, and of the next others that are due.
-    async fn next_notices(&mut self, room: &Room) -> Result<Vec<Versioned<Notice>>> {
+    async fn next_notices(
+        &mut self,
+        board: Partition,
+        room: &Room,
+    ) -> Result<Vec<Versioned<Notice>>> {
         let is_of_demand = |notice: &Versioned<Notice>| notice.value.in_demand.is_some();
-        let mut notices = self.due_notices(None).await?;
+        let mut notices = self.due_notices(board, None).await?;
         self.has_few_notices = notices.len() < PAGE_NOTICES;
         if room.is_only_for_demand() {
             notices.retain(is_of_demand);
         } else if !self.has_few_notices {
             let next = match self.notice_cursor.take() {
-                Some(cursor) => self.due_notices(Some(&cursor)).await?,
+                Some(cursor) => self.due_notices(board, Some(&cursor.key(board))).await?,
                 None => Vec::new(),
             };
             if !next.is_empty() {
                 notices.retain(is_of_demand);
                 notices.extend(next);
             }
-            self.notice_cursor = notices.last().map(|last| last.value.key());
+            self.notice_cursor = notices.last().map(|last| last.value.clone());
         }
         notices.sort_by_cached_key(|notice| (!is_of_demand(notice), random::<u32>()));
         notices.truncate(self.migration.queue.notices_to_follow());
         Ok(notices)
     }
 
-    async fn due_notices(&self, after: Option<&Key<Notice>>) -> Result<Vec<Versioned<Notice>>> {
+    async fn due_notices(
+        &self,
+        board: Partition,
+        after: Option<&Key<Notice>>,
+    ) -> Result<Vec<Versioned<Notice>>> {
         let page =
-            self.migration.metadata.glance().scan(&Key::new(HOME), after, PAGE_NOTICES).await?;
+            self.migration.metadata.glance().scan(&Key::new(board), after, PAGE_NOTICES).await?;
         let now = Timestamp::now();
         Ok(page.into_iter().map(|(_, notice)| notice).filter(|it| it.value.due <= now).collect())
     }
