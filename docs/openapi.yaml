@@ -939,6 +939,7 @@ components:
         files: { type: integer }
         bytes: { type: integer }
         sampled_bytes: { type: integer }
+        only_there: { $ref: "#/components/schemas/OnlyThere" }
         stored_bytes: { type: integer }
         bytes_per_second: { type: integer }
         seconds: { type: integer }
@@ -965,6 +966,7 @@ components:
         complete: { type: boolean }
         limit_bytes_per_second: { type: [integer, "null"] }
         limit_requests_per_second: { type: [integer, "null"] }
+        only_there: { $ref: "#/components/schemas/OnlyThere" }
         bytes_per_second: { type: integer }
         seconds_left: { type: [integer, "null"] }
         repositories: { $ref: "#/components/schemas/Tally" }
@@ -1037,6 +1039,20 @@ components:
         keys: { type: [integer, "null"], description: How many keys of a legacy bucket were compared. }
         basis: { $ref: "#/components/schemas/Basis" }
         owners_without_tokens: { type: array, items: { type: string } }
+        only_there: { $ref: "#/components/schemas/OnlyThere" }
+    OnlyThere:
+      description: What people have reached through a gateway, and only the legacy hub serves.
+      type: object
+      properties:
+        by_git: { type: array, items: { $ref: "#/components/schemas/Use" } }
+        more_by_git: { type: boolean }
+        routes: { type: array, items: { $ref: "#/components/schemas/Use" } }
+    Use:
+      description: A repository or a route, and when it was last used, to within an hour.
+      type: object
+      properties:
+        what: { type: string }
+        last: { type: integer }
     Finding:
       description: Something that verification found.
       type: object

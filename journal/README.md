@@ -46,6 +46,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [Private URLs end with their token](urls-end-with-their-token.md), [blocking a file](blocks.md), [a purge takes only what was listed](unlisted-files.md) | |
 | | [A commit that depends on its own paths](rebased-commits.md) | |
 | Migrating | [Taking over](migration.md) | That forks which move together deduplicate by themselves. |
+| | [Git and the pages, through a gateway](passed-routes.md) | That a push can be recorded before it is sent, as a deletion is. |
 | | [A hub that is real git](real-hubs.md) | That the first page of a history shows whether it holds a merge. |
 | | [What `verify` proves](verifying.md) | That a hub which lists nothing wrong has nothing wrong. |
 | | [Migrating the largest repositories](large-repositories.md) | That a seal is short if no file is copied under it. |

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, Result};
 
 const MAX_NAME_BYTES: usize = 96;
+/// Stands for the owner of a name that has none. Hubs allow no `--` in a name.
+const NO_OWNER: &str = "--";
 const MAX_REF_BYTES: usize = 255;
 /// The longest path that a commit may give a file.
 pub const MAX_PATH_BYTES: usize = 1024;
@@ -64,6 +66,16 @@ impl RepositoryName {
             Some((owner, name)) => Self::new(kind, owner, name),
             None => Err(Error::InvalidName(owner_and_name.to_owned())),
         }
+    }
+
+    /// A name without an owner, such as `gpt2`. It can only be an [`Alias`](crate::Alias).
+    pub fn ownerless(kind: Kind, name: &str) -> Result<Self> {
+        Self::new(kind, NO_OWNER, name)
+    }
+
+    /// Whether it is from [`Self::ownerless`].
+    pub fn is_ownerless(&self) -> bool {
+        self.owner == NO_OWNER
     }
 
     /// Model or dataset.

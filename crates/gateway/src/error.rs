@@ -23,8 +23,9 @@ const COPIED_BYTES_PER_SECOND: u64 = 200_000_000;
 /// The result of a handler.
 pub(crate) type Result<T, E = Error> = std::result::Result<T, E>;
 
+/// A refusal or a failure, as a client is told of it.
 #[derive(Debug)]
-pub(crate) struct Error {
+pub struct Error {
     pub(crate) status: StatusCode,
     pub(crate) message: String,
     /// Chooses the exception that `huggingface_hub` raises.
@@ -44,7 +45,8 @@ pub(crate) struct Error {
 pub(crate) struct Unexplained;
 
 impl Error {
-    pub(crate) fn new(status: StatusCode, message: impl ToString) -> Self {
+    /// With no code.
+    pub fn new(status: StatusCode, message: impl ToString) -> Self {
         let message = message.to_string().chars().take(MAX_MESSAGE_CHARACTERS).collect();
         let (code, commit, url, true_size, unexplained) = Default::default();
         Self {
@@ -59,16 +61,18 @@ impl Error {
         }
     }
 
-    pub(crate) fn invalid(message: impl ToString) -> Self {
+    /// A 400.
+    pub fn invalid(message: impl ToString) -> Self {
         Self::new(StatusCode::BAD_REQUEST, message)
     }
 
-    pub(crate) fn too_large(message: impl ToString) -> Self {
+    /// A 413.
+    pub fn too_large(message: impl ToString) -> Self {
         Self::new(StatusCode::PAYLOAD_TOO_LARGE, message)
     }
 
     /// For any crate's error.
-    pub(crate) fn of_kind(kind: ErrorKind, message: impl ToString) -> Self {
+    pub fn of_kind(kind: ErrorKind, message: impl ToString) -> Self {
         let status = match kind {
             ErrorKind::Retry | ErrorKind::OutcomeUnknown => StatusCode::SERVICE_UNAVAILABLE,
             ErrorKind::Conflict => StatusCode::CONFLICT,
@@ -80,6 +84,22 @@ impl Error {
         };
         let code = (kind == ErrorKind::Corrupt).then_some("Damaged");
         Self { code, ..Self::new(status, message) }
+    }
+
+    /// Its status.
+    pub fn status(&self) -> StatusCode {
+        self.status
+    }
+
+    /// Its words.
+    pub fn message(&self) -> &str {
+        &self.message
+    }
+
+    /// With this `X-Error-Code`.
+    #[must_use]
+    pub fn with_code(self, code: &'static str) -> Self {
+        Self { code: Some(code), ..self }
     }
 
     pub(crate) fn with_status(self, status: StatusCode) -> Self {

@@ -15,6 +15,7 @@ mod bridge;
 mod chunk_api;
 mod compat;
 mod cross_site;
+mod elsewhere;
 mod error;
 mod lfs;
 mod renamed;
@@ -37,7 +38,8 @@ use crate::compat::cookies::FIRST_COOKIE;
 use crate::compat::head_memo::lacks_cookies;
 use crate::compat::stale_cache;
 pub use crate::compat::stale_cache::{Closing, guard_caches, needs_cache_guard};
-use crate::error::Error;
+pub use crate::elsewhere::Elsewhere;
+pub use crate::error::Error;
 pub use crate::request::shown_token;
 
 /// What can be set.
@@ -53,6 +55,8 @@ pub struct Settings {
     pub audit_log: Option<tessera_accounts::AuditLog>,
     /// Memory for the bodies and replies of all requests together, apart from the bytes of files.
     pub request_memory_bytes: u64,
+    /// Present if requests that have no route here are passed on.
+    pub elsewhere: Option<Arc<dyn Elsewhere>>,
 }
 
 impl Default for Settings {
@@ -63,6 +67,7 @@ impl Default for Settings {
             admission: None,
             audit_log: None,
             request_memory_bytes: 2 << 30,
+            elsewhere: None,
         }
     }
 }
@@ -92,7 +97,7 @@ pub fn router(hub: Hub, settings: Settings) -> Router {
         .method_not_allowed_fallback(async || {
             Error::new(StatusCode::METHOD_NOT_ALLOWED, "this route takes another method")
         })
-        .fallback(async || Error::new(StatusCode::NOT_FOUND, "this hub serves no such route"))
+        .fallback(elsewhere::answer)
         .with_state(gateway)
 }
 

@@ -1,16 +1,34 @@
-//! Redirects a request for a repository's old name, or for its name in the wrong case, as the legacy
-//! hub did. It acts only on a reply that says that there is no such repository.
+//! Redirects a request for a repository's old name, for its name in the wrong case or for one without an
+//! owner, as the legacy hub did. It acts only where there is no such repository, or no such route.
+
+use std::ops::Range;
 
 use axum::extract::{FromRequestParts, MatchedPath, Request, State};
 use axum::http::header::LOCATION;
+use axum::http::request::Parts;
 use axum::http::{StatusCode, Uri};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use tessera_hub::RepositoryName;
+use tessera_hub::{Kind, RepositoryName};
 
 use crate::Shared;
 use crate::error::Result;
 use crate::request::{BaseUrl, Target, shown_token};
+
+/// What may follow a name that has no owner. After anything else, the name is an owner's.
+const API_ROUTES: &[&str] = &[
+    "",
+    "revision",
+    "tree",
+    "paths-info",
+    "refs",
+    "commits",
+    "auth-check",
+    "preupload",
+    "commit",
+    "xet-read-token",
+];
+const WEB_ROUTES: &[&str] = &["resolve", "raw", "info"];
 
 pub(crate) async fn redirect(
     State(gateway): State<Shared>,
@@ -28,20 +46,49 @@ pub(crate) async fn redirect(
     }
     let target = Target::from_request_parts(&mut head, &gateway).await?;
     let caller = gateway.hub.authenticate(shown_token(&head.headers).as_deref()).await?;
-    let Some(new) = gateway.hub.new_name(&caller, &target.name).await? else { return Ok(response) };
-    // Only a relative redirect is followed on HEAD, and only a 307 keeps a request's body.
-    let BaseUrl(base) = BaseUrl::from_request_parts(&mut head, &gateway).await?;
-    let root = base.parse::<Uri>().unwrap_or_default();
-    let location =
-        root.path().trim_end_matches('/').to_owned() + &rename(&head.uri, owner_at, &new);
-    Ok((StatusCode::TEMPORARY_REDIRECT, [(LOCATION, location)]).into_response())
+    match gateway.hub.new_name(&caller, &target.name).await? {
+        Some(new) => redirect_to(&gateway, &mut head, owner_at..owner_at + 2, &new).await,
+        None => Ok(redirect_ownerless(&gateway, &mut head).await?.unwrap_or(response)),
+    }
 }
 
-/// The same path and query, with another name in the two segments that start at `owner_at`.
-fn rename(uri: &Uri, owner_at: usize, new: &RepositoryName) -> String {
-    let mut segments: Vec<_> = uri.path().split('/').collect();
-    let suffix = if segments[owner_at + 1].ends_with(".git") { ".git" } else { "" };
+/// Redirects a request for one of our routes under a name that has no owner, such as `gpt2`.
+pub(crate) async fn redirect_ownerless(
+    gateway: &Shared,
+    head: &mut Parts,
+) -> Result<Option<Response>> {
+    let segments: Vec<_> = head.uri.path().split('/').collect();
+    let (kind, at, routes) = match segments[..] {
+        ["", "api", "models", ..] => (Kind::Model, 3, API_ROUTES),
+        ["", "api", "datasets", ..] => (Kind::Dataset, 3, API_ROUTES),
+        ["", "datasets", ..] => (Kind::Dataset, 2, WEB_ROUTES),
+        _ => (Kind::Model, 1, WEB_ROUTES),
+    };
+    let name = segments.get(at).map(|name| name.strip_suffix(".git").unwrap_or(name));
+    let name = name.filter(|_| routes.contains(segments.get(at + 1).unwrap_or(&"")));
+    let Some(name) = name.and_then(|name| RepositoryName::ownerless(kind, name).ok()) else {
+        return Ok(None);
+    };
+    let caller = gateway.hub.authenticate(shown_token(&head.headers).as_deref()).await?;
+    let Some(new) = gateway.hub.new_name(&caller, &name).await? else { return Ok(None) };
+    redirect_to(gateway, head, at..at + 1, &new).await.map(Some)
+}
+
+/// To the same path and query, with `new` in the place of these segments.
+async fn redirect_to(
+    gateway: &Shared,
+    head: &mut Parts,
+    old: Range<usize>,
+    new: &RepositoryName,
+) -> Result<Response> {
+    // Only a relative redirect is followed on HEAD, and only a 307 keeps a request's body.
+    let BaseUrl(base) = BaseUrl::from_request_parts(head, gateway).await?;
+    let root = base.parse::<Uri>().unwrap_or_default();
+    let mut segments: Vec<_> = head.uri.path().split('/').collect();
+    let suffix = if segments[old.end - 1].ends_with(".git") { ".git" } else { "" };
     let name = format!("{}{suffix}", new.name());
-    segments.splice(owner_at..owner_at + 2, [new.owner(), &name]);
-    segments.join("/") + &uri.query().map_or(String::new(), |query| format!("?{query}"))
+    segments.splice(old, [new.owner(), &name]);
+    let query = head.uri.query().map_or(String::new(), |query| format!("?{query}"));
+    let location = format!("{}{}{query}", root.path().trim_end_matches('/'), segments.join("/"));
+    Ok((StatusCode::TEMPORARY_REDIRECT, [(LOCATION, location)]).into_response())
 }

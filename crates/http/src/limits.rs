@@ -62,6 +62,11 @@ impl Limits {
         }
     }
 
+    /// The budget for a request that streams its reply, and so makes [its own meter](meter_for).
+    pub fn memory(&self) -> &Budget {
+        &self.memory
+    }
+
     /// The current request's right to have a batch of a pack decoded and compressed again.
     pub async fn turn_to_decode(&self) -> Share {
         let holder = Meter::current().map(|meter| meter.holder().get()).unwrap_or_default();

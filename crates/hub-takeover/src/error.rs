@@ -49,6 +49,12 @@ pub enum Error {
         "the legacy hub stopped showing the repository during this upload, and may have renamed it: send the file again"
     )]
     NotShown,
+    #[error(
+        "{0} has been used in the new storage, so a repository can take that name only once it has been migrated"
+    )]
+    NameUsedHere(RepositoryName),
+    #[error("the repository's history is still being searched for blocked files: try again")]
+    StillSearching,
     #[error("no repository can be made just now, because the legacy hub {0}: tell the operator")]
     HubNotCredible(&'static str),
     #[error("{name} ({legacy_id}) is not set aside: see `tessera migrate set-aside`")]
@@ -114,12 +120,15 @@ impl Error {
             }
             Self::BadWaiver(_) | Self::UnfitHub(_) => ErrorKind::Invalid,
             Self::NotShown
+            | Self::StillSearching
             | Self::NotServed(..)
             | Self::OtherIncarnation(_)
             | Self::HubNotCredible(_)
             | Self::TokenUnconfirmed(_)
             | Self::TokenUntried(_) => ErrorKind::Retry,
-            Self::NameSetAside(_) | Self::Incomplete(_) => ErrorKind::Conflict,
+            Self::NameSetAside(_) | Self::NameUsedHere(_) | Self::Incomplete(_) => {
+                ErrorKind::Conflict
+            }
             Self::NotSetAside { .. } | Self::NotShadowed(_) | Self::SelectsNothing(_) => {
                 ErrorKind::NotFound
             }

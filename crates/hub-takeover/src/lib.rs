@@ -7,6 +7,7 @@
 //! |---|---|---|
 //! | how a client's request is put to the legacy hub | `forward/` | `Forwarding`, which is the hub's upstream |
 //! | when that answer counts, and what is recorded of a write | `authority/` | `ForwardingRule`, `WriteLog`, `PendingWrites`, `MissedCommits` |
+//! | the same for git, and all else that is passed on unread | `passed/` | `Passing`, `Uses` |
 //! | which legacy repository a name stands for, and renames | `names/` | `NameRecords`, `Lookups` |
 //! | why a false list of refs does no harm | `refs/` | `RefChecks` |
 //! | what a legacy token may do, and when that ends | `rights/` | `TokenRights` |
@@ -35,6 +36,7 @@ mod forward;
 mod import;
 mod keys;
 mod names;
+mod passed;
 mod purge;
 mod recover;
 mod refs;
@@ -89,14 +91,16 @@ pub use error::{Error, Result};
 pub use forward::answer_call;
 pub use import::{Call, OtherNodes};
 pub use names::old_copies::OldCopies;
+pub use passed::{Content, PassedWrite, Passing, RefMove, Renaming};
 pub use recover::after_loss::{mend_after_loss, withdraw_release};
 pub use recover::salvage::Salvaged;
 pub use recover::set_aside::{Cause, SetAside};
+pub use rights::tokens::is_made_here;
 pub use switch::Left;
 pub use switch::obstacle::{Obstacle, Reason};
 pub use tessera_migration::{
-    AccountStatus, Basis, Blocked, Finding, Goal, Phase, Plan, ReadEarlier, Remaining,
-    RepositoryStatus, Selection, Stage, Status, Tally, Verification,
+    AccountStatus, Basis, Blocked, Finding, Goal, OnlyThere, Phase, Plan, ReadEarlier, Remaining,
+    RepositoryStatus, Selection, Stage, Status, Tally, Use, Verification,
 };
 pub use upstream::{StoredRecords, take_over};
 pub use verify::Reread;
@@ -179,6 +183,7 @@ pub struct Shared {
     rule: Arc<ForwardingRule>,
     rights: Arc<TokenRights>,
     rescue: Arc<Rescue>,
+    passing: Arc<Passing>,
     switcher: Arc<Switcher>,
     reporter: Arc<Reporter>,
     verifier: Arc<Verifier>,
@@ -205,6 +210,11 @@ impl Migration {
     /// Lets this node share readings with the others. Only the first call counts.
     pub fn share_with(&self, others: impl OtherNodes + 'static) {
         self.copier.other_nodes.set(Box::new(others)).ok();
+    }
+
+    /// The rules for requests that are passed on unread.
+    pub fn passing(&self) -> &Arc<Passing> {
+        &self.passing
     }
 
     /// The settings.

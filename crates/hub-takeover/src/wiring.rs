@@ -22,6 +22,7 @@ use crate::import::refs::RefRecords;
 use crate::import::{FileCopier, PULL_IMPORTS, RepositoryImporter};
 use crate::names::NameRecords;
 use crate::names::lookups::Lookups;
+use crate::passed::{Passing, Uses, Withheld};
 use crate::purge::Tombstones;
 use crate::recover::Rescue;
 use crate::recover::formers::Formers;
@@ -186,6 +187,7 @@ impl Migration {
             formers: formers.clone(),
         });
         let ref_checks = Arc::new(RefChecks {
+            pending_writes: pending_writes.clone(),
             metadata: metadata.clone(),
             store: store.clone(),
             catalog: catalog.clone(),
@@ -262,6 +264,22 @@ impl Migration {
             ref_checks: ref_checks.clone(),
             names: names.clone(),
         });
+        let uses = Arc::new(Uses::new(metadata.clone(), catalog.clone()));
+        let passing = Arc::new(Passing {
+            metadata: metadata.clone(),
+            store: store.clone(),
+            catalog: catalog.clone(),
+            orders: orders.clone(),
+            seals: seals.clone(),
+            pending_writes: pending_writes.clone(),
+            lookups: lookups.clone(),
+            formers: formers.clone(),
+            write_log: write_log.clone(),
+            ref_checks: ref_checks.clone(),
+            names: names.clone(),
+            uses: uses.clone(),
+            withheld: Withheld::new(legacy.clone()),
+        });
         let rights = Arc::new(TokenRights {
             metadata: metadata.clone(),
             catalog: catalog.clone(),
@@ -311,6 +329,7 @@ impl Migration {
             rights: rights.clone(),
         });
         let switcher = Arc::new(Switcher {
+            uses: uses.clone(),
             metadata: metadata.clone(),
             catalog: catalog.clone(),
             legacy: legacy.clone(),
@@ -333,6 +352,7 @@ impl Migration {
             rescue: rescue.clone(),
         });
         let reporter = Arc::new(Reporter {
+            uses: uses.clone(),
             metadata: metadata.clone(),
             catalog: catalog.clone(),
             legacy: legacy.clone(),
@@ -348,6 +368,7 @@ impl Migration {
             names: names.clone(),
         });
         let verifier = Arc::new(Verifier {
+            uses: uses.clone(),
             metadata: metadata.clone(),
             store: store.clone(),
             catalog: catalog.clone(),
@@ -415,6 +436,7 @@ impl Migration {
             rule: rule.clone(),
             rights: rights.clone(),
             rescue: rescue.clone(),
+            passing,
             switcher,
             reporter: reporter.clone(),
             verifier,

@@ -27,7 +27,10 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub use files::{
     Files, LARGE_TREE_FILES, Listing, Opinion, confirm_files, list_files, second_opinion,
 };
-pub use http::{Deadlines, HttpHub, SetupError, fits_a_url, revision_fits_a_url};
+pub use http::{
+    Deadlines, HttpHub, PassedReply, PassedRequest, SetupError, fits_a_url, plain_segments,
+    revision_fits_a_url,
+};
 pub use model::{
     Change, Commit, Content, Credential, Cursor, Entry, File, Folder, Identity, Listed, NewCommit,
     OtherRefs, Page, Probe, Repository, Resolved, Role, StoredObject, Write,

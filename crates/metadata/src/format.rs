@@ -31,6 +31,7 @@ impl FormatLevel {
     /// - migration's goals in records of their own, once they name many repositories
     /// - more than one board of migration's notices
     /// - claims to the reading of a file on the legacy hub, and the call by which other nodes follow it
+    /// - requests that are passed on to the legacy hub, and the marks by which git holds up a switch
     pub const TWO: Self = Self(2);
 
     /// The highest level that this release knows.

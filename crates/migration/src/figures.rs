@@ -127,6 +127,29 @@ pub struct Status {
     pub accounts: Vec<AccountStatus>,
     /// The first of the blocked repositories.
     pub blocked: Vec<Blocked>,
+    /// What would stop working without the legacy hub.
+    #[serde(default)]
+    pub only_there: OnlyThere,
+}
+
+/// What people have reached through a gateway, and only the legacy hub serves.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct OnlyThere {
+    /// The unswitched repositories that git has reached, the latest first.
+    pub by_git: Vec<Use>,
+    /// Whether there are more of those than are listed.
+    pub more_by_git: bool,
+    /// The other routes.
+    pub routes: Vec<Use>,
+}
+
+/// A repository or a route that is in use.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Use {
+    /// Its name.
+    pub what: String,
+    /// When it was last used, to within an hour.
+    pub last: Timestamp,
 }
 
 /// One repository.

@@ -26,7 +26,8 @@ mod waiver;
 
 pub use error::{Error, Result};
 pub use figures::{
-    AccountStatus, Blocked, Phase, Remaining, RepositoryStatus, Stage, Status, Tally,
+    AccountStatus, Blocked, OnlyThere, Phase, Remaining, RepositoryStatus, Stage, Status, Tally,
+    Use,
 };
 pub use obstacle::{Extent, Obstacle, Waivable};
 pub use orders::{Control, Goal, Goals, HOME, Orders, Selection};

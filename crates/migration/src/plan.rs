@@ -40,6 +40,9 @@ pub struct Plan {
     pub bytes_per_second: u64,
     /// How long the copying would take at that rate.
     pub seconds: u64,
+    /// What would stop working without the legacy store.
+    #[serde(default)]
+    pub only_there: crate::OnlyThere,
     /// What would block a bucket's switch.
     #[serde(default)]
     pub obstacles: Vec<String>,

@@ -102,6 +102,9 @@ pub struct Verification {
     pub owners_without_tokens: Vec<String>,
     /// What the verdict rests on.
     pub basis: Basis,
+    /// What would stop working without the legacy store.
+    #[serde(default)]
+    pub only_there: crate::OnlyThere,
     /// If the legacy store is a bucket, how many of its keys were compared.
     #[serde(default)]
     pub keys: Option<u64>,

@@ -30,6 +30,7 @@ use crate::keys::by_name;
 
 /// After this, a note is taken to be of a gateway that has died.
 const LIFETIME: Duration = Duration::from_secs(10);
+const PASSED: &str = "passed";
 const POLL: Duration = Duration::from_millis(10);
 
 /// The note of a write that is on its way to the legacy hub.
@@ -85,11 +86,40 @@ impl PendingWrites {
             Some(tag) => self.await_tag(seen, tag).await?,
             None => by_name(&self.catalog, &seen.name).with(random::<u64>().to_be_bytes()),
         };
-        let mut transaction = Transaction::new(key.partition());
-        transaction.require(&key, None);
-        transaction.require(&self.catalog.name_key(&seen.name), Some(seen.version));
-        transaction.put(&key, &UnderWay { until: Timestamp::now() + LIFETIME });
+        let mut transaction = self.while_unchanged(seen);
         entry.before_sending(&mut transaction);
+        self.note(key, transaction).await
+    }
+
+    /// The same for a write that is passed on unread, of which nothing is recorded beforehand.
+    pub(crate) async fn note_passed(&self, seen: &Repository) -> Result<Option<Note>> {
+        match is_sealed(seen) {
+            true => Ok(None),
+            false => self.note(self.passed_key(&seen.name), self.while_unchanged(seen)).await,
+        }
+    }
+
+    /// Notes a rename to a name that has a tombstone. That is written anew, so that whoever has read
+    /// it before cannot claim the name.
+    pub(crate) async fn note_new_name(&self, seen: &Repository) -> Result<Option<Note>> {
+        let transaction = self.catalog.replacing(&seen.name, Some(seen), &seen.record);
+        self.note(self.passed_key(&seen.name), transaction).await
+    }
+
+    fn passed_key(&self, name: &RepositoryName) -> Key<UnderWay> {
+        by_name(&self.catalog, name).with(PASSED).with(random::<u64>().to_be_bytes())
+    }
+
+    fn while_unchanged(&self, seen: &Repository) -> Transaction {
+        let key = self.catalog.name_key(&seen.name);
+        let mut transaction = Transaction::new(key.partition());
+        transaction.require(&key, Some(seen.version));
+        transaction
+    }
+
+    async fn note(&self, key: Key<UnderWay>, mut transaction: Transaction) -> Result<Option<Note>> {
+        transaction.require(&key, None);
+        transaction.put(&key, &UnderWay { until: Timestamp::now() + LIFETIME });
         Ok(self.metadata.commit(transaction).await?.version().map(|version| Note(key, version)))
     }
 
@@ -147,9 +177,17 @@ impl PendingWrites {
 
     /// Waits for the writes that have been noted until now.
     pub(crate) async fn await_noted_writes(&self, name: &RepositoryName) -> Result<()> {
+        self.await_all(by_name(&self.catalog, name)).await
+    }
+
+    /// Waits for those of them that are passed on unread.
+    pub(crate) async fn await_passed_writes(&self, name: &RepositoryName) -> Result<()> {
+        self.await_all(by_name(&self.catalog, name).with(PASSED)).await
+    }
+
+    async fn await_all(&self, prefix: Key<UnderWay>) -> Result<()> {
         let began = Instant::now();
-        let notes: Vec<_> =
-            self.metadata.scan_all(by_name::<UnderWay>(&self.catalog, name)).try_collect().await?;
+        let notes: Vec<_> = self.metadata.scan_all(prefix).try_collect().await?;
         for (key, note) in notes {
             self.await_note(&key, &note, began).await?;
         }

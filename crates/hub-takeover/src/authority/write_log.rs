@@ -139,6 +139,73 @@ impl WriteLog {
     }
 }
 
+/// Makes the records of what a write that was passed on unread has done to one ref.
+pub(crate) struct RefLog<'a> {
+    repository: RepositoryId,
+    epoch: u64,
+    name: &'a RefName,
+    /// How many deletions and creations of the ref had ended before the write was sent, if the
+    /// migration had started.
+    ended: Option<[u64; 2]>,
+}
+
+impl WriteLog {
+    /// `before` are the repository's changes, as they were read before the write was sent.
+    pub(crate) fn of_ref<'a>(
+        &self,
+        repository: RepositoryId,
+        name: &'a RefName,
+        before: &[RefChange],
+        is_started: bool,
+    ) -> RefLog<'a> {
+        let ended = before.iter().filter(|it| it.ended && it.name == *name);
+        let count = |creates| ended.clone().filter(|it| it.creates == creates).count() as u64;
+        let ended = is_started.then(|| [false, true].map(count));
+        RefLog { repository, epoch: epoch(&self.store), name, ended }
+    }
+}
+
+impl RefLog<'_> {
+    /// The write has taken the ref from `head`, whose history it may no longer have.
+    pub(crate) fn deleted(&self, transaction: &mut Transaction, head: Option<CommitId>) {
+        let entry = self.entry(Some(false), self.ended.map(|[_, creations]| creations), head);
+        entry.put_change(transaction, true);
+        head.into_iter().for_each(|head| entry.put_commit(transaction, self.name, head, None));
+    }
+
+    /// The write has put the ref at `head`, perhaps after it was [deleted](Self::deleted).
+    pub(crate) fn reached(
+        &self,
+        transaction: &mut Transaction,
+        head: Option<CommitId>,
+        was_deleted: bool,
+        is_new: bool,
+    ) {
+        let deletions = self.ended.map(|[deletions, _]| deletions + u64::from(was_deleted));
+        let entry = self.entry(is_new.then_some(true), deletions, head);
+        entry.put_change(transaction, true);
+        head.into_iter().for_each(|head| entry.put_commit(transaction, self.name, head, deletions));
+    }
+
+    fn entry(
+        &self,
+        creates: Option<bool>,
+        ended: Option<u64>,
+        commit: Option<CommitId>,
+    ) -> LogEntry {
+        let key = RefChange::prefix(self.repository, self.name).with(random::<u64>().to_be_bytes());
+        LogEntry {
+            repository: self.repository,
+            epoch: self.epoch,
+            reference: Some((self.name.clone(), ended)),
+            change: creates.map(|creates| (key, creates)),
+            commit,
+            deletion: None,
+            withdrawals: None,
+        }
+    }
+}
+
 impl LogEntry {
     /// Says where a ref that is about to be deleted stands. Its commits can be read by their ids
     /// before the switch, so they must be imported although no ref will lead to them.

@@ -77,7 +77,7 @@ impl NameRecords {
             if seen.as_ref().is_some_and(|seen| seen.deleted) {
                 self.pending_writes.await_noted_writes(name).await?;
             }
-            let now = match self.confirm(name, seen).await {
+            let now = match self.confirm(name, seen.clone()).await {
                 Err(Error::OtherIncarnation(name)) => return Err(Error::NameSetAside(name)),
                 now => now?,
             };
@@ -89,14 +89,30 @@ impl NameRecords {
                 return Err(CatalogError::RepositoryExists(name.clone()).into());
             }
             self.require_free_name(creator, name).await?;
-            // The name is claimed on condition that nothing has been adopted or set aside since.
+            // The name is claimed on condition that nothing has been adopted, set aside or noted since.
             let claim = self.tombstone(name, Authority::Switched { legacy_id: None });
             return self
-                .replace(name, now.as_ref(), claim)
+                .replace(name, seen.as_ref(), claim)
                 .await?
                 .map(|_| None)
                 .ok_or(Error::Contended);
         }
+        self.or_tombstone(name, seen).await
+    }
+
+    /// The record of a name that a write is about to give to a repository on the legacy hub.
+    pub(crate) async fn record_or_tombstone(
+        &self,
+        name: &RepositoryName,
+    ) -> Result<Option<Repository>> {
+        self.or_tombstone(name, self.reconcile(name).await?).await
+    }
+
+    async fn or_tombstone(
+        &self,
+        name: &RepositoryName,
+        mut seen: Option<Repository>,
+    ) -> Result<Option<Repository>> {
         if seen.is_none() {
             // The record goes first. It is a tombstone until the legacy hub has the repository.
             let authority = Authority::Legacy { legacy_id: String::new(), breaks: 0 };

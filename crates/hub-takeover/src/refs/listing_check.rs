@@ -149,8 +149,9 @@ impl RefChecks {
             }
         }
         // A deletion that began during the listing may explain it, so only a first difference
-        // makes it worth reading the changes again.
+        // makes it worth reading the changes again. A forced push is recorded only after it has landed.
         if !self.differences(seen, listing, heads, &listing.changes).await?.is_empty() {
+            self.pending_writes.await_passed_writes(&seen.name).await?;
             let changes = self.write_log.ref_changes(seen.id, None).await?;
             details.extend(self.differences(seen, listing, heads, &changes).await?);
         }

@@ -14,6 +14,7 @@ use tessera_metadata::Metadata;
 use tessera_migration::Waivers;
 use tessera_store::Store;
 
+use crate::authority::pending_writes::PendingWrites;
 use crate::authority::write_log::WriteLog;
 use crate::import::RepositoryImporter;
 use crate::import::refs::RefRecords;
@@ -21,6 +22,7 @@ use crate::names::lookups::Lookups;
 
 /// Checks the legacy hub's refs against what is known of them.
 pub(crate) struct RefChecks {
+    pub(crate) pending_writes: Arc<PendingWrites>,
     pub(crate) metadata: Metadata,
     pub(crate) store: Store,
     pub(crate) catalog: Catalog,

@@ -18,6 +18,7 @@ use tessera_migration::Orders;
 use crate::import::RepositoryImporter;
 use crate::names::NameRecords;
 use crate::names::lookups::Lookups;
+use crate::passed::Uses;
 use crate::report::backlog::Backlog;
 use crate::switch::progress::ProgressRecords;
 use crate::work::pace::Pacer;
@@ -28,6 +29,7 @@ pub(crate) use census::Census;
 /// Makes plans, and tells how far the migration has come.
 #[derive(Clone)]
 pub(crate) struct Reporter {
+    pub(crate) uses: Arc<Uses>,
     pub(crate) metadata: Metadata,
     pub(crate) catalog: Catalog,
     pub(crate) legacy: Arc<dyn LegacyHub>,

@@ -33,6 +33,7 @@ impl Reporter {
         let limit = limit.or(self.orders.current().await?.bytes_per_second);
         let fetch = |(name, object): &Place, range| self.fetch(name.clone(), *object, range);
         plan.estimate((&files, scale), limit, fetch).await?;
+        plan.only_there = self.uses.list(|name| selection.covers(name)).await?;
         Ok(plan)
     }
 

@@ -17,6 +17,8 @@ impl Reporter {
         let (remaining, control) =
             (self.backlog.remaining(&Selection::default()).await?, self.orders.current().await?);
         let census = self.census(remaining, &control, recount).await?;
+        let is_wanted = |name: &RepositoryName| account.is_none_or(|it| it == name.owner());
+        let only_there = self.uses.list(is_wanted).await?;
         let total = census.total;
         let phase = match remaining {
             Remaining::NotStarted => Phase::NotStarted,
@@ -48,6 +50,7 @@ impl Reporter {
             repositories: total,
             accounts: accounts.take(ACCOUNTS_SHOWN).cloned().collect(),
             blocked: census.blocked,
+            only_there,
         })
     }
 

@@ -356,7 +356,7 @@ impl TokenRights {
 }
 
 /// Whether a token has the form of Tessera's own, which are never shown to the legacy hub.
-fn is_made_here(secret: &str) -> bool {
+pub fn is_made_here(secret: &str) -> bool {
     // A hub's random token may begin with the same letters.
     let is_hex = |rest: &str| rest.len() == 40 && rest.bytes().all(|it| it.is_ascii_hexdigit());
     secret.starts_with("tsr_") || secret.strip_prefix("hf_tsr").is_some_and(is_hex)

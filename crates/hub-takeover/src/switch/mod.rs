@@ -28,6 +28,7 @@ use crate::import::{Import, Occasion, RepositoryImporter, keep_conventions};
 use crate::names::NameRecords;
 use crate::names::aliases::Aliases;
 use crate::names::lookups::Lookups;
+use crate::passed::Uses;
 use crate::purge::Tombstones;
 use crate::recover::Rescue;
 use crate::refs::RefChecks;
@@ -72,6 +73,7 @@ struct Pass {
 
 /// Takes repositories to their goals.
 pub(crate) struct Switcher {
+    pub(crate) uses: Arc<Uses>,
     pub(crate) metadata: Metadata,
     pub(crate) catalog: Catalog,
     pub(crate) legacy: Arc<dyn LegacyHub>,
@@ -352,10 +354,11 @@ impl Switcher {
             }
             self.exceptions.of(&sealed.name).await
         };
-        let (there, (), exceptions, imported) = tokio::join!(biased;
+        let (there, (), exceptions, git, imported) = tokio::join!(biased;
             self.lookups.incarnation_there(&sealed.name),
             &mut other_refs,
             rights,
+            self.uses.obstacle(sealed),
             import.history(&to_import),
         );
         let other_refs = other_refs.take_output().expect("it has been awaited");
@@ -364,6 +367,7 @@ impl Switcher {
         let exceptions = exceptions?;
         let mut obstacles = unsupported(&there, refs, &other_refs?);
         obstacles.extend(exceptions.obstacle(there.private));
+        obstacles.extend(git?);
         obstacles.extend(imported.iter().flat_map(|it| broken_refs(&it.broken_refs)));
         require_waived(&self.waivers, &sealed.name, obstacles).await?;
         heads.extend(imported?.heads);

@@ -67,6 +67,8 @@ pub enum Reason {
     LongPath,
     /// The legacy hub has lost a large file, or gives wrong bytes for it.
     MissingFile,
+    /// People reach the repository by git, which Tessera does not serve.
+    Git,
 }
 
 impl Reason {
@@ -95,6 +97,7 @@ impl Reason {
         Self::LongMessage,
         Self::LongPath,
         Self::MissingFile,
+        Self::Git,
     ];
 
     /// How commands and reports spell it. Waivers are stored under this, so it never changes.
@@ -164,6 +167,7 @@ impl Reason {
                 ("long-message", AnyRepositories, "such messages lose their middles")
             }
             Self::MissingFile => ("missing-file", AsShown, "the file is left behind, as if purged"),
+            Self::Git => ("git", AnyRepositories, "git can no longer clone, pull or push it"),
             Self::LongPath => {
                 ("long-path", OneRepository, "such paths are left out of its commits")
             }

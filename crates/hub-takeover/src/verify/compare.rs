@@ -64,6 +64,7 @@ impl Verifier {
         }
         obstacles.extend(self.hidden_since_switch(&ours, &theirs).await?);
         if verdict.is_unswitched {
+            obstacles.extend(self.uses.obstacle(&ours).await?);
             obstacles.extend(Box::pin(self.rehearse_trials(&ours, theirs.private)).await?);
         } else {
             obstacles.extend(Box::pin(self.rights.try_tokens(name)).await?);

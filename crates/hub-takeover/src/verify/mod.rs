@@ -53,6 +53,7 @@ use crate::import::refs::RefRecords;
 use crate::names::NameRecords;
 use crate::names::lookups::Lookups;
 use crate::names::seen::Sightings;
+use crate::passed::Uses;
 use crate::purge::Tombstones;
 use crate::recover::Rescue;
 use crate::recover::deleted_or_lost::{Neighbourhood, Neighbours};
@@ -80,6 +81,7 @@ pub(super) const THE_LISTING: &str = "the listing of the legacy hub";
 
 /// Runs the rounds of `verify`.
 pub(crate) struct Verifier {
+    pub(crate) uses: Arc<Uses>,
     pub(crate) metadata: Metadata,
     pub(crate) store: Store,
     pub(crate) catalog: Catalog,
@@ -236,6 +238,7 @@ impl Verifier {
         let problems =
             [Vec::from_iter(record.against_token), record.not_found, record.unmatched].concat();
         let mut report = Verification { problems, basis: record.basis, ..Verification::default() };
+        report.only_there = self.uses.list(|name| record.selection.covers(name)).await?;
         let (mut owners, mut read) = (BTreeSet::new(), BTreeSet::new());
 
         let partitions = stream::iter(self.metadata.partitions());

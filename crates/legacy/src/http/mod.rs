@@ -7,6 +7,7 @@ mod git;
 mod history;
 mod link;
 mod marks;
+mod pass;
 mod probe;
 mod redirect;
 mod resolve;
@@ -28,9 +29,10 @@ use tessera_catalog::RepositoryName;
 use tessera_chunking::Sha256;
 
 use link::Link;
+pub use pass::{PassedReply, PassedRequest};
 use transport::Clients;
 pub use transport::Deadlines;
-pub use urls::{fits_a_url, revision_fits_a_url};
+pub use urls::{fits_a_url, plain_segments, revision_fits_a_url};
 
 use crate::{Credential, Cursor, Error, Page, Result};
 

@@ -30,10 +30,15 @@ impl HttpHub {
         let follow = || async {
             let mut name = old.clone();
             for _ in 0..=MAX_REDIRECTS {
-                let request = self.clients.reads.get(self.api(&name, &[]));
+                let request = self.clients.reads.get(match name.is_ownerless() {
+                    true => self.api_without_owner(&name),
+                    false => self.api(&name, &[]),
+                });
                 let reply =
                     transport::send(self.sign(&Credential::Operator, request)?, silence).await?;
-                if let Some(new) = self.new_name(&reply) {
+                let owned =
+                    || Some(self.split(&target(&reply).filter(|_| name.is_ownerless())?)?.0);
+                if let Some(new) = self.new_name(&reply).or_else(owned) {
                     name = new;
                     continue;
                 }
@@ -47,6 +52,8 @@ impl HttpHub {
         let found = transport::repeat(self.deadlines, follow).await;
         match found.map_err(|error| blame_setting(&Credential::Operator, error)) {
             Ok(Listed::Repository(found)) if found.name != *old => Ok(Some(found)),
+            // Not every hub has such a route.
+            Err(Error::Refused(_)) if old.is_ownerless() => Ok(None),
             Err(error) if error.absent() != Some(Absent::Repository) => Err(error),
             _ => Ok(None),
         }

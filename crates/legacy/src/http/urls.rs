@@ -52,6 +52,11 @@ impl HttpHub {
         extend(Url::clone(&self.base), start.into_iter().chain(route.iter().copied()))
     }
 
+    /// The description of whatever a name without an owner stands for.
+    pub(super) fn api_without_owner(&self, repository: &RepositoryName) -> Url {
+        extend(Url::clone(&self.base), ["api", repository.kind().plural(), repository.name()])
+    }
+
     pub(super) fn web(
         &self,
         repository: &RepositoryName,
@@ -126,6 +131,13 @@ pub(super) fn with_path(url: Url, path: &str) -> Result<Url> {
 /// another path of the same commit.
 pub fn fits_a_url(path: &str) -> bool {
     !path.split('/').any(|segment| matches!(segment, "" | ".") || may_climb(segment))
+}
+
+/// The segments of a client's path, as the most lenient server would read them. `None` if one could be `..`.
+pub fn plain_segments(path: &str) -> Option<Vec<String>> {
+    let parts = readings(path).filter(|parts| parts.iter().all(|part| part != b".."))?;
+    let parts = parts.iter().filter(|part| !matches!(&part[..], b"" | b"."));
+    Some(parts.map(|part| String::from_utf8_lossy(part).into_owned()).collect())
 }
 
 fn may_climb(segment: &str) -> bool {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use axum::http::HeaderMap;
-use tessera_legacy::{Deadlines, HttpHub, LegacyHub};
+use tessera_legacy::{Deadlines, HttpHub};
 use tessera_runtime::{ErrorKind, background_threads};
 
 use crate::exit::failure;
@@ -15,7 +15,7 @@ const LEAST_JOBS: usize = 16;
 
 pub(super) struct Legacy {
     pub(super) address: String,
-    pub(super) hub: Arc<dyn LegacyHub>,
+    pub(super) hub: Arc<HttpHub>,
     /// Its operator's token, which goes on working through gateways like any other.
     pub(super) token: String,
     pub(super) settings: tessera_hub_takeover::Settings,

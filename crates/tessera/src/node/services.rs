@@ -19,6 +19,7 @@ use tessera_hub_takeover::{Attachment, Backfill, StoredRecords, take_over};
 use tessera_jobs::SignalReader;
 use tessera_ownership::Watch;
 use tessera_peers::{Peers, Steering};
+use tessera_site::Site;
 use tessera_store::Store;
 use tokio::task::JoinSet;
 
@@ -88,16 +89,17 @@ impl Assembly {
                 GatewayLocks::take(&settings.data).context("cannot lock the data directory")?;
             hub = hub.alone_when(move || locks.is_alone());
         }
-        let own = legacy.as_ref().map(|legacy| (&*legacy.address, legacy.hub.clone()));
+        let own = legacy.as_ref().map(|legacy| (&*legacy.address, legacy.hub.clone() as _));
         let attachment = Arc::new(Attachment::new(store.clone(), hub.catalog().clone(), own));
         // If this fails, the node is not ready until a later check succeeds.
         let _ = attachment.check().await;
-        let (hub, migration) = match legacy {
+        let (hub, migration, site) = match legacy {
             Some(legacy) => {
-                let (hub, migration) = take_over(hub, legacy.hub, legacy.settings);
-                (hub, Some(migration))
+                let (hub, migration) = take_over(hub, legacy.hub.clone(), legacy.settings);
+                let site = Site::new(hub.clone(), migration.passing().clone(), legacy.hub);
+                (hub, Some(migration), Some(Arc::new(site) as _))
             }
-            None => (StoredRecords::add_to(hub), None),
+            None => (StoredRecords::add_to(hub), None, None),
         };
         let catalog = hub.catalog().clone();
         let collector = Collector::new(store.clone(), catalog.clone(), Default::default());
@@ -176,6 +178,7 @@ impl Assembly {
                     admission: admission.clone(),
                     audit_log: Some(audit_log.clone()),
                     request_memory_bytes,
+                    elsewhere: site,
                 },
             )
         } else {

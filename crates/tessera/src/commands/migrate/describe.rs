@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tessera_hub_takeover::{
-    AccountStatus, Basis, Blocked, Cause, Phase, Plan, RepositoryStatus, SetAside, Stage, Status,
-    Verification,
+    AccountStatus, Basis, Blocked, Cause, OnlyThere, Phase, Plan, RepositoryStatus, SetAside,
+    Stage, Status, Use, Verification,
 };
 
 use crate::output::table;
@@ -12,6 +12,7 @@ use crate::units::{self, bytes};
 
 const LISTED_ACCOUNTS: usize = 10;
 const LISTED_OWNERS: usize = 20;
+const LISTED_USES: usize = 20;
 const OLD_NAMES: &str = "Old names     a renamed repository's old name is lost with the legacy hub, unless \
     it has been used through a gateway; docs/migration.md says how to keep one";
 
@@ -42,7 +43,29 @@ pub(super) fn plan(plan: &Plan) -> String {
             plan.sampled_repositories
         ),
     ]
+    .into_iter()
+    .chain(only_there(&plan.only_there))
+    .collect::<Vec<_>>()
     .join("\n")
+}
+
+/// What people reach only through the legacy hub.
+fn only_there(found: &OnlyThere) -> Vec<String> {
+    let names = |uses: &[Use], has_more: bool| {
+        let names = Vec::from_iter(uses.iter().take(LISTED_USES).map(|it| &*it.what)).join(", ");
+        let has_more = has_more || uses.len() > LISTED_USES;
+        names + if has_more { " and more, which --json lists" } else { "" }
+    };
+    let git = format!(
+        "Used by git   {}. Git stops working at the switch, which waits for `tessera migrate waive NAME git`",
+        names(&found.by_git, found.more_by_git)
+    );
+    let routes = format!(
+        "Passed on     {}. These end with the legacy hub, and for a repository at its switch",
+        names(&found.routes, false)
+    );
+    let lines = [(git, &found.by_git), (routes, &found.routes)];
+    lines.into_iter().filter(|(_, uses)| !uses.is_empty()).map(|(line, _)| line).collect()
 }
 
 pub(super) fn progress(status: &Status) -> String {
@@ -116,6 +139,7 @@ pub(super) fn status(status: &Status) -> String {
     lines.extend(requests.map(|limit| format!("Requests      at most {limit} a second")));
     lines.extend(status.seconds_left.map(|left| format!("Time left     about {}", seconds(left))));
     lines.extend(blocked(&status.blocked));
+    lines.extend(only_there(&status.only_there));
     let row = |AccountStatus { account, tally }: &AccountStatus| {
         let [switched, converting, legacy, blocked] =
             [tally.switched, tally.converting, tally.legacy, tally.blocked]
@@ -190,6 +214,7 @@ pub(super) fn verification(report: &Verification) -> String {
             "No token yet  {names}{more}; see `tessera migrate import-tokens --help`"
         ));
     }
+    lines.extend(only_there(&report.only_there));
     lines.extend((report.passed && report.whole).then(|| OLD_NAMES.to_owned()));
     lines.extend(report.passed.then(|| conclusion(report)));
     lines.join("\n")

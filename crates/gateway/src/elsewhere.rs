@@ -1,0 +1,40 @@
+//! Requests for which a gateway has no route.
+
+use async_trait::async_trait;
+use axum::extract::{FromRequestParts, Request, State};
+use axum::http::StatusCode;
+use axum::response::Response;
+use tessera_http::meter_for;
+
+use crate::error::{Error, Result};
+use crate::request::BaseUrl;
+use crate::{Shared, renamed};
+
+/// A server that may know such a route.
+#[async_trait]
+pub trait Elsewhere: Send + Sync {
+    /// Whether it takes requests at present.
+    async fn is_open(&self) -> Result<bool>;
+
+    /// Answers a request. `base` is the gateway's address as the client spells it.
+    async fn pass(&self, base: String, request: Request) -> Result<Response>;
+}
+
+pub(crate) async fn answer(State(gateway): State<Shared>, request: Request) -> Result<Response> {
+    let meter = meter_for(request.extensions(), gateway.limits.memory());
+    meter.run(Box::pin(redirect_or_pass(&gateway, request))).await?
+}
+
+async fn redirect_or_pass(gateway: &Shared, request: Request) -> Result<Response> {
+    let (mut head, body) = request.into_parts();
+    if let Some(redirect) = renamed::redirect_ownerless(gateway, &mut head).await? {
+        return Ok(redirect);
+    }
+    match &gateway.settings.elsewhere {
+        Some(elsewhere) if elsewhere.is_open().await? => {
+            let BaseUrl(base) = BaseUrl::from_request_parts(&mut head, gateway).await?;
+            elsewhere.pass(base, Request::from_parts(head, body)).await
+        }
+        _ => Err(Error::new(StatusCode::NOT_FOUND, "this hub serves no such route")),
+    }
+}

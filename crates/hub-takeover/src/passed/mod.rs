@@ -1,0 +1,84 @@
+//! What must be done around a request that a gateway passes on to the legacy hub unread: git, pages,
+//! and every other route that Tessera does not serve. `tessera-site` does the passing.
+//!
+//! Invariant (fresh): as for any read, the hub's answer is used only if the repository was unsealed
+//! after it (`models/passed.pml`).
+
+mod rename;
+mod uses;
+mod withheld;
+mod writes;
+
+use std::sync::Arc;
+
+use tessera_catalog::{Catalog, Repository, RepositoryName};
+use tessera_metadata::{FormatLevel, Metadata};
+use tessera_migration::{Orders, Seals, is_legacy};
+use tessera_store::Store;
+
+pub use rename::Renaming;
+pub(crate) use uses::Uses;
+pub use withheld::Content;
+pub(crate) use withheld::Withheld;
+pub use writes::{PassedWrite, RefMove};
+
+use crate::authority::forwarding_rule::patiently;
+use crate::authority::pending_writes::PendingWrites;
+use crate::authority::write_log::WriteLog;
+use crate::names::NameRecords;
+use crate::names::lookups::Lookups;
+use crate::recover::formers::Formers;
+use crate::refs::RefChecks;
+use crate::{Error, Result};
+
+/// How many renames in a row are followed.
+const MAX_RENAMES: usize = 8;
+
+/// Keeps the promises for passed requests.
+pub struct Passing {
+    pub(crate) metadata: Metadata,
+    pub(crate) store: Store,
+    pub(crate) catalog: Catalog,
+    pub(crate) orders: Arc<Orders>,
+    pub(crate) seals: Arc<Seals>,
+    pub(crate) pending_writes: Arc<PendingWrites>,
+    pub(crate) lookups: Arc<Lookups>,
+    pub(crate) formers: Arc<Formers>,
+    pub(crate) write_log: Arc<WriteLog>,
+    pub(crate) ref_checks: Arc<RefChecks>,
+    pub(crate) names: Arc<NameRecords>,
+    pub(crate) uses: Arc<Uses>,
+    pub(crate) withheld: Withheld,
+}
+
+impl Passing {
+    /// Whether anything may be passed on. Once `verify` has released the hub, nothing would notice a
+    /// write to it. And an older worker would switch a repository without asking who uses git.
+    pub async fn is_open(&self) -> Result<bool> {
+        Ok(self.metadata.has_format(FormatLevel::TWO).await?
+            && !self.orders.recent().await?.hub_is_released())
+    }
+
+    /// The record of what the legacy hub would serve for this name, which may be an old one. If that
+    /// is switched, it may be a tombstone: the hub still has what was deleted here.
+    pub async fn find(&self, name: &RepositoryName) -> Result<Option<Repository>> {
+        let mut name = name.clone();
+        for _ in 0..=MAX_RENAMES {
+            if !name.is_ownerless() {
+                let found = self.names.confirm(&name, self.catalog.lookup(&name).await?).await?;
+                if let Some(found) = found.filter(|it| !it.deleted || it.authority.is_switched()) {
+                    return Ok(Some(found));
+                }
+            }
+            let Some(alias) = self.names.learn_alias(&name).await? else { return Ok(None) };
+            name = alias.to;
+        }
+        Err(Error::Contended)
+    }
+
+    /// Whether an answer that the hub has given about `seen` may be used.
+    pub async fn still_counts(&self, seen: &Repository) -> Result<bool> {
+        let now = patiently(|| async { Ok(self.seals.settled(&seen.name).await?) }).await?;
+        Ok(now.is_some_and(|now| is_legacy(&now) && now.id == seen.id))
+    }
+}

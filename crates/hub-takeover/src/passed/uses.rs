@@ -1,0 +1,146 @@
+//! What people reach only through the legacy hub, and so lose with it.
+//!
+//! Invariant: a repository that git has reached through a gateway switches only once the operator has
+//! waived `git`. A gateway marks it and then reads who has authority, and a worker seals it and then
+//! looks for the mark (`models/passed.pml`).
+
+use std::time::Duration;
+
+use quick_cache::sync::Cache;
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{Catalog, Repository, RepositoryName};
+use tessera_metadata::{Key, Metadata, Record};
+use tessera_migration::{HOME, OnlyThere, Use, is_legacy};
+use tessera_runtime::{ErrorKind, Timestamp};
+
+use super::Passing;
+use crate::{CACHED_ITEMS, Obstacle, Reason, Result};
+
+/// A node records each use again after this long, so that the operator sees what has fallen out of use.
+const RENEWED_AFTER: Duration = Duration::from_secs(3600);
+/// Clients choose routes, and each user's page is one.
+const MAX_ROUTES: usize = 200;
+const MARKS_READ: usize = 10_000;
+const MARKS_SHOWN: usize = 200;
+
+/// Kept under the hub's id for the repository, so that it follows a rename.
+#[derive(Serialize, Deserialize)]
+struct GitUse {
+    name: RepositoryName,
+    last: Timestamp,
+}
+
+impl Record for GitUse {
+    const TABLE: &'static str = "migration-git-use";
+    const REPEATABLE: bool = true;
+}
+
+/// When the route in its key was last passed on.
+#[derive(Serialize, Deserialize)]
+struct RouteUse(Timestamp);
+
+impl Record for RouteUse {
+    const TABLE: &'static str = "migration-route-use";
+    const REPEATABLE: bool = true;
+}
+
+/// Records and lists them.
+pub(crate) struct Uses {
+    metadata: Metadata,
+    catalog: Catalog,
+    /// When this node last recorded each.
+    recorded: Cache<String, Timestamp>,
+}
+
+impl Uses {
+    pub(crate) fn new(metadata: Metadata, catalog: Catalog) -> Self {
+        Self { metadata, catalog, recorded: Cache::new(CACHED_ITEMS) }
+    }
+
+    /// What the repository would lose by a switch.
+    pub(crate) async fn obstacle(&self, of: &Repository) -> Result<Option<Obstacle>> {
+        let detail = "people reach it by git, which only the legacy hub can serve";
+        Ok(self.metadata.get(&git_key(of)).await?.map(|_| Obstacle::new(Reason::Git, detail)))
+    }
+
+    /// The routes, and those of the repositories that have not switched and are `wanted`.
+    pub(crate) async fn list(&self, wanted: impl Fn(&RepositoryName) -> bool) -> Result<OnlyThere> {
+        let (marks, routes) = (Key::<GitUse>::new(HOME), Key::<RouteUse>::new(HOME));
+        let (marks, routes) = tokio::try_join!(biased;
+            self.metadata.scan(&marks, None, MARKS_READ),
+            self.metadata.scan(&routes, None, MAX_ROUTES),
+        )?;
+        let is_cut_short = marks.len() == MARKS_READ;
+        let marks = Vec::from_iter(marks.into_iter().filter(|(_, it)| wanted(&it.value.name)));
+        let keys =
+            Vec::from_iter(marks.iter().map(|(_, it)| self.catalog.name_key(&it.value.name)));
+        let mut by_git = Vec::new();
+        for ((key, mark), record) in marks.into_iter().zip(self.metadata.get_many(&keys).await?) {
+            let GitUse { name, last } = mark.value;
+            let record = record.map(|record| Repository::read(&name, record));
+            if record.is_some_and(|it| is_legacy(&it) && git_key(&it).suffix() == key.suffix()) {
+                by_git.push(Use { what: name.to_string(), last });
+            }
+        }
+        let more_by_git = is_cut_short || by_git.len() > MARKS_SHOWN;
+        by_git.sort_by_key(|it| std::cmp::Reverse(it.last));
+        by_git.truncate(MARKS_SHOWN);
+        let routes = routes.into_iter().map(|(key, found)| Use {
+            what: String::from_utf8_lossy(key.suffix()).into_owned(),
+            last: found.value.0,
+        });
+        Ok(OnlyThere { by_git, more_by_git, routes: routes.collect() })
+    }
+
+    /// Carries a mark to a repository's new name.
+    pub(super) async fn follow_rename(&self, of: &Repository, to: &RepositoryName) -> Result<()> {
+        let key = git_key(of);
+        if let Some(mark) = self.metadata.get(&key).await? {
+            self.metadata.put(&key, &GitUse { name: to.clone(), ..mark.value }).await?;
+        }
+        Ok(())
+    }
+
+    /// Runs `record`, unless this node has lately. No request fails because the metadata is full.
+    async fn once_in_a_while(
+        &self,
+        what: String,
+        record: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        if self.recorded.get(&what).is_some_and(|at| at.age() < RENEWED_AFTER) {
+            return Ok(());
+        }
+        match record.await {
+            Err(error) if error.kind() == ErrorKind::Full => Ok(()),
+            recorded => recorded.map(|()| self.recorded.insert(what, Timestamp::now())),
+        }
+    }
+}
+
+fn git_key(of: &Repository) -> Key<GitUse> {
+    Key::new(HOME).with(of.authority.legacy_id().unwrap_or_default())
+}
+
+impl Passing {
+    /// Notes that the hub has answered git for this repository. Call it before [`Self::still_counts`].
+    pub async fn note_git(&self, of: &Repository) -> Result<()> {
+        let mark = GitUse { name: of.name.clone(), last: Timestamp::now() };
+        let record = async { Ok(self.metadata.put(&git_key(of), &mark).await.map(drop)?) };
+        self.uses.once_in_a_while(format!("{} {}", of.name, of.id), record).await
+    }
+
+    /// Notes that the hub has answered a route. It is only for the operator's reports.
+    pub async fn note_route(&self, route: &str) {
+        let (all, key) = (Key::<RouteUse>::new(HOME), Key::new(HOME).with(route));
+        let record = async {
+            let known = self.metadata.scan(&all, None, MAX_ROUTES).await?;
+            if known.len() < MAX_ROUTES || known.iter().any(|it| it.0.suffix() == key.suffix()) {
+                self.metadata.put(&key, &RouteUse(Timestamp::now())).await?;
+            }
+            Ok(())
+        };
+        if let Err(error) = self.uses.once_in_a_while(route.to_owned(), record).await {
+            tracing::warn!(%error, route, "the use of a passed route was not recorded");
+        }
+    }
+}

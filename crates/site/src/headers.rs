@@ -1,0 +1,176 @@
+//! Sends a request on to the legacy hub, and its reply back.
+//!
+//! Invariant: the hub is shown no credential but the client's own, and none that Tessera has made.
+
+use std::io;
+
+use axum::body::Body;
+use axum::http::header::{
+    AUTHORIZATION, CONNECTION, CONTENT_LENGTH, EXPECT, HOST, TRANSFER_ENCODING,
+};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{StreamExt, stream};
+use tessera_gateway::{Error, shown_token};
+use tessera_http::Incoming;
+use tessera_hub::upstream::origin_of;
+use tessera_hub::{Access, Caller, Repository, hold};
+use tessera_hub_takeover::is_made_here;
+use tessera_legacy::{LegacyHub, PassedReply, PassedRequest};
+
+use crate::route::Action;
+use crate::{Result, Site, Visit, failed};
+
+/// These describe one connection, and not the message.
+const OF_A_CONNECTION: [&str; 7] = [
+    "connection",
+    "keep-alive",
+    "proxy-authorization",
+    "te",
+    "trailer",
+    "transfer-encoding",
+    "upgrade",
+];
+/// By these a request could be made to mean another method or path than we have judged.
+const OVERRIDES: [&str; 5] = [
+    "x-http-method-override",
+    "x-http-method",
+    "x-method-override",
+    "x-original-url",
+    "x-rewrite-url",
+];
+
+impl Site {
+    /// Who is asking. They may have a password or a cookie instead, which only the hub can judge.
+    pub(crate) async fn identify(&self, request: &Parts) -> Result<Caller> {
+        let token = shown_token(&request.headers);
+        Ok(self.hub.authenticate_for(token.as_deref(), None).await?)
+    }
+}
+
+impl Visit {
+    /// The request as the hub is to get it, with `start` before the rest of its body.
+    pub(crate) async fn onward(
+        &self,
+        of: Option<&Repository>,
+        start: Bytes,
+        body: Incoming,
+    ) -> Result<PassedRequest> {
+        let given = &self.head.headers;
+        let has_body = given.contains_key(TRANSFER_ENCODING) || given.contains_key(CONTENT_LENGTH);
+        let mut headers = of_the_message(given.clone());
+        for name in
+            [HOST.as_str(), EXPECT.as_str(), AUTHORIZATION.as_str()].iter().chain(&OVERRIDES)
+        {
+            headers.remove(*name);
+        }
+        if let Some(credential) = given.get(AUTHORIZATION)
+            && self.may_show_credential(of).await?
+        {
+            headers.insert(AUTHORIZATION, credential.clone());
+        }
+        if let Some((scheme, rest)) = self.base.split_once("://") {
+            let host = rest.split('/').next().unwrap_or(rest);
+            for (name, text) in [("x-forwarded-proto", scheme), ("x-forwarded-host", host)] {
+                headers.insert(name, HeaderValue::from_str(text).map_err(Error::invalid)?);
+            }
+        }
+        let target = self.head.uri.path_and_query().map_or("/", |it| it.as_str()).to_owned();
+        let body = has_body.then(|| pieces(start, body));
+        Ok(PassedRequest { method: self.head.method.clone(), target, headers, body })
+    }
+
+    /// False for Tessera's own tokens, and for the hub's wherever the operator has ended their rights.
+    async fn may_show_credential(&self, of: Option<&Repository>) -> Result<bool> {
+        let (caller, headers) = (&self.caller, &self.head.headers);
+        if self.shows_our_token() {
+            return Ok(false);
+        }
+        if let Some(token) = shown_token(headers).filter(|_| caller.has_bad_token()) {
+            // What the hub knows as a token has been revoked here. Anything else may be a password.
+            let known = hold(|| async {
+                Ok::<_, tessera_hub::Error>(self.site.legacy.whoami(&token).await?)
+            });
+            return Ok(known.await?.is_none());
+        }
+        let Some(token) = caller.token() else { return Ok(true) };
+        let access = match self.route.action {
+            Action::Read | Action::Fetch => Access::Read,
+            Action::OfferPush | Action::Push | Action::Rename | Action::Write => Access::Write,
+        };
+        let has_rights = |of: &Repository| {
+            let (name, origin) = (of.name.to_string(), origin_of(of));
+            caller.relies_on_legacy_hub(access, &name, origin) || caller.may(access, &name, origin)
+        };
+        // One that the operator has made read-only here may still be good for writes there.
+        let is_in_scope =
+            !matches!(self.route.action, Action::Push | Action::Rename | Action::Write)
+                || token.scope.access == Access::Write;
+        Ok(token.adoption.is_some() && is_in_scope && of.is_none_or(has_rights))
+    }
+
+    /// It may be revoked, or stand in the place of a user's name.
+    fn shows_our_token(&self) -> bool {
+        let credential = self.head.headers.get(AUTHORIZATION).and_then(|it| it.to_str().ok());
+        let text = credential.and_then(|it| it.split_whitespace().last()).unwrap_or_default();
+        let pair = STANDARD.decode(text).map(|it| String::from_utf8_lossy(&it).into_owned());
+        let is_ours = |secret: &str| {
+            let holder = self.site.hub.accounts().authenticate_from_memory(secret);
+            is_made_here(secret) || holder.is_some_and(|it| it.is_operator())
+        };
+        is_ours(text) || pair.is_ok_and(|pair| pair.splitn(2, ':').any(is_ours))
+    }
+
+    pub(crate) async fn send(&self, request: PassedRequest) -> Result<PassedReply> {
+        self.site.legacy.pass(request, &self.base).await.map_err(failed)
+    }
+
+    /// The hub's reply, as the client is to get it.
+    pub(crate) fn relay(&self, reply: PassedReply) -> Result<Response> {
+        if reply.status == StatusCode::UNAUTHORIZED && self.shows_our_token() {
+            let message =
+                "the old hub serves this, and it knows only its own tokens: use one of those";
+            return Err(Error::new(StatusCode::FORBIDDEN, message));
+        }
+        let mut response = (reply.status, Body::from_stream(reply.body)).into_response();
+        *response.headers_mut() = of_the_message(reply.headers);
+        Ok(response)
+    }
+
+    /// Tells the operator's reports of a request that the hub has served.
+    pub(crate) async fn note_use(&self, of: Option<&Repository>, status: StatusCode) -> Result<()> {
+        let passing = &self.site.passing;
+        match of {
+            Some(of) if self.route.is_git() && status.is_success() => {
+                hold(|| passing.note_git(of)).await?
+            }
+            // A redirect may only lead to a page for logging in, whatever the path.
+            _ if status.is_success() || status.is_redirection() && !self.head.method.is_safe() => {
+                passing.note_route(&self.route.label(&self.head.method, of.is_some())).await
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+fn of_the_message(mut headers: HeaderMap) -> HeaderMap {
+    let listed = headers.get_all(CONNECTION).into_iter().filter_map(|it| it.to_str().ok());
+    let listed = Vec::from_iter(listed.flat_map(|it| it.split(',')).map(|it| it.trim().to_owned()));
+    for name in listed.iter().map(String::as_str).chain(OF_A_CONNECTION) {
+        headers.remove(name);
+    }
+    headers
+}
+
+fn pieces(start: Bytes, body: Incoming) -> BoxStream<'static, io::Result<Bytes>> {
+    let rest = stream::try_unfold(body, |mut body| async {
+        Ok(body.next().await?.map(|piece| (piece, body)))
+    });
+    stream::iter((!start.is_empty()).then_some(Ok(start))).chain(rest).boxed()
+}

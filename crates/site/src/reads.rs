@@ -1,0 +1,94 @@
+//! Requests that change no repository.
+//!
+//! Invariant (fresh): the hub is asked first. Its reply is sent only if the repository is unsealed after
+//! that, and has no blocked file. A reply of unknown length may be made as it goes, so it ends only after
+//! one more look.
+
+use axum::http::header::CONTENT_LENGTH;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::Response;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use tessera_gateway::Error;
+use tessera_http::Incoming;
+use tessera_hub::{Repository, hold};
+use tessera_hub_takeover::Content;
+use tessera_legacy::Error as LegacyError;
+use tessera_runtime::fault;
+
+use crate::route::Action;
+use crate::{Result, Visit, failed, git};
+
+impl Visit {
+    pub(crate) async fn read(self, of: Option<Repository>, body: Incoming) -> Result<Response> {
+        let request = self.onward(of.as_ref(), Bytes::new(), body).await?;
+        let mut reply = self.send(request).await?;
+        fault::gate("passed-after-read").await;
+        match self.check(of.as_ref(), reply.status, &reply.headers).await {
+            Err(refusal) if self.route.is_git() && !self.head.method.is_safe() => {
+                return git::refuse_request(refusal, false);
+            }
+            checked => checked?,
+        }
+        if let Some(of) = of.filter(|_| !reply.headers.contains_key(CONTENT_LENGTH)) {
+            let passing = self.site.passing.clone();
+            let last_look = async move {
+                let counts = passing.still_counts(&of).await.map_err(LegacyError::unknown)?;
+                counts.then(Bytes::new).ok_or(LegacyError::unknown("the repository has moved"))
+            };
+            reply.body = reply.body.chain(stream::once(last_look)).boxed();
+        }
+        self.relay(reply)
+    }
+
+    async fn check(
+        &self,
+        of: Option<&Repository>,
+        status: StatusCode,
+        headers: &HeaderMap,
+    ) -> Result<()> {
+        let passing = &self.site.passing;
+        // A URL that the hub has signed names no repository, but its reply names the file.
+        for name in ["etag", "x-linked-etag"] {
+            let tag = headers.get(name).and_then(|it| it.to_str().ok()).unwrap_or_default();
+            if let Ok(file) = tag.trim_start_matches("W/").trim_matches('"').parse()
+                && hold(|| passing.is_blocked(&file)).await?
+            {
+                return Err(blocked("the operator has blocked this file".to_owned()));
+            }
+        }
+        if let Some(of) = of.filter(|_| status.as_u16() < 400) {
+            self.require_nothing_withheld(of).await?;
+        }
+        self.note_use(of, status).await?;
+        match of {
+            Some(of) if !passing.still_counts(of).await.map_err(failed)? => {
+                Err(self.refusal_for_changed(of).await)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// A push shows no file, and is how an owner takes one out of the history.
+    pub(crate) async fn require_nothing_withheld(&self, of: &Repository) -> Result<()> {
+        let content = match self.route.action {
+            Action::OfferPush | Action::Push | Action::Rename => return Ok(()),
+            Action::Fetch => Content::Inline,
+            Action::Read if !self.head.method.is_safe() => return Ok(()),
+            Action::Read | Action::Write => Content::All,
+        };
+        if !self.site.passing.withholds(of, content).await.map_err(failed)? {
+            return Ok(());
+        }
+        let name = of.name.owner_and_name();
+        let message = format!(
+            "{name} has a file that the operator has blocked, and this could give it away. Its other \
+             files are served: use `hf download {name}`"
+        );
+        Err(self.refusal(of, blocked(message)).await)
+    }
+}
+
+fn blocked(message: String) -> Error {
+    Error::new(StatusCode::FORBIDDEN, message).with_code("Blocked")
+}

@@ -1,0 +1,82 @@
+//! `POST /api/repos/move`, for a repository that the legacy hub has authority over.
+
+use axum::response::Response;
+use bytes::Bytes;
+use serde::Deserialize;
+use tessera_gateway::Error;
+use tessera_http::Incoming;
+use tessera_hub::upstream::hidden;
+use tessera_hub::{Access, Kind, RepositoryName, hold};
+
+use crate::writes::{Outcome, to_the_end, unacknowledged};
+use crate::{Result, Visit, failed};
+
+const MAX_BODY_BYTES: usize = 16 << 10;
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Move {
+    from_repo: String,
+    to_repo: String,
+    r#type: Option<String>,
+}
+
+impl Visit {
+    pub(crate) async fn rename(self, mut body: Incoming) -> Result<Response> {
+        let text = Bytes::from(body.whole(MAX_BODY_BYTES, "a rename is limited to 16 KiB").await?);
+        let asked: Move = serde_json::from_slice(&text)
+            .map_err(|error| Error::invalid(format!("malformed JSON: {error}")))?;
+        let kind = match asked.r#type.as_deref() {
+            None | Some("model") => Kind::Model,
+            Some("dataset") => Kind::Dataset,
+            // No space is ever migrated.
+            Some("space") => {
+                return self.relay(self.send(self.onward(None, text, body).await?).await?);
+            }
+            Some(other) => {
+                return Err(Error::invalid(format!("{other:?} is no kind of repository")));
+            }
+        };
+        let name = RepositoryName::within(kind, &asked.from_repo)?;
+        let to = RepositoryName::within(kind, &asked.to_repo)?;
+        let from = hold(|| self.site.passing.find(&name)).await?;
+        let from = from.ok_or_else(|| hidden(&self.caller, &name))?;
+        if from.authority.is_switched() {
+            return Err(self.refusal_for_switched(&from).await);
+        }
+        let is_known = !self.caller.is_anonymous();
+        if is_known {
+            self.site
+                .hub
+                .admit(&self.caller, &from.name, Some(from.clone()), Access::Write)
+                .await?;
+        }
+        let request = self.onward(Some(&from), text, body).await?;
+        to_the_end(async move {
+            let passing = &self.site.passing;
+            let renaming = match passing.begin_rename(&from, &to, is_known).await {
+                Ok(Some(renaming)) => renaming,
+                Ok(None) => return Err(self.refusal_for_changed(&from).await),
+                // The refusal may show that a private repository has the new name.
+                Err(_) if !is_known => return Err(tessera_hub::Error::TokenNeeded.into()),
+                Err(error) => return Err(failed(error)),
+            };
+            match self.send_write(request).await {
+                Outcome::Refused(reply) => {
+                    passing.call_off_rename(renaming).await;
+                    self.relay(reply?)
+                }
+                Outcome::Made(reply) => {
+                    let has_landed = reply.status.is_success();
+                    passing.conclude_rename(renaming, has_landed).await.map_err(unacknowledged)?;
+                    self.relay(reply)
+                }
+                Outcome::Unknown(reply) => {
+                    passing.conclude_rename(renaming, false).await.map_err(unacknowledged)?;
+                    self.relay(reply?)
+                }
+            }
+        })
+        .await
+    }
+}

@@ -1,0 +1,168 @@
+//! A git push, and any other request that may change its repository.
+//!
+//! Invariant (kept): the client sees nothing of the hub's reply until [`Passing`](tessera_hub_takeover::Passing)
+//! has let the write be acknowledged. That is found out even if the client hangs up.
+
+use axum::http::StatusCode;
+use axum::http::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
+use axum::response::Response;
+use bytes::{Bytes, BytesMut};
+use futures::{StreamExt, TryStreamExt, stream};
+use tessera_gateway::Error;
+use tessera_http::Incoming;
+use tessera_hub::Repository;
+use tessera_hub_takeover::Error as TakeoverError;
+use tessera_legacy::{self as legacy, PassedReply, PassedRequest};
+use tessera_runtime::ErrorKind;
+use tracing::Instrument;
+
+use crate::git::{self, Push};
+use crate::{Result, Visit, failed};
+
+/// The reply to a push has a line for each ref, and whatever the hub's hooks print.
+const MAX_REPORT_BYTES: usize = 8 << 20;
+
+/// What is known of a write that has been sent.
+pub(crate) enum Outcome {
+    /// It has changed nothing.
+    Refused(Result<PassedReply>),
+    Made(PassedReply),
+    Unknown(Result<PassedReply>),
+}
+
+impl Visit {
+    pub(crate) async fn push(self, to: Repository, mut body: Incoming) -> Result<Response> {
+        if self.head.headers.contains_key(CONTENT_ENCODING) {
+            let refusal = "send a push without compressing it again";
+            body.drain().await;
+            return Err(Error::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, refusal));
+        }
+        let push = Push::read(&mut body).await?;
+        let has_bands = push.has_bands;
+        let mut request = self.onward(Some(&to), push.start.clone(), body).await?;
+        request.headers.remove(ACCEPT_ENCODING);
+        // Before a large push, git tries its credentials with one that asks for nothing.
+        if push.is_empty() {
+            return self.relay(self.send(request).await?);
+        }
+        let pushed = to_the_end(async move { self.send_push(to, push, request).await }).await;
+        pushed.or_else(|refusal| git::refuse_request(refusal, has_bands))
+    }
+
+    async fn send_push(
+        self,
+        to: Repository,
+        push: Push,
+        request: PassedRequest,
+    ) -> Result<Response> {
+        let passing = &self.site.passing;
+        let Some(write) = passing.begin_push(&to).await.map_err(failed)? else {
+            drain(request).await;
+            return Err(self.refusal_for_changed(&to).await);
+        };
+        let reply = match self.send_write(request).await {
+            // Git's own transport makes no write with a redirect.
+            Outcome::Made(reply) if reply.status.is_redirection() => {
+                passing.call_off(write).await;
+                return self.relay(reply);
+            }
+            Outcome::Refused(reply) => {
+                passing.call_off(write).await;
+                return self.relay(reply?);
+            }
+            Outcome::Made(reply) => whole(reply).await,
+            Outcome::Unknown(_) => None,
+        };
+        let Some((moves, reply)) =
+            reply.and_then(|(report, reply)| Some((push.made(&report)?, reply)))
+        else {
+            passing.conclude_unanswered_push(write, push.asked()).await;
+            return Err(unknown("the old hub did not say what became of it"));
+        };
+        let noted = self.note_use(Some(&to), reply.status).await;
+        passing.conclude_push(write, moves).await.map_err(unacknowledged)?;
+        noted.map_err(|_| unknown("it could not be recorded"))?;
+        self.relay(reply)
+    }
+
+    pub(crate) async fn write(self, to: Repository, body: Incoming) -> Result<Response> {
+        if let Err(refusal) = self.require_nothing_withheld(&to).await {
+            return self.refuse(refusal, body).await;
+        }
+        let request = self.onward(Some(&to), Bytes::new(), body).await?;
+        to_the_end(async move {
+            let passing = &self.site.passing;
+            let Some(write) = passing.begin_other(&to).await.map_err(failed)? else {
+                drain(request).await;
+                return Err(self.refusal_for_changed(&to).await);
+            };
+            match self.send_write(request).await {
+                Outcome::Refused(reply) => {
+                    passing.call_off(write).await;
+                    self.relay(reply?)
+                }
+                Outcome::Made(reply) => {
+                    passing.conclude_other(write).await.map_err(unacknowledged)?;
+                    self.note_use(Some(&to), reply.status).await?;
+                    self.relay(reply)
+                }
+                Outcome::Unknown(reply) => {
+                    passing.conclude_other(write).await.map_err(unacknowledged)?;
+                    self.relay(reply?)
+                }
+            }
+        })
+        .await
+    }
+
+    pub(crate) async fn send_write(&self, request: PassedRequest) -> Outcome {
+        match self.site.legacy.pass(request, &self.base).await {
+            Ok(reply) if reply.status.is_client_error() => Outcome::Refused(Ok(reply)),
+            Ok(reply) if reply.status.is_server_error() => Outcome::Unknown(Ok(reply)),
+            Ok(reply) => Outcome::Made(reply),
+            Err(error @ legacy::Error::NotSent { .. }) => Outcome::Refused(Err(failed(error))),
+            Err(error) => Outcome::Unknown(Err(unknown(error))),
+        }
+    }
+}
+
+/// Runs `work` in a task of its own, so that it goes on if the request is dropped.
+pub(crate) async fn to_the_end(
+    work: impl Future<Output = Result<Response>> + Send + 'static,
+) -> Result<Response> {
+    tokio::spawn(work.in_current_span()).await.map_err(unknown)?
+}
+
+/// Reads a reply's body, and leaves it in the reply too. `None` if it breaks off or is too long.
+async fn whole(mut reply: PassedReply) -> Option<(Bytes, PassedReply)> {
+    let mut text = BytesMut::new();
+    while let Some(piece) = reply.body.try_next().await.ok()? {
+        (text.len() + piece.len() <= MAX_REPORT_BYTES).then(|| text.extend_from_slice(&piece))?;
+    }
+    let text = text.freeze();
+    Some((text.clone(), PassedReply { body: stream::iter([Ok(text)]).boxed(), ..reply }))
+}
+
+/// Clients send all before they listen, so otherwise they would show a broken connection.
+async fn drain(request: PassedRequest) {
+    if let Some(body) = request.body {
+        let all = body.try_for_each(|_| std::future::ready(Ok(())));
+        let _ = tokio::time::timeout(tessera_http::LONGEST_DRAIN, all).await;
+    }
+}
+
+pub(crate) fn unacknowledged(error: TakeoverError) -> Error {
+    match error {
+        TakeoverError::CrossedTheSwitch => failed(error),
+        error => {
+            tracing::warn!(%error, "a passed write was not recorded");
+            unknown("it could not be recorded")
+        }
+    }
+}
+
+fn unknown(reason: impl std::fmt::Display) -> Error {
+    let message =
+        format!("this write may or may not have happened ({reason}): look before sending it again");
+    Error::of_kind(ErrorKind::OutcomeUnknown, message)
+}

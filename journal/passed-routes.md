@@ -1,0 +1,50 @@
+# Git and the pages, through a gateway
+
+## The problem
+
+A study followed the runbook in front of a hub with git. At the cut-in, before anything had been copied, `git clone`, `pull` and `push` said "repository not found",
+renames failed, and every page was a 404. Sending git to the old hub by a proxy rule was no remedy: after the switch a push succeeded there, and its file was a 404 here.
+
+## Options
+
+| | Why not, or why |
+|---|---|
+| Serve git ourselves | Our commits are not git's objects, and a migrated commit's id could not be made again from what we store. It is a second product. |
+| Translate a push into the API's commits | The ids would change, so the pusher's clone would diverge at once. |
+| A rule in the operator's proxy | It cannot know which repositories have switched, or which files are blocked. |
+| **Pass it on, as a forwarded write** | Chosen. A push cannot be applied anew, so it takes a note that the switch waits for, as a branch's creation does. |
+
+## When is a forced push recorded?
+
+The check of listings relies on a ref never going back without a record. A deletion is recorded before it is sent. But a push's commands look the same whether or not it is
+forced, and only its pack or the hub can tell.
+
+| | `models/passed.pml` |
+|---|---|
+| Record every push as a possible rewrite, and withdraw that afterwards | Our first idea, since it copies the rule for deletions. It loses an acknowledged push: while the record stands, it excuses a stale listing (`BUG_EVERY_PUSH_EXCUSES`). A gateway's death would leave it standing for good. |
+| Record it afterwards | Safe, but a listing between the push and its record blocks a sound hub's repository (`BUG_REWRITE_NOT_AWAITED`). |
+| **Record it afterwards, and have a worker that sees a difference wait for the notes first** | Chosen. What is left is a gateway that dies in between, which blocks and loses nothing. |
+| Read the pack | It needs delta resolution against objects that only the hub has. |
+
+The model has 1.7 million states and 11 planted bugs. Scenarios on real git catch the three that are also planted in the code.
+
+A rename needed one change elsewhere. A creation here waited for notes, read the name's record again, and claimed it on that second reading. A rename's note could slip in
+between (`BUG_CLAIM_ON_A_LATER_READ`). The claim is now on the first reading, and the rename writes the record anew with its note.
+
+Other writes, such as a squash or an edit in a page, do not say what they change. The gateway lists the refs before and after. A ref that seems to have gone back is recorded only
+if the hub confirms that in a way that no replica answers, or else one stale listing would excuse the next.
+
+## Blocked files
+
+A block goes by SHA-256, and the hub lists none for a file that git itself holds. That is the usual place for a leaked key.
+
+| | |
+|---|---|
+| Pass nothing while any file is blocked | One block would stop git for the whole site. |
+| Go by the files that have been imported | Right only after the copy, and never for the newest commits. |
+| **Search the repository's history on the hub** | Chosen. It costs a listing for each commit and a read for each distinct small file, once on each node, and nothing but one scan of an empty list while no file is blocked. |
+
+## Refusals that git shows
+
+Git prints the body of a refused `info/refs` if it is `text/plain`. Of a refused POST it prints only the status, so that gets a 200 with a fatal line: `ERR` for a fetch, and band 3 for a
+push. An `ng` line would say that the push had failed, which is not known when it has crossed the switch.

@@ -1,0 +1,295 @@
+//! Real git and git-lfs through a gateway, in front of a legacy hub whose repositories are git.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use lab_cluster::{Liar, Lie};
+use lab_driver::{Client, Protocol};
+use lab_legacy_hub::GitBackedHub;
+use lab_scenarios::eventually;
+use serde_json::json;
+use tempfile::TempDir;
+use tessera_chunking::Sha256;
+
+use crate::world::{
+    ADA, BOB, NOTE, Setup, WEIGHTS, World, catching, ensure_file, ensure_head, ensure_refused,
+    status, texts, weights, write_note,
+};
+
+pub(crate) const ID: &str = "lab/code";
+
+/// A user's home, with a clone in `work`.
+#[derive(Clone)]
+pub(crate) struct Checkout(Arc<TempDir>);
+
+impl Checkout {
+    pub(crate) async fn of(world: &World, id: &str, token: &str) -> Result<Self> {
+        let (checkout, address) = (Self(TempDir::new()?.into()), world.gateway.address);
+        let script =
+            format!("git lfs install; git clone -q http://ada:{token}@{address}/{id} work");
+        checkout.at_home(&script).await.map(|_| checkout)
+    }
+
+    /// Runs a script in the clone, and returns the last line of its output.
+    pub(crate) async fn run(&self, script: &str) -> Result<String> {
+        self.at_home(&format!("cd work; {script}")).await
+    }
+
+    /// Commits a note and pushes it. Returns the commit's id.
+    pub(crate) async fn push_note(&self, text: &str, options: &str) -> Result<String> {
+        self.run(&format!(
+            "printf {text} > {NOTE}; git add .; git commit -qm {text}; git push -q {options}; git rev-parse HEAD"
+        ))
+        .await
+    }
+
+    async fn at_home(&self, script: &str) -> Result<String> {
+        let mut command = GitBackedHub::git_client(self.0.path())?;
+        command.arg("-c").arg(format!("alias.script=!set -e; {script}")).arg("script");
+        let output = tokio::process::Command::from(command).kill_on_drop(true).output().await?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        Ok(String::from_utf8(output.stdout)?.lines().last().unwrap_or_default().to_owned())
+    }
+}
+
+pub(crate) async fn world_with_git(setup: Setup<'_>) -> Result<(World, Liar)> {
+    let (world, liar) = World::with_liar(Setup { legacy: &["--git"], ..setup }).await?;
+    world.old_model(ID).await?;
+    Ok((world, liar))
+}
+
+pub(crate) async fn switch_with_the_word(world: &World) -> Result<()> {
+    world.migrate(&["waive", "*", "git"]).await?;
+    world.migrate(&["start"]).await?;
+    // `wait` would give a hub that seems to have gone backwards a minute to recover.
+    eventually("everything has switched", async || {
+        let status = world.migrate(&["status"]).await?;
+        ensure!(!status["blocked"].to_string().contains("went-backwards"), "{status}");
+        Ok(status["phase"] == "switched")
+    })
+    .await
+}
+
+async fn copy(world: &World) -> Result<()> {
+    world.migrate(&["start", "--no-switch"]).await?;
+    world.wait().await
+}
+
+#[tokio::test]
+async fn git_works_until_the_operator_lets_its_repository_switch() -> Result<()> {
+    let (mut world, _liar) = world_with_git(Setup::default()).await?;
+    let (model, other) = (world.model(ID), world.old_model("lab/other").await?);
+    let (checkout, mut head) = (Checkout::of(&world, ID, ADA).await?, String::new());
+    for stage in 1..=3 {
+        let by_api = model.push(Protocol::Xet, "main", "api.bin", weights(10 + stage)).await?;
+        ensure!(checkout.run("git pull -q; git rev-parse HEAD").await? == by_api.commit);
+        // Over a megabyte that git itself carries, which it sends without a length.
+        let work = checkout.0.path().join("work");
+        std::fs::write(work.join("git.bin"), weights(stage))?;
+        std::fs::write(work.join("inline.dat"), weights(20 + stage))?;
+        checkout.run(&format!("git lfs track git.bin api.bin; git tag -am Note v{stage}")).await?;
+        head = checkout.push_note(&format!("stage{stage}"), "--follow-tags").await?;
+        ensure_head(&model, &head, &format!("stage{stage}")).await?;
+        let fresh = Checkout::of(&world, ID, BOB).await?;
+        ensure!(std::fs::read(fresh.0.path().join("work/git.bin"))? == weights(stage));
+        match stage {
+            1 => copy(&world).await?,
+            2 => {
+                ensure_refused(world.migrate(&["verify"]).await, &["people reach it by git"])?;
+                world.migrate(&["start"]).await?;
+                world.blocked_by("git").await?;
+            }
+            _ => {}
+        }
+    }
+    for command in ["plan", "status"] {
+        let by_git = &world.migrate(&[command]).await?["only_there"]["by_git"];
+        ensure!(texts(by_git, "what") == ["models/lab/code"], "{command}: {by_git}");
+        let text = world.gateway.operator.run(&["migrate", command]).await?;
+        ensure!(text.contains("Used by git   models/lab/code"), "{text}");
+    }
+    eventually("the other repository switches", async || {
+        Ok(world.stage(other.id()).await? == "switched")
+    })
+    .await?;
+    ensure!(world.stage(ID).await? != "switched");
+
+    switch_with_the_word(&world).await?;
+    let words = ["lab/code has moved to new storage", "hf download"];
+    ensure_refused(Checkout::of(&world, ID, ADA).await.map(drop), &words)?;
+    ensure_refused(checkout.run("git pull").await, &words)?;
+    ensure_refused(checkout.push_note("late", "").await, &words)?;
+    ensure_head(&world.direct(ID), &head, "stage3").await?;
+    ensure!(world.turn_off().await?.is_empty());
+    ensure_head(&model, &head, "stage3").await?;
+    ensure_file(&model, "main", "git.bin", &weights(3)).await?;
+    ensure_file(&model, "main", "inline.dat", &weights(23)).await?;
+    ensure_file(&model, "v2", "git.bin", &weights(1)).await
+}
+
+async fn forced_pushes_and_deletions_explain_themselves(setup: Setup<'_>) -> Result<()> {
+    let (mut world, _liar) = world_with_git(setup).await?;
+    let (model, checkout) = (world.model(ID), Checkout::of(&world, ID, ADA).await?);
+    checkout
+        .run("git tag -am Old moved; git tag gone; git push -q --tags origin HEAD:refs/heads/side")
+        .await?;
+    let dropped = checkout.push_note("dropped", "origin HEAD HEAD:refs/heads/back").await?;
+    copy(&world).await?;
+    checkout.run("git push -q origin :side :gone :back; git reset -q --hard HEAD~").await?;
+    let head = checkout.push_note("kept", "--force").await?;
+    checkout.run("git tag -fam New moved; git push -qf origin moved HEAD:refs/heads/back").await?;
+    switch_with_the_word(&world).await?;
+    world.turn_off().await?;
+    for revision in ["main", "moved", "back"] {
+        ensure!(model.info(revision).await?["sha"] == head, "{revision} is wrong");
+    }
+    ensure!([status(model.info("side").await), status(model.info("gone").await)] == [404; 2]);
+    ensure_file(&model, &dropped, NOTE, b"dropped").await
+}
+catching!(forced_pushes_and_deletions_explain_themselves,
+    an_unrecorded_rewrite: "BUG_REWRITE_UNRECORDED" => "went-backwards");
+
+async fn a_stale_listing_does_not_lose_a_push(setup: Setup<'_>) -> Result<()> {
+    let (world, liar) = world_with_git(setup).await?;
+    let (direct, checkout) = (world.direct(ID), Checkout::of(&world, ID, ADA).await?);
+    checkout.run("git checkout -qb side; git push -qu origin side").await?;
+    copy(&world).await?;
+    let stale = Lie::refs(ID, direct.refs().await?);
+    let pushed = checkout.push_note("pushed", "").await?;
+    let stale = liar.tell(stale);
+    ensure!(switch_with_the_word(&world).await.is_err(), "the stale listing was believed");
+    world.blocked_by("went-backwards").await?;
+    stale.end();
+    world.switch_all().await?;
+    ensure!(world.model(ID).info("side").await?["sha"] == pushed);
+    Ok(())
+}
+catching!(a_stale_listing_does_not_lose_a_push,
+    an_unrecorded_push: "BUG_PUSH_UNRECORDED" => "was believed");
+
+async fn a_push_that_misses_the_switch_is_not_acknowledged(setup: Setup<'_>) -> Result<()> {
+    let (mut world, _liar) = world_with_git(setup).await?;
+    let checkout = Checkout::of(&world, ID, ADA).await?;
+    let gate = world.gateway.gates.close("passed-before-forward")?;
+    let pushing = checkout.clone();
+    let pushing = tokio::spawn(async move { pushing.push_note("late", "").await });
+    gate.reached().await?;
+    switch_with_the_word(&world).await?;
+    gate.open();
+    ensure_refused(pushing.await?, &["moved to new storage while this write was on its way"])?;
+    ensure_file(&world.model(ID), "main", NOTE, b"first").await?;
+    let late = checkout.run("git rev-parse HEAD").await?;
+    world.turn_off().await?;
+    ensure_file(&world.model(ID), &format!("legacy-main-{late:.12}"), NOTE, b"late").await
+}
+catching!(a_push_that_misses_the_switch_is_not_acknowledged,
+    a_lost_note_ignored: "BUG_LOST_NOTE_IGNORED" => "it succeeded");
+
+#[tokio::test]
+async fn a_forced_push_whose_answer_is_lost_is_recorded_all_the_same() -> Result<()> {
+    let (world, liar) = world_with_git(Setup::default()).await?;
+    let checkout = Checkout::of(&world, ID, ADA).await?;
+    copy(&world).await?;
+    let _lost = liar.tell(Lie::disown(|_, path| path.ends_with("/git-receive-pack"), 502));
+    checkout.run("git reset -q --hard HEAD~").await?;
+    ensure_refused(
+        checkout.push_note("forced", "--force").await,
+        &["may or may not have happened"],
+    )?;
+    switch_with_the_word(&world).await?;
+    ensure_head(&world.model(ID), &checkout.run("git rev-parse HEAD").await?, "forced").await
+}
+
+#[tokio::test]
+async fn refs_that_were_fetched_before_the_switch_are_not_sent_after_it() -> Result<()> {
+    let (world, _liar) = world_with_git(Setup::default()).await?;
+    let checkout = Checkout::of(&world, ID, ADA).await?;
+    let gate = world.gateway.gates.close("passed-after-read")?;
+    let fetching = tokio::spawn(async move { checkout.run("git ls-remote").await });
+    gate.reached().await?;
+    switch_with_the_word(&world).await?;
+    gate.open();
+    ensure_refused(fetching.await?, &["has moved to new storage"])
+}
+
+#[tokio::test]
+async fn git_gives_away_no_blocked_file_of_any_commit() -> Result<()> {
+    let (world, _liar) = world_with_git(Setup::default()).await?;
+    let (direct, operator) = (world.direct(ID), &world.gateway.operator);
+    let checkout = Checkout::of(&world, ID, ADA).await?;
+    world.old_model("lab/other").await?;
+    write_note(&direct, "secret").await?;
+    write_note(&direct, "mended").await?;
+    let (secret, large) = (Sha256::of(b"secret").to_string(), Sha256::of(&weights(0)).to_string());
+    operator.run(&["block", "add", &secret]).await?;
+    ensure_refused(checkout.run("git fetch").await, &["a file that the operator has blocked"])?;
+    Checkout::of(&world, "lab/other", ADA).await?;
+
+    // Its owner takes it out of the history. Of a large file, git has only the pointer.
+    checkout.push_note("clean", "--force").await?;
+    operator.run(&["block", "add", &large]).await?;
+    checkout.run("git fetch").await.map(drop)
+}
+
+#[tokio::test]
+async fn a_private_repository_is_the_hubs_to_guard_and_stays_hidden_after_its_switch() -> Result<()>
+{
+    let (world, _liar) = world_with_git(Setup::default()).await?;
+    let id = "lab/private";
+    world.direct(id).create(true).await?;
+    let clone = async |id, token| Checkout::of(&world, id, token).await.map(drop);
+    Checkout::of(&world, id, ADA).await?.push_note("own", "").await?;
+    ensure_refused(clone(id, BOB).await, &["not found"])?;
+    let ours = world.gateway.operator.run(&["token", "create", "ada", "--same-accounts"]).await?;
+    ensure_refused(clone(id, ours.trim()).await, &["knows only its own tokens"])?;
+    ensure_refused(Checkout::of(&world, ID, BOB).await?.push_note("bob", "").await, &["403"])?;
+
+    switch_with_the_word(&world).await?;
+    ensure_refused(clone(id, ADA).await, &["has moved to new storage"])?;
+    let told = format!("{:#}", clone(id, BOB).await.unwrap_err());
+    ensure!(told.contains("not found") && !told.contains("moved"), "{told}");
+    // The hub still has what is deleted here.
+    world.model(id).delete().await?;
+    ensure_refused(clone(id, ADA).await, &["not found"])
+}
+
+async fn rename(client: &Client, from: &str, to: &str) -> u16 {
+    status(client.post("/api/repos/move", &json!({ "fromRepo": from, "toRepo": to })).await)
+}
+
+#[tokio::test]
+async fn a_rename_is_passed_on_and_takes_git_and_the_history_with_it() -> Result<()> {
+    let (mut world, _liar) = world_with_git(Setup::default()).await?;
+    let (ada, checkout) = (world.model(ID).client().clone(), Checkout::of(&world, ID, ADA).await?);
+    ensure!(rename(&ada.token(BOB), ID, "bob/code").await == 403);
+    ensure!(rename(&ada, ID, "lab/second").await == 200);
+    copy(&world).await?;
+    world.model("lab/taken").create(false).await?;
+    ensure!(rename(&ada, "lab/second", "lab/taken").await == 409);
+    ensure!(rename(&ada, "lab/second", "lab/third").await == 200);
+    world.migrate(&["start"]).await?;
+    world.blocked_by("git").await?;
+    let head = checkout.push_note("renamed", "").await?;
+    switch_with_the_word(&world).await?;
+    ensure_refused(checkout.run("git pull").await, &["lab/third has moved to new storage"])?;
+    world.turn_off().await?;
+    ensure_head(&world.model("lab/third"), &head, "renamed").await
+}
+
+#[tokio::test]
+async fn a_creation_waits_for_a_rename_that_is_taking_its_name() -> Result<()> {
+    let (world, _liar) = world_with_git(Setup::default()).await?;
+    copy(&world).await?;
+    let (ada, new) = (world.model(ID).client().clone(), world.model("lab/new"));
+    let renamed = world.gateway.gates.close("passed-rename-noted")?;
+    let waiting = world.gateway.gates.close("noted-write-before-wait")?;
+    let renaming = tokio::spawn(async move { rename(&ada, ID, "lab/new").await });
+    renamed.reached().await?;
+    let creating = tokio::spawn(async move { status(new.create(false).await) });
+    waiting.reached().await?;
+    renamed.open();
+    ensure!(renaming.await? == 200);
+    waiting.open();
+    ensure!(creating.await? == 409);
+    ensure_file(&world.model("lab/new"), "main", WEIGHTS, &weights(0)).await
+}
