@@ -20,8 +20,6 @@
 mod chunker;
 mod digest;
 mod hash;
-#[cfg(target_arch = "x86_64")]
-mod interleaved;
 mod predict;
 mod prefix;
 mod sha256;
