@@ -55,12 +55,27 @@ pub(super) fn make_room_for_files(count: u32) {
     rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest).ok();
 }
 
-/// Makes the arena for bytes that are cached, fetched or packed.
+/// Makes the arena for bytes that are cached, fetched or packed. Only it may have huge pages.
 pub(super) fn arrange_memory(limits: &Limits) {
     keep_freed_memory();
     let arena_bytes = limits.cache_memory + limits.read_memory + limits.upload_memory;
     if let Err(error) = Buffer::reserve(arena_bytes) {
         tracing::warn!(%error, "cannot reserve memory for the cache, so reads will cost more");
+    }
+    #[cfg(target_os = "linux")]
+    decline_unasked_huge_pages();
+}
+
+/// The allocator gives each thread a stretch of memory for each size. With huge pages, one value
+/// makes a whole stretch resident, and a node takes up to four times what it holds. So on a kernel
+/// that gives them to all memory, the arena must go without too (`journal/read-cost.md`).
+#[cfg(target_os = "linux")]
+fn decline_unasked_huge_pages() {
+    let setting = std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled");
+    if !setting.is_ok_and(|it| it.contains("[madvise]"))
+        && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
+    {
+        tracing::warn!(%error, "cannot decline huge pages, so memory may exceed its limits");
     }
 }
 
