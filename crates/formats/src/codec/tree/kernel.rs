@@ -99,12 +99,10 @@ pub(super) fn for_each_word(
     mut step: impl FnMut(u64, &mut Block),
 ) {
     let (words, rest) = bitmap.as_chunks::<8>();
-    words.iter().zip(&mut *blocks).for_each(|(word, block)| step(u64::from_le_bytes(*word), block));
-    if !rest.is_empty() {
-        step(
-            rest.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte)),
-            &mut blocks[words.len()],
-        );
+    let last = rest.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte));
+    // With a second call, the compiler would not inline `step`, and would keep its state in memory.
+    for (number, block) in blocks[..bitmap.len().div_ceil(8)].iter_mut().enumerate() {
+        step(words.get(number).map_or(last, |word| u64::from_le_bytes(*word)), block);
     }
 }
 

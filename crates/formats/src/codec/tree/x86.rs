@@ -1,8 +1,8 @@
 //! The tree coder's kernels for x86-64. `kernel.rs` says what each function does.
 
 use std::arch::x86_64::{
-    __m128i, __m512i, _mm_add_epi8, _mm_cmpeq_epi8, _mm_cvtsi64_si128, _mm_max_epu8,
-    _mm_movemask_epi8, _mm_or_si128, _mm_set1_epi8, _mm_shuffle_epi8, _mm_xor_si128,
+    __m128i, __m512i, _mm_add_epi8, _mm_adds_epu8, _mm_cmpeq_epi8, _mm_max_epu8, _mm_movemask_epi8,
+    _mm_or_si128, _mm_set1_epi8, _mm_shuffle_epi8, _mm_unpackhi_epi64, _mm_xor_si128,
     _mm512_cmpge_epu8_mask, _mm512_mask_blend_epi8, _mm512_mask_expand_epi8,
     _mm512_maskz_compress_epi8, _mm512_maskz_expand_epi8, _mm512_movepi8_mask,
     _mm512_permutex2var_epi8, _mm512_set1_epi8,
@@ -126,7 +126,23 @@ impl Ssse3 {
 
     #[target_feature(enable = "ssse3")]
     pub(super) fn translate(self, bytes: &[u8], table: &[u8; 256], output: &mut [u8]) {
-        kernel::translate(bytes, table, output);
+        // A shuffle looks up one row of sixteen entries. Exponents lie in a few rows.
+        let rows = (0..).zip(table.as_chunks::<16>().0).filter(|(_, row)| **row != [0; 16]);
+        let rows = rows.map(|(number, row): (u8, _)| (cast([number << 4; 16]), cast(*row)));
+        let rows: Vec<(__m128i, __m128i)> = rows.collect();
+        let (blocks, rest) = bytes.as_chunks::<SLACK>();
+        for (block, output) in blocks.iter().zip(output.as_chunks_mut::<SLACK>().0) {
+            let (block, mut found): ([__m128i; 4], [__m128i; 4]) = (cast(*block), cast([0_u64; 8]));
+            for (first, row) in &rows {
+                for (found, bytes) in found.iter_mut().zip(block) {
+                    // A byte of another row gets a negative index, which picks nothing.
+                    let index = _mm_adds_epu8(_mm_xor_si128(bytes, *first), _mm_set1_epi8(0x70));
+                    *found = _mm_or_si128(*found, _mm_shuffle_epi8(*row, index));
+                }
+            }
+            *output = cast(found);
+        }
+        kernel::translate(rest, table, &mut output[bytes.len() - rest.len()..]);
     }
 
     #[target_feature(enable = "ssse3,popcnt")]
@@ -139,17 +155,25 @@ impl Ssse3 {
         words: &mut [[u8; 8]],
     ) {
         for (block, word) in blocks.iter().zip(words) {
-            let (mut lefts, mut rights) = (&mut left[..SLACK], &mut right[..SLACK]);
-            for (ranks, bits) in block.as_chunks().0.iter().zip(&mut *word) {
-                let ranks = _mm_cvtsi64_si128(i64::from_le_bytes(*ranks));
+            // Within one block the compiler can prove every index.
+            let (lefts, rights) = (&mut left[..SLACK], &mut right[..SLACK]);
+            let mut went_right = 0;
+            for (quarter, ranks) in cast::<_, [__m128i; 4]>(*block).into_iter().enumerate() {
                 let raised = _mm_max_epu8(ranks, _mm_set1_epi8(pivot as i8));
-                *bits = _mm_movemask_epi8(_mm_cmpeq_epi8(raised, ranks)) as u8;
-                let shuffled = _mm_shuffle_epi8(ranks, cast(SPLITS[usize::from(*bits)]));
-                let [low, high] = cast::<__m128i, [[u8; 8]; 2]>(shuffled);
-                put(&mut lefts, low, bits.count_zeros());
-                put(&mut rights, high, bits.count_ones());
+                let bits = _mm_movemask_epi8(_mm_cmpeq_epi8(raised, ranks)) as u16;
+                let [first, second] = bits.to_le_bytes();
+                for (eighth, ranks, bits) in [
+                    (2 * quarter, ranks, first),
+                    (2 * quarter + 1, _mm_unpackhi_epi64(ranks, ranks), second),
+                ] {
+                    let shuffled = _mm_shuffle_epi8(ranks, cast(SPLITS[usize::from(bits)]));
+                    let [low, high] = cast::<__m128i, [[u8; 8]; 2]>(shuffled);
+                    lefts[8 * eighth - went_right..][..8].copy_from_slice(&low);
+                    rights[went_right..][..8].copy_from_slice(&high);
+                    went_right += bits.count_ones() as usize;
+                    word[eighth] = bits;
+                }
             }
-            let went_right = SLACK - rights.len();
             (left, right) = (&mut left[SLACK - went_right..], &mut right[went_right..]);
         }
     }
