@@ -1,14 +1,16 @@
 //! Reads a file once, and turns it into hashed chunks.
 //!
-//! Cutting and SHA-256 each have to see the bytes in order, so each has a thread. The chunks of
+//! Reading, cutting and SHA-256 each take the bytes in order, so each has a thread. The chunks of
 //! different blocks are hashed side by side.
 
 use std::fs::File;
 use std::io::Read;
-use std::sync::mpsc::sync_channel;
+use std::sync::mpsc::{Receiver, sync_channel};
+use std::thread;
 
 use bytes::Bytes;
 use tessera_chunking::{Chunker, Hash, Sha256, Sha256Hasher};
+use tessera_runtime::Buffer;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
@@ -48,33 +50,51 @@ impl Reader {
 }
 
 fn read(local: &LocalFile, blocks: &mpsc::Sender<JoinHandle<Vec<Chunk>>>) -> Result<Sha256> {
-    let file = File::open(&local.source).map_err(Error::file(&local.source))?;
+    let mut file = File::open(&local.source).map_err(Error::file(&local.source))?;
     let (to_hasher, for_hasher) = sync_channel::<Bytes>(BLOCKS_AHEAD);
-    let hasher = std::thread::spawn(move || {
-        let mut hasher = Sha256Hasher::new();
-        for_hasher.into_iter().for_each(|block| hasher.update(&block));
-        hasher.finish()
+    let (to_cutter, for_cutter) = sync_channel(BLOCKS_AHEAD);
+    let (read, sha256) = thread::scope(|scope| {
+        let hasher = scope.spawn(|| {
+            let mut hasher = Sha256Hasher::new();
+            for_hasher.into_iter().for_each(|block| hasher.update(&block));
+            hasher.finish()
+        });
+        let reader = scope.spawn(move || {
+            for offset in (0..local.size).step_by(BLOCK_BYTES as usize) {
+                let mut block = Buffer::new(BLOCK_BYTES.min(local.size - offset) as usize);
+                file.read_exact(&mut block)?;
+                let block = block.freeze();
+                to_hasher.send(block.clone()).expect("the hasher outlasts its sender");
+                if to_cutter.send(block).is_err() {
+                    break;
+                }
+            }
+            Ok(())
+        });
+        cut(for_cutter, local.size, blocks);
+        (reader.join(), hasher.join())
     });
+    local.check_unchanged()?;
+    read.expect("reading does not panic").map_err(Error::file(&local.source))?;
+    Ok(sha256.expect("hashing does not panic"))
+}
+
+/// It ends early if nobody wants the chunks.
+fn cut(blocks: Receiver<Bytes>, mut left: u64, out: &mpsc::Sender<JoinHandle<Vec<Chunk>>>) {
     let mut chunker = Chunker::new();
-    for offset in (0..local.size).step_by(BLOCK_BYTES as usize) {
-        let length = BLOCK_BYTES.min(local.size - offset);
-        let mut block = Vec::with_capacity(length as usize);
-        (&file).take(length).read_to_end(&mut block).map_err(Error::file(&local.source))?;
-        let (block, mut chunks) = (Bytes::from(block), Vec::new());
-        to_hasher.send(block.clone()).expect("the hasher outlasts its sender");
+    for block in blocks {
+        let mut chunks = Vec::new();
+        left -= block.len() as u64;
         chunker.push(block, &mut chunks);
-        if offset + length == local.size {
+        if left == 0 {
             chunks.extend(chunker.finish());
         }
         let hash = |bytes: Bytes| Chunk { hash: Hash::of_chunk(&bytes), bytes };
-        if blocks
+        if out
             .blocking_send(spawn_blocking(move || chunks.into_iter().map(hash).collect()))
             .is_err()
         {
             break;
         }
     }
-    drop(to_hasher);
-    local.check_unchanged()?;
-    Ok(hasher.join().expect("hashing does not panic"))
 }

@@ -4,9 +4,13 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use tessera_client::Push;
+use tessera_runtime::Buffer;
 
 use crate::client::{Direction, Meter, Remote};
 use crate::output::Output;
+
+/// For the blocks of files, so that their pages are used again. Only what is used is resident.
+const ARENA_BYTES: u64 = 512 << 20;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -67,6 +71,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
         no_ignore,
         follow_links,
     };
+    Buffer::reserve(ARENA_BYTES).ok();
     let meter = Meter::new(output);
     let client = remote.connect(&meter)?;
     let pushed =
