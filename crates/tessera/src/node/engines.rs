@@ -1,5 +1,6 @@
 //! Opens the two engines: SQLite or etcd, and a directory or S3.
 
+use std::io::{self, Read};
 use std::fmt;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
@@ -106,6 +107,17 @@ impl Engines {
             Some(etcd) => EtcdEngine::connect(etcd.clone()).await?,
             None => Arc::new(SqliteEngine::open(self.data.join(METADATA))?),
         })
+    }
+
+    /// Brings the start of the embedded metadata into the kernel's cache. Otherwise the first requests
+    /// read it a page at a time, each behind whole packs in the disk's queue.
+    ///
+    /// Call it before the engine is opened: closing the file would drop this process's SQLite locks.
+    pub(super) fn read_metadata_ahead(&self) {
+        const MOST_BYTES: u64 = 256 << 20;
+        if let Ok(file) = std::fs::File::open(self.data.join(METADATA)) {
+            io::copy(&mut file.take(MOST_BYTES), &mut io::sink()).ok();
+        }
     }
 
     /// Fails if an embedded store is expected and has no file. It leaves nothing on the mount point.
