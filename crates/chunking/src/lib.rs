@@ -20,6 +20,7 @@
 mod chunker;
 mod digest;
 mod hash;
+mod lanes;
 mod predict;
 mod prefix;
 mod sha256;
