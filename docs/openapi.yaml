@@ -835,6 +835,7 @@ components:
         open_uploads: { type: integer }
         cleared_repositories: { type: integer }
         dropped_hints: { type: integer }
+        helped_stretches: { type: integer }
     MarkCost:
       description: The work of a collection's last mark.
       type: object

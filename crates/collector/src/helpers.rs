@@ -25,12 +25,12 @@ use crate::steps::patiently;
 use crate::{Collector, MarkCost, Options, Result};
 
 /// The most stretches in a mark, and so the most workers that can share it.
-const STRETCHES: usize = 256;
+pub(crate) const STRETCHES: usize = 256;
 
 /// Offers and spills of a run this old are removed. If it is still going, it stops.
 pub(crate) const LEFTOVER_AGE: Duration = Duration::from_secs(7 * 24 * 3600);
 
-const OFFERS: Partition = Partition(0);
+pub(crate) const OFFERS: Partition = Partition(0);
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Offer {
@@ -59,8 +59,13 @@ struct Mark {
 }
 
 impl Collector {
-    /// Marks one stretch for a collection that is running elsewhere. Says whether there was one.
+    /// Does some of the work of a collection that is running elsewhere. Says whether there was any.
     pub async fn help(&self, throttle: &Throttle) -> Result<bool> {
+        Ok(self.help_with_a_mark(throttle).await?
+            || Box::pin(self.help_with_a_step(throttle)).await?)
+    }
+
+    async fn help_with_a_mark(&self, throttle: &Throttle) -> Result<bool> {
         let options = Options::default();
         let run = Run::new(self, &options, throttle);
         let offers = run.metadata().scan_all(Key::<Offer>::new(OFFERS));
@@ -215,6 +220,7 @@ impl Run<'_> {
                 self.metadata().delete_all(key).await?;
             }
         }
+        self.remove_leftover_offers().await?;
         self.remove_spills(SPILLS, LEFTOVER_AGE).await
     }
 

@@ -28,8 +28,7 @@ impl Run<'_> {
         if report.swept_packs + report.compacted_packs + report.cleared_repositories == 0 {
             return Ok(());
         }
-        let standing = Cache::new(REMEMBERED_FILES.min(report.mark.references as usize + 1024));
-        self.step(Step::TrimHints, |partition| self.trim_hints(partition, &standing)).await?;
+        self.trim_all_hints(report.mark.references as usize).await?;
         let affected = Vec::from_iter(self.progress.lock().lost_hints.clone());
         let pass_on = |repository| async move {
             self.pass_hints_on(repository).await?;
@@ -38,6 +37,12 @@ impl Run<'_> {
             Ok(())
         };
         each(affected, REPOSITORIES_AT_ONCE, pass_on).await
+    }
+
+    /// It remembers that about so many `files` have roots.
+    pub(crate) async fn trim_all_hints(&self, files: usize) -> Result<()> {
+        let standing = Cache::new(REMEMBERED_FILES.min(files + 1024));
+        self.step(Step::TrimHints, |partition| self.trim_hints(partition, &standing)).await
     }
 
     /// A file writes no hints for the chunks that it inherits. So when the file that wrote them has

@@ -5,6 +5,7 @@
 //! | why nothing reachable is ever swept | `protocol.rs`, with `rely.rs` in the store |
 //! | all that one collection does, in order | `run.rs` |
 //! | how a mark outgrows one machine | `marks.rs` and `helpers.rs` |
+//! | how its other steps do | `shared_steps.rs` |
 //! | how a run that was killed is resumed | `resume.rs` |
 //! | `tessera check`, and the scrub | `check/mod.rs` |
 //! | scheduled backups of the metadata | `backups/mod.rs` |
@@ -33,6 +34,7 @@ mod resume;
 mod run;
 mod schedule;
 mod settings;
+mod shared_steps;
 mod steps;
 mod strays;
 mod takeover_progress;

@@ -25,7 +25,7 @@ use tessera_store::{PackRecord, Pin, Root, Trashed};
 
 use crate::Result;
 use crate::marks::{Marker, Marks};
-use crate::resume::{Step, WhichMark};
+use crate::resume::{Progress, Step, WhichMark};
 use crate::run::{RECORDS_AT_ONCE, Run, share_of};
 use crate::steps::{pack_of, patiently};
 use crate::trash::BATCH_OBJECTS;
@@ -33,6 +33,12 @@ use crate::trash::BATCH_OBJECTS;
 /// The versions of records whose condemned chunks have had their grace.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Noted(BTreeMap<Partition, Arc<[(Hash, Version)]>>);
+
+impl Noted {
+    pub(crate) fn add(&mut self, other: Self, is_wanted: impl Fn(Partition) -> bool) {
+        self.0.extend(other.0.into_iter().filter(|(partition, _)| is_wanted(*partition)));
+    }
+}
 
 /// A note, and a mark that began after it.
 struct Marked {
@@ -64,6 +70,34 @@ impl Run<'_> {
         self.sweep(&marked).await?;
         self.condemn(Step::Condemn, &marked.marks).await?;
         Ok(marked.marks)
+    }
+
+    /// Does a helper's part of the step that a run was in when it had come as far as `given`.
+    pub(crate) async fn repeat_step(&self, step: Step, given: &Progress) -> Result<()> {
+        let [before, after] =
+            [WhichMark::BeforeNote, WhichMark::AfterNote].map(|it| given.finished_mark(it));
+        match (step, before, after) {
+            (Step::ClearRepositories, ..) => self.clear_repositories().await,
+            (Step::EndUploads, ..) => self.end_uploads().await,
+            (Step::CondemnBeforeNote, Some(marks), _) | (Step::Condemn, _, Some(marks)) => {
+                self.condemn(step, &marks).await
+            }
+            (Step::Note, ..) => self.note().await.map(drop),
+            (Step::Sweep, _, Some(marks)) => {
+                self.sweep(&Marked { noted: given.noted.clone(), marks }).await
+            }
+            (Step::CancelIntents, ..) => self.step(step, |it| self.cancel_old_intents(it)).await,
+            (Step::TrashStrays, ..) => self.trash_strays_by_folder().await,
+            (Step::EmptyTrash, _, Some(marks)) | (Step::EmptyTrash, Some(marks), None) => {
+                self.step(step, |it| self.empty_trash(it, &marks)).await
+            }
+            (Step::TrimHints, ..) => self.trim_all_hints(0).await,
+            (Step::DropExpired, ..) => self.step(step, |it| self.drop_expired_records(it)).await,
+            // The stretch stays unfinished.
+            (Step::CondemnBeforeNote | Step::Condemn | Step::Sweep | Step::EmptyTrash, ..) => {
+                Ok(())
+            }
+        }
     }
 
     /// Step 1. The mark may be of any age: a wrong choice costs a writer one rescue.

@@ -46,6 +46,29 @@ pub struct Report {
     pub cleared_repositories: u64,
     /// Hints that named only files that have gone.
     pub dropped_hints: u64,
+    /// Stretches of partitions in which other workers did a step. Those of the mark are counted there.
+    pub helped_stretches: u64,
+}
+
+impl Report {
+    /// Adds what a helper has counted.
+    pub(crate) fn add_counts(&mut self, other: &Self) {
+        self.condemned_packs += other.condemned_packs;
+        self.condemned_bytes += other.condemned_bytes;
+        self.swept_packs += other.swept_packs;
+        self.compacted_packs += other.compacted_packs;
+        self.rewritten_bytes += other.rewritten_bytes;
+        self.strays += other.strays;
+        self.deleted_bytes += other.deleted_bytes;
+        self.versioned_bytes += other.versioned_bytes;
+        self.trash_bytes += other.trash_bytes;
+        self.held_back_bytes += other.held_back_bytes;
+        self.ended_uploads += other.ended_uploads;
+        self.open_uploads += other.open_uploads;
+        self.cleared_repositories += other.cleared_repositories;
+        self.dropped_hints += other.dropped_hints;
+        self.helped_stretches += other.helped_stretches;
+    }
 }
 
 /// The work of one mark, by all the workers whose marks were used.

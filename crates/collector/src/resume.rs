@@ -28,7 +28,7 @@ use crate::steps::patiently;
 use crate::{Result, Start};
 
 /// Of [`Progress`] and all that it contains. Change it whenever their fields change.
-const PROGRESS_FORMAT: u32 = 1;
+pub(crate) const PROGRESS_FORMAT: u32 = 1;
 
 /// A scheduled run resumes one that has saved nothing for this long.
 const STALLED_AFTER: Duration = Duration::from_secs(3600);
@@ -46,6 +46,7 @@ pub(crate) enum Step {
     EmptyTrash,
     TrimHints,
     DropExpired,
+    TrashStrays,
 }
 
 /// Which of a run's two marks. Only a run with no grace makes the first.
@@ -77,6 +78,23 @@ pub(crate) struct Progress {
     pub(crate) lost_hints: BTreeSet<RepositoryId>,
     /// Some of the packs whose records say that they are damaged.
     pub(crate) suspects: BTreeSet<Hash>,
+}
+
+impl Progress {
+    /// Takes in what a helper has done.
+    pub(crate) fn add(&mut self, helped: Self) {
+        // A partition that this run has noted itself keeps that note.
+        let is_new = |partition| !self.finished.contains(&(Step::Note, partition));
+        self.noted.add(helped.noted, is_new);
+        self.finished.extend(helped.finished);
+        self.lost_hints.extend(helped.lost_hints);
+        self.suspects.extend(helped.suspects);
+    }
+
+    /// The result of a mark, if that has ended.
+    pub(crate) fn finished_mark(&self, which: WhichMark) -> Option<Arc<Marks>> {
+        self.marks.get(&which).filter(|mark| mark.left.is_empty()).map(|mark| mark.marks.clone())
+    }
 }
 
 /// Points to the saved progress of the latest run.

@@ -1,6 +1,7 @@
 //! One collection from start to end: its order of work, its allowances and its counts.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -18,13 +19,13 @@ use tokio::time::Instant;
 use crate::effort::Effort;
 use crate::forecast::Spared;
 use crate::resume::{Progress, Saving, Step};
-use crate::steps::{estimate_size, patiently};
+use crate::steps::{each, estimate_size, patiently};
 use crate::{Collector, DeletionCap, Error, Options, Report, Result, Settings};
 
 /// How many records of one partition are worked on at once.
 pub(crate) const RECORDS_AT_ONCE: usize = 32;
 
-const PARTITIONS_AT_ONCE: usize = 4;
+pub(crate) const PARTITIONS_AT_ONCE: usize = 4;
 
 /// Each holds a pack in memory twice.
 const COMPACTIONS_AT_ONCE: usize = 4;
@@ -54,8 +55,9 @@ pub(crate) struct Run<'a> {
     pub(crate) effort: Effort,
     pub(crate) has_met_a_pause: AtomicBool,
     pub(crate) spared: Mutex<Spared>,
-    may_delete: Allowance,
-    may_waste: Allowance,
+    pub(crate) allowances: AllowancesLeft,
+    /// The only partitions that its steps cover, if it is helping another run.
+    pub(crate) stretch: Option<Range<u16>>,
 }
 
 /// Names a run's temporary records and objects, and dates them in case it never removes them.
@@ -104,8 +106,8 @@ impl<'a> Run<'a> {
             effort: Effort::new(collector.settings.unsaved_records),
             has_met_a_pause: AtomicBool::new(false),
             spared: Mutex::default(),
-            may_delete: Allowance(0.into()),
-            may_waste: Allowance(UNPROFITABLE_BYTES.into()),
+            allowances: Allowances { to_delete: 0, to_waste: UNPROFITABLE_BYTES }.into(),
+            stretch: None,
         }
     }
 
@@ -126,17 +128,8 @@ impl<'a> Run<'a> {
     }
 
     async fn take_steps(&self) -> Result<()> {
-        self.step(Step::ClearRepositories, |it| self.clear_deleted_repositories(it)).await?;
-        let end_uploads = |partition| async move {
-            self.end_abandoned_uploads(partition).await?;
-            if !self.options.dry_run {
-                tessera_keyspace::Upload::tidy(self.store, partition).await?;
-                let is_idle = |since: Timestamp| since.age() >= self.options.upload_timeout;
-                tessera_store::Count::end_needless_uploads(self.store, partition, is_idle).await?;
-            }
-            Ok(())
-        };
-        self.step(Step::EndUploads, end_uploads).await?;
+        self.clear_repositories().await?;
+        self.end_uploads().await?;
         self.collect_objects().await?;
         if !self.options.dry_run {
             self.forget_missing_files().await?;
@@ -152,6 +145,23 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
+    pub(crate) async fn clear_repositories(&self) -> Result<()> {
+        self.step(Step::ClearRepositories, |it| self.clear_deleted_repositories(it)).await
+    }
+
+    pub(crate) async fn end_uploads(&self) -> Result<()> {
+        let end_uploads = |partition| async move {
+            self.end_abandoned_uploads(partition).await?;
+            if !self.options.dry_run {
+                tessera_keyspace::Upload::tidy(self.store, partition).await?;
+                let is_idle = |since: Timestamp| since.age() >= self.options.upload_timeout;
+                tessera_store::Count::end_needless_uploads(self.store, partition, is_idle).await?;
+            }
+            Ok(())
+        };
+        self.step(Step::EndUploads, end_uploads).await
+    }
+
     async fn collect_objects(&self) -> Result<()> {
         let marks = if self.options.dry_run {
             Arc::new(self.forecast().await?)
@@ -159,13 +169,11 @@ impl<'a> Run<'a> {
             self.collect_packs().await?
         };
         self.step(Step::CancelIntents, |partition| self.cancel_old_intents(partition)).await?;
-        for cell in self.store.objects().cells() {
-            self.in_cell(cell, || self.trash_strays(cell)).await?;
-        }
+        self.trash_all_strays().await?;
         self.step(Step::EmptyTrash, |partition| self.empty_trash(partition, &marks)).await
     }
 
-    async fn prepare(&self) -> Result<()> {
+    pub(crate) async fn confirm_may_collect(&self) -> Result<()> {
         // A cell that does not answer is asked again before it is listed, and then skipped.
         match self.store.objects().confirm_owner().await.map_err(Error::from) {
             Err(error) if error.as_failure_of_cell().is_some() => {}
@@ -175,7 +183,12 @@ impl<'a> Run<'a> {
         if self.metadata().hold().await?.is_some() && !self.options.dry_run {
             return Err(Error::Held);
         }
-        self.may_delete.set(match self.options.cap {
+        Ok(())
+    }
+
+    async fn prepare(&self) -> Result<()> {
+        self.confirm_may_collect().await?;
+        self.allowances.to_delete.set(match self.options.cap {
             DeletionCap::Bytes(bytes) => bytes,
             DeletionCap::Unlimited => u64::MAX,
             DeletionCap::Proportional => LEAST_CAP_BYTES
@@ -206,22 +219,42 @@ impl<'a> Run<'a> {
         self.map_partitions(work).await.map(drop)
     }
 
-    /// The same, but it leaves out the partitions in which this step was finished before the run
-    /// was resumed.
+    /// The same, but it leaves out the partitions in which this step is finished, and shares a long
+    /// one with other workers.
     pub(crate) async fn step<F>(&self, step: Step, work: impl Fn(Partition) -> F) -> Result<()>
     where
         F: Future<Output = Result<()>>,
     {
-        let work = &work;
-        self.each_partition(|partition| async move {
-            if !self.progress.lock().finished.contains(&(step, partition)) {
-                work(partition).await?;
+        let all = self.stretch.clone().unwrap_or(0..self.metadata().partitions().len() as u16);
+        if self.has_company().await {
+            let until = Instant::now() + self.settings.mark_alone_for;
+            self.step_in(all.clone(), Some(until), step, &work).await?;
+            Box::pin(self.share(step, |stretch| self.step_in(stretch, None, step, &work))).await?;
+        }
+        self.step_in(all, None, step, &work).await
+    }
+
+    /// It begins no partition later than `until`.
+    async fn step_in<F>(
+        &self,
+        partitions: Range<u16>,
+        until: Option<Instant>,
+        step: Step,
+        work: &impl Fn(Partition) -> F,
+    ) -> Result<()>
+    where
+        F: Future<Output = Result<()>>,
+    {
+        let unless_finished = |partition| async move {
+            let is_late = until.is_some_and(|until| until <= Instant::now());
+            if !is_late && !self.progress.lock().finished.contains(&(step, partition)) {
+                patiently(self.settings, || work(partition)).await?;
                 self.progress.lock().finished.insert((step, partition));
                 self.save_if_due(|_| {}).await;
             }
             Ok(())
-        })
-        .await
+        };
+        each(partitions.map(Partition).collect(), PARTITIONS_AT_ONCE, unless_finished).await
     }
 
     /// Whether a record has condemned chunks whose grace is over. The grace is only a courtesy.
@@ -237,12 +270,12 @@ impl<'a> Run<'a> {
     /// Whether sweeping these chunks would be worth its cost.
     pub(crate) fn is_worth_sweeping(&self, record: &PackRecord, chunks: &ChunkSet) -> bool {
         chunks.len() * WORTH_COMPACTING >= record.present.len()
-            || self.may_waste.take(record.object_bytes)
+            || self.allowances.to_waste.take(record.object_bytes)
     }
 
     /// Takes bytes from the deletion cap, or reports them as held back by it.
     pub(crate) fn may_delete(&self, bytes: u64) -> bool {
-        let is_allowed = self.may_delete.take(bytes);
+        let is_allowed = self.allowances.to_delete.take(bytes);
         if !is_allowed {
             self.report.lock().held_back_bytes += bytes;
         }
@@ -285,5 +318,42 @@ impl Allowance {
     fn take(&self, bytes: u64) -> bool {
         let less = |left: u64| left.checked_sub(bytes);
         self.0.fetch_update(Ordering::Relaxed, Ordering::Relaxed, less).is_ok()
+    }
+}
+
+/// How many bytes a run may still delete, and may rewrite for little gain.
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+pub(crate) struct Allowances {
+    to_delete: u64,
+    to_waste: u64,
+}
+
+/// The same, while the run draws on them.
+pub(crate) struct AllowancesLeft {
+    to_delete: Allowance,
+    to_waste: Allowance,
+}
+
+impl From<Allowances> for AllowancesLeft {
+    fn from(Allowances { to_delete, to_waste }: Allowances) -> Self {
+        Self { to_delete: Allowance(to_delete.into()), to_waste: Allowance(to_waste.into()) }
+    }
+}
+
+impl AllowancesLeft {
+    /// Takes so many equal `parts`, which leaves next to nothing, and returns one of them.
+    pub(crate) fn divide(&self, parts: u64) -> Allowances {
+        let part = |of: &Allowance| {
+            let whole = of.0.swap(0, Ordering::Relaxed);
+            of.0.fetch_add(whole % parts, Ordering::Relaxed);
+            whole / parts
+        };
+        Allowances { to_delete: part(&self.to_delete), to_waste: part(&self.to_waste) }
+    }
+
+    /// Puts back what is left of one such part.
+    pub(crate) fn give_back(&self, unused: Allowances) {
+        self.to_delete.0.fetch_add(unused.to_delete, Ordering::Relaxed);
+        self.to_waste.0.fetch_add(unused.to_waste, Ordering::Relaxed);
     }
 }

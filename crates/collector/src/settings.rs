@@ -67,7 +67,7 @@ pub struct Settings {
     pub marked_packs: usize,
     /// How many packs one run may sweep. Noting each takes 48 bytes.
     pub noted_packs: usize,
-    /// How long a mark goes on alone before it offers the rest of its work to other workers.
+    /// How long a mark, or any other step, goes on alone before it offers the rest of its work to other workers.
     pub mark_alone_for: Duration,
     /// How many records a collection reads, at least, between two saves of its progress.
     pub unsaved_records: u64,

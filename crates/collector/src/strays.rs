@@ -11,10 +11,15 @@ use tessera_chunking::Hash;
 use tessera_metadata::{Key, MAX_OPERATIONS, Partition};
 use tessera_objects::{Cell, ObjectKey};
 use tessera_store::{Intent, PackRecord, Trashed};
+use tokio::time::Instant;
 
 use crate::Result;
+use crate::resume::Step;
 use crate::run::{RECORDS_AT_ONCE, Run};
 use crate::steps::each;
+
+/// Each pack lies in the one that its first byte names.
+const FOLDERS: usize = 256;
 
 /// An intent covers one PUT, and cancelling it only makes a live writer send that again.
 const LONGEST_PUT: Duration = Duration::from_secs(600);
@@ -33,13 +38,51 @@ impl Run<'_> {
         Ok(cancelled.await?)
     }
 
+    /// Lists each cell whole. If that takes long and others can help, it begins again a folder at a time.
+    pub(crate) async fn trash_all_strays(&self) -> Result<()> {
+        let until = self.has_company().await.then(|| Instant::now() + self.settings.mark_alone_for);
+        for cell in self.store.objects().cells() {
+            if self.in_cell(cell, || self.trash_strays(cell, until)).await? == Some(false) {
+                return self.trash_strays_by_folder().await;
+            }
+        }
+        Ok(())
+    }
+
+    /// The folders are dealt out evenly over the partitions, so that this is a step like the others.
+    pub(crate) async fn trash_strays_by_folder(&self) -> Result<()> {
+        let count = self.metadata().partitions().len();
+        self.step(Step::TrashStrays, |partition| async move {
+            for folder in (0..FOLDERS).filter(|it| it * count / FOLDERS == usize::from(partition.0))
+            {
+                for cell in self.store.objects().cells() {
+                    let trash = || async move {
+                        let objects = self.store.objects().list(cell, &format!("{folder:02x}/"));
+                        let mut pages = objects.try_chunks(MAX_OPERATIONS).boxed();
+                        while let Some(page) =
+                            pages.try_next().await.map_err(|TryChunksError(_, error)| error)?
+                        {
+                            self.trash_strays_among(page).await?;
+                        }
+                        Ok(())
+                    };
+                    self.in_cell(cell, trash).await?;
+                }
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Returns false if it stopped because its time was up.
+    ///
     /// A resumed run passes over as many objects as it had looked at. If the listing has shifted,
     /// a few strays are left for the next run.
-    pub(crate) async fn trash_strays(&self, cell: Cell) -> Result<()> {
+    async fn trash_strays(&self, cell: Cell, until: Option<Instant>) -> Result<bool> {
         let (mut done, mut listed) =
             (self.progress.lock().listed.get(&cell).map_or(0, |it| *it), 0);
         if done == usize::MAX {
-            return Ok(());
+            return Ok(true);
         }
         let is_done = move |_: &_| {
             listed += 1;
@@ -48,26 +91,32 @@ impl Run<'_> {
         let objects = self.store.objects().list(cell, "").try_skip_while(is_done);
         let mut pages = objects.try_chunks(MAX_OPERATIONS).boxed();
         while let Some(page) = pages.try_next().await.map_err(|TryChunksError(_, error)| error)? {
-            done += page.len();
-            self.effort.add_records(page.len() as u64);
-            // An object whose name we did not make is not ours to delete.
-            let ours = |(object, bytes)| Some((Intent::pack_of(&object)?, object, bytes));
-            let page: Vec<_> = page.into_iter().filter_map(ours).collect();
-            let key = |(pack, ..): &(Hash, _, _)| PackRecord::key(self.metadata(), pack);
-            let records =
-                self.metadata().get_many(&page.iter().map(key).collect::<Vec<_>>()).await?;
-            let mut unnamed = Vec::new();
-            for ((pack, object, bytes), record) in page.into_iter().zip(records) {
-                if record.is_none_or(|record| record.value.object != object) {
-                    unnamed.push((pack, object, bytes));
-                }
+            if until.is_some_and(|until| until <= Instant::now()) {
+                return Ok(false);
             }
-            let trash = |(pack, object, bytes)| self.trash_stray(pack, object, bytes);
-            each(unnamed, RECORDS_AT_ONCE, trash).await?;
+            done += page.len();
+            self.trash_strays_among(page).await?;
             self.save_if_due(|progress| _ = progress.listed.insert(cell, done)).await;
         }
         self.progress.lock().listed.insert(cell, usize::MAX);
-        Ok(())
+        Ok(true)
+    }
+
+    async fn trash_strays_among(&self, page: Vec<(ObjectKey, u64)>) -> Result<()> {
+        self.effort.add_records(page.len() as u64);
+        // An object whose name we did not make is not ours to delete.
+        let ours = |(object, bytes)| Some((Intent::pack_of(&object)?, object, bytes));
+        let page: Vec<_> = page.into_iter().filter_map(ours).collect();
+        let key = |(pack, ..): &(Hash, _, _)| PackRecord::key(self.metadata(), pack);
+        let records = self.metadata().get_many(&page.iter().map(key).collect::<Vec<_>>()).await?;
+        let mut unnamed = Vec::new();
+        for ((pack, object, bytes), record) in page.into_iter().zip(records) {
+            if record.is_none_or(|record| record.value.object != object) {
+                unnamed.push((pack, object, bytes));
+            }
+        }
+        let trash = |(pack, object, bytes)| self.trash_stray(pack, object, bytes);
+        each(unnamed, RECORDS_AT_ONCE, trash).await
     }
 
     async fn trash_stray(&self, pack: Hash, object: ObjectKey, bytes: u64) -> Result<()> {

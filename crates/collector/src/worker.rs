@@ -1,4 +1,4 @@
-//! The background work of a node: scheduled collections, help with others' marks, and the scrub.
+//! The background work of a node: scheduled collections, help with others' collections, and the scrub.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -37,7 +37,7 @@ pub struct Rhythm {
 }
 
 impl Collector {
-    /// Collects when that is due, and helps with others' marks, until it is dropped.
+    /// Collects when that is due, and helps with others' collections, until it is dropped.
     pub async fn keep_collecting(self, rhythm: Rhythm, options: Options, signal: Signal) {
         let throttle = &Throttle::new(Some(rhythm.bytes_per_second));
         let collect = || async {
@@ -70,7 +70,7 @@ impl Collector {
         );
     }
 
-    /// Says how many workers share the scrub.
+    /// Says how many workers share the scrub, and could help with a collection.
     pub fn set_workers(&self, workers: usize) {
         self.scrub_load.workers.store(workers as u64, Ordering::Relaxed);
     }

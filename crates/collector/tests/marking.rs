@@ -12,7 +12,7 @@ use futures::{TryStreamExt, stream};
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use tessera_catalog::Catalog;
-use tessera_collector::{Collector, Depth, Error, Options, Report, Settings};
+use tessera_collector::{Collector, DeletionCap, Depth, Error, Options, Report, Settings};
 use tessera_metadata::engine::{Change, Engine, Entry, Verdict};
 use tessera_metadata::{MemoryEngine, Metadata, Partition, Result as Answer};
 use tessera_objects::{Cell, Objects};
@@ -135,6 +135,74 @@ async fn other_workers_take_stretches_of_a_long_mark() -> Result<()> {
     assert!(report.mark.helped_stretches > 0, "{report:?}");
     assert_eq!(report.mark.references, u64::from(PARTITIONS) * FILES_PER_PARTITION / 2);
     assert_swept_exactly_the_garbage(&store, &report).await
+}
+
+/// Collects, while helpers take whatever is offered. Each of them dies after so many `turns`.
+async fn collect_with_helpers(store: &Store, options: &Options, turns: usize) -> Result<Report> {
+    let eager =
+        collector(store, Settings { mark_alone_for: Duration::ZERO, ..Settings::default() });
+    eager.set_workers(2);
+    let (helper, throttle) = (collector(store, Settings::default()), Throttle::default());
+    let mut run = Box::pin(eager.collect(options, &throttle));
+    loop {
+        if let std::task::Poll::Ready(report) = futures::poll!(&mut run) {
+            return Ok(report?);
+        }
+        let mut help = Box::pin(helper.help(&throttle));
+        for _ in 0..turns {
+            if let std::task::Poll::Ready(outcome) = futures::poll!(&mut help) {
+                outcome?;
+                break;
+            }
+            yield_now().await;
+        }
+        yield_now().await;
+    }
+}
+
+#[tokio::test]
+async fn other_workers_take_stretches_of_every_step() -> Result<()> {
+    let store = half_purged().await?;
+    let name = format!("ab/{}-1", "ab".repeat(32));
+    let stray = tessera_objects::ObjectKey { cell: Cell(0), name };
+    store.objects().put(&stray, vec![0; 100].into()).await?;
+    let report = collect_with_helpers(&store, &no_grace(), usize::MAX).await?;
+    assert_eq!(
+        (report.helped_stretches, report.strays),
+        (11 * u64::from(PARTITIONS), 1),
+        "{report:?}"
+    );
+    assert_swept_exactly_the_garbage(&store, &report).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_run_does_what_its_helpers_died_in() -> Result<()> {
+    for turns in (4..40).step_by(3) {
+        let store = half_purged().await?;
+        collect_with_helpers(&store, &no_grace(), turns).await?;
+        let check =
+            collector(&store, Settings::default()).check(Depth::Data, &Throttle::default()).await?;
+        assert_eq!(
+            (check.packs, check.damage.count),
+            (u64::from(PARTITIONS) * FILES_PER_PARTITION / 2, 0),
+            "{turns}"
+        );
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_cap_holds_for_a_run_and_its_helpers_together() -> Result<()> {
+    let (store, cap) = (half_purged().await?, 50_000);
+    let options = Options { cap: DeletionCap::Bytes(cap), ..no_grace() };
+    let report = collect_with_helpers(&store, &options, usize::MAX).await?;
+    assert!(report.deleted_bytes <= cap && report.deleted_bytes > cap / 2, "{report:?}");
+    assert!(report.held_back_bytes > 0, "{report:?}");
+    let check = collector(&store, Settings::default())
+        .check(Depth::Structure, &Throttle::default())
+        .await?;
+    assert_eq!(check.packs + report.swept_packs, u64::from(PARTITIONS) * FILES_PER_PARTITION);
+    Ok(())
 }
 
 #[tokio::test(start_paused = true)]

@@ -130,7 +130,9 @@ impl Node {
             mark_alone_for: if chance(0.15) { Duration::ZERO } else { usual.mark_alone_for },
             ..usual
         };
-        Collector::new(self.store.clone(), self.catalog.clone(), settings)
+        let collector = Collector::new(self.store.clone(), self.catalog.clone(), settings);
+        collector.set_workers(2);
+        collector
     }
 
     pub(crate) fn note(&self, what: Arguments<'_>) {
