@@ -614,7 +614,25 @@ components:
       type: object
       properties:
         nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
+        groups: { type: array, items: { $ref: "#/components/schemas/GroupHealth" } }
+        cells: { type: array, items: { $ref: "#/components/schemas/CellHealth" } }
         problems: { type: array, items: { type: string } }
+    GroupHealth:
+      description: One group of the metadata store, as this node has just found it.
+      type: object
+      properties:
+        name: { type: string }
+        seconds: { type: number, description: How long it took to answer or to fail. }
+        problem: { type: [string, "null"] }
+        partitions: { type: integer }
+    CellHealth:
+      description: One cell, as this node has just found it.
+      type: object
+      properties:
+        name: { type: string }
+        seconds: { type: number, description: How long it took to answer or to fail. }
+        problem: { type: [string, "null"] }
+        is_writable: { type: boolean }
     Node:
       description: A node, as of its last heartbeat.
       type: object

@@ -3,12 +3,13 @@
 import { session } from "./api.js";
 import { dot, element, find } from "./dom.js";
 import { refreshEstate } from "./estate.js";
+import { refreshFleet } from "./fleet.js";
 import { refreshMigration } from "./migration.js";
-import { refreshAudit, refreshCollection, refreshNodes, refreshScrub } from "./operations.js";
+import { refreshAudit, refreshCollection, refreshScrub } from "./operations.js";
 import { refreshTraffic } from "./traffic.js";
 
 const REST_MILLISECONDS = 2_000;
-const REFRESHES = [refreshNodes, refreshMigration, refreshEstate, refreshTraffic, refreshCollection, refreshScrub, refreshAudit];
+const REFRESHES = [refreshFleet, refreshMigration, refreshEstate, refreshTraffic, refreshCollection, refreshScrub, refreshAudit];
 
 const problems = new Map();
 
@@ -29,7 +30,7 @@ async function run(refresh) {
   }
   const all = [...new Set([...problems.values()].flat().filter(Boolean))];
   find("#problems").replaceChildren(...all.map((problem) => element("p", {}, problem)));
-  if (problems.has(refreshNodes)) {
+  if (problems.has(refreshFleet)) {
     find("#health").replaceChildren(all.length ? dot("red", "Needs attention") : dot("green", "Healthy"));
   }
 }
@@ -51,6 +52,7 @@ find("#sign-in").onsubmit = (event) => {
 };
 find("#sign-out").onclick = () => setToken(null);
 find("#repositories input").oninput = () => run(refreshEstate);
+find("#nodes input").oninput = () => run(refreshFleet);
 
 // A link may carry the token after its "#", which browsers do not send. It is removed at once.
 const linked = new URLSearchParams(location.hash.slice(1)).get("token");

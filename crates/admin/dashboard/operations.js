@@ -1,10 +1,8 @@
-// Nodes, background work and the audit log.
+// Background work and the audit log.
 
 import { call } from "./api.js";
-import { dot, element, figures, note, paceControls, show, table } from "./dom.js";
-import { bytes, count, counted, duration, rate, since } from "./units.js";
-
-const STATE_COLOURS = { live: "green", draining: "amber", silent: "red", unready: "red" };
+import { element, figures, note, paceControls, show, table } from "./dom.js";
+import { bytes, count, counted, duration, since } from "./units.js";
 
 const controls = (job) => paceControls(job,
   (paused) => call(`pace/${job}`, { paused }),
@@ -13,23 +11,6 @@ const showCollectionPace = controls("collection");
 const showScrubPace = controls("scrub");
 
 // Each refresh returns what is wrong, for the top of the page.
-
-export async function refreshNodes() {
-  const { nodes, problems } = await call("nodes");
-  const perSecond = (field) => ({ state, traffic }) => (state === "silent" ? "–" : rate(traffic[field] / traffic.seconds || 0));
-  nodes.sort((left, right) => (left.state === "live") - (right.state === "live"));
-  show("nodes", table(nodes,
-    [counted(nodes.length, "node"), (node) => dot(STATE_COLOURS[node.state], node.name), "wide"],
-    ["Roles", (node) => node.roles.join(", ")],
-    ["Version", (node) => node.version],
-    ["Up", (node) => (node.state === "live" ? since(node.started_at) : node.state), "number"],
-    ["Out", perSecond("sent_bytes"), "number"],
-    ["In", perSecond("received_bytes"), "number"],
-    ["Open", (node) => count(node.traffic.open_requests), "number"]));
-  const silent = nodes.filter((node) => node.state === "silent").length;
-  const unready = nodes.filter((node) => node.state === "unready").length;
-  return [...problems, unready && `${counted(unready, "node is", "nodes are")} not ready.`, silent && `${counted(silent, "node has", "nodes have")} gone silent.`];
-}
 
 export async function refreshCollection() {
   const { pace, last_run: last } = await call("collection");

@@ -29,6 +29,7 @@ const FILES: &[(&str, &str)] = &files![
     "chart.js",
     "traffic.js",
     "estate.js",
+    "fleet.js",
     "migration.js",
     "operations.js"
 ];

@@ -9,8 +9,9 @@ use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use futures::future;
+use serde::Serialize;
 use tessera_metadata::{Key, Partition};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::{Admin, Node, Role};
 
@@ -22,6 +23,44 @@ const SHORT_PATIENCE: Duration = Duration::from_millis(250);
 const TRIED_PARTITIONS: usize = 3;
 
 type Verdict = Result<&'static str, (StatusCode, String)>;
+
+/// Both engines and the legacy hub, as this node has just found them.
+#[derive(Serialize)]
+pub(crate) struct Health {
+    groups: Vec<GroupHealth>,
+    cells: Vec<CellHealth>,
+    problems: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct GroupHealth {
+    #[serde(flatten)]
+    answer: Answer,
+    partitions: usize,
+}
+
+#[derive(Serialize)]
+struct CellHealth {
+    #[serde(flatten)]
+    answer: Answer,
+    is_writable: bool,
+}
+
+#[derive(Serialize)]
+struct Answer {
+    /// As in [`Node::unreached`].
+    name: String,
+    seconds: f64,
+    problem: Option<String>,
+}
+
+impl Answer {
+    async fn to(name: String, question: impl Future<Output = Result<(), String>>) -> Self {
+        let began = Instant::now();
+        let problem = question.await.err();
+        Self { name, seconds: began.elapsed().as_secs_f64(), problem }
+    }
+}
 
 /// The probes that are cheap enough to be open to anyone, on both addresses.
 pub(crate) fn probes() -> Router<Admin> {
@@ -104,8 +143,13 @@ impl Admin {
 
     /// What is wrong with either engine or with the legacy hub, as seen from this node.
     pub(crate) async fn problems(&self) -> Vec<String> {
-        let (engines, legacy) = tokio::join!(self.engine_problems(), self.legacy_problems());
-        [engines, legacy].concat()
+        self.health().await.problems
+    }
+
+    pub(crate) async fn health(&self) -> Health {
+        let (mut health, legacy) = tokio::join!(self.health_of_engines(), self.legacy_problems());
+        health.problems.extend(legacy);
+        health
     }
 
     /// Readiness ignores the legacy hub's health, since every node would fail it at once.
@@ -120,41 +164,44 @@ impl Admin {
         }
     }
 
-    async fn engine_problems(&self) -> Vec<String> {
+    async fn health_of_engines(&self) -> Health {
         let (metadata, objects) = (self.store.metadata(), self.store.objects());
         // The partitions of a group fail together.
-        let (groups, partitions) = (metadata.groups(), metadata.partitions());
-        let reads = future::join_all(partitions.clone().take(groups).map(|it| self.read_from(it)));
-        let ask = |cell| timeout(PATIENCE, objects.recheck_cell(cell));
-        let cells = future::join_all(objects.cells().map(ask));
-        // What this finds is remembered, and `reads` report a metadata store that fails it.
+        let (count, partitions) = (metadata.groups(), metadata.partitions());
+        let groups =
+            future::join_all(partitions.clone().take(count).map(async |first| GroupHealth {
+                answer:
+                    Answer::to(format!("etcd group {}", first.0 + 1), self.read_from(first)).await,
+                partitions: (partitions.len() - usize::from(first.0)).div_ceil(count),
+            }));
+        let cells = future::join_all(objects.cells().map(async |cell| {
+            let name = format!("cell {}", cell.0);
+            let question = async {
+                match timeout(PATIENCE, objects.recheck_cell(cell)).await {
+                    Ok(answer) => answer.map_err(|error| format!("{name}: {error}")),
+                    Err(_) => Err(format!("{name} of the object store does not answer")),
+                }
+            };
+            CellHealth {
+                answer: Answer::to(name.clone(), question).await,
+                is_writable: objects.is_writable(cell),
+            }
+        }));
+        // What this finds is remembered, and `groups` report a metadata store that fails it.
         let left_out = timeout(PATIENCE, self.watch.check_none_left_out());
-        let (reads, cells, of_engine, _) =
-            tokio::join!(reads, cells, metadata.problems(), left_out);
+        let (groups, cells, of_engine, _) =
+            tokio::join!(groups, cells, metadata.problems(), left_out);
 
         let mut problems = Vec::from_iter(self.name_problem());
         problems.extend(self.cell_left_out());
         problems.extend(of_engine);
-        let failure =
-            |partition: Partition| reads[usize::from(partition.0) % groups].as_ref().err();
-        let failures: Vec<_> = partitions.clone().filter_map(failure).collect();
-        if let Some(first) = failures.first() {
-            problems.push(format!(
-                "{} of {} partitions: {first}",
-                failures.len(),
-                partitions.len()
-            ));
+        if let Some(first) = groups.iter().find_map(|it| it.answer.problem.as_ref()) {
+            let failing = groups.iter().filter(|it| it.answer.problem.is_some());
+            let failing: usize = failing.map(|it| it.partitions).sum();
+            problems.push(format!("{failing} of {} partitions: {first}", partitions.len()));
         }
-        for (number, answer) in cells.into_iter().enumerate() {
-            match answer {
-                Ok(Ok(())) => {}
-                Ok(Err(error)) => problems.push(format!("cell {number}: {error}")),
-                Err(_) => {
-                    problems.push(format!("cell {number} of the object store does not answer"))
-                }
-            }
-        }
-        problems
+        problems.extend(cells.iter().filter_map(|it| it.answer.problem.clone()));
+        Health { groups, cells, problems }
     }
 
     /// Fails unless this partition answers in a few seconds.

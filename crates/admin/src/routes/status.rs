@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tessera_collector::BackupStatus;
 use tessera_metadata::FormatLevel;
 
+use crate::health::Health;
 use crate::history::Point;
 use crate::{Admin, Census, Error, Node, Result};
 
@@ -81,13 +82,14 @@ async fn backups(State(admin): State<Admin>) -> Result<Json<BackupStatus>> {
 #[derive(Serialize)]
 struct Nodes {
     nodes: Vec<Node>,
-    problems: Vec<String>,
+    #[serde(flatten)]
+    health: Health,
 }
 
 /// The part of the status that needs no count.
 async fn nodes(State(admin): State<Admin>) -> Result<Json<Nodes>> {
-    let (nodes, problems) = tokio::join!(admin.nodes(), admin.problems());
-    Ok(Json(Nodes { nodes: nodes?, problems }))
+    let (nodes, health) = tokio::join!(admin.nodes(), admin.health());
+    Ok(Json(Nodes { nodes: nodes?, health }))
 }
 
 async fn traffic(State(admin): State<Admin>) -> Json<Vec<Point>> {

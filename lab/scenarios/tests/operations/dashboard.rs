@@ -36,6 +36,8 @@ async fn it_needs_the_token_and_shows_what_versions_share() -> Result<()> {
     browser.sees("#savings", "100 MB").await?;
     browser.sees("#savings", "files in 2 repositories").await?;
     browser.sees("#nodes", "gateway, worker").await?;
+    browser.sees("#groups", "1 group").await?;
+    browser.sees("#cells", "cell 0").await?;
     browser.sees("#audit", "POST tokens").await?;
 
     browser.sees("#sharing", "zeros.bin").await?;
@@ -53,6 +55,39 @@ async fn it_needs_the_token_and_shows_what_versions_share() -> Result<()> {
 
     node.process.kill();
     browser.sees("#problems", "out of date").await
+}
+
+/// Makes the page see a thousand copies of the real node, of which one is silent and ten cannot reach its cell.
+const A_THOUSAND_NODES: &str = r#"(() => {
+  const real = fetch;
+  window.fetch = async (url, options) => {
+    const response = await real(url, options);
+    if (url !== "api/nodes") return response;
+    const answer = await response.json();
+    const copy = (_, number) => ({ ...answer.nodes[0], name: `node-${number}`,
+      state: number === 777 ? "silent" : "live", unreached: number < 10 ? ["cell 0"] : [] });
+    return Response.json({ ...answer, nodes: Array.from({ length: 1000 }, copy) });
+  };
+})()"#;
+
+#[tokio::test]
+async fn a_thousand_nodes_fit_on_one_screen_and_the_silent_one_comes_first() -> Result<()> {
+    let (node, browser) = tokio::try_join!(Node::start(), Browser::start())?;
+    browser.open(&format!("{}/#token={ADMIN_TOKEN}", node.operator.admin_url)).await?;
+    browser.resize(1400, 900).await?;
+    browser.sees("#nodes", "gateway, worker").await?;
+    browser.evaluate(A_THOUSAND_NODES).await?;
+    browser.sees("#nodes .figures", "999").await?;
+    browser.sees("#nodes tr:nth-child(2)", "node-777").await?;
+    browser.sees("#cells td:last-child", "10").await?;
+    assert_eq!(browser.evaluate("document.querySelectorAll('.squares i').length").await?, 1000);
+    assert_eq!(
+        browser.evaluate("document.querySelector('#nodes').offsetHeight < 900").await?,
+        true
+    );
+    browser.type_into("#nodes input", "node-512").await?;
+    browser.sees("#nodes tr:nth-child(2)", "node-512").await?;
+    browser.ensure_no_complaints().await
 }
 
 #[tokio::test]
