@@ -24,6 +24,9 @@ const FOLLOWED_WITHIN: Duration = Duration::from_millis(250);
 const LEAD_BYTES: u64 = 64 << 20;
 /// But it takes a step this often all the same, which is 40 MB/s. A slower pull is left behind.
 const LONGEST_YIELD: Duration = Duration::from_millis(100);
+/// While a block does not come, it asks again whether it may lead, less and less often.
+const FIRST_PATIENCE: Duration = Duration::from_millis(500);
+const LONGEST_PATIENCE: Duration = Duration::from_secs(30);
 
 /// The operator's orders for one import.
 #[async_trait]
@@ -95,6 +98,7 @@ impl Importer {
             (None, Some(_)) => Some(Ok(None)),
             (None, None) => (offset < state.window.start()).then_some(Ok(None)),
         };
+        let mut patience = FIRST_PATIENCE;
         let block = loop {
             let ready = look(&mut reading.state());
             if let Some(block) = ready {
@@ -108,9 +112,10 @@ impl Importer {
             if pace.may_lead().await {
                 reading.request(|state| state.wanted_until = offset + BATCH_BYTES);
             }
-            if let Ok(block) = timeout(5 * LONGEST_YIELD, reading.until(look)).await {
+            if let Ok(block) = timeout(patience, reading.until(look)).await {
                 break block;
             }
+            patience = (patience + patience / 8).min(LONGEST_PATIENCE);
         };
         let Some(block) = block? else { return Ok(None) };
         let (end, bytes) = (block.range().end, block.bytes());
