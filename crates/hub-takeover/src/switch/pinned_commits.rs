@@ -45,9 +45,14 @@ impl PinnedCommits {
         if !is_id || self.pins_noted.get(&(repository, commit)).is_some() {
             return;
         }
+        // Usually another gateway has noted it, and a read is far cheaper than a commit.
+        let key = repository.key().with(commit.0);
+        if matches!(self.metadata.get(&key).await, Ok(Some(_))) {
+            return self.pins_noted.insert((repository, commit), ());
+        }
         let mut transaction = Transaction::new(repository.partition());
         self.store.require_alive(&mut transaction, repository);
-        transaction.put(&repository.key().with(commit.0), &PinnedCommit(commit));
+        transaction.put(&key, &PinnedCommit(commit));
         match self.metadata.commit(transaction).await {
             Ok(_deleted_if_it_conflicts) => self.pins_noted.insert((repository, commit), ()),
             Err(error) => tracing::warn!(%error, %commit, "a read by id was not noted for verify"),
