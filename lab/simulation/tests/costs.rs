@@ -1,8 +1,13 @@
 //! A push and a migrated file keep to a number of calls, with a little to spare.
 //! `tessera-lab measure metadata-calls --list` shows where a new one comes from.
 
+use std::time::Duration;
+
 use lab_data::{Overlap, Recipe};
-use lab_simulation::costs::{Call, MIGRATED_FILES, Protocol, Service, count_calls};
+use lab_simulation::costs::{
+    Call, MIGRATED_FILES, Protocol, Service, count_calls, throughput, time_to_full_speed,
+    time_with_the_last_worker,
+};
 
 #[test]
 fn pushes_and_migrated_files_keep_to_their_calls() {
@@ -33,4 +38,23 @@ fn pushes_and_migrated_files_keep_to_their_calls() {
     }
     let (files, cost) = (MIGRATED_FILES as usize, &costs.migration);
     assert!(cost.count(Call::is_of_files) <= 20 * files, "{cost}");
+}
+
+#[test]
+fn a_hundred_workers_reach_full_speed_in_ten_seconds() {
+    let took = time_to_full_speed(100);
+    assert!(took <= Duration::from_secs(10), "{took:?}");
+}
+
+#[test]
+fn five_times_the_workers_switch_nearly_five_times_as_much() {
+    let (few, many) = (throughput(10), throughput(50));
+    assert!(many.switched_each_second >= 0.85 * 5.0 * few.switched_each_second, "{few:?} {many:?}");
+    assert!(many.commits <= 17.0, "{many:?}");
+}
+
+#[test]
+fn jobs_are_found_soon_after_most_workers_have_gone() {
+    let took = time_with_the_last_worker();
+    assert!(took <= Duration::from_secs(15), "{took:?}");
 }

@@ -28,7 +28,7 @@ pub(crate) use self::log::CallLog;
 pub use self::log::{Call, Cost, Service};
 pub use self::push::Protocol;
 use self::push::push;
-pub use self::workers::{Throughput, throughput, time_to_full_speed};
+pub use self::workers::{Throughput, throughput, time_to_full_speed, time_with_the_last_worker};
 use crate::node::Node;
 use crate::schedule::enter;
 use crate::world::World;

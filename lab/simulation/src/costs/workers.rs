@@ -44,7 +44,13 @@ pub fn time_to_full_speed(workers: usize) -> Duration {
     let places = workers * Settings::default().jobs;
     let is_download = |call: &Call| call.what == "legacy download";
     let file = Bytes::from(vec![0; LARGE_BYTES]);
-    let run = Run { workers, repositories: places * 3 / 2, file, download_time: PATIENCE * 2 };
+    let run = Run {
+        workers,
+        workers_before: None,
+        repositories: places * 3 / 2,
+        file,
+        download_time: PATIENCE * 2,
+    };
     run.until(places * 9 / 10, is_download, |_| {})
 }
 
@@ -53,9 +59,8 @@ pub fn throughput(workers: usize) -> Throughput {
     let repositories = workers * Settings::default().jobs * WAVES;
     let (file, wanted) = (Bytes::from_static(b"weights"), repositories * 9 / 10);
     let (mut commits, mut reads, mut first_partition) = (0, 0, 0);
-    // Only a switch reads this table.
-    let is_switch = |call: &Call| call.what.starts_with("scan migration-failed-hash/");
-    let run = Run { workers, repositories, file, download_time: SMALL_FILE_TIME };
+    let run =
+        Run { workers, workers_before: None, repositories, file, download_time: SMALL_FILE_TIME };
     let took = run.until(wanted, is_switch, |call| {
         commits += usize::from(call.service == Service::Commit && !call.is_of_files());
         reads += usize::from(call.service == Service::Read && !call.is_of_files());
@@ -69,8 +74,28 @@ pub fn throughput(workers: usize) -> Throughput {
     }
 }
 
+/// How long one worker takes over a few repositories that were queued when there were a thousand.
+pub fn time_with_the_last_worker() -> Duration {
+    let (repositories, file) = (20, Bytes::from_static(b"weights"));
+    let run = Run {
+        workers: 1,
+        workers_before: Some(1000),
+        repositories,
+        file,
+        download_time: Duration::ZERO,
+    };
+    run.until(repositories, is_switch, |_| {})
+}
+
+/// Only a switch reads this table.
+fn is_switch(call: &Call) -> bool {
+    call.what.starts_with("scan migration-failed-hash/")
+}
+
 struct Run {
     workers: usize,
+    /// If given, every repository is queued by name while there are so many.
+    workers_before: Option<usize>,
     repositories: usize,
     file: Bytes,
     download_time: Duration,
@@ -110,14 +135,18 @@ impl Run {
     async fn start(&self, log: &Arc<CallLog>) -> Result<Vec<Node>> {
         let (world, sha256) = (World::counting_calls(log.clone()), Sha256::of(&self.file));
         world.put_in_front_of_legacy_hub(Settings::default());
+        let mut selection = Selection::default();
         for number in 0..self.repositories {
             let owner = format!("owner-{:02}", if number % 3 == 0 { 0 } else { number % ACCOUNTS });
             let name = RepositoryName::new(Kind::Model, &owner, &format!("model-{number:06}"))?;
             seed_hashed(&world, &name, [("model.bin".to_owned(), sha256, self.file.clone())])?;
+            selection.repositories.extend(self.workers_before.map(|_| name));
         }
         let workers = Vec::from_iter((0..self.workers).map(|_| Node::start(&world, "worker")));
         workers.iter().for_each(|worker| worker.migration().set_workers(self.workers));
-        workers[0].migration().start(&Selection::default(), Goal::Switch).await?;
+        let operator = Node::start(&world, "operator");
+        operator.migration().set_workers(self.workers_before.unwrap_or(self.workers));
+        operator.migration().start(&selection, Goal::Switch).await?;
         log.take();
         Ok(workers)
     }
