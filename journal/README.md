@@ -10,6 +10,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 |---|---|---|
 | Measuring | [The main job](main-job.md), [its data](checkpoint-data.md), [the baseline](baseline.md) | That processor time is steady on a shared machine. |
 | | [From 16 machines to 128](scaling.md) | That a busy etcd was what held migration back. |
+| | [Migration with a thousand workers](many-workers.md) | That pushes, and not new members, would keep a large account from switching. |
 | | [What the fixes have cost](cost-of-fixes.md) | |
 | | [Three heuristics, each compared once](heuristics-compared.md) | |
 | Storing | [Chunking](chunking.md) | That our four-lane scan beat the library's. |
@@ -67,6 +68,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [`verify` reads every root](verify-reads-every-root.md), [pushing an unfetched object](pushing-an-unfetched-object.md) | |
 | Collecting | [Collection](collection.md) | |
 | | [The trash, repairs and checksums](trash.md) | That a proof about what records name covers every deletion. |
+| | [Sharing every step of a collection](shared-collection.md) | |
 | | [Work that takes days](resuming.md) | |
 | | [A full disk](full-disk.md) | That a test on a full disk shows that the product can make room. |
 | | [One store owns a cell](ownership.md) | That checking the owner before a collection fences a store that was replaced. |
@@ -78,6 +80,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [Answers that grew with the store](large-stores.md) | |
 | | [A token is used before it is examined](first-use-of-a-token.md) | That a download's URL ends with its token, whether or not that has a record. |
 | | [Asking etcd less, and waiting for it less](metadata-calls.md) | That a frozen leader costs only its election. |
+| | [Who calls the metadata](fewer-calls.md) | That calls which leave together travel together. |
 | | [What a push waits for](pushes.md) | |
 | | [Reading from the quicker two members](two-member-reads.md), [what etcd costs](etcd-cost.md) | That two equal answers are enough, and that syncing often is free. |
 | | [Believing etcd only with proof](metadata-proof.md) | That a read through the log is an answer of the whole group. |
