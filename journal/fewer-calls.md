@@ -23,7 +23,7 @@ We considered a marker under the owner, which each gain would touch, so that a s
 
 | Tables | Calls | For |
 |---|---|---|
-| Tokens and their ceilings | 2,100 | About 960 for the trials of two switches. The rest authenticate, look whether a URL's token has ended, and examine new tokens. |
+| Tokens and their ceilings | 2,100 | At least 960 for the trials of two switches. The rest authenticate, look whether a URL's token has ended, and examine new tokens. |
 | Accounts, names, kept tokens, salvages | 1,400 | Nearly all for examining new tokens. |
 | Repositories | 1,140 | Each resolve, and examinations, which read all of an owner's. |
 | Notices, jobs, orders, the rate | 1,700 | Most of it grows with the workers, and not with the load. |
