@@ -80,7 +80,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [Answers that grew with the store](large-stores.md) | |
 | | [A token is used before it is examined](first-use-of-a-token.md) | That a download's URL ends with its token, whether or not that has a record. |
 | | [Asking etcd less, and waiting for it less](metadata-calls.md) | That a frozen leader costs only its election. |
-| | [Who calls the metadata](fewer-calls.md) | That calls which leave together travel together. |
+| | [Who calls the metadata](fewer-calls.md) | That a push's reads were many because a lane splits them. |
 | | [What a push waits for](pushes.md) | |
 | | [Reading from the quicker two members](two-member-reads.md), [what etcd costs](etcd-cost.md) | That two equal answers are enough, and that syncing often is free. |
 | | [Believing etcd only with proof](metadata-proof.md) | That a read through the log is an answer of the whole group. |

@@ -34,10 +34,26 @@ A read by commit id was noted with a commit by every gateway that served it. Eac
 
 ## Against the targets
 
-Requests to etcd by its own count, with four groups, one node, files of 14 MB and pushes by huggingface_hub. One run each, on a busy machine.
+Requests to etcd by its own count, with four groups, one node, files of 14 MB and pushes by huggingface_hub. The machine was busy.
 
-| | Target | 020d30f | With reads from two members | And whole bursts in one batch |
-|---|---|---|---|---|
-@ROWS@
+| | Target | 020d30f | Now, two runs |
+|---|---|---|---|
+| A resolve: switched; not | one round trip | 3; 6 | **2; 2**, which is one |
+| A short read by Xet: switched; not | | 6; 12 | 4; 6 |
+| A whole-file push: switched; not | 45 | 111; 121 | 69, 75; 85, 89 |
+| A push by Xet: switched; not | 45 | 109; 124 | 83, 86; 100, 101 |
+| Each further migrated file | 25 | 74 | 57, 60 |
+| Commits for a small repository, besides its files | 8 | 17 | 12 (one run, in the simulation) |
 
-@TEXT@
+Nearly all of that gain is from [reading two members](two-member-reads.md) and not three. **The targets for pushes, files and repositories are missed.**
+
+- A whole-file push is 24 batches of reads and 7 of commits, at two requests each. Ten reads are of the packs that it reuses, and seven of the repository, for its five requests. Five commits follow each other by
+  the collector's rule: two pins, the pack, the root and the commit.
+- A migrated file is 14 batches of reads and 9 of commits. Hints, each in a partition of its own, and packs' records are most of the calls.
+- A small repository's commits are its old name, its owner's index, its record, its notice, taking its job, history, refs, progress, push dates, the seal, the switch, and deleting the job. The index could be
+  written for many at once, and progress with the refs, which would leave ten. Eight needs the job's two to go as well.
+
+Files' calls were a sixth of the main job's, and the late pulls were waiting for the object store. So we left them.
+
+**A trial that lost.** A push's 25 reads made 24 batches, so we guessed that a lane splits a burst by starting its second sender too soon. `trials/bursts-in-one-batch.patch` prevents that. Batches for each read fell from 0.95 to 0.88,
+and requests did not change measurably: most of those reads follow each other.

@@ -32,7 +32,7 @@ until it first proves too large. What does not need to be quick still slows down
 | 10 | 5.9 | 12.0 | 1 | 100 |
 | 100 | 3.8 | 125.6 | 1.05 | 204 |
 | 1,000 | 5.3 | 1,223.8 | 1.02 | 1,618 |
-@BASE@
+
 **This shows only that the workers' own rules scale.** Calls never queue there, bytes are free, and requests do not pass through the window, whose growth is by arithmetic: from 1/32 to 16
 in 8.6 s. A download takes 10 s, so that jobs mostly wait. On real machines the slowest storage daemon was the limit, and nothing here changes that.
 One job still lists the whole hub. The first partition's reads are nearly all of the orders, by each job before its seal.
