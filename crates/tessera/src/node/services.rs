@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::{self, BoxFuture};
 use prometheus_client::registry::Registry;
 use tessera_accounts::{Accounts, Signer};
-use tessera_admin::{Admin, Error as AdminError, Node, Role, Services, Upgrade};
+use tessera_admin::{Admin, Node, Role, Services, Upgrade};
 use tessera_admission::Admission;
 use tessera_buckets::Buckets;
 use tessera_cache::DiskCache;
@@ -65,7 +65,8 @@ impl Assembly {
         let upgrade = until_answered(log_wait, upgrade).await?;
         let store =
             Store::new(metadata.clone(), objects.clone(), store_settings(settings, &engines)?);
-        let signer = Signer::open(&metadata).await.map_err(AdminError::from)?;
+        let signer = || async { Ok(Signer::open(&metadata).await?) };
+        let signer = until_answered(log_wait, signer).await?;
         let mark = StoreMark::of(&signer);
         let legacy = Legacy::configured(&settings.migration, &mark.headers())?;
         let accounts = Accounts::new(metadata.clone(), [admin_token])
