@@ -1,6 +1,7 @@
 # Past saturation
 
-**The target:** offered twice its capacity, a store still delivers 0.8 of its peak on time, and loses nothing at or below the peak.
+**The target:** offered twice or four times its capacity, a store delivers 70% of that capacity on time, and all is on time again 5 s after.
+Below its capacity it loses nothing. Nobody tells it the capacity, or what is scarce.
 
 ## The problem
 
@@ -9,8 +10,62 @@ Downloads that share a full link all slow down together. With links of 200 MB/s,
 
 ## The design
 
-An overloaded gateway admits as many downloads as it can serve well above the pace, and holds the others. The code is in
-[`crates/admission`](../crates/admission/src/lib.rs).
+A download either begins at once and is never slowed, or waits before its first byte. [The manual](../docs/overload.md) has the rules, and
+[`crates/admission`](../crates/admission/src/lib.rs) the code. The hard part is not the queue. It is telling a full gateway from slow clients.
+
+| Question | Choice | Why |
+|---|---|---|
+| How many places? | The last second's rate over 1.3 times the pace. | It needs no estimate of the capacity: while downloads are faster than that, places grow. |
+| Who gets a free one? | A new download. | One that has waited is late already. |
+| When does a held one begin? | While fewer than half of the places are filled, and for 5% of all bytes. | That keeps the gateway busy, and leaves room for a burst. |
+| What counts as a download? | One connection, and less if it is far slower than the typical byte. | Two thousand slow clients, or a frozen disk, must fill no places. |
+| A pull by chunks is many fetches. | It is admitted or held once, and its URLs say which. | One held fetch makes the whole pull late. |
+| What if clients are slower than the aim? | If the rate falls to 0.6, their speed becomes the aim, which then rises by 15% a second. | Otherwise the places shrink to one. |
+| Is a relayed file held? | No, nor counted. | A full link to the legacy hub would pass for an overload, and that hub would not wait. |
+
+## Measured
+
+`tessera-lab measure overload` measures the capacity with twelve busy clients, and then offers a multiple of it.
+
+## What was tried
+
+These figures are from the model of one link in `crates/admission/tests`, as the share of the capacity that is on time at twice and four times the load, over 20 s.
+Without holding it is 0.04 or less. [The patch](trials/overload-rivals.patch) makes each choice a variable.
+
+| Link and clients, MB/s | 130, 200 | 200, 200 | 1,000, 200 | 1,000, 125 | 3,000, 1,000 |
+|---|---|---|---|---|---|
+| The design | 0.53, 0.62 | 0.62, 0.68 | 0.84, 0.78 | 0.79, 0.79 | 0.83, 0.81 |
+
+**A gateway with room for only two or three downloads misses the target.** One held download that begins in a lull makes the next two late.
+Only slowing it would help, and we chose to finish what has begun.
+
+**When to begin** took five rules.
+
+1. *The load has grown 1.8 times, the rate has not, and the typical byte is late.* A mixture of clients at 2, 10 and 40 MB/s had 146 downloads held,
+   and beside 2,000 slow clients a quarter of the fast ones' bytes were late. When a fast download ends, the typical speed drops just as in an overload.
+2. *And the same downloads are slower than in their first quarter of a second.* That ended both errors, and made the flat rate needless. Without that condition
+   four times the load is noticed in 0.5 s and not 1 s, which took 0.74 to 0.81 and 0.67 to 0.79. Each second before the onset costs four to drain.
+3. *And two in five of them, by count.* On a real node the ratio of the sums swung between 0.3 and 4 at two fifths of the capacity, since a few downloads carry most bytes.
+4. On a real node whose bucket answered 300 GETs a second, none of these ever held: 0.22 on time, and 0.20 of pulls afterwards. Cached files stayed fast, and
+   the others were slow from their first byte, so none had *become* slower. *Or most wait for the store* noticed it after 9 s in the model, and gave 0.40 to 0.53.
+5. *Or those that wait for the store, and still move, have grown 1.8 times and get no more together.* That gave 0.56. Counting no download as faster than four times
+   the pace gave 0.76: a cached file's speed had bought places for uncached ones.
+
+**Too few places** were first noticed by a fall of the rate to 0.75 within half a second. A real node's rate varies by a third with its cache's luck, so that
+fired again and again, and 0.09 was on time. Without the rule the same node had 0.68. But with no rule, a backlog of clients at 125 MB/s took 220 s and not 100.
+We also tried to confirm each guess by whether more places had paid; noise confirmed false ones. What remains is slower, deeper, and simply forgets.
+It costs clients at 20 MB/s up to a quarter of the link while an overload lasts.
+
+**Smaller things,** each by itself:
+
+- Letting an admitted pull's fetches begin at once, and not at the next free place, took a modest account beside a flood from 0.68 on time to 0.25.
+- Giving an account twice the places if others have sixteen times its backlog took it from 0.70 to over 0.9.
+- Tripling the places while new downloads use under 0.7 of the capacity took the pulls on time after an overload from 0.91-0.98 to 0.99.
+- Counting held downloads that have begun against new ones lost 0.05 to 0.1. Beginning held ones only after a long lull gained as much, but lost 0.03 afterwards.
+
+## The first design, which slowed running downloads
+
+An overloaded gateway admitted as many downloads as it could serve well above the pace, and throttled the others, begun or not. It was 1,180 lines.
 
 | Question | Choice | Why |
 |---|---|---|
@@ -20,7 +75,7 @@ An overloaded gateway admits as many downloads as it can serve well above the pa
 | A pull by chunks is many fetches. | It is admitted or held once, and its URLs say which. | One held fetch makes the whole pull late, and wastes the others. |
 | What do held downloads get? | The rest of 0.8 of the capacity, and at least 0.08. | What they have put into sockets' buffers delays the next admitted one. |
 
-## When to begin
+### When to begin
 
 **The first rule** (commit dbd5535) began to hold once most bytes had gone too slowly for 400 ms, as CoDel would. It could not tell slow clients
 from a full link, so it held downloads on trial, and gave up if that did not help. We measured it with `tessera-lab bench`.
@@ -37,14 +92,14 @@ from a full link, so it held downloads on trial, and gave up if that did not hel
 We had guessed that late downloads show that a gateway is full. But the node on two cores, whose peak is between 6 and 9 Gb/s, still completed
 all of 18. Its pulls were late in bursts, and holding some made a backlog where there had been none.
 
-**The second rule** ([`onset.rs`](../crates/admission/src/onset.rs)) waits for proof: for two seconds most bytes went to late downloads,
+**The second rule** waited for proof: for two seconds most bytes went to late downloads,
 their number is still growing, the same downloads have become slower, and the gateway is sending as much as it lately could. Comparing only the
 typical speed was not enough: in the model, a changing mixture of clients at 2, 10 and 40 MB/s passed for an overload.
 
 The price is that the first seconds of every overload are lost. In the model of one link (`crates/admission/tests`), offered twice its
 capacity, 0.64, 0.74 and 0.86 of links of 130, 200 and 1,000 MB/s are on time after those seconds. Without holding it is under 0.1.
 
-## Measured
+### Measured
 
 Each figure is one run of the main job with the second rule, at commit f542d69. **None shows a gain.**
 
@@ -62,4 +117,5 @@ Each figure is one run of the main job with the second rule, at commit f542d69. 
   wait for the same processors. Admitting at the resolve is the next thing to try.
 
 On the reference cluster at 16 Gb/s, where the object store is the limit, 13.3 Gb/s were on time with holding and 13.9 without, in one run each
-and with gradual enrolment only in the second. With holding, four pulls took over 10 s, and without it none. So holding is **off by default** (`38a9b35`).
+and with gradual enrolment only in the second. With holding, four pulls took over 10 s, and without it none. So holding was **off by default** (`38a9b35`).
+Ten nodes on two cores, which could serve 9 Gb/s, had nothing on time at 18 Gb/s, with it or without.

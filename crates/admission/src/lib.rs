@@ -1,42 +1,47 @@
-//! Decides which downloads run when a gateway cannot serve all of them on time.
+//! Lets downloads wait before their first byte when a gateway cannot serve all of them on time.
 //!
 //! Downloads that share a full link, processor or object store all become late together. So an
-//! overloaded gateway *admits* only as many as it can serve at the promised pace, and *holds* the
-//! others. A held download is never refused, since old clients would not try again. It shares what
-//! the admitted ones leave, and gets a few bytes now and then so that its client does not time out.
+//! overloaded gateway begins only as many as it can serve at the promised pace, and *holds* the
+//! others. A held download is never refused, since old clients would not try again. It gets a few
+//! bytes now and then, so that its client does not time out. One that has begun is never slowed.
 //!
 //! A gateway that is not overloaded only counts bytes. `journal/overload.md` gives the reasons.
 //!
 //! | File | Decides |
 //! |---|---|
-//! | `onset.rs` | when an overload begins |
-//! | `overload.rs` | what the gateway's capacity is, and when the overload is over |
-//! | `progress.rs` | whether one download can still be on time |
-//! | `scheduler.rs` | which downloads are admitted |
-//! | `held.rs` | how the held ones share the rest |
-//! | `valve.rs` | when a download's stream may take its next piece |
+//! | `running.rs` | how many downloads compete, and how fast they are |
+//! | `places.rs` | whether that is an overload, and how many may then run |
+//! | `line.rs` | which download begins next |
 
-mod held;
-mod onset;
-mod overload;
-mod progress;
-mod scheduler;
-mod valve;
+mod line;
+mod places;
+mod running;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::Stream;
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use tessera_runtime::Holder;
-use tokio::time::{Instant, sleep};
+use tessera_runtime::phase::{Phase, timed};
+use tessera_runtime::{Holder, Timestamp};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
 
-use self::scheduler::Scheduler;
-use self::valve::Valve;
+use self::line::Line;
+
+/// A download of less than this costs little more than its request has already, so it never waits.
+const SHORT_BYTES: u64 = 1 << 20;
+const TICK: Duration = Duration::from_millis(50);
+/// With so little each time, one piece keeps a client waiting for many minutes.
+const KEEP_ALIVE_BYTES: usize = 256;
 
 /// A download that is about to begin.
 #[derive(Clone, Copy, Debug)]
@@ -47,6 +52,8 @@ pub struct Demand {
     pub bytes: u64,
     /// Whether it is part of something larger.
     pub part: Part,
+    /// For how long its client can safely be sent nothing.
+    pub longest_silence: Duration,
 }
 
 /// A chunk client pulls a file as many fetches, perhaps from many gateways, and is on time only if
@@ -57,12 +64,9 @@ pub enum Part {
     #[default]
     Whole,
     /// It is a fetch of an admitted pull.
-    OfAdmitted {
-        /// How many fetches the client runs at once. Each needs only that part of the pace.
-        parallel: u8,
-    },
-    /// It is a fetch of a held pull.
-    OfHeld,
+    OfAdmitted,
+    /// It is a fetch of a pull that was held at this time. Earlier pulls' fetches go first.
+    OfHeld(Timestamp),
 }
 
 /// One gateway's admission control. Clones share it.
@@ -70,33 +74,39 @@ pub enum Part {
 pub struct Admission(Arc<Shared>);
 
 struct Shared {
-    scheduler: Mutex<Scheduler>,
-    /// These copy what the scheduler knows, so that a probe is answered without its lock.
-    has_room: AtomicBool,
-    late_downloads: AtomicUsize,
-    metrics: Metrics,
-}
-
-#[derive(Clone, Default)]
-struct Metrics {
+    line: Mutex<Line>,
+    /// These copy what the line knows, so that a gateway which is not overloaded needs no lock.
     overloaded: Gauge,
     held: Gauge,
     holds: Counter,
 }
 
+/// What a download's stream shares with the line.
+struct Ticket {
+    number: u64,
+    demand: Demand,
+    /// When its pull was asked for.
+    since: Timestamp,
+    may_run: AtomicBool,
+    called: Notify,
+    /// The bytes that it has sent since the last tick.
+    sent: AtomicU64,
+    /// Whether its client is ready for bytes that have not been read yet.
+    is_starved: AtomicBool,
+}
+
 impl Admission {
-    /// Starts to watch downloads. One is on time if it gets `pace` bytes a second after the first
-    /// 100 ms. A task keeps running until the last clone and the last download are dropped.
+    /// Starts to watch downloads. One is on time if it gets `pace` bytes a second. A task keeps
+    /// running until the last clone and the last download are dropped.
     pub fn start(pace: u64) -> Self {
         assert!(pace > 0, "every download would be on time");
-        let metrics = Metrics::default();
-        let scheduler = Mutex::new(Scheduler::new(pace as f64, metrics.clone(), Instant::now()));
-        let (has_room, late_downloads) = (true.into(), 0.into());
-        let shared = Arc::new(Shared { scheduler, has_room, late_downloads, metrics });
+        let (overloaded, held, holds) = Default::default();
+        let shared =
+            Arc::new(Shared { line: Line::new(pace as f64).into(), overloaded, held, holds });
         let weak = Arc::downgrade(&shared);
         tokio::spawn(async move {
-            while let Some(pause) = weak.upgrade().map(|it| it.change(Scheduler::tick)) {
-                sleep(pause).await;
+            while weak.upgrade().map(|it| it.change(Line::tick)).is_some() {
+                sleep(TICK).await;
             }
         });
         Self(shared)
@@ -104,64 +114,98 @@ impl Admission {
 
     /// Adds this gateway's metrics.
     pub fn register_metrics(&self, registry: &mut Registry) {
-        let Metrics { overloaded, held, holds } = self.0.metrics.clone();
+        let Shared { overloaded, held, holds, .. } = &*self.0;
         let registry = registry.sub_registry_with_prefix("admission");
-        registry.register("overloaded", "Whether this gateway is limiting downloads", overloaded);
-        registry.register("held_downloads", "Downloads that are not admitted now", held);
-        registry.register("holds", "Times that a download was held", holds);
+        registry.register("overloaded", "Whether downloads may have to wait", overloaded.clone());
+        registry.register("held_downloads", "Downloads that are waiting to begin", held.clone());
+        registry.register("holds", "Downloads that have had to wait", holds.clone());
     }
 
-    /// Admits or holds a download. It is counted until the result is dropped.
-    pub fn begin(&self, demand: Demand) -> Download {
-        let (number, valve) = self.0.change(|scheduler, now| scheduler.begin(demand, now));
-        Download { shared: self.0.clone(), number, valve }
+    /// The same bytes as `source`, which is read once the download may begin.
+    ///
+    /// Invariant (exact): it only delays and cuts them.
+    pub fn regulate<E: Send + 'static>(
+        &self,
+        demand: Demand,
+        source: BoxStream<'static, Result<Bytes, E>>,
+    ) -> BoxStream<'static, Result<Bytes, E>> {
+        if demand.bytes < SHORT_BYTES {
+            return source;
+        }
+        let download = Download(self.0.clone(), self.0.change(|line| line.join(demand)));
+        let ticket = download.1.clone();
+        let mut source = match ticket.may_run.load(Relaxed) {
+            true => source,
+            false => {
+                self.0.holds.inc();
+                hold(ticket, source)
+            }
+        };
+        stream::poll_fn(move |context| download.watch(source.poll_next_unpin(context))).boxed()
     }
 
-    /// Whether this gateway would admit another pull by chunks.
-    pub fn has_room(&self) -> bool {
-        self.0.has_room.load(Ordering::Relaxed)
+    /// Whether a new download of this holder's would begin at once.
+    pub fn has_room(&self, holder: Holder) -> bool {
+        !self.is_overloaded() || self.0.line.lock().has_room(holder, u64::MAX)
     }
 
-    /// How many downloads are held and can no longer be on time. They do not delay a new one.
-    pub fn late_downloads(&self) -> usize {
-        self.0.late_downloads.load(Ordering::Relaxed)
+    /// How many downloads are waiting. They do not delay a new one.
+    pub fn held_downloads(&self) -> usize {
+        self.0.held.get() as usize
     }
 
-    /// Whether this gateway is holding downloads, so that background work should give way.
+    /// Whether downloads may have to wait, so that background work should give way.
     pub fn is_overloaded(&self) -> bool {
-        self.0.scheduler.lock().is_overloaded()
+        self.0.overloaded.get() > 0
     }
 }
 
 impl Shared {
-    fn change<T>(&self, change: impl FnOnce(&mut Scheduler, Instant) -> T) -> T {
-        let mut scheduler = self.scheduler.lock();
-        let outcome = change(&mut scheduler, Instant::now());
-        self.has_room.store(scheduler.has_room(), Ordering::Relaxed);
-        self.late_downloads.store(scheduler.late_downloads(), Ordering::Relaxed);
+    fn change<T>(&self, change: impl FnOnce(&mut Line) -> T) -> T {
+        let mut line = self.line.lock();
+        let outcome = change(&mut line);
+        self.overloaded.set(line.is_overloaded().into());
+        self.held.set(line.held_downloads() as i64);
         outcome
     }
 }
 
-/// A download that admission control knows of.
-pub struct Download {
-    shared: Arc<Shared>,
-    number: u64,
-    valve: Arc<Valve>,
+/// Gives a few bytes of `source` after each silence until the ticket is called, and then the rest.
+fn hold<E: Send + 'static>(
+    ticket: Arc<Ticket>,
+    source: BoxStream<'static, Result<Bytes, E>>,
+) -> BoxStream<'static, Result<Bytes, E>> {
+    let next =
+        async |(ticket, mut source, mut unsent): (Arc<Ticket>, BoxStream<'static, _>, Bytes)| {
+            if !ticket.may_run.load(Relaxed) {
+                let call = timeout(ticket.demand.longest_silence, ticket.called.notified());
+                let _either = timed(Phase::Admission, call).await;
+            }
+            while unsent.is_empty() {
+                let Some(piece) = source.next().await else { return Ok(None) };
+                unsent = piece?;
+            }
+            let most = if ticket.may_run.load(Relaxed) { usize::MAX } else { KEEP_ALIVE_BYTES };
+            Ok(Some((unsent.split_to(most.min(unsent.len())), (ticket, source, unsent))))
+        };
+    stream::try_unfold((ticket, source, Bytes::new()), next).boxed()
 }
 
+/// Keeps a download in the line, or among those that run, until it is dropped.
+struct Download(Arc<Shared>, Arc<Ticket>);
+
 impl Download {
-    /// The same bytes as `source`, which is polled only while this download may run.
-    pub fn regulate<E>(
-        self,
-        source: impl Stream<Item = Result<Bytes, E>> + Unpin,
-    ) -> impl Stream<Item = Result<Bytes, E>> {
-        valve::regulate(self, source)
+    fn watch<E>(&self, next: Poll<Option<Result<Bytes, E>>>) -> Poll<Option<Result<Bytes, E>>> {
+        self.1.is_starved.store(next.is_pending(), Relaxed);
+        if let Poll::Ready(Some(Ok(piece))) = &next {
+            self.1.sent.fetch_add(piece.len() as u64, Relaxed);
+        }
+        next
     }
 }
 
 impl Drop for Download {
     fn drop(&mut self) {
-        self.shared.change(|scheduler, _| scheduler.end(self.number));
+        self.0.change(|line| line.leave(&self.1));
     }
 }

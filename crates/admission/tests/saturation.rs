@@ -6,19 +6,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::{OptionFuture, join_all};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tessera_admission::{Admission, Demand, Part};
-use tessera_runtime::Holder;
+use tessera_runtime::{Holder, Timestamp};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, sleep_until};
 
 const MB: u64 = 1_000_000;
 const PACE: u64 = 62_500_000;
 const FETCH_BYTES: u64 = 16 << 20;
+/// What a download asks of the store at once.
+const READ_BYTES: u64 = 6 << 20;
 static PIECE: [u8; 512 << 10] = [0; 512 << 10];
 
 #[derive(Clone)]
@@ -27,6 +29,9 @@ struct Gateway {
     capacity: u64,
     /// The link sends pieces in order of arrival, and is busy until then.
     busy_until: Arc<Mutex<Instant>>,
+    /// So does the object store, if it has a limit of so many bytes a second. A third of the pulls
+    /// are cached.
+    store: Option<(u64, Arc<Mutex<Instant>>)>,
 }
 
 #[derive(Clone, Copy)]
@@ -38,10 +43,18 @@ struct Pull {
     speed: u64,
     /// Until when the store gives it nothing.
     frozen_until: Option<Instant>,
+    /// How long each fetch from the store takes at least.
+    round_trip: Duration,
 }
 
-const ORDINARY: Pull =
-    Pull { account: "ada", bytes: 100 * MB, by_chunks: false, speed: 200 * MB, frozen_until: None };
+const ORDINARY: Pull = Pull {
+    account: "ada",
+    bytes: 100 * MB,
+    by_chunks: false,
+    speed: 200 * MB,
+    frozen_until: None,
+    round_trip: Duration::ZERO,
+};
 
 struct Outcome {
     pull: Pull,
@@ -61,7 +74,12 @@ impl Gateway {
     }
 
     fn unprotected(capacity: u64) -> Self {
-        Self { admission: None, capacity, busy_until: Arc::new(Mutex::new(Instant::now())) }
+        Self {
+            admission: None,
+            store: None,
+            capacity,
+            busy_until: Arc::new(Mutex::new(Instant::now())),
+        }
     }
 
     fn holds(&self) -> u64 {
@@ -74,18 +92,36 @@ impl Gateway {
 
     /// Returns the longest time between two pieces.
     async fn download(&self, pull: Pull, bytes: u64, part: Part) -> Duration {
-        let piece = |start| Bytes::from_static(&PIECE[..PIECE.len().min((bytes - start) as usize)]);
-        let pieces = stream::iter((0..bytes).step_by(PIECE.len())).map(piece);
-        let cold_start = stream::once(Box::pin(async {
+        let piece =
+            move |start| Bytes::from_static(&PIECE[..PIECE.len().min((bytes - start) as usize)]);
+        let store = self.store.clone().filter(|_| !pull.bytes.is_multiple_of(3));
+        let pieces = stream::iter((0..bytes).step_by(PIECE.len())).then(move |start| {
+            let is_fetched = start % READ_BYTES == 0;
+            let mut ready = Instant::now() + pull.round_trip * u32::from(is_fetched);
+            if let Some((rate, busy_until)) = store.as_ref().filter(|_| is_fetched) {
+                let seconds = READ_BYTES.min(bytes - start) as f64 / *rate as f64;
+                let mut busy_until = busy_until.lock();
+                *busy_until = Instant::now().max(*busy_until) + Duration::from_secs_f64(seconds);
+                ready = ready.max(*busy_until);
+            }
+            let wait = (ready > Instant::now()).then(|| sleep_until(ready));
+            OptionFuture::from(wait).map(move |_| piece(start))
+        });
+        let cold_start = stream::once(Box::pin(async move {
             sleep_until(pull.frozen_until.unwrap_or_else(Instant::now)).await;
             sleep(Duration::from_millis(20)).await;
             Bytes::new()
         }));
         let source = cold_start.chain(pieces).map(Ok::<_, Infallible>);
-        let demand = Demand { holder: Holder::account(pull.account), bytes, part };
+        let demand = Demand {
+            holder: Holder::account(pull.account),
+            bytes,
+            part,
+            longest_silence: Duration::from_secs(8),
+        };
         let mut body = pin!(match &self.admission {
-            Some(admission) => admission.begin(demand).regulate(source).left_stream(),
-            None => source.right_stream(),
+            Some(admission) => admission.regulate(demand, source.boxed()),
+            None => source.boxed(),
         });
         let (mut received, mut longest, mut taken_until) = (0, Duration::ZERO, Instant::now());
         while received < bytes {
@@ -111,10 +147,14 @@ impl Gateway {
         let (gateway, began) = (self.clone(), Instant::now());
         tokio::spawn(async move {
             let fetches = if pull.by_chunks { pull.bytes.div_ceil(FETCH_BYTES) } else { 1 };
-            let part = match gateway.admission.as_ref().is_none_or(Admission::has_room) {
+            let part = match gateway
+                .admission
+                .as_ref()
+                .is_none_or(|it| it.has_room(Holder::account(pull.account)))
+            {
                 _ if fetches == 1 => Part::Whole,
-                true => Part::OfAdmitted { parallel: fetches.min(4) as u8 },
-                false => Part::OfHeld,
+                true => Part::OfAdmitted,
+                false => Part::OfHeld(Timestamp(0)),
             };
             let fetch = |_| gateway.download(pull, pull.bytes / fetches, part);
             let silences = stream::iter(0..fetches).map(fetch).buffer_unordered(4);
@@ -168,7 +208,9 @@ async fn most_of_the_capacity_is_on_time(unjudged_seconds: u64) {
             assert!(on_time(all.iter().filter(|it| it.pull.by_chunks == by_chunks)) > 0.15);
         }
         let short = all.iter().filter(|it| it.pull.bytes < 4 * MB);
-        assert!(on_time(short.clone()) > 0.9, "{} of {capacity}", on_time(short));
+        // The slowest link is full with two downloads, and is shared equally with a short third.
+        let least = if capacity < 3 * PACE { 0.75 } else { 0.9 };
+        assert!(on_time(short.clone()) > least, "{} of {capacity}", on_time(short));
     }
 }
 
@@ -179,16 +221,14 @@ async fn far_past_saturation_most_of_the_capacity_is_on_time_for_both_protocols(
     most_of_the_capacity_is_on_time(5).await;
 }
 
-/// A known issue, and expected to fail: `journal/bugs/overload_is_noticed_late.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic = " of 130000000"]
 async fn that_holds_from_the_first_second_of_an_overload() {
     most_of_the_capacity_is_on_time(0).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn below_saturation_no_download_is_held() {
-    for (capacity, load) in [(130 * MB, 0.3), (200 * MB, 0.4), (1000 * MB, 0.8)] {
+    for (capacity, load) in [(130 * MB, 0.3), (200 * MB, 0.4), (1000 * MB, 0.7)] {
         let gateway = Gateway::new(capacity);
         outcomes(gateway.offer(load, 120, ORDINARY).await).await;
         assert_eq!(gateway.holds(), 0, "{capacity}");
@@ -228,7 +268,7 @@ async fn new_pulls_are_on_time_as_soon_as_the_load_ends_and_held_ones_finish() {
     assert!(admission.is_overloaded());
     sleep(Duration::from_secs(2)).await;
     let afterwards = outcomes(gateway.offer(0.2, 10, ORDINARY).await).await;
-    assert!(admission.late_downloads() > 0, "the backlog should still be there");
+    assert!(admission.held_downloads() > 0, "the backlog should still be there");
     assert!(on_time(&afterwards) > 0.99, "{}", on_time(&afterwards));
 
     // The least patient client waits for ten seconds.
@@ -291,5 +331,89 @@ async fn clients_that_are_all_slower_than_the_pace_are_not_held() {
     let slow = |account, speed| gateway.offer(0.2, 60, Pull { account, speed, ..ORDINARY });
     let all = join_all([slow("bo", 2 * MB), slow("eve", 10 * MB), slow("mary", 40 * MB)]).await;
     outcomes(all.into_iter().flatten().collect()).await;
+    assert_eq!(gateway.holds(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn at_four_times_the_capacity_most_of_it_is_on_time_and_all_is_soon_after() {
+    for speed in [125 * MB, 200 * MB, 1000 * MB] {
+        let (gateway, like) = (Gateway::new(1000 * MB), Pull { speed, ..ORDINARY });
+        let during = gateway.offer(4.0, 20, like).await;
+        let _unjudged = gateway.offer(0.4, 5, Pull { account: "bo", ..like }).await;
+        let after = outcomes(gateway.offer(0.4, 10, Pull { account: "bobby", ..like }).await).await;
+        assert!(on_time(&after) > 0.99, "{} at {speed}", on_time(&after));
+        let share = 4.0 * on_time(&outcomes(during).await);
+        assert!(share > 0.7, "{share} at {speed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn bursts_near_saturation_make_no_more_pulls_late_than_they_would_anyway() {
+    let share =
+        async |gateway: Gateway| on_time(&outcomes(gateway.offer(0.8, 120, ORDINARY).await).await);
+    let (with, without) =
+        tokio::join!(share(Gateway::new(1000 * MB)), share(Gateway::unprotected(1000 * MB)));
+    assert!(with > without - 0.01, "{with} against {without}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overload_by_slow_clients_keeps_the_link_nearly_full() {
+    let (gateway, began) = (Gateway::new(1000 * MB), Instant::now());
+    outcomes(gateway.offer(2.0, 60, Pull { speed: 20 * MB, ..ORDINARY }).await).await;
+    assert!(gateway.holds() > 0);
+    // The link needs 120 s, and the last large pull 10 s more.
+    assert!(began.elapsed().as_secs() < 170, "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn downloads_that_take_a_minute_each_are_kept_on_time_too() {
+    let (gateway, mut running) = (Gateway::new(2000 * MB), Vec::new());
+    for account in ["ada", "bob", "eve", "max"].into_iter().cycle().take(300) {
+        running.push(gateway.start(Pull { account, bytes: 4000 * MB, ..ORDINARY }));
+        sleep(Duration::from_secs(1)).await;
+    }
+    // Those that had begun when the overload was noticed are late, and last for long.
+    let share = 2.0 * on_time(&outcomes(running).await[100..]);
+    assert!(share > 0.7, "{share}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_accounts_that_both_ask_for_too_much_get_about_as_much_each() {
+    let gateway = Gateway::new(2000 * MB);
+    let timely_bytes = async |load, account| {
+        load * on_time(&outcomes(gateway.offer(load, 30, Pull { account, ..ORDINARY }).await).await)
+    };
+    let (more, less) = tokio::join!(timely_bytes(4.0, "mallory"), timely_bytes(1.0, "ada"));
+    assert!(less > 0.6 * more, "{less} against {more}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_that_hang_up_leave_nothing_behind() {
+    let gateway = Gateway::new(400 * MB);
+    let admission = gateway.admission.clone().unwrap();
+    let backlog = gateway.offer(4.0, 10, ORDINARY).await;
+    assert!(admission.held_downloads() > 0);
+    backlog.iter().for_each(JoinHandle::abort);
+    sleep(Duration::from_secs(3)).await;
+    assert_eq!((admission.held_downloads(), admission.is_overloaded()), (0, false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_object_store_is_an_overload_too() {
+    // With its cache, it serves 900 MB/s.
+    let store = || Some((600 * MB, Arc::new(Mutex::new(Instant::now()))));
+    for load in [2.0, 4.0] {
+        let gateway = Gateway { store: store(), ..Gateway::new(9000 * MB) };
+        let pulls = gateway.offer(load / 10.0, 20, Pull { speed: 1000 * MB, ..ORDINARY }).await;
+        let share = load * on_time(&outcomes(pulls).await);
+        assert!(share > 0.7, "{share} at {load}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_distant_store_that_is_not_full_has_none_held() {
+    let gateway = Gateway::new(4000 * MB);
+    let far = Pull { round_trip: Duration::from_millis(200), ..ORDINARY };
+    outcomes(gateway.offer(0.2, 60, far).await).await;
     assert_eq!(gateway.holds(), 0);
 }

@@ -15,6 +15,14 @@ use crate::served::Standing;
 use crate::upstream::FailedHash;
 use crate::{ContentTicket, Error, Hub, Result, hold};
 
+/// Part of a file, on its way to a client.
+pub struct Frames {
+    /// Its bytes.
+    pub frames: BoxStream<'static, Result<Frame>>,
+    /// Whether they come from the legacy hub, which may have begun to send them already.
+    pub are_relayed: bool,
+}
+
 impl Hub {
     /// The bytes of a ticket's file in `range`, which must lie within it.
     ///
@@ -25,7 +33,7 @@ impl Hub {
         ticket: &ContentTicket,
         range: Range<u64>,
     ) -> Result<BoxStream<'static, Result<Bytes>>> {
-        let frames = self.read_frames(ticket, range, Form::Plain, None).await?;
+        let Frames { frames, .. } = self.read_frames(ticket, range, Form::Plain, None).await?;
         Ok(frames.map_ok(|frame| frame.bytes).boxed())
     }
 
@@ -62,7 +70,7 @@ impl Hub {
         range: Range<u64>,
         form: Form,
         is_crowded: Option<Arc<AtomicBool>>,
-    ) -> Result<BoxStream<'static, Result<Frame>>> {
+    ) -> Result<Frames> {
         // If its repository has got a record since, that has the file's root or its tombstone.
         if let Some((name, legacy_id)) = &ticket.unrecorded
             && let Some(now) = Box::pin(hold(|| self.catalog.lookup(name))).await?
@@ -81,7 +89,7 @@ impl Hub {
             }
             Standing::Rootless { failed_hash } => {
                 let bytes = Box::pin(self.read_rootless(ticket, range, failed_hash)).await?;
-                return Ok(bytes.map_ok(Frame::raw).boxed());
+                return Ok(Frames { frames: bytes.map_ok(Frame::raw).boxed(), are_relayed: true });
             }
             _ => return Err(Error::ObjectNotFound(ticket.sha256)),
         };
@@ -93,7 +101,8 @@ impl Hub {
             source: self.store.read_frames(&root, range.clone(), form, is_crowded),
             left: range,
         };
-        Ok(stream::try_unfold(download, Download::next).boxed())
+        let frames = stream::try_unfold(download, Download::next).boxed();
+        Ok(Frames { frames, are_relayed: false })
     }
 }
 

@@ -49,6 +49,7 @@ use tessera_catalog::Catalog;
 use tessera_store::Store;
 use upstream::{TakeoverRecords, Upstream};
 
+pub use self::content::Frames;
 pub use access::Intent;
 pub use answer::{FileInfo, Info, Item, LfsFile, LogEntry, Object, Page, Summary, TreeEntry};
 pub use chunks::{IssuedPass, Pass};

@@ -28,14 +28,23 @@ use axum::Router;
 use axum::routing::any;
 use s3s::service::S3ServiceBuilder;
 use tessera_accounts::AuditLog;
+use tessera_admission::Admission;
 use tessera_buckets::Buckets;
 use tessera_runtime::Budget;
 
 /// Everything that S3 clients use. The bodies and replies of all their requests, apart from the bytes
 /// of objects, may take `request_memory_bytes` together.
-pub fn router(buckets: Buckets, audit_log: AuditLog, request_memory_bytes: u64) -> Router {
-    let mut service =
-        S3ServiceBuilder::new(operations::Operations { buckets: buckets.clone(), audit_log });
+pub fn router(
+    buckets: Buckets,
+    audit_log: AuditLog,
+    admission: Option<Admission>,
+    request_memory_bytes: u64,
+) -> Router {
+    let mut service = S3ServiceBuilder::new(operations::Operations {
+        buckets: buckets.clone(),
+        audit_log,
+        admission,
+    });
     service.set_auth(access::Keys(buckets.clone()));
     service.set_access(access::Keys(buckets));
     let server =

@@ -14,11 +14,12 @@ use s3s::dto::{
 };
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 use tessera_accounts::Access;
+use tessera_admission::{Admission, Demand, Part};
 use tessera_buckets::{Buckets, Pieces, Precondition, Source};
 use tessera_catalog::check_path;
 use tessera_http::{content_range, download_body};
 use tessera_keyspace::Object;
-use tessera_runtime::Timestamp;
+use tessera_runtime::{Meter, Timestamp};
 
 use crate::access::admitted;
 use crate::checksums::{self, checksum_fields};
@@ -33,10 +34,18 @@ const ESCAPED: &AsciiSet =
 
 pub(crate) async fn get(
     buckets: &Buckets,
+    admission: Option<&Admission>,
     request: S3Request<GetObjectInput>,
 ) -> S3Result<S3Response<GetObjectOutput>> {
     let GetObjectInput { bucket, key, range, .. } = request.input.clone();
-    let (headers, pieces) = read(buckets, request, (bucket, key), range).await?;
+    let (headers, mut pieces) = read(buckets, request, (bucket, key), range).await?;
+    if let Some(admission) = admission {
+        let holder = Meter::current().map(|meter| meter.holder().get()).unwrap_or_default();
+        let length = headers[CONTENT_LENGTH].to_str().ok().and_then(|it| it.parse().ok());
+        let (bytes, part) = (length.expect("it was written from a number"), Part::Whole);
+        let demand = Demand { holder, bytes, part, longest_silence: WAIT_FOR_FIRST_BYTES };
+        pieces = admission.regulate(demand, pieces);
+    }
     let body =
         download_body(pieces, WAIT_FOR_FIRST_BYTES).await.map_err(|error| refusal(error.into()))?;
     let body = Some(s3s::Body::http_body_unsync(body).into());

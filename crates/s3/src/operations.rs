@@ -10,6 +10,7 @@ use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 use serde_json::json;
 use tessera_accounts::{Access, AuditLog};
+use tessera_admission::Admission;
 use tessera_buckets::{Buckets, Precondition, Requester, Source};
 
 use crate::access::admitted;
@@ -25,6 +26,7 @@ type Answer<T> = S3Result<S3Response<T>>;
 pub(crate) struct Operations {
     pub(crate) buckets: Buckets,
     pub(crate) audit_log: AuditLog,
+    pub(crate) admission: Option<Admission>,
 }
 
 impl Operations {
@@ -203,7 +205,7 @@ impl S3 for Operations {
     }
 
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Answer<GetObjectOutput> {
-        objects::get(&self.buckets, request).await
+        objects::get(&self.buckets, self.admission.as_ref(), request).await
     }
 
     async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Answer<HeadObjectOutput> {

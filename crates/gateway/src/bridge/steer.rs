@@ -14,7 +14,7 @@ use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
 use tessera_admission::Part;
 use tessera_chunking::Hash;
-use tessera_hub::ContentTicket;
+use tessera_hub::{ContentTicket, Frames};
 use tessera_peers::{Choice, Content};
 use tessera_store::Form;
 
@@ -79,8 +79,11 @@ impl Steerable {
         form: Form,
     ) -> Result<Served> {
         let (hub, bytes) = (&gateway.hub, range.end - range.start);
-        let send =
-            |frames| admit(gateway, ticket, (bytes, self.part), frames::on_wire(frames, form));
+        let send = |Frames { frames, are_relayed }| match frames::on_wire(frames, form) {
+            // Its speed says nothing of this gateway, and the legacy hub would not wait for it.
+            source if are_relayed => source,
+            source => admit(gateway, ticket, (bytes, self.part), source),
+        };
         // hf_transfer asks for one byte first, and sends all its ranges to wherever that came from.
         let Some(steering) = gateway.settings.steering.as_ref().filter(|_| bytes > 1) else {
             return Ok(Served::Here(send(hub.read_frames(ticket, range, form, None).await?)));

@@ -56,19 +56,19 @@ impl Load {
 
     /// The downloads for each core plus the busy share of the processors, and how many of the
     /// downloads are of `content`. The first reacts at once, and the second sees all other work.
-    /// Late downloads that are held do not count, since a new one would go before them.
+    /// Downloads that are held do not count, since a new one would go before them.
     pub(super) fn now(&self, content: Content) -> (f32, u32) {
         let state = self.state.lock();
-        let late = self.admission.as_ref().map_or(0, Admission::late_downloads);
+        let held = self.admission.as_ref().map_or(0, Admission::held_downloads);
         let weighted = state.all_downloads as f32 - state.brief_downloads as f32 / 2.0;
-        let load = (weighted - late as f32).max(0.0) / self.cores + state.busy_share;
+        let load = (weighted - held as f32).max(0.0) / self.cores + state.busy_share;
         let downloads =
             state.files.get(&content.file).and_then(|it| it.downloads.get(&content.stretch));
         (load, downloads.copied().unwrap_or(0))
     }
 
     pub(super) fn is_full(&self) -> bool {
-        self.admission.as_ref().is_some_and(|admission| !admission.has_room())
+        self.admission.as_ref().is_some_and(|admission| !admission.has_room(Default::default()))
     }
 
     pub(super) fn begin(self: &Arc<Self>, content: Content, is_crowded: bool) -> Download {

@@ -187,7 +187,12 @@ impl Assembly {
         };
 
         let buckets = Buckets::new(hub.clone(), store.clone(), accounts.clone());
-        let s3 = tessera_s3::router(buckets, audit_log.clone(), settings.limits.request_memory);
+        let s3 = tessera_s3::router(
+            buckets,
+            audit_log.clone(),
+            admission.clone(),
+            settings.limits.request_memory,
+        );
 
         if engines.has_cells() {
             store.blocks().share_with(peers.clone());

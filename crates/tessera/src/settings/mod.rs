@@ -185,13 +185,9 @@ pub(crate) struct Limits {
     #[arg(long, env = "TESSERA_READ_AHEAD", value_name = "SIZE", default_value = "6MiB")]
     #[arg(value_parser = parse_bytes)]
     pub(crate) read_ahead: u64,
-    /// The speed at which a download counts as on time, such as 62500kB/s. A gateway that cannot
-    /// give it to all downloads gives it to some, and holds the others. With 0 it never holds any
-    // It is meant to keep some pulls on time in an overload, but this rule has gained only in a
-    // model of a full link. That is why it is off: on the reference cluster 13.3 Gb/s were on time
-    // with it and 13.9 without. Try it only where the gateways' links are what is full
-    // (journal/overload.md).
-    #[arg(long, env = "TESSERA_DOWNLOAD_PACE", value_name = "RATE", default_value = "0")]
+    /// The speed at which a download counts as on time. A gateway that is too full to give it to all
+    /// lets new ones wait. With 0 none ever waits
+    #[arg(long, env = "TESSERA_DOWNLOAD_PACE", value_name = "RATE", default_value = "62500kB/s")]
     #[arg(value_parser = parse_rate)]
     pub(crate) download_pace: u64,
     /// Memory for chunks that are being fetched and decoded

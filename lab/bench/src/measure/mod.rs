@@ -35,6 +35,7 @@ mod migration_cost;
 mod migration_dedup;
 mod open_streams;
 mod outage;
+mod overload;
 mod own_push;
 mod plan_accuracy;
 mod popular_base;
@@ -140,6 +141,8 @@ enum Benchmark {
     OpenStreams(open_streams::Args),
     /// The main job on a cluster, while one process is frozen or dead.
     Outage(outage::Args),
+    /// Pulls at twice and four times what gateways can send, and just afterwards.
+    Overload(overload::Args),
     /// `tessera push` of a large file against SHA-256, and of many small ones.
     OwnPush(own_push::Args),
     /// `migrate plan` against the truth, when one account has a third of the bytes.
@@ -205,6 +208,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::MigrationDedup(args) => migration_dedup::run(args).await?,
         Benchmark::OpenStreams(args) => open_streams::run(args).await?,
         Benchmark::Outage(args) => outage::run(args).await?,
+        Benchmark::Overload(args) => overload::run(args).await?,
         Benchmark::OwnPush(args) => own_push::run(args).await?,
         Benchmark::PlanAccuracy(args) => plan_accuracy::run(args).await?,
         Benchmark::PopularBase(args) => popular_base::run(args).await?,

@@ -9,7 +9,7 @@ use lab_scenarios::files::{MIB, ensure_same, noise};
 
 #[tokio::test]
 async fn held_downloads_get_their_bytes_and_the_gateway_says_that_it_is_overloaded() -> Result<()> {
-    let node = Node::options().env("TESSERA_DOWNLOAD_PACE", "62500kB/s").start().await?;
+    let node = Node::start().await?;
     let model = Client::new(&node.url).token(ADMIN_TOKEN).model("ada/model");
     let bytes = noise(1, 20 * MIB);
     model.create(false).await?;
@@ -25,9 +25,18 @@ async fn held_downloads_get_their_bytes_and_the_gateway_says_that_it_is_overload
         let wanted = range.start as u64..range.end as u64;
         ensure_same(&model.pull_range(protocol, "main", "a.bin", wanted).await?, &bytes[range])
     });
-    try_join_all(pulls).await?;
-    assert!(node.operator.counter("tessera_admission_holds_total").await? >= 5);
-
-    gate.open();
+    let meanwhile = async {
+        let holds = async || Ok(node.operator.counter("tessera_admission_holds_total").await? >= 5);
+        eventually("every large download is held", holds).await?;
+        // Nothing else waits.
+        model.push(Protocol::Xet, "main", "b.bin", bytes.clone()).await?;
+        ensure_same(
+            &model.pull_range(Protocol::WholeFile, "main", "b.bin", 5..99).await?,
+            &bytes[5..99],
+        )?;
+        gate.open();
+        Ok(())
+    };
+    futures::try_join!(try_join_all(pulls), meanwhile)?;
     eventually("the overload is over", async || says(false).await).await
 }

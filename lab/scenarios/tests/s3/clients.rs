@@ -166,3 +166,32 @@ async fn an_upload_that_awaits_its_commit_outlives_a_key_of_the_same_bytes() -> 
     ada.commit("ada/weights.s3", &[("aws/large.bin", &bytes)]).await?;
     read(&site, "boto3", ("aws", "aws")).await
 }
+
+#[tokio::test]
+async fn an_overloaded_gateway_holds_only_the_bodies_of_downloads() -> Result<()> {
+    const HELD: &str = "\
+import boto3, os
+s3, data = boto3.client('s3'), os.urandom(3 << 20)
+s3.create_bucket(Bucket='weights')
+s3.put_object(Bucket='weights', Key='a', Body=data)
+assert s3.head_object(Bucket='weights', Key='a')['ContentLength'] == len(data)
+body = s3.get_object(Bucket='weights', Key='a')['Body']
+# These bytes only keep it waiting.
+start = body.read(300)
+open('is-waiting', 'w').close()
+assert start + body.read() == data
+";
+    let site = Site::start().await?;
+    let gate = site.node.gates.close("admitting-downloads")?;
+    let operator = &site.node.operator;
+    let is_overloaded = async || Ok(operator.status().await?["nodes"][0]["overloaded"] == true);
+    lab_scenarios::eventually("the gateway is overloaded", is_overloaded).await?;
+    let release = async {
+        let is_waiting = async || Ok(site.home.path().join("is-waiting").exists());
+        lab_scenarios::eventually("the download has had a few bytes", is_waiting).await?;
+        assert_eq!(operator.counter("tessera_admission_holds_total").await?, 1);
+        gate.open();
+        Ok(())
+    };
+    futures::try_join!(site.run(s3::boto3()?.python(), &["-c", HELD]), release).map(drop)
+}

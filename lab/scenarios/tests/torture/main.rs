@@ -62,6 +62,11 @@ async fn every_promise_is_kept_when_the_legacy_hub_lists_the_wrong_files() -> Re
         .await
 }
 
+#[tokio::test]
+async fn every_promise_is_kept_and_every_download_finishes_in_an_overload() -> Result<()> {
+    keeps_every_promise("--embedded --duration 20s --stint 5s --teams 2 --faults overload").await
+}
+
 /// Plants `bug` in every node, and expects a run without faults to fail and to name `promise`.
 async fn is_caught(bug: &str, promise: &str, arguments: &str) -> Result<()> {
     let folder = tempfile::tempdir()?;

@@ -4,6 +4,7 @@ pub(crate) mod disk;
 mod lies;
 mod mistakes;
 mod network;
+mod overload;
 mod plan;
 
 use std::collections::BTreeMap;
@@ -181,8 +182,9 @@ impl<'a> Nemesis<'a> {
 
     /// The nodes of an embedded store share one disk, so a fault of that disk strikes them all.
     /// A node that is started by mistake is no gateway of the run, and so excuses nothing.
+    /// Nor does an overload, in which only the crowd's downloads may be slow.
     fn gateways_struck(&self, kind: Kind, member: &Member) -> Vec<String> {
-        if matches!(kind, Kind::EmptyBucket | Kind::CopiedStore) {
+        if matches!(kind, Kind::EmptyBucket | Kind::CopiedStore | Kind::Overload) {
             return Vec::new();
         }
         let strikes_the_disk =
@@ -275,6 +277,12 @@ impl<'a> Nemesis<'a> {
             }
             Kind::PowerLoss => self.lose_power(&self.users_of_disk(member), brief).await?,
             Kind::Blackout => self.lose_power(&Vec::from_iter(&stage.members), brief).await?,
+            Kind::Overload => {
+                let nodes = stage.with_role(Role::Node).into_iter();
+                let mut gateways = nodes.zip(&stage.access.gateways);
+                let (_, url) = gateways.find(|it| it.0.name == member.name).expect("it is a node");
+                overload::crowd(url, &stage.access.outsider_token, self.kinds == [kind]).await?
+            }
             Kind::FalseDenial
             | Kind::StaleRefs
             | Kind::EmptyRefs

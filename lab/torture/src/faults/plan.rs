@@ -31,6 +31,8 @@ pub enum Kind {
     PowerLoss,
     /// The same, for every process at once.
     Blackout,
+    /// A crowd asks it for far more bytes than it can send.
+    Overload,
     /// The legacy hub answers some requests with a false `RepoNotFound`.
     FalseDenial,
     /// It lists refs as they were some seconds ago.
@@ -68,7 +70,7 @@ impl Kind {
     /// The kinds that a run has unless it names some: those in which a process or a disk fails.
     pub(crate) fn failures() -> Vec<Self> {
         let all = Self::value_variants().iter().copied();
-        all.filter(|kind| !kind.is_lie() && !kind.is_mistake()).collect()
+        all.filter(|kind| !kind.is_lie() && !kind.is_mistake() && *kind != Self::Overload).collect()
     }
 
     /// Whether the legacy hub answers falsely. It then stands behind a proxy, which no partition cuts.
@@ -119,7 +121,7 @@ impl Kind {
             _ if self.is_lie() => role == Role::Legacy,
             (Self::Restore, _) => role == Role::Node && !embedded,
             _ if self.is_mistake() => role == Role::Node && embedded,
-            (Self::Blackout, _) => role == Role::Node,
+            (Self::Blackout | Self::Overload, _) => role == Role::Node,
             // etcd does not get its time from the C library, where the jumps are made.
             (Self::ClockJump, _) => role != Role::Etcd,
             // The other faults need a disk.

@@ -180,6 +180,15 @@ impl Wire {
         }
     }
 
+    /// Downloads a whole file without keeping it.
+    pub(crate) async fn compare(&self, url: &str, mut expected: &[u8]) -> Step<Answer> {
+        let mut response = self.open(url, None).await?;
+        while let Some(piece) = response.chunk().await.map_err(broken)? {
+            expected = expected.strip_prefix(&*piece).ok_or_else(|| malformed("other bytes"))?;
+        }
+        Ok(if expected.is_empty() { Answer::Done } else { malformed("too few bytes") })
+    }
+
     /// Opens a URL that needs no token, from its first byte to its last if they are given.
     pub(super) async fn open(&self, url: &str, range: Option<(u64, u64)>) -> Step<Response> {
         let mut url = url.to_owned();
