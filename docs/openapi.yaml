@@ -991,6 +991,7 @@ components:
         repositories: { $ref: "#/components/schemas/Tally" }
         accounts: { type: array, items: { $ref: "#/components/schemas/AccountTally" } }
         blocked: { type: array, items: { $ref: "#/components/schemas/Blocked" } }
+        is_of_buckets: { type: boolean }
     Tally:
       description: Counts of repositories, and the bytes of those that have been sized.
       type: object

@@ -21,6 +21,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [Fragmentation](fragmentation.md) | That it needs a cap. |
 | Serving | [Reading](reading.md) | That slow readers were nearly free, and that more read-ahead is better. |
 | | [The S3 bridge](s3-bridge.md), [uploads in parts](parts.md) | |
+| | [Taking over a bucket](bucket-takeover.md) | That a bucket can switch in one step, as a hub does. |
 | | [Who is told of Xet on a branch](xet-on-branches.md), [tags from cards](card-tags.md) | That withholding Xet's headers is safe for every old release. |
 | | [Sending](sending.md) | That the copy was worth removing, and that huge pages are free. |
 | | [The cache](cache.md) | That one hop must beat two. |

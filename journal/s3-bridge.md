@@ -28,7 +28,7 @@ At first we judged by the clock whether a key was newer than a pinned id. That w
 The first read of `main` after a write now writes, which a right answer needs. It may use the reserve, since a full store must go on reading. A closing makes the writes under way
 try again, so readers leave an epoch open for 100 ms. One doubt remains: after a restore, epochs are counted again, so an id from the lost time can come to be accepted.
 
-For a takeover, a bucket's record has a depth, a key's record holds the whole key and may be a tombstone, and ETags, times and headers are kept as given.
+For [a takeover](bucket-takeover.md), a bucket's record has a depth, a key's record holds the whole key and may be a tombstone, and ETags, times and headers are kept as given.
 
 ## A root counts its keys
 

@@ -14,7 +14,7 @@ use clap::Parser;
 enum Task {
     /// Build for release, then migrate a legacy hub under live traffic.
     Demo {
-        /// `--stay` leaves it running, and `--cluster` uses etcd and Ceph.
+        /// `--stay` leaves it running, `--cluster` uses etcd and Ceph, and `--gitea` a Gitea on MinIO.
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         arguments: Vec<String>,
     },

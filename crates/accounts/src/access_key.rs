@@ -29,6 +29,11 @@ impl Token {
     }
 }
 
+fn without_text(mut hash: Sha256) -> Sha256 {
+    hash.0[size_of::<TokenId>()..].fill(0);
+    hash
+}
+
 impl Signer {
     /// The secret of the access key with this id.
     pub fn secret_access_key(&self, id: TokenId) -> String {
@@ -39,9 +44,16 @@ impl Signer {
 impl Accounts {
     /// Makes an access key, and its user if need be.
     pub async fn create_access_key(&self, user: &str, scope: Scope) -> Result<TokenId> {
-        let mut hash = Sha256(random());
-        hash.0[size_of::<TokenId>()..].fill(0);
-        self.create_with_hash(user, scope, hash).await
+        self.create_with_hash(user, scope, without_text(Sha256(random()))).await
+    }
+
+    /// The token of a key that another server issued. It is made once, so a revocation or a limit lasts.
+    pub async fn adopt_access_key(&self, user: &str, access_key_id: &str) -> Result<TokenId> {
+        let hash = without_text(Sha256::of(format!("{user}/{access_key_id}").as_bytes()));
+        match self.token(TokenId::of(hash)).await? {
+            Some(token) => Ok(token.id()),
+            None => self.create_with_hash(user, Scope::everything(), hash).await,
+        }
     }
 
     /// Takes from an access key whatever `most` lacks.

@@ -10,7 +10,7 @@ const PHASES = {
   paused: "Paused. Clients are served as before.",
   idle: "All that was asked for is done. `tessera migrate start` takes the rest.",
   switched: "Every repository is switched. `tessera migrate verify` comes next.",
-  verified: "Verified: the legacy hub can be turned off.",
+  verified: "Verified: the legacy store can be turned off.",
 };
 
 const showPace = paceControls("migration",

@@ -73,4 +73,5 @@ convert! {
     tessera_collector::Error,
     tessera_hub::Error, tessera_hub_takeover::Error,
     tessera_migration::Error,
+    tessera_bucket_takeover::Error,
 }

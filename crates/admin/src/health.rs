@@ -156,7 +156,10 @@ impl Admin {
     async fn legacy_problems(&self) -> Vec<String> {
         match (self.attachment.objection(), &self.migration) {
             (Some(objection), _) => vec![objection],
-            (None, None) => Vec::new(),
+            (None, None) => match &self.bucket_takeover {
+                Some(takeover) => Vec::from_iter(takeover.unreachable().await),
+                None => Vec::new(),
+            },
             (None, Some(migration)) => {
                 let health = migration.legacy_health(true).await;
                 health.unreachable.into_iter().chain(health.denies).collect()

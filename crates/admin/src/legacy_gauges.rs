@@ -32,13 +32,19 @@ impl LegacyGauges {
 impl Admin {
     pub(crate) fn update_legacy_gauges(&self) {
         let turn = self.0.legacy_gauges.turn.clone().try_lock_owned();
-        let (Some(migration), Ok(turn)) = (self.migration.clone(), turn) else { return };
+        let has_legacy_store = self.migration.is_some() || self.bucket_takeover.is_some();
+        let (true, Ok(turn)) = (has_legacy_store, turn) else { return };
         let admin = self.clone();
         tokio::spawn(async move {
-            let health = migration.legacy_health(admin.is_spokesman()).await;
             let gauges = &admin.0.legacy_gauges;
-            gauges.unreachable.set(health.unreachable.is_some().into());
-            gauges.denies.set(health.denies.is_some().into());
+            if let Some(migration) = &admin.migration {
+                let health = migration.legacy_health(admin.is_spokesman()).await;
+                gauges.unreachable.set(health.unreachable.is_some().into());
+                gauges.denies.set(health.denies.is_some().into());
+            }
+            if let Some(takeover) = &admin.bucket_takeover {
+                gauges.unreachable.set(takeover.unreachable().await.is_some().into());
+            }
             tokio::time::sleep(REST).await;
             drop(turn);
         });

@@ -64,6 +64,8 @@ pub struct Services {
     pub collection: Options,
     /// The migration, if the node was given a legacy hub.
     pub migration: Option<tessera_hub_takeover::Migration>,
+    /// Or the takeover of its legacy buckets.
+    pub bucket_takeover: Option<tessera_bucket_takeover::BucketTakeover>,
     /// Whether the node's legacy hub, or its lack of one, agrees with the store's.
     pub attachment: Arc<tessera_hub_takeover::Attachment>,
     /// Whether the store still owns its cells.

@@ -23,6 +23,9 @@ const LONG_PIECE_BYTES: usize = 128 << 10;
 type BoxError = Box<dyn StdError + Send + Sync>;
 type Stated = Box<dyn FnOnce() -> Result<Option<Vec<u8>>, BoxError> + Send>;
 
+/// The bytes of a body as they arrive.
+pub type BodyPieces = BoxStream<'static, Result<Bytes, BoxError>>;
+
 /// What a sender says of a body.
 #[derive(Default)]
 pub struct Claims {
@@ -39,7 +42,7 @@ pub struct Body {
     /// What else is stated.
     pub claims: Claims,
     /// Its bytes.
-    pub pieces: BoxStream<'static, Result<Bytes, BoxError>>,
+    pub pieces: BodyPieces,
 }
 
 /// What the bytes of a body were seen to have.
@@ -53,14 +56,14 @@ pub struct Digests {
 
 impl Claims {
     /// Those of a body whose checksum is to be taken, and is not stated.
-    pub(crate) fn taking(algorithm: Option<Algorithm>) -> Self {
+    pub fn taking(algorithm: Option<Algorithm>) -> Self {
         Self { md5: None, checksum: algorithm.map(|it| (it, Box::new(|| Ok(None)) as Stated)) }
     }
 }
 
 impl Body {
     /// Its pieces, which end in an error if a claim is false; and its digests, once they have ended.
-    pub fn checked(self) -> (BoxStream<'static, Result<Bytes, BoxError>>, Arc<OnceLock<Digests>>) {
+    pub fn checked(self) -> (BodyPieces, Arc<OnceLock<Digests>>) {
         let seen = Arc::new(OnceLock::new());
         let hasher = self.claims.checksum.as_ref().map(|(algorithm, _)| Hasher::new(*algorithm));
         let start = (self, (Md5::new(), hasher), seen.clone());

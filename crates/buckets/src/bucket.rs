@@ -10,21 +10,25 @@ use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Caller, Origin};
 use tessera_catalog::{Error as CatalogError, Repository, RepositoryName, RepositoryRecord};
 use tessera_hub::Error as HubError;
-use tessera_keyspace::{Keyspace, Selection};
+use tessera_keyspace::{Custody, Selection};
 use tessera_metadata::{FormatLevel, Key, Record, Version};
 use tessera_runtime::{Timestamp, fault};
 use tessera_store::RepositoryId;
 
-use crate::{Buckets, Error, Requester, Result, hold};
+use crate::layout::make_for_legacy;
+use crate::{Buckets, Error, Layout, Portion, Requester, Result, Stage, Upstream, hold};
 
 /// What a bucket's name stands for, or last stood for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BucketRecord {
-    owner: String,
+    /// The user whose keys may use it.
+    pub owner: String,
     /// The repository of the keys that have no more than `depth` parts; at depth 0, of all keys.
-    repository: RepositoryId,
+    pub repository: RepositoryId,
     /// How many parts of a longer key name its repository.
-    depth: u8,
+    pub depth: u8,
+    /// Whether it came from a legacy bucket.
+    pub is_taken_over: bool,
 }
 
 impl Record for BucketRecord {
@@ -36,24 +40,24 @@ impl Record for BucketRecord {
 pub struct Bucket {
     pub(crate) buckets: Buckets,
     pub(crate) requester: Requester,
-    /// The name of its repository.
+    /// The name of the repository that stands for it.
     pub name: RepositoryName,
-    pub(crate) keys: Keyspace,
+    pub(crate) layout: Layout,
 }
 
 impl Buckets {
     /// The bucket of this name, if the requester has this access to it.
     pub async fn open(&self, requester: &Requester, name: &str, access: Access) -> Result<Bucket> {
-        let is_alive = |keys: Keyspace| async move { keys.last_write().await };
+        let is_alive = |it: Bucket| async move { Ok(it.layout.root.keys.last_write().await?) };
         Ok(self.open_with(requester, (name, access), is_alive).await?.0)
     }
 
     /// Opens a bucket and makes a `read` of it, usually in one call. That read must notice a deletion.
-    pub(crate) async fn open_with<T, F: Future<Output = tessera_keyspace::Result<T>>>(
+    pub(crate) async fn open_with<T, F: Future<Output = Result<T>>>(
         &self,
         requester: &Requester,
         (name, access): (&str, Access),
-        read: impl Fn(Keyspace) -> F,
+        read: impl Fn(Bucket) -> F,
     ) -> Result<(Bucket, T)> {
         let mut guess = self.0.likely.get(name);
         loop {
@@ -61,14 +65,15 @@ impl Buckets {
                 Some(record) => (true, record),
                 None => (false, hold(|| self.find(name)).await?.1.ok_or(Error::NoSuchBucket)?),
             };
+            let layout = self.layout_of(name, record)?;
             let bucket = Bucket {
                 buckets: self.clone(),
                 requester: requester.clone(),
-                name: RepositoryName::of_bucket(&record.owner, name)?,
-                keys: Keyspace::new(&self.0.store, record.repository),
+                name: layout.root.name.clone(),
+                layout,
             };
             let found = match admit(&requester.caller, access, &bucket.name) {
-                Ok(()) => hold(|| read(bucket.keys.clone())).await,
+                Ok(()) => hold(|| read(bucket.clone())).await,
                 Err(refusal) => Err(refusal),
             };
             match found {
@@ -91,13 +96,42 @@ impl Buckets {
                 (seen, None) => seen,
             };
             let repository = hold(|| self.repository_for(repository_name)).await?;
-            let (key, record) =
-                (self.key(name), BucketRecord { owner: owner.into(), repository, depth: 0 });
+            let (key, owner) = (self.key(name), owner.into());
+            let record = BucketRecord { owner, repository, depth: 0, is_taken_over: false };
             requester.may_have_written.set(true);
             if hold(|| metadata.put_if(&key, seen, &record)).await?.is_committed() {
                 return Ok(());
             }
         }
+    }
+
+    /// Gives `owner` a bucket whose keys a legacy bucket answers for, unless the name is in use.
+    /// Returns whichever bucket then has the name.
+    pub async fn attach(&self, name: &str, owner: &str, depth: u8) -> Result<Layout> {
+        let metadata = self.0.store.metadata();
+        metadata.require_format(FormatLevel::TWO).await?;
+        loop {
+            let seen = match self.find(name).await? {
+                (_, Some(record)) => return self.layout_of(name, record),
+                (seen, None) => seen,
+            };
+            let root = RepositoryName::of_bucket(owner, name)?;
+            let repository = make_for_legacy(self.0.hub.catalog(), &root).await?;
+            metadata.put_if(&repository.key(), None, &Stage::Attached).await.map(drop)?;
+            let record =
+                BucketRecord { owner: owner.into(), repository, depth, is_taken_over: true };
+            let outcome = metadata.put_if(&self.key(name), seen, &record).await;
+            outcome.map(drop).map_err(tessera_metadata::Error::repeatable)?;
+        }
+    }
+
+    /// The repositories of the bucket of this name, if there is one.
+    pub async fn layout(&self, name: &str) -> Result<Option<Layout>> {
+        self.find(name).await?.1.map(|record| self.layout_of(name, record)).transpose()
+    }
+
+    fn layout_of(&self, bucket: &str, record: BucketRecord) -> Result<Layout> {
+        Layout::new((&self.0.store, self.0.hub.catalog()), bucket, record, self.0.prefixes.clone())
     }
 
     /// The buckets of the requester's user that the key may read, by name, and when each was made.
@@ -108,6 +142,7 @@ impl Buckets {
         let is_wanted = |it: &Repository| {
             !it.deleted
                 && it.name.bucket().is_some()
+                && !it.name.name().contains("._")
                 && admit(caller, Access::Read, &it.name).is_ok()
         };
         let catalog = self.0.hub.catalog();
@@ -129,7 +164,12 @@ impl Buckets {
     async fn repository_for(&self, name: &RepositoryName) -> Result<RepositoryId> {
         let catalog = self.0.hub.catalog();
         match catalog.lookup(name).await?.filter(|found| !found.deleted) {
-            Some(found) if catalog.has_keys(&found.name, found.id).await? => Ok(found.id),
+            Some(found)
+                if catalog.has_keys(&found.name, found.id).await?
+                    && !catalog.keys(found.id).is_taken_over().await? =>
+            {
+                Ok(found.id)
+            }
             Some(_) => Err(Error::NameOfRepository(name.owner_and_name())),
             None => match Box::pin(self.0.hub.create_for_keys(name)).await {
                 Err(HubError::Catalog(CatalogError::RepositoryExists(other))) => {
@@ -149,9 +189,6 @@ impl Buckets {
             return Ok((None, None));
         };
         let record = found.value;
-        if record.depth > 0 {
-            return Err(Error::Invalid("a later release made this bucket: upgrade this node"));
-        }
         let repository = RepositoryName::of_bucket(&record.owner, name)?;
         let repository = self.0.hub.catalog().lookup(&repository).await?;
         let is_alive = repository.is_some_and(|it| it.id == record.repository && !it.deleted);
@@ -169,12 +206,14 @@ impl Bucket {
     /// Deletes it, and with it any open uploads, unless it has a key.
     pub async fn delete(&self) -> Result<()> {
         let (catalog, metadata) = (self.buckets.0.hub.catalog(), self.buckets.0.store.metadata());
+        let keys = &self.layout.root.keys;
         hold(|| async {
-            let last = self.keys.last_write().await?;
-            if !self.keys.list(Selection::default(), 1).await?.is_empty() {
+            catalog.require_deletable(&self.name, keys.repository()).await?;
+            let last = keys.last_write().await?;
+            if !keys.list(Selection::default(), 1).await?.is_empty() {
                 return Err(Error::NotEmpty);
             }
-            let seen = catalog.find(self.keys.repository()).await?.ok_or(Error::NoSuchBucket)?;
+            let seen = catalog.find(keys.repository()).await?.ok_or(Error::NoSuchBucket)?;
             let tombstone = RepositoryRecord { deleted: true, ..seen.record.clone() };
             let mut transaction = catalog.replacing(&self.name, Some(&seen), &tombstone);
             transaction.require(&seen.id.key::<tessera_keyspace::LastWrite>(), Some(last.version));
@@ -184,6 +223,17 @@ impl Bucket {
             metadata.commit(transaction).await?.is_committed().then_some(()).ok_or(Error::Contended)
         })
         .await
+    }
+
+    pub(crate) fn upstream(&self) -> Result<&dyn Upstream> {
+        let upstream = self.buckets.0.upstream.as_deref();
+        upstream.filter(|it| it.has(&self.layout.bucket)).ok_or(Error::NoLegacyBucket)
+    }
+
+    /// Whether writes to this repository must be offered to the legacy bucket.
+    pub(crate) async fn is_legacy(&self, portion: &Portion) -> Result<bool> {
+        let is_taken_over = self.layout.record.is_taken_over;
+        Ok(is_taken_over && hold(|| portion.keys.custody()).await? < Custody::Frozen)
     }
 
     /// Refuses unless the key may still write here. A client decides how long its request takes.

@@ -55,6 +55,12 @@ pub enum Error {
     Store(StoreError),
     #[error("too many writers are changing this key at once: try again")]
     Contended,
+    #[error("these keys are still being taken over from the legacy bucket")]
+    NotSwitched,
+    #[error("this bucket is being taken over, and this node lacks its --legacy-bucket")]
+    NoLegacyBucket,
+    #[error("{message}")]
+    Upstream { kind: ErrorKind, message: String },
 }
 
 impl Error {
@@ -67,6 +73,7 @@ impl Error {
             | Self::NameOfRepository(_)
             | Self::AlreadyYours
             | Self::NotEmpty
+            | Self::NotSwitched
             | Self::ConditionFailed
             | Self::NotModified(_) => ErrorKind::Conflict,
             Self::InvalidRange { .. }
@@ -76,6 +83,8 @@ impl Error {
             | Self::PartTooSmall(_)
             | Self::Invalid(_) => ErrorKind::Invalid,
             Self::Contended => ErrorKind::Retry,
+            Self::NoLegacyBucket => ErrorKind::Internal,
+            Self::Upstream { kind, .. } => *kind,
             Self::Accounts(error) => error.kind(),
             Self::Catalog(error) => error.kind(),
             Self::Hub(error) => error.kind(),
@@ -107,6 +116,7 @@ impl From<KeyspaceError> for Error {
             KeyspaceError::NoSuchKey => Self::NoSuchKey,
             KeyspaceError::ConditionFailed => Self::ConditionFailed,
             KeyspaceError::Contended => Self::Contended,
+            KeyspaceError::NotSwitched => Self::NotSwitched,
             KeyspaceError::Store(error) => error.into(),
         }
     }

@@ -6,9 +6,11 @@
 //! | To follow | Start at |
 //! |---|---|
 //! | how a bucket is found, and who may use it | `bucket.rs` |
+//! | which of its repositories holds a key | `layout.rs` |
 //! | a read | `read.rs` |
 //! | a PUT, a copy or a deletion | `write.rs` |
 //! | an upload in parts | `multipart.rs` |
+//! | what is asked of a legacy bucket | `upstream.rs` |
 //!
 //! Clients give up after a few refusals, so a failing engine is waited for. The caller bounds that wait.
 
@@ -16,8 +18,13 @@ mod body;
 mod bucket;
 mod checksum;
 mod error;
+mod layout;
+mod legacy_key;
+mod merge;
 mod multipart;
 mod read;
+mod restore;
+mod upstream;
 mod write;
 
 use std::sync::Arc;
@@ -32,11 +39,13 @@ use tessera_keyspace::MayHaveWritten;
 use tessera_runtime::{ErrorKind, Turns, patiently};
 use tessera_store::{RepositoryId, Store};
 
-pub use body::{Body, Claims, Digests};
+pub use body::{Body, BodyPieces, Claims, Digests};
 pub use bucket::{Bucket, BucketRecord};
 pub use error::{Error, Result};
+pub use layout::{Layout, Portion, Stage};
 pub use multipart::{Choice, ChosenPart, Completing, MAX_PARTS, OpenUpload, PartInfo};
-pub use read::{Pieces, Precondition, Source};
+pub use read::{Pieces, Precondition, Reading, Source};
+pub use upstream::{Extent, Forward, Found, Upstream, Write};
 
 /// All buckets. It holds only caches, and clones share them.
 #[derive(Clone)]
@@ -46,6 +55,10 @@ struct Shared {
     hub: Hub,
     store: Store,
     accounts: Accounts,
+    upstream: Option<Arc<dyn Upstream>>,
+    /// The repository of each prefix of a bucket, which never changes.
+    prefixes: Arc<Cache<(RepositoryId, String), layout::Indexed>>,
+    legacy_keys: Cache<String, (legacy_key::LegacyKey, tokio::time::Instant)>,
     /// What a name meant when last read. Only ever a guess, checked by the read that uses it.
     likely: Cache<String, BucketRecord>,
     /// A node's writers of one key, or of one file's count, would only conflict.
@@ -64,12 +77,20 @@ pub struct Requester {
 
 impl Buckets {
     /// The buckets of this store, whose bytes are read through `hub`.
-    pub fn new(hub: Hub, store: Store, accounts: Accounts) -> Self {
+    pub fn new(
+        hub: Hub,
+        store: Store,
+        accounts: Accounts,
+        upstream: Option<Arc<dyn Upstream>>,
+    ) -> Self {
         let (key_turns, file_turns) = Default::default();
         Self(Arc::new(Shared {
             hub,
             store,
             accounts,
+            upstream,
+            prefixes: Cache::new(100_000).into(),
+            legacy_keys: Cache::new(100),
             likely: Cache::new(10_000),
             key_turns,
             file_turns,
@@ -78,15 +99,25 @@ impl Buckets {
 
     /// The holder and the secret of an access key. `None` if it is unknown, revoked or expired.
     pub async fn access_key(&self, access_key_id: &str) -> Result<Option<(Caller, String)>> {
-        let Ok(id) = TokenId::of_access_key(access_key_id) else { return Ok(None) };
+        if let Ok(id) = TokenId::of_access_key(access_key_id)
+            && let Some(caller) = self.holder_of(id).await?
+        {
+            return Ok(Some((caller, self.0.hub.signer().secret_access_key(id))));
+        }
+        let Some((id, secret)) = hold(|| self.legacy_key(access_key_id)).await? else {
+            return Ok(None);
+        };
+        Ok(self.holder_of(id).await?.map(|caller| (caller, secret)))
+    }
+
+    async fn holder_of(&self, id: TokenId) -> Result<Option<Caller>> {
         let caller = hold(|| self.0.accounts.caller(id)).await?;
-        let caller = caller.filter(|it| it.token().is_some_and(|token| token.is_access_key()));
-        Ok(caller.map(|caller| (caller, self.0.hub.signer().secret_access_key(id))))
+        Ok(caller.filter(|it| it.token().is_some_and(|token| token.is_access_key())))
     }
 }
 
 /// Repeats `attempt` while it fails with [`ErrorKind::Retry`], on the terms of [`tessera_hub::hold`].
-async fn hold<T, E: Into<Error>, F: Future<Output = Result<T, E>>>(
+pub async fn hold<T, E: Into<Error>, F: Future<Output = Result<T, E>>>(
     mut attempt: impl FnMut() -> F,
 ) -> Result<T> {
     const LONGEST_HOLD: Duration = Duration::from_secs(120);

@@ -7,15 +7,15 @@ use futures::{StreamExt, TryStreamExt};
 use md5::{Digest, Md5};
 use tessera_accounts::Access;
 use tessera_keyspace::{
-    Algorithm, Checksum, Completion, Condition, Headers, Keyspace, Listed, Object, Selection,
-    Upload,
+    Algorithm, Checksum, Completion, Condition, Headers, Held, Listed, Object, Selection, Upload,
 };
 use tessera_runtime::{Reserve, Timestamp, charge};
 use tessera_store::{Chosen, Error as StoreError, FileId, Hashed, Part, Parts, UploadId};
 
 use crate::write::as_copy_refusal;
 use crate::{
-    Body, Bucket, Buckets, Claims, Digests, Error, Requester, Result, Source, checksum, hold,
+    Body, Bucket, Buckets, Claims, Digests, Error, Extent, Portion, Reading, Requester, Result,
+    Source, Write, checksum, hold,
 };
 
 /// The highest number that a part may have.
@@ -31,6 +31,7 @@ const LISTED_UPLOAD_BYTES: usize = 8 << 10;
 pub struct OpenUpload {
     /// Its bucket.
     pub bucket: Bucket,
+    portion: Portion,
     key: String,
     id: UploadId,
     /// Its record when it was opened.
@@ -79,6 +80,8 @@ pub struct Completing<P> {
     upload: OpenUpload,
     condition: Condition,
     completion: Completion,
+    /// The number and the MD5 of each part.
+    listed: Vec<(u32, [u8; 16])>,
     /// `None` if another request has completed it.
     parts: Option<P>,
 }
@@ -99,14 +102,12 @@ impl Buckets {
         id: UploadId,
         access: Access,
     ) -> Result<OpenUpload> {
-        let read = |keys: Keyspace| async move { keys.upload(key, id).await };
-        let (bucket, found) = self.open_with(requester, (bucket, access), read).await?;
-        Ok(OpenUpload {
-            bucket,
-            key: key.into(),
-            id,
-            record: found.ok_or(Error::NoSuchUpload)?.value,
-        })
+        let read = |bucket: Bucket| async move {
+            let portion = bucket.layout.look_up(key).await?.map_err(|_| Error::NoSuchUpload)?;
+            Ok((portion.keys.upload(key, id).await?.ok_or(Error::NoSuchUpload)?.value, portion))
+        };
+        let (bucket, (record, portion)) = self.open_with(requester, (bucket, access), read).await?;
+        Ok(OpenUpload { bucket, portion, key: key.into(), id, record })
     }
 }
 
@@ -124,8 +125,17 @@ impl Bucket {
                 "only a CRC can be taken of a whole object that comes in parts",
             ));
         }
-        let upload = Upload { opened: Timestamp::now(), headers, checksum, completion: None };
-        hold(|| self.keys.open_upload(key, &upload)).await
+        let (opened, portion) = (Timestamp::now(), hold(|| self.layout.make(key)).await?);
+        let upload = Upload { opened, headers, checksum, completion: None, legacy_id: None };
+        // Our record comes first, so that the legacy bucket has no upload of ours that we do not know.
+        let id = hold(|| portion.keys.open_upload(key, &upload)).await?;
+        if self.is_legacy(&portion).await?
+            && let open = (Write::Open { headers: upload.headers })
+            && let Some(theirs) = self.forward((&portion, key), open).await?
+        {
+            hold(|| portion.keys.pair_upload((key, id), &theirs)).await?;
+        }
+        Ok(id)
     }
 
     /// The first `limit` entries of a listing of open uploads, which begins after the upload `after`
@@ -135,9 +145,9 @@ impl Bucket {
         (selection, after): (Selection<'_>, Option<UploadId>),
         limit: usize,
     ) -> Result<Vec<Listed<(UploadId, Timestamp)>>> {
-        hold(|| async {
+        let list = |portion: Portion, Extent { limit, .. }| async move {
             let mut uploads =
-                pin!(self.keys.open_uploads(selection.prefix, (selection.after, after)));
+                pin!(portion.keys.open_uploads(selection.prefix, (selection.after, after)));
             let mut entries = Vec::<Listed<_>>::new();
             while entries.len() < limit
                 && let Some((key, id, upload)) = uploads.try_next().await?
@@ -150,17 +160,18 @@ impl Bucket {
                 });
                 charge(LISTED_UPLOAD_BYTES).await;
             }
-            Ok::<_, Error>(entries)
-        })
-        .await
+            Ok(entries)
+        };
+        hold(|| self.layout.merge(selection, limit, list)).await
     }
 }
 
 impl OpenUpload {
     /// Stores a part, whose number is from 1 to [`MAX_PARTS`].
     pub async fn put_part(&self, number: u32, body: Body) -> Result<PartInfo> {
-        let keys = &self.bucket.keys;
-        let earlier = hold(|| keys.get(&self.key)).await?;
+        let (keys, key) = (&self.portion.keys, [&*self.key]);
+        let (Held::Known(earlier) | Held::Unknown(earlier)) =
+            hold(|| keys.look(&key)).await?.1.remove(0);
         let like = earlier.map(|it| FileId { repository: keys.repository(), sha256: it.sha256 });
         self.store_part(number, like, body).await
     }
@@ -176,11 +187,12 @@ impl OpenUpload {
         let choose = |&Object { size, .. }: &Object| {
             Some(range.clone().unwrap_or(0..size)).filter(|range| range.end <= size)
         };
-        let read = self.bucket.buckets.read(&self.bucket.requester, source, choose);
-        let (from, object, range, pieces) = read.await.map_err(as_copy_refusal)?;
+        let read = self.bucket.buckets.read(&self.bucket.requester, (source, true), choose);
+        let (_, Reading { found, range, pieces }) = read.await.map_err(as_copy_refusal)?;
         let (size, pieces) = (range.end - range.start, pieces.err_into().boxed());
-        let like = FileId { repository: from.keys.repository(), sha256: object.sha256 };
-        self.store_part(number, Some(like), Body { size, claims: Claims::default(), pieces }).await
+        let sha256 = found.object.sha256;
+        let like = found.home.map(|home| FileId { repository: home.keys.repository(), sha256 });
+        self.store_part(number, like, Body { size, claims: Claims::default(), pieces }).await
     }
 
     /// The first `limit` parts whose numbers are greater than `after`.
@@ -192,6 +204,11 @@ impl OpenUpload {
 
     /// Ends the upload, and gives up its parts.
     pub async fn abort(&self) -> Result<()> {
+        if let Some(upload) = self.record.legacy_id.clone()
+            && self.bucket.is_legacy(&self.portion).await?
+        {
+            self.bucket.forward((&self.portion, &self.key), Write::Abort { upload }).await?;
+        }
         let abort = || async {
             let transaction = self.ending(None).await?;
             self.bucket.requester.may_have_written.set(true);
@@ -216,7 +233,8 @@ impl OpenUpload {
             Ok::<_, Error>(choice.parts.iter().map(|part| part.number).collect())
         };
         let chosen = self.parts().choose(choose).await;
-        Completing::after(chosen, self, choice.condition, completion).await
+        let listed = choice.parts.iter().map(|part| (part.number, part.md5)).collect();
+        Completing::after(chosen, self, (choice.condition, listed), completion).await
     }
 
     /// Refuses a choice that does not fit the `stored` parts. Returns the object's checksum.
@@ -277,12 +295,31 @@ impl OpenUpload {
             }
             _ => {}
         }
-        let (size, (pieces, seen)) = (body.size, body.checked());
+        let (size, (mut pieces, seen)) = (body.size, body.checked());
+        let mut forward = None;
+        if let Some(upload) = self.legacy_id().await? {
+            let (bucket, part) =
+                (&self.bucket, Write::Part { upload, number, digests: seen.clone() });
+            let place = (&bucket.layout, &self.portion, &*self.key);
+            forward = Some(bucket.upstream()?.forward(place, part, Some((size, &mut pieces))));
+        }
         let label =
             || postcard::to_stdvec(seen.get().expect("the body has ended")).expect("it serializes");
-        match self.parts().write((number, size), like, pieces, label).await {
-            Err(StoreError::UploadEnded) => Err(Error::NoSuchUpload),
-            part => Ok(PartInfo::of(&part?)),
+        let part = match self.parts().write((number, size), like, pieces, label).await {
+            Err(StoreError::UploadEnded) => return Err(Error::NoSuchUpload),
+            part => part?,
+        };
+        if let Some(forward) = forward {
+            forward.finish(None, &self.bucket.requester.may_have_written).await?;
+        }
+        Ok(PartInfo::of(&part))
+    }
+
+    /// The legacy bucket's id for the upload, unless the repository is frozen.
+    async fn legacy_id(&self) -> Result<Option<String>> {
+        match self.bucket.is_legacy(&self.portion).await? {
+            true => self.record.legacy_id.clone().map(Some).ok_or(Error::NoSuchUpload),
+            false => Ok(None),
         }
     }
 
@@ -291,15 +328,15 @@ impl OpenUpload {
         &self,
         completion: Option<Completion>,
     ) -> Result<tessera_metadata::Transaction> {
-        let seen = self.bucket.keys.upload(&self.key, self.id).await?;
+        let seen = self.portion.keys.upload(&self.key, self.id).await?;
         let seen = seen.filter(|it| it.value.completion.is_none()).ok_or(Error::NoSuchUpload)?;
-        Ok(self.bucket.keys.ending_upload((&self.key, self.id), &seen, completion))
+        Ok(self.portion.keys.ending_upload((&self.key, self.id), &seen, completion))
     }
 
     /// What another request was told, if it has completed the upload with the same parts. That would
     /// explain any `refusal`.
     async fn completed_alike(&self, ours: &Completion, refusal: Error) -> Result<Completion> {
-        let upload = hold(|| self.bucket.keys.upload(&self.key, self.id)).await?;
+        let upload = hold(|| self.portion.keys.upload(&self.key, self.id)).await?;
         match upload.map(|upload| upload.value.completion) {
             Some(None) => Err(refusal),
             Some(Some(theirs)) if theirs.etag == ours.etag => {
@@ -322,7 +359,7 @@ impl OpenUpload {
     }
 
     fn parts(&self) -> Parts {
-        self.bucket.keys.parts(self.id)
+        self.portion.keys.parts(self.id)
     }
 }
 
@@ -331,14 +368,14 @@ impl<P> Completing<P> {
     async fn after(
         step: Result<P>,
         upload: OpenUpload,
-        condition: Condition,
+        (condition, listed): (Condition, Vec<(u32, [u8; 16])>),
         completion: Completion,
     ) -> Result<Self> {
         let (parts, completion) = match step {
             Ok(parts) => (Some(parts), completion),
             Err(refusal) => (None, upload.completed_alike(&completion, refusal).await?),
         };
-        Ok(Self { upload, condition, completion, parts })
+        Ok(Self { upload, condition, completion, listed, parts })
     }
 }
 
@@ -346,21 +383,29 @@ impl Completing<Chosen> {
     /// The second step. It waits for nothing if the parts came in order, and is long only if many
     /// came long before an earlier one.
     pub async fn hash(self) -> Result<Completing<Hashed>> {
-        let Self { upload, condition, completion, parts } = self;
+        let Self { upload, condition, completion, listed, parts } = self;
         let Some(chosen) = parts else {
-            return Ok(Completing { upload, condition, completion, parts: None });
+            return Ok(Completing { upload, condition, completion, listed, parts: None });
         };
         let hashed = upload.parts().hash(chosen).await.map_err(Error::from);
-        Completing::after(hashed, upload, condition, completion).await
+        Completing::after(hashed, upload, (condition, listed), completion).await
     }
 }
 
 impl Completing<Hashed> {
     /// The last step, and the only one that changes anything: it makes the object.
     pub async fn finish(self) -> Result<Completion> {
-        let Self { upload, condition, completion, parts } = self;
+        let Self { upload, condition, completion, listed, parts } = self;
         let Some(hashed) = parts else { return Ok(completion) };
         let finish = async {
+            let (bucket, portion, key) = (&upload.bucket, &upload.portion, &*upload.key);
+            let mut forward = None;
+            if let Some(id) = upload.legacy_id().await? {
+                let (etag, condition) = (completion.etag.clone(), condition.clone());
+                let write = Write::Complete { upload: id, parts: listed, etag, condition };
+                forward =
+                    Some(bucket.upstream()?.forward((&bucket.layout, portion, key), write, None));
+            }
             let file = upload.parts().join(hashed).await?;
             let Completion { etag, checksum, .. } = completion.clone();
             let (headers, modified) = (upload.record.headers.clone(), Timestamp::now());
@@ -374,12 +419,15 @@ impl Completing<Hashed> {
                 epochs: Default::default(),
             };
             let ending = || async { upload.ending(Some(completion.clone())).await.map(Some) };
-            upload.bucket.name_file((&upload.key, &condition), &object, file, ending).await
+            bucket
+                .name_file((&portion.keys, key, &condition), (&object, file), forward, ending)
+                .await
         };
-        if let Err(refusal) = finish.await {
-            return upload.completed_alike(&completion, refusal).await;
-        }
+        let etag = match finish.await {
+            Ok(etag) => etag,
+            Err(refusal) => return upload.completed_alike(&completion, refusal).await,
+        };
         upload.clear_parts().await;
-        Ok(completion)
+        Ok(Completion { etag, ..completion })
     }
 }

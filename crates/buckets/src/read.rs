@@ -6,16 +6,17 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use futures::stream::BoxStream;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
 use tessera_accounts::Access;
 use tessera_hub::{ContentTicket, Error as HubError};
-use tessera_keyspace::{Keyspace, Listed, Object, Selection};
+use tessera_keyspace::{Custody, Listed, Object, Selection};
 use tessera_runtime::fault;
 
-use crate::{Bucket, Buckets, Error, Requester, Result, hold};
+use crate::{Bucket, Buckets, Error, Extent, Found, Portion, Requester, Result, hold};
 
-/// The verified bytes of an object.
-pub type Pieces = BoxStream<'static, Result<Bytes, HubError>>;
+/// The bytes of an object. Those of our own files are verified.
+pub type Pieces = BoxStream<'static, Result<Bytes>>;
 
 /// What an object must be for it to be read. ETags have no quotes, and `*` is any. Times are seconds.
 #[derive(Clone, Debug, Default)]
@@ -56,28 +57,38 @@ pub struct Source {
     pub precondition: Precondition,
 }
 
+/// An object that is being read.
+pub struct Reading {
+    /// What the key named.
+    pub found: Found,
+    /// The part of it that was chosen.
+    pub range: Range<u64>,
+    /// Its bytes.
+    pub pieces: Pieces,
+}
+
 impl Buckets {
-    /// An object, and the bytes of the range that `choose` picks for it. None is fetched until
-    /// they are polled.
+    /// An object, and the range that `choose` picks for it. Without `wants_bytes`, none is fetched.
     pub async fn read(
         &self,
         requester: &Requester,
-        Source { bucket, key, precondition }: &Source,
+        (source, wants_bytes): (&Source, bool),
         choose: impl Fn(&Object) -> Option<Range<u64>>,
-    ) -> Result<(Bucket, Object, Range<u64>, Pieces)> {
+    ) -> Result<(Bucket, Reading)> {
+        let Source { bucket, key, precondition } = source;
         hold(|| async {
-            let get = |keys: Keyspace| async move { keys.get(key).await };
-            let (bucket, object) = self.open_with(requester, (bucket, Access::Read), get).await?;
-            let object @ Object { sha256, size, .. } = object.ok_or(Error::NoSuchKey)?;
+            let find = |bucket: Bucket| async move { bucket.find(key).await };
+            let (bucket, found) = self.open_with(requester, (bucket, Access::Read), find).await?;
+            let found = found.ok_or(Error::NoSuchKey)?;
             fault::gate("key-after-reading").await;
-            precondition.judge(&object)?;
-            let range = choose(&object).ok_or(Error::InvalidRange { size })?;
-            let ticket = ContentTicket::by_hash(bucket.keys.repository(), sha256, size);
-            match self.0.hub.read(&ticket, range.clone()).await {
-                // The key has changed since it was read, and the file has gone with it.
-                Err(HubError::ObjectNotFound(_)) => Err(Error::Contended),
-                pieces => Ok((bucket, object, range, pieces?)),
-            }
+            precondition.judge(&found.object)?;
+            let size = found.object.size;
+            let range = choose(&found.object).ok_or(Error::InvalidRange { size })?;
+            let pieces = match found.home.is_some() || wants_bytes {
+                true => bucket.bytes_of(key, &found, range.clone()).await?,
+                false => stream::empty().boxed(),
+            };
+            Ok::<_, Error>((bucket, Reading { found, range, pieces }))
         })
         .await
     }
@@ -90,7 +101,60 @@ impl Buckets {
         selection: Selection<'_>,
         limit: usize,
     ) -> Result<(Bucket, Vec<Listed>)> {
-        let list = |keys: Keyspace| async move { keys.list(selection, limit).await };
+        let list = |bucket: Bucket| async move { bucket.list(selection, limit).await };
         self.open_with(requester, (bucket, Access::Read), list).await
+    }
+}
+
+impl Bucket {
+    pub(crate) async fn find(&self, key: &str) -> Result<Option<Found>> {
+        let recorded = async {
+            let Some(home) = self.layout.find(key).await? else { return Ok(None) };
+            Ok(home.keys.get(key).await?.map(|object| Found {
+                object,
+                home: Some(home),
+                is_recorded: true,
+            }))
+        };
+        match recorded.await {
+            Err(Error::NotSwitched) => self.upstream()?.find(&self.layout, key).await,
+            found => found,
+        }
+    }
+
+    /// It is `Contended` if the key has changed since it was read, and its bytes have gone.
+    pub(crate) async fn bytes_of(
+        &self,
+        key: &str,
+        Found { object, home, .. }: &Found,
+        range: Range<u64>,
+    ) -> Result<Pieces> {
+        let Some(home) = home else {
+            return self.upstream()?.read(&self.layout, key, object, range).await;
+        };
+        let ticket = ContentTicket::by_hash(home.keys.repository(), object.sha256, object.size);
+        match self.buckets.0.hub.read(&ticket, range).await {
+            Err(HubError::ObjectNotFound(_)) => Err(Error::Contended),
+            pieces => Ok(pieces?.err_into().boxed()),
+        }
+    }
+
+    async fn list(&self, selection: Selection<'_>, limit: usize) -> Result<Vec<Listed>> {
+        let layout = &self.layout;
+        if !layout.record.is_taken_over {
+            return Ok(layout.root.keys.list(selection, limit).await?);
+        }
+        if layout.stage().await? < crate::Stage::Switching
+            && let Some(entries) = self.upstream()?.list_whole(layout, selection, limit).await?
+        {
+            return Ok(entries);
+        }
+        let list = |portion: Portion, extent: Extent| async move {
+            match portion.keys.custody().await? >= Custody::Switched {
+                true => Ok(portion.keys.list_recorded(selection, extent.limit).await?),
+                false => self.upstream()?.list(layout, &portion, selection, &extent).await,
+            }
+        };
+        layout.merge(selection, limit, list).await
     }
 }

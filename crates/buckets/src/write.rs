@@ -1,18 +1,33 @@
 //! Putting, copying and deleting objects.
 //!
 //! Invariant (saved): an object is acknowledged only once its key and its root are committed, which
-//! happens in one transaction, and its condition is judged in that transaction too.
+//! happens in one transaction, and its condition is judged in that transaction too. Until a repository
+//! is frozen, the legacy bucket takes the write instead, and we only keep a copy of its bytes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use tessera_accounts::Access;
-use tessera_keyspace::{Algorithm, Change, Condition, Content, Headers, Keyspace, Object};
+use tessera_keyspace::{
+    Algorithm, Change, Condition, Content, Custody, Headers, Held, Keyspace, Object,
+};
 use tessera_metadata::Transaction;
 use tessera_runtime::{Reserve, Timestamp};
 use tessera_store::{Error as StoreError, FileId, PinnedFile};
 
-use crate::{Body, Bucket, Buckets, Claims, Digests, Error, Requester, Result, Source, hold};
+use crate::{
+    Body, Bucket, Buckets, Claims, Digests, Error, Forward, Found, Portion, Requester, Result,
+    Source, Write, hold,
+};
+
+const FORWARDS_AT_ONCE: usize = 32;
+
+/// A key that is about to be written, and its repository as it was a moment ago.
+struct Target {
+    portion: Portion,
+    custody: Custody,
+    held: Held,
+}
 
 impl Buckets {
     /// Stores an object under a key of a bucket.
@@ -20,27 +35,54 @@ impl Buckets {
         &self,
         requester: &Requester,
         (bucket, key): (&str, &str),
-        (headers, condition): (Headers, &Condition),
+        described: (Headers, &Condition),
         body: Body,
     ) -> Result<Object> {
-        let get = |keys: Keyspace| async move { keys.get(key).await };
-        let (bucket, earlier) = self.open_with(requester, (bucket, Access::Write), get).await?;
-        condition.judge(earlier.as_ref())?;
-        let (size, wanted) = (body.size, [(body.size, None)]);
-        hold(|| self.0.store.require_room(bucket.keys.repository(), &wanted)).await?;
-
-        let ((pieces, seen), like) = (body.checked(), Vec::from_iter(earlier.map(|it| it.sha256)));
-        let file = bucket.keys.roots().write(size, like, pieces).await?;
-        let Digests { md5, checksum } = seen.get().expect("the body has ended").clone();
-        let (etag, modified) = (hex::encode(md5), Timestamp::now());
-        let (sha256, epochs) = (file.sha256(), Default::default());
-        let object = Object { sha256, size, etag, modified, headers, checksum, epochs };
-        bucket.name_file((key, condition), &object, file, || async { Ok(None) }).await?;
-        Ok(object)
+        let aim = |bucket: Bucket| async move { bucket.target(key).await };
+        let (bucket, target) = self.open_with(requester, (bucket, Access::Write), aim).await?;
+        bucket.store((&target, key), described, body).await
     }
 }
 
 impl Bucket {
+    async fn target(&self, key: &str) -> Result<Target> {
+        let portion = self.layout.make(key).await?;
+        let (custody, mut held) = portion.keys.look(&[key]).await?;
+        Ok(Target { portion, custody, held: held.remove(0) })
+    }
+
+    async fn store(
+        &self,
+        (Target { portion, custody, held }, key): (&Target, &str),
+        (headers, condition): (Headers, &Condition),
+        body: Body,
+    ) -> Result<Object> {
+        let (Held::Known(earlier) | Held::Unknown(earlier)) = held;
+        if matches!(held, Held::Known(_)) {
+            condition.judge(earlier.as_ref())?;
+        }
+        let (keys, size, wanted) = (&portion.keys, body.size, [(body.size, None)]);
+        hold(|| self.buckets.0.store.require_room(keys.repository(), &wanted)).await?;
+
+        let (mut pieces, seen) = body.checked();
+        let mut forward = None;
+        if *custody < Custody::Frozen {
+            let (headers, condition, digests) = (headers.clone(), condition.clone(), seen.clone());
+            let (place, put) =
+                ((&self.layout, portion, key), Write::Put { headers, condition, digests });
+            forward = Some(self.upstream()?.forward(place, put, Some((size, &mut pieces))));
+        }
+        let like = Vec::from_iter(earlier.as_ref().map(|it| it.sha256));
+        let file = keys.roots().write(size, like, pieces).await?;
+        let Digests { md5, checksum } = seen.get().expect("the body has ended").clone();
+        let (etag, modified) = (hex::encode(md5), Timestamp::now());
+        let (sha256, epochs) = (file.sha256(), Default::default());
+        let object = Object { sha256, size, etag, modified, headers, checksum, epochs };
+        let also = || async { Ok(None) };
+        let etag = self.name_file((keys, key, condition), (&object, file), forward, also).await?;
+        Ok(Object { etag, ..object })
+    }
+
     /// Makes `key` name the file of `source`, whose chunks are shared. Its headers and its kind of
     /// checksum are the source's unless others are given.
     pub async fn copy(
@@ -49,76 +91,190 @@ impl Bucket {
         (key, condition): (&str, &Condition),
         (headers, algorithm): (Option<Headers>, Option<Algorithm>),
     ) -> Result<Object> {
+        let is_onto_itself = source.bucket == self.layout.bucket && source.key == key;
         loop {
-            let read = self.buckets.read(&self.requester, source, |object| Some(0..object.size));
-            let (from, mut object, _, pieces) = read.await.map_err(as_copy_refusal)?;
-            if algorithm.is_some() && algorithm != object.checksum.as_ref().map(|it| it.algorithm) {
-                let (claims, pieces) = (Claims::taking(algorithm), Box::pin(pieces.err_into()));
-                let (mut pieces, seen) = Body { size: object.size, claims, pieces }.checked();
-                while pieces.try_next().await.map_err(|it| StoreError::Body(it.into()))?.is_some() {
-                }
-                object.checksum = seen.get().and_then(|seen| seen.checksum.clone());
-            }
-            object.headers = headers.clone().unwrap_or(object.headers);
-            let file = FileId { repository: from.keys.repository(), sha256: object.sha256 };
+            let read = self.buckets.read(&self.requester, (source, false), |it| Some(0..it.size));
+            let (from, reading) = read.await.map_err(as_copy_refusal)?;
+            let mut found = reading.found;
+            found.object.headers = headers.clone().unwrap_or(found.object.headers);
             // A change of metadata must not bring back bytes that have since been overwritten.
-            let is_onto_itself = file.repository == self.keys.repository() && source.key == key;
-            let as_read = Condition::Present(Some(object.etag.clone()));
+            let as_read = Condition::Present(Some(found.object.etag.clone()));
             let condition = match is_onto_itself {
-                true => condition.judge(Some(&object)).map(|()| &as_read)?,
+                true => condition.judge(Some(&found.object)).map(|()| &as_read)?,
                 false => condition,
             };
-            let copied = async {
-                if file.repository == self.keys.repository() {
-                    object.modified = Timestamp::now();
-                    let put = Some((&object, Content::Shared));
-                    return self
-                        .change(Change { key, condition, put }, &|| async { Ok(None) })
-                        .await;
+            let (portion, original) =
+                (hold(|| self.layout.make(key)).await?, (&from, &*source.key));
+            let copied = match self.is_legacy(&portion).await? || found.home.is_none() {
+                true => self.copy_bytes(original, found, (key, condition), algorithm).await,
+                false => {
+                    self.share(original, found, (&portion.keys, key, condition), algorithm).await
                 }
-                let roots = self.keys.roots();
-                let file = hold(|| roots.copy(file)).await?;
-                object.modified = Timestamp::now();
-                self.name_file((key, condition), &object, file, || async { Ok(None) }).await
             };
-            match copied.await {
+            match copied {
                 // The source has been overwritten or deleted since it was read.
-                Err(Error::Store(StoreError::NoRoot { .. })) => {}
+                Err(Error::Store(StoreError::NoRoot { .. }) | Error::Contended) => {}
                 Err(Error::ConditionFailed) if is_onto_itself => {}
-                copied => return copied.map(|()| object),
+                copied => return copied,
             }
         }
+    }
+
+    /// A copy between two of our own files.
+    async fn share(
+        &self,
+        (from, source): (&Bucket, &str),
+        found: Found,
+        (keys, key, condition): (&Keyspace, &str, &Condition),
+        algorithm: Option<Algorithm>,
+    ) -> Result<Object> {
+        let mut object = found.object.clone();
+        if algorithm.is_some() && algorithm != object.checksum.as_ref().map(|it| it.algorithm) {
+            let pieces = from.bytes_of(source, &found, 0..object.size).await?;
+            let (claims, pieces) = (Claims::taking(algorithm), Box::pin(pieces.err_into()));
+            let (mut pieces, seen) = Body { size: object.size, claims, pieces }.checked();
+            while pieces.try_next().await.map_err(|it| StoreError::Body(it.into()))?.is_some() {}
+            object.checksum = seen.get().and_then(|seen| seen.checksum.clone());
+        }
+        let repository = found.home.expect("the caller has seen it").keys.repository();
+        let also = || async { Ok(None) };
+        if repository == keys.repository() {
+            object.modified = Timestamp::now();
+            let put = Some((&object, Content::Shared));
+            self.change(keys, Change { key, condition, put }, &also).await?;
+        } else {
+            let roots = keys.roots();
+            let file = hold(|| roots.copy(FileId { repository, sha256: object.sha256 })).await?;
+            object.modified = Timestamp::now();
+            self.name_file((keys, key, condition), (&object, file), None, also).await?;
+        }
+        Ok(object)
+    }
+
+    /// A copy from or to the legacy bucket. If it is both, that bucket is asked to move the bytes.
+    async fn copy_bytes(
+        &self,
+        (from, source): (&Bucket, &str),
+        found: Found,
+        (key, condition): (&str, &Condition),
+        algorithm: Option<Algorithm>,
+    ) -> Result<Object> {
+        let (target, object) = (hold(|| self.target(key)).await?, &found.object);
+        let is_onto_itself = from.layout.bucket == self.layout.bucket && source == key;
+        if target.custody < Custody::Frozen
+            && (is_onto_itself || *condition == Condition::None)
+            && !found.is_recorded
+        {
+            let (bucket, etag) = (from.layout.bucket.clone(), object.etag.clone());
+            let copy =
+                Write::Copy { bucket, key: source.into(), etag, headers: object.headers.clone() };
+            let etag = self.forward((&target.portion, key), copy).await?.ok_or(Error::Contended)?;
+            return Ok(Object { etag, modified: Timestamp::now(), checksum: None, ..found.object });
+        }
+        let pieces = from.bytes_of(source, &found, 0..object.size).await?.err_into().boxed();
+        let claims = Claims::taking(algorithm.or(object.checksum.as_ref().map(|it| it.algorithm)));
+        let body = Body { size: object.size, claims, pieces };
+        self.store((&target, key), (object.headers.clone(), condition), body).await
     }
 
     /// Deletes a key, which need not exist unless the condition says so.
     pub async fn delete_key(&self, key: &str, condition: &Condition) -> Result<()> {
         // Deletions are how a full disk gets room again.
-        Reserve::open_to(self.change(Change { key, condition, put: None }, &|| async { Ok(None) }))
-            .await
+        Reserve::open_to(async {
+            let Some(portion) = self.portion_to_delete_in(key).await? else {
+                return Ok(condition.judge(None)?);
+            };
+            if self.is_legacy(&portion).await? {
+                let delete = Write::Delete { condition: condition.clone() };
+                if self.forward((&portion, key), delete).await?.is_some() {
+                    let _it_only_takes_room = portion.keys.keep_copy(key, None).await;
+                    return Ok(());
+                }
+            }
+            let change = Change { key, condition, put: None };
+            self.change(&portion.keys, change, &|| async { Ok(None) }).await
+        })
+        .await
     }
 
     /// Deletes many keys, a few dozen at a time.
     pub async fn delete_keys(&self, keys: BTreeSet<&str>) -> Result<()> {
-        let delete = |key| Change { key, condition: &Condition::None, put: None };
-        for changes in Vec::from_iter(keys.into_iter().map(delete)).chunks(Change::AT_ONCE) {
-            Reserve::open_to(hold(|| self.try_changes(changes, None))).await?;
+        let mut by_prefix = BTreeMap::<_, Vec<_>>::new();
+        for key in keys {
+            by_prefix.entry(self.layout.prefix_of(key)).or_default().push(key);
+        }
+        let deletions = Vec::from_iter(by_prefix.into_values().map(|it| self.delete_together(it)));
+        Reserve::open_to(stream::iter(deletions).buffered(FORWARDS_AT_ONCE).try_collect()).await
+    }
+
+    /// Deletes keys of one repository.
+    async fn delete_together(&self, keys: Vec<&str>) -> Result<()> {
+        let Some(portion) = self.portion_to_delete_in(keys[0]).await? else { return Ok(()) };
+        let condition = &Condition::None;
+        if self.is_legacy(&portion).await? {
+            let deletions = Vec::from_iter(keys.iter().map(|key| self.delete_key(key, condition)));
+            return stream::iter(deletions).buffered(FORWARDS_AT_ONCE).try_collect().await;
+        }
+        let changes = Vec::from_iter(keys.iter().map(|key| Change { key, condition, put: None }));
+        for changes in changes.chunks(Change::AT_ONCE) {
+            hold(|| async {
+                self.require_writer().await?;
+                let may_have_written = &self.requester.may_have_written;
+                Ok::<_, Error>(portion.keys.change(changes, None, may_have_written).await?)
+            })
+            .await?;
         }
         Ok(())
     }
 
-    /// Gives a stored file its key, together with the writes that `also` prepares for each attempt.
+    async fn portion_to_delete_in(&self, key: &str) -> Result<Option<Portion>> {
+        match hold(|| self.layout.find(key)).await {
+            Err(Error::NotSwitched) => hold(|| self.layout.make(key)).await.map(Some),
+            found => found,
+        }
+    }
+
+    /// Makes a write that has no body in the legacy bucket. `None` if the repository is frozen.
+    pub(crate) async fn forward(
+        &self,
+        (portion, key): (&Portion, &str),
+        write: Write,
+    ) -> Result<Option<String>> {
+        hold(|| self.require_writer()).await?;
+        let forward = self.upstream()?.forward((&self.layout, portion, key), write, None);
+        forward.finish(None, &self.requester.may_have_written).await
+    }
+
+    /// Gives a stored file its key, together with the writes that `also` prepares for each attempt:
+    /// by `forward` if that is given and is not too late, and otherwise here. Returns the ETag.
     pub(crate) async fn name_file<F: Future<Output = Result<Option<Transaction>>>>(
         &self,
-        (key, condition): (&str, &Condition),
-        object: &Object,
-        mut file: PinnedFile,
+        (keys, key, condition): (&Keyspace, &str, &Condition),
+        (object, mut file): (&Object, PinnedFile),
+        forward: Option<Box<dyn Forward>>,
         also: impl Fn() -> F,
-    ) -> Result<()> {
-        let roots = self.keys.roots();
+    ) -> Result<String> {
+        let roots = keys.roots();
+        if let Some(forward) = forward {
+            let answer = async {
+                hold(|| self.require_writer()).await?;
+                forward.finish(hold(&also).await?, &self.requester.may_have_written).await
+            };
+            if let Some(answer) = answer.await.transpose() {
+                // Only the legacy bucket knows the object's time.
+                let copy = Object { modified: Timestamp::default(), ..object.clone() };
+                let is_kept = answer.as_ref().is_ok_and(|etag| *etag == object.etag)
+                    && keys.keep_copy(key, Some((&copy, Content::Pinned(&file)))).await.is_ok();
+                if !is_kept {
+                    roots.abandon(file).await;
+                }
+                return answer;
+            }
+        }
         loop {
             let change = Change { key, condition, put: Some((object, Content::Pinned(&file))) };
-            let again = match self.change(change, &also).await {
-                Ok(()) => return Ok(()),
+            let again = match self.change(keys, change, &also).await {
+                Ok(()) => return Ok(object.etag.clone()),
                 Err(Error::Store(StoreError::UploadEnded | StoreError::NeedsPack)) => {
                     roots.pin_again(&file).await.map_err(Error::from)
                 }
@@ -129,25 +285,33 @@ impl Bucket {
         }
     }
 
+    /// Changes a key of a repository that has been seen to be frozen, or beyond that.
     async fn change<F: Future<Output = Result<Option<Transaction>>>>(
         &self,
+        keys: &Keyspace,
         change: Change<'_>,
         also: &impl Fn() -> F,
     ) -> Result<()> {
-        let (shared, repository) = (&self.buckets.0, self.keys.repository());
+        let (shared, repository) = (&self.buckets.0, keys.repository());
         let _turn = shared.key_turns.take((repository, change.key.into())).await;
         let _turn = match change.put {
             Some((object, _)) => Some(shared.file_turns.take((repository, object.sha256)).await),
             None => None,
         };
-        let changes = [change];
-        hold(|| async { self.try_changes(&changes, also().await?).await }).await
-    }
-
-    async fn try_changes(&self, changes: &[Change<'_>], also: Option<Transaction>) -> Result<()> {
-        self.require_writer().await?;
-        self.keys.change(changes, also, &self.requester.may_have_written).await?;
-        Ok(())
+        let (changes, may_have_written) = ([change], &self.requester.may_have_written);
+        hold(|| async {
+            let also = also().await?;
+            self.require_writer().await?;
+            match keys.change(&changes, also.clone(), may_have_written).await.map_err(Error::from) {
+                Err(Error::NotSwitched) => {
+                    let found = self.upstream()?.find(&self.layout, changes[0].key).await?;
+                    let theirs = found.as_ref().map(|found| &found.object);
+                    Ok(keys.change_over((&changes[0], theirs), also, may_have_written).await?)
+                }
+                changed => changed,
+            }
+        })
+        .await
     }
 }
 

@@ -38,6 +38,12 @@ pub enum Error {
     )]
     OnlyKeys,
     #[error(
+        "these keys are still being taken over from the legacy bucket: use S3 until they have switched"
+    )]
+    KeysNotSwitched,
+    #[error("a bucket that came from a legacy bucket can be emptied, but not deleted")]
+    TakenOver,
+    #[error(
         "{0:?} has not been uploaded to this repository, or was permanently deleted: upload it first"
     )]
     NotUploaded(String),
@@ -87,6 +93,8 @@ impl Error {
             | Self::FileAndFolder(_)
             | Self::MainBranch
             | Self::OnlyKeys
+            | Self::KeysNotSwitched
+            | Self::TakenOver
             | Self::NotUploaded(_)
             | Self::TooManyReturns(_)
             | Self::WrongSize { .. } => ErrorKind::Invalid,

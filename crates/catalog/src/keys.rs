@@ -3,7 +3,10 @@
 //! It has no history. Every write gives `main` a new commit id, so that no client trusts its cache. A
 //! client that pins an earlier id is shown the keys that have not changed since, and is refused one that was overwritten.
 
-use tessera_keyspace::{Error as KeyspaceError, Keyspace, LastWrite, Object, OpenEpoch, Selection};
+use tessera_chunking::Sha256;
+use tessera_keyspace::{
+    Custody, Error as KeyspaceError, Keyspace, LastWrite, Object, OpenEpoch, Selection,
+};
 use tessera_metadata::Versioned;
 use tessera_store::{Counted, RepositoryId};
 
@@ -22,6 +25,20 @@ impl RepositoryName {
         Self::new(Kind::Model, owner, &(bucket.replace("--", "-_") + ENDING))
     }
 
+    /// The name of the repository that holds a `prefix` of the bucket whose repository this is.
+    pub fn of_prefix(&self, prefix: &str) -> Self {
+        if prefix.is_empty() {
+            return self.clone();
+        }
+        let words =
+            prefix.split(|it: char| !it.is_ascii_alphanumeric()).filter(|it| !it.is_empty());
+        // No bucket's own repository has `._` in its name.
+        let bucket = self.name().strip_suffix(ENDING).expect("it is a bucket's");
+        let start = format!("{bucket}._{}", Vec::from_iter(words).join("."));
+        let name = format!("{start:.72}_{:.20}{ENDING}", Sha256::of(prefix.as_bytes()).to_string());
+        Self::new(Kind::Model, self.owner(), &name).expect("it has at most 96 plain letters")
+    }
+
     /// The inverse of [`Self::of_bucket`].
     pub fn bucket(&self) -> Option<String> {
         Some(self.name().strip_suffix(ENDING)?.replace('_', "-"))
@@ -34,14 +51,24 @@ impl Catalog {
         &self,
         name: &RepositoryName,
         id: RepositoryId,
+        custody: Option<Custody>,
     ) -> Result<Repository> {
-        self.create_with(name, id, true, |transaction, _| self.keys(id).create_in(transaction))
+        let keys = self.keys(id);
+        self.create_with(name, id, true, |transaction, _| keys.create_in(transaction, custody))
             .await
     }
 
     /// Whether a repository has keys in place of commits.
     pub async fn has_keys(&self, name: &RepositoryName, id: RepositoryId) -> Result<bool> {
         Ok(name.bucket().is_some() && self.metadata.get(&id.key::<Counted>()).await?.is_some())
+    }
+
+    /// Refuses a repository that holds keys from a legacy bucket, since that bucket's index needs it.
+    pub async fn require_deletable(&self, name: &RepositoryName, id: RepositoryId) -> Result<()> {
+        match name.bucket().is_some() && self.keys(id).is_taken_over().await? {
+            true => Err(Error::TakenOver),
+            false => Ok(()),
+        }
     }
 
     /// The keys of such a repository.
@@ -138,6 +165,7 @@ impl From<KeyspaceError> for Error {
     fn from(error: KeyspaceError) -> Self {
         match error {
             KeyspaceError::Store(error) => Self::Store(error),
+            KeyspaceError::NotSwitched => Self::KeysNotSwitched,
             // The Hub API puts no condition on a key, so these mean only that another writer came first.
             KeyspaceError::NoSuchKey
             | KeyspaceError::ConditionFailed

@@ -86,7 +86,7 @@ impl Hub {
             upstream.confirm(name, seen).await?;
         }
         self.refuse_to_hide(name).await?;
-        Ok(self.catalog.create_for_keys(name, self.catalog.new_id(name)).await?)
+        Ok(self.catalog.create_for_keys(name, self.catalog.new_id(name), None).await?)
     }
 
     /// Refuses a name for a new repository if it is in use, or might hide another.
@@ -107,6 +107,7 @@ impl Hub {
     /// Deletes a repository and all its files.
     pub async fn delete_repository(&self, caller: &Caller, name: &RepositoryName) -> Result<()> {
         let opened = self.open_irrevocably(caller, name).await?;
+        hold(|| self.catalog.require_deletable(name, opened.id)).await?;
         if let Some(upstream) = self.upstream() {
             hold(|| upstream.settle_old_names(&opened)).await?;
         }

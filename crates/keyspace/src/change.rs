@@ -2,16 +2,23 @@
 //!
 //! Invariant (saved, reachable): a key is written in one transaction with its file's root and count,
 //! and with the count of the file that it named before, on condition of all of them as they were read.
+//!
+//! Invariant (kept): that transaction also depends on the repository's custody as it was read
+//! (`models/freeze.pml`). So an import never overwrites a record, and never follows the switch.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use tessera_metadata::Transaction;
-use tessera_runtime::ErrorKind;
+use tessera_runtime::{ErrorKind, fault};
 use tessera_store::{PinnedFile, Recount};
 
-use crate::{Error, KeyEpochs, KeyRecord, Keyspace, LastWrite, Object, OpenEpoch, Result};
+use crate::read::Seen;
+use crate::{
+    Custody, Error, KeyEpochs, KeyRecord, Keyspace, LastWrite, Object, OpenEpoch, Provenance,
+    Result,
+};
 
 /// What a key must be for a change of it to be made.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -65,6 +72,44 @@ impl Change<'_> {
     pub const AT_ONCE: usize = 48;
 }
 
+/// Who makes a change.
+#[derive(Clone, Copy)]
+pub(crate) enum Author<'a> {
+    Client,
+    /// A client who needs a commit id.
+    Committer,
+    /// A client who knows what the key names in the legacy bucket.
+    Heir(Option<&'a Object>),
+    Import,
+    Copy,
+}
+
+impl Author<'_> {
+    /// What to record the change as. `None` if it is to be passed over.
+    fn judge(self, change: &Change<'_>, seen: &Seen, at: Custody) -> Result<Option<Provenance>> {
+        let is_inherited = at == Custody::Frozen && !seen.is_recorded();
+        let named = match self {
+            Self::Import if fault::planted("BUG_COPY_OVERWRITES") => {
+                return Ok((at == Custody::Frozen).then_some(Provenance::Imported));
+            }
+            Self::Import => return Ok(is_inherited.then_some(Provenance::Imported)),
+            Self::Copy => {
+                let is_of_use = at < Custody::Switched && !seen.is_recorded();
+                let is_wanted = if change.put.is_some() { is_of_use } else { seen.is_copy };
+                return Ok(is_wanted.then_some(Provenance::Copied));
+            }
+            _ if at < Custody::Frozen => return Err(Error::NotSwitched),
+            Self::Heir(theirs) if is_inherited => theirs,
+            _ if fault::planted("BUG_CONDITION_IGNORES_THE_BUCKET") => seen.object(),
+            _ if is_inherited && *change.condition != Condition::None => {
+                return Err(Error::NotSwitched);
+            }
+            _ => seen.object(),
+        };
+        change.condition.judge(named).map(|()| Some(Provenance::Written))
+    }
+}
+
 /// Whether a request may have changed a key, for whoever has to answer it before it ends. Clones share it.
 #[derive(Clone, Debug, Default)]
 pub struct MayHaveWritten(Arc<AtomicBool>);
@@ -90,42 +135,63 @@ impl Keyspace {
         also: Option<Transaction>,
         may_have_written: &MayHaveWritten,
     ) -> Result<()> {
-        self.write(changes, also, false, may_have_written).await.map(drop)
+        self.write(changes, also, Author::Client, may_have_written).await.map(drop)
     }
 
-    /// The same, but it also closes the epoch, and so has a commit id, which it returns.
+    /// The same for one key of a frozen repository. Unless it has a record by now, its condition is
+    /// judged by `theirs`, which it has named in the legacy bucket at some time since the freeze.
+    pub async fn change_over(
+        &self,
+        (change, theirs): (&Change<'_>, Option<&Object>),
+        also: Option<Transaction>,
+        may_have_written: &MayHaveWritten,
+    ) -> Result<()> {
+        let changes = std::slice::from_ref(change);
+        self.write(changes, also, Author::Heir(theirs), may_have_written).await.map(drop)
+    }
+
+    /// Like [`Self::change`], but it also closes the epoch, and so has a commit id, which it returns.
     pub async fn commit(
         &self,
         changes: &[Change<'_>],
         also: Option<Transaction>,
         may_have_written: &MayHaveWritten,
     ) -> Result<LastWrite> {
-        self.write(changes, also, true, may_have_written).await
+        self.write(changes, also, Author::Committer, may_have_written).await
     }
 
-    async fn write(
+    pub(crate) async fn write(
         &self,
         changes: &[Change<'_>],
         also: Option<Transaction>,
-        closes_epoch: bool,
+        author: Author<'_>,
         may_have_written: &MayHaveWritten,
     ) -> Result<LastWrite> {
         assert!(changes.len() <= Change::AT_ONCE);
         let mut transaction = also.unwrap_or(Transaction::new(self.repository.partition()));
         let mut files = BTreeMap::<_, Recount>::new();
-        let (seen, open) = self.read(&Vec::from_iter(changes.iter().map(|it| it.key))).await?;
-        let epoch = open.value.number;
-        transaction.require(&self.repository.key::<OpenEpoch>(), Some(open.version));
-        if closes_epoch {
+        let (seen, state) = self.read(&Vec::from_iter(changes.iter().map(|it| it.key))).await?;
+        let (epoch, custody) = (state.open.value.number, state.custody());
+        let mut is_needless = matches!(author, Author::Import | Author::Copy);
+        transaction.require(&self.repository.key::<OpenEpoch>(), Some(state.open.version));
+        if let Some(custody) = &state.custody {
+            transaction.require(&self.custody_key(), Some(custody.version));
+        }
+        if matches!(author, Author::Committer) {
             transaction.put(&self.repository.key(), &OpenEpoch::after(epoch));
         }
         for (change, seen) in changes.iter().zip(seen) {
-            change.condition.judge(seen.object())?;
+            let Some(provenance) = author.judge(change, &seen, custody)? else { continue };
+            is_needless = false;
             let key = KeyRecord::key(self.repository, change.key);
             transaction.require(&key, seen.version);
             seen.named.as_ref().inspect(|old| files.entry(old.sha256).or_default().lost += 1);
             let Some((object, content)) = change.put else {
-                transaction.delete(&key);
+                let hides = custody < Custody::Detached && provenance != Provenance::Copied;
+                match hides && !fault::planted("BUG_DELETE_LEAVES_NO_TOMBSTONE") {
+                    true => transaction.put(&key, &KeyRecord(None, provenance)),
+                    false => transaction.delete(&key),
+                }
                 continue;
             };
             let epochs = match seen.object() {
@@ -133,7 +199,8 @@ impl Keyspace {
                 Some(old) => KeyEpochs { written: epoch, ..old.epochs },
                 None => KeyEpochs { created: epoch, written: epoch },
             };
-            transaction.put(&key, &KeyRecord(Some(Object { epochs, ..object.clone() })));
+            transaction
+                .put(&key, &KeyRecord(Some(Object { epochs, ..object.clone() }), provenance));
             let file = files.entry(object.sha256).or_default();
             file.gained += 1;
             match content {
@@ -143,6 +210,9 @@ impl Keyspace {
             }
         }
         let (last, had_written) = (LastWrite::now(self.repository, epoch), may_have_written.get());
+        if is_needless {
+            return Ok(last);
+        }
         transaction.put(&self.repository.key(), &last);
         let refusal =
             match self.roots().commit(transaction, &files, || may_have_written.set(true)).await {

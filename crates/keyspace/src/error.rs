@@ -16,6 +16,10 @@ pub enum Error {
     ConditionFailed,
     #[error("too many writers are changing this key at once: try again")]
     Contended,
+    #[error(
+        "these keys are still being taken over from the legacy bucket: use S3 until they have switched"
+    )]
+    NotSwitched,
     #[error(transparent)]
     Store(#[from] StoreError),
 }
@@ -25,7 +29,7 @@ impl Error {
     pub fn kind(&self) -> ErrorKind {
         match self {
             Self::NoSuchKey => ErrorKind::NotFound,
-            Self::ConditionFailed => ErrorKind::Conflict,
+            Self::ConditionFailed | Self::NotSwitched => ErrorKind::Conflict,
             Self::Contended => ErrorKind::Retry,
             Self::Store(error) => error.kind(),
         }

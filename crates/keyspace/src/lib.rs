@@ -11,9 +11,11 @@
 //! | a write | `change.rs` |
 //! | a read or a listing | `read.rs` |
 //! | an upload in parts | `upload.rs` |
+//! | who answers for keys that come from a legacy bucket | `custody.rs` |
 
 mod change;
 mod check;
+mod custody;
 mod epoch;
 mod error;
 mod read;
@@ -25,10 +27,14 @@ use tessera_store::{Count, Counted, CountedRoots, Part, RepositoryId, Store};
 
 pub use change::{Change, Condition, Content, MayHaveWritten};
 pub use check::Flaw;
+pub use custody::{Custody, Held};
 pub use epoch::{KeyEpochs, LastWrite, OpenEpoch};
 pub use error::{Error, Result};
 pub use read::{Listed, Selection};
-pub use records::{Algorithm, Checksum, Headers, KeyRecord, MAX_KEY_BYTES, Object};
+pub use records::{
+    Algorithm, Checksum, Headers, KEPT_HEADERS, KeyRecord, MAX_KEY_BYTES, METADATA, Object,
+    Provenance, is_kept_header,
+};
 pub use upload::{Completion, Upload};
 
 /// The keys of one repository.
@@ -55,7 +61,9 @@ impl Keyspace {
     }
 
     /// Makes the `transaction` that creates the repository give it keys in place of commits.
-    pub fn create_in(&self, transaction: &mut Transaction) {
+    /// It has a `custody` if they come from a legacy bucket.
+    pub fn create_in(&self, transaction: &mut Transaction, custody: Option<Custody>) {
+        custody.iter().for_each(|custody| transaction.put(&self.custody_key(), custody));
         transaction.put(&self.repository.key(), &Counted);
         transaction.put(&self.repository.key(), &LastWrite::now(self.repository, 0));
         transaction.put(&self.repository.key(), &OpenEpoch::after(0));

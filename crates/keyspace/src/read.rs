@@ -10,7 +10,9 @@ use tessera_metadata::{Version, Versioned};
 use tessera_runtime::charge;
 use tessera_store::{Error as StoreError, Purges, Retired};
 
-use crate::{KeyRecord, Keyspace, LastWrite, Object, OpenEpoch, Result};
+use crate::{
+    Custody, Error, Held, KeyRecord, Keyspace, LastWrite, Object, OpenEpoch, Provenance, Result,
+};
 
 /// A scan that follows a leap reads so many records, and each after it twice as many.
 const FIRST_RECORDS: usize = 16;
@@ -47,25 +49,61 @@ pub struct Listed<T = Object> {
     pub item: Option<T>,
 }
 
+impl Listed {
+    /// The memory that one with this name takes on the way to a reply.
+    pub fn charged_bytes(name: &str) -> usize {
+        ENTRY_BYTES + COPIES_OF_TEXT * name.len()
+    }
+}
+
 /// A key as it was read.
 pub(crate) struct Seen {
     pub(crate) version: Option<Version>,
     /// What its record names, which counts for that file's root whether or not it `is_purged`.
     pub(crate) named: Option<Object>,
     pub(crate) is_purged: bool,
+    pub(crate) is_copy: bool,
 }
 
 impl Seen {
     pub(crate) fn object(&self) -> Option<&Object> {
-        self.named.as_ref().filter(|_| !self.is_purged)
+        self.named.as_ref().filter(|_| !self.is_purged && !self.is_copy)
+    }
+
+    /// Whether it has a record, apart from a copy.
+    pub(crate) fn is_recorded(&self) -> bool {
+        self.version.is_some() && !self.is_copy
+    }
+
+    pub(crate) fn held(&self, custody: Custody) -> Held {
+        match custody >= Custody::Switched || self.is_recorded() {
+            true => Held::Known(self.object().cloned()),
+            false => Held::Unknown(self.named.clone().filter(|_| !self.is_purged)),
+        }
+    }
+}
+
+/// What was read of the whole repository, together with some keys.
+pub(crate) struct State {
+    pub(crate) open: Versioned<OpenEpoch>,
+    pub(crate) custody: Option<Versioned<Custody>>,
+    /// Whether any of its files has ever been purged.
+    has_purges: bool,
+}
+
+impl State {
+    pub(crate) fn custody(&self) -> Custody {
+        Custody::of(self.custody.as_ref())
     }
 }
 
 impl Keyspace {
     /// What a key names.
     pub async fn get(&self, key: &str) -> Result<Option<Object>> {
-        let seen = self.read(&[key]).await?.0.remove(0);
-        Ok(seen.named.filter(|_| !seen.is_purged))
+        match self.look(&[key]).await?.1.remove(0) {
+            Held::Known(object) => Ok(object),
+            Held::Unknown(_) => Err(Error::NotSwitched),
+        }
     }
 
     /// The last change of any key.
@@ -77,19 +115,38 @@ impl Keyspace {
         }
     }
 
-    pub(crate) async fn read(&self, keys: &[&str]) -> Result<(Vec<Seen>, Versioned<OpenEpoch>)> {
-        let (records, has_purges, open) = self.read_records(keys).await?;
+    pub(crate) async fn read(&self, keys: &[&str]) -> Result<(Vec<Seen>, State)> {
+        let (records, state) = self.read_records(keys).await?;
         let objects = records.iter().map(|record| record.as_ref()?.value.0.as_ref());
-        let purged = self.are_purged(Vec::from_iter(objects), has_purges).await?;
+        let purged = self.are_purged(Vec::from_iter(objects), state.has_purges).await?;
         let seen = records.into_iter().zip(purged).map(|(record, is_purged)| {
+            let is_copy = record.as_ref().is_some_and(|it| it.value.1 == Provenance::Copied);
             let (version, named) = record.map(|it| (it.version, it.value.0)).unzip();
-            Seen { version, named: named.flatten(), is_purged }
+            Seen { version, named: named.flatten(), is_purged, is_copy }
         });
-        Ok((seen.collect(), open))
+        Ok((seen.collect(), state))
     }
 
     /// The first `limit` entries. Fewer means that there are no more.
     pub async fn list(&self, selection: Selection<'_>, limit: usize) -> Result<Vec<Listed>> {
+        self.scan(selection, limit, false).await
+    }
+
+    /// The same, of only the keys that have records. The caller answers for any others.
+    pub async fn list_recorded(
+        &self,
+        selection: Selection<'_>,
+        limit: usize,
+    ) -> Result<Vec<Listed>> {
+        self.scan(selection, limit, true).await
+    }
+
+    async fn scan(
+        &self,
+        selection: Selection<'_>,
+        limit: usize,
+        mut records_suffice: bool,
+    ) -> Result<Vec<Listed>> {
         let key = |name: &str| KeyRecord::key(self.repository, name);
         // No text holds this byte, so this sorts after every key that begins with the prefix.
         let beyond = |common: &str| key(common).with([0xff]);
@@ -102,7 +159,13 @@ impl Keyspace {
             wanted = wanted.min(MOST_RECORDS);
             let page = self.metadata().scan(&prefix, Some(&after), wanted).await?;
             // This comes second, since the records of a deleted repository may be cleared at once.
-            let (_, has_purges, _) = self.read_records(&[]).await?;
+            let (_, State { has_purges, custody, .. }) = self.read_records(&[]).await?;
+            // The page may be from before the switch.
+            if let Some(custody) = custody.filter(|_| !records_suffice) {
+                records_suffice = custody.value >= Custody::Switched;
+                records_suffice.then_some(()).ok_or(Error::NotSwitched)?;
+                continue;
+            }
             let objects = Vec::from_iter(page.iter().map(|(_, record)| record.value.0.as_ref()));
             let purged = self.are_purged(objects, has_purges).await?;
             let (is_last, before) = (page.len() < wanted, entries.len());
@@ -112,8 +175,9 @@ impl Keyspace {
                 }
                 let name = KeyRecord::name_in(&place);
                 after = place;
-                let Some(object) = record.value.0.filter(|_| !is_purged) else { continue };
-                charge(ENTRY_BYTES + COPIES_OF_TEXT * name.len()).await;
+                let is_shown = !is_purged && record.value.1 != Provenance::Copied;
+                let Some(object) = record.value.0.filter(|_| is_shown) else { continue };
+                charge(Listed::charged_bytes(&name)).await;
                 entries.push(match selection.common_prefix(&name) {
                     Some(common) => {
                         after = beyond(common);
@@ -144,17 +208,18 @@ impl Keyspace {
         named.try_collect().await
     }
 
-    /// These keys' records, whether any file of the repository has ever been purged, and the epoch.
     async fn read_records(
         &self,
         keys: &[&str],
-    ) -> Result<(Vec<Option<Versioned<KeyRecord>>>, bool, Versioned<OpenEpoch>)> {
+    ) -> Result<(Vec<Option<Versioned<KeyRecord>>>, State)> {
         let repository = self.repository;
         let keys = Vec::from_iter(keys.iter().map(|key| KeyRecord::key(repository, key)));
         let (purges, retired) = (repository.key::<Purges>(), repository.key::<Retired>());
-        let keys = (keys, purges, retired, repository.key::<OpenEpoch>());
+        let keys = (keys, purges, retired, repository.key::<OpenEpoch>(), self.custody_key());
         match self.metadata().get_together(keys).await? {
-            (records, purges, None, Some(open)) => Ok((records, purges.is_some(), open)),
+            (records, purges, None, Some(open), custody) => {
+                Ok((records, State { open, custody, has_purges: purges.is_some() }))
+            }
             _ => Err(StoreError::Retired.into()),
         }
     }

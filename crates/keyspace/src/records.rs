@@ -16,6 +16,23 @@ pub const MAX_KEY_BYTES: usize = 1024;
 /// The headers that an object is served with, user metadata included, by their names in lower case.
 pub type Headers = BTreeMap<String, String>;
 
+/// How the names of user metadata begin.
+pub const METADATA: &str = "x-amz-meta-";
+/// Those of HTTP's headers that an object keeps.
+pub const KEPT_HEADERS: [&str; 6] = [
+    "cache-control",
+    "content-disposition",
+    "content-encoding",
+    "content-language",
+    "content-type",
+    "expires",
+];
+
+/// Whether an object keeps the header of this name.
+pub fn is_kept_header(name: &str) -> bool {
+    name.starts_with(METADATA) || KEPT_HEADERS.contains(&name)
+}
+
 /// What a key names.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Object {
@@ -66,9 +83,37 @@ pub enum Algorithm {
     Sha256,
 }
 
-/// The record under a key. `None` is a tombstone, which readers take for no record.
+impl Algorithm {
+    /// Every one, in their order.
+    pub const ALL: [Self; 5] =
+        [Self::Crc32, Self::Crc32c, Self::Crc64Nvme, Self::Sha1, Self::Sha256];
+
+    /// The header that carries such a checksum.
+    pub const fn header(self) -> &'static str {
+        match self {
+            Self::Crc32 => "x-amz-checksum-crc32",
+            Self::Crc32c => "x-amz-checksum-crc32c",
+            Self::Crc64Nvme => "x-amz-checksum-crc64nvme",
+            Self::Sha1 => "x-amz-checksum-sha1",
+            Self::Sha256 => "x-amz-checksum-sha256",
+        }
+    }
+}
+
+/// The record under a key. `None` is a tombstone, which hides the key of a legacy bucket.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct KeyRecord(pub Option<Object>);
+pub struct KeyRecord(pub Option<Object>, pub Provenance);
+
+/// How a record came about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Provenance {
+    /// A client wrote it.
+    Written,
+    /// It is what the key named in the legacy bucket once its repository was frozen.
+    Imported,
+    /// It only keeps bytes that the key once had there, and readers take it for no record.
+    Copied,
+}
 
 impl Record for KeyRecord {
     const TABLE: &'static str = "key";

@@ -27,6 +27,8 @@ pub struct Upload {
     pub checksum: Option<(Algorithm, bool)>,
     /// Present once it has been completed.
     pub completion: Option<Completion>,
+    /// The legacy bucket's id for it, if its parts go there too.
+    pub legacy_id: Option<String>,
 }
 
 /// What the request that completed an upload was told.
@@ -93,6 +95,21 @@ impl Keyspace {
         }
     }
 
+    /// Records the legacy bucket's id for an upload, unless that has ended.
+    pub async fn pair_upload(&self, (key, id): (&str, UploadId), legacy_id: &str) -> Result<()> {
+        let Some(seen) = self.upload(key, id).await? else { return Ok(()) };
+        let paired = Upload { legacy_id: Some(legacy_id.into()), ..seen.value };
+        let place = Upload::key(self.repository, key, id);
+        let outcome = self.metadata().put_if(&place, Some(seen.version), &paired).await;
+        Ok(outcome.map(drop).map_err(tessera_metadata::Error::repeatable)?)
+    }
+
+    /// Whether a key has an upload that is open or has lately ended.
+    pub async fn has_upload(&self, key: &str) -> Result<bool> {
+        let prefix = self.repository.key::<Upload>().with(key).with([0]);
+        Ok(!self.metadata().scan(&prefix, None, 1).await?.is_empty())
+    }
+
     /// An upload's parts.
     pub fn parts(&self, id: UploadId) -> Parts {
         Parts::new(&self.store, self.repository, id)
@@ -122,7 +139,8 @@ impl Keyspace {
         let place = Upload::key(self.repository, key, id);
         let mut transaction = Transaction::new(place.partition());
         transaction.require(&place, Some(seen.version));
-        transaction.put(&place, &Upload { completion, headers: Headers::new(), ..seen.value });
+        let ended = Upload { completion, headers: Headers::new(), legacy_id: None, ..seen.value };
+        transaction.put(&place, &ended);
         self.parts(id).end_in(&mut transaction);
         transaction
     }

@@ -78,6 +78,12 @@ impl Tally {
         self.legacy + self.converting
     }
 
+    /// A guess, which takes repositories that have not been sized to be average.
+    pub fn seconds_left(&self, bytes_per_second: u64) -> Option<u64> {
+        let unsized_bytes = self.legacy.saturating_mul(self.found_bytes / self.sized.max(1));
+        self.left_bytes.saturating_add(unsized_bytes).checked_div(bytes_per_second)
+    }
+
     /// How much has been copied.
     pub fn copied_bytes(&self) -> u64 {
         self.found_bytes.saturating_sub(self.left_bytes)
@@ -127,6 +133,9 @@ pub struct Status {
     pub accounts: Vec<AccountStatus>,
     /// The first of the blocked repositories.
     pub blocked: Vec<Blocked>,
+    /// Whether the legacy store is some buckets, and not a hub.
+    #[serde(default)]
+    pub is_of_buckets: bool,
     /// What would stop working without the legacy hub.
     #[serde(default)]
     pub only_there: OnlyThere,

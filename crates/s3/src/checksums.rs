@@ -16,11 +16,11 @@ const MAX_BODY_BYTES: u64 = 5 << 30;
 
 /// Each with its name and its header.
 const ALGORITHMS: [(Algorithm, &str, &str); 5] = [
-    (Algorithm::Crc32, "CRC32", "x-amz-checksum-crc32"),
-    (Algorithm::Crc32c, "CRC32C", "x-amz-checksum-crc32c"),
-    (Algorithm::Crc64Nvme, "CRC64NVME", "x-amz-checksum-crc64nvme"),
-    (Algorithm::Sha1, "SHA1", "x-amz-checksum-sha1"),
-    (Algorithm::Sha256, "SHA256", "x-amz-checksum-sha256"),
+    (Algorithm::Crc32, "CRC32", Algorithm::Crc32.header()),
+    (Algorithm::Crc32c, "CRC32C", Algorithm::Crc32c.header()),
+    (Algorithm::Crc64Nvme, "CRC64NVME", Algorithm::Crc64Nvme.header()),
+    (Algorithm::Sha1, "SHA1", Algorithm::Sha1.header()),
+    (Algorithm::Sha256, "SHA256", Algorithm::Sha256.header()),
 ];
 
 /// The five fields in which a type of `s3s` has a checksum, in the order of [`ALGORITHMS`].

@@ -6,7 +6,7 @@ use axum::http::header::{
     ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE, ETAG, LAST_MODIFIED,
     X_CONTENT_TYPE_OPTIONS,
 };
-use axum::http::{HeaderMap, HeaderName, HeaderValue};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Method};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use s3s::dto::{
     CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopySource, ETag, GetObjectInput,
@@ -15,16 +15,16 @@ use s3s::dto::{
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 use tessera_accounts::Access;
 use tessera_admission::{Admission, Demand, Part};
-use tessera_buckets::{Buckets, Pieces, Precondition, Source};
+use tessera_buckets::{Buckets, Pieces, Precondition, Reading, Source};
 use tessera_catalog::check_path;
 use tessera_http::{content_range, download_body};
-use tessera_keyspace::Object;
+use tessera_keyspace::{KEPT_HEADERS, Object};
 use tessera_runtime::{Meter, Timestamp};
 
 use crate::access::admitted;
 use crate::checksums::{self, checksum_fields};
 use crate::error::refusal;
-use crate::options::{KEPT_HEADERS, Options, query};
+use crate::options::{Options, query};
 
 /// Some clients hang up after four silent seconds.
 const WAIT_FOR_FIRST_BYTES: Duration = Duration::from_secs(2);
@@ -38,27 +38,26 @@ pub(crate) async fn get(
     request: S3Request<GetObjectInput>,
 ) -> S3Result<S3Response<GetObjectOutput>> {
     let GetObjectInput { bucket, key, range, .. } = request.input.clone();
-    let (headers, mut pieces) = read(buckets, request, (bucket, key), range).await?;
-    if let Some(admission) = admission {
+    let (headers, mut pieces, is_relayed) = read(buckets, request, (bucket, key), range).await?;
+    if let Some(admission) = admission.filter(|_| !is_relayed) {
         let holder = Meter::current().map(|meter| meter.holder().get()).unwrap_or_default();
         let length = headers[CONTENT_LENGTH].to_str().ok().and_then(|it| it.parse().ok());
         let (bytes, part) = (length.expect("it was written from a number"), Part::Whole);
         let demand = Demand { holder, bytes, part, longest_silence: WAIT_FOR_FIRST_BYTES };
         pieces = admission.regulate(demand, pieces);
     }
-    let body =
-        download_body(pieces, WAIT_FOR_FIRST_BYTES).await.map_err(|error| refusal(error.into()))?;
+    let body = download_body(pieces, WAIT_FOR_FIRST_BYTES).await.map_err(refusal)?;
     let body = Some(s3s::Body::http_body_unsync(body).into());
     Ok(S3Response::with_headers(GetObjectOutput { body, ..Default::default() }, headers))
 }
 
-/// The headers of the answer to a GET or a HEAD, and the bytes for a GET.
+/// The headers of the answer to a GET or a HEAD, the bytes for a GET, and whether a legacy bucket sends those.
 pub(crate) async fn read<T>(
     buckets: &Buckets,
     mut request: S3Request<T>,
     (bucket, key): (String, String),
     range: Option<Range>,
-) -> S3Result<(HeaderMap, Pieces)> {
+) -> S3Result<(HeaderMap, Pieces, bool)> {
     let (requester, options) = admitted(&mut request);
     let source = Source { bucket, key, precondition: precondition(&options, "") };
     // A client that resumes another version gets all of this one.
@@ -70,8 +69,9 @@ pub(crate) async fn read<T>(
         Some(range) => range.check(object.size).ok().filter(|span| !span.is_empty()),
         None => Some(0..object.size),
     };
-    let (bucket, object, span, pieces) =
-        buckets.read(&requester, &source, choose).await.map_err(refusal)?;
+    let read = buckets.read(&requester, (&source, request.method == Method::GET), choose);
+    let (_, Reading { found, range: span, pieces }) = read.await.map_err(refusal)?;
+    let (object, is_relayed) = (found.object, found.home.is_none());
     let mut headers = validators(&object);
     headers.insert(CONTENT_LENGTH, (span.end - span.start).into());
     headers.insert(ACCEPT_RANGES, HeaderValue::from_static("bytes"));
@@ -82,9 +82,9 @@ pub(crate) async fn read<T>(
     } else if options.get("x-amz-checksum-mode").is_some() {
         headers.extend(checksums::as_headers(object.checksum.as_ref()));
     }
-    if check_path(&source.key).is_ok() {
-        let path =
-            format!("/{}/resolve/main/{}", bucket.name.owner_and_name(), escape(&source.key));
+    if let Some(home) = found.home.filter(|_| found.is_recorded && check_path(&source.key).is_ok())
+    {
+        let path = format!("/{}/resolve/main/{}", home.name.owner_and_name(), escape(&source.key));
         headers.insert("x-tessera-resolve", ascii(path));
     }
     let mut served = object.headers;
@@ -109,7 +109,7 @@ pub(crate) async fn read<T>(
             header.ok_or_else(|| s3_error!(InvalidArgument, "{name} cannot be a header"))?;
         headers.insert(name, value);
     }
-    Ok((headers, pieces))
+    Ok((headers, pieces, is_relayed))
 }
 
 pub(crate) async fn put(

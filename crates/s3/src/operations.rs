@@ -47,7 +47,7 @@ impl Operations {
         key: String,
     ) -> S3Result<tessera_buckets::Bucket> {
         let source = Source { bucket, key, precondition: Precondition::default() };
-        Ok(self.buckets.read(requester, &source, |_| Some(0..0)).await.map_err(refusal)?.0)
+        Ok(self.buckets.read(requester, (&source, false), |_| Some(0..0)).await.map_err(refusal)?.0)
     }
 
     /// Runs the deletion of these keys, or with none of the bucket itself.
@@ -210,7 +210,7 @@ impl S3 for Operations {
 
     async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Answer<HeadObjectOutput> {
         let HeadObjectInput { bucket, key, range, .. } = request.input.clone();
-        let (headers, _) = objects::read(&self.buckets, request, (bucket, key), range).await?;
+        let (headers, ..) = objects::read(&self.buckets, request, (bucket, key), range).await?;
         Ok(S3Response::with_headers(Default::default(), headers))
     }
 

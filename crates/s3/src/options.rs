@@ -8,20 +8,10 @@ use std::collections::BTreeMap;
 
 use axum::http::{HeaderMap, HeaderName, HeaderValue, Uri};
 use s3s::{S3Result, s3_error};
-use tessera_keyspace::{Condition, Headers};
+use tessera_keyspace::{Condition, Headers, KEPT_HEADERS, METADATA, is_kept_header};
 
-const METADATA: &str = "x-amz-meta-";
 const MAX_METADATA_BYTES: usize = 2 << 10;
 const MAX_HEADERS_BYTES: usize = 8 << 10;
-/// Those of HTTP's headers that an object keeps.
-pub(crate) const KEPT_HEADERS: [&str; 6] = [
-    "cache-control",
-    "content-disposition",
-    "content-encoding",
-    "content-language",
-    "content-type",
-    "expires",
-];
 
 // Each list has names, `name=value` where only that value will do, and `start*`.
 const ANY_REQUEST: &str = "x-amz-date x-amz-content-sha256 x-amz-user-agent x-amz-api-version \
@@ -135,8 +125,8 @@ impl Options {
 
     /// The headers that a new object is to be served with.
     pub(crate) fn object_headers(&self) -> S3Result<Headers> {
-        let is_kept = |name: &str| name.starts_with(METADATA) || KEPT_HEADERS.contains(&name);
-        let mut headers: Headers = self.0.clone().into_iter().filter(|it| is_kept(&it.0)).collect();
+        let mut headers: Headers =
+            self.0.clone().into_iter().filter(|it| is_kept_header(&it.0)).collect();
         if let Some(encodings) = headers.remove("content-encoding") {
             let kept = Vec::from_iter(encodings.split(',').filter(|it| it.trim() != "aws-chunked"));
             let kept = Some(kept.join(",").trim().to_owned()).filter(|kept| !kept.is_empty());

@@ -6,6 +6,7 @@
 mod binaries;
 mod cluster;
 mod gates;
+mod gitea;
 mod launch;
 mod legacy_hub;
 mod liar;
@@ -19,6 +20,7 @@ mod process;
 pub use binaries::{binary, choose_tessera};
 pub use cluster::{Cluster, Description, Lifetime, Machines, Options, Plan, ProcessEntry, Shape};
 pub use gates::{Gate, Gates};
+pub use gitea::Gitea;
 pub use launch::{Launch, Ready};
 pub use legacy_hub::{LEGACY_TOKEN, LegacyHub};
 pub use liar::{Liar, Lie, Lying};

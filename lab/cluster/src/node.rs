@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use tempfile::TempDir;
 
-use crate::{Gates, LEGACY_TOKEN, Launch, Operator, Process, Ready, binary, free_address};
+use crate::{Gates, LEGACY_TOKEN, Launch, Minio, Operator, Process, Ready, binary, free_address};
 
 /// The operator's token of every [`Node`].
 pub const ADMIN_TOKEN: &str = "laboratory-operator-token-0123456789";
@@ -26,6 +26,13 @@ impl NodeOptions {
     /// Stands in front of the legacy hub at `url`, whose operator's token is [`LEGACY_TOKEN`].
     pub fn legacy(self, url: &str) -> Self {
         self.args(&["--legacy", url]).env("TESSERA_LEGACY_TOKEN", LEGACY_TOKEN)
+    }
+
+    /// Stands in front of a bucket, written `NAME[:DEPTH]`, of the [`Minio`] at `url`.
+    pub fn legacy_s3(self, url: &str, bucket: &str) -> Self {
+        self.args(&["--legacy-s3", url, "--legacy-bucket", bucket])
+            .env("TESSERA_LEGACY_ACCESS_KEY_ID", Minio::ACCESS_KEY_ID)
+            .env("TESSERA_LEGACY_SECRET_ACCESS_KEY", Minio::SECRET_ACCESS_KEY)
     }
 
     /// Shares the data directory of `node`, so that both serve one store.

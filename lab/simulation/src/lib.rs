@@ -22,6 +22,7 @@ pub mod costs;
 mod dice;
 mod falsehood;
 mod files;
+mod keys;
 mod legacy;
 mod link;
 mod migration;

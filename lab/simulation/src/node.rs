@@ -21,7 +21,7 @@ use crate::site::Site;
 use crate::weather::{Weather, racing_stall};
 use crate::world::{World, at_once};
 
-const TOKEN: &str = "operator";
+pub(crate) const TOKEN: &str = "operator";
 
 /// Why a node or one of the operator's commands did not get through.
 pub(crate) type Failure = Box<dyn std::error::Error>;

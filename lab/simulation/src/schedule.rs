@@ -14,12 +14,12 @@ use tokio::runtime::Runtime;
 use crate::falsehood::Falsehood;
 use crate::files::{self, Trouble};
 use crate::world::World;
-use crate::{Promise, Violation, collection, migration};
+use crate::{Promise, Violation, collection, keys, migration};
 
 /// In virtual time. A story that is still going by then is waiting for something that never comes.
 const LONGEST_STORY: Duration = Duration::from_secs(60 * 24 * 3600);
 
-/// Every bug of the models of collection and migration, and two of healing and of restores, with the story that exposes it soonest.
+/// Every bug of the models of collection and migration, and some of healing, restores and buckets, with the story that exposes it soonest.
 pub const BUGS: &[(&str, Story)] = &[
     ("BUG_CHECK_BEFORE_PIN", Story::Collection),
     ("BUG_COMMIT_UNFENCED", Story::Collection),
@@ -40,6 +40,12 @@ pub const BUGS: &[(&str, Story)] = &[
     ("BUG_REFS_UNFENCED", Story::SwitchRace),
     ("BUG_STORED_MEANS_IMPORTED", Story::SwitchRace),
     ("BUG_SWITCH_ON_STATE", Story::SwitchRace),
+    ("BUG_ACK_AFTER_THE_FREEZE", Story::FreezeRace),
+    ("BUG_CONDITION_IGNORES_THE_BUCKET", Story::FreezeRace),
+    ("BUG_COPY_OVERWRITES", Story::FreezeRace),
+    ("BUG_DELETE_LEAVES_NO_TOMBSTONE", Story::FreezeRace),
+    ("BUG_ETAG_IS_A_VERSION", Story::FreezeRace),
+    ("BUG_TOMBSTONES_IGNORED", Story::FreezeRace),
     ("BUG_UNREAD_IS_LOST", Story::Healing),
     ("BUG_DELETE_UNANNOUNCED", Story::RestoreRace),
 ];
@@ -73,6 +79,10 @@ pub enum Story {
     Healing,
     /// The same as `Lies`, where the false answers are lists of a commit's files.
     FalseTrees,
+    /// S3's writes, reads and listings, against workers who take a legacy bucket over.
+    Keys,
+    /// The same for one key and its freeze, with stalls at every turn.
+    FreezeRace,
 }
 
 impl Story {
@@ -90,6 +100,8 @@ impl Story {
         Self::RestoreRace,
         Self::Healing,
         Self::FalseTrees,
+        Self::Keys,
+        Self::FreezeRace,
     ];
 
     /// Its name on the command line.
@@ -107,6 +119,8 @@ impl Story {
             Self::RestoreRace => "restore-race",
             Self::Healing => "healing",
             Self::FalseTrees => "false-trees",
+            Self::Keys => "keys",
+            Self::FreezeRace => "freeze-race",
         }
     }
 
@@ -122,6 +136,8 @@ impl Story {
             Self::FilesAtSwitch => files::tell(world, Trouble::Switch).boxed_local(),
             Self::Lies => migration::lies::tell(world, Falsehood::OF_THE_LEGACY_HUB).boxed_local(),
             Self::FalseTrees => migration::lies::tell(world, Falsehood::OF_TREES).boxed_local(),
+            Self::Keys => keys::tell(world).boxed_local(),
+            Self::FreezeRace => keys::tell_race(world).boxed_local(),
             Self::Mistakes => files::mistakes::tell(world).boxed_local(),
             Self::RestoreRace => files::restore_race::tell(world).boxed_local(),
             Self::Healing => files::healing::tell(world).boxed_local(),

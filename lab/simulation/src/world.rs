@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 use crate::costs::CallLog;
 use crate::dice::one_of;
 use crate::falsehood::Falsehoods;
+use crate::keys::LegacyBucket;
 use crate::legacy::Estate;
 use crate::promises::reachable::Reachable;
 use crate::rot::Rot;
@@ -31,6 +32,7 @@ pub(crate) struct World {
     pub(crate) engine: Arc<MemoryEngine>,
     pub(crate) bucket: Arc<MemoryBucket>,
     pub(crate) legacy: Mutex<Estate>,
+    pub(crate) legacy_bucket: Mutex<LegacyBucket>,
     /// What nodes migrate with, if the story has a legacy hub.
     pub(crate) migration: OnceLock<tessera_hub_takeover::Settings>,
     /// The metadata as only a checker can see it: at once, and with no faults.
@@ -67,6 +69,7 @@ impl World {
             engine,
             bucket: Arc::default(),
             legacy: Mutex::default(),
+            legacy_bucket: Mutex::default(),
             migration: OnceLock::new(),
             climate: Climate::draw(),
             falsehoods: Falsehoods::default(),

@@ -79,6 +79,27 @@ fn races_for_a_switch_keep_every_promise() {
     assert_keeps_every_promise(Story::SwitchRace, &["commits", "reads", "late arrivals noted"]);
 }
 
+const USES_OF_KEYS: &[&str] = &[
+    "puts",
+    "deletions",
+    "copies",
+    "uploads in parts",
+    "reads",
+    "pages listed",
+    "late arrivals noted",
+    "false answers of the legacy bucket",
+];
+
+#[test]
+fn a_buckets_takeover_keeps_every_promise() {
+    assert_keeps_every_promise(Story::Keys, USES_OF_KEYS);
+}
+
+#[test]
+fn races_for_a_freeze_keep_every_promise() {
+    assert_keeps_every_promise(Story::FreezeRace, USES_OF_KEYS);
+}
+
 const USES_OF_FILES: &[&str] = &[
     "nodes cut off",
     "uploads of chunks",
@@ -229,8 +250,8 @@ fn every_bug_of_the_models_has_a_counterpart() {
     for bug in scripted {
         assert!(named.remove(&bug), "{bug} is in no model");
     }
-    let of_these_models =
-        BUGS.iter().filter(|(_, story)| ![Story::Healing, Story::RestoreRace].contains(story));
+    let others = [Story::Healing, Story::RestoreRace, Story::Keys, Story::FreezeRace];
+    let of_these_models = BUGS.iter().filter(|(_, story)| !others.contains(story));
     assert_eq!(named, of_these_models.map(|(bug, _)| (*bug).to_owned()).collect());
 }
 
@@ -261,4 +282,10 @@ fn every_bug_planted_in_migration_is_caught() {
 #[cfg_attr(not(debug_assertions), ignore = "bugs can be planted only in debug builds")]
 fn every_bug_planted_in_healing_or_a_restore_is_caught() {
     assert_catch_their_bugs([Story::Healing, Story::RestoreRace]);
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "bugs can be planted only in debug builds")]
+fn every_bug_planted_in_a_buckets_takeover_is_caught() {
+    assert_catch_their_bugs([Story::Keys, Story::FreezeRace]);
 }

@@ -114,7 +114,7 @@ pub struct Waiver {
     /// The repository, named as reports name it, or `*` for all.
     pub repository: String,
     /// What is waived.
-    pub reason: Reason,
+    pub reason: String,
     /// Whether an earlier waiver is taken back instead.
     #[serde(default)]
     pub withdraw: bool,
@@ -232,7 +232,10 @@ impl Admin {
         if let Some(objection) = self.attachment.objection() {
             return Err(Error::new(ErrorKind::Conflict, objection));
         }
-        let fix = "this node has no legacy hub; start every node with --legacy URL";
+        let fix = match self.bucket_takeover {
+            Some(_) => "that is for a legacy hub, and this node has legacy buckets",
+            None => "this node has no legacy hub; start every node with --legacy URL",
+        };
         self.migration.as_ref().ok_or_else(|| Error::new(ErrorKind::Invalid, fix))
     }
 
@@ -242,12 +245,25 @@ impl Admin {
         &self,
         recount: bool,
     ) -> Result<Option<(Repositories, Timestamp)>> {
-        let Some(migration) = &self.migration else { return Ok(None) };
         let Status { repositories: tally, counted_at, .. } =
-            migration.status(None, recount).await?;
+            match (&self.migration, &self.bucket_takeover) {
+                (Some(migration), _) => migration.status(None, recount).await?,
+                (_, Some(takeover)) => takeover.status(None).await?,
+                _ => return Ok(None),
+            };
         let (legacy, converting, switched) = (tally.legacy, tally.converting, tally.switched);
         Ok(Some((Repositories { legacy, converting, switched }, counted_at)))
     }
+}
+
+/// Answers with the same call to whichever takeover the node has.
+macro_rules! either {
+    ($admin:expr, $($call:tt)+) => {
+        match &$admin.bucket_takeover {
+            Some(takeover) => Ok(Json(takeover.$($call)+.await?)),
+            None => Ok(Json($admin.migrating()?.$($call)+.await?)),
+        }
+    };
 }
 
 pub(super) fn routes() -> Router<Admin> {
@@ -281,14 +297,18 @@ async fn status(
     State(admin): State<Admin>,
     Query(query): Query<StatusQuery>,
 ) -> Result<Json<Status>> {
-    Ok(Json(admin.migrating()?.status(query.account.as_deref(), false).await?))
+    let account = query.account.as_deref();
+    Ok(Json(match &admin.bucket_takeover {
+        Some(takeover) => takeover.status(account).await?,
+        None => admin.migrating()?.status(account, false).await?,
+    }))
 }
 
 async fn repository(
     State(admin): State<Admin>,
     Path(name): Path<String>,
 ) -> Result<Json<RepositoryStatus>> {
-    Ok(Json(admin.migrating()?.repository_status(&name.parse()?).await?))
+    either!(admin, repository_status(&name.parse()?))
 }
 
 async fn remaining(
@@ -298,33 +318,36 @@ async fn remaining(
     let names = |list: &str| list.split_terminator(',').map(str::to_owned).collect();
     let selected =
         Selected { accounts: names(&query.accounts), repositories: names(&query.repositories) };
-    Ok(Json(admin.migrating()?.remaining(&selected.parse()?).await?))
+    either!(admin, remaining(&selected.parse()?))
 }
 
 async fn plan(State(admin): State<Admin>, Json(request): Json<PlanRequest>) -> Result<Json<Plan>> {
-    Ok(Json(admin.migrating()?.plan(&request.selected.parse()?, request.bytes_per_second).await?))
+    either!(admin, plan(&request.selected.parse()?, request.bytes_per_second))
 }
 
 async fn start(State(admin): State<Admin>, Json(start): Json<Start>) -> Result<Json<()>> {
-    Ok(Json(admin.migrating()?.start(&start.selected.parse()?, start.goal).await?))
+    either!(admin, start(&start.selected.parse()?, start.goal))
 }
 
 async fn set_paused(State(admin): State<Admin>, paused: bool) -> Result<Json<()>> {
-    Ok(Json(admin.migrating()?.orders().set_paused(paused).await?))
+    either!(admin, orders().set_paused(paused))
 }
 
 async fn set_rate(State(admin): State<Admin>, Json(rate): Json<Rate>) -> Result<Json<()>> {
-    Ok(Json(admin.migrating()?.orders().set_rate(rate.bytes_per_second).await?))
+    either!(admin, orders().set_rate(rate.bytes_per_second))
 }
 
 async fn set_request_rate(
     State(admin): State<Admin>,
     Json(rate): Json<RequestRate>,
 ) -> Result<Json<()>> {
-    Ok(Json(admin.migrating()?.orders().set_request_rate(rate.requests_per_second).await?))
+    either!(admin, orders().set_request_rate(rate.requests_per_second))
 }
 
 async fn attach(State(admin): State<Admin>, Json(attach): Json<Attach>) -> Result<Json<()>> {
+    if admin.bucket_takeover.is_some() {
+        admin.migrating()?;
+    }
     Ok(Json(admin.attachment.attach(&attach.address).await?))
 }
 
@@ -333,7 +356,11 @@ async fn detach(State(admin): State<Admin>, Json(detach): Json<Detach>) -> Resul
 }
 
 async fn waive(State(admin): State<Admin>, Json(waiver): Json<Waiver>) -> Result<Json<()>> {
-    let (migration, Waiver { repository, reason, withdraw }) = (admin.migrating()?, waiver);
+    let Waiver { repository, reason, withdraw } = waiver;
+    if let Some(takeover) = &admin.bucket_takeover {
+        return Ok(Json(takeover.set_waived(&repository, reason.parse()?, !withdraw).await?));
+    }
+    let (migration, reason): (_, Reason) = (admin.migrating()?, reason.parse()?);
     match withdraw {
         true => migration.withdraw_waiver(&repository, reason).await?,
         false => migration.waive(&repository, reason).await?,
@@ -385,6 +412,12 @@ async fn begin_verification(
 ) -> Result<Json<u64>> {
     let VerifyRequest { selected, inventory, reread_all, trust_earlier_reads } = request;
     let selection = selected.parse()?;
+    if let Some(takeover) = &admin.bucket_takeover {
+        if inventory.is_some() {
+            return Err(Error::new(ErrorKind::Invalid, "an inventory is for a legacy hub"));
+        }
+        return Ok(Json(takeover.begin_verification(&selection).await?));
+    }
     let reread = match (reread_all, trust_earlier_reads) {
         (true, _) => Reread::All,
         (false, true) => Reread::OnlyChanged,
@@ -397,7 +430,7 @@ async fn verification(
     State(admin): State<Admin>,
     Path(round): Path<u64>,
 ) -> Result<Json<Option<Verification>>> {
-    Ok(Json(admin.migrating()?.verification(round).await?))
+    either!(admin, verification(round))
 }
 
 async fn import_tokens(

@@ -66,7 +66,13 @@ async fn status(
             return Err(Error::new(error.kind, lines.join("\nPROBLEM       ")));
         }
     };
-    if let Some((repositories, counted_at)) = by_stage {
+    if let Some((mut repositories, counted_at)) = by_stage {
+        // The catalog calls every repository of a bucket switched, and also knows those of no bucket.
+        if admin.bucket_takeover.is_some() {
+            let unswitched = repositories.legacy + repositories.converting;
+            repositories.switched =
+                repositories.switched.max(census.repositories.switched.saturating_sub(unswitched));
+        }
         (census.repositories, census.counted_at) =
             (repositories, census.counted_at.min(counted_at));
     }

@@ -33,7 +33,6 @@ impl Reporter {
         let rate =
             total.copied_bytes().saturating_sub(copied_then) as f64 * 1e3 / milliseconds as f64;
         let bytes_per_second = if phase == Phase::Running { rate as u64 } else { 0 };
-        let unsized_bytes = total.legacy.saturating_mul(total.found_bytes / total.sized.max(1));
         let accounts =
             census.accounts.iter().filter(|it| account.is_none_or(|name| name == it.account));
         Ok(Status {
@@ -43,14 +42,12 @@ impl Reporter {
             limit_bytes_per_second: control.bytes_per_second,
             limit_requests_per_second: control.requests_per_second,
             bytes_per_second,
-            seconds_left: total
-                .left_bytes
-                .saturating_add(unsized_bytes)
-                .checked_div(bytes_per_second),
+            seconds_left: total.seconds_left(bytes_per_second),
             repositories: total,
             accounts: accounts.take(ACCOUNTS_SHOWN).cloned().collect(),
             blocked: census.blocked,
             only_there,
+            is_of_buckets: false,
         })
     }
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use serde_json::{Value, json};
 use tessera_accounts::Accounts;
 use tessera_admin::{BlockLog, Error, Result, RevocationLog};
+use tessera_bucket_takeover::mend_after_restore;
 use tessera_catalog::Catalog;
 use tessera_chunking::Sha256;
 use tessera_collector::{Collector, DamagedFile, TakeoverProgress, relink};
@@ -94,6 +95,11 @@ pub(super) async fn run(
     if is_out_of_step && mend_after_loss(&store, &catalog).await? {
         output
             .note("The legacy hub may be needed again. Run `tessera migrate start` and `verify`, or `detach --unverified` if it is gone.");
+    }
+    for bucket in mend_after_restore(&store, &catalog, !lost.is_empty()).await? {
+        output.note(format!(
+            "Keep the legacy bucket {bucket}, and give it to the nodes, until `tessera migrate verify` has passed again."
+        ));
     }
     let accounts = Accounts::new(store.metadata().clone(), []);
     let revoked = RevocationLog(store.objects()).replay(&accounts).await?;

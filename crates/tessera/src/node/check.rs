@@ -11,6 +11,7 @@ use axum::http::HeaderMap;
 use tessera_runtime::ErrorKind;
 
 use super::legacy::Legacy;
+use super::legacy_buckets::LegacyBuckets;
 use super::tls::Tls;
 use super::{Engines, direct_url, process};
 use crate::exit::failure;
@@ -28,6 +29,7 @@ pub(crate) fn check(settings: &Settings) -> Result<()> {
     let made = Some(settings.data.join(ADMIN_TOKEN_FILE)).filter(|file| file.exists());
     secret("TESSERA_ADMIN_TOKEN", network.admin_token_file.as_deref().or(made.as_deref()))?;
     secret("TESSERA_METRICS_TOKEN", network.metrics_token_file.as_deref())?;
+    LegacyBuckets::configured(&settings.migration)?;
     Legacy::configured(&settings.migration, &HeaderMap::new())?;
     Ok(Engines::configured(settings)?.check()?)
 }

@@ -13,6 +13,11 @@ use crate::settings::{Migration, secret};
 /// A copy of a short file spends most of its time waiting for commits, so even one core needs many.
 const LEAST_JOBS: usize = 16;
 
+/// How many files a worker copies at once.
+pub(super) fn jobs(settings: &Migration) -> usize {
+    settings.migration_jobs.map_or(background_threads().max(LEAST_JOBS), usize::from)
+}
+
 pub(super) struct Legacy {
     pub(super) address: String,
     pub(super) hub: Arc<HttpHub>,
@@ -33,7 +38,7 @@ impl Legacy {
         let hub = hub.and_then(|hub| hub.sending(headers));
         let hub = Arc::new(hub.map_err(|error| failure(ErrorKind::Invalid, error))?);
         let settings = tessera_hub_takeover::Settings {
-            jobs: settings.migration_jobs.map_or(background_threads().max(LEAST_JOBS), usize::from),
+            jobs: jobs(settings),
             lease: settings.migration_lease,
             seal_patience: settings.seal_patience,
             tolerated_latency: settings.legacy_tolerated_latency,

@@ -6,6 +6,7 @@ mod client_routes;
 mod connections;
 mod engines;
 mod legacy;
+mod legacy_buckets;
 mod listener;
 mod only_gateway;
 mod own_requests;

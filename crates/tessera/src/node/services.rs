@@ -28,6 +28,7 @@ use super::availability::is_available;
 use super::client_routes::for_clients;
 use super::engines::{log_wait, until_answered};
 use super::legacy::Legacy;
+use super::legacy_buckets::{LegacyBuckets, keep_detaching};
 use super::only_gateway::GatewayLocks;
 use super::own_requests::StoreMark;
 use super::peers::keep_reporting;
@@ -186,7 +187,22 @@ impl Assembly {
             Router::new()
         };
 
-        let buckets = Buckets::new(hub.clone(), store.clone(), accounts.clone());
+        let (buckets, bucket_takeover) = match LegacyBuckets::configured(&settings.migration)? {
+            Some(legacy) => {
+                let attached =
+                    legacy.attach((hub.clone(), store.clone(), accounts.clone())).await?;
+                (attached.0, Some(attached.1))
+            }
+            None => (Buckets::new(hub.clone(), store.clone(), accounts.clone(), None), None),
+        };
+        if settings.roles.contains(&Role::Worker) {
+            let given = settings.migration.legacy_bucket.clone();
+            workers.spawn(keep_detaching(metadata.clone(), buckets.clone(), given));
+            if let Some(takeover) = bucket_takeover.clone() {
+                let signal = signals.signal();
+                workers.spawn(async move { takeover.work_on(signal).await });
+            }
+        }
         let s3 = tessera_s3::router(
             buckets,
             audit_log.clone(),
@@ -207,6 +223,7 @@ impl Assembly {
             collector,
             collection,
             migration: migration.clone(),
+            bucket_takeover,
             attachment,
             watch: watch.clone(),
         };

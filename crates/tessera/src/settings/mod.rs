@@ -250,6 +250,24 @@ pub(crate) struct Migration {
     /// A file with the legacy hub's operator token, used unless TESSERA_LEGACY_TOKEN is set
     #[arg(long, env = "TESSERA_LEGACY_TOKEN_FILE", value_name = "FILE")]
     pub(crate) legacy_token_file: Option<PathBuf>,
+    /// The S3 server whose buckets to stand in front of, and to migrate from. Every node needs it
+    #[arg(long, env = "TESSERA_LEGACY_S3", value_name = "URL")]
+    pub(crate) legacy_s3: Option<reqwest::Url>,
+    /// A bucket of that server. The first DEPTH parts of a key name its repository. May be repeated
+    #[arg(long, env = "TESSERA_LEGACY_BUCKET", value_name = "NAME[:DEPTH]", value_delimiter = ',')]
+    pub(crate) legacy_bucket: Vec<tessera_bucket_takeover::Wanted>,
+    /// The id of that server's key, which applications go on using here
+    #[arg(long, env = "TESSERA_LEGACY_ACCESS_KEY_ID", value_name = "ID")]
+    pub(crate) legacy_access_key_id: Option<String>,
+    /// A file with that key's secret, used unless TESSERA_LEGACY_SECRET_ACCESS_KEY is set
+    #[arg(long, env = "TESSERA_LEGACY_SECRET_FILE", value_name = "FILE")]
+    pub(crate) legacy_secret_file: Option<PathBuf>,
+    /// The region that requests to that server are signed for
+    #[arg(long, env = "TESSERA_LEGACY_REGION", value_name = "NAME", default_value = "us-east-1")]
+    pub(crate) legacy_region: String,
+    /// The user who gets those buckets and that key
+    #[arg(long, env = "TESSERA_LEGACY_OWNER", value_name = "USER", default_value = "legacy")]
+    pub(crate) legacy_owner: String,
     /// How long the legacy hub may be silent before a read is sent again
     #[arg(long, env = "TESSERA_LEGACY_TIMEOUT", value_name = "TIME", default_value = "30s")]
     #[arg(value_parser = parse_duration)]

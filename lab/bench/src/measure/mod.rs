@@ -2,6 +2,7 @@
 
 mod archivers;
 mod attacks;
+mod bucket_takeover;
 mod client;
 mod codec;
 mod collection;
@@ -77,6 +78,8 @@ enum Benchmark {
     Archivers(archivers::Args),
     /// Honest pulls and pushes, and the node's memory, while others try to exhaust it.
     Attacks(attacks::Args),
+    /// How long the switch of a bucket of 200,000 keys delays requests, and the space of its imports.
+    BucketTakeover(bucket_takeover::Args),
     /// `tessera push` and `pull` against hf_xet.
     Client(client::Args),
     /// One core's speed at cutting, hashing and compressing, and the sizes that result.
@@ -176,6 +179,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let table = match args.benchmark {
         Benchmark::Archivers(args) => archivers::run(args).await?,
         Benchmark::Attacks(args) => attacks::run(args).await?,
+        Benchmark::BucketTakeover(args) => bucket_takeover::run(args).await?,
         Benchmark::Client(args) => client::run(args).await?,
         Benchmark::Codec(args) => codec::run(args)?,
         Benchmark::Collection(args) => collection::run(args).await?,

@@ -8,14 +8,14 @@ use lab_cluster::{ADMIN_TOKEN, Node, free_address};
 use lab_data::{Checkpoint, Overlap, Recipe, parse_bytes};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::signer::Signer;
-use object_store::{ObjectStoreExt, path::Path};
+use object_store::{ObjectStoreExt, RetryConfig, path::Path};
 use reqwest::Method;
 
 use super::table::Table;
 use crate::processes::{Processes, TESSERA, peak_memory_bytes};
 
 /// As boto3 sends them.
-const PART_BYTES: u64 = 8 << 20;
+pub(super) const PART_BYTES: u64 = 8 << 20;
 const PARTS_AT_ONCE: usize = 10;
 const ROUNDS: usize = 3;
 
@@ -62,7 +62,7 @@ pub(crate) async fn run(args: Args) -> Result<Table> {
 }
 
 /// The bytes that are stored before the last version and after it, and the node's peak memory.
-async fn store_chain(
+pub(super) async fn store_chain(
     chain: Recipe,
     versions: u32,
     part_bytes: Option<u64>,
@@ -77,28 +77,36 @@ async fn store_chain(
     Ok((stored, peak_memory_bytes(bucket.node.process.pid())?))
 }
 
+/// A client of the bucket `weights`, which hides no failure by trying again.
+pub(super) fn client(endpoint: &str, [id, secret]: &[String; 2]) -> Result<AmazonS3> {
+    let client = AmazonS3Builder::new().with_endpoint(endpoint).with_allow_http(true);
+    let client = client.with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+    let client = client.with_access_key_id(id).with_secret_access_key(secret);
+    Ok(client.with_bucket_name("weights").build()?)
+}
+
 /// One bucket on a node of its own.
-struct Bucket {
+pub(super) struct Bucket {
+    pub(super) endpoint: String,
+    pub(super) key: [String; 2],
     node: Node,
     client: AmazonS3,
     http: reqwest::Client,
 }
 
 impl Bucket {
-    async fn start() -> Result<Self> {
+    pub(super) async fn start() -> Result<Self> {
         let address = free_address()?.to_string();
         let node = Node::options()
             .args(&["--s3-listen", &address, "--cache-memory", "128MiB"])
             .start()
             .await?;
         let key = node.operator.json(&["key", "create", "ada"]).await?;
-        let client = AmazonS3Builder::new()
-            .with_endpoint(format!("http://{address}"))
-            .with_allow_http(true)
-            .with_bucket_name("weights")
-            .with_access_key_id(key["access_key_id"].as_str().context("no key")?)
-            .with_secret_access_key(key["secret_access_key"].as_str().context("no secret")?);
-        let bucket = Self { node, client: client.build()?, http: reqwest::Client::new() };
+        let field = |name: &str| key[name].as_str().map(String::from).context("a field is missing");
+        let (endpoint, key) =
+            (format!("http://{address}"), [field("access_key_id")?, field("secret_access_key")?]);
+        let (client, http) = (client(&endpoint, &key)?, reqwest::Client::new());
+        let bucket = Self { endpoint, key, node, client, http };
         bucket.http.put(bucket.url(Method::PUT, "").await?).send().await?.error_for_status()?;
         Ok(bucket)
     }

@@ -23,6 +23,13 @@ async fn the_demonstration_ends_with_a_saving() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_gitea_on_minio_is_migrated_under_pushes_and_clones() -> Result<()> {
+    let story = laboratory("demo --gitea --estate 216MB").await?;
+    ensure!(story.contains("Everything clones exactly"), "{story}");
+    Ok(())
+}
+
+#[tokio::test]
 async fn the_main_job_meets_no_error_and_finds_every_counter() -> Result<()> {
     let result = laboratory("bench --gbps 0.5 --seconds 5 --estate 300MB --seed 1 --json").await?;
     let run = &serde_json::from_str::<Value>(&result)?["runs"][0];

@@ -14,7 +14,7 @@ use serde_json::json;
 
 use crate::Site;
 
-const CLIENTS: [&str; 5] = ["boto3", "aws", "rclone", "s5cmd", "s3fs"];
+pub(crate) const CLIENTS: [&str; 5] = ["boto3", "aws", "rclone", "s5cmd", "s3fs"];
 /// Each client is set to send the first in parts.
 const FILES: [(&str, usize); 3] = [("large.bin", 17 * MIB), ("a b/é+1.txt", 900), ("empty", 0)];
 
@@ -66,16 +66,16 @@ fn content(writer: &str, size: usize) -> Vec<u8> {
     noise(writer.bytes().map(u64::from).sum(), size)
 }
 
-async fn write(site: &Site, writer: &str) -> Result<()> {
+pub(crate) async fn write(site: &Site, (prefix, writer): (&str, &str)) -> Result<()> {
     let folder = site.home.path().join(format!("by-{writer}"));
     fs::create_dir_all(folder.join("a b"))?;
     for (name, size) in FILES {
         fs::write(folder.join(name), content(writer, size))?;
     }
-    transfer(site, writer, "put", writer, &folder.to_string_lossy()).await
+    transfer(site, writer, "put", prefix, &folder.to_string_lossy()).await
 }
 
-async fn read(site: &Site, reader: &str, (prefix, writer): (&str, &str)) -> Result<()> {
+pub(crate) async fn read(site: &Site, reader: &str, (prefix, writer): (&str, &str)) -> Result<()> {
     let folder = tempfile::tempdir()?;
     transfer(site, reader, "get", prefix, &folder.path().to_string_lossy()).await?;
     FILES.into_iter().try_for_each(|(name, size)| {
@@ -87,7 +87,7 @@ async fn read(site: &Site, reader: &str, (prefix, writer): (&str, &str)) -> Resu
 /// Clients write through one site, and read through the other.
 async fn each_reads_what_the_others_wrote(one: &Site, other: &Site) -> Result<()> {
     one.call("steps", "make_the_bucket").await?;
-    try_join_all(CLIENTS.map(|writer| write(one, writer))).await?;
+    try_join_all(CLIENTS.map(|writer| write(one, (writer, writer)))).await?;
     for writer in CLIENTS {
         try_join_all(CLIENTS.map(|reader| read(other, reader, (writer, writer)))).await?;
     }
@@ -144,7 +144,7 @@ for refused in (
 async fn hf_xet_reads_what_s3_wrote_and_the_reverse() -> Result<()> {
     let site = Site::start().await?;
     site.call("steps", "make_the_bucket").await?;
-    write(&site, "aws").await?;
+    write(&site, ("aws", "aws")).await?;
     let (endpoint, token) = (site.node.url.clone(), site.node.operator.create_token("ada").await?);
     let library =
         RealClient::new(Kind::Python(XET_1_8), &User { endpoint, name: "ada".into(), token })?;
@@ -156,7 +156,7 @@ async fn hf_xet_reads_what_s3_wrote_and_the_reverse() -> Result<()> {
 async fn an_upload_that_awaits_its_commit_outlives_a_key_of_the_same_bytes() -> Result<()> {
     let site = Site::start().await?;
     site.call("steps", "make_the_bucket").await?;
-    write(&site, "aws").await?;
+    write(&site, ("aws", "aws")).await?;
     let (endpoint, token) = (site.node.url.clone(), site.node.operator.create_token("ada").await?);
     let (ada, bytes) = (User { endpoint, name: "ada".into(), token }, content("aws", FILES[0].1));
     let url = ada.upload_url("ada/weights.s3", &bytes).await?.context("it must be sent")?;

@@ -3,11 +3,12 @@
 mod clients;
 mod gitea;
 mod operating;
+mod takeover;
 
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use lab_cluster::{Node, NodeOptions, binary, free_address};
+use lab_cluster::{Minio, Node, NodeOptions, binary, free_address};
 use tokio::process::Command;
 
 /// A node that speaks S3, and a key of the user `ada`.
@@ -16,6 +17,8 @@ struct Site {
     endpoint: String,
     key: [String; 2],
     home: tempfile::TempDir,
+    /// The legacy server that it stands in front of, whose key it then has.
+    legacy_url: Option<String>,
 }
 
 impl Site {
@@ -27,7 +30,14 @@ impl Site {
         let address = free_address()?.to_string();
         let node = options.args(&["--s3-listen", &address]).start().await?;
         let key = create_key(&node).await?;
-        Ok(Self { node, endpoint: format!("http://{address}"), key, home: tempfile::tempdir()? })
+        let (endpoint, home) = (format!("http://{address}"), tempfile::tempdir()?);
+        Ok(Self { node, endpoint, key, home, legacy_url: None })
+    }
+
+    async fn in_front_of(minio: &Minio, bucket: &str, options: NodeOptions) -> Result<Self> {
+        let site = Self::with(options.legacy_s3(&minio.url, bucket)).await?;
+        let key = [Minio::ACCESS_KEY_ID, Minio::SECRET_ACCESS_KEY].map(String::from);
+        Ok(Self { key, legacy_url: Some(minio.url.clone()), ..site })
     }
 
     /// Runs a client with this site's key and nothing of the user's, and returns what it printed.
@@ -60,6 +70,7 @@ impl Site {
         python.env("TESSERA", binary("tessera")?).env("TESSERA_URL", &node.url);
         python.env("TESSERA_ADMIN_URL", &node.operator.admin_url);
         python.env("TESSERA_ADMIN_TOKEN", &node.operator.token).env("GATES", node.gates.folder());
+        python.envs(self.legacy_url.iter().map(|url| ("LEGACY_URL", url)));
         let program = format!("import {module}; {module}.{function}()");
         self.run(python, &["-B", "-c", &program]).await.map(drop)
     }

@@ -3,6 +3,7 @@
 pub(crate) mod exact;
 pub(crate) mod fresh;
 pub(crate) mod kept;
+pub(crate) mod key_history;
 pub(crate) mod reachable;
 pub(crate) mod register;
 pub(crate) mod saved;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tessera_hub_takeover::{
     AccountStatus, Basis, Blocked, Cause, OnlyThere, Phase, Plan, RepositoryStatus, SetAside,
-    Stage, Status, Use, Verification,
+    Status, Use, Verification,
 };
 
 use crate::output::table;
@@ -45,6 +45,7 @@ pub(super) fn plan(plan: &Plan) -> String {
     ]
     .into_iter()
     .chain(only_there(&plan.only_there))
+    .chain(plan.obstacles.iter().map(|it| format!("BLOCKS        {it}")))
     .collect::<Vec<_>>()
     .join("\n")
 }
@@ -106,6 +107,10 @@ pub(super) fn blocked(blocked: &[Blocked]) -> impl Iterator<Item = String> {
 pub(super) fn status(status: &Status) -> String {
     let tally = &status.repositories;
     let phase = match status.phase {
+        Phase::NotStarted if status.is_of_buckets => {
+            "not started: the legacy buckets have authority over everything"
+        }
+        Phase::Verified if status.is_of_buckets => "verified: the legacy buckets can be turned off",
         Phase::NotStarted => "not started: the legacy hub has authority over everything",
         Phase::Running => "running",
         Phase::Paused => "paused; go on with `tessera migrate resume`",
@@ -165,7 +170,11 @@ pub(super) fn status(status: &Status) -> String {
 }
 
 pub(super) fn repository(status: &RepositoryStatus) -> String {
-    let authority = if status.stage == Stage::Switched { "Tessera" } else { "the legacy hub" };
+    let authority = match &*status.authority {
+        "tessera" => "Tessera",
+        _ if status.repository.ends_with(".s3") => "the legacy bucket",
+        _ => "the legacy hub",
+    };
     let mut lines = vec![
         format!("Repository    {}", status.repository),
         format!("Authority     {authority}"),
@@ -183,11 +192,17 @@ pub(super) fn repository(status: &RepositoryStatus) -> String {
 }
 
 pub(super) fn verification(report: &Verification) -> String {
+    let compared = match report.keys {
+        Some(keys) => format!("{keys} keys"),
+        None => format!("{} commits", report.commits),
+    };
+    let is_of_hub = report.keys.is_none();
     let mut lines = vec![
-        format!("Compared      {} repositories, {} commits", report.repositories, report.commits),
+        format!("Compared      {} repositories, {compared}", report.repositories),
         format!("Read back     {} files, {}", report.files, bytes(report.bytes)),
     ];
-    lines.extend(basis(&report.basis).map(|ground| format!("Rests on      {ground}")));
+    let grounds = basis(&report.basis).filter(|_| is_of_hub);
+    lines.extend(grounds.map(|ground| format!("Rests on      {ground}")));
     let earlier = &report.read_earlier;
     lines.extend(earlier.oldest.map(|oldest| {
         format!(
@@ -215,20 +230,29 @@ pub(super) fn verification(report: &Verification) -> String {
         ));
     }
     lines.extend(only_there(&report.only_there));
-    lines.extend((report.passed && report.whole).then(|| OLD_NAMES.to_owned()));
+    lines.extend((report.passed && report.whole && is_of_hub).then(|| OLD_NAMES.to_owned()));
     lines.extend(report.passed.then(|| conclusion(report)));
     lines.join("\n")
 }
 
+/// What the legacy store is called.
+pub(super) fn legacy(report: &Verification) -> &'static str {
+    if report.keys.is_some() { "legacy bucket" } else { "legacy hub" }
+}
+
 fn conclusion(report: &Verification) -> String {
+    let legacy = legacy(report);
     if report.legacy_can_be_turned_off {
-        "The legacy hub can be turned off.".to_owned()
+        format!("The {legacy} can be turned off.")
     } else if report.unswitched > 0 {
         format!(
-            "All that was copied reads back. The legacy hub must stay on, because {} of these \
+            "All that was copied reads back. The {legacy} must stay on, because {} of these \
              repositories have not switched: `tessera migrate start` switches them.",
             report.unswitched
         )
+    } else if report.whole && report.keys.is_some() {
+        "New prefixes still go to the legacy bucket: run `tessera migrate start` for all."
+            .to_owned()
     } else if report.whole {
         format!(
             "The {} repositories that this token sees have been moved, but nothing shows that it \
@@ -237,7 +261,7 @@ fn conclusion(report: &Verification) -> String {
             report.basis.listed
         )
     } else {
-        "These repositories no longer need the legacy hub.".to_owned()
+        format!("These repositories no longer need the {legacy}.")
     }
 }
 

@@ -92,7 +92,7 @@ pub(super) async fn verify(
     output: Output,
 ) -> Result<()> {
     let round: u64 = operator.post("/api/migration/verifications", request).await?;
-    output.note("Reading everything back, and comparing it with the legacy hub...");
+    output.note("Reading everything back, and comparing it with the legacy store...");
     let (began, path) = (Instant::now(), format!("/api/migration/verifications/{round}"));
     let report: Verification = loop {
         match ask(operator, &path, &(), LONGEST_ABSENCE).await? {
@@ -101,20 +101,21 @@ pub(super) async fn verify(
         }
     };
     output.result(&report, describe::verification(&report));
+    let legacy = describe::legacy(&report);
     if report.legacy_can_be_turned_off {
-        warn_of_backup(operator, output).await;
+        warn_of_backup(operator, legacy, output).await;
     }
     if report.passed {
         return Ok(());
     }
     Err(failure(
         ErrorKind::Conflict,
-        "the legacy hub must stay on; deal with each problem, and verify again",
+        format!("the {legacy} must stay on; deal with each problem, and verify again"),
     ))
 }
 
 /// Once the legacy hub is off, nothing but a backup can replace the metadata.
-async fn warn_of_backup(operator: &Operator, output: Output) {
+async fn warn_of_backup(operator: &Operator, legacy: &str, output: Output) {
     let Ok(backups) = operator.get::<BackupStatus>("/api/backups").await else { return };
     let state = match backups.newest {
         None => "WARNING: the nodes have made no backup of the metadata".to_owned(),
@@ -122,8 +123,7 @@ async fn warn_of_backup(operator: &Operator, output: Output) {
             format!("The nodes' last backup is from {}", crate::units::date(backup.date))
         }
     };
-    output
-        .note(format!("{state}. Run `tessera backup create` before you turn the legacy hub off."));
+    output.note(format!("{state}. Run `tessera backup create` before you turn the {legacy} off."));
 }
 
 /// Short work is noticed soon, and long work is not pestered.

@@ -16,6 +16,7 @@ use tessera_admin::routes::migration::{
     Attach, Detach, Dropped, PlanRequest, Rate, Recover, RequestRate, Salvage, Selected, Start,
     StatusQuery, VerifyRequest, Waiver,
 };
+use tessera_bucket_takeover::Waivable;
 use tessera_hub_takeover::{Goal, Plan, Reason, RepositoryStatus, Salvaged, SetAside, Status};
 use tessera_runtime::ErrorKind;
 
@@ -58,7 +59,7 @@ Examples:
   tessera migrate waive spaces/lab/demo space
   tessera migrate waive '*' convert-refs";
 
-/// Take repositories over from the legacy hub, while everyone keeps working
+/// Take repositories over from the legacy hub or buckets, while everyone keeps working
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Args {
@@ -84,6 +85,9 @@ enum Verb {
     /// The first start is your word that all writes now pass through gateways. From then on, new
     /// repositories are made here and not on the legacy hub. It cannot be undone, so it first
     /// checks the hub's routes and TESSERA_LEGACY_TOKEN.
+    ///
+    /// For legacy buckets, it is your word that nobody uses them directly any more, and that URLs
+    /// presigned for the old address have expired.
     #[command(after_help = START_EXAMPLES)]
     Start {
         #[command(flatten)]
@@ -206,7 +210,8 @@ enum Verb {
         /// The repository, as `status` or `verify` names it. Some reasons allow '*' for all
         repository: String,
         /// The word before the colon, such as `gated`
-        reason: Reason,
+        #[arg(value_parser = parse_reason)]
+        reason: (&'static str, &'static str),
         /// Take an earlier waiver back
         #[arg(long)]
         withdraw: bool,
@@ -331,6 +336,14 @@ fn parse_request_limit(text: &str) -> Result<RequestLimit, String> {
     number.map(RequestLimit).map_err(|_| "give a whole number above 0, or `unlimited`".to_owned())
 }
 
+/// The name of a hub's or a bucket's reason, and what waiving it gives up.
+fn parse_reason(text: &str) -> Result<(&'static str, &'static str), tessera_hub_takeover::Error> {
+    match text.parse::<tessera_bucket_takeover::Reason>() {
+        Ok(reason) => Ok((reason.name(), reason.consequence())),
+        Err(_) => text.parse().map(|reason: Reason| (reason.name(), reason.consequence())),
+    }
+}
+
 /// The names in a file, without its blank lines and those that start with `#`.
 fn read_inventory(file: &Path) -> Result<Vec<String>> {
     let text = text::read(file).with_context(|| format!("cannot read {}", file.display()))?;
@@ -433,12 +446,12 @@ pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result
             let text = "Detached. Nodes may now run without --legacy.";
             output.result(&json!({ "detached": true }), text);
         }
-        Verb::Waive { repository, reason, withdraw } => {
-            let waiver = Waiver { repository, reason, withdraw };
+        Verb::Waive { repository, reason: (reason, consequence), withdraw } => {
+            let waiver = Waiver { repository, reason: reason.to_owned(), withdraw };
             operator.post::<()>("/api/migration/waivers", &waiver).await?;
             match withdraw {
                 true => output.result(&waiver, "Withdrawn."),
-                false => output.result(&waiver, format!("Waived: {}.", reason.consequence())),
+                false => output.result(&waiver, format!("Waived: {consequence}.")),
             }
             if waiver.repository == "*" && !withdraw {
                 output.note("Workers notice within ten minutes, or at the next `start`.");

@@ -1,5 +1,7 @@
 //! A whole migration in a minute: from a full legacy hub to one that has been turned off.
 
+mod gitea;
+
 use std::io::{IsTerminal, Write};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -29,16 +31,22 @@ pub struct Args {
     /// Leaves everything running at the end, until Ctrl-C.
     #[arg(long)]
     stay: bool,
-    /// How much the legacy hub holds.
-    #[arg(long, value_name = "SIZE", default_value = "4GB", value_parser = lab_data::parse_bytes)]
-    estate: u64,
+    /// Absorbs the MinIO of a real Gitea, in place of a legacy hub. It needs micromamba.
+    #[arg(long)]
+    gitea: bool,
+    /// How much the legacy store holds [default: 4GB, or 480MB with --gitea]
+    #[arg(long, value_name = "SIZE", value_parser = lab_data::parse_bytes)]
+    estate: Option<u64>,
     #[command(flatten)]
     site: SiteOptions,
 }
 
 /// Tells the story on standard output. Any error or wrong byte that a client meets ends it.
 pub async fn run(args: Args) -> Result<()> {
-    let estate = Estate::new(1, args.estate as f64, 0.0);
+    if args.gitea {
+        return gitea::run(args.estate.unwrap_or(480_000_000), args.stay).await;
+    }
+    let estate = Estate::new(1, args.estate.unwrap_or(4_000_000_000) as f64, 0.0);
     let (size, repositories) = (format_bytes(estate.bytes()), estate.models.len());
     println!("1. Filling a legacy hub with {size} of checkpoints, in {repositories} repositories.");
     let job = Shape { unscaled: true, ..Shape::default() };
@@ -65,16 +73,21 @@ pub async fn run(args: Args) -> Result<()> {
     operator.run(&["check", "--read-data"]).await?;
     indent(&format!("All {files} files are exact, and no client saw an error."));
 
+    report_saving(&operator).await?;
+    if args.stay {
+        invite(&gateway, &operator, &estate.models[0]);
+        tokio::signal::ctrl_c().await?;
+    }
+    Ok(())
+}
+
+async fn report_saving(operator: &Operator) -> Result<()> {
     let status = operator.status().await?;
     let total = |name: &str| status[name].as_u64().with_context(|| format!("no {name} in status"));
     let (logical, stored) = (total("logical_bytes")?, total("stored_bytes")?);
     let saving = 100.0 - 100.0 * stored as f64 / logical as f64;
     let [logical, stored] = [logical, stored].map(format_bytes);
     println!("\n{logical} of files now take {stored}: a saving of {saving:.0}%.");
-    if args.stay {
-        invite(&gateway, &operator, &estate.models[0]);
-        tokio::signal::ctrl_c().await?;
-    }
     Ok(())
 }
 

@@ -1,0 +1,88 @@
+//! What a gateway does for a repository that has not switched.
+//!
+//! | Custody | A write | A read or a listing |
+//! |---|---|---|
+//! | legacy | goes to the legacy bucket, under a note (`writes.rs`) | asks it, and then reads the custody again |
+//! | sealed | waits for the freeze (`notes.rs`) | the same |
+//! | frozen | is made here alone | takes our record, and otherwise does the same (`reads.rs`, `listing.rs`) |
+
+mod listing;
+mod notes;
+mod reads;
+mod relay;
+mod writes;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use futures::{StreamExt, TryStreamExt};
+use tessera_buckets::{
+    BodyPieces, Error, Extent, Forward, Found, Layout, Pieces, Portion, Result, Upstream, Write,
+};
+use tessera_keyspace::{Listed, Object, Selection};
+
+pub(crate) use self::notes::Notes;
+use self::writes::Forwarding;
+use crate::import::Importer;
+use crate::legacy::{Error as LegacyError, Legacy};
+
+#[derive(Clone)]
+pub(crate) struct Gateway {
+    pub(crate) buckets: Arc<[String]>,
+    pub(crate) legacy: Legacy,
+    pub(crate) notes: Notes,
+    pub(crate) importer: Arc<Importer>,
+}
+
+#[async_trait]
+impl Upstream for Gateway {
+    fn has(&self, bucket: &str) -> bool {
+        self.buckets.iter().any(|it| it == bucket)
+    }
+
+    async fn find(&self, layout: &Layout, key: &str) -> Result<Option<Found>> {
+        self.find_key(layout, key).await
+    }
+
+    async fn read(
+        &self,
+        layout: &Layout,
+        key: &str,
+        object: &Object,
+        range: Range<u64>,
+    ) -> Result<Pieces> {
+        match self.legacy.read((&layout.bucket, key), object, range).await {
+            Err(LegacyError::Changed) => Err(Error::Contended),
+            pieces => Ok(pieces?.err_into().boxed()),
+        }
+    }
+
+    async fn list_whole(
+        &self,
+        layout: &Layout,
+        selection: Selection<'_>,
+        limit: usize,
+    ) -> Result<Option<Vec<Listed>>> {
+        self.list_bucket(layout, selection, limit).await
+    }
+
+    async fn list(
+        &self,
+        layout: &Layout,
+        portion: &Portion,
+        selection: Selection<'_>,
+        extent: &Extent,
+    ) -> Result<Vec<Listed>> {
+        self.list_repository((layout, portion), selection, extent).await
+    }
+
+    fn forward(
+        &self,
+        place: (&Layout, &Portion, &str),
+        write: Write,
+        body: Option<(u64, &mut BodyPieces)>,
+    ) -> Box<dyn Forward> {
+        Box::new(Forwarding::new(self, place, write, body))
+    }
+}

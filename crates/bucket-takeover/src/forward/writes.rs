@@ -1,0 +1,130 @@
+//! The rule by which a write is forwarded (`models/freeze.pml`, `models/multipart.pml`).
+//!
+//! Invariant (kept): a write that can change a key is noted before the legacy bucket can apply it, and
+//! is acknowledged only if its note was removed before the freeze. Otherwise the note stays, and the
+//! client is told that the outcome is unknown. A write is made here instead only if it cannot land there.
+
+use async_trait::async_trait;
+use futures::FutureExt;
+use tessera_buckets::{BodyPieces, Error, Forward, Layout, Portion, Result, Write, hold};
+use tessera_keyspace::{Keyspace, MayHaveWritten};
+use tessera_metadata::Transaction;
+use tessera_runtime::{ErrorKind, fault};
+
+use super::relay::Relay;
+use super::{Gateway, Notes};
+use crate::legacy::{Error as LegacyError, Legacy};
+
+pub(super) struct Forwarding {
+    legacy: Legacy,
+    notes: Notes,
+    keys: Keyspace,
+    place: [String; 2],
+    write: Write,
+    relay: Option<Relay>,
+}
+
+impl Forwarding {
+    pub(super) fn new(
+        Gateway { legacy, notes, .. }: &Gateway,
+        (layout, portion, key): (&Layout, &Portion, &str),
+        write: Write,
+        body: Option<(u64, &mut BodyPieces)>,
+    ) -> Self {
+        let place = [layout.bucket.clone(), key.to_owned()];
+        let relay = body.map(|body @ (size, _)| {
+            let (server, [bucket, key], write) =
+                (legacy.server.clone(), place.clone(), write.clone());
+            let request = move |pieces| {
+                async move { server.write(&bucket, &key, &write, Some((size, pieces))).await }
+                    .boxed()
+            };
+            Relay::new(body, Box::new(request))
+        });
+        let (legacy, notes, keys) = (legacy.clone(), notes.clone(), portion.keys.clone());
+        Self { legacy, notes, keys, place, write, relay }
+    }
+
+    async fn send(&mut self) -> Result<String, LegacyError> {
+        let ([bucket, key], server) = (&self.place, &self.legacy.server);
+        let answer = match self.relay.take() {
+            Some(relay) => relay.finish().await,
+            None => server.write(bucket, key, &self.write, None).await,
+        };
+        let is_gone =
+            matches!(&answer, Err(LegacyError::Refused { code, .. }) if code == "NoSuchUpload");
+        match &self.write {
+            Write::Abort { .. } if is_gone => Ok(String::new()),
+            // An earlier request may have completed it, and have lost the answer.
+            Write::Complete { etag, .. } if is_gone => match server.head(bucket, key).await {
+                Ok(Some(found)) if found.object.etag == *etag => Ok(found.object.etag),
+                Ok(_) => answer,
+                Err(error) => Err(LegacyError::Unreachable(error.to_string())),
+            },
+            _ => answer,
+        }
+    }
+
+    /// What the client is told of a write that changed nothing.
+    fn refusal(&self, error: LegacyError) -> Error {
+        let LegacyError::Refused { status, code } = &error else { return error.into() };
+        match (&self.write, status, &**code) {
+            (Write::Copy { .. }, 412, _) | (Write::Copy { .. }, _, "NoSuchKey") => Error::Contended,
+            (_, 412, _) => Error::ConditionFailed,
+            (_, _, "NoSuchKey") => Error::NoSuchKey,
+            (_, _, "NoSuchUpload") => Error::NoSuchUpload,
+            _ => error.into(),
+        }
+    }
+}
+
+#[async_trait]
+impl Forward for Forwarding {
+    async fn finish(
+        mut self: Box<Self>,
+        also: Option<Transaction>,
+        may_have_written: &MayHaveWritten,
+    ) -> Result<Option<String>> {
+        if let Write::Open { .. } | Write::Part { .. } | Write::Abort { .. } = self.write {
+            return match self.send().await {
+                Ok(answer) => Ok(Some(answer)),
+                Err(_)
+                    if hold(|| self.keys.custody()).await? >= tessera_keyspace::Custody::Frozen =>
+                {
+                    Ok(None)
+                }
+                Err(error) => Err(self.refusal(error)),
+            };
+        }
+        let Some(note) = self.notes.take(&self.keys, &self.place[1]).await? else {
+            return Ok(None);
+        };
+        fault::gate("bucket-write-noted").await;
+        may_have_written.set(true);
+        let answer = self.send().await;
+        fault::gate("bucket-write-forwarded").await;
+        let unknown = |why: String| Error::Upstream {
+            kind: ErrorKind::OutcomeUnknown,
+            message: format!("{why}, so this write may or may not have taken effect"),
+        };
+        match answer {
+            Ok(answer) => match self.notes.clear(&self.keys, &note, also).await {
+                Ok(true) => Ok(Some(answer)),
+                Ok(false) if fault::planted("BUG_ACK_AFTER_THE_FREEZE") => Ok(Some(answer)),
+                Ok(false) => Err(unknown("the switch did not wait for the legacy bucket".into())),
+                Err(error) => Err(unknown(error.to_string())),
+            },
+            Err(error @ LegacyError::NoAnswer(_)) => {
+                if fault::planted("BUG_NOTE_DROPPED_ON_TIMEOUT") {
+                    self.notes.clear(&self.keys, &note, None).await.ok();
+                }
+                Err(unknown(error.to_string()))
+            }
+            // A refusal is something that was read there, so it too counts only before the freeze.
+            Err(error) => match self.notes.clear(&self.keys, &note, None).await? {
+                true => Err(self.refusal(error)),
+                false => Ok(None),
+            },
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Reads one key from the legacy bucket, and stores its bytes unless we hold them.
+//!
+//! Invariant (kept): an object's ETag, time and headers come from one answer, and its bytes are those of
+//! that ETag. A copy gives only bytes, since an ETag does not change with the metadata.
+
+use std::sync::Arc;
+
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use tessera_buckets::{Body, Claims};
+use tessera_keyspace::{Keyspace, Object};
+use tessera_migration::Haste;
+use tessera_runtime::{Timestamp, fault};
+use tessera_store::PinnedFile;
+
+use super::{Importer, Lacking, Pass, Purpose};
+use crate::legacy::{Described, Error as LegacyError};
+use crate::{Obstacle, Reason, Result};
+
+/// What a key was found to name.
+pub(super) enum Fetched {
+    Nothing,
+    /// The bytes of our copy.
+    Same(Object),
+    Stored(Object, Box<PinnedFile>),
+}
+
+impl Fetched {
+    pub(super) async fn abandon(self, keys: &Keyspace) {
+        if let Self::Stored(_, file) = self {
+            keys.roots().abandon(*file).await;
+        }
+    }
+}
+
+/// The legacy bucket's object as one of ours, if `copy` has its bytes. The copy of a forwarded write has
+/// no time, but its ETag is one that we computed from those bytes.
+pub(crate) fn with_bytes_of(theirs: &Object, copy: Option<&Object>) -> Option<Object> {
+    let copy = copy.filter(|it| (&it.etag, it.size) == (&theirs.etag, theirs.size))?;
+    if fault::planted("BUG_ETAG_IS_A_VERSION") {
+        return Some(copy.clone());
+    }
+    let checksum = theirs.checksum.clone().or(copy.checksum.clone());
+    let is_as_old = [theirs.modified, Timestamp::default()].contains(&copy.modified);
+    is_as_old.then(|| Object { sha256: copy.sha256, checksum, ..theirs.clone() })
+}
+
+impl Importer {
+    /// The key's object, and what would be lost if it were imported as that.
+    pub(super) async fn fetch(
+        &self,
+        pass: &Pass<'_>,
+        Lacking { key, size, copy }: &Lacking,
+    ) -> Result<(Fetched, Vec<Obstacle>)> {
+        let ((layout, portion), is_paced) = (pass.place, pass.purpose != Purpose::Awaited);
+        let mut _slot = None;
+        if is_paced {
+            _slot = self.fetches.acquire().await.ok();
+            self.wait_while_paused().await;
+            self.rates.admit_request().await;
+        }
+        let tags = |it: &Described| {
+            let flaw = || Obstacle::new(Reason::Tags, format!("the key {key:?} has tags"));
+            Vec::from_iter((it.has_tags && is_paced).then(flaw))
+        };
+        if copy.is_some()
+            && let Ok(Some(theirs)) = self.legacy.server.head(&layout.bucket, key).await
+            && let Some(object) = with_bytes_of(&theirs.object, copy.as_ref())
+        {
+            pass.progress.copied(*size);
+            return Ok((Fetched::Same(object), tags(&theirs)));
+        }
+        let unreadable = |why: &dyn std::fmt::Display| {
+            let flaw =
+                Obstacle::new(Reason::UnreadableKey, format!("{key:?} cannot be read: {why}"));
+            Ok((Fetched::Nothing, vec![flaw]))
+        };
+        let (theirs, pieces) = match self.legacy.fetch(&layout.bucket, key).await {
+            Ok(Some(found)) => found,
+            Ok(None) if pass.purpose == Purpose::Listed => {
+                return unreadable(&"it is listed, but is not there");
+            }
+            // No listing bears this out, and it may be taken for a deletion, so it is asked twice.
+            Ok(None) => match self.legacy.server.head(&layout.bucket, key).await? {
+                None => return Ok((Fetched::Nothing, Vec::new())),
+                Some(_) => return Err(LegacyError::Changed.into()),
+            },
+            Err(error) if is_about_the_key(&error) => return unreadable(&error),
+            Err(error) => return Err(error.into()),
+        };
+        fault::gate("bucket-key-fetched").await;
+        let (rates, progress) = (is_paced.then(|| self.rates.clone()), pass.progress.clone());
+        let pieces = pieces.and_then(move |piece| {
+            let rates = rates.as_ref().map(Arc::clone);
+            progress.copied(piece.len() as u64);
+            async move {
+                if let Some(rates) = rates {
+                    rates.admit_bytes(piece.len() as u64, Haste::Ordinary).await;
+                }
+                Ok(piece)
+            }
+        });
+        let object = &theirs.object;
+        let whole = object.checksum.as_ref().filter(|it| it.parts.is_none());
+        let (size, claims) = (object.size, Claims::taking(whole.map(|it| it.algorithm)));
+        let (pieces, seen) = Body { size, claims, pieces: pieces.err_into().boxed() }.checked();
+        let like = Vec::from_iter(copy.as_ref().map(|it| it.sha256));
+        let file = portion.keys.roots().write(size, like, pieces).boxed().await?;
+        let (seen, mut flaws) = (seen.get().expect("the body has ended"), tags(&theirs));
+        let mut object = Object { sha256: file.sha256(), ..object.clone() };
+        if theirs.md5.is_some_and(|it| it != seen.md5) || seen.checksum.as_ref() != whole {
+            let what = format!("the bytes of {key:?} do not have its ETag or its checksum");
+            flaws.push(Obstacle::new(Reason::WrongBytes, what));
+            object.checksum = seen.checksum.clone();
+        }
+        Ok((Fetched::Stored(object, file.into()), flaws))
+    }
+}
+
+/// Whether the server refuses this one key, as it does one that is archived or has a customer's key.
+fn is_about_the_key(error: &LegacyError) -> bool {
+    match error {
+        LegacyError::Refused { status: 400 | 403, code } => {
+            let codes = ["InvalidRequest", "InvalidArgument", "InvalidObjectState", "AccessDenied"];
+            codes.contains(&&**code) || code.ends_with("InvalidObjectName")
+        }
+        error => matches!(error, LegacyError::DottedKey),
+    }
+}

@@ -1,0 +1,141 @@
+//! The legacy server: a trait with one call for each request, and its HTTP client.
+//!
+//! What it answers is a claim. `listing.rs` and `download.rs` check what can be checked.
+
+mod download;
+mod http;
+mod listing;
+mod wire;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use tessera_buckets::{BodyPieces, Write};
+use tessera_keyspace::{Listed, Object, Selection};
+use tessera_runtime::ErrorKind;
+
+pub use self::http::{Credentials, HttpS3};
+use crate::Obstacle;
+
+/// The result of a request.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+/// The bytes of an answer.
+pub type Download = BoxStream<'static, Result<Bytes>>;
+
+/// Why a request failed.
+#[derive(Clone, Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Error {
+    /// It changed nothing.
+    #[error("the legacy bucket answered {status} {code}")]
+    Refused { status: u16, code: String },
+    /// It changed nothing.
+    #[error("the legacy bucket cannot be reached: {0}")]
+    Unreachable(String),
+    /// It may have taken effect, or may yet.
+    #[error("the legacy bucket gave no usable answer: {0}")]
+    NoAnswer(String),
+    #[error("the key has changed in the legacy bucket while it was being read")]
+    Changed,
+    #[error("a key that has `.` or `..` between slashes cannot be sent to the legacy bucket")]
+    DottedKey,
+}
+
+impl Error {
+    /// What the caller of a read should do next.
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            Self::Refused { status: 401 | 403, .. } => ErrorKind::Denied,
+            Self::Refused { status: 408 | 429, .. } => ErrorKind::Retry,
+            Self::Refused { status: 409, .. } => ErrorKind::Conflict,
+            Self::Refused { .. } | Self::DottedKey => ErrorKind::Invalid,
+            Self::Unreachable(_) | Self::NoAnswer(_) | Self::Changed => ErrorKind::Retry,
+        }
+    }
+}
+
+/// An object as the server describes it.
+#[derive(Clone, Debug)]
+pub struct Described {
+    /// It has no hash yet.
+    pub object: Object,
+    /// The MD5 of its bytes, if its ETag is that.
+    pub md5: Option<[u8; 16]>,
+    /// Whether it has tags.
+    pub has_tags: bool,
+}
+
+/// One page of a listing.
+#[derive(Clone, Debug)]
+pub struct Page {
+    /// Keys and common prefixes, in order.
+    pub entries: Vec<Listed>,
+    /// The token of the next page, if there is one.
+    pub next: Option<String>,
+}
+
+/// A server that speaks S3. No call is ever sent twice.
+#[async_trait]
+pub trait LegacyS3: Send + Sync {
+    /// HEAD.
+    async fn head(&self, bucket: &str, key: &str) -> Result<Option<Described>>;
+
+    /// GET, of a range that is not empty or of everything. `None` only if the server names the
+    /// key as what is missing.
+    async fn get(
+        &self,
+        bucket: &str,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<(Described, Download)>>;
+
+    /// The first page of a selection, or the one of that `token`.
+    async fn list(
+        &self,
+        bucket: &str,
+        selection: Selection<'_>,
+        token: Option<&str>,
+        limit: usize,
+    ) -> Result<Page>;
+
+    /// Returns the ETag, or the id of the upload. Nothing is applied before the `body` has its length.
+    async fn write(
+        &self,
+        bucket: &str,
+        key: &str,
+        write: &Write,
+        body: Option<(u64, BodyPieces)>,
+    ) -> Result<String>;
+
+    /// Its settings that Tessera would not keep.
+    async fn features(&self, bucket: &str) -> Result<Vec<Obstacle>>;
+
+    /// The keys that have open uploads.
+    async fn open_uploads(&self, bucket: &str) -> Result<Vec<String>>;
+}
+
+/// The server, with the reads that take many requests.
+#[derive(Clone)]
+pub(crate) struct Legacy {
+    pub(crate) server: Arc<dyn LegacyS3>,
+}
+
+impl Legacy {
+    pub(crate) fn new(server: Arc<dyn LegacyS3>) -> Self {
+        Self { server }
+    }
+}
+
+/// Whether a URL cannot hold this key, since every library takes it for a relative path.
+pub(crate) fn is_dotted(key: &str) -> bool {
+    key.split('/').any(|part| matches!(part, "." | ".."))
+}
+
+/// Repeats a read through a short outage.
+async fn patiently<T, F: Future<Output = Result<T>>>(read: impl FnMut() -> F) -> Result<T> {
+    let may_pass = |it: &Error| it.kind() == ErrorKind::Retry && !matches!(it, Error::Changed);
+    tessera_runtime::patiently(std::time::Duration::from_secs(15), may_pass, read).await
+}

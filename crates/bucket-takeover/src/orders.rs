@@ -1,0 +1,115 @@
+//! The operator's commands.
+
+use std::time::Duration;
+
+use tessera_buckets::Stage;
+use tessera_catalog::RepositoryName;
+use tessera_keyspace::Selection as KeySelection;
+use tessera_migration::{
+    EVERY_REPOSITORY, Extent, Goal, Orders, Plan, Remaining, RepositoryStatus, Selection, Status,
+    Verification, Waivable, Waiver,
+};
+use tessera_runtime::Timestamp;
+use tokio::time::timeout;
+
+use crate::legacy::Error as LegacyError;
+use crate::{BucketTakeover, Error, Reason, Result};
+
+const HEALTH_PATIENCE: Duration = Duration::from_secs(3);
+
+impl BucketTakeover {
+    /// Pausing, and the limits.
+    pub fn orders(&self) -> &Orders {
+        &self.orders
+    }
+
+    /// Samples the selected repositories. `limit` is the rate that the operator has in mind.
+    pub async fn plan(&self, selection: &Selection, limit: Option<u64>) -> Result<Plan> {
+        self.planner.plan(selection, limit.or(self.orders.current().await?.bytes_per_second)).await
+    }
+
+    /// Gives the selected repositories a goal, and retries those that are blocked.
+    ///
+    /// It is the operator's word that nobody uses the legacy buckets but through gateways.
+    pub async fn start(&self, selection: &Selection, goal: Goal) -> Result<()> {
+        let order = self.orders.give(selection, goal, |control, _| {
+            control.started.get_or_insert_with(Timestamp::now);
+            control.listings_asked += 1;
+        });
+        order.await?;
+        // This comes second, so that a bucket that was added later is not taken by an earlier order.
+        for layout in self.layouts.iter() {
+            layout.advance(Stage::Started).await?;
+        }
+        Ok(self.orders.change(|_, _| ()).await.map(drop)?)
+    }
+
+    /// Waives a reason for one repository or with `*` for all, or takes that back.
+    pub async fn set_waived(
+        &self,
+        repository: &str,
+        reason: Reason,
+        is_waived: bool,
+    ) -> Result<()> {
+        let subject = match repository {
+            EVERY_REPOSITORY if reason.extent() == Extent::AnyRepositories => repository.to_owned(),
+            EVERY_REPOSITORY => {
+                let why = format!("{} is waived for one repository at a time", reason.name());
+                return Err(Error::Refused(why));
+            }
+            _ => {
+                self.subject(&repository.parse().map_err(tessera_migration::Error::from)?, reason)
+                    .await?
+            }
+        };
+        let waiver = is_waived.then(|| Waiver { shown: Vec::new(), legacy_ids: None });
+        self.waivers.set(&subject, reason, waiver.as_ref()).await?;
+        Ok(self.orders.change(|control, _| control.listings_asked += 1).await.map(drop)?)
+    }
+
+    /// The name under which a repository's reason is waived.
+    async fn subject(&self, name: &RepositoryName, reason: Reason) -> Result<String> {
+        let root = self.reporter.root_of(name).await?;
+        Ok(if reason.is_of_bucket() { &root } else { name }.to_string())
+    }
+
+    /// The whole takeover, with the share of one account or of all.
+    pub async fn status(&self, account: Option<&str>) -> Result<Status> {
+        self.reporter.status(account).await
+    }
+
+    /// Who has authority over one repository, and what blocks its switch.
+    pub async fn repository_status(&self, name: &RepositoryName) -> Result<RepositoryStatus> {
+        self.reporter.repository(name).await
+    }
+
+    /// Whether the selected repositories have reached their goals.
+    pub async fn remaining(&self, selection: &Selection) -> Result<Remaining> {
+        self.reporter.remaining(selection).await
+    }
+
+    /// Has the workers verify the selected repositories, and returns the number of that round.
+    pub async fn begin_verification(&self, selection: &Selection) -> Result<u64> {
+        self.verifier.begin(selection).await
+    }
+
+    /// The outcome of a round, once it has one.
+    pub async fn verification(&self, round: u64) -> Result<Option<Verification>> {
+        self.verifier.outcome(round).await
+    }
+
+    /// Why this node cannot use a legacy bucket that the store still needs, if it cannot.
+    pub async fn unreachable(&self) -> Option<String> {
+        for layout in self.layouts.iter() {
+            if self.reporter.is_given_up(layout).await.unwrap_or(true) {
+                continue;
+            }
+            let page = self.legacy.server.list(&layout.bucket, KeySelection::default(), None, 1);
+            let late = |_| Err(LegacyError::Unreachable("it does not answer".into()));
+            if let Err(error) = timeout(HEALTH_PATIENCE, page).await.unwrap_or_else(late) {
+                return Some(format!("{}: {error}", layout.bucket));
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,220 @@
+//! Compares one repository with the legacy bucket, and reads back all that came from there.
+//!
+//! Every key in the bucket needs a record, and every imported record must match the bucket. A noted key
+//! that differs is only reported, since its writer was told that the outcome was unknown.
+
+use std::cmp::Ordering;
+use std::collections::BTreeSet;
+
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream};
+use tessera_buckets::{Body, Claims, hold};
+use tessera_chunking::{Sha256, Sha256Hasher};
+use tessera_keyspace::{Custody, Held, KeyRecord, Object, Provenance};
+use tessera_migration::Goal;
+use tessera_store::{ColdReader, Store};
+
+use crate::forward::Notes;
+use crate::import::{Place, with_bytes_of};
+use crate::legacy::{Error as LegacyError, Legacy};
+use crate::work::Verdict;
+use crate::{Error, Obstacle, Reason, Result};
+
+const KEYS_AT_ONCE: usize = 8;
+/// Findings of one kind beyond these are dropped. The repository has failed either way.
+const MOST_FINDINGS: usize = 1000;
+
+pub(super) struct Comparison<'a> {
+    pub(super) store: &'a Store,
+    pub(super) cold: ColdReader,
+    pub(super) legacy: &'a Legacy,
+    pub(super) notes: &'a Notes,
+    pub(super) place: Place<'a>,
+}
+
+#[derive(Default)]
+pub(super) struct Findings {
+    pub(super) is_switched: bool,
+    pub(super) verdict: Verdict,
+    /// Those that cannot be waived.
+    pub(super) problems: Vec<String>,
+    pub(super) obstacles: Vec<Obstacle>,
+}
+
+/// A key, with what the legacy bucket lists for it and with our record.
+type Pair = (String, Option<Object>, Option<KeyRecord>);
+
+enum Outcome {
+    Fine,
+    ReadBack(u64),
+    Note(String),
+    Problem(String),
+    Blocked(Reason, String),
+}
+
+impl Comparison<'_> {
+    pub(super) async fn run(&self, goal: Option<Goal>) -> Result<Findings> {
+        let keys = &self.place.1.keys;
+        let custody = hold(|| keys.custody()).await?;
+        let mut findings =
+            Findings { is_switched: custody >= Custody::Switched, ..Findings::default() };
+        if !findings.is_switched && (goal != Some(Goal::Convert) || custody > Custody::Legacy) {
+            findings.problems.push("it has not switched: see `tessera migrate status`".into());
+            return Ok(findings);
+        }
+        let (noted, is_switched) =
+            (&hold(|| self.notes.keys(keys, "")).await?, findings.is_switched);
+        let judge = |pair: Pair| async move {
+            Ok::<_, Error>((pair.1.is_some(), self.judge(pair, noted, is_switched).await?))
+        };
+        let mut outcomes = self.pairs().map_ok(judge).try_buffered(KEYS_AT_ONCE).boxed();
+        while let Some((is_listed, outcome)) = outcomes.try_next().await? {
+            let Findings { verdict, problems, obstacles, .. } = &mut findings;
+            verdict.keys += u64::from(is_listed);
+            match outcome {
+                Outcome::ReadBack(size) => {
+                    (verdict.files, verdict.bytes) = (verdict.files + 1, verdict.bytes + size);
+                }
+                Outcome::Note(it) if verdict.notes.len() < MOST_FINDINGS => verdict.notes.push(it),
+                Outcome::Problem(it) if problems.len() < MOST_FINDINGS => problems.push(it),
+                // Each reason has its own bound, so that one which is waived hides no other.
+                Outcome::Blocked(reason, it)
+                    if obstacles.iter().filter(|it| it.reason == reason).count()
+                        < MOST_FINDINGS =>
+                {
+                    obstacles.push(Obstacle::new(reason, it));
+                }
+                _ => {}
+            }
+        }
+        findings.obstacles.sort_by_key(|it| it.reason);
+        Ok(findings)
+    }
+
+    fn pairs(&self) -> BoxStream<'static, Result<Pair>> {
+        let theirs = Box::pin(self.legacy.keys_of(self.place).peekable());
+        let ours = Box::pin(self.place.1.keys.records().peekable());
+        let pairs = stream::try_unfold((theirs, ours), |(mut theirs, mut ours)| async move {
+            let order = match (theirs.as_mut().peek().await, ours.as_mut().peek().await) {
+                (Some(Ok((listed, _))), Some(Ok((recorded, _)))) => listed.cmp(recorded),
+                (Some(Ok(_)), None) => Ordering::Less,
+                (None, Some(Ok(_))) => Ordering::Greater,
+                _ => Ordering::Equal,
+            };
+            let listed = if order.is_le() { theirs.try_next().await? } else { None };
+            let recorded = if order.is_ge() { ours.try_next().await? } else { None };
+            let ((listed, object), (recorded, record)) = (listed.unzip(), recorded.unzip());
+            let pair = listed.or(recorded).map(|key| (key, object, record.map(|it| it.value)));
+            Ok(pair.map(|pair| (pair, (theirs, ours))))
+        });
+        pairs.boxed()
+    }
+
+    async fn judge(
+        &self,
+        (key, theirs, record): Pair,
+        noted: &BTreeSet<String>,
+        is_switched: bool,
+    ) -> Result<Outcome> {
+        let differs = |how: &str| match noted.contains(&key) {
+            true => {
+                Outcome::Note(format!("{key:?} {how}, after a write whose outcome was unknown"))
+            }
+            false => Outcome::Blocked(Reason::DirectWrite, format!("{key:?} {how}")),
+        };
+        let is_same = |one: &Object, other: &Object| {
+            (&one.etag, one.size, one.modified) == (&other.etag, other.size, other.modified)
+        };
+        Ok(match (&theirs, record) {
+            (Some(theirs), Some(KeyRecord(copy, Provenance::Copied))) if !is_switched => {
+                match with_bytes_of(theirs, copy.as_ref()) {
+                    Some(ours) => self.read_back(&key, &ours).await?,
+                    None => Outcome::Note(format!("{key:?} has changed since it was copied")),
+                }
+            }
+            (Some(_), _) if !is_switched => {
+                Outcome::Note(format!("{key:?} has not been copied yet"))
+            }
+            (_, Some(KeyRecord(_, Provenance::Written))) => Outcome::Fine,
+            (Some(theirs), Some(KeyRecord(Some(ours), Provenance::Imported)))
+                if is_same(theirs, &ours) =>
+            {
+                self.read_back(&key, &ours).await?
+            }
+            (Some(_), Some(KeyRecord(Some(_), Provenance::Imported))) => {
+                differs("has changed in the legacy bucket since its import")
+            }
+            (None, Some(KeyRecord(Some(ours), Provenance::Imported))) => {
+                match self.legacy.server.head(&self.place.0.bucket, &key).await? {
+                    Some(theirs) if is_same(&theirs.object, &ours) => {
+                        self.read_back(&key, &ours).await?
+                    }
+                    _ => differs("has gone from the legacy bucket since its import"),
+                }
+            }
+            (Some(_), Some(KeyRecord(None, Provenance::Imported))) if !noted.contains(&key) => {
+                Outcome::Blocked(Reason::UnreadableKey, format!("{key:?} was left behind"))
+            }
+            (Some(_), _) => differs("is only in the legacy bucket"),
+            (None, _) => Outcome::Fine,
+        })
+    }
+
+    /// Reads our file. Its MD5 must be its ETag, or else its bytes those that the legacy bucket sends now.
+    async fn read_back(&self, key: &str, ours: &Object) -> Result<Outcome> {
+        let (layout, portion) = self.place;
+        let read = async {
+            let root = self.store.root(portion.keys.repository(), &ours.sha256).await?;
+            let root = root.ok_or(tessera_store::Error::NoRoot { sha256: ours.sha256 })?;
+            let pieces = self.cold.read(&root, 0..root.size);
+            let body = Body {
+                size: ours.size,
+                claims: Claims::default(),
+                pieces: pieces.err_into().boxed(),
+            };
+            let (pieces, seen) = body.checked();
+            let sha256 = hash(pieces).await.map_err(|it| tessera_store::Error::Body(it.into()))?;
+            Ok::<_, tessera_store::Error>((sha256, seen.get().expect("it has ended").md5))
+        };
+        let md5 = match read.await {
+            Ok((sha256, md5)) if sha256 == ours.sha256 => md5,
+            outcome => {
+                let (_, held) = hold(|| async { portion.keys.look(&[key]).await }).await?;
+                let (Held::Known(now) | Held::Unknown(now)) = &held[0];
+                if now.as_ref().is_none_or(|now| now.sha256 != ours.sha256) {
+                    return Ok(Outcome::Fine);
+                }
+                let cause =
+                    outcome.map_or_else(|it| it.to_string(), |_| "it has another hash".into());
+                return Ok(Outcome::Problem(format!(
+                    "our file of {key:?} does not read back: {cause}"
+                )));
+            }
+        };
+        if hex::encode(md5) == ours.etag {
+            return Ok(Outcome::ReadBack(ours.size));
+        }
+        let theirs = async {
+            hash(self.legacy.read((&layout.bucket, key), ours, 0..ours.size).await?).await
+        };
+        Ok(match theirs.await {
+            Ok(sha256) if sha256 == ours.sha256 => Outcome::ReadBack(ours.size),
+            Ok(_) => {
+                let what = format!("the legacy bucket now sends other bytes for {key:?}");
+                Outcome::Blocked(Reason::WrongBytes, what)
+            }
+            Err(LegacyError::Changed) => {
+                Outcome::Note(format!("{key:?} changed while it was compared"))
+            }
+            Err(error) => return Err(error.into()),
+        })
+    }
+}
+
+async fn hash<E>(mut pieces: BoxStream<'static, Result<bytes::Bytes, E>>) -> Result<Sha256, E> {
+    let mut hasher = Sha256Hasher::new();
+    while let Some(piece) = pieces.try_next().await? {
+        hasher.update(&piece);
+    }
+    Ok(hasher.finish())
+}

@@ -1,0 +1,90 @@
+//! What stands in the way of a whole bucket: settings that Tessera lacks, and uploads that it has not seen.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tessera_buckets::{Error as BucketsError, Layout};
+use tessera_keyspace::Custody;
+use tessera_migration::Waivers;
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+
+use crate::forward::Notes;
+use crate::legacy::{Error as LegacyError, Legacy};
+use crate::{Error, Obstacle, Reason, Result};
+
+/// One look serves the repositories that are sealed within this time, under the same order.
+const LOOK_LASTS: Duration = Duration::from_secs(10);
+
+pub(crate) struct Inspector {
+    legacy: Legacy,
+    notes: Notes,
+    waivers: Arc<Waivers>,
+    looks: Mutex<BTreeMap<String, Look>>,
+}
+
+struct Look {
+    order: u64,
+    at: Instant,
+    standing: Vec<Obstacle>,
+}
+
+impl Inspector {
+    pub(crate) fn new(legacy: Legacy, notes: Notes, waivers: Arc<Waivers>) -> Self {
+        Self { legacy, notes, waivers, looks: Mutex::default() }
+    }
+
+    /// Fails unless nothing stands in the bucket's way, or in the way of a repository that has `own`.
+    pub(super) async fn require_clear(
+        &self,
+        (layout, order): (&Layout, u64),
+        (repository, own): (&str, Vec<Obstacle>),
+    ) -> Result<()> {
+        let mut looks = self.looks.lock().await;
+        let is_recent = |it: &Look| it.order == order && it.at.elapsed() < LOOK_LASTS;
+        if !looks.get(&layout.bucket).is_some_and(is_recent) {
+            let standing = self.standing(layout).await?;
+            looks.insert(layout.bucket.clone(), Look { order, at: Instant::now(), standing });
+        }
+        let mut standing = looks[&layout.bucket].standing.clone();
+        drop(looks);
+        standing.extend(self.waivers.apply(repository, own).await?.standing);
+        if standing.is_empty() { Ok(()) } else { Err(Error::Blocked(standing)) }
+    }
+
+    /// The bucket's obstacles that the operator has not waived.
+    pub(crate) async fn standing(&self, layout: &Layout) -> Result<Vec<Obstacle>> {
+        let (server, bucket) = (&self.legacy.server, &layout.bucket);
+        let mut obstacles = server.features(bucket).await?;
+        match server.open_uploads(bucket).await {
+            Err(LegacyError::Refused { status: 403, .. }) => {
+                let what = format!("the key may not list the open uploads of the bucket {bucket}");
+                obstacles.push(Obstacle::new(Reason::HiddenSettings, what));
+            }
+            keys => {
+                for key in BTreeSet::from_iter(keys?) {
+                    if self.is_unseen(layout, &key).await? {
+                        let what =
+                            format!("an upload of {key:?} is open there: complete or abort it");
+                        obstacles.push(Obstacle::new(Reason::OpenUpload, what));
+                    }
+                }
+            }
+        }
+        Ok(self.waivers.apply(&layout.root.name.to_string(), obstacles).await?.standing)
+    }
+
+    /// Whether an upload of this key was opened past the gateways, and could still be completed.
+    async fn is_unseen(&self, layout: &Layout, key: &str) -> Result<bool> {
+        let keys = match layout.find(key).await {
+            Ok(Some(portion)) => portion.keys,
+            Ok(None) => return Ok(false),
+            Err(BucketsError::NotSwitched) => return Ok(true),
+            Err(error) => return Err(error.into()),
+        };
+        Ok(!keys.has_upload(key).await?
+            && !self.notes.has(&keys, key).await?
+            && keys.custody().await? < Custody::Frozen)
+    }
+}

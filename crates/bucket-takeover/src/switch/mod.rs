@@ -1,0 +1,141 @@
+//! One repository's way from legacy to switched (`models/freeze.pml`, `models/prefixes.pml`).
+//!
+//! Invariant (kept): a repository switches only after a listing that began after its freeze has run to
+//! its end, and each key of that listing, and each noted key, has a record.
+//!
+//! Invariant (fresh): none is sealed before every prefix is in the index, and the bucket's stage says
+//! that its own listing is no longer the whole truth.
+
+mod inspect;
+pub(crate) mod obstacle;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::future::ready;
+use futures::{StreamExt, TryStreamExt};
+use tessera_buckets::{Layout, Stage, hold};
+use tessera_keyspace::{Custody, Provenance};
+use tessera_migration::{Goal, Orders};
+use tessera_runtime::fault;
+
+pub(crate) use self::inspect::Inspector;
+use crate::forward::Notes;
+use crate::import::{Importer, Place, Purpose};
+use crate::legacy::is_dotted;
+use crate::work::Progress;
+use crate::{Error, Obstacle, Reason, Result};
+
+/// A partition has room for so many keys of one repository, beside its other records.
+pub(crate) const MOST_KEYS: u64 = 1_000_000;
+const PREFIXES_AT_ONCE: usize = 16;
+
+pub(crate) struct Switcher {
+    pub(crate) orders: Arc<Orders>,
+    pub(crate) notes: Notes,
+    pub(crate) importer: Arc<Importer>,
+    pub(crate) inspector: Arc<Inspector>,
+}
+
+impl Switcher {
+    /// Gives each prefix of the legacy bucket a repository. Gateways do so for those that come later.
+    pub(crate) async fn index(&self, layout: &Layout) -> Result<()> {
+        if layout.record.depth > 0 && layout.stage().await? < Stage::Closed {
+            let outline = self.importer.legacy.outline(layout, "", "").err_into::<Error>();
+            let prefixes = outline.try_filter(|entry| ready(entry.item.is_none()));
+            let make =
+                |name: String| async move { Ok(hold(|| layout.make(&name)).await.map(drop)?) };
+            prefixes.try_for_each_concurrent(PREFIXES_AT_ONCE, |it| make(it.name)).await?;
+        }
+        Ok(layout.advance(Stage::Indexed).await?)
+    }
+
+    /// Takes a repository of an indexed bucket as far as its goal. Returns whether it is switched.
+    pub(crate) async fn convert(&self, place: Place<'_>, progress: &Progress) -> Result<bool> {
+        let (layout, portion) = place;
+        let custody = portion.keys.custody().await?;
+        if custody < Custody::Switched {
+            let obstacles = self.survey(place, progress).await?;
+            if custody < Custody::Frozen && !self.freeze(place, obstacles).await? {
+                self.fetch_listed(place, Purpose::Copy, progress).await?;
+                return Ok(false);
+            }
+            fault::gate("bucket-frozen").await;
+            self.import_all(place, progress).await?;
+            fault::gate("bucket-before-switch").await;
+            portion.keys.advance(Custody::Switched).await?;
+        }
+        let control = self.orders.current().await?;
+        if portion.prefix.is_empty()
+            && control.goals.switch_everything()
+            && layout.stage().await? < Stage::Closed
+        {
+            let own = (&*portion.name.to_string(), Vec::new());
+            self.inspector.require_clear((layout, control.listings_asked), own).await?;
+            layout.advance(Stage::Closed).await?;
+        }
+        Ok(true)
+    }
+
+    /// Counts a repository's bytes, and returns what its listing shows to be in its way.
+    async fn survey(&self, place: Place<'_>, progress: &Progress) -> Result<Vec<Obstacle>> {
+        let (mut keys, mut count, mut bytes) = (self.importer.legacy.keys_of(place), 0, 0u64);
+        let mut dotted = None;
+        while let Some((key, object)) = keys.try_next().await? {
+            (count, bytes) = (count + 1, bytes.saturating_add(object.size));
+            dotted = dotted.or(is_dotted(&key).then_some(key));
+        }
+        progress.found(bytes);
+        let many = (count > MOST_KEYS)
+            .then(|| Obstacle::new(Reason::ManyKeys, format!("it has more than {MOST_KEYS} keys")));
+        let dotted = dotted.map(|key| {
+            Obstacle::new(Reason::UnreadableKey, format!("no URL can hold the key {key:?}"))
+        });
+        Ok(many.into_iter().chain(dotted).collect())
+    }
+
+    /// Freezes a repository, unless it is only to be copied. Until now the operator could go back.
+    async fn freeze(&self, place: Place<'_>, own: Vec<Obstacle>) -> Result<bool> {
+        let (layout, portion) = place;
+        let order = async || {
+            let control = self.orders.current().await?;
+            let is_wanted = control.goals.of(&portion.name) == Some(Goal::Switch);
+            Ok::<_, Error>(is_wanted.then_some(control.listings_asked))
+        };
+        let Some(number) = order().await? else { return Ok(false) };
+        self.inspector.require_clear((layout, number), (&portion.name.to_string(), own)).await?;
+        // Whoever reads one of these after the freeze must wait for its import.
+        let noted = self.notes.keys(&portion.keys, "").await?;
+        self.importer.run_on(place, Purpose::Copy, noted, &Progress::default()).await.ok();
+        self.importer.wait_while_paused().await;
+        if order().await?.is_none() {
+            return Ok(false);
+        }
+        layout.advance(Stage::Switching).await?;
+        self.notes.seal_and_freeze(&portion.keys).await?;
+        Ok(true)
+    }
+
+    async fn import_all(&self, place: Place<'_>, progress: &Progress) -> Result<()> {
+        let keys = &place.1.keys;
+        let noted = self.notes.keys(keys, "").await?;
+        self.importer.run_on(place, Purpose::Noted, noted, &Progress::default()).await?;
+        self.fetch_listed(place, Purpose::Listed, progress).await?;
+        // A listing may leave out a key that we know to have been there.
+        let copies = keys.records().try_filter_map(|(key, record)| {
+            ready(Ok((record.value.1 == Provenance::Copied).then_some(key)))
+        });
+        let unlisted: BTreeSet<_> = copies.try_collect().await?;
+        self.importer.run_on(place, Purpose::Unlisted, unlisted, &Progress::default()).await
+    }
+
+    async fn fetch_listed(
+        &self,
+        place: Place<'_>,
+        purpose: Purpose,
+        progress: &Progress,
+    ) -> Result<()> {
+        let keys = self.importer.legacy.keys_of(place).map_ok(|(key, object)| (key, Some(object)));
+        self.importer.run(place, purpose, keys.err_into().boxed(), progress).await
+    }
+}

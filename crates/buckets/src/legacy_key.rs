@@ -1,0 +1,59 @@
+//! The legacy bucket's access key, which applications go on using here, also once that bucket is off.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tessera_accounts::{SealedText, TokenId};
+use tessera_metadata::{Key, Record};
+use tokio::time::Instant;
+
+use crate::{Buckets, Result};
+
+/// A node hears of a new secret within this time.
+const REMEMBERED_FOR: Duration = Duration::from_secs(5);
+/// No server gives longer ids.
+const LONGEST_ID_BYTES: usize = 128;
+
+/// It is stored under its id. Its rights, and its end, are those of its token.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LegacyKey {
+    token: TokenId,
+    secret: SealedText,
+}
+
+impl Record for LegacyKey {
+    const TABLE: &'static str = "s3-legacy-key";
+    const REPEATABLE: bool = true;
+}
+
+impl Buckets {
+    /// Makes a key that another server issued a key of `user`.
+    pub async fn adopt_key(&self, user: &str, access_key_id: &str, secret: &str) -> Result<()> {
+        let token = self.0.accounts.adopt_access_key(user, access_key_id).await?;
+        let record = LegacyKey { token, secret: self.0.hub.signer().seal_text(secret) };
+        let (metadata, place) = (self.0.store.metadata(), self.place_of_key(access_key_id));
+        if metadata.get(&place).await?.is_none_or(|stored| stored.value != record) {
+            metadata.put(&place, &record).await?;
+        }
+        Ok(())
+    }
+
+    /// The token and the secret of such a key.
+    pub(crate) async fn legacy_key(&self, id: &str) -> Result<Option<(TokenId, String)>> {
+        let record = match self.0.legacy_keys.get(id) {
+            Some((record, read_at)) if read_at.elapsed() < REMEMBERED_FOR => record,
+            _ if id.len() > LONGEST_ID_BYTES => return Ok(None),
+            _ => {
+                let found = self.0.store.metadata().get(&self.place_of_key(id)).await?;
+                let Some(found) = found else { return Ok(None) };
+                self.0.legacy_keys.insert(id.into(), (found.value.clone(), Instant::now()));
+                found.value
+            }
+        };
+        Ok(self.0.hub.signer().unseal_text(&record.secret).map(|secret| (record.token, secret)))
+    }
+
+    fn place_of_key(&self, id: &str) -> Key<LegacyKey> {
+        Key::new(self.0.store.metadata().partition_of(id.as_bytes())).with(id)
+    }
+}

@@ -1,0 +1,99 @@
+//! What buckets need of a legacy bucket that is being taken over. Nothing here is asked about a
+//! repository that has switched.
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use async_trait::async_trait;
+use tessera_keyspace::{Condition, Headers, Listed, MayHaveWritten, Object, Selection};
+use tessera_metadata::Transaction;
+
+use crate::{BodyPieces, Digests, Layout, Pieces, Portion, Result};
+
+/// The takeover of some legacy buckets. The caller has been admitted already.
+#[async_trait]
+pub trait Upstream: Send + Sync {
+    /// Whether it takes the bucket of this name over.
+    fn has(&self, bucket: &str) -> bool;
+
+    /// What a key names, whoever has authority by now.
+    async fn find(&self, layout: &Layout, key: &str) -> Result<Option<Found>>;
+
+    /// Bytes of an object that was found only there. It is `Contended` if the key has changed since.
+    async fn read(
+        &self,
+        layout: &Layout,
+        key: &str,
+        object: &Object,
+        range: Range<u64>,
+    ) -> Result<Pieces>;
+
+    /// The first `limit` entries of a whole bucket, unless some repository may have been frozen.
+    async fn list_whole(
+        &self,
+        layout: &Layout,
+        selection: Selection<'_>,
+        limit: usize,
+    ) -> Result<Option<Vec<Listed>>>;
+
+    /// The first entries of one repository, whoever has authority by now.
+    async fn list(
+        &self,
+        layout: &Layout,
+        portion: &Portion,
+        selection: Selection<'_>,
+        extent: &Extent,
+    ) -> Result<Vec<Listed>>;
+
+    /// Prepares a write. A `body` is replaced by one that also sends all but its end there.
+    fn forward(
+        &self,
+        place: (&Layout, &Portion, &str),
+        write: Write,
+        body: Option<(u64, &mut BodyPieces)>,
+    ) -> Box<dyn Forward>;
+}
+
+/// A write that has not yet changed anything. To drop it is to give it up.
+#[async_trait]
+pub trait Forward: Send {
+    /// Makes it, once its body has ended well, and commits `also` with its acknowledgement. Returns
+    /// the ETag or the upload's id. After `None` nothing has changed, and the repository is frozen.
+    async fn finish(
+        self: Box<Self>,
+        also: Option<Transaction>,
+        may_have_written: &MayHaveWritten,
+    ) -> Result<Option<String>>;
+}
+
+/// An object, and where its bytes are.
+pub struct Found {
+    /// Its hash means nothing unless it has a `home`.
+    pub object: Object,
+    /// The repository that has its file, unless only the legacy bucket has.
+    pub home: Option<Portion>,
+    /// Whether our own record says so, and not the legacy bucket.
+    pub is_recorded: bool,
+}
+
+/// How much of a listing is wanted.
+#[derive(Clone, Debug)]
+pub struct Extent {
+    /// So many entries. Fewer means that there are no more.
+    pub limit: usize,
+    /// Those that sort after this may be left out.
+    pub until: Option<String>,
+}
+
+/// A write to one key of the legacy bucket. An `upload` is that bucket's id for one.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "each is S3's operation of that name")]
+pub enum Write {
+    Put { headers: Headers, condition: Condition, digests: Arc<OnceLock<Digests>> },
+    Copy { bucket: String, key: String, etag: String, headers: Headers },
+    Delete { condition: Condition },
+    Open { headers: Headers },
+    Part { upload: String, number: u32, digests: Arc<OnceLock<Digests>> },
+    Complete { upload: String, parts: Vec<(u32, [u8; 16])>, etag: String, condition: Condition },
+    Abort { upload: String },
+}

@@ -1,0 +1,124 @@
+//! Who answers for the keys of a repository that is taken over from a legacy bucket (`models/freeze.pml`).
+//!
+//! Invariant (fresh, kept): until the freeze no record says what a key names, and until the switch the
+//! lack of one says nothing. A read or a write that would rest on either is refused, whoever makes it.
+
+use futures::{Stream, TryStreamExt};
+use serde::{Deserialize, Serialize};
+use tessera_metadata::{Key, Record, Versioned};
+
+use crate::change::Author;
+use crate::{Change, Condition, Content, KeyRecord, Keyspace, Object, Provenance, Result};
+
+/// It only moves forward. A repository that was made here has none, and counts as detached.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Custody {
+    /// The legacy bucket answers, and takes every write.
+    Legacy,
+    /// It still answers, but writes wait for the freeze.
+    Sealed,
+    /// Writes are made here. The legacy bucket answers for keys that have no record.
+    Frozen,
+    /// The records answer for all keys. Deletions still leave tombstones, for `verify`.
+    Switched,
+    /// The legacy bucket has been given up.
+    Detached,
+}
+
+impl Record for Custody {
+    const TABLE: &'static str = "key-custody";
+    const REPEATABLE: bool = true;
+}
+
+impl Custody {
+    pub(crate) fn of(record: Option<&Versioned<Self>>) -> Self {
+        record.map_or(Self::Detached, |record| record.value)
+    }
+}
+
+/// What a repository's records say of a key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Held {
+    /// What it names.
+    Known(Option<Object>),
+    /// Only the legacy bucket knows. These are the bytes that it once had there, if we hold any.
+    Unknown(Option<Object>),
+}
+
+impl Keyspace {
+    /// Where its custody is recorded.
+    pub fn custody_key(&self) -> Key<Custody> {
+        self.repository.key()
+    }
+
+    /// Who answers for its keys.
+    pub async fn custody(&self) -> Result<Custody> {
+        Ok(Custody::of(self.metadata().get(&self.custody_key()).await?.as_ref()))
+    }
+
+    /// Whether it came from a legacy bucket.
+    pub async fn is_taken_over(&self) -> Result<bool> {
+        Ok(self.metadata().get(&self.custody_key()).await?.is_some())
+    }
+
+    /// Moves its custody on, unless that has come as far already.
+    pub async fn advance(&self, to: Custody) -> Result<()> {
+        let key = self.custody_key();
+        while let Some(seen) = self.metadata().get(&key).await?.filter(|seen| seen.value < to) {
+            if self.metadata().put_if(&key, Some(seen.version), &to).await?.is_committed() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Its custody, and what it holds for a few hundred keys at most, as of one instant.
+    pub async fn look(&self, keys: &[&str]) -> Result<(Custody, Vec<Held>)> {
+        let (seen, state) = self.read(keys).await?;
+        let custody = state.custody();
+        Ok((custody, seen.iter().map(|seen| seen.held(custody)).collect()))
+    }
+
+    /// Gives keys of a frozen repository what they name in the legacy bucket. It passes over those
+    /// that have records, and does nothing after the switch.
+    pub async fn import(&self, changes: &[Change<'_>]) -> Result<()> {
+        self.write(changes, None, Author::Import, &Default::default()).await.map(drop)
+    }
+
+    /// Keeps the bytes that a key has in the legacy bucket for its import, or with `None` drops them.
+    /// It does nothing if the key has a record.
+    pub async fn keep_copy(&self, key: &str, copy: Option<(&Object, Content<'_>)>) -> Result<()> {
+        self.keep_copies(&[Change { key, condition: &Condition::None, put: copy }]).await
+    }
+
+    /// The same for many keys.
+    pub async fn keep_copies(&self, changes: &[Change<'_>]) -> Result<()> {
+        self.write(changes, None, Author::Copy, &Default::default()).await.map(drop)
+    }
+
+    /// Every record in the order of its key, tombstones and copies included.
+    pub fn records(
+        &self,
+    ) -> impl Stream<Item = Result<(String, Versioned<KeyRecord>)>> + Send + Unpin + use<> {
+        let records = self.metadata().scan_all(self.repository.key::<KeyRecord>());
+        records.map_ok(|(place, record)| (KeyRecord::name_in(&place), record)).err_into()
+    }
+
+    /// Ends the takeover of a switched repository, and removes its tombstones and its unused copies.
+    pub async fn detach(&self) -> Result<()> {
+        assert!(self.custody().await? >= Custody::Switched, "its tombstones still hide keys");
+        self.advance(Custody::Detached).await?;
+        let mut records = self.records();
+        while let Some((key, Versioned { value, version })) = records.try_next().await? {
+            match value {
+                KeyRecord(_, Provenance::Copied) => self.keep_copy(&key, None).await?,
+                KeyRecord(None, _) => {
+                    let place = KeyRecord::key(self.repository, &key);
+                    self.metadata().delete_if(&place, version).await.map(drop)?
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}

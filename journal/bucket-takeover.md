@@ -1,0 +1,50 @@
+# Taking over a bucket
+
+## The problem
+
+A real Gitea on MinIO could not be absorbed: Tessera could migrate only from a server with the Hub's API, and only by replacing that whole site. The least that such a site can
+change is its bucket's address. A bucket has no commits, so nothing tells a worker cheaply what has changed, and a write that timed out may land at any later time.
+
+## A frozen state, in place of one step
+
+| Design | Verdict |
+|---|---|
+| Switch in one step, as a hub does: seal, list, catch up, switch | Rejected in its model ([trials/bucket-one-step](trials/bucket-one-step)). It broke in seven ways. Repaired, it might never switch a busy repository, and its seal lasts as long as a listing of all keys. |
+| **Legacy, sealed, frozen, switched** | **Chosen** (`models/freeze.pml`). The seal waits only for the writes under way, so its length does not depend on the number of keys. The import comes after the freeze, when the bucket no longer changes. |
+
+The price is that the way back closes at the freeze, before the import. So a worker freezes a repository only when its turn comes, and `--no-switch` copies without freezing.
+
+The state is a record of its own (`Custody`), and not the catalog's `Authority` with `Seals`. A hub's seal falls back and a bucket's never does, and all of a hub's takeover
+takes a repository that is not switched for one of its own. The rule sits in `keyspace`, where every read and write of a key passes. So the Hub API, which knows nothing of the
+takeover, is refused exactly where it would be wrong. Orders, rates, waivers, leases, the plan's estimate and the reports are shared with the hub's takeover.
+
+## Where the build left the first design
+
+| First design | Built | Why |
+|---|---|---|
+| A prefix's record and the bucket's lie in different partitions, and every forward reads both. A worker closes the bucket, and then lists prefixes there and in the catalog. | The index of prefixes shares a partition with the bucket's stage, and an entry is made on condition of that stage. | A forward reads nothing of the bucket, and a prefix that comes after the closing is simply born switched (`models/prefixes.pml`). |
+| A listing lays records over one page of the whole bucket. | The bucket's own listing is used until the first seal. From then on each repository is listed by itself. | A page with a delimiter can stand for a million repositories. The walk over the index was needed after the switch anyway (`models/listing.pml`). |
+| Opening an upload is noted. | Our record of the upload is written first. | It does the same for the check of open uploads, and leaves no note that makes a key doubtful. |
+| A refusal that comes after the freeze gets a 503. | The write is made here. | It changed nothing there. Passing the refusal on would be wrong (`BUG_REFUSED_AFTER_THE_FREEZE`). |
+| A copy is a read and a write. | Within the legacy bucket it is forwarded as a copy, on condition of the ETag that was read. | A large one would not pass through us in 19 s. |
+
+A copy of a key's bytes is that key's own record, marked so that readers take it for none. It counts its root as any key does, so collection, `check` and backups needed no change.
+It is dropped only after `verify`, since an absence destroys nothing.
+
+## Like files under hashes
+
+Three small estates took 0.23 to 0.26 of their size when imported one file at a time, and 0.43 to 0.96 with 16 at once. Files that are stored together find none of each other's chunks, and
+a hash does not say which are alike.
+
+| Option | Verdict |
+|---|---|
+| One file at a time | It costs no space, and all the speed. |
+| One at a time of each size | Not built. All shards of all models have the same few sizes. |
+| The claims by which a hub's imports share chunks | Not built. They need the file's SHA-256 beforehand. |
+| **A lease on the marks of up to eight windows of 64 KiB** | **Chosen.** Unlike files do not wait for each other, and no order has to be planned. It costs 8 small GETs and 2 commits for each file of 16 MiB or more. |
+
+## What Gitea needs
+
+Holding a write for 30 s makes Gitea forget a push that it has acknowledged, so a seal waits one second, and whoever has waited that long freezes the repository. Gitea says that bytes are
+wrong only by leaving out the last frame. So a forward keeps back its last piece until the body has ended well and its note is committed. A body of up to 1 MiB is not sent at all until then,
+and so can carry its MD5.

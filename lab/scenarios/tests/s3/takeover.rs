@@ -1,0 +1,154 @@
+//! The takeover of a real MinIO's bucket. Most scenarios are functions of `taking_over.py`.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use lab_cluster::{Minio, Node};
+use tessera_catalog::{Catalog, RepositoryName};
+use tessera_metadata::{Metadata, SqliteEngine};
+use tessera_objects::Objects;
+use tessera_store::Store;
+
+use crate::Site;
+use crate::clients::{CLIENTS, read, write};
+
+/// A MinIO with the bucket `weights`, and a site that stands in front of it.
+async fn in_front_of_minio(depth: u8) -> Result<(Minio, Site)> {
+    let minio = Minio::start(&["weights"]).await?;
+    let site = Site::in_front_of(&minio, &format!("weights:{depth}"), Node::options()).await?;
+    Ok((minio, site))
+}
+
+/// Each client writes under a prefix that begins with `when`, and then each reads all of `written`.
+async fn write_and_read(site: &Site, when: &str, written: &mut Vec<(String, &str)>) -> Result<()> {
+    let new = CLIENTS.map(|writer| (format!("{when}-{writer}"), writer));
+    futures::future::try_join_all(new.iter().map(|(prefix, it)| write(site, (prefix, it)))).await?;
+    written.extend(new);
+    // Every pair of clients meets in every phase, and every folder is read in every later phase.
+    for (number, (prefix, writer)) in written.iter().enumerate() {
+        let is_new = prefix.starts_with(when) || prefix.starts_with("old");
+        let readers = if is_new { &CLIENTS[..] } else { &CLIENTS[number / 2 % 5..][..1] };
+        futures::future::try_join_all(readers.iter().map(|it| read(site, it, (prefix, writer))))
+            .await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn five_clients_read_what_the_others_wrote_before_during_and_after() -> Result<()> {
+    let (mut minio, mut site) = in_front_of_minio(0).await?;
+    let ours = std::mem::replace(&mut site.endpoint, minio.url.clone());
+    // With one attempt, botocore fails on MinIO itself, in the request that follows an empty PUT.
+    let mut written =
+        Vec::from(["rclone", "s5cmd"].map(|writer| (format!("old-{writer}"), writer)));
+    futures::future::try_join_all(written.iter().map(|(prefix, it)| write(&site, (prefix, it))))
+        .await?;
+    site.endpoint = ours;
+    write_and_read(&site, "before", &mut written).await?;
+
+    let (frozen, operator) = (site.node.gates.close("bucket-frozen")?, &site.node.operator);
+    operator.run(&["migrate", "start"]).await?;
+    frozen.reached().await?;
+    write_and_read(&site, "during", &mut written).await?;
+    frozen.open();
+
+    operator.migrate().await?;
+    minio.process.kill();
+    write_and_read(&site, "after", &mut written).await?;
+    operator.run(&["check", "--read-data"]).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_node_needs_the_buckets_settings_until_it_is_verified() -> Result<()> {
+    let (mut minio, site) = in_front_of_minio(1).await?;
+    site.call("taking_over", "write_to_both_sides").await?;
+    let beside = || Node::options().beside(&site.node);
+    let other = Minio::start(&["weights"]).await?;
+    for (server, bucket, words) in
+        [(&minio, "weights:2", "its depth is 1"), (&minio, "absent", "NoSuchBucket")]
+    {
+        let refusal = Site::in_front_of(server, bucket, beside()).await.err();
+        ensure!(refusal.is_some_and(|it| format!("{it:#}").contains(words)), "{bucket}");
+    }
+    // A second address shows the same keys, and another server does not.
+    let alias = minio.url.replace("127.0.0.1", "localhost");
+    beside().legacy_s3(&alias, "weights:1").start().await?;
+    let refusal = Site::in_front_of(&other, "weights:1", beside()).await.err();
+    ensure!(refusal.is_some_and(|it| format!("{it:#}").contains("nothing shows")));
+
+    let without =
+        async || anyhow::Ok(Site { key: site.key.clone(), ..Site::with(beside()).await? });
+    without().await?.call("taking_over", "find_nothing_served").await?;
+    site.node.operator.migrate().await?;
+    minio.process.kill();
+    without().await?.call("taking_over", "find_both_sides_served").await
+}
+
+/// A backup copies each partition at another moment. Here the index and the jobs are from after the
+/// switch, and one repository is from before it was made.
+#[tokio::test]
+async fn a_restore_puts_the_takeover_back_in_step() -> Result<()> {
+    let (_minio, mut site) = in_front_of_minio(1).await?;
+    site.call("taking_over", "write_to_both_sides").await?;
+    let (operator, data) = (site.node.operator.clone(), site.node.data());
+    operator.migrate().await?;
+    site.node.process.kill();
+    {
+        let engine = SqliteEngine::open(data.join("metadata.sqlite"))?;
+        let metadata = Metadata::open(Arc::new(engine), 16).await?.0;
+        let catalog =
+            Catalog::new(Store::new(metadata.clone(), Objects::in_memory(), Default::default()));
+        let name = RepositoryName::of_bucket("legacy", "weights")?.of_prefix("a/");
+        let keys = catalog.keys(catalog.lookup(&name).await?.context("it has no record")?.id);
+        keys.clear().await?;
+        metadata.delete(&keys.custody_key()).await?;
+        metadata.delete(&catalog.name_key(&name)).await?;
+    }
+    let backup = site.home.path().join("backup");
+    let (backup, data) = (&*backup.to_string_lossy(), &*data.to_string_lossy());
+    operator.run(&["backup", "create", backup, "--data", data]).await?;
+    for entry in std::fs::read_dir(data)?.collect::<Result<Vec<_>, _>>()? {
+        if entry.file_name().to_string_lossy().starts_with("metadata") {
+            std::fs::remove_file(entry.path())?;
+        }
+    }
+    let restore =
+        operator.command(&["backup", "restore", backup, "--data", data])?.output().await?;
+    let words = String::from_utf8(restore.stderr)?;
+    ensure!(
+        restore.status.success() && words.contains("Keep the legacy bucket weights"),
+        "{words}"
+    );
+    site.node.process.restart().await?;
+    ensure!(operator.json(&["migrate", "status"]).await?["phase"] != "verified");
+    site.call("taking_over", "find_both_sides_served").await?;
+    operator.migrate().await
+}
+
+/// A test for each of these functions, at its depth.
+macro_rules! python_tests {
+    ($($name:ident: $module:ident.$function:ident at $depth:literal,)*) => {$(
+        #[tokio::test]
+        async fn $name() -> Result<()> {
+            let (_minio, site) = in_front_of_minio($depth).await?;
+            site.call(stringify!($module), stringify!($function)).await
+        }
+    )*};
+}
+
+python_tests! {
+    listings_agree_in_every_state_with_one_repository: taking_over.listings_agree at 0,
+    listings_agree_in_every_state_at_depth_one: taking_over.listings_agree at 1,
+    listings_agree_in_every_state_at_depth_two: taking_over.listings_agree at 2,
+    an_object_is_the_same_in_every_state: taking_over.objects_stay_the_same at 1,
+    conditions_and_copies_work_in_every_state: taking_over.conditions_and_copies_work at 1,
+    a_false_body_reaches_no_bucket: objects.a_body_that_is_not_as_stated_changes_nothing at 0,
+    a_long_false_body_reaches_no_bucket: taking_over.long_bodies_are_checked at 0,
+    an_upload_in_parts_outlasts_the_freeze: taking_over.uploads_outlast_the_freeze at 1,
+    a_write_that_the_freeze_overtakes_is_never_acknowledged: taking_over.writes_meet_the_freeze at 0,
+    what_would_be_lost_is_named_and_blocks: taking_over.losses_are_named at 1,
+    verify_finds_what_was_written_past_the_gateways: taking_over.direct_writes_are_found at 1,
+    without_a_switch_the_bucket_stays_complete: taking_over.copying_leaves_the_way_back at 1,
+    like_files_under_hashes_share_their_chunks: taking_over.like_files_take_turns at 1,
+    chunk_clients_get_a_repository_at_its_switch: taking_over.chunk_clients_wait at 0,
+}

@@ -1,0 +1,84 @@
+/* What freeze.pml leaves out: a legacy bucket that answers falsely once, a write that passes the gateways
+ * by, and `verify`. The key was acknowledged before the freeze, and no client of ours writes it after.
+ * If `verify` passes, we have what the bucket has.
+ * Each -DBUG_* removes one rule. */
+#define ABSENT  0
+#define OLD     1
+#define DIRECT  2
+#define GARBLED 3                 /* other bytes, under the ETag of OLD */
+#define NONE    4
+
+byte bucket = OLD, record = NONE;
+bool noted, etagIsMd5, switched, lied, wroteDirectly;
+
+inline list(seen) { atomic { if :: seen = bucket :: !lied -> lied = true; seen = ABSENT fi } }
+inline get(seen) {
+  atomic { if :: seen = bucket :: !lied -> lied = true; if :: seen = ABSENT :: bucket == OLD -> seen = GARBLED fi fi }
+}
+
+proctype worker() {
+  byte listed, got;
+again:
+  if
+  :: noted ->
+     get(got);
+#ifndef BUG_ABSENCE_ASKED_ONCE
+     if :: got == ABSENT -> list(listed); if :: listed != ABSENT -> goto again :: else fi :: else fi
+#endif
+  :: else ->
+     list(listed);
+     if :: listed == ABSENT -> goto finish :: else fi;
+     get(got);
+#ifndef BUG_LISTED_KEY_TAKEN_FOR_DELETED
+     if :: got == ABSENT -> goto again :: else fi
+#endif
+  fi;
+#ifndef BUG_ETAG_NOT_COMPARED
+  if :: got == GARBLED && etagIsMd5 -> goto again :: else fi;
+#endif
+  record = got;
+  assert(wroteDirectly || record == OLD || !etagIsMd5 && record == GARBLED);
+finish:
+  switched = true
+}
+
+proctype direct() { atomic { wroteDirectly = true; if :: bucket = DIRECT :: bucket = ABSENT fi } }
+
+proctype verify() {
+  byte before, listed, got;
+  atomic { switched -> before = bucket };
+  list(listed);
+  if
+  :: listed == ABSENT && (record == NONE || record == ABSENT) -> goto pass
+#ifdef BUG_ONLY_THE_LISTING_COMPARED
+  :: listed == ABSENT && record != NONE && record != ABSENT -> goto pass
+#else
+  :: listed == ABSENT && record != NONE && record != ABSENT -> list(listed)       /* a HEAD */
+#endif
+#ifdef BUG_ONLY_RECORDS_COMPARED
+  :: listed != ABSENT && record == NONE -> goto pass
+#endif
+  :: else
+  fi;
+  if
+  :: listed == (record == GARBLED -> OLD : record) ->
+#ifndef BUG_BYTES_NOT_COMPARED
+     if :: !etagIsMd5 -> get(got); if :: got != record -> goto fail :: else fi :: else fi
+#else
+     skip
+#endif
+  :: else -> goto fail                            /* or, for a noted key, it reports the difference */
+  fi;
+pass:                             /* a listing that hides a key which only it knows cannot be caught */
+  assert((record == NONE -> ABSENT : record) == before || before != bucket
+         || wroteDirectly && lied && (record == NONE || record == ABSENT));
+fail: skip
+}
+
+init {
+  atomic {
+    if :: noted = true :: skip fi;
+    if :: etagIsMd5 = true :: skip fi;
+    run worker(); run verify();
+    if :: run direct() :: skip fi }
+}
