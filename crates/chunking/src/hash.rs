@@ -44,7 +44,7 @@ impl Hash {
     /// small file is found too, and a large one is found before much of it has been stored again. Each
     /// rate samples all that the thinner ones do.
     pub fn is_sampled_at(&self, offset: u64) -> bool {
-        const DENSEST: u64 = 4;
+        const DENSEST: u64 = 16;
         const XET: u64 = 1024;
         let one_in = (1 << (offset >> 17).max(1).ilog2()).clamp(DENSEST, XET);
         offset == 0 || self.last_word().is_multiple_of(one_in)
