@@ -109,17 +109,6 @@ impl Engines {
         })
     }
 
-    /// Brings the start of the embedded metadata into the kernel's cache. Otherwise the first requests
-    /// read it a page at a time, each behind whole packs in the disk's queue.
-    ///
-    /// Call it before the engine is opened: closing the file would drop this process's SQLite locks.
-    pub(super) fn read_metadata_ahead(&self) {
-        const MOST_BYTES: u64 = 256 << 20;
-        if let Ok(file) = std::fs::File::open(self.data.join(METADATA)) {
-            io::copy(&mut file.take(MOST_BYTES), &mut io::sink()).ok();
-        }
-    }
-
     /// Fails if an embedded store is expected and has no file. It leaves nothing on the mount point.
     pub(super) fn check_mounted(&self) -> Result<(), AdminError> {
         let is_absent = self.is_embedded() && !self.data.join(METADATA).exists();

@@ -59,9 +59,7 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
     process::arrange_memory(&settings.limits);
     tessera_runtime::set_background_niceness(settings.limits.upload_niceness);
     let (network, data) = (&settings.network, &settings.data);
-    let engines = Engines::configured(settings)?;
-    engines.check_mounted()?;
-    engines.read_metadata_ahead();
+    Engines::configured(settings)?.check_mounted()?;
     // It may come to hold users' private files, in objects and in the disk cache.
     std::fs::DirBuilder::new()
         .recursive(true)
