@@ -55,6 +55,19 @@ paths:
           description: Done
           content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/SlowRequest" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/slow:
+    get:
+      summary: The slowest of all gateways' latest requests that took 100 ms or more
+      parameters:
+        - { name: user, in: query, schema: { type: string } }
+        - { name: repository, in: query, schema: { type: string } }
+        - { name: within_seconds, in: query, schema: { type: integer } }
+        - { name: limit, in: query, schema: { type: integer } }
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { $ref: "#/components/schemas/Slow" } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/estate:
     get:
       summary: The largest accounts and repositories; null until the first count has ended
@@ -685,6 +698,25 @@ components:
             other_request: { type: number }
             queue: { type: number }
             send: { type: number }
+    Slow:
+      description: Requests, the slowest first, and the gateways that did not answer.
+      type: object
+      properties:
+        silent: { type: array, items: { type: string } }
+        requests:
+          type: array
+          items:
+            type: object
+            properties:
+              id: { type: string }
+              node: { type: string }
+              ended_at: { type: integer }
+              route: { type: string }
+              status: { type: [integer, "null"] }
+              user: { type: [string, "null"] }
+              repository: { type: [string, "null"] }
+              total_seconds: { type: number }
+              seconds: { $ref: "#/components/schemas/SlowRequest/properties/seconds" }
     Point:
       description: All nodes' traffic at one time.
       type: object

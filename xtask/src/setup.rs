@@ -22,10 +22,12 @@ pub(crate) fn fetch_tools() -> Result<()> {
             lab_tools::ceph,
             lab_tools::chromium,
             lab_tools::prometheus,
+            lab_tools::nginx_and_wrk,
         ] {
             fetches.push(scope.spawn(move || packages().map(drop)));
         }
         fetches.push(scope.spawn(|| lab_tools::node().and(lab_tools::npm_client()).map(drop)));
+        fetches.push(scope.spawn(|| lab_tools::traefik().and(lab_tools::ollama()).map(drop)));
         for release in python::RELEASES {
             fetches.push(scope.spawn(move || release.environment().map(drop)));
         }

@@ -26,7 +26,7 @@ mod upgrade;
 pub mod routes;
 
 use std::ops::Deref;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use prometheus_client::registry::Registry;
 use tessera_accounts::{Accounts, AuditLog};
@@ -85,6 +85,7 @@ struct Shared {
     census: Arc<CensusTaker>,
     estate_gauges: estate_gauges::EstateGauges,
     legacy_gauges: legacy_gauges::LegacyGauges,
+    ask_node: OnceLock<routes::slow::AskNode>,
     registry: Registry,
     metrics_token: Option<tessera_chunking::Sha256>,
 }
@@ -106,6 +107,7 @@ impl Admin {
             following: following::Following::new(&mut registry),
             history: history::History::default(),
             metrics_token: metrics_token.map(|token| tessera_chunking::Sha256::of(token.as_ref())),
+            ask_node: OnceLock::new(),
             services,
             registry,
         }))

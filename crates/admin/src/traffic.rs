@@ -20,10 +20,11 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 use tessera_runtime::ErrorKind;
+use tessera_runtime::SharedHolder;
 use tessera_runtime::phase::Timer;
 use tracing::Instrument;
 
-use crate::phases::Phases;
+use crate::phases::{Asked, Phases};
 use crate::{Admin, Error};
 
 /// Latencies are kept in buckets that grow by a quarter each, from 0.1 ms to over two minutes.
@@ -179,17 +180,28 @@ async fn count<F: Future<Output = Response>>(
     let route = Route { method: method.unwrap_or("other"), route: route.to_owned() };
     let is_read = matches!(*request.method(), Method::GET | Method::HEAD);
     traffic.open_requests.inc();
-    let open = OpenRequest {
+    let (uri, holder) =
+        (request.uri().clone(), request.extensions().get::<SharedHolder>().cloned());
+    let mut open = OpenRequest {
         traffic: traffic.clone(),
         id,
         timer: Timer::start(),
         is_read,
         waiting: Some((route.clone(), Instant::now())),
+        asked: Asked {
+            method: route.method,
+            uri,
+            route: request.extensions().get().cloned(),
+            holder: None,
+            status: None,
+        },
     };
 
     let bytes = traffic.received_bytes.clone();
     let request = request.map(|body| Body::new(Counted { body, bytes, open: None }));
     let response = open.timer.scope(answer(request)).await;
+
+    (open.asked.holder, open.asked.status) = (holder.map(|it| it.get()), Some(response.status()));
 
     // The path is not logged, because a signed URL is a credential.
     let (Route { method, route }, status) = (route, response.status());
@@ -213,6 +225,7 @@ struct OpenRequest {
     timer: Timer,
     is_read: bool,
     waiting: Option<(Route, Instant)>,
+    asked: Asked,
 }
 
 impl OpenRequest {
@@ -231,7 +244,7 @@ impl Drop for OpenRequest {
     fn drop(&mut self) {
         self.stop_waiting();
         self.traffic.open_requests.dec();
-        self.traffic.phases.record(self.id, &self.timer, self.is_read);
+        self.traffic.phases.record(self.id, &self.timer, self.is_read, &self.asked);
     }
 }
 

@@ -11,8 +11,8 @@ use crate::error::{Error, Result};
 
 /// Refuses a request that changes something, unless a program must have sent it.
 ///
-/// No browser adds a bearer token by itself. A gateway serves no pages, so any request that says
-/// that it comes from a page comes from another site. Old browsers do not say so, but the only form
+/// No browser adds a bearer token by itself. No page of ours sends one, so any request that says
+/// that it comes from a page may come from another site. Old browsers do not say so, but the only form
 /// that can hold JSON is `text/plain`, which no client posts.
 pub(crate) fn refuse_forgery(request: &Parts) -> Result<()> {
     let headers = &request.headers;

@@ -12,6 +12,7 @@ mod api;
 mod audit;
 mod body;
 mod bridge;
+mod browsers;
 mod chunk_api;
 mod compat;
 mod cross_site;
@@ -34,11 +35,12 @@ use tessera_http::Limits;
 use tessera_hub::Hub;
 use tessera_peers::Steering;
 
+pub use crate::browsers::Browsers;
 use crate::compat::cookies::FIRST_COOKIE;
 use crate::compat::head_memo::lacks_cookies;
 use crate::compat::stale_cache;
 pub use crate::compat::stale_cache::{Closing, guard_caches, needs_cache_guard};
-pub use crate::elsewhere::Elsewhere;
+pub use crate::elsewhere::{Elsewhere, NO_RENAMES};
 pub use crate::error::Error;
 pub use crate::request::shown_token;
 

@@ -153,6 +153,7 @@ pub(crate) fn count_against(caller: &Caller) {
 
 /// What a route from [`api_paths`] or [`web_paths`] names. The path is split before it is decoded,
 /// so a revision may hold `%2F`.
+#[derive(Clone)]
 pub(crate) struct Target {
     pub(crate) name: RepositoryName,
     /// The route's `{revision}`, or else the default branch.

@@ -8,7 +8,7 @@ mod limits;
 mod range;
 
 pub use body::{Incoming, LONGEST_DRAIN, parsed_bytes, unless_silent};
-pub use conditions::{passes_if_match, resumes_another_file};
+pub use conditions::{has_version, passes_if_match, resumes_another_file};
 pub use download::download_body;
 pub use error::Error;
 pub use limits::{

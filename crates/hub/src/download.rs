@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Caller, REVOCATION_DELAY, SealedText, SealedToken, TokenId};
 use tessera_catalog::{BlobId, CommitId, Repository, RepositoryName};
 use tessera_chunking::Sha256;
+use tessera_metadata::FormatLevel;
 use tessera_runtime::{Holder, Meter, Timestamp};
 use tessera_store::RepositoryId;
 
@@ -44,6 +45,9 @@ pub struct ContentTicket {
     pub token: Option<TokenId>,
     /// If that token had no record, and so nobody would hear of its end: its text, and the time.
     pub provisional: Option<(SealedToken, Timestamp)>,
+    /// The repository's name, if the ticket is the same for everybody and never expires. It is then good
+    /// only while that repository is public.
+    pub while_public: Option<RepositoryName>,
 }
 
 /// What a ticket for one of this repository's files has as [`ContentTicket::unrecorded`].
@@ -69,6 +73,7 @@ impl ContentTicket {
             unrecorded: None,
             token: None,
             provisional: None,
+            while_public: None,
         }
     }
 
@@ -154,9 +159,24 @@ impl Hub {
             unrecorded: None,
             token: None,
             provisional: None,
+            while_public: None,
         };
-        let ticket = self.sign_content(&self.bind_ticket(ticket, &repository, caller));
+        let ticket = if self.gives_stable_url(&repository, caller).await {
+            self.served.saw_public(repository.id, sighting);
+            let ticket = ContentTicket { while_public: Some(repository.name.clone()), ..ticket };
+            self.signer.sign(PURPOSE, &ticket, Timestamp(u64::MAX))
+        } else {
+            self.sign_content(&self.bind_ticket(ticket, &repository, caller))
+        };
         Ok(Resolved { repository: repository.id, commit, file: info, ticket, receipt: None })
+    }
+
+    /// A stable URL cannot say whose share of a gateway it takes, so an account gets one only where a cache
+    /// may keep it. An older gateway would not look at the repository when it is used.
+    async fn gives_stable_url(&self, repository: &Repository, caller: &Caller) -> bool {
+        !(repository.private || repository.gated)
+            && (caller.is_anonymous() || !self.settings.public_cache_time.is_zero())
+            && self.store.metadata().has_format(FormatLevel::TWO).await.unwrap_or(false)
     }
 
     /// For each object that the repository has, its size and a signed [`ContentTicket`]. The sizes
@@ -241,6 +261,9 @@ impl Hub {
     /// The ticket in a URL, if it is ours and neither it nor its token has ended.
     pub async fn admit_ticket(&self, signed: &str) -> Result<ContentTicket> {
         let ticket = self.content_ticket(signed)?;
+        if let Some(name) = &ticket.while_public {
+            self.require_public(&ticket, name).await?;
+        }
         let Some(id) = ticket.token else { return Ok(ticket) };
         // The gateway that admitted the token may have died before it was examined.
         if let Some((sealed, issued_at)) = &ticket.provisional

@@ -32,6 +32,10 @@ pub enum Error {
     )]
     RightsEnded,
     #[error(
+        "this URL was for a public repository, which has been made private: ask for the file again, with a token"
+    )]
+    NoLongerPublic,
+    #[error(
         "this cannot be undone, so the legacy hub must first confirm the token, and it has not: nothing was changed, so try again later"
     )]
     TokenUnconfirmed,
@@ -145,6 +149,7 @@ impl Error {
             | Self::BadToken
             | Self::MayNotWrite(_)
             | Self::Gated { .. }
+            | Self::NoLongerPublic
             | Self::RightsEnded => ErrorKind::Denied,
             Self::EntryNotFound { .. } | Self::ObjectNotFound(_) => ErrorKind::NotFound,
             Self::WrongObjectSize { .. } | Self::InvalidParent | Self::TooLarge { .. } => {

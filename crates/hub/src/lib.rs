@@ -74,6 +74,8 @@ pub use visibilities::Visibilities;
 pub struct Settings {
     /// How long a signed URL works. Most clients never renew one, so it must outlast a download.
     pub url_lifetime: Duration,
+    /// For how long a cache may serve a public file without asking again.
+    pub public_cache_time: Duration,
     /// How much one account may have copied to the legacy hub each day, besides what it earns by sending.
     pub daily_copy_bytes: u64,
     /// An uncopied file of up to this size is checked against its hash before any range of it is sent.
@@ -84,6 +86,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             url_lifetime: Duration::from_secs(24 * 3600),
+            public_cache_time: Duration::ZERO,
             daily_copy_bytes: 4 << 40,
             always_checked_bytes: 256 << 20,
         }

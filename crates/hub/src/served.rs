@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 use tessera_accounts::TokenId;
-use tessera_catalog::{CommitId, ProbablyDeleted, Repository, Snapshot, XetFile};
+use tessera_catalog::{CommitId, ProbablyDeleted, Repository, RepositoryName, Snapshot, XetFile};
 use tessera_chunking::{Hash, Sha256};
 use tessera_metadata::Version;
 use tessera_runtime::phase::{Phase, timed};
@@ -26,7 +26,7 @@ use tessera_store::{
 use tokio::time::{Instant, sleep};
 
 use crate::upstream::FailedHash;
-use crate::{ContentTicket, Hub, Result, hold};
+use crate::{ContentTicket, Error, Hub, Result, hold};
 
 /// For how long a gateway trusts what it has read.
 const DELETION_DELAY: Duration = Duration::from_secs(1);
@@ -51,9 +51,10 @@ impl Standing {
     }
 }
 
-/// A root that one gateway has just read, for another that is about to serve the file.
+/// A root that one gateway has just read, for another that is about to serve the file. The flag says
+/// that its repository was public then.
 #[derive(Serialize, Deserialize)]
-pub struct RecentRoot(FileId, Arc<Root>);
+pub struct RecentRoot(FileId, Arc<Root>, bool);
 
 pub(crate) struct Served {
     roots: Cache<FileId, (Arc<Root>, Sighting)>,
@@ -61,6 +62,8 @@ pub(crate) struct Served {
     resolved: Cache<FileId, [Option<Version>; 2]>,
     /// Files that the legacy hub has just named, and whether each has failed its hash.
     rootless: Cache<FileId, (bool, Sighting)>,
+    /// Repositories that have been seen to be public.
+    public: Cache<RepositoryId, Sighting>,
     /// Who has been let into which incarnation.
     admissions: Cache<(TokenId, RepositoryId), (Repository, Sighting)>,
     /// The incarnation in which a path was resolved at a commit.
@@ -86,6 +89,7 @@ impl Served {
             roots: Cache::new(SERVED_FILES),
             resolved: Cache::new(SERVED_FILES),
             rootless: Cache::new(SERVED_FILES),
+            public: Cache::new(SERVED_FILES),
             admissions: Cache::new(SERVED_FILES),
             commits: Cache::new(SERVED_FILES),
             aliases: Cache::new(SERVED_FILES),
@@ -130,13 +134,25 @@ impl Served {
 
     /// Keeps a root that another gateway began to read no earlier than `at`. Its message may be late
     /// or repeated, so it never replaces a later read, and never undoes a deletion through this node.
-    fn accept(&self, file: FileId, root: Arc<Root>, at: Instant) {
+    fn accept(&self, file: FileId, root: Arc<Root>, is_public: bool, at: Instant) {
         let sighting = Sighting { at: Stopwatch::since(at), ..self.now() };
-        let is_outdated = self.deleted_at.lock().is_some_and(|deleted_at| at <= deleted_at)
-            || self.roots.peek(&file).is_some_and(|(_, known)| at <= known.at.started());
-        if self.is_recent(sighting) && !is_outdated {
+        if !self.is_recent(sighting) || self.deleted_at.lock().is_some_and(|then| at <= then) {
+            return;
+        }
+        if self.roots.peek(&file).is_none_or(|(_, known)| at > known.at.started()) {
             self.roots.insert(file, (root, sighting));
         }
+        if is_public && self.seen_public(file.repository).is_none() {
+            self.saw_public(file.repository, sighting);
+        }
+    }
+
+    pub(crate) fn saw_public(&self, repository: RepositoryId, sighting: Sighting) {
+        self.public.insert(repository, sighting);
+    }
+
+    fn seen_public(&self, repository: RepositoryId) -> Option<Sighting> {
+        self.public.get(&repository).filter(|sighting| self.is_recent(*sighting))
     }
 
     pub(crate) fn admit(&self, token: TokenId, repository: &Repository, sighting: Sighting) {
@@ -178,20 +194,23 @@ impl Hub {
         let file = FileId { repository: ticket.repository, sha256: ticket.sha256 };
         let (root, sighting) =
             self.served.roots.get(&file).filter(|(_, seen)| self.served.is_recent(*seen))?;
-        let left = DELETION_DELAY.checked_sub(sighting.at.elapsed())?;
+        let public =
+            ticket.while_public.as_ref().and_then(|_| self.served.seen_public(file.repository));
+        let age = sighting.at.elapsed().max(public.map(|it| it.at.elapsed()).unwrap_or_default());
+        let left = DELETION_DELAY.checked_sub(age)?;
         // Such a root holds the file's bytes, and gateways send roots to each other unencrypted.
         let holds_bytes = matches!(root.manifest, Manifest::Embedded(_));
-        (!holds_bytes).then_some((RecentRoot(file, root), left))
+        (!holds_bytes).then_some((RecentRoot(file, root, public.is_some()), left))
     }
 
     /// Trusts another gateway's [`Self::recent_root`] for no longer than that gateway would.
     pub fn accept_root(
         &self,
-        RecentRoot(file, root): RecentRoot,
+        RecentRoot(file, root, is_public): RecentRoot,
         trusted_until: std::time::Instant,
     ) {
         if let Some(at) = trusted_until.checked_sub(DELETION_DELAY) {
-            self.served.accept(file, root, at.into());
+            self.served.accept(file, root, is_public, at.into());
         }
     }
 
@@ -258,7 +277,7 @@ impl Hub {
         size: u64,
         sighting: Sighting,
     ) -> Result<(Option<XetFile>, bool)> {
-        let (standing, has_purges) = self.check_with_purges(file).await?;
+        let (standing, has_purges) = self.check_with_purges(file, None).await?;
         let chunked = match standing {
             Standing::Rooted(root) => XetFile::of(&root, file.sha256),
             Standing::Rootless { failed_hash } => {
@@ -298,15 +317,36 @@ impl Hub {
         }
     }
 
-    /// A file's standing as it is now. Every download comes by here, so this is where a block holds.
-    pub(crate) async fn check(&self, file: FileId) -> Result<Standing, tessera_catalog::Error> {
-        Ok(self.check_with_purges(file).await?.0)
+    /// Refuses a stable URL unless its repository, which has this name, was public a moment ago. If that
+    /// takes a read, it is the one that the download would make for the file's root.
+    pub(crate) async fn require_public(
+        &self,
+        ticket: &ContentTicket,
+        name: &RepositoryName,
+    ) -> Result<()> {
+        let file = FileId { repository: ticket.repository, sha256: ticket.sha256 };
+        if self.served.seen_public(file.repository).is_none() {
+            match Box::pin(hold(|| self.check_with_purges(file, Some(name)))).await {
+                Err(Error::Catalog(tessera_catalog::Error::RepositoryNotFound(_))) => {
+                    return Err(Error::NoLongerPublic);
+                }
+                checked => drop(checked?),
+            }
+        }
+        Ok(())
     }
 
-    /// The same, with whether anything had been purged from its repository at that instant.
+    /// A file's standing as it is now. Every download comes by here, so this is where a block holds.
+    pub(crate) async fn check(&self, file: FileId) -> Result<Standing, tessera_catalog::Error> {
+        Ok(self.check_with_purges(file, None).await?.0)
+    }
+
+    /// The same, with whether anything had been purged from its repository at that instant. Given the
+    /// name of a `public` repository, it fails if that has been hidden.
     async fn check_with_purges(
         &self,
         file: FileId,
+        public: Option<&RepositoryName>,
     ) -> Result<(Standing, bool), tessera_catalog::Error> {
         let (FileId { repository, sha256 }, sighting) = (file, self.served.now());
         fault::gate("download-before-recheck").await;
@@ -322,7 +362,20 @@ impl Hub {
             &Blocked::key(repository.partition(), &sha256),
             &repository.key::<Purges>(),
         );
-        let (records, doubt, blocked, purges) = self.store.metadata().get_together(keys).await?;
+        let keys = (keys, public.map(|name| self.catalog.name_key(name)));
+        let ((records, doubt, blocked, purges), named) =
+            self.store.metadata().get_together(keys).await?;
+        if let Some(name) = public {
+            match named.flatten().map(|it| it.value).filter(|it| it.id == repository && !it.deleted)
+            {
+                Some(it) if !it.private && !it.gated => {
+                    self.served.saw_public(repository, sighting)
+                }
+                // It is retired, and its files are refused as deleted.
+                None if records.1.is_some() => {}
+                _ => return Err(tessera_catalog::Error::RepositoryNotFound(name.clone())),
+            }
+        }
         let is_withheld = doubt.is_some() && self.catalog.find(repository).await?.is_none();
         let standing = match records {
             _ if is_withheld => Standing::Deleted,

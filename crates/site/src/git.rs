@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::{Bytes, BytesMut};
 use tessera_catalog::{CommitId, RefName};
 use tessera_gateway::Error;
-use tessera_http::Incoming;
+use tessera_http::{Incoming, try_charge};
 use tessera_hub_takeover::RefMove;
 
 use crate::Result;
@@ -72,7 +72,10 @@ impl Push {
                     return Err(Error::too_large("push at most 30,000 refs at once"));
                 }
                 Line::Incomplete => {
-                    start.extend_from_slice(&body.next_to_keep().await?.ok_or_else(malformed)?);
+                    let piece = body.next_to_keep().await?.ok_or_else(malformed)?;
+                    // It is kept, and so are the commands that are made of it.
+                    try_charge(3 * piece.len()).await?;
+                    start.extend_from_slice(&piece);
                     continue;
                 }
             }

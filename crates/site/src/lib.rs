@@ -26,7 +26,7 @@ use axum::extract::Request;
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::Response;
-use tessera_gateway::{Elsewhere, Error};
+use tessera_gateway::{Elsewhere, Error, NO_RENAMES};
 use tessera_http::Incoming;
 use tessera_hub::upstream::hidden;
 use tessera_hub::{Access, Caller, Error as HubError, Hub, Repository, hold};
@@ -128,6 +128,9 @@ impl Visit {
 
     async fn refusal_for_switched(&self, of: &Repository) -> Error {
         let name = of.name.owner_and_name();
+        if self.route.action == Action::Rename {
+            return self.refusal(of, Error::new(StatusCode::GONE, NO_RENAMES)).await;
+        }
         let lost = if self.route.is_git() { "git" } else { "this route" };
         let message = format!(
             "{name} has moved to new storage, which does not serve {lost}. All its files and history \

@@ -84,6 +84,16 @@ pub fn nginx_and_wrk() -> anyhow::Result<Debian> {
     debian("nginx-and-wrk", &["nginx", "wrk"])
 }
 
+/// The proxy `traefik`.
+pub fn traefik() -> anyhow::Result<std::path::PathBuf> {
+    conda_forge("traefik", "3.7.1")
+}
+
+/// The model runner `ollama`, built without support for graphics cards.
+pub fn ollama() -> anyhow::Result<std::path::PathBuf> {
+    conda_forge("ollama", "0.24.0=cpu*")
+}
+
 /// Prometheus, for the `promtool` that checks our metrics and alerts.
 pub fn prometheus() -> anyhow::Result<Debian> {
     debian("prometheus", &["prometheus"])

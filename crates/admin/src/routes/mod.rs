@@ -7,6 +7,7 @@ pub mod collection;
 pub mod keys;
 pub mod migration;
 pub mod quotas;
+pub mod slow;
 pub mod status;
 pub mod tokens;
 
@@ -38,6 +39,7 @@ impl Admin {
             .merge(quotas::routes())
             .merge(requests::routes())
             .merge(sharing::routes())
+            .merge(slow::routes())
             .merge(status::routes())
             .merge(tokens::routes())
             .merge(grants::routes())

@@ -10,17 +10,21 @@ use serde_json::{Value, json};
 use tessera_http::{json_reply, try_charge};
 use tessera_hub::{Caller, Error as HubError, Hub, RepositoryName, hold};
 
+use super::card::CARD;
 use super::json::{EntryJson, RepositoryJson, Sibling, date};
 use super::paging::Paging;
 use crate::Shared;
 use crate::body::{Small, parse_json};
 use crate::compat::commit_retries::first_cookie;
 use crate::compat::cookies::set_cookies;
+use crate::compat::decoded_slashes::{lacks_revision, rejoin};
 use crate::compat::open_files::after_listing;
 use crate::compat::releases::Quirk;
 use crate::error::{Error, Result};
 use crate::request::{Asking, Query, Reader, Target};
 
+/// Marks the link to a next page whose revision a proxy has split.
+const REJOIN: &str = "rejoin";
 const MAX_PATHS: usize = 10_000;
 /// A listing repeats the title for each entry. The list of commits has all of it.
 const MAX_TITLE_CHARACTERS: usize = 256;
@@ -32,17 +36,21 @@ pub(super) async fn info(
     query: Query,
 ) -> Result<Response> {
     let wants = |field| query.get("expand").is_none() || query.all("expand").any(|it| it == field);
-    let (with_siblings, with_tags) = (wants("siblings"), wants("tags"));
-    let with_files = with_siblings || with_tags;
+    let with_card = ["tags", "pipeline_tag", "library_name"].into_iter().any(wants);
+    let with_siblings = wants("siblings");
+    let with_files = with_siblings || with_card;
     let (hub, name, revision) = (&gateway.hub, &name, &revision);
     let describe = |caller| async move { hub.info(&caller, name, revision, with_files).await };
     let (info, caller) = reader.read(hub, name, describe).await?;
     let blobs = query.is_set("blobs");
-    let tags = if with_tags { gateway.cards.tags(hub, &caller, &info).await } else { None };
+    let file = info.files.iter().find(|(path, _)| path == CARD).map(|(_, file)| file.blob);
+    let card = match with_card {
+        true => gateway.cards.read(hub, &caller, &info.summary, file).await,
+        false => None,
+    };
     let siblings =
         info.files.into_iter().map(|(path, file)| Sibling::new(path, blobs.then_some(file)));
-    let mut reply = RepositoryJson::from(info.summary);
-    reply.tags = tags;
+    let mut reply = RepositoryJson::from(info.summary).with_card(card);
     reply.siblings = with_siblings.then(|| siblings.collect());
     Ok(json_reply(&reply).await)
 }
@@ -51,20 +59,41 @@ pub(super) async fn tree(
     State(gateway): State<Shared>,
     reader: Reader,
     target: Target,
-    paging: Paging,
+    mut paging: Paging,
     headers: HeaderMap,
 ) -> Result<Response> {
     let (recursive, limit) = (paging.query.is_set("recursive"), paging.limit(1000).await);
     let (hub, name, cursor) = (&gateway.hub, &target.name, paging.cursor());
-    let (folder, expand) = (target.path.trim_end_matches('/'), paging.query.is_set("expand"));
-    // A cursor starts with the commit that the first page showed.
-    let revision = cursor.and_then(|it| it.split_once(':')).map_or(&*target.revision, |it| it.0);
-    let list = |caller| async move {
+    let (asked, expand) = (&target, paging.query.is_set("expand"));
+    let paging_rejoins = paging.query.is_set(REJOIN);
+    let list_at = |caller: Caller, target: Target| async move {
+        // A cursor starts with the commit that the first page showed.
+        let revision =
+            cursor.and_then(|it| it.split_once(':')).map_or(&*target.revision, |it| it.0);
         let (revision, last_commit) = last_commit(hub, &caller, (name, revision), expand).await?;
-        let page = hub.tree(&caller, name, (&revision, folder), recursive, cursor, limit).await?;
-        Ok((page, last_commit))
+        let place = (&*revision, target.path.trim_end_matches('/'));
+        let page = hub.tree(&caller, name, place, recursive, cursor, limit).await?;
+        Ok((page, last_commit, target))
     };
-    let ((page, last_commit), _) = reader.read(hub, name, list).await?;
+    let list = |caller: Caller| async move {
+        if cursor.is_some() && paging_rejoins {
+            let meant = rejoin(hub, &caller, asked).await?;
+            return list_at(caller, meant.unwrap_or_else(|| asked.clone())).await;
+        }
+        match list_at(caller.clone(), asked.clone()).await {
+            Err(error) if lacks_revision(&error) && !asked.path.is_empty() => {
+                let meant = rejoin(hub, &caller, asked).await?.ok_or(error)?;
+                list_at(caller, meant).await
+            }
+            listed => listed,
+        }
+    };
+    let ((page, last_commit, meant), _) = reader.read(hub, name, list).await?;
+    // A later page names a commit, and so would not notice by itself.
+    if meant.revision != target.revision && !paging_rejoins {
+        paging.query.0.push((REJOIN.to_owned(), "1".to_owned()));
+    }
+    let target = meant;
     let cookies = after_listing(&headers, &target, &page.items);
     let describe = |entry| EntryJson::from(entry).with_last_commit(last_commit.clone());
     let reply = paging.reply(page, describe).await;

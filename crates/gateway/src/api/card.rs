@@ -1,4 +1,4 @@
-//! A repository's `tags`, which come from the YAML at the top of its card, `README.md`.
+//! A repository's task, library and `tags`, which come from the YAML at the top of its card, `README.md`.
 
 use std::time::Duration;
 
@@ -9,11 +9,11 @@ use serde::Deserialize;
 use serde_json::Value;
 use serde_saphyr::{DuplicateKeyPolicy, NonFiniteFloatPolicy};
 use tessera_catalog::BlobId;
-use tessera_hub::{Caller, Error as HubError, Hub, Info};
+use tessera_hub::{Caller, Error as HubError, Hub, Summary};
 use tessera_runtime::{charge, compute};
 use tokio::time::timeout;
 
-const CARD: &str = "README.md";
+pub(super) const CARD: &str = "README.md";
 /// Only so much of a card is read.
 const READ_BYTES: u64 = 1 << 20;
 /// How much a card's aliases may repeat. With the library's default, 2 kB of YAML take 340 MB.
@@ -27,18 +27,24 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// A repository's `_id`, and its card.
 type Key = (String, BlobId);
 
-/// `None` if they are unknown.
-type Tags = Option<Vec<String>>;
+/// What a card says.
+#[derive(Clone, Default)]
+pub(super) struct Card {
+    pub(super) tags: Vec<String>,
+    pub(super) task: Option<String>,
+    pub(super) library: Option<String>,
+}
 
-/// The tags of the cards that have been read lately.
-pub(crate) struct Cards(Cache<Key, Tags, ByBytes>);
+/// The cards that have been read lately. `None` stands for one that is too long.
+pub(crate) struct Cards(Cache<Key, Option<Card>, ByBytes>);
 
 #[derive(Clone)]
 struct ByBytes;
 
-impl Weighter<Key, Tags> for ByBytes {
-    fn weight(&self, _: &Key, tags: &Tags) -> u64 {
-        tags.iter().flatten().map(|tag| (size_of::<String>() + tag.len()) as u64).sum::<u64>() + 128
+impl Weighter<Key, Option<Card>> for ByBytes {
+    fn weight(&self, _: &Key, card: &Option<Card>) -> u64 {
+        let words = card.iter().flat_map(|it| it.tags.iter().chain(&it.task).chain(&it.library));
+        words.map(|word| (size_of::<String>() + word.len()) as u64).sum::<u64>() + 128
     }
 }
 
@@ -47,11 +53,15 @@ impl Cards {
         Self(Cache::with_weighter(10_000, CACHE_BYTES, ByBytes))
     }
 
-    /// The tags of a repository whose files are in `info`. `None` if its card cannot be read now.
-    pub(super) async fn tags(&self, hub: &Hub, caller: &Caller, info: &Info) -> Tags {
-        let Info { summary, files } = info;
-        let card = files.iter().find(|(path, _)| path == CARD);
-        let Some(((_, card), commit)) = card.zip(summary.commit) else { return Some(Vec::new()) };
+    /// The card of a repository, which is the file `blob` if it has one. `None` if it cannot be read now.
+    pub(super) async fn read(
+        &self,
+        hub: &Hub,
+        caller: &Caller,
+        summary: &Summary,
+        blob: Option<BlobId>,
+    ) -> Option<Card> {
+        let Some((blob, commit)) = blob.zip(summary.commit) else { return Some(Card::default()) };
         let read = async {
             let resolved = hub.resolve(caller, &summary.name, &commit.to_string(), CARD).await?;
             let ticket = hub.content_ticket(&resolved.ticket)?;
@@ -63,9 +73,9 @@ impl Cards {
                 return Ok(None);
             };
             charge(yaml.len() * MEMORY_PER_YAML_BYTE).await;
-            Ok::<_, HubError>(Some(compute(move || tags_of(&yaml)).await))
+            Ok::<_, HubError>(Some(compute(move || card_of(&yaml)).await))
         };
-        let key = (summary.incarnation.clone(), card.blob);
+        let key = (summary.incarnation.clone(), blob);
         timeout(PATIENCE, self.0.get_or_insert_async(&key, Box::pin(read))).await.ok()?.ok()?
     }
 }
@@ -93,8 +103,8 @@ fn yaml_of(card: &str, is_whole: bool) -> Option<String> {
     Some(Vec::from_iter(lines.take_while(|line| !is_fence(line))).join("\n"))
 }
 
-/// YAML that is not valid has none.
-fn tags_of(yaml: &str) -> Vec<String> {
+/// YAML that is not valid says nothing.
+fn card_of(yaml: &str) -> Card {
     let options = serde_saphyr::options! {
         strict_booleans: true,
         duplicate_keys: DuplicateKeyPolicy::LastWins,
@@ -109,10 +119,11 @@ fn tags_of(yaml: &str) -> Vec<String> {
     };
     let Metadata { library_name, tags, pipeline_tag, license } =
         serde_saphyr::from_str_with_options(yaml, options).unwrap_or_default();
+    let [task, library] = [&pipeline_tag, &library_name].map(|it| words(it.clone()).next());
     let plain = [library_name, tags, pipeline_tag].into_iter().flat_map(words);
     let mut seen = std::collections::HashSet::new();
     let all = plain.chain(words(license).map(|name| format!("license:{name}")));
-    all.filter(|tag| seen.insert(tag.clone())).collect()
+    Card { tags: all.filter(|tag| seen.insert(tag.clone())).collect(), task, library }
 }
 
 fn words(field: Value) -> impl Iterator<Item = String> {
@@ -127,7 +138,7 @@ fn words(field: Value) -> impl Iterator<Item = String> {
 #[cfg(test)]
 mod tests {
     fn tags_in(card: &str) -> Vec<String> {
-        super::tags_of(&super::yaml_of(card, true).unwrap())
+        super::card_of(&super::yaml_of(card, true).unwrap()).tags
     }
 
     #[test]

@@ -8,6 +8,8 @@ use tessera_chunking::{Hash, Sha256};
 use tessera_hub::{FileInfo, Item, Summary, TreeEntry};
 use tessera_runtime::Timestamp;
 
+use super::card::Card;
+
 pub(super) fn date(time: Timestamp) -> String {
     // Later dates cannot be written with four digits.
     const END_OF_9999: Timestamp = Timestamp(253_402_300_799_999);
@@ -43,10 +45,21 @@ pub(super) struct RepositoryJson {
     /// Nothing counts these. `huggingface_hub` 0.19 to 0.23 fails without their keys, or that of `tags`.
     downloads: (),
     likes: (),
-    /// They come from the card, which a listing of repositories does not read.
-    pub(super) tags: Option<Vec<String>>,
+    /// They come from the card, which a listing of repositories reads only to filter by it.
+    tags: Option<Vec<String>>,
+    #[serde(rename = "pipeline_tag", skip_serializing_if = "Option::is_none")]
+    task: Option<String>,
+    #[serde(rename = "library_name", skip_serializing_if = "Option::is_none")]
+    library: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) siblings: Option<Vec<Sibling>>,
+}
+
+impl RepositoryJson {
+    pub(super) fn with_card(self, card: Option<Card>) -> Self {
+        let Some(Card { tags, task, library }) = card else { return self };
+        Self { tags: Some(tags), task, library, ..self }
+    }
 }
 
 impl From<Summary> for RepositoryJson {
@@ -67,6 +80,8 @@ impl From<Summary> for RepositoryJson {
             downloads: (),
             likes: (),
             tags: None,
+            task: None,
+            library: None,
             siblings: None,
         }
     }

@@ -3,14 +3,21 @@
 use axum::Extension;
 use axum::extract::State;
 use axum::response::Response;
-use tessera_hub::{Filter, Kind, Order, SortBy, hold};
+use futures::{StreamExt, TryStreamExt, stream};
+use tessera_hub::{Caller, Filter, Item, Kind, Order, Page, SortBy, Summary, hold};
+use tessera_runtime::ErrorKind;
 
+use super::card::{CARD, Card};
 use super::json::RepositoryJson;
 use super::paging::Paging;
 use super::unknown::unsupported;
 use crate::Shared;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::request::{Asking, Query};
+
+/// A page that is filtered by cards comes from so many repositories, and so may be short or empty.
+const CARDS_IN_A_PAGE: usize = 100;
+const CARDS_AT_ONCE: usize = 16;
 
 pub(super) async fn list(
     State(gateway): State<Shared>,
@@ -19,12 +26,60 @@ pub(super) async fn list(
     paging: Paging,
 ) -> Result<Response> {
     let (filter, order) = conditions(kind, &paging.query)?;
-    let (hub, cursor, limit) = (&gateway.hub, paging.cursor(), paging.limit(1000).await);
+    let given = |key| paging.query.all(key).filter(|it| !it.is_empty());
+    let (tasks, tags) = (Vec::from_iter(given("pipeline_tag")), Vec::from_iter(given("filter")));
+    let reads_cards = !(tasks.is_empty() && tags.is_empty());
+    let limit =
+        paging.limit(1000).await.min(if reads_cards { CARDS_IN_A_PAGE } else { usize::MAX });
+    let (hub, cursor) = (&gateway.hub, paging.cursor());
     let page = match order {
         Some(order) => hold(|| hub.list_sorted(&caller, (&filter, order), cursor, limit)).await?,
         None => hold(|| hub.list_repositories(&caller, &filter, cursor, limit)).await?,
     };
-    Ok(paging.reply(page, RepositoryJson::from).await)
+    if !reads_cards {
+        return Ok(paging.reply(page, RepositoryJson::from).await);
+    }
+    // The legacy hub works out tags of its own, which no card shows.
+    if page.items.iter().any(|it| it.disabled.is_none()) {
+        return Err(unsupported(
+            "filter or pipeline_tag, until every listed repository has been migrated",
+        ));
+    }
+    let reads = Vec::from_iter(page.items.into_iter().map(|it| with_card(&gateway, &caller, it)));
+    let mut items: Vec<_> =
+        stream::iter(reads).buffered(CARDS_AT_ONCE).boxed().try_collect().await?;
+    items.retain(|(_, card)| {
+        tasks.iter().all(|task| card.task.as_deref() == Some(task))
+            && tags.iter().all(|tag| card.tags.iter().any(|it| it == tag))
+    });
+    let spell = |(summary, card)| RepositoryJson::from(summary).with_card(Some(card));
+    Ok(paging.reply(Page { items, next: page.next }, spell).await)
+}
+
+async fn with_card(gateway: &Shared, caller: &Caller, summary: Summary) -> Result<(Summary, Card)> {
+    let (hub, paths) = (&gateway.hub, [CARD.to_owned()]);
+    let Some(commit) = summary.commit.map(|it| it.to_string()) else {
+        return Ok((summary, Card::default()));
+    };
+    let blob = match hold(|| hub.paths_info(caller, &summary.name, &commit, &paths)).await {
+        Ok(found) => found.iter().find_map(|it| match it.item {
+            Item::File(file) => Some(file.blob),
+            Item::Folder(_) => None,
+        }),
+        // It has been deleted or hidden since it was listed.
+        Err(error) if error.is_refusal() => None,
+        Err(error) => return Err(error.into()),
+    };
+    match gateway.cards.read(hub, caller, &summary, blob).await {
+        Some(card) => Ok((summary, card)),
+        None => {
+            let message = format!(
+                "the card of {} cannot be read: try again, or leave it out with `author` or `search`",
+                summary.name
+            );
+            Err(Error::of_kind(ErrorKind::Retry, message))
+        }
+    }
 }
 
 fn conditions(kind: Kind, query: &Query) -> Result<(Filter, Option<Order>)> {
@@ -39,7 +94,7 @@ fn conditions(kind: Kind, query: &Query) -> Result<(Filter, Option<Order>)> {
             ("sort", "createdAt" | "created_at") => sort_by = Some(SortBy::Created),
             ("sort", "lastModified" | "last_modified") => sort_by = Some(SortBy::Modified),
             ("direction", "1" | "-1") => newest_first = value == "-1",
-            ("limit" | "cursor", _) | (_, "") => {}
+            ("limit" | "cursor" | "pipeline_tag" | "filter", _) | (_, "") => {}
             // These only ask for more fields, and a client sees for itself which it was given.
             ("full" | "config" | "cardData" | "expand", _) => {}
             _ => return Err(unsupported(&format!("{key}={value}"))),

@@ -8,11 +8,13 @@ mod json;
 mod lines;
 mod listing;
 mod objects;
+mod ollama;
 mod paging;
 mod raw;
 mod refs;
 mod repositories;
 mod resolve;
+mod storage;
 mod unattended;
 mod unknown;
 
@@ -33,6 +35,10 @@ pub(crate) fn routes() -> Router<Shared> {
         .route("/api/validate-yaml", post(commit::validate_yaml))
         .route("/api/repos/create", post(repositories::create))
         .route("/api/repos/delete", delete(repositories::delete))
+        .route("/api/settings/repositories", get(storage::list))
+        .route("/api/organizations/{account}/settings/repositories", get(storage::list))
+        .route("/v2/{owner}/{name}/manifests/{*path}", get(ollama::manifest))
+        .route("/v2/{owner}/{name}/blobs/{*path}", get(ollama::blob))
         .route("/api/models", get(listing::list).layer(axum::Extension(Kind::Model)))
         .route("/api/datasets", get(listing::list).layer(axum::Extension(Kind::Dataset)));
     for (paths, handler) in [

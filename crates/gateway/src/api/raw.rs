@@ -5,7 +5,7 @@ use axum::http::{HeaderMap, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use tessera_catalog::{BlobId, lfs_pointer};
 use tessera_chunking::Sha256;
-use tessera_http::{Extent, Wanted, content_range};
+use tessera_http::{Extent, Wanted, content_range, has_version};
 use tessera_hub::FileInfo;
 
 use crate::error::{Error, Result};
@@ -25,6 +25,9 @@ pub(super) fn pointer(
             "this file's LFS pointer has an unusual form, which is not kept: use `resolve`";
         let exists = (method == Method::HEAD).then(|| etag.into_response());
         return exists.ok_or_else(|| Error::invalid(reason));
+    }
+    if has_version(request, &etag[0].1) {
+        return Ok((StatusCode::NOT_MODIFIED, etag).into_response());
     }
     let size = text.len() as u64;
     Ok(match Wanted::of(request, size) {

@@ -17,6 +17,7 @@ use crate::Shared;
 use crate::bridge::{self, Steerable};
 use crate::compat::client::Client;
 use crate::compat::cookies::set_cookies;
+use crate::compat::decoded_slashes::{lacks_revision, rejoin};
 use crate::compat::releases::Quirk;
 use crate::compat::resume::{ResolveRequest, Verdict};
 use crate::compat::xet_headers::withholds_xet;
@@ -32,14 +33,23 @@ pub(super) async fn resolve(
     method: Method,
     mut headers: HeaderMap,
 ) -> Result<Response> {
-    let Target { name, revision, path } = &target;
-    let hub = &gateway.hub;
-    let resolve = |caller| async move { hub.resolve(&caller, name, revision, path).await };
-    let (mut resolved, caller) = reader.read(hub, name, resolve).await?;
+    let (hub, asked @ Target { name, revision, path }) = (&gateway.hub, &target);
+    let resolve = |caller| async move {
+        match hub.resolve(&caller, name, revision, path).await {
+            Err(error) if lacks_revision(&error) && path.contains('/') => {
+                let meant = Box::pin(rejoin(hub, &caller, asked)).await?.ok_or(error)?;
+                let resolved = Box::pin(hub.resolve(&caller, name, &meant.revision, &meant.path));
+                Ok((resolved.await?, Some(meant)))
+            }
+            resolved => Ok((resolved?, None)),
+        }
+    };
+    let ((mut resolved, meant), caller) = reader.read(hub, name, resolve).await?;
+    let target = meant.as_ref().unwrap_or(&target);
     if let Some(sha256) = resolved.file.lfs.filter(|_| route.as_str().ends_with(raw::ROUTE)) {
         return raw::pointer(&method, &headers, sha256, &resolved.file);
     }
-    if method == Method::HEAD && withholds_xet(&headers, &target, resolved.commit, &resolved.file) {
+    if method == Method::HEAD && withholds_xet(&headers, target, resolved.commit, &resolved.file) {
         resolved.file.xet_hash = None;
     }
     let etag = format!("\"{}\"", resolved.file.etag());
@@ -49,7 +59,7 @@ pub(super) async fn resolve(
         caller: &caller,
         method: &method,
         headers: &headers,
-        target: &target,
+        target,
         resolved: &resolved,
     };
     let cookies = match request.check().await? {

@@ -19,7 +19,7 @@ use axum::http::header::{
     X_CONTENT_TYPE_OPTIONS,
 };
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
@@ -54,7 +54,8 @@ pub(crate) async fn content(
     method: Method,
     request: HeaderMap,
 ) -> Result<Response> {
-    let ticket = gateway.hub.admit_ticket(&ticket).await?;
+    let mut ticket = gateway.hub.admit_ticket(&ticket).await?;
+    ticket.holder = ticket.holder.or(steerable.holder);
     match answer(&gateway, &steerable, &ticket, &method, &request).await {
         // The file's pointer states a wrong size. As on the legacy hub, the true bytes are served.
         Err(Error { true_size: Some(size), .. }) => {
@@ -84,10 +85,11 @@ async fn answer(
         }
         known => known,
     };
+    let is_unchanged = tessera_http::has_version(request, &etag);
     let wanted = if resumes_another_file { Wanted::Whole } else { Wanted::of(request, size) };
     let range = match &wanted {
         // HEAD must not wait for the object store, but should notice that a file was deleted.
-        _ if method == Method::HEAD => 0..0,
+        _ if method == Method::HEAD || is_unchanged => 0..0,
         Wanted::Whole => 0..size,
         Wanted::One(range) => range.clone(),
         Wanted::Nothing if size > 0 => return Ok(unsatisfiable(size)),
@@ -101,6 +103,7 @@ async fn answer(
         Served::Elsewhere(redirect) => return Ok(redirect),
     };
     let mut response = match wanted {
+        _ if is_unchanged => StatusCode::NOT_MODIFIED.into_response(),
         Wanted::Whole => respond(StatusCode::OK, size, source).await?,
         // Old hf_transfer probes even an empty file with a range, and dies on a 416.
         Wanted::Nothing if size == 0 => {
@@ -118,6 +121,7 @@ async fn answer(
         Wanted::Several(ranges) => several(gateway, ticket, ranges),
     };
     describe(ticket, etag, digest, response.headers_mut());
+    response.headers_mut().insert(CACHE_CONTROL, cache_control(gateway, ticket));
     Ok(response)
 }
 
@@ -131,6 +135,15 @@ async fn hash(gateway: &Gateway, ticket: &ContentTicket) -> Result<Sha256> {
     Ok(hasher.finish())
 }
 
+fn cache_control(gateway: &Gateway, ticket: &ContentTicket) -> HeaderValue {
+    match (&ticket.while_public, gateway.hub.settings().public_cache_time.as_secs()) {
+        (None, _) => HeaderValue::from_static("private, max-age=3600, immutable"),
+        // A cache may keep it, and must ask each time whether it is still to be served.
+        (Some(_), 0) => HeaderValue::from_static("public, no-cache"),
+        (Some(_), seconds) => format!("public, max-age={seconds}").try_into().expect("it is ASCII"),
+    }
+}
+
 fn describe(ticket: &ContentTicket, etag: String, digest: Option<Sha256>, headers: &mut HeaderMap) {
     let printable = |text: String| HeaderValue::try_from(text).expect("it is printable ASCII");
     headers.insert(ETAG, printable(etag));
@@ -139,7 +152,6 @@ fn describe(ticket: &ContentTicket, etag: String, digest: Option<Sha256>, header
         headers.insert("digest", printable(format!("SHA-256={}", STANDARD.encode(sha256.0))));
     }
     headers.insert(ACCEPT_RANGES, HeaderValue::from_static("bytes"));
-    headers.insert(CACHE_CONTROL, HeaderValue::from_static("private, max-age=3600, immutable"));
     // Users' files must never run as pages of this site.
     headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
     if let Some(commit) = ticket.commit {

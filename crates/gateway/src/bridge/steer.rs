@@ -16,6 +16,7 @@ use tessera_admission::Part;
 use tessera_chunking::Hash;
 use tessera_hub::{ContentTicket, Frames};
 use tessera_peers::{Choice, Content};
+use tessera_runtime::{Holder, SharedHolder};
 use tessera_store::Form;
 
 use super::admit::admit;
@@ -40,6 +41,8 @@ pub(crate) struct Steerable {
     /// Whether its client would not survive the loss of the node that it was redirected to.
     must_stay: bool,
     part: Part,
+    /// Who the connection is counted against.
+    pub(super) holder: Option<Holder>,
 }
 
 impl<S: Sync> FromRequestParts<S> for Steerable {
@@ -53,6 +56,7 @@ impl<S: Sync> FromRequestParts<S> for Steerable {
             names_its_client: parts.headers.contains_key(USER_AGENT),
             must_stay,
             part: Part::Whole,
+            holder: parts.extensions.get::<SharedHolder>().map(SharedHolder::get),
         })
     }
 }

@@ -64,6 +64,7 @@ pub(crate) fn routes() -> Router<Shared> {
     for (rest, handler) in [
         ("/xet-read-token/{*revision}", get(pass::to_read)),
         ("/xet-write-token/{*revision}", get(pass::to_write)),
+        ("/xet-write-token", get(pass::to_write)),
     ] {
         for path in api_paths(rest) {
             router = router.route(&path, handler.clone());

@@ -17,6 +17,7 @@ pub(crate) mod client;
 pub(crate) mod commit_retries;
 mod cookie_slot;
 pub(crate) mod cookies;
+pub(crate) mod decoded_slashes;
 pub(crate) mod head_memo;
 mod late_answers;
 pub(crate) mod open_files;

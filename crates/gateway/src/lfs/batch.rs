@@ -87,7 +87,13 @@ pub(super) async fn batch(
             gateway.hub.fetch_from_legacy(&caller, &target.name, &batch.objects()).await?;
             reader = Reader::Known(caller);
         }
-        Ok((answer(&gateway.hub, reader, &target.name, &batch, &base).await?, by_xet))
+        let mut objects = answer(&gateway.hub, reader, &target.name, &batch, &base).await?;
+        // `@huggingface/hub` asks for its pass at the URL of the upload. Python's clients ignore that.
+        let urls = objects.iter_mut().filter(|_| by_xet);
+        for url in urls.filter_map(|object| object.pointer_mut("/actions/upload/href")) {
+            *url = format!("{}/api/{}/xet-write-token", base.0, target.name).into();
+        }
+        Ok((objects, by_xet))
     };
     let (objects, by_xet) = if is_git_lfs {
         let busy = |_| Error::new(StatusCode::TOO_MANY_REQUESTS, "the hub is busy: try again");

@@ -97,6 +97,7 @@ impl Forwarding {
             unrecorded: if_unrecorded(&repository),
             token: None,
             provisional: None,
+            while_public: None,
         };
         let ticket = there.hub.sign_content(&there.hub.bind_ticket(ticket, &repository, caller));
         let resolved = Resolved { repository: repository.id, commit, file, ticket, receipt: None };

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use reqwest::header::ACCEPT_ENCODING;
 use reqwest::{Response, Url};
-use tessera_catalog::RepositoryName;
+use tessera_catalog::{BlobId, RepositoryName};
 use tessera_chunking::Sha256;
 
 use super::redirect::{self, MAX_REDIRECTS};
@@ -44,9 +44,17 @@ impl HttpHub {
             let size_in_pointer = sha256.and(header(&reply, "x-linked-size")).map(wire::parse);
             let size = download::file_size(&reply).or(size_in_pointer.transpose()?);
             let target = redirect::target(&reply);
-            let Some(size) = size else {
-                url = target.ok_or_else(|| Error::unknown("it gave no size"))?;
-                continue;
+            let size = match (size, &target) {
+                (Some(size), _) => size,
+                (None, Some(target)) => {
+                    url = target.clone();
+                    continue;
+                }
+                (None, None) if sha256.is_none() && reply.status().is_success() => {
+                    let blob = wire::parse(etag.as_deref().unwrap_or_default())?;
+                    Box::pin(self.measure(credential, reply.url().clone(), blob, silence)).await?
+                }
+                (None, None) => return Err(Error::unknown("it gave no size")),
             };
             let content = match sha256 {
                 Some(sha256) => {
@@ -61,6 +69,20 @@ impl HttpHub {
             return Ok(Resolved { commit, content: Some(content) });
         }
         Err(Error::unknown("it redirects without end"))
+    }
+
+    /// The length of an inline file, for a hub whose edge drops that from a HEAD of text.
+    async fn measure(
+        &self,
+        credential: &Credential,
+        url: Url,
+        blob: BlobId,
+        silence: Duration,
+    ) -> Result<u64> {
+        let reply = self.send(credential, self.clients.reads.get(url), silence).await?;
+        let bytes = transport::body(transport::succeeded(reply)?, silence).await?;
+        let changed = || Error::unknown("it gave other bytes than it had named");
+        (BlobId::of(&bytes) == blob).then_some(bytes.len() as u64).ok_or_else(changed)
     }
 
     async fn head(&self, credential: &Credential, url: Url, silence: Duration) -> Result<Response> {

@@ -21,6 +21,7 @@ mod quota;
 mod scheduled_backups;
 mod scrub;
 mod serve;
+mod slow;
 mod status;
 mod take_over;
 mod token;
@@ -40,6 +41,7 @@ pub(crate) enum Command {
     Serve(serve::Args),
     Config(config::Args),
     Status(status::Args),
+    Slow(slow::Args),
     Migrate(migrate::Args),
     Gc(gc::Args),
     Check(check::Args),
@@ -66,6 +68,7 @@ impl Command {
             Self::Serve(args) => serve::run(args, output).await,
             Self::Config(args) => config::run(args, output, matches),
             Self::Status(args) => status::run(args, output).await,
+            Self::Slow(args) => slow::run(args, output).await,
             Self::Migrate(args) => migrate::run(args, output).await,
             Self::Gc(args) => gc::run(args, output).await,
             Self::Check(args) => check::run(args, output).await,

@@ -9,6 +9,7 @@ use axum::extract::{Request, State};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use tessera_admin::Admin;
+use tessera_gateway::Browsers;
 use tessera_ownership::Watch;
 
 use super::own_requests::StoreMark;
@@ -18,6 +19,7 @@ struct Checks {
     admin: Admin,
     watch: Watch,
     mark: Option<StoreMark>,
+    browsers: Option<Browsers>,
 }
 
 /// `routes` as clients meet them: checked, counted, logged, and beside the health probes. Requests
@@ -27,16 +29,24 @@ pub(super) fn for_clients(
     admin: &Admin,
     watch: &Watch,
     mark: Option<StoreMark>,
+    browsers: Option<Browsers>,
 ) -> Router {
-    let checks = Arc::new(Checks { admin: admin.clone(), watch: watch.clone(), mark });
+    let checks = Arc::new(Checks { admin: admin.clone(), watch: watch.clone(), mark, browsers });
     routes.layer(from_fn_with_state(checks, answer)).merge(admin.probes_for_clients())
 }
 
 async fn answer(State(checks): State<Arc<Checks>>, request: Request, next: Next) -> Response {
-    let Checks { admin, watch, mark } = &*checks;
+    let Checks { admin, watch, mark, browsers } = &*checks;
     if let Some(refusal) = mark.as_ref().and_then(|mark| mark.refusal(request.headers())) {
         return refusal;
     }
+    let browsers = browsers.as_ref().filter(|_| Browsers::concerns(&request));
+    if let Some(leave) = browsers.and_then(|it| it.preflight(&request)) {
+        return leave;
+    }
     // A replaced node's refusals are counted, so that they raise an alert.
-    admin.observe(request, |request| unless_replaced(watch, request, next)).await
+    let mut response =
+        admin.observe(request, |request| unless_replaced(watch, request, next)).await;
+    browsers.into_iter().for_each(|it| it.let_read(&mut response));
+    response
 }

@@ -15,6 +15,7 @@ mod process;
 mod readings;
 mod replaced;
 mod services;
+mod slow_requests;
 mod starting;
 mod tls;
 mod warm_up;

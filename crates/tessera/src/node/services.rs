@@ -14,6 +14,7 @@ use tessera_admission::Admission;
 use tessera_buckets::Buckets;
 use tessera_cache::DiskCache;
 use tessera_collector::{BackupArchive, Backups, Collector};
+use tessera_gateway::Browsers;
 use tessera_hub::Hub;
 use tessera_hub_takeover::{Attachment, Backfill, StoredRecords, take_over};
 use tessera_jobs::SignalReader;
@@ -81,6 +82,7 @@ impl Assembly {
             signer,
             tessera_hub::Settings {
                 url_lifetime: settings.network.url_lifetime,
+                public_cache_time: settings.network.public_cache_time,
                 daily_copy_bytes: settings.migration.legacy_copy_allowance,
                 always_checked_bytes: settings.migration.legacy_check_size,
             },
@@ -241,10 +243,13 @@ impl Assembly {
         }
         let (beating, following) = (admin.clone().beat(), admin.clone().follow(signals, upgrade));
         let presence = future::join(beating, following).map(drop).boxed();
+        let for_peers = for_peers.merge(super::slow_requests::share(&admin, peers.clone()));
         let warm_up = WarmUp { admin: admin.clone(), name, peers, is_gateway };
-        let gateway = for_clients(gateway, &admin, &watch, Some(mark));
+        let origin = Some(&settings.network.allow_origin).filter(|origin| *origin != "none");
+        let browsers = origin.map(|origin| origin.parse().map(Browsers::of)).transpose()?;
+        let gateway = for_clients(gateway, &admin, &watch, Some(mark), browsers);
         let gateway = refuse_once_replaced(for_peers, &watch).merge(gateway);
-        let s3 = for_clients(s3, &admin, &watch, None);
+        let s3 = for_clients(s3, &admin, &watch, None, None);
         Ok(Self { gateway, s3, admin, workers, presence, warm_up, watch })
     }
 }

@@ -127,6 +127,18 @@ pub(crate) struct Network {
     #[arg(long, env = "TESSERA_URL_LIFETIME", value_name = "TIME", default_value = "24h")]
     #[arg(value_parser = parse_duration)]
     pub(crate) url_lifetime: Duration,
+    /// For how long a CDN or a proxy may serve a public file without asking again. A purge, a block or
+    /// a change to private takes that long to reach it
+    // With it, eight downloads through nginx cost one copy and not eight. It is off because a cache
+    // then serves what has been taken away. Turn it on if you can purge the cache too (journal/edge.md).
+    #[arg(long, env = "TESSERA_PUBLIC_CACHE_TIME", value_name = "TIME", default_value = "0s")]
+    #[arg(value_parser = parse_duration)]
+    pub(crate) public_cache_time: Duration,
+    /// The site whose pages may read from this hub in a browser, such as https://app.example.com; `*` for
+    /// every site, or `none`. A page gets only what is public, unless it sends a token
+    #[arg(long, env = "TESSERA_ALLOW_ORIGIN", value_name = "ORIGIN", default_value = "*")]
+    #[arg(value_parser = parse_origin)]
+    pub(crate) allow_origin: String,
     /// A PEM certificate chain. With it, every address speaks TLS. SIGHUP reloads it
     // It keeps tokens and files from whoever is on the path. It is off because only the operator
     // has a certificate. Set it unless a proxy ends TLS or all clients are on this machine. Its
@@ -333,6 +345,16 @@ pub(crate) struct Logging {
 pub(crate) enum LogFormat {
     Text,
     Json,
+}
+
+fn parse_origin(text: &str) -> Result<String, String> {
+    let origin =
+        text.parse::<reqwest::Url>().ok().filter(|url| url.path() == "/").map(|it| it.origin());
+    match (text, origin) {
+        ("*" | "none", _) => Ok(text.to_owned()),
+        (_, Some(origin)) if origin.is_tuple() => Ok(origin.ascii_serialization()),
+        _ => Err("write one origin, such as https://app.example.com, or `*`, or `none`".to_owned()),
+    }
 }
 
 fn parse_network(text: &str) -> Result<IpNet, ipnet::AddrParseError> {

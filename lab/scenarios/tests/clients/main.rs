@@ -4,11 +4,14 @@ mod caching;
 mod cards;
 mod damage;
 mod deduplication;
+mod edge;
 mod errors;
 mod matrix;
 mod npm;
+mod ollama;
 mod operations;
 mod overwrites;
+mod proxies;
 mod repeats;
 mod resuming;
 mod stale;
@@ -46,6 +49,9 @@ scenarios![
     operations::every_repository_operation_works_through_python,
     npm::the_javascript_client_gets_right_answers,
     cards::tags_are_those_of_the_card,
+    cards::an_account_lists_its_repositories_with_their_sizes,
+    edge::a_revision_is_found_although_a_proxy_has_decoded_its_slashes,
+    edge::a_client_that_has_the_file_gets_a_304,
     deduplication::each_kind_of_client_deduplicates_against_the_other,
     deduplication::a_copy_in_another_repository_is_stored_once,
     repeats::a_replaced_folder_keeps_its_unchanged_files,

@@ -1,14 +1,9 @@
 import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
 import * as hub from "@huggingface/hub";
 
 const [hubUrl, repo, token] = process.argv.slice(1);
-// The library's `accessToken` must start with `hf_`.
-const withToken = (url, options = {}) => {
-  const headers = new Headers(options.headers);
-  headers.set("authorization", `Bearer ${token}`);
-  return fetch(url, { ...options, headers });
-};
-const at = { hubUrl, repo, fetch: withToken };
+const at = { hubUrl, repo, accessToken: token };
 
 const header = Buffer.from(JSON.stringify({ w: { dtype: "U8", shape: [5000], data_offsets: [0, 5000] } }));
 const weights = Buffer.concat([Buffer.from([header.length, 0, 0, 0, 0, 0, 0, 0]), header, Buffer.alloc(5000, 7)]);
@@ -32,4 +27,18 @@ assert(commits.length >= 3);
 assert.equal(await hub.countCommits(at), commits.length);
 for (const [newer, revision] of commits.entries()) {
   assert.equal(await hub.countCommits({ ...at, revision }), commits.length - newer);
+}
+
+// Xet is its default. The second version shares most of its chunks with the first.
+const large = randomBytes(3_000_000);
+for (const bytes of [large, Buffer.concat([large, randomBytes(100_000)])]) {
+  const urls = [];
+  const noting = (url, options) => (urls.push(String(url)), fetch(url, options));
+  await hub.uploadFile({ ...at, fetch: noting, file: { path: "large.bin", content: new Blob([bytes]) } });
+  assert(urls.some((url) => url.includes("/xorbs/")), urls.join("\n"));
+  for (const xet of [false, true]) {
+    const file = await hub.downloadFile({ ...at, xet, path: "large.bin" });
+    assert(Buffer.from(await file.arrayBuffer()).equals(bytes));
+    assert(Buffer.from(await file.slice(1e6, 2e6).arrayBuffer()).equals(bytes.subarray(1e6, 2e6)));
+  }
 }

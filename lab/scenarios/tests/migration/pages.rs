@@ -84,10 +84,16 @@ async fn answer(
                 target.replacen("/model/", "/lab/model/", 1).replace("s/model", "s/lab/model");
             return Ok((StatusCode::TEMPORARY_REDIRECT, [("location", location)]).into_response());
         }
-        _ => {
+        path => {
             let request = model.client().anonymous().request(head.method, &target);
             let reply = request.headers(head.headers).body(body).send().await?;
-            return Ok(axum::http::Response::from(reply).map(Body::new));
+            let mut reply = axum::http::Response::from(reply).map(Body::new);
+            // As some edges do with text.
+            if path.ends_with(NOTE) {
+                reply.headers_mut().remove("content-length");
+                reply = reply.map(|body| Body::from_stream(body.into_data_stream()));
+            }
+            return Ok(reply);
         }
     };
     seen.lock().push(head.headers);
@@ -214,4 +220,10 @@ async fn a_name_without_an_owner_outlives_the_hub() -> Result<()> {
         ensure!(site.status(Method::GET, "/other/resolve/main/a").await? == 404);
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn a_file_is_served_although_the_hubs_edge_does_not_state_its_length() -> Result<()> {
+    let site = Site::start().await?;
+    ensure_file(&site.ada().model(ID), "main", NOTE, b"first").await
 }

@@ -2,6 +2,7 @@
 
 mod browser;
 mod commands;
+mod cross_origin;
 mod dashboard;
 mod documents;
 mod monitoring;
@@ -10,6 +11,7 @@ mod quick_start;
 mod runbooks;
 mod safeguards;
 mod serving;
+mod slow;
 mod typed;
 
 use std::path::{Path, PathBuf};
