@@ -1,7 +1,6 @@
 //! Opens the two engines: SQLite or etcd, and a directory or S3.
 
 use std::fmt;
-use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
