@@ -266,6 +266,37 @@ paths:
       responses:
         "200": { description: Done }
         default: { $ref: "#/components/responses/Error" }
+  /api/cells:
+    get:
+      summary: The cells' states and weights, the number of copies, and how far any copying has come
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { $ref: "#/components/schemas/Cells" } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      summary: Change them. The workers do any copying afterwards
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [order]
+              properties:
+                order: { type: string, enum: [add, weight, drain, activate, retire, copies, rate] }
+                cell: { type: integer, description: "For weight, drain, activate and retire." }
+                weight: { type: integer, description: For add and weight. }
+                settings: { type: object, description: "For add: the keys of a [[cells]] section." }
+                give_up: { type: boolean, description: For retire. }
+                count: { type: integer, description: "For copies: 1 or 2." }
+                lost_after_seconds: { type: [integer, "null"], description: For copies. }
+                bytes_per_second: { type: integer, description: For rate. }
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { $ref: "#/components/schemas/Cells" } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/collection:
     get:
       summary: How collection is going
@@ -590,6 +621,8 @@ components:
         condemned_bytes: { type: integer }
         packs: { type: integer }
         damaged_packs: { type: integer }
+        one_copy_bytes: { type: integer }
+        cell_bytes: { type: array, items: { type: integer } }
         repositories: { $ref: "#/components/schemas/Repositories" }
     Status:
       description: A Census, with the nodes and what is wrong with either engine.
@@ -604,6 +637,8 @@ components:
         condemned_bytes: { type: integer }
         packs: { type: integer }
         damaged_packs: { type: integer }
+        one_copy_bytes: { type: integer }
+        cell_bytes: { type: array, items: { type: integer } }
         repositories: { $ref: "#/components/schemas/Repositories" }
         format_level: { type: integer }
         backups: { $ref: "#/components/schemas/Backups" }
@@ -771,6 +806,36 @@ components:
         limit_bytes: { type: [integer, "null"] }
         used_bytes: { type: integer }
         counted_at: { type: integer }
+    Cells:
+      type: object
+      properties:
+        copies: { type: integer }
+        lost_after_seconds: { type: integer }
+        bytes_per_second: { type: integer }
+        cells:
+          type: array
+          items:
+            type: object
+            properties:
+              cell: { type: integer }
+              state: { type: string, enum: [active, draining, retiring, retired] }
+              weight: { type: integer }
+              lost: { type: boolean }
+        progress:
+          description: The pass over all packs that the last change called for. It is over when every share is done.
+          type: object
+          properties:
+            shares: { type: integer }
+            done_shares: { type: integer }
+            copied_bytes: { type: integer }
+            problem: { type: [string, "null"] }
+        waiting:
+          description: The new or damaged packs that waited for a copy at the last look, and how long the oldest had.
+          type: object
+          properties:
+            packs: { type: integer }
+            bytes: { type: integer }
+            seconds: { type: integer }
     AuditEntry:
       description: One action. It has no status while it runs, or if it was interrupted.
       type: object
@@ -930,6 +995,7 @@ components:
         packs: { type: integer }
         damaged_packs: { type: integer }
         recovered_packs: { type: integer }
+        failed_copies: { type: integer }
         files: { type: integer }
         damage: { $ref: "#/components/schemas/Damage" }
         broken_refs: { type: array, items: { type: string } }

@@ -89,6 +89,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [The last second before a checkpoint](last-second.md) | That a loss is acceptable once it is listed. |
 | | [A flipped bit in the embedded store](embedded-damage.md) | That a checksum on every record protects one that is not found. |
 | | [A frozen node at peak](frozen-storage.md) | That a cache hides it. |
+| | [Two copies, and second requests](two-copies.md) | That a reader knows which objects hold its pack. |
 | | [Two releases on one store](upgrades.md) | That a rule in a comment keeps formats compatible. |
 | | [One format level](format-level.md) | That an embedded store's processes are upgraded together. |
 | | [A benchmark for a thousand machines](visits.md) | That a late cluster has busy processors. |

@@ -4,7 +4,8 @@
  * of its nodes is about to delete X. That node also takes the objects of other stores for strays. It
  * may sleep between any two steps, and its DELETE may arrive at any later time.
  *
- * Meanwhile two operators each restore a backup whose record still names X. A restored store that
+ * Meanwhile two operators each restore a backup whose record still names X, and its second
+ * copy Z, which the old store may have replaced too. A restored store that
  * opens starts a node, which writes an object and collects. A copy of the old store's metadata and a
  * node that was given an empty bucket try to start as well.
  *
@@ -13,10 +14,11 @@
 
 #define X 1
 #define Y 2
+#define Z 128                  /* it lies in another cell, which has the same claims and a log of its own */
 #define COPY(n) (4 << (n))     /* restore n's copy of X */
 #define UPLOAD(n) (16 << (n))  /* an object that store n writes once it is open */
 
-byte objects = X;   /* the objects in the cell, as bits */
+byte objects = X | Z;   /* the objects in the cell, as bits */
 byte logged;        /* those that the deletion log names */
 byte merged;        /* those whose entries a collector has since merged into a new one */
 byte claim = 1;     /* the highest epoch in the cell */
@@ -47,7 +49,7 @@ inline delete(doomed, own) {
 active proctype old_node() {
   byte strays;
   if :: objects = objects | Y :: skip fi;
-  strays = objects & ~Y;
+  if :: strays = objects & ~Y :: strays = Z fi;
   delete(strays, 1)
 }
 
@@ -94,7 +96,11 @@ proctype restore(byte n) {
 #endif
   listed = objects;
   if
-  :: listed & ~in_log & X -> relied_on[n] = X
+#ifdef BUG_KEEP_LOGGED_SECOND
+  :: listed & ~in_log & X -> relied_on[n] = listed & (X | Z)
+#else
+  :: listed & ~in_log & (X | Z) -> relied_on[n] = listed & ~in_log & (X | Z)
+#endif
   :: listed & ~in_log & Y -> relied_on[n] = Y
   :: listed & in_log & X ->
      if :: objects & X -> objects = objects | COPY(n); relied_on[n] = COPY(n) :: else fi

@@ -18,6 +18,9 @@ tests:
       - { series: 'tessera_metadata_used_bytes{group="1"}', values: 1e9x10 7e9x3000 }
       - { series: 'tessera_objects_seconds_count{cell="0"}', values: 0+100x3010 }
       - { series: 'tessera_objects_failures_total{cell="0"}', values: 0x10 10+10x3000 }
+      - { series: tessera_copies_waiting_bytes, values: 1e6x3010 }
+      - { series: tessera_copies_wait_seconds, values: 2x10 120x3000 }
+      - { series: tessera_copies_lost_cells, values: 0x10 1x3000 }
       - { series: 'tessera_estate_packs{state="damaged"}', values: 0x10 1x3000 }
       - { series: tessera_gc_runs_total, values: 0x10 1x3000 }
       - { series: tessera_gc_failures_total, values: 0x10 1x3000 }
@@ -29,4 +32,4 @@ tests:
       - { eval_time: 10m, expr: 'ALERTS{alertstate="firing"}', exp_samples: [] }
       - eval_time: 50h
         expr: count(ALERTS{alertstate="firing"})
-        exp_samples: [{ labels: "{}", value: 16 }]
+        exp_samples: [{ labels: "{}", value: 18 }]

@@ -86,6 +86,21 @@ groups:
           summary: "{{ $value | humanizePercentage }} of calls to cell {{ $labels.cell }} fail."
           runbook_url: docs/runbooks.md#tesseracellfailing
 
+      - alert: TesseraOneCopy
+        expr: max(tessera_copies_waiting_bytes) and max(tessera_copies_wait_seconds) > 60
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value | humanize }}B still have only one copy."
+          runbook_url: docs/runbooks.md#tesseraonecopy
+
+      - alert: TesseraCellLost
+        expr: max(tessera_copies_lost_cells) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "A cell is taken for lost, and its packs have one copy until they are copied anew."
+          runbook_url: docs/runbooks.md#tesseracelllost
+
       - alert: TesseraStoreFull
         expr: >
           sum(rate(tessera_http_requests_total{status="507"}[5m])) > 0

@@ -14,8 +14,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Authority, RepositoryRecord};
 use tessera_metadata::{Key, Metadata, Partition, Record, Records};
+use tessera_objects::Layout;
 use tessera_runtime::Timestamp;
-use tessera_store::{Manifest, PackRecord, RepositoryId, Root};
+use tessera_store::{Manifest, PackRecord, RepositoryId, Root, StoredLayout};
 use tokio::time::Instant;
 
 use crate::Result;
@@ -54,10 +55,16 @@ pub struct Census {
     pub logical_bytes: u64,
     /// What is left after deduplication, before compression. Garbage counts until it is swept.
     pub distinct_bytes: u64,
-    /// The objects of all packs, and the tiny files that lie in the metadata store.
+    /// Every copy of all packs, and the tiny files that lie in the metadata store.
     pub stored_bytes: u64,
     /// The share of those that collection has condemned, estimated by the number of chunks.
     pub condemned_bytes: u64,
+    /// With two copies, the packs that have only one outside lost cells, or none.
+    #[serde(default)]
+    pub one_copy_bytes: u64,
+    /// The objects that records name in each cell, by its number.
+    #[serde(default)]
+    pub cell_bytes: Vec<u64>,
     /// How many packs there are.
     pub packs: u64,
     /// How many of them were found missing or corrupt.
@@ -171,14 +178,17 @@ impl CensusTaker {
         let weight = self.metadata.partitions().len() as f64 * f64::from(u32::MAX);
         let scaled = |total: u64| (total as f64 * weight / f64::from(reached)) as u64;
 
-        let mut totals = Census::default();
-        sample.iter().for_each(|(_, pack)| totals.add_pack(&pack.value));
+        let (mut totals, (layout, _)) =
+            (Census::default(), StoredLayout::read(&self.metadata).await?);
+        sample.iter().for_each(|(_, pack)| totals.add_pack(&pack.value, &layout));
         Ok(Census {
             counted_at: Timestamp::now(),
             estimated: true,
             distinct_bytes: scaled(totals.distinct_bytes),
             stored_bytes: scaled(totals.stored_bytes),
             condemned_bytes: scaled(totals.condemned_bytes),
+            one_copy_bytes: scaled(totals.one_copy_bytes),
+            cell_bytes: totals.cell_bytes.into_iter().map(scaled).collect(),
             packs: scaled(totals.packs),
             damaged_packs: scaled(totals.damaged_packs),
             ..Census::default()
@@ -201,9 +211,10 @@ impl CensusTaker {
     async fn count(&self) -> Result<Census> {
         let (began, estate) = (Instant::now(), Mutex::new(Estate::default()));
         estate.lock().census.counted_at = Timestamp::now();
+        let (layout, _) = StoredLayout::read(&self.metadata).await?;
         let packs = self.metadata.scan_partitions([]).err_into();
-        let packs =
-            packs.try_for_each_concurrent(PARTITIONS_AT_ONCE, |it| count_packs(it, &estate));
+        let packs = packs
+            .try_for_each_concurrent(PARTITIONS_AT_ONCE, |it| count_packs(it, &layout, &estate));
         tokio::try_join!(self.count_all_files(&estate), packs.boxed())?;
         let estate = Arc::new(tessera_runtime::compute(|| estate.into_inner().ranked()).await);
         let next_due = began + SHORTEST_REST.max(began.elapsed() * REST_FACTOR);
@@ -272,21 +283,31 @@ async fn count_files(
     Ok(())
 }
 
-async fn count_packs(mut packs: Records<PackRecord>, estate: &Mutex<Estate>) -> Result<()> {
+async fn count_packs(
+    mut packs: Records<PackRecord>,
+    layout: &Layout,
+    estate: &Mutex<Estate>,
+) -> Result<()> {
     while let Some((_, pack)) = packs.try_next().await? {
-        estate.lock().census.add_pack(&pack.value);
+        estate.lock().census.add_pack(&pack.value, layout);
     }
     Ok(())
 }
 
 impl Census {
-    fn add_pack(&mut self, pack: &PackRecord) {
+    fn add_pack(&mut self, pack: &PackRecord, layout: &Layout) {
         self.packs += 1;
         self.damaged_packs += u64::from(pack.damaged);
         self.distinct_bytes += pack.plain_bytes;
-        self.stored_bytes += pack.object_bytes;
-        self.condemned_bytes +=
-            pack.object_bytes * pack.condemned.len() as u64 / pack.present.len().max(1) as u64;
+        self.one_copy_bytes +=
+            pack.object_bytes * u64::from(layout.copies > 1 && pack.lacks_a_copy(layout));
+        for cell in pack.copies().map(|copy| usize::from(copy.cell.0)) {
+            self.cell_bytes.resize(self.cell_bytes.len().max(cell + 1), 0);
+            self.cell_bytes[cell] += pack.object_bytes;
+            self.stored_bytes += pack.object_bytes;
+            self.condemned_bytes +=
+                pack.object_bytes * pack.condemned.len() as u64 / pack.present.len().max(1) as u64;
+        }
     }
 
     fn is_large(&self) -> bool {

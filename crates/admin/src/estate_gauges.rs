@@ -34,6 +34,7 @@ impl Admin {
             (bytes, ("kind", "distinct"), census.distinct_bytes),
             (bytes, ("kind", "stored"), census.stored_bytes),
             (bytes, ("kind", "condemned"), census.condemned_bytes),
+            (bytes, ("kind", "one_copy"), census.one_copy_bytes),
             (packs, ("state", "sound"), census.packs - census.damaged_packs),
             (packs, ("state", "damaged"), census.damaged_packs),
             (repositories, ("authority", "legacy"), legacy + converting),

@@ -60,6 +60,8 @@ pub struct Services {
     pub catalog: Catalog,
     /// Collection, check and scrub.
     pub collector: Collector,
+    /// Second copies, and the life of cells.
+    pub copies: tessera_copies::Copies,
     /// What a collection may do, unless its request says otherwise.
     pub collection: Options,
     /// The migration, if the node was given a legacy hub.

@@ -63,6 +63,16 @@ pub trait Keepers: Send + Sync + 'static {
     }
 }
 
+/// A way to an object's bytes that may do better than the object itself.
+pub trait Source: Send + Sync + 'static {
+    /// Exactly the bytes of `range`.
+    fn get<'a>(
+        &'a self,
+        object: &'a ObjectKey,
+        range: Range<u64>,
+    ) -> BoxFuture<'a, Result<Bytes, Error>>;
+}
+
 /// Reads objects through the cache. Clones share it.
 #[derive(Clone)]
 pub struct BlockCache(Arc<Shared>);
@@ -74,6 +84,7 @@ struct Shared {
     keeps_nothing: bool,
     flights: Flights<BlockId, Error>,
     keepers: OnceLock<Box<dyn Keepers>>,
+    source: OnceLock<Arc<dyn Source>>,
     from_peers: Counter,
     from_memory: Counter,
     from_disk: Counter,
@@ -88,6 +99,7 @@ impl BlockCache {
             memory: MemoryCache::new(memory_bytes),
             flights: Flights::default(),
             keepers: OnceLock::new(),
+            source: OnceLock::new(),
             from_peers: Counter::default(),
             from_memory: Counter::default(),
             from_disk: Counter::default(),
@@ -95,6 +107,13 @@ impl BlockCache {
             objects,
             disk,
         }))
+    }
+
+    /// Asks `source` for what it lacks, and not the objects themselves.
+    #[must_use]
+    pub fn reading_through(self, source: Arc<dyn Source>) -> Self {
+        assert!(self.0.source.set(source).is_ok(), "a cache has one source");
+        self
     }
 
     /// From now on, asks each object's keeper first. Until then this node keeps everything.
@@ -158,13 +177,32 @@ impl BlockCache {
         Ok(pieces)
     }
 
-    /// Straight from the object store, for a reader who doubts what the cache gave.
+    /// From the object store, past the cache.
     pub async fn get_uncached(
         &self,
         object: &ObjectKey,
         range: Range<u64>,
     ) -> Result<Bytes, Error> {
-        let bytes = timed(Phase::ObjectStore, self.0.objects.get(object, range)).await?;
+        match self.0.source.get() {
+            Some(source) => self.counted(source.get(object, range)).await,
+            None => Box::pin(self.get_directly(object, range)).await,
+        }
+    }
+
+    /// From this very object, for a reader who doubts what it was given.
+    pub async fn get_directly(
+        &self,
+        object: &ObjectKey,
+        range: Range<u64>,
+    ) -> Result<Bytes, Error> {
+        self.counted(self.0.objects.get(object, range)).await
+    }
+
+    async fn counted(
+        &self,
+        get: impl Future<Output = Result<Bytes, Error>>,
+    ) -> Result<Bytes, Error> {
+        let bytes = timed(Phase::ObjectStore, get).await?;
         self.0.from_objects.inc_by(bytes.len() as u64);
         Ok(bytes)
     }

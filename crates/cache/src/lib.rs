@@ -18,7 +18,7 @@ mod disk;
 mod flights;
 mod memory;
 
-pub use blocks::{BlockCache, Keepers, Span};
+pub use blocks::{BlockCache, Keepers, Source, Span};
 pub use disk::DiskCache;
 pub use flights::{Closed, Flights, Promised};
 pub use memory::MemoryCache;

@@ -1,8 +1,10 @@
 //! A sweep with survivors (`models/compaction.pml`).
 //!
-//! Invariant (reachable): the survivors are durable under a new key, and have been read back from
-//! it, before the record is swapped. The swap is conditional on the noted version, and puts the old
-//! object in the trash. The survivors keep their numbers, so no manifest changes, and a reader who
+//! Invariant (reachable): the survivors are durable in as many new objects as the pack had, and have
+//! been read back from each, before the record is swapped. The swap is conditional on the noted version,
+//! and puts the old objects in the trash.
+//!
+//! The survivors keep their numbers, so no manifest changes, and a reader who
 //! finds the old object gone reloads the record.
 
 use bytes::Bytes;
@@ -10,7 +12,7 @@ use tessera_chunking::Hash;
 use tessera_formats::{ChunkSet, Entry, Pack, Table};
 use tessera_metadata::Versioned;
 use tessera_runtime::{ErrorKind, fault};
-use tessera_store::{PackRecord, Published, Trashed};
+use tessera_store::{Error as StoreError, PackRecord, Published, Staged, Trashed};
 
 use crate::run::Run;
 use crate::{Error, Result};
@@ -29,22 +31,24 @@ impl Run<'_> {
         let read = || async {
             let survivors = survivors.clone();
             let rewrite = move |object: &Bytes| rewrite(pack, object, &survivors);
-            Ok(self.store.parse_object(&record.object, rewrite).await?)
+            Ok(self.store.parse_pack(record, rewrite).await?)
         };
-        let Some(compacted) = self.in_cell(record.object.cell, read).await? else {
+        let Some(compacted) = self.in_cell(self.cell_to_read(record), read).await? else {
             return Ok(());
         };
         let Some(compacted) = compacted else {
             // This does nothing if another collector merely got here first.
-            return Ok(self.store.report_damage(&pack, &record.object).await?);
+            return Ok(self.store.report_damage(&pack, record).await?);
         };
 
         // It is written, and then read back.
         self.throttle.admit(2 * compacted.table.object_bytes()).await;
-        let staged = match self.store.stage(&compacted).await.map_err(Error::from) {
+        let staged = match self.stage_like(record, &compacted).await {
             // A store that is full, or takes no writes, needs the other sweeps all the more.
             Err(error)
-                if error.as_failure_of_cell().is_some() || error.kind() == ErrorKind::Full =>
+                if error.as_failure_of_cell().is_some()
+                    || error.kind() == ErrorKind::Full
+                    || matches!(error, Error::Store(StoreError::NoSpareCell)) =>
             {
                 tracing::warn!(%pack, %error, "a compaction is left to a later run");
                 return Ok(());
@@ -57,12 +61,26 @@ impl Run<'_> {
             self.store.discard(staged).await;
             return Ok(());
         }
-        self.count_compacted(staged.record.object_bytes);
+        self.count_compacted(staged.record.object_bytes * record.copies().count() as u64);
         if self.options.grace.is_zero() {
             // Waiting for the end of the run would need room for every survivor twice.
-            self.delete_trashed(vec![(survivors.clone(), Trashed::replaced(pack, record))]).await?;
+            let replaced = Trashed::replaced(pack, record).into_iter();
+            self.delete_trashed(replaced.map(|entry| (survivors.clone(), entry)).collect()).await?;
         }
         Ok(())
+    }
+
+    /// Writes as many copies of `pack` as `record` has, or none.
+    async fn stage_like(&self, record: &PackRecord, pack: &Pack) -> Result<Staged> {
+        let mut staged = self.store.stage(pack).await?;
+        let like = Some(record).filter(|_| !fault::planted("BUG_COMPACT_ONE_COPY"));
+        match self.store.match_copies(&mut staged, pack, like).await {
+            Ok(()) => Ok(staged),
+            Err(error) => {
+                self.store.discard(staged).await;
+                Err(error.into())
+            }
+        }
     }
 }
 

@@ -56,11 +56,14 @@ impl Run<'_> {
                 if dead == record.present {
                     self.report.lock().swept_packs += 1;
                 } else {
-                    self.count_compacted(record.object_bytes - share_of(&record, &dead));
+                    let rewritten = record.object_bytes - share_of(&record, &dead);
+                    self.count_compacted(rewritten * record.copies().count() as u64);
                 }
-                match dead == record.present || self.options.grace.is_zero() {
-                    true => self.count_deleted(record.object.cell, record.object_bytes),
-                    false => self.report.lock().trash_bytes += record.object_bytes,
+                for copy in record.copies() {
+                    match dead == record.present || self.options.grace.is_zero() {
+                        true => self.count_deleted(copy.cell, record.object_bytes),
+                        false => self.report.lock().trash_bytes += record.object_bytes,
+                    }
                 }
             }
             Ok(())

@@ -62,23 +62,23 @@ pub(crate) async fn needs_of(
 
 async fn fetch(store: &Store, pack: Hash, throttle: &Throttle) -> Result<Result<Needs, Lacking>> {
     let key = PackRecord::key(store.metadata(), &pack);
-    let mut failed = None;
+    let mut failed: Option<PackRecord> = None;
     loop {
         let record = store.metadata().get(&key).await?.map(|record| record.value);
         let Some(record) = record.filter(has_every_chunk) else {
             return Ok(Err(Lacking::NotStored(pack)));
         };
-        // An object that its record still names was not replaced while we were reading it.
-        if failed.as_ref() == Some(&record.object) {
-            store.report_damage(&pack, &record.object).await?;
+        // Objects that their record still names were not replaced while we were reading them.
+        if failed.is_some_and(|failed| failed.copies().eq(record.copies())) {
+            store.report_damage(&pack, &record).await?;
             return Ok(Err(Lacking::Damaged(pack)));
         }
         throttle.admit(record.object_bytes.max(REQUEST_BYTES)).await;
         let parse = move |object: &Bytes| parse(pack, object);
-        if let Some(needs) = store.parse_object(&record.object, parse).await? {
+        if let Some(needs) = store.parse_pack(&record, parse).await? {
             return Ok(Ok(needs));
         }
-        failed = Some(record.object);
+        failed = Some(record);
     }
 }
 

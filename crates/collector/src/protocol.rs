@@ -197,9 +197,9 @@ impl Run<'_> {
             let marked = &marks.load(self.store.objects(), partition).await?;
             let sweep_pack = |(pack, version): (Hash, Version)| async move {
                 let key = PackRecord::key(self.metadata(), &pack);
-                let Some(record) = self.metadata().get(&key).await? else { return Ok(None) };
+                let Some(record) = self.metadata().get(&key).await? else { return Ok(Vec::new()) };
                 if record.version != version && !fault::planted("BUG_SWEEP_ON_FLAG") {
-                    return Ok(None);
+                    return Ok(Vec::new());
                 }
                 let PackRecord { condemned, present, .. } = &record.value;
                 let all = fault::planted("BUG_SWEEP_ALL_UNMARKED");
@@ -222,29 +222,29 @@ impl Run<'_> {
         .await
     }
 
-    /// Both ways of sweeping are conditional on the record's version, and put its object in the
-    /// trash. Returns that entry if the whole pack was swept.
+    /// Both ways of sweeping are conditional on the record's version, and put its objects in the
+    /// trash. Returns those entries if the whole pack was swept.
     async fn sweep_chunks(
         &self,
         pack: Hash,
         record: Versioned<PackRecord>,
         dead: ChunkSet,
-    ) -> Result<Option<Trashed>> {
+    ) -> Result<Vec<Trashed>> {
         if dead.is_empty() || !self.may_delete(share_of(&record.value, &dead)) {
-            return Ok(None);
+            return Ok(Vec::new());
         }
         if dead != record.value.present {
-            return self.compact(pack, record, dead).await.map(|()| None);
+            return self.compact(pack, record, dead).await.map(|()| Vec::new());
         }
-        let (key, entry) =
+        let (key, entries) =
             (PackRecord::key(self.metadata(), &pack), Trashed::swept(pack, &record.value));
         let mut transaction = Transaction::new(key.partition());
         transaction.require(&key, Some(record.version));
         transaction.delete(&key);
-        transaction.put(&entry.key(self.metadata()), &entry);
+        entries.iter().for_each(|entry| transaction.put(&entry.key(self.metadata()), entry));
         self.wait_while_paused().await;
         let is_swept = self.metadata().commit(transaction).await?.is_committed();
         self.report.lock().swept_packs += u64::from(is_swept);
-        Ok(is_swept.then_some(entry))
+        Ok(if is_swept { entries } else { Vec::new() })
     }
 }

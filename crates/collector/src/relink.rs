@@ -2,8 +2,8 @@
 //!
 //! The records may be older than the cells, because another store has compacted and swept since.
 //!
-//! Invariant (saved): when the store opens, each pack record names an object that was seen to exist
-//! and that is not in the deletion log, or else it is marked as damaged. So no upload reuses chunks
+//! Invariant (saved): when the store opens, each pack record names only objects that were seen to exist
+//! and that are not in the deletion log, or else it is marked as damaged. So no upload reuses chunks
 //! that are gone, or that a node of the replaced store may still delete. An object that a record comes
 //! to name here is also read.
 //!
@@ -145,8 +145,9 @@ impl Relinking<'_> {
     async fn consider(&self, object: ObjectKey, bytes: u64) -> Result<()> {
         let Some(pack) = Intent::pack_of(&object) else { return Ok(()) };
         let key = PackRecord::key(self.metadata(), &pack);
-        while let Some(Versioned { value: record, version }) = self.metadata().get(&key).await? {
-            if record.object == object && !self.is_logged(&object) {
+        while let Some(seen) = self.metadata().get(&key).await? {
+            let Versioned { value: record, version } = self.without_fallen_copy(&key, seen).await?;
+            if record.names(&object) && !self.is_logged(&object) {
                 // Ceph can list an object that is gone, and not every deletion is in the log.
                 if !self.exists(&object).await? {
                     self.progress.done().relinked.doubtful.insert(pack);
@@ -184,6 +185,30 @@ impl Relinking<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Takes a copy that is gone or in the deletion log off a record that has two. If neither stands,
+    /// the first stays, and is dealt with like any pack's only object.
+    async fn without_fallen_copy(
+        &self,
+        key: &Key<PackRecord>,
+        mut seen: Versioned<PackRecord>,
+    ) -> Result<Versioned<PackRecord>> {
+        while let Some(second) = seen.value.second.clone()
+            && !self.settled.lock().contains(&fingerprint(&pack_of(key)))
+        {
+            let first = seen.value.object.clone();
+            let object = match futures::try_join!(self.stands(&first), self.stands(&second))? {
+                (true, true) => break,
+                (false, true) => second,
+                (_, false) => first,
+            };
+            let record = PackRecord { object, second: None, ..seen.value };
+            let _read_again = self.metadata().put_if(key, Some(seen.version), &record).await?;
+            let now = self.metadata().get(key).await?;
+            seen = now.expect("a record is removed only after it has been here");
+        }
+        Ok(seen)
     }
 
     async fn stands(&self, object: &ObjectKey) -> Result<bool> {
@@ -254,7 +279,7 @@ impl Relinking<'_> {
     /// deletion log is followed to the pack's last known object, and that is asked for by name.
     async fn account_for(&self, key: Key<PackRecord>, record: Versioned<PackRecord>) -> Result<()> {
         self.progress.effort.add_records(1);
-        let pack = pack_of(&key);
+        let (pack, record) = (pack_of(&key), self.without_fallen_copy(&key, record).await?);
         let is_settled = || self.settled.lock().contains(&fingerprint(&pack));
         if is_settled() || self.stands(&record.value.object).await? {
             return Ok(());

@@ -174,6 +174,7 @@ impl<'a> Run<'a> {
     }
 
     pub(crate) async fn confirm_may_collect(&self) -> Result<()> {
+        self.skip_lost_cells();
         // A cell that does not answer is asked again before it is listed, and then skipped.
         match self.store.objects().confirm_owner().await.map_err(Error::from) {
             Err(error) if error.as_failure_of_cell().is_some() => {}

@@ -111,7 +111,7 @@ impl Run<'_> {
         let records = self.metadata().get_many(&page.iter().map(key).collect::<Vec<_>>()).await?;
         let mut unnamed = Vec::new();
         for ((pack, object, bytes), record) in page.into_iter().zip(records) {
-            if record.is_none_or(|record| record.value.object != object) {
+            if record.is_none_or(|record| !record.value.seems_to_name(&object)) {
                 unnamed.push((pack, object, bytes));
             }
         }

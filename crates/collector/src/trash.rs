@@ -53,7 +53,9 @@ impl Run<'_> {
             self.metadata().get_many(&entries.iter().map(key).collect::<Vec<_>>()).await?;
         let failed = self.failed_cells.lock();
         let readable = entries.into_iter().zip(records).filter(|(_, record)| {
-            record.as_ref().is_none_or(|record| !failed.contains_key(&record.value.object.cell))
+            record
+                .as_ref()
+                .is_none_or(|it| it.value.copies().all(|it| !failed.contains_key(&it.cell)))
         });
         Ok(readable.map(|(entry, _)| entry).collect())
     }
@@ -95,6 +97,21 @@ impl Run<'_> {
         let delete = || self.store.delete_in_turn(batch(), || self.wait_while_paused());
         let deleted = self.restarting_after_pauses(delete).await?;
         Ok(deleted.iter().map(|entry| entry.bytes).sum())
+    }
+
+    /// A cell of a pack in which this run still works, if there is one.
+    pub(crate) fn cell_to_read(&self, record: &PackRecord) -> Cell {
+        let failed = self.failed_cells.lock();
+        record.copies().find(|it| !failed.contains_key(&it.cell)).unwrap_or(&record.object).cell
+    }
+
+    /// Skips the cells that are known to be lost, without waiting for each to fail.
+    pub(crate) fn skip_lost_cells(&self) {
+        let objects = self.store.objects();
+        for cell in objects.cells().filter(|cell| objects.layout().of(*cell).is_gone()) {
+            let cause = tessera_objects::Error::Unavailable { cause: "it is lost".into() };
+            self.failed_cells.lock().insert(cell, cause);
+        }
     }
 
     /// Does a step, which must be safe to repeat, in one cell. If the cell keeps failing, this and

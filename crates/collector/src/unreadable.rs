@@ -148,7 +148,7 @@ impl Collector {
         Fates::settle(store, &files.revived).await?;
         let mark = |pack| async move {
             if let Some(record) = metadata.get(&PackRecord::key(metadata, pack)).await? {
-                store.report_damage(pack, &record.value.object).await?;
+                store.report_damage(pack, &record.value).await?;
             }
             Ok(())
         };

@@ -89,6 +89,7 @@ async fn a_scrub_goes_as_fast_as_its_interval_requires_unless_it_is_given_a_rate
             condemned: ChunkSet::new(),
             condemned_at: Default::default(),
             damaged: false,
+            second: None,
         };
         for key in &keys {
             metadata.put(key, &record).await.unwrap();

@@ -94,6 +94,7 @@ impl Migration {
         let pacer = Arc::new(Pacer {
             rates: Arc::new(tessera_migration::Rates::new(metadata.clone(), orders.clone())),
             orders: orders.clone(),
+            store: store.clone(),
             overload_limit: Arc::default(),
             owed: Arc::default(),
             window: window.clone(),

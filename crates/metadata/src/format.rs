@@ -33,6 +33,7 @@ impl FormatLevel {
     /// - more than one board of migration's notices
     /// - claims to the reading of a file on the legacy hub, and the call by which other nodes follow it
     /// - requests that are passed on to the legacy hub, and the marks by which git holds up a switch
+    /// - the layout of the cells, and a pack record's second object, which an older collector would delete
     pub const TWO: Self = Self(2);
 
     /// The highest level that this release knows.

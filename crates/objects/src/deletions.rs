@@ -65,7 +65,8 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
     /// Logs that these objects are about to be deleted, and then confirms that no other store has
     /// taken the cells over. If it succeeds, they may be deleted at any later time.
     pub async fn announce(&self, deletions: &[Deletion]) -> Result<()> {
-        let Some(own) = deletions.first().map(|first| first.object.cell) else { return Ok(()) };
+        let mut cells = deletions.iter().map(|it| it.object.cell);
+        let Some(own) = cells.find(|&cell| !self.is_retired(cell)) else { return Ok(()) };
         let (name, entry) = (new_name(), encode(deletions));
         // A takeover claims every cell and reads every log, so any cell with room will do.
         for cell in std::iter::once(own).chain(self.cells().filter(|&other| other != own)) {
@@ -79,7 +80,7 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
             let answer = self.confirm_cell(cell).await;
             if let Err(Error::TakenOver { .. }) = answer {
                 // If the entry stays, it only makes the next takeover copy these objects.
-                merge(bucket, vec![ObjectKey { cell, name }], Vec::new()).await.ok();
+                merge(&*bucket, vec![ObjectKey { cell, name }], Vec::new()).await.ok();
             }
             return answer;
         }
@@ -158,10 +159,10 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
             finished.push(entry);
             deletions.extend(listed);
             if deletions.len() >= MERGED_DELETIONS {
-                merge(bucket, take(&mut finished), take(&mut deletions)).await?;
+                merge(&*bucket, take(&mut finished), take(&mut deletions)).await?;
             }
         }
-        merge(bucket, finished, deletions).await?;
+        merge(&*bucket, finished, deletions).await?;
         self.clear_ghosts(absent, &merged).await?;
         for entry in merged.iter().filter(|entry| is_expired(entry, age)) {
             bucket.delete(&entry.name).await?;

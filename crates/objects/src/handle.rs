@@ -3,14 +3,15 @@
 use std::fmt;
 use std::marker::PhantomData;
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future};
+use parking_lot::RwLock;
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::deletions::DELETIONS;
@@ -20,12 +21,10 @@ use crate::markers::MARKERS;
 use crate::metrics::Metrics;
 use crate::owner::CLAIMS;
 use crate::standing::Standing;
-use crate::{Bucket, BucketId, CellBucket, Error, MemoryBucket, Owner, Payload, Result};
-
-/// Longer than it takes for a cell to count as stalled, so that a second try goes elsewhere.
-const OUTRUN_AFTER: Duration = Duration::from_secs(4);
-/// A large write gets longer, because sending it twice would cost more.
-const OUTRUN_BYTES_PER_SECOND: u64 = 2 << 20;
+use crate::{
+    Bucket, BucketId, CellBucket, CellState, Error, Layout, MemoryBucket, Owner, Payload, Result,
+    S3Bucket,
+};
 
 /// A bucket's place in the list of buckets. It never changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -61,20 +60,34 @@ pub struct Objects<Rights = MayDelete> {
     owner: Owner,
     /// Whether the buckets are asked who owns them.
     checks_claims: bool,
-    cells: Arc<[CellState]>,
-    /// The cells that take new objects.
-    writable: Arc<[Cell]>,
-    /// A cell that holds objects of the store, and is not among `cells`.
-    left_out: Arc<OnceLock<Cell>>,
-    hedges: Arc<Budget>,
-    metrics: Arc<Metrics>,
+    /// The only cells to which this node's settings let it send new objects. Empty if any will do.
+    write_cells: Arc<[Cell]>,
+    shared: Arc<Shared>,
 }
 
-struct CellState {
-    bucket: Arc<dyn Bucket>,
+struct Shared {
+    /// By number. It only grows.
+    cells: RwLock<Vec<Arc<OpenCell>>>,
+    layout: watch::Sender<Arc<Layout>>,
+    /// A cell that holds objects of the store, and was not among `cells`.
+    left_out: RwLock<Option<Cell>>,
+    slowest: Slowest,
+    hedges: Budget,
+    metrics: Metrics,
+}
+
+pub(crate) struct OpenCell {
+    pub(crate) bucket: Arc<dyn Bucket>,
     standing: Standing,
-    health: Health,
-    pulse: Pulse,
+    pub(crate) health: Health,
+    pub(crate) pulse: Pulse,
+}
+
+impl OpenCell {
+    fn new(bucket: Arc<dyn Bucket>, slowest: &Slowest) -> Arc<Self> {
+        let (standing, pulse) = Default::default();
+        Arc::new(Self { bucket, standing, health: Health::new(slowest.clone()), pulse })
+    }
 }
 
 impl Objects {
@@ -82,23 +95,17 @@ impl Objects {
     /// simulation may. A node gets its handle from the crate `ownership`.
     pub fn new(owner: Owner, buckets: Vec<Arc<dyn Bucket>>) -> Self {
         assert!(!buckets.is_empty(), "a store has at least one cell");
-        let count = u16::try_from(buckets.len()).expect("cells are numbered in 16 bits");
+        assert!(u16::try_from(buckets.len()).is_ok(), "cells are numbered in 16 bits");
         let slowest = Slowest::default();
-        let cell = |bucket| CellState {
-            bucket,
-            standing: Standing::default(),
-            health: Health::new(slowest.clone()),
-            pulse: Pulse::default(),
-        };
+        let cells = Vec::from_iter(buckets.into_iter().map(|it| OpenCell::new(it, &slowest)));
+        let (layout, left_out, hedges) = Default::default();
+        let (cells, metrics) = (cells.into(), Metrics::new());
         Self {
             rights: PhantomData,
             owner,
             checks_claims: false,
-            cells: buckets.into_iter().map(cell).collect(),
-            writable: (0..count).map(Cell).collect(),
-            left_out: Arc::default(),
-            hedges: Arc::default(),
-            metrics: Arc::new(Metrics::new()),
+            write_cells: Arc::default(),
+            shared: Arc::new(Shared { cells, layout, left_out, slowest, hedges, metrics }),
         }
     }
 
@@ -120,17 +127,20 @@ impl Objects {
         if cells.is_empty() {
             return Err(Error::Misconfigured { cause: "no cell is writable".into() });
         }
-        cells.iter().try_for_each(|&cell| self.state(cell).map(drop))?;
-        Ok(Self { writable: cells.into(), ..self })
+        cells.iter().try_for_each(|&cell| self.open_cell(cell).map(drop))?;
+        Ok(Self { write_cells: cells.into(), ..self })
     }
 
     /// Removes an object, if there is one. Only `Store::delete` in the store calls this, and it
     /// first [announces](Self::announce) every object that holds a pack.
     pub async fn delete(&self, key: &ObjectKey) -> Result<()> {
-        let (state, began) = (self.state(key.cell)?, Instant::now());
+        if self.is_retired(key.cell) {
+            return Ok(());
+        }
+        let (state, began) = (self.open_cell(key.cell)?, Instant::now());
         let result =
             self.confirm_once(key.cell).and_then(|()| state.bucket.delete(&key.name)).await;
-        self.metrics.record(
+        self.metrics().record(
             key.cell,
             "delete",
             began,
@@ -143,28 +153,53 @@ impl Objects {
 impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
     /// A handle to the same cells that cannot delete.
     pub fn without_deleting(&self) -> Objects<NoDeleting> {
-        let Self { rights: _, owner, checks_claims, cells, writable, left_out, hedges, metrics } =
-            self.clone();
-        Objects {
-            rights: PhantomData,
-            owner,
-            checks_claims,
-            cells,
-            writable,
-            left_out,
-            hedges,
-            metrics,
+        let Self { rights: _, owner, checks_claims, write_cells, shared } = self.clone();
+        Objects { rights: PhantomData, owner, checks_claims, write_cells, shared }
+    }
+
+    /// The store's layout, as this node last heard it.
+    pub fn layout(&self) -> Arc<Layout> {
+        self.shared.layout.borrow().clone()
+    }
+
+    /// Every later layout.
+    pub fn layouts(&self) -> watch::Receiver<Arc<Layout>> {
+        self.shared.layout.subscribe()
+    }
+
+    /// Goes by `layout` from now on, unless it has seen a later one, and opens the cells that it adds.
+    pub fn adopt(&self, layout: Layout) -> Result<()> {
+        let mut cells = self.shared.cells.write();
+        while let Some((settings, id)) = &layout.of(Cell(cells.len() as u16)).added {
+            let bucket = Arc::new(S3Bucket::new(settings.clone())?);
+            let open = OpenCell::new(bucket, &self.shared.slowest);
+            open.standing.expect(*id);
+            cells.push(open);
         }
+        drop(cells);
+        self.shared.layout.send_if_modified(|known| {
+            (layout.edition > known.edition).then(|| *known = Arc::new(layout)).is_some()
+        });
+        Ok(())
+    }
+
+    /// A handle of its own to these cells and one more, in order to claim that one.
+    pub fn with_another_cell(&self, bucket: Arc<dyn Bucket>) -> (Objects, Cell) {
+        let buckets = Vec::from_iter(self.shared.cells.read().iter().map(|it| it.bucket.clone()));
+        let cell = Cell(buckets.len() as u16);
+        let more = Objects::new(self.owner, [buckets, vec![bucket]].concat()).checking_claims();
+        more.shared.layout.send_replace(self.layout());
+        (more, cell)
     }
 
     /// Says that the metadata lists `cell`, with this id for its bucket.
     pub fn expect_bucket(&self, cell: Cell, id: Option<BucketId>) -> Result<()> {
-        self.state(cell).map(|state| state.standing.expect(id))
+        self.open_cell(cell).map(|state| state.standing.expect(id))
     }
 
     /// Whether this handle has been told that the metadata lists `cell`.
     pub fn expects(&self, cell: Cell) -> bool {
-        self.state(cell).is_ok_and(|state| state.standing.is_expected())
+        self.open_cell(cell).is_ok_and(|state| state.standing.is_expected())
     }
 
     /// The store on whose behalf this handle acts.
@@ -174,74 +209,53 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
 
     /// A cell's bucket, whoever owns it, in order to read and write claims.
     pub fn cell_bucket(&self, cell: Cell) -> Result<CellBucket> {
-        Ok(CellBucket { store: self.owner.store, cell, bucket: self.state(cell)?.bucket.clone() })
+        Ok(CellBucket {
+            store: self.owner.store,
+            cell,
+            bucket: self.open_cell(cell)?.bucket.clone(),
+        })
     }
 
-    /// Whether new objects may be sent to `cell`.
-    pub fn is_writable(&self, cell: Cell) -> bool {
-        self.writable.contains(&cell)
+    pub(crate) fn is_named_for_writing(&self, cell: Cell) -> bool {
+        self.write_cells.is_empty() || self.write_cells.contains(&cell)
     }
 
     /// Whether a cell's bucket [keeps what is deleted](Bucket::is_versioned).
     pub fn is_versioned(&self, cell: Cell) -> bool {
-        self.state(cell).is_ok_and(|state| state.bucket.is_versioned())
+        self.open_cell(cell).is_ok_and(|state| state.bucket.is_versioned())
     }
 
-    /// Whether this node's settings name `cell`.
+    /// Whether this node knows where `cell` is.
     pub fn has_cell(&self, cell: Cell) -> bool {
-        self.state(cell).is_ok()
+        self.open_cell(cell).is_ok()
     }
 
     /// Says that the store has an object in `cell`.
     pub fn note_cell_in_use(&self, cell: Cell) {
         if !self.has_cell(cell) {
-            self.left_out.get_or_init(|| cell);
+            *self.shared.left_out.write() = Some(cell);
         }
     }
 
     /// Fails if this node has learned of an object in a cell that it lacks. It sends no request.
     pub fn check_none_left_out(&self) -> Result<()> {
-        self.left_out.get().map_or(Ok(()), |cell| Err(Error::UnknownCell { cell: cell.0 }))
+        let left_out = *self.shared.left_out.read();
+        left_out.map_or(Ok(()), |cell| self.open_cell(cell).map(drop))
+    }
+
+    /// Every cell that is not retired, in order.
+    pub fn cells(&self) -> impl ExactSizeIterator<Item = Cell> + Clone + use<Rights> {
+        Vec::from_iter(self.cells_ever().filter(|&cell| !self.is_retired(cell))).into_iter()
     }
 
     /// Every cell, in order.
-    pub fn cells(&self) -> impl ExactSizeIterator<Item = Cell> + Clone + use<Rights> {
-        (0..self.cells.len() as u16).map(Cell)
+    pub fn cells_ever(&self) -> impl ExactSizeIterator<Item = Cell> + Clone + use<Rights> {
+        (0..self.shared.cells.read().len() as u16).map(Cell)
     }
 
-    /// A cell for a new object: the less busy of two that are not stalled, if there are any such.
-    ///
-    /// A cell is as slow as its slowest disk. Chosen blindly, the slowest cell would come to hold
-    /// every writer, and set the pace of all the others.
-    pub fn choose_cell(&self) -> Cell {
-        let flowing: Vec<_> =
-            self.writable.iter().copied().filter(|&cell| !self.is_stalled(cell)).collect();
-        let choice = if flowing.is_empty() { &*self.writable } else { &flowing };
-        let draw = || choice[tessera_runtime::random::<u32>() as usize % choice.len()];
-        let burden = |cell: &Cell| self.cells[usize::from(cell.0)].health.writes_in_flight();
-        std::cmp::min_by_key(draw(), draw(), burden)
-    }
-
-    /// Whether `cell` is stalled while another could take its writes.
-    pub fn is_outrun(&self, cell: Cell) -> bool {
-        self.is_stalled(cell) && self.writable.iter().any(|&other| !self.is_stalled(other))
-    }
-
-    /// Returns once a write to `cell` that begins now had better start again elsewhere.
-    pub async fn until_outrun(&self, cell: Cell, bytes: u64) {
-        if *self.writable == [cell] {
-            return future::pending().await;
-        }
-        tokio::time::sleep(OUTRUN_AFTER + Duration::from_secs(bytes / OUTRUN_BYTES_PER_SECOND))
-            .await;
-        while !self.is_outrun(cell) {
-            tokio::time::sleep(OUTRUN_AFTER / 4).await;
-        }
-    }
-
-    /// Whether this node's writes to a cell are hanging, or have lately failed.
-    fn is_stalled(&self, cell: Cell) -> bool {
-        self.state(cell).is_ok_and(|state| state.health.is_stalled())
+    /// Whether a cell has been retired. It then counts as empty, and is sent no request.
+    pub fn is_retired(&self, cell: Cell) -> bool {
+        self.shared.layout.borrow().of(cell).state == CellState::Retired
     }
 
     /// Asks every bucket whether it still belongs to our store and epoch.
@@ -254,7 +268,7 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
 
     /// Asks one bucket, in a request that begins now.
     pub async fn confirm_cell(&self, cell: Cell) -> Result<()> {
-        let (state, bucket) = (self.state(cell)?, self.cell_bucket(cell)?);
+        let (state, bucket) = (self.open_cell(cell)?, self.cell_bucket(cell)?);
         if self.checks_claims {
             state.standing.confirm(&bucket, self.owner.epoch).await?;
         }
@@ -267,7 +281,7 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
     /// every storage daemon. It misses a takeover that has not yet removed our claim, so nothing may
     /// be deleted on its word.
     pub async fn recheck_cell(&self, cell: Cell) -> Result<()> {
-        let (standing, bucket) = (&self.state(cell)?.standing, self.cell_bucket(cell)?);
+        let (standing, bucket) = (&self.open_cell(cell)?.standing, self.cell_bucket(cell)?);
         match self.checks_claims && standing.is_unchanged(&bucket, self.owner.epoch).await? {
             true => self.check_not_taken_over(),
             false => self.confirm_cell(cell).await,
@@ -276,7 +290,7 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
 
     /// Fails if this node has seen a later epoch in any cell. It sends no request.
     pub fn check_not_taken_over(&self) -> Result<()> {
-        match self.cells.iter().position(|state| state.standing.is_taken_over()) {
+        match self.shared.cells.read().iter().position(|state| state.standing.is_taken_over()) {
             Some(cell) => Err(Error::TakenOver { cell: cell as u16 }),
             None => Ok(()),
         }
@@ -286,48 +300,18 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
     pub async fn put(&self, key: &ObjectKey, payload: Payload) -> Result<()> {
         assert!(!is_reserved(&key.name), "{key} is reserved");
         let (state, began, size) =
-            (self.state(key.cell)?, Instant::now(), payload.content_length());
-        let watched = state.health.watch_write();
+            (self.open_cell(key.cell)?, Instant::now(), payload.content_length());
+        let watched = state.health.watch_write(size as u64);
         let result =
             self.confirm_once(key.cell).and_then(|()| state.bucket.put(&key.name, payload)).await;
         watched.finish(result.is_ok());
-        self.metrics.record(
+        self.metrics().record(
             key.cell,
             "put",
             began,
             result.as_ref().map(|()| size).map_err(Error::kind),
         );
         result
-    }
-
-    /// Exactly the bytes of `range`. An object that ends sooner is reported as damaged. A slow
-    /// request is sent again, within a budget.
-    pub async fn get(&self, key: &ObjectKey, range: Range<u64>) -> Result<Bytes> {
-        if range.is_empty() {
-            return Ok(Bytes::new());
-        }
-        self.note_cell_in_use(key.cell);
-        let (state, first) = (self.state(key.cell)?, self.get_once(key, range.clone()));
-        if !state.bucket.is_remote() {
-            return first.await;
-        }
-        let again = async {
-            self.metrics.note_hedge(key.cell);
-            let bytes = Box::pin(self.get_once(key, range.clone())).await?;
-            self.metrics.note_hedge_won(key.cell);
-            Ok(bytes)
-        };
-        self.hedges.hedge(state.pulse.patience(range.end - range.start), first, again).await
-    }
-
-    async fn get_once(&self, key: &ObjectKey, range: Range<u64>) -> Result<Bytes> {
-        let began = Instant::now();
-        let bytes = self.get_up_to(key, range.clone()).await?;
-        self.state(key.cell)?.pulse.note_answer(bytes.len() as u64, began.elapsed());
-        if bytes.len() as u64 != range.end - range.start {
-            return Err(Error::Truncated { name: key.to_string(), end: range.end });
-        }
-        Ok(bytes)
     }
 
     /// A whole object.
@@ -345,9 +329,12 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
 
     /// An object's [stamp](Bucket::stamp), or `None` if the cell does not find it.
     pub async fn stamp(&self, key: &ObjectKey) -> Result<Option<String>> {
+        if self.is_retired(key.cell) {
+            return Ok(None);
+        }
         let began = Instant::now();
-        let result = self.state(key.cell)?.bucket.stamp(&key.name).await;
-        self.metrics.record(
+        let result = self.open_cell(key.cell)?.bucket.stamp(&key.name).await;
+        self.metrics().record(
             key.cell,
             "get",
             began,
@@ -365,7 +352,7 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
         let (objects, prefix) = (self.clone(), prefix.to_owned());
         let listing = async move {
             objects.confirm_cell(cell).await?;
-            Ok(objects.state(cell)?.bucket.list(&prefix))
+            Ok(objects.open_cell(cell)?.bucket.list(&prefix))
         };
         listing
             .try_flatten_stream()
@@ -376,18 +363,29 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
 
     /// Adds `objects_bytes`, `objects_failures` and `objects_seconds`, by cell and call, and counts of hedges.
     pub fn register_metrics(&self, registry: &mut Registry) {
-        self.metrics.register(self.cells(), registry);
+        self.metrics().register(self.cells(), registry);
     }
 
-    async fn get_up_to(&self, key: &ObjectKey, range: Range<u64>) -> Result<Bytes> {
+    pub(crate) fn metrics(&self) -> &Metrics {
+        &self.shared.metrics
+    }
+
+    pub(crate) fn hedges(&self) -> &Budget {
+        &self.shared.hedges
+    }
+
+    pub(crate) async fn get_up_to(&self, key: &ObjectKey, range: Range<u64>) -> Result<Bytes> {
+        if self.is_retired(key.cell) {
+            return Err(Error::NotFound { name: key.to_string() });
+        }
         let began = Instant::now();
         self.note_cell_in_use(key.cell);
-        let mut result = self.state(key.cell)?.bucket.get(&key.name, range).await;
+        let mut result = self.open_cell(key.cell)?.bucket.get(&key.name, range).await;
         if let Err(Error::NotFound { .. }) = result {
             // That a wrong bucket lacks the object says nothing about the right one.
             result = self.confirm_once(key.cell).await.and(result);
         }
-        self.metrics.record(
+        self.metrics().record(
             key.cell,
             "get",
             began,
@@ -411,20 +409,21 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
     }
 
     /// A cell's bucket, once it has been found to be ours.
-    pub(crate) async fn owned_bucket(&self, cell: Cell) -> Result<&dyn Bucket> {
+    pub(crate) async fn owned_bucket(&self, cell: Cell) -> Result<Arc<dyn Bucket>> {
         self.confirm_once(cell).await?;
-        Ok(&*self.state(cell)?.bucket)
+        Ok(self.open_cell(cell)?.bucket.clone())
     }
 
     async fn confirm_once(&self, cell: Cell) -> Result<()> {
-        if self.state(cell)?.standing.is_confirmed() {
+        if self.open_cell(cell)?.standing.is_confirmed() {
             return self.check_not_taken_over();
         }
         self.confirm_cell(cell).await
     }
 
-    fn state(&self, cell: Cell) -> Result<&CellState> {
-        self.cells.get(usize::from(cell.0)).ok_or(Error::UnknownCell { cell: cell.0 })
+    pub(crate) fn open_cell(&self, cell: Cell) -> Result<Arc<OpenCell>> {
+        let open = self.shared.cells.read().get(usize::from(cell.0)).cloned();
+        open.ok_or(Error::UnknownCell { cell: cell.0 })
     }
 }
 
@@ -434,6 +433,6 @@ pub(crate) fn is_reserved(name: &str) -> bool {
 
 impl<Rights> fmt::Debug for Objects<Rights> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Objects({} cells)", self.cells.len())
+        write!(formatter, "Objects({} cells)", self.shared.cells.read().len())
     }
 }

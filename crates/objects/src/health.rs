@@ -7,6 +7,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::hedge::weight;
+
 /// A write that has waited this long marks its cell as stalled,
 const LEAST_PATIENCE: Duration = Duration::from_secs(2);
 /// or this many times as long as the slowest of late. Giving up writes because all cells are busy
@@ -15,6 +17,9 @@ const PATIENCE_FACTOR: u32 = 2;
 
 /// How long a cell is avoided after a write to it has failed or was given up while stalled.
 const PENALTY: Duration = Duration::from_secs(10);
+
+/// Writes that are quicker than this are all alike.
+const QUICK_WRITE: Duration = Duration::from_millis(25);
 
 /// How long the slowest writes to any cell have lately taken. An average would be of small ones.
 /// Clones share it.
@@ -43,6 +48,14 @@ struct State {
     writes: BTreeSet<(Instant, u64)>,
     serial: u64,
     avoided_until: Option<Instant>,
+    /// A moving average of how long a write of a few bytes takes.
+    usual_write: Duration,
+}
+
+/// How a cell takes this node's writes.
+pub(crate) struct Summary {
+    pub(crate) writes_in_flight: usize,
+    pub(crate) usual_write: Duration,
 }
 
 impl Health {
@@ -50,8 +63,12 @@ impl Health {
         Self { state: Mutex::default(), slowest }
     }
 
-    pub(crate) fn writes_in_flight(&self) -> usize {
-        self.state.lock().writes.len()
+    pub(crate) fn summary(&self) -> Summary {
+        let state = self.state.lock();
+        Summary {
+            writes_in_flight: state.writes.len(),
+            usual_write: state.usual_write.max(QUICK_WRITE),
+        }
     }
 
     pub(crate) fn is_stalled(&self) -> bool {
@@ -60,12 +77,12 @@ impl Health {
             || state.avoided_until.is_some_and(|until| Instant::now() < until)
     }
 
-    pub(crate) fn watch_write(&self) -> WatchedWrite<'_> {
+    pub(crate) fn watch_write(&self, bytes: u64) -> WatchedWrite<'_> {
         let mut state = self.state.lock();
         state.serial += 1;
         let id = (Instant::now(), state.serial);
         state.writes.insert(id);
-        WatchedWrite { health: self, id, succeeded: None }
+        WatchedWrite { health: self, id, bytes, succeeded: None }
     }
 }
 
@@ -73,6 +90,7 @@ impl Health {
 pub(crate) struct WatchedWrite<'a> {
     health: &'a Health,
     id: (Instant, u64),
+    bytes: u64,
     succeeded: Option<bool>,
 }
 
@@ -89,6 +107,7 @@ impl Drop for WatchedWrite<'_> {
         let (took, slowest) = (self.id.0.elapsed(), &self.health.slowest);
         if self.succeeded == Some(true) {
             slowest.note(took);
+            state.usual_write = (state.usual_write * 7 + took.div_f64(weight(self.bytes))) / 8;
         } else if self.succeeded == Some(false) || took >= slowest.patience() {
             state.avoided_until = Some(Instant::now() + PENALTY);
         }

@@ -22,7 +22,7 @@ const DOUBLING_BYTES: f64 = (5 << 20) as f64;
 
 /// Patience is twice the time within which this share of a cell's GETs end.
 const USUAL_SHARE: f64 = 0.95;
-/// How far one GET moves the estimate of that time.
+/// How far one GET moves the estimates.
 const STEP: f64 = 0.1;
 
 /// The budget grows by this much with each GET, and with each second, up to [`MOST_SAVED`].
@@ -30,15 +30,22 @@ const EARNED_PER_GET: f64 = 0.03;
 const EARNED_PER_SECOND: f64 = 1.0;
 const MOST_SAVED: f64 = 64.0;
 
-/// How quickly one cell has lately answered this node's GETs.
+/// A cell that has missed more than this share of its recent GETs is passed over for a better one.
+pub(crate) const TOLERATED_MISSES: f64 = 0.15;
+/// That share fades, so that a cell which gets no reads is tried again.
+const MISSES_HALVE_IN: Duration = Duration::from_secs(5);
+
+/// How one cell has lately answered this node's GETs.
 pub(crate) struct Pulse {
     /// For a GET of a few bytes.
     patience: Mutex<Duration>,
+    /// A moving share, and when it was worked out.
+    misses: Mutex<(f64, Instant)>,
 }
 
 impl Default for Pulse {
     fn default() -> Self {
-        Self { patience: Mutex::new(LEAST_PATIENCE) }
+        Self { patience: Mutex::new(LEAST_PATIENCE), misses: Mutex::new((0.0, Instant::now())) }
     }
 }
 
@@ -47,15 +54,31 @@ impl Pulse {
         self.patience.lock().mul_f64(weight(bytes))
     }
 
+    pub(crate) fn misses(&self) -> f64 {
+        let (share, at) = *self.misses.lock();
+        share * 0.5_f64.powf(at.elapsed().div_duration_f64(MISSES_HALVE_IN))
+    }
+
+    pub(crate) fn note_miss(&self) {
+        self.move_misses_towards(1.0);
+    }
+
     pub(crate) fn note_answer(&self, bytes: u64, took: Duration) {
+        self.move_misses_towards(0.0);
         let mut patience = self.patience.lock();
         let is_usual = 2 * took <= patience.mul_f64(weight(bytes));
         let step = STEP * if is_usual { USUAL_SHARE - 1.0 } else { USUAL_SHARE };
         *patience = patience.mul_f64(1.0 + step).clamp(LEAST_PATIENCE, MOST_PATIENCE);
     }
+
+    fn move_misses_towards(&self, end: f64) {
+        let share = self.misses();
+        *self.misses.lock() = (share + STEP * (end - share), Instant::now());
+    }
 }
 
-fn weight(bytes: u64) -> f64 {
+/// How many times as long as one of a few bytes a request is expected to take.
+pub(crate) fn weight(bytes: u64) -> f64 {
     1.0 + bytes as f64 / DOUBLING_BYTES
 }
 

@@ -1,7 +1,7 @@
 //! Immutable objects, spread over cells. Each cell is one [`Bucket`]: a directory, or S3.
 //!
 //! Everyone uses the handle [`Objects`]. A key names its cell, so capacity grows by adding cells
-//! and nothing ever has to move.
+//! and nothing has to move. The store's [`Layout`] says which cells take new objects.
 
 mod bucket;
 mod checksum;
@@ -15,11 +15,15 @@ mod handle;
 mod health;
 mod hedge;
 mod heir;
+mod keys;
 mod lasting_log;
+mod layout;
 mod markers;
 mod memory;
 mod metrics;
 mod owner;
+mod placement;
+mod ranges;
 mod replies;
 mod s3;
 mod standing;
@@ -33,6 +37,7 @@ pub use directory::DirectoryBucket;
 pub use error::{Error, Result};
 pub use handle::{Cell, MayDelete, NoDeleting, ObjectKey, Objects};
 pub use lasting_log::LastingLog;
+pub use layout::{CellPlan, CellState, Layout};
 pub use markers::Markers;
 pub use memory::MemoryBucket;
 pub use owner::{BucketId, CellBucket, Claim, Claims, Owner};

@@ -8,10 +8,13 @@
 use bytes::Bytes;
 use futures::TryStreamExt;
 
+use crate::deletions::DELETIONS;
 use crate::{Cell, Error, NoDeleting, ObjectKey, Objects, Result};
 
 /// No caller's object has a name that starts like this.
 pub(crate) const MARKERS: &str = "markers/";
+
+const COPIES_AT_ONCE: usize = 16;
 
 /// The markers of one topic in one cell.
 ///
@@ -34,6 +37,26 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
     /// The markers about `topic` that this store has written to `cell` in any epoch.
     pub fn lasting_markers(&self, cell: Cell, topic: &str) -> Markers {
         Markers { objects: self.without_deleting(), cell, folder: format!("{MARKERS}{topic}/") }
+    }
+}
+
+impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
+    /// Copies a cell's deletion log, and its lasting markers about `topics`, to another cell.
+    pub async fn copy_logs(&self, from: Cell, to: Cell, topics: &[&str]) -> Result<()> {
+        let (source, heir) = (self.owned_bucket(from).await?, &self.owned_bucket(to).await?);
+        let folders = topics.iter().map(|topic| format!("{MARKERS}{topic}/"));
+        for folder in folders.chain([DELETIONS.to_owned()]) {
+            let copy = |(name, _): (String, u64)| async {
+                let key = ObjectKey { cell: from, name };
+                match self.get_whole(&key).await {
+                    // It has been tidied away meanwhile, or is a ghost.
+                    Err(Error::NotFound { .. }) => Ok(()),
+                    entry => heir.put(&key.name, entry?.into()).await,
+                }
+            };
+            source.list(&folder).try_for_each_concurrent(COPIES_AT_ONCE, copy).await?;
+        }
+        Ok(())
     }
 }
 

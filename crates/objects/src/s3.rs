@@ -31,6 +31,7 @@ use crate::bucket::check_name;
 use crate::checksum::{Checksum, Md5Connector, WithMd5, content_md5};
 use crate::failover::Failover;
 use crate::handle::is_reserved;
+use crate::keys::{Keys, credential};
 use crate::replies::{CheckedReplies, NoRetry};
 use crate::{Bucket, Error, Payload, Result};
 
@@ -68,6 +69,8 @@ pub struct S3Settings {
     pub ca: Option<PathBuf>,
     /// The checksum that is sent with each object, for the server to verify.
     pub checksum: Checksum,
+    /// Whether the cell has been retired, so that this entry only keeps its number.
+    pub retired: bool,
     /// The most reads that this node keeps in flight.
     pub max_reads: usize,
     /// The most writes and deletes that this node keeps in flight.
@@ -85,6 +88,7 @@ impl Default for S3Settings {
             secret_access_key: None,
             ca: None,
             checksum: Checksum::default(),
+            retired: false,
             max_reads: 128,
             max_writes: 32,
         }
@@ -108,6 +112,8 @@ pub struct S3Bucket {
     reads: Semaphore,
     writes: Semaphore,
     is_versioned: Arc<AtomicBool>,
+    /// `None` if they come from the environment, or the machine's role.
+    keys: Option<Arc<Keys>>,
 }
 
 impl S3Bucket {
@@ -128,12 +134,10 @@ impl S3Bucket {
             max_backoff: Duration::from_secs(1),
             base: 2.0,
         };
-        let mut builder = match (settings.access_key_id, settings.secret_access_key) {
-            (Some(id), Some(secret)) => {
-                AmazonS3Builder::new().with_access_key_id(id).with_secret_access_key(secret)
-            }
-            (None, None) => AmazonS3Builder::from_env(),
-            _ => return Err(misconfigured("give both an access key and its secret, or neither")),
+        let keys = credential(&settings)?.map(|it| Arc::new(Keys::new(it)));
+        let mut builder = match keys.clone() {
+            Some(keys) => AmazonS3Builder::new().with_credentials(keys),
+            None => AmazonS3Builder::from_env(),
         };
         if let Some(region) = settings.region {
             builder = builder.with_region(region);
@@ -172,7 +176,16 @@ impl S3Bucket {
         let endpoints = Arc::new(Failover::new(client(settings.endpoint)?, standby));
         let (reads, writes) =
             (Semaphore::new(settings.max_reads), Semaphore::new(settings.max_writes));
-        Ok(Self { endpoints, checksum: settings.checksum, reads, writes, is_versioned })
+        Ok(Self { endpoints, checksum: settings.checksum, reads, writes, is_versioned, keys })
+    }
+
+    /// Signs with the keys in `settings` from now on. Returns whether they are new.
+    pub fn reload_keys(&self, settings: &S3Settings) -> Result<bool> {
+        match (&self.keys, credential(settings)?) {
+            (Some(keys), Some(credential)) => Ok(keys.replace(credential)),
+            (None, None) => Ok(false),
+            _ => Err(misconfigured("keys can move into or out of the file only with a restart")),
+        }
     }
 
     /// Makes a request when one of `slots` is free, all within the deadline.
@@ -376,6 +389,12 @@ fn failure(name: &str, error: &object_store::Error) -> Error {
         {
             Error::Misconfigured { cause }
         }
+        // `object_store` reports Amazon's 301 as a redirect without a location.
+        _ if says(&["AuthorizationHeaderMalformed", "InvalidRegion", "without LOCATION"]) => {
+            misconfigured(format!(
+                "the bucket is in another region; set the cell's `region` ({cause})"
+            ))
+        }
         _ if says(&["invalid peer certificate"]) => Error::Misconfigured { cause },
         PermissionDenied { .. } | Unauthenticated { .. } => Error::Misconfigured { cause },
         // A proxy that has no route says 404 too, but knows nothing of the object.
@@ -399,6 +418,6 @@ fn describe(error: &object_store::Error) -> String {
     }
 }
 
-fn misconfigured(cause: impl ToString) -> Error {
+pub(crate) fn misconfigured(cause: impl ToString) -> Error {
     Error::Misconfigured { cause: cause.to_string() }
 }

@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use tessera_objects::{
-    Bucket, Cell, Error, MemoryBucket, ObjectKey, Objects, Owner, Payload, Result,
+    Bucket, Cell, Error, Layout, MemoryBucket, ObjectKey, Objects, Owner, Payload, Result,
 };
 use tokio::sync::RwLock;
 
@@ -122,4 +122,27 @@ async fn markers_are_not_listed_as_objects_and_belong_to_one_epoch() {
     assert_eq!(markers.get("b").await.unwrap(), None);
     assert_eq!(futures::StreamExt::count(at(0).list(Cell(0), "")).await, 0);
     assert!(at(1).markers(Cell(0), "topic").list().await.unwrap().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_objects_are_dealt_by_weight_and_a_slow_cell_gets_fewer() {
+    let (slow, quick) = (Arc::<Stalling>::default(), Arc::<Stalling>::default());
+    let (objects, mut layout) =
+        (over(&[&slow, &quick]), Layout { edition: 1, ..Layout::default() });
+    let percent_to_first =
+        || (0..10_000).filter(|_| objects.choose_cell() == Cell(0)).count() / 100;
+    layout.of_mut(Cell(0)).weight = 300;
+    objects.adopt(layout).unwrap();
+    assert!((70..80).contains(&percent_to_first()));
+
+    for _ in 0..32 {
+        let stall = slow.stall.write().await;
+        let end = async {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            drop(stall);
+        };
+        let key = key(0, "slow");
+        tokio::join!(objects.put(&key, "bytes".into()), end).0.unwrap();
+    }
+    assert!((18..28).contains(&percent_to_first()));
 }

@@ -11,8 +11,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tessera_metadata::{Metadata, Versioned};
-use tessera_objects::Objects;
+use tessera_objects::{Cell, CellState, Error as ObjectsError, Objects};
 use tessera_runtime::ErrorKind;
+use tessera_store::StoredLayout;
 use tokio::time::timeout;
 
 use crate::left_out::check_none_left_out;
@@ -31,6 +32,7 @@ pub async fn join(
     location: Option<Location>,
 ) -> Result<Objects> {
     let objects = objects.checking_claims();
+    objects.adopt(StoredLayout::read(metadata).await?.0)?;
     let register = Register::open(metadata, &objects).await?;
     let recorded = register.value.location;
     if location.zip(recorded).is_some_and(|(location, recorded)| location.is_rival_of(recorded)) {
@@ -49,7 +51,14 @@ async fn confirm_cells(metadata: &Metadata, objects: &Objects, register: &Regist
         if !register.cells.contains_key(&cell) {
             Register::add(metadata, objects, cell).await?;
         }
-        Ok::<_, Error>(objects.confirm_cell(cell).await?)
+        match objects.confirm_cell(cell).await {
+            Err(error @ (ObjectsError::Unclaimed { .. } | ObjectsError::Misconfigured { .. }))
+                if may_be_destroyed(objects, cell) =>
+            {
+                Err(ObjectsError::Unavailable { cause: error.to_string() }.into())
+            }
+            answer => Ok::<_, Error>(answer?),
+        }
     };
     let mut answers: FuturesUnordered<_> = objects.cells().map(confirm).collect();
     loop {
@@ -75,6 +84,13 @@ async fn confirm_cells(metadata: &Metadata, objects: &Objects, register: &Regist
         tracing::warn!("starting without a cell that does not answer");
         Ok(())
     })
+}
+
+/// A bucket that is empty or missing is more often a wrong setting, which should stop a node. But a
+/// store that can do without the cell must be able to start after it has been destroyed.
+fn may_be_destroyed(objects: &Objects, cell: Cell) -> bool {
+    let layout = objects.layout();
+    layout.copies > 1 || layout.of(cell).state != CellState::Active
 }
 
 async fn record_location(

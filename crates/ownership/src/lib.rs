@@ -8,11 +8,13 @@
 //! | what a node proves before it serves | `join.rs` |
 //! | when a node may lack a cell | `left_out.rs` |
 //! | when an empty bucket may be claimed | `register.rs` |
+//! | how a cell is added while the store runs | `add.rs` |
 //! | how a copied data directory is noticed | `location.rs` |
 //! | how a running node learns that it has been replaced | `watch.rs` |
 //! | how a restored or moved store takes the cells | `takeover.rs` |
 //! | why a node that missed that deletes nothing of value | `deletions.rs` in the crate `objects` |
 
+mod add;
 mod copy;
 mod error;
 mod join;
@@ -22,6 +24,7 @@ mod register;
 mod takeover;
 mod watch;
 
+pub use add::claim_next_cell;
 pub use error::{Error, Result};
 pub use join::join;
 pub use location::Location;

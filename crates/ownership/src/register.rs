@@ -136,7 +136,10 @@ pub(crate) async fn has_packs_in(metadata: &Metadata, cell: Cell) -> Result<bool
     Ok(cells_of_packs(metadata).try_any(|found| future::ready(found == cell)).await?)
 }
 
-/// The cell of each pack.
+/// The cell of each copy of each pack.
 pub(crate) fn cells_of_packs(metadata: &Metadata) -> BoxStream<'_, tessera_metadata::Result<Cell>> {
-    metadata.scan_table::<PackRecord>().map_ok(|(_, record)| record.value.object.cell).boxed()
+    let cells = metadata.scan_table::<PackRecord>().map_ok(|(_, record)| {
+        futures::stream::iter(Vec::from_iter(record.value.copies().map(|copy| Ok(copy.cell))))
+    });
+    cells.try_flatten().boxed()
 }

@@ -3,11 +3,12 @@
 //! This rests on timers, so no object depends on it: the deletion log keeps those safe. It only
 //! shortens the time for which a node that the operator forgot to stop answers from old metadata.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future;
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, future};
 use tessera_metadata::Metadata;
 use tessera_objects::{Cell, Objects};
 use tessera_runtime::ErrorKind;
@@ -51,22 +52,21 @@ pub struct Watch {
     /// When a cell last confirmed the store and its epoch.
     confirmed_at: Sender<Instant>,
     /// The same for each cell, in its own turn.
-    answered_at: Arc<[Sender<Instant>]>,
+    answered_at: Sender<BTreeMap<Cell, Instant>>,
 }
 
 impl Watch {
     /// `objects` is the handle that [`join`](crate::join) returned.
     pub fn new(metadata: Metadata, objects: Objects) -> Self {
         let now = || Sender::new(Instant::now());
-        let answered_at = objects.cells().map(|_| now()).collect();
+        let answered_at = Sender::new(objects.cells().map(|cell| (cell, Instant::now())).collect());
         Self { metadata, objects, awake_at: now(), confirmed_at: now(), answered_at }
     }
 
     /// Asks the cells until one shows that the store has been replaced, and returns that error.
     pub async fn until_taken_over(&self) -> Error {
-        let asking = future::join_all(self.objects.cells().map(|cell| self.keep_asking(cell)));
         tokio::select! {
-            _ = asking => unreachable!("it asks for ever"),
+            never = self.keep_asking_all() => match never {},
             never = self.keep_covering() => match never {},
             error = self.keep_ticking() => error,
         }
@@ -105,16 +105,19 @@ impl Watch {
 
     /// Whether the store has not been replaced, and some cell has answered in its last turn or two.
     pub fn is_freshly_confirmed(&self) -> bool {
-        self.objects.check_not_taken_over().is_ok() && self.is_fresh(&self.confirmed_at)
+        self.objects.check_not_taken_over().is_ok() && self.is_fresh(*self.confirmed_at.borrow())
     }
 
     /// The cells that have not answered in their last turn.
     pub fn silent_cells(&self) -> impl Iterator<Item = Cell> {
-        self.objects.cells().filter(|cell| !self.is_fresh(&self.answered_at[usize::from(cell.0)]))
+        let answered_at = self.answered_at.borrow().clone();
+        self.objects
+            .cells()
+            .filter(move |cell| answered_at.get(cell).is_some_and(|at| !self.is_fresh(*at)))
     }
 
-    fn is_fresh(&self, answered_at: &Sender<Instant>) -> bool {
-        answered_at.borrow().elapsed() < self.round() + 2 * INTERVAL
+    fn is_fresh(&self, answered_at: Instant) -> bool {
+        answered_at.elapsed() < self.round() + 2 * INTERVAL
     }
 
     /// How long it takes to ask every cell once.
@@ -163,8 +166,25 @@ impl Watch {
     }
 
     /// Each cell has a loop of its own, so one that hangs does not keep the others from being asked.
-    async fn keep_asking(&self, cell: Cell) {
-        let first = Instant::now() + INTERVAL * (u32::from(cell.0) + 1);
+    /// The loops begin anew when a cell is added or retired.
+    async fn keep_asking_all(&self) -> Infallible {
+        let mut layouts = self.objects.layouts();
+        loop {
+            let cells = Vec::from_iter(self.objects.cells());
+            let asking = (1..).zip(&cells).map(|(place, &cell)| self.keep_asking(cell, place));
+            let mut asking = FuturesUnordered::from_iter(asking);
+            while self.objects.cells().eq(cells.iter().copied()) {
+                tokio::select! {
+                    _ = asking.next() => unreachable!("it asks for ever"),
+                    _ = layouts.changed() => {}
+                }
+            }
+        }
+    }
+
+    async fn keep_asking(&self, cell: Cell, place: u32) {
+        self.answered_at.send_modify(|all| _ = all.entry(cell).or_insert(Instant::now()));
+        let first = Instant::now() + INTERVAL * place;
         let mut turns = interval_at(first, self.round());
         // The cells stay spread over the round, although a pause makes them all fall due at once.
         turns.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -182,7 +202,7 @@ impl Watch {
             match answer {
                 Ok(()) => {
                     self.confirmed_at.send_replace(Instant::now());
-                    self.answered_at[usize::from(cell.0)].send_replace(Instant::now());
+                    self.answered_at.send_modify(|all| _ = all.insert(cell, Instant::now()));
                 }
                 Err(error) if error.kind() == ErrorKind::Retry => {}
                 Err(error) => tracing::error!(%error, "a cell cannot be used"),

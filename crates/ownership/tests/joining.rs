@@ -43,7 +43,13 @@ impl Site {
 
     async fn take_over(&self, buckets: Buckets<'_>) -> Result<()> {
         let buckets = buckets.iter().copied().cloned().collect();
-        let takeover = Takeover { buckets, location: None, copy_from: None, lost_cells: vec![] };
+        let takeover = Takeover {
+            buckets,
+            location: None,
+            copy_from: None,
+            lost_cells: vec![],
+            retired_cells: vec![],
+        };
         let (taking_over, _) = takeover.run(Candidate::existing(self.0.clone()).await?).await?;
         Ok(taking_over.finish().await?)
     }
@@ -107,6 +113,7 @@ async fn a_store_of_version_0_1_keeps_its_bucket_and_refuses_an_empty_one() {
         condemned: Default::default(),
         condemned_at: Default::default(),
         damaged: false,
+        second: None,
     };
     let pack = tessera_chunking::Hash::of_chunk(b"pack");
     metadata.put(&PackRecord::key(&metadata, &pack), &record).await.unwrap();
@@ -253,7 +260,13 @@ async fn a_node_sees_a_takeover_in_time_although_only_one_cell_of_eight_tells_of
             tokio::time::sleep(Duration::from_secs(seconds)).await;
             let buckets = [cells[0].clone()].into_iter().chain((1..8).map(|_| bucket())).collect();
             let lost_cells = (1..8).map(Cell).collect();
-            let takeover = Takeover { buckets, location: None, copy_from: None, lost_cells };
+            let takeover = Takeover {
+                buckets,
+                location: None,
+                copy_from: None,
+                lost_cells,
+                retired_cells: vec![],
+            };
             let candidate = Candidate::existing(site.0.clone()).await.unwrap();
             let _unfinished = takeover.run(candidate).await.unwrap();
             assert!(watch.check().await.is_err(), "the takeover at {seconds} s was missed");

@@ -67,6 +67,10 @@ pub enum Error {
     Gone { pack: Hash },
     #[error("cell {cell} does not answer, and holds chunks that this upload did not send")]
     Silent { cell: u16 },
+    #[error(
+        "no other cell takes writes, so a pack cannot get a second copy; see `tessera cell list`"
+    )]
+    NoSpareCell,
     #[error("pack {pack} is damaged ({reason}): run `tessera check`, and upload its files again")]
     Damaged { pack: Hash, reason: Arc<str> },
 }
@@ -95,6 +99,7 @@ impl Error {
             | Self::Uncounted
             | Self::UploadEnded
             | Self::Gone { .. }
+            | Self::NoSpareCell
             | Self::Silent { .. } => ErrorKind::Retry,
             // Not `Full`, whose status Xet clients retry for hours.
             Self::OverQuota { .. } => ErrorKind::Denied,

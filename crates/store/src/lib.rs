@@ -1,7 +1,7 @@
 //! The chunk store: files kept as deduplicated chunks in packs.
 //!
 //! A file is a [`Root`], found by repository and SHA-256. Its [`Manifest`] lists runs of chunks in
-//! packs, and each pack's [`PackRecord`] names the object that holds it. The store knows nothing of
+//! packs, and each pack's [`PackRecord`] names the one or two objects that hold it. The store knows nothing of
 //! paths, users or HTTP.
 //!
 //! | To follow | Start at |
@@ -13,12 +13,14 @@
 //! | why the collector cannot take what a write relies on | `rely.rs` |
 //! | why a late PUT or DELETE is harmless | `publish.rs` |
 //! | the only way in which an object is deleted | `trash.rs` |
+//! | how a pack gets a second copy, or leaves a cell | `copies/mod.rs` |
 //! | how damage is repaired | `heal.rs` and `repair.rs` |
 
 mod advertise;
 mod blocklist;
 mod checked;
 mod chunked;
+mod copies;
 mod counted;
 mod error;
 mod file_log;
@@ -63,6 +65,7 @@ pub use chunked::{
     Expected, FileHashAlias, Grant, Grantee, Offer, OfferedPack, Reach, SentChunk, StatedFile,
     Term, Upload, VerifiedPrefix,
 };
+pub use copies::{Backlog, ClosedCell, Mended, StoredLayout, Wanted};
 pub use counted::{Count, Counted, CountedRoots, Dropped, PinnedFile, Recount};
 pub use error::{Error, Result};
 pub use file_log::{FileEvent, Moment};
@@ -76,7 +79,7 @@ pub use precedence::{Claimed, Precedence, Queue};
 pub use publish::{Intent, Published, Staged};
 pub use purge::{Purged, Purges, Returned, Witness};
 pub use quota::{Quota, ReadTenures, Reservation, Tenure};
-pub use read::{ColdReader, Form, Locations};
+pub use read::{ColdReader, Form, Locations, Unread};
 pub use recent::Recent;
 pub use rely::Origin;
 pub use repository::{RepositoryId, Retired};
@@ -101,6 +104,8 @@ struct Shared {
     objects: Objects<NoDeleting>,
     deleter: trash::Deleter,
     blocks: BlockCache,
+    twins: Arc<copies::Twins>,
+    backlog: Backlog,
     settings: Settings,
     reading: read::Reading,
     memory: write::Memory,
@@ -131,6 +136,7 @@ impl Store {
         deleter: trash::Deleter,
         settings: Settings,
     ) -> Self {
+        let twins = Arc::new(copies::Twins::new(metadata.clone(), objects.clone()));
         Self(Arc::new(Shared {
             reading: read::Reading::new(&settings),
             memory: write::Memory::new(settings.upload_memory_bytes, settings.upload_disk_bytes),
@@ -138,7 +144,10 @@ impl Store {
                 objects.clone(),
                 settings.block_cache_bytes,
                 settings.disk_cache.clone(),
-            ),
+            )
+            .reading_through(twins.clone()),
+            twins,
+            backlog: Backlog::default(),
             partial_digests: chunked::PartialDigests::new(1024),
             verifying: chunked::Turns::new(settings.upload_memory_bytes / 2),
             checked_uploads: chunked::CheckedUploads::default(),

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 use tessera_chunking::Hash;
 use tessera_formats::{ChunkSet, Table};
 use tessera_metadata::{Key, Metadata, Record, Transaction};
-use tessera_objects::ObjectKey;
-use tessera_runtime::Timestamp;
+use tessera_objects::{Layout, ObjectKey};
+use tessera_runtime::{Timestamp, fault};
 
 use crate::{Result, Store};
 
@@ -26,8 +26,10 @@ pub struct PackRecord {
     pub condemned: ChunkSet,
     /// When chunks were last added to `condemned`.
     pub condemned_at: Timestamp,
-    /// Whether the object was found missing or corrupt. Nothing new may rely on a damaged pack.
+    /// Whether chunks were found missing or corrupt in every copy. Nothing new may rely on a damaged pack.
     pub damaged: bool,
+    /// An object with the same bytes in another cell. A release before format level two would drop it.
+    pub second: Option<ObjectKey>,
 }
 
 impl Record for PackRecord {
@@ -48,12 +50,39 @@ impl PackRecord {
             condemned: ChunkSet::default(),
             condemned_at: Timestamp::default(),
             damaged: false,
+            second: None,
         }
     }
 
     /// The key of a pack's record. Its suffix is the pack's hash.
     pub fn key(metadata: &Metadata, pack: &Hash) -> Key<Self> {
         Key::new(metadata.partition_of(pack.as_bytes())).with(pack.as_bytes())
+    }
+
+    /// The one or two objects that hold the pack.
+    pub fn copies(&self) -> impl Iterator<Item = &ObjectKey> + Clone {
+        std::iter::once(&self.object).chain(&self.second)
+    }
+
+    /// Whether `object` is one of them.
+    pub fn names(&self, object: &ObjectKey) -> bool {
+        self.copies().any(|copy| copy == object)
+    }
+
+    /// The same, for whoever looks for strays.
+    pub fn seems_to_name(&self, object: &ObjectKey) -> bool {
+        self.object == *object || self.names(object) && !fault::planted("BUG_OLD_COLLECTOR")
+    }
+
+    /// Whether the pack has fewer copies than `layout` asks for, not counting those in lost cells.
+    pub fn lacks_a_copy(&self, layout: &Layout) -> bool {
+        self.copies().filter(|copy| !layout.of(copy.cell).is_gone()).count() < layout.copies
+    }
+
+    /// Whether its copies are other than `layout` asks for.
+    pub fn is_misplaced(&self, layout: &Layout) -> bool {
+        self.copies().count() != layout.copies
+            || self.copies().any(|copy| !layout.of(copy.cell).keeps_packs())
     }
 
     /// Every chunk that the pack has ever had, swept or not.
@@ -80,18 +109,32 @@ impl Store {
         Ok(records.into_iter().map(|record| record.map(|record| record.value)).collect())
     }
 
-    /// Records that `object` cannot be read, unless the pack has since moved to another.
-    pub async fn report_damage(&self, pack: &Hash, object: &ObjectKey) -> Result<()> {
+    /// The same record with the copy first that is better to read.
+    pub(crate) fn better_first(&self, mut record: PackRecord) -> PackRecord {
+        if let Some(second) = &mut record.second
+            && self.objects().is_better(second.cell, record.object.cell)
+        {
+            std::mem::swap(&mut record.object, second);
+        }
+        record
+    }
+
+    /// Records that no copy that was `tried` can be read, unless the pack has since got another.
+    pub async fn report_damage(&self, pack: &Hash, tried: &PackRecord) -> Result<()> {
         let key = PackRecord::key(self.metadata(), pack);
         while let Some(mut record) = self.metadata().get(&key).await? {
-            if record.value.damaged || record.value.object != *object {
+            if record.value.damaged || !record.value.copies().all(|copy| tried.names(copy)) {
                 break;
             }
-            tracing::error!(%pack, object = object.name, "a pack is damaged");
+            tracing::error!(%pack, object = tried.object.name, "a pack is damaged");
             record.value.damaged = true;
             let mut transaction = Transaction::new(key.partition());
             transaction.require(&key, Some(record.version));
             transaction.put(&key, &record.value);
+            // Each copy may have the chunks that the other lacks.
+            if record.value.second.is_some() {
+                self.want_in(&mut transaction, pack, &record.value, true);
+            }
             self.commit(transaction).await?;
         }
         Ok(())

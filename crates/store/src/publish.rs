@@ -1,11 +1,12 @@
-//! How an object comes to hold a pack (`models/gc.pml`, `models/compaction.pml`).
+//! How an object comes to hold a pack (`models/gc.pml`, `models/compaction.pml`, `models/copies.pml`).
 //!
 //! Invariants (reachable):
 //! - Every object has a key of its own, announced by an intent before the PUT.
 //! - A record comes to name an object only in the transaction that consumes its intent.
 //! - So once its intent is gone and no record names it, none ever will, and it may be deleted.
-//! - A record names an object only after that has been read back. The object that it named before
+//! - A record names an object only after that has been read back. An object that it stops naming
 //!   goes to the trash in the same transaction.
+//! - No record comes to name an object in a cell that has been closed in its partition.
 //!
 //! A PUT or a DELETE may therefore land at any later time, and harm nothing.
 
@@ -13,12 +14,12 @@ use serde::{Deserialize, Serialize};
 use tessera_chunking::Hash;
 use tessera_formats::{ChunkSet, Pack};
 use tessera_metadata::{Key, Metadata, Record, Transaction, Version, Versioned};
-use tessera_objects::ObjectKey;
+use tessera_objects::{Cell, ObjectKey};
 use tessera_runtime::phase::{Phase, timed};
-use tessera_runtime::{Timestamp, fault};
+use tessera_runtime::{Timestamp, fault, random};
 
 use crate::provenance::Provenance;
-use crate::{PackRecord, Result, Store, Trashed};
+use crate::{ClosedCell, Error, PackRecord, Result, Store, StoredLayout, Trashed};
 
 /// Says that an object is being written, and may yet be published.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,6 +49,15 @@ impl Intent {
         format!("{}/{text}-", &text[..2])
     }
 
+    /// Whether two objects of one pack have the same bytes. A copy's name ends like its original's.
+    pub(crate) fn are_twins(one: &ObjectKey, other: &ObjectKey) -> bool {
+        Self::ending_of(one) == Self::ending_of(other)
+    }
+
+    fn ending_of(object: &ObjectKey) -> &str {
+        object.name.rsplit('-').next().unwrap_or_default()
+    }
+
     /// The pack that an object was written for, or `None` if the object is not a pack's.
     pub fn pack_of(object: &ObjectKey) -> Option<Hash> {
         let (folder, file) = object.name.split_once('/')?;
@@ -68,6 +78,8 @@ pub struct Staged {
     was_kept: bool,
     /// The record of the object as it was written.
     pub record: PackRecord,
+    /// A copy of it, which is published or discarded with it.
+    pub(crate) second: Option<Box<Staged>>,
 }
 
 /// What came of publishing.
@@ -77,7 +89,7 @@ pub enum Published {
     Yes,
     /// The record was not as expected. The object may still be published.
     RecordChanged,
-    /// The intent was cancelled, so the object can never be published.
+    /// The intent was cancelled or the cell closed, so the object can never be published.
     Cancelled,
     /// The object did not read back as it was written.
     Unreadable,
@@ -95,6 +107,52 @@ impl Store {
     /// object is left to become a stray, and another is tried in another cell.
     pub async fn stage(&self, pack: &Pack) -> Result<Staged> {
         self.stage_announced(pack, self.announce_anyway(pack, Provenance::NONE).await?).await
+    }
+
+    /// Gives `staged` a second copy, if the record that it is to replace has one that is still
+    /// wanted. Otherwise files that had two copies would have one for a while.
+    pub async fn match_copies(
+        &self,
+        staged: &mut Staged,
+        pack: &Pack,
+        replaced: Option<&PackRecord>,
+    ) -> Result<()> {
+        let had_two = replaced.is_some_and(|replaced| replaced.second.is_some());
+        if had_two && staged.second.is_none() && self.objects().layout().copies > 1 {
+            let first = &staged.record.object;
+            staged.second = Some(self.stage_copy(pack, first, Some(first.cell)).await?.into());
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::stage`], for a `pack` that has the bytes of `original`, in any cell but `taken`.
+    pub(crate) async fn stage_copy(
+        &self,
+        pack: &Pack,
+        original: &ObjectKey,
+        taken: Option<Cell>,
+    ) -> Result<Staged> {
+        let taken = taken.filter(|_| !fault::planted("BUG_SAME_CELL"));
+        let cell = self.objects().choose_cell_apart_from(taken).ok_or(Error::NoSpareCell)?;
+        let (prefix, ending) = (Intent::prefix_of(&pack.hash), Intent::ending_of(original));
+        let object = ObjectKey { cell, name: format!("{prefix}{:016x}-{ending}", random::<u64>()) };
+        let transaction = Transaction::new(self.metadata().partition_of(pack.hash.as_bytes()));
+        let announced = self.announce_object(transaction, pack, object, Provenance::NONE).await?;
+        let written = self.write_object(pack, announced.expect("it has no conditions"));
+        let staged = tokio::select! {
+            biased;
+            staged = written => staged?,
+            () = self.objects().until_outrun(cell, pack.table.object_bytes()) => {
+                let cause = format!("cell {} has stalled", cell.0);
+                return Err(tessera_objects::Error::Unavailable { cause }.into());
+            }
+        };
+        if !staged.was_kept {
+            let error = Error::not_read_back(&staged.record.object);
+            self.discard(staged).await;
+            return Err(error);
+        }
+        Ok(staged)
     }
 
     /// The second half of [`Self::stage`].
@@ -136,12 +194,22 @@ impl Store {
 
     async fn announce_in(
         &self,
-        mut transaction: Transaction,
+        transaction: Transaction,
         pack: &Pack,
         provenance: Provenance,
     ) -> Result<Option<Announced>> {
         let name = Intent::prefix_of(&pack.hash) + &self.unique_suffix(provenance);
         let object = ObjectKey { cell: self.objects().choose_cell(), name };
+        self.announce_object(transaction, pack, object, provenance).await
+    }
+
+    async fn announce_object(
+        &self,
+        mut transaction: Transaction,
+        pack: &Pack,
+        object: ObjectKey,
+        provenance: Provenance,
+    ) -> Result<Option<Announced>> {
         let intent = Intent { pack: pack.hash, object: object.clone(), since: Timestamp::now() };
         transaction.put(&Intent::key(self.metadata(), &pack.hash, &object), &intent);
         Ok(self.commit(transaction).await?.map(|intent| Announced { object, intent, provenance }))
@@ -161,11 +229,18 @@ impl Store {
         let was_kept = fault::planted("BUG_NO_READ_BACK")
             || timed(Phase::ObjectStore, self.was_kept(&object, pack)).await?;
         let record = PackRecord::new(object, &pack.table);
-        Ok(Staged { pack: pack.hash, intent, lost: ChunkSet::new(), was_kept, record })
+        Ok(Staged {
+            pack: pack.hash,
+            intent,
+            lost: ChunkSet::new(),
+            was_kept,
+            record,
+            second: None,
+        })
     }
 
     /// Points the pack's record at a staged object, if the record is still `replaced`.
-    /// The object that it named before goes to the trash.
+    /// The objects that it named before go to the trash.
     pub async fn publish(
         &self,
         staged: &Staged,
@@ -178,26 +253,73 @@ impl Store {
         let published = PackRecord {
             present: staged.record.present.union(&staged.lost),
             damaged: !staged.lost.is_empty(),
+            second: staged.second.as_ref().map(|second| second.record.object.clone()),
             ..staged.record.clone()
         };
-        let record = PackRecord::key(self.metadata(), &staged.pack);
-        let intent = Intent::key(self.metadata(), &staged.pack, &staged.record.object);
-        let mut transaction = Transaction::new(record.partition());
-        if !fault::planted("BUG_NO_INTENT") {
-            transaction.require(&intent, Some(staged.intent));
+        let mut transaction = self.replacement(staged.pack, replaced, &published);
+        let is_wanted = published.is_misplaced(&self.objects().layout());
+        if is_wanted {
+            self.want_in(&mut transaction, &staged.pack, &published, false);
         }
-        transaction.require(&record, replaced.map(|replaced| replaced.version));
-        transaction.delete(&intent);
-        transaction.put(&record, &published);
-        if let Some(replaced) = replaced {
-            let entry = Trashed::replaced(staged.pack, &replaced.value);
-            transaction.put(&entry.key(self.metadata()), &entry);
+        let outcome = self.commit_staged(transaction, staged).await?;
+        if is_wanted && outcome == Published::Yes {
+            self.backlog().add(staged.pack);
         }
-        if self.commit(transaction).await?.is_none() {
-            let announced = self.metadata().get(&intent).await?.map(|intent| intent.version);
-            let stands = announced == Some(staged.intent);
-            return Ok(if stands { Published::RecordChanged } else { Published::Cancelled });
+        Ok(outcome)
+    }
+
+    /// Writes `new` if the record is still `old`, and trashes the objects that it no longer names.
+    pub(crate) fn replacement(
+        &self,
+        pack: Hash,
+        old: Option<&Versioned<PackRecord>>,
+        new: &PackRecord,
+    ) -> Transaction {
+        let key = PackRecord::key(self.metadata(), &pack);
+        let mut transaction = Transaction::new(key.partition());
+        transaction.require(&key, old.map(|old| old.version));
+        transaction.put(&key, new);
+        for entry in old.iter().flat_map(|old| Trashed::replaced(pack, &old.value)) {
+            if !new.names(&entry.object) {
+                transaction.put(&entry.key(self.metadata()), &entry);
+            }
         }
-        Ok(Published::Yes)
+        transaction
+    }
+
+    /// Commits a transaction after which a record names the objects of `staged`.
+    pub(crate) async fn commit_staged(
+        &self,
+        mut transaction: Transaction,
+        staged: &Staged,
+    ) -> Result<Published> {
+        let objects = std::iter::once(staged).chain(staged.second.as_deref()).map(|it| {
+            let intent = Intent::key(self.metadata(), &it.pack, &it.record.object);
+            (ClosedCell::key(intent.partition(), it.record.object.cell), intent, it.intent)
+        });
+        let objects = Vec::from_iter(objects);
+        for (closed, intent, version) in &objects {
+            if !fault::planted("BUG_NO_INTENT") {
+                transaction.require(intent, Some(*version));
+            }
+            if !fault::planted("BUG_PUBLISH_IN_CLOSED_CELL") {
+                transaction.require(closed, None);
+            }
+            transaction.delete(intent);
+        }
+        if self.commit(transaction).await?.is_some() {
+            return Ok(Published::Yes);
+        }
+        for (closed, intent, version) in &objects {
+            let (closed, intent) = self.metadata().get_together((closed, intent)).await?;
+            if closed.is_some() {
+                // This node has missed that, and would choose the cell again.
+                StoredLayout::follow(self.metadata(), self.objects()).await?;
+            }
+            if closed.is_some() || intent.is_none_or(|intent| intent.version != *version) {
+                return Ok(Published::Cancelled);
+            }
+        }
+        Ok(Published::RecordChanged)
     }
 }

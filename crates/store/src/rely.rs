@@ -325,7 +325,7 @@ impl Store {
             let mut staged = None;
             loop {
                 let announced = announced.lock().take();
-                let (candidate, replaced) = match announced {
+                let (mut candidate, replaced) = match announced {
                     Some(announced) => (self.stage_announced(pack, announced).await?, None),
                     None => match (self.rescue_inspected(&pack.hash, &all).await?, staged.take()) {
                         (Rescue::Safe, None) => return Ok::<_, Error>(()),
@@ -340,6 +340,10 @@ impl Store {
                         }
                     },
                 };
+                if let Some(replaced) = &replaced {
+                    let second = self.match_copies(&mut candidate, pack, Some(&replaced.value));
+                    let _the_old_copies_wait_in_the_trash = Box::pin(second).await;
+                }
                 match self.publish(&candidate, replaced.as_ref()).await? {
                     Published::Yes => {
                         self.remember_table(pack.hash, candidate.record.object, pack.table.clone());

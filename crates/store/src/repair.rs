@@ -1,11 +1,11 @@
 //! Rewrites a damaged pack from every chunk that can still be found (`models/compaction.pml`).
 //!
-//! Chunks come from the pack's own object, from its objects in the trash or among the strays, and
+//! Chunks come from the pack's own objects, from its objects in the trash or among the strays, and
 //! from the caller. They are copied to a new object. Pointing the record back at an old one would
 //! be cheaper, but a DELETE of that object may already be on its way.
 //!
 //! Invariant (reachable): the record moves only to an object that holds every chunk which the old
-//! object may still hold. A chunk is left out only if the old object was read at its full length,
+//! objects may still hold. A chunk is left out only if each of them was read at its full length,
 //! and every attempt showed that chunk to be damaged.
 
 use std::collections::BTreeMap;
@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use tessera_chunking::Hash;
 use tessera_formats::{ChunkSet, Pack, PackBuilder, Table};
-use tessera_objects::ObjectKey;
+use tessera_objects::{CellState, ObjectKey};
 use tessera_runtime::{background, fault};
 
 use crate::read::whole::{ATTEMPTS, sound_chunk};
@@ -106,13 +106,16 @@ impl Store {
         let promised = seen.as_ref().map(|seen| seen.value.present.clone()).unwrap_or_default();
         let wanted = promised.union(needed);
 
-        let (mut found, mut was_read_whole) = (Found::default(), false);
-        if let Some(record) = seen.as_ref().map(|seen| &seen.value) {
-            let length;
-            (found, length) = self.gather(found, pack, &record.object, &wanted).await?;
-            was_read_whole = length == Some(record.object_bytes);
+        let (layout, record) = (self.objects().layout(), seen.as_ref().map(|seen| &seen.value));
+        let (mut found, mut was_read_whole, mut readable) = (Found::default(), true, None);
+        for object in record.iter().flat_map(|record| record.copies()) {
+            let mut length = None;
+            if !layout.of(object.cell).is_gone() {
+                (found, length) = self.gather(found, pack, object, &wanted).await?;
+            }
+            was_read_whole &= length == record.map(|record| record.object_bytes);
+            readable.get_or_insert_with(|| found.chunks());
         }
-        let readable = found.chunks();
         for object in self.other_objects(pack).await {
             (found, _) = self.gather(found, pack, &object, &wanted).await?;
         }
@@ -121,7 +124,12 @@ impl Store {
         let lost = promised.difference(&found.chunks());
         // The damage may be in the table alone, and then rewriting the same chunks ends it.
         let ends_damage = lost.is_empty() && seen.as_ref().is_some_and(|seen| seen.value.damaged);
-        let gains_nothing = readable.contains_all(&found.chunks()) && !ends_damage;
+        // A damaged object cannot be copied as it is, so this is how its pack leaves a cell.
+        let must_move = record.is_some_and(|record| {
+            record.copies().any(|copy| layout.of(copy.cell).state != CellState::Active)
+        });
+        let gains_chunks = !readable.unwrap_or_default().contains_all(&found.chunks());
+        let gains_nothing = !(gains_chunks || ends_damage || must_move);
         let may_drop_sound_chunks = !lost.is_empty() && !was_read_whole;
         if gains_nothing || (may_drop_sound_chunks && !fault::planted("BUG_UNREAD_IS_LOST")) {
             return Ok(false);
@@ -130,6 +138,8 @@ impl Store {
         let mut staged = self.stage(&rebuilt).await?;
         // Chunks that are still lost stay on the record, for another file's upload to supply.
         staged.lost = lost;
+        let _the_old_copies_wait_in_the_trash =
+            self.match_copies(&mut staged, &rebuilt, record).await;
         let is_published = self.publish(&staged, seen.as_ref()).await? == Published::Yes;
         match is_published {
             true => tracing::info!(%pack, "a damaged pack was rewritten"),
@@ -171,10 +181,11 @@ impl Store {
     async fn other_objects(&self, pack: &Hash) -> Vec<ObjectKey> {
         let prefix = Intent::prefix_of(pack);
         let list = |cell| self.objects().list(cell, &prefix).try_collect::<Vec<_>>();
-        let listings = futures::future::join_all(self.objects().cells().map(list)).await;
+        let cells = self.objects().cells().filter(|it| !self.objects().layout().of(*it).is_gone());
+        let listings = futures::future::join_all(cells.map(list)).await;
         let record = self.metadata().get(&PackRecord::key(self.metadata(), pack)).await;
-        let named = record.ok().flatten().map(|record| record.value.object);
+        let named = record.ok().flatten().map(|record| record.value);
         let objects = listings.into_iter().flatten().flatten().map(|(object, _)| object);
-        objects.filter(|object| Some(object) != named.as_ref()).collect()
+        objects.filter(|object| named.as_ref().is_none_or(|it| !it.names(object))).collect()
     }
 }

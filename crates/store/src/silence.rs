@@ -56,8 +56,8 @@ impl Silences {
 pub(crate) enum Waiting {
     /// The bytes are at hand, or the client has yet to be told what to send.
     ForNone,
-    /// To give up is to make the client start again, so only a cell that the operator has left out
-    /// of `write_cells` is given up at once, and any other after [`LONGEST_OUTAGE`].
+    /// To give up is to make the client start again, so only a cell that takes no writes
+    /// is given up at once, and any other after [`LONGEST_OUTAGE`].
     ForWritableCells,
 }
 
@@ -100,18 +100,24 @@ impl Store {
         outcome
     }
 
-    /// Leaves out the packs that lie in silent cells. Each cell is asked for one of them.
+    /// Leaves out the packs that lie only in silent cells. Each cell is asked for one of them.
     pub(crate) async fn leave_out_silent(&self, records: &mut BTreeMap<Hash, PackRecord>) {
+        let better = |record: &PackRecord| self.better_first(record.clone()).object;
         let samples: BTreeMap<_, _> =
-            records.values().map(|record| (record.object.cell, record.object.clone())).collect();
+            records.values().map(better).map(|it| (it.cell, it)).collect();
         let answers = join_all(samples.values().map(|object| self.is_silent(object))).await;
         let is_silent: BTreeMap<_, _> = samples.into_keys().zip(answers).collect();
-        records.retain(|_, record| !is_silent[&record.object.cell]);
+        records
+            .retain(|_, record| record.copies().any(|it| is_silent.get(&it.cell) == Some(&false)));
     }
 
+    /// A cell of a pack, if all of them are silent.
     async fn silent_cell_of(&self, pack: &Hash) -> Option<Cell> {
-        let record = self.pack_records([pack]).await.ok()?.pop()??;
-        self.is_silent(&record.object).await.then_some(record.object.cell)
+        let record = self.better_first(self.pack_records([pack]).await.ok()?.pop()??);
+        for copy in record.copies() {
+            self.is_silent(copy).await.then_some(())?;
+        }
+        Some(record.object.cell)
     }
 
     /// Whether an object's cell does not answer, while new packs could go to another.

@@ -7,8 +7,8 @@
 //! - An object enters the trash in a transaction after which it has no intent and no record names
 //!   it. So no record will ever name it again, and its DELETE may land at any later time.
 //! - It is deleted only after the grace, only if its pack's record has every chunk that is known to
-//!   be needed, and only after all the chunks of that record have been read from the object that
-//!   the record names.
+//!   be needed, and only after all the chunks of that record have been read from each object that
+//!   the record names. The record must also have as many copies as the layout asks for.
 //!
 //! Nothing else can delete an object. The one handle that has a `delete` method is a private field
 //! of [`Deleter`], and [`Store::objects`] gives everyone else a handle that has none.
@@ -49,7 +49,7 @@ pub struct Trashed {
 pub enum Reason {
     /// Every chunk of its pack was swept. Its grace began when they were condemned.
     Swept,
-    /// Its pack was compacted, repaired or stored again.
+    /// Its pack was compacted, repaired, moved or stored again.
     Replaced,
     /// It was found in a cell, and no record named it.
     Stray,
@@ -61,15 +61,19 @@ impl Record for Trashed {
 }
 
 impl Trashed {
-    /// The entry for the object that `record` names, when the record is deleted.
-    pub fn swept(pack: Hash, record: &PackRecord) -> Self {
-        Self { since: record.condemned_at, reason: Reason::Swept, ..Self::replaced(pack, record) }
+    /// The entries for the objects that `record` names, when the record is deleted.
+    pub fn swept(pack: Hash, record: &PackRecord) -> Vec<Self> {
+        Self::of_copies(pack, record, record.condemned_at, Reason::Swept)
     }
 
-    /// The entry for the object that `record` names, when the record moves to another.
-    pub fn replaced(pack: Hash, record: &PackRecord) -> Self {
-        let (object, bytes) = (record.object.clone(), record.object_bytes);
-        Self { pack, object, bytes, since: Timestamp::now(), reason: Reason::Replaced }
+    /// The entries for the objects that `record` names, when the record moves to others.
+    pub fn replaced(pack: Hash, record: &PackRecord) -> Vec<Self> {
+        Self::of_copies(pack, record, Timestamp::now(), Reason::Replaced)
+    }
+
+    fn of_copies(pack: Hash, record: &PackRecord, since: Timestamp, reason: Reason) -> Vec<Self> {
+        let entry = |object| Self { pack, object, bytes: record.object_bytes, since, reason };
+        record.copies().cloned().map(entry).collect()
     }
 
     /// The entry for an object that no record seems to name.
@@ -173,7 +177,9 @@ impl Store {
         let pack = entry.pack;
         let (key, record) = (entry.key(self.metadata()), PackRecord::key(self.metadata(), &pack));
         let (earlier, seen) = self.metadata().get_together((&key, &record)).await?;
-        if earlier.is_some() || seen.as_ref().is_some_and(|it| it.value.object == entry.object) {
+        if earlier.is_some()
+            || seen.as_ref().is_some_and(|it| it.value.seems_to_name(&entry.object))
+        {
             return Ok(false);
         }
         let mut transaction = Transaction::new(key.partition());
@@ -184,10 +190,12 @@ impl Store {
         Ok(self.commit(transaction).await?.is_some())
     }
 
-    /// Deletes an object that the caller will not publish. After a failure it becomes a stray.
-    pub async fn discard(&self, staged: Staged) {
-        if let Err(error) = Box::pin(self.delete(vec![Garbage::Unpublished(staged.into())])).await {
-            tracing::debug!(%error, "an unpublished object was left to the collector");
+    /// Deletes what the caller will not publish. After a failure it becomes a stray.
+    pub async fn discard(&self, mut staged: Staged) {
+        for staged in [staged.second.take(), Some(staged.into())].into_iter().flatten() {
+            if let Err(error) = Box::pin(self.delete(vec![Garbage::Unpublished(staged)])).await {
+                tracing::debug!(%error, "an unpublished object was left to the collector");
+            }
         }
     }
 
@@ -235,7 +243,7 @@ impl Store {
         let successor = record.as_ref().map(|record| record.value.object.clone());
         let may_go = match record.map(|record| record.value) {
             None => needed.is_empty(),
-            Some(record) if record.object == *object => {
+            Some(record) if record.seems_to_name(object) => {
                 // A restore has pointed the record at this object again.
                 self.metadata().delete_if(&key, entry.version).await.map(drop)?;
                 false
@@ -243,8 +251,9 @@ impl Store {
             Some(_) if fault::planted("BUG_DELETE_UNREAD") => true,
             Some(record) => {
                 record.present.contains_all(&needed.intersection(&record.all_chunks()))
+                    && !record.lacks_a_copy(&self.objects().layout())
                     // A cell that fails now must not keep the rest of the batch from going.
-                    && self.unreadable_chunks(pack, &record).await.is_ok_and(|it| it.is_empty())
+                    && self.read_copies(pack, &record).await.is_ok_and(|it| it.are_all_whole())
             }
         };
         let approved = Approved {

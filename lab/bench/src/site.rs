@@ -49,7 +49,8 @@ impl Site {
         options.build().await?;
         let legacy = seeded_legacy_hub(estate, &options.legacy_option).await?;
         if options.cluster {
-            return Self::cluster_before(legacy, estate, job, Shape::default()).await;
+            return Self::cluster_before(legacy, estate, job, Shape::default(), Options::default())
+                .await;
         }
         let node = Node::options().legacy(&legacy.url);
         let node = node.env(CHECK_SETTING, &format!("{}B", job.always_checked_bytes()));
@@ -63,7 +64,17 @@ impl Site {
         job: workload::Shape,
         shape: Shape,
     ) -> Result<Self> {
-        Self::cluster_before(seeded_legacy_hub(estate, &[]).await?, estate, job, shape).await
+        Self::start_cluster_with(estate, job, shape, Options::default()).await
+    }
+
+    pub(crate) async fn start_cluster_with(
+        estate: &Estate,
+        job: workload::Shape,
+        shape: Shape,
+        options: Options,
+    ) -> Result<Self> {
+        Self::cluster_before(seeded_legacy_hub(estate, &[]).await?, estate, job, shape, options)
+            .await
     }
 
     async fn cluster_before(
@@ -71,6 +82,7 @@ impl Site {
         estate: &Estate,
         job: workload::Shape,
         shape: Shape,
+        options: Options,
     ) -> Result<Self> {
         let cache_bytes = estate.cache_bytes() / shape.nodes as u64;
         let sizes = [(CACHE_SETTING, cache_bytes), (CHECK_SETTING, job.always_checked_bytes())];
@@ -78,7 +90,7 @@ impl Site {
             legacy: Some(legacy.url.clone()),
             partitions: CLUSTER_PARTITIONS,
             environment: sizes.map(|(name, bytes)| (name.into(), format!("{bytes}B"))).into(),
-            ..Options::default()
+            ..options
         };
         let cluster = Cluster::temporary(shape, options).await?;
         Ok(Self {

@@ -25,6 +25,8 @@ pub struct Request {
     pub is_ranged: bool,
     /// Whether it has a `Content-MD5` header that its signature covers.
     pub has_signed_md5: bool,
+    /// The key that it claims to be signed with.
+    pub access_key: String,
 }
 
 impl Request {
@@ -41,6 +43,10 @@ pub enum Fault {
     NotFound,
     /// 403 `AccessDenied`, with no effect.
     Denied,
+    /// 400 `AuthorizationHeaderMalformed`, as for a signature of another region.
+    WrongRegion,
+    /// 301 `PermanentRedirect`, as from the endpoint of another region.
+    Moved,
     /// 503 `SlowDown`, with no effect.
     Unavailable,
     /// 500 `InternalError`, with no effect.

@@ -55,6 +55,10 @@ async fn answer(
         key: if verb == Verb::List { parameter("prefix") } else { key }.to_owned(),
         is_ranged: header("range").is_some(),
         has_signed_md5: header("authorization").is_some_and(|it| it.contains("content-md5")),
+        access_key: header("authorization")
+            .and_then(|it| it.split_once("Credential=")?.1.split('/').next())
+            .unwrap_or_default()
+            .to_owned(),
     };
 
     let mut rule_changed = state.rule_changed.subscribe();
@@ -63,6 +67,10 @@ async fn answer(
     match fault {
         Some(Fault::NotFound) => return refusal(StatusCode::NOT_FOUND, "NoSuchKey"),
         Some(Fault::Denied) => return refusal(StatusCode::FORBIDDEN, "AccessDenied"),
+        Some(Fault::WrongRegion) => {
+            return refusal(StatusCode::BAD_REQUEST, "AuthorizationHeaderMalformed");
+        }
+        Some(Fault::Moved) => return refusal(StatusCode::MOVED_PERMANENTLY, "PermanentRedirect"),
         Some(Fault::Full) => return refusal(StatusCode::FORBIDDEN, "QuotaExceeded"),
         Some(Fault::Unavailable) => return refusal(StatusCode::SERVICE_UNAVAILABLE, "SlowDown"),
         Some(Fault::Internal) => {

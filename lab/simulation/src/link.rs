@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
+use tessera_objects::MemoryBucket;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
@@ -65,6 +66,13 @@ impl Link {
             frozen_until: Arc::default(),
             cut_off_until: Arc::default(),
         }
+    }
+
+    /// The same connections, but to another cell.
+    pub(crate) fn to_bucket(&self, bucket: Arc<MemoryBucket>) -> Self {
+        let mut link = self.clone();
+        link.site.bucket = bucket;
+        link
     }
 
     /// How many of the node's calls a fault has made fail. One that was only slow does not count.

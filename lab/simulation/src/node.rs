@@ -11,7 +11,7 @@ use tessera_hub::Hub;
 use tessera_hub_takeover::{Migration, StoredRecords, take_over};
 use tessera_metadata::Metadata;
 use tessera_objects::{Objects, Owner};
-use tessera_store::Store;
+use tessera_store::{Store, StoredLayout};
 
 use crate::content::BLOCK_BYTES;
 use crate::dice::{chance, one_of};
@@ -45,7 +45,10 @@ impl Node {
     pub(crate) fn start_with(world: &Arc<World>, name: &str, halt: Arc<Halt>) -> Self {
         let link = Link::new(world, name, Site::original(world), halt);
         let metadata = Metadata::new(Arc::new(link.clone()), world.truth.partitions().len() as u16);
-        let objects = Objects::new(Owner::default(), vec![Arc::new(link.clone())]);
+        let cells = world.cells().into_iter().map(|bucket| Arc::new(link.to_bucket(bucket)) as _);
+        let objects = Objects::new(Owner::default(), cells.collect());
+        // It hears of no later change, unless it runs into one.
+        at_once(StoredLayout::follow(&world.truth, &objects));
         Self::assemble(link, metadata, objects)
     }
 

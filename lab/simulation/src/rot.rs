@@ -9,15 +9,15 @@ use futures::TryStreamExt;
 use parking_lot::Mutex;
 use tessera_chunking::Hash;
 use tessera_formats::Table;
-use tessera_objects::Bucket;
+use tessera_objects::{Bucket, ObjectKey};
 
 use crate::content::Content;
 use crate::dice::{below, one_of};
 use crate::world::{World, at_once};
 
-/// The chunks that have rotted in some object.
+/// The chunks that have rotted in some object, and the copies that have while another was sound.
 #[derive(Default)]
-pub(crate) struct Rot(Mutex<BTreeSet<Hash>>);
+pub(crate) struct Rot(Mutex<BTreeSet<Hash>>, Mutex<BTreeSet<ObjectKey>>);
 
 impl Rot {
     /// Flips one bit of one stored chunk, if there is any.
@@ -39,6 +39,28 @@ impl Rot {
         self.0.lock().insert(entry.hash);
         world.trace.count("chunks rotted", 1);
         world.trace.note("world", format_args!("chunk {} rots in {name}", entry.hash));
+    }
+
+    /// Flips a bit of a copy, or removes it. That excuses no chunk.
+    pub(crate) fn strike_copy(&self, world: &World, copy: &ObjectKey, removes: bool) {
+        let bucket = &world.cells()[usize::from(copy.cell.0)];
+        let mut bytes = world.object(copy).expect("a record names it").to_vec();
+        let place = below(bytes.len());
+        bytes[place] ^= 1;
+        at_once(if removes {
+            bucket.delete(&copy.name)
+        } else {
+            bucket.put(&copy.name, bytes.into())
+        });
+        self.1.lock().insert(copy.clone());
+        world.trace.note(
+            "world",
+            format_args!("copy {copy} is {}", if removes { "gone" } else { "rotten" }),
+        );
+    }
+
+    pub(crate) fn has_struck_copy(&self, copy: &ObjectKey) -> bool {
+        self.1.lock().contains(copy)
     }
 
     /// Ends every excuse, once the damaged files have been uploaded again.

@@ -19,7 +19,7 @@ use crate::{Promise, Violation, collection, keys, migration};
 /// In virtual time. A story that is still going by then is waiting for something that never comes.
 const LONGEST_STORY: Duration = Duration::from_secs(60 * 24 * 3600);
 
-/// Every bug of the models of collection and migration, and some of healing, restores and buckets, with the story that exposes it soonest.
+/// Every bug of the models of collection and migration, and some of healing, restores, buckets and second copies, with the story that exposes it soonest.
 pub const BUGS: &[(&str, Story)] = &[
     ("BUG_CHECK_BEFORE_PIN", Story::Collection),
     ("BUG_COMMIT_UNFENCED", Story::Collection),
@@ -48,6 +48,12 @@ pub const BUGS: &[(&str, Story)] = &[
     ("BUG_TOMBSTONES_IGNORED", Story::FreezeRace),
     ("BUG_UNREAD_IS_LOST", Story::Healing),
     ("BUG_DELETE_UNANNOUNCED", Story::RestoreRace),
+    ("BUG_COMPACT_ONE_COPY", Story::Copies),
+    ("BUG_OLD_COLLECTOR", Story::Copies),
+    ("BUG_PUBLISH_IN_CLOSED_CELL", Story::Copies),
+    ("BUG_SAME_CELL", Story::Copies),
+    ("BUG_SECOND_UNCONDITIONAL", Story::Copies),
+    ("BUG_SOURCE_UNVERIFIED", Story::Copies),
 ];
 
 /// What the nodes of a schedule are doing.
@@ -83,6 +89,8 @@ pub enum Story {
     Keys,
     /// The same for one key and its freeze, with stalls at every turn.
     FreezeRace,
+    /// The same as `Collection`, with two copies of each pack, while cells are drained, retired and lost.
+    Copies,
 }
 
 impl Story {
@@ -102,6 +110,7 @@ impl Story {
         Self::FalseTrees,
         Self::Keys,
         Self::FreezeRace,
+        Self::Copies,
     ];
 
     /// Its name on the command line.
@@ -121,6 +130,7 @@ impl Story {
             Self::FalseTrees => "false-trees",
             Self::Keys => "keys",
             Self::FreezeRace => "freeze-race",
+            Self::Copies => "copies",
         }
     }
 
@@ -138,6 +148,7 @@ impl Story {
             Self::FalseTrees => migration::lies::tell(world, Falsehood::OF_TREES).boxed_local(),
             Self::Keys => keys::tell(world).boxed_local(),
             Self::FreezeRace => keys::tell_race(world).boxed_local(),
+            Self::Copies => collection::copies::tell(world).boxed_local(),
             Self::Mistakes => files::mistakes::tell(world).boxed_local(),
             Self::RestoreRace => files::restore_race::tell(world).boxed_local(),
             Self::Healing => files::healing::tell(world).boxed_local(),

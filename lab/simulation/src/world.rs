@@ -4,11 +4,12 @@ use std::fmt::{Debug, Display};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tessera_catalog::{Catalog, Repository, RepositoryName};
 use tessera_metadata::{MemoryEngine, Metadata};
-use tessera_objects::{MemoryBucket, Objects};
+use tessera_objects::{Bucket, MemoryBucket, ObjectKey, Objects};
 use tessera_store::Store;
 use tokio_util::sync::CancellationToken;
 
@@ -17,6 +18,7 @@ use crate::dice::one_of;
 use crate::falsehood::Falsehoods;
 use crate::keys::LegacyBucket;
 use crate::legacy::Estate;
+use crate::promises::doubled::Doubled;
 use crate::promises::reachable::Reachable;
 use crate::rot::Rot;
 use crate::trace::Trace;
@@ -31,6 +33,8 @@ const PARTITIONS_OF_A_CLUSTER: u16 = 4096;
 pub(crate) struct World {
     pub(crate) engine: Arc<MemoryEngine>,
     pub(crate) bucket: Arc<MemoryBucket>,
+    /// The cells after the first, in a story that has any.
+    pub(crate) more_cells: OnceLock<Vec<Arc<MemoryBucket>>>,
     pub(crate) legacy: Mutex<Estate>,
     pub(crate) legacy_bucket: Mutex<LegacyBucket>,
     /// What nodes migrate with, if the story has a legacy hub.
@@ -51,6 +55,7 @@ pub(crate) struct World {
     is_audited: AtomicBool,
     calls: AtomicU64,
     reachable: Reachable,
+    doubled: Doubled,
 }
 
 impl World {
@@ -68,6 +73,7 @@ impl World {
             truth: Metadata::new(engine.clone(), partitions),
             engine,
             bucket: Arc::default(),
+            more_cells: OnceLock::new(),
             legacy: Mutex::default(),
             legacy_bucket: Mutex::default(),
             migration: OnceLock::new(),
@@ -83,7 +89,22 @@ impl World {
             call_log,
             calls: AtomicU64::new(0),
             reachable: Reachable::default(),
+            doubled: Doubled::default(),
         })
+    }
+
+    /// Every cell's bucket, in order.
+    pub(crate) fn cells(&self) -> Vec<Arc<MemoryBucket>> {
+        [&self.bucket]
+            .into_iter()
+            .chain(self.more_cells.get().into_iter().flatten())
+            .cloned()
+            .collect()
+    }
+
+    /// An object as it is at this instant.
+    pub(crate) fn object(&self, key: &ObjectKey) -> Option<Bytes> {
+        self.cells()[usize::from(key.cell.0)].get(&key.name, 0..u64::MAX).now_or_never()?.ok()
     }
 
     /// Makes every node that starts from now on forward to the legacy hub.
@@ -135,7 +156,7 @@ impl World {
     /// Checks what must hold at every instant. It is called after every change to a store.
     pub(crate) fn audit(&self) {
         if self.is_audited.load(Ordering::Relaxed)
-            && let Err(problem) = self.reachable.audit(self)
+            && let Err(problem) = self.reachable.audit(self).and_then(|()| self.doubled.audit(self))
         {
             self.violate(Promise::Reachable, problem);
         }

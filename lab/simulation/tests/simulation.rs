@@ -55,6 +55,19 @@ fn collection_keeps_every_promise() {
 }
 
 #[test]
+fn second_copies_survive_collection_retirement_and_a_lost_cell() {
+    let deeds = [
+        "packs mended",
+        "packs compacted",
+        "packs swept",
+        "cells retired",
+        "copies harmed",
+        "copies destroyed",
+    ];
+    assert_keeps_every_promise(Story::Copies, &deeds);
+}
+
+#[test]
 fn migration_keeps_every_promise() {
     let deeds = [
         "commits",
@@ -250,12 +263,12 @@ fn every_bug_of_the_models_has_a_counterpart() {
     for bug in scripted {
         assert!(named.remove(&bug), "{bug} is in no model");
     }
-    let others = [Story::Healing, Story::RestoreRace, Story::Keys, Story::FreezeRace];
-    let of_these_models = BUGS.iter().filter(|(_, story)| !others.contains(story));
+let others = [Story::Healing, Story::RestoreRace, Story::Keys, Story::FreezeRace, Story::Copies];
+    let of_these_models = BUGS.iter().filter(|(bug, story)| !others.contains(story) || *bug == "BUG_SECOND_UNCONDITIONAL");
     assert_eq!(named, of_these_models.map(|(bug, _)| (*bug).to_owned()).collect());
 }
 
-fn assert_catch_their_bugs(stories: [Story; 2]) {
+fn assert_catch_their_bugs(stories: &[Story]) {
     for &(bug, story) in BUGS.iter().filter(|(_, story)| stories.contains(story)) {
         let failure = search(story, Some(bug), 0..MOST_TO_CATCH, THREADS).failure;
         let (schedule, violation) = failure.unwrap_or_else(|| panic!("{bug} went unnoticed"));
@@ -269,23 +282,29 @@ fn assert_catch_their_bugs(stories: [Story; 2]) {
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "bugs can be planted only in debug builds")]
 fn every_bug_planted_in_collection_is_caught() {
-    assert_catch_their_bugs([Story::Collection, Story::SweepRace]);
+    assert_catch_their_bugs(&[Story::Collection, Story::SweepRace]);
 }
 
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "bugs can be planted only in debug builds")]
 fn every_bug_planted_in_migration_is_caught() {
-    assert_catch_their_bugs([Story::Migration, Story::SwitchRace]);
+    assert_catch_their_bugs(&[Story::Migration, Story::SwitchRace]);
 }
 
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "bugs can be planted only in debug builds")]
 fn every_bug_planted_in_healing_or_a_restore_is_caught() {
-    assert_catch_their_bugs([Story::Healing, Story::RestoreRace]);
+    assert_catch_their_bugs(&[Story::Healing, Story::RestoreRace]);
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "bugs can be planted only in debug builds")]
+fn every_bug_planted_in_second_copies_is_caught() {
+    assert_catch_their_bugs(&[Story::Copies]);
 }
 
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "bugs can be planted only in debug builds")]
 fn every_bug_planted_in_a_buckets_takeover_is_caught() {
-    assert_catch_their_bugs([Story::Keys, Story::FreezeRace]);
+    assert_catch_their_bugs(&[Story::Keys, Story::FreezeRace]);
 }

@@ -32,8 +32,11 @@ pub struct Options {
     /// How many independent Ceph clusters.
     #[arg(long, default_value_t = 1, conflicts_with = "embedded")]
     pub cells: usize,
+    /// Keep each pack in two cells, and take a cell for lost after five seconds.
+    #[arg(long, conflicts_with = "embedded")]
+    pub two_copies: bool,
     /// Only these kinds of fault. With none named there are no faults, and every error counts.
-    /// The legacy hub's lies and the operator's mistakes happen only if they are named.
+    /// The legacy hub's lies, the operator's mistakes and the faults of whole cells happen only if they are named.
     #[arg(long, value_delimiter = ',', num_args = 0..)]
     pub faults: Option<Vec<Kind>>,
     /// If there are blackouts, have one more as the load ends, when there is most to lose.
@@ -97,6 +100,9 @@ async fn perform(stage: &Stage, options: &Options, history_path: &Path) -> Resul
     let operators = Arc::new(Operators::new(&stage.admin_urls, ADMIN_TOKEN));
     let nemesis = Nemesis::prepare(stage, &recorder, kinds).await?;
     stage.open().await?;
+    if let Some(cluster) = stage.cluster().filter(|_| options.two_copies) {
+        cluster.operator().run(&["cell", "copies", "2", "--lost-after", "5s", "--no-wait"]).await?;
+    }
     let load = Load::connect(stage.access.clone(), recorder.clone()).await?;
     let teams = load.prepare(shape, &stage.legacy_url).await?;
     if stage.liar.is_some() {

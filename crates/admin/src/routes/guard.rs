@@ -54,8 +54,12 @@ pub(super) async fn operators_only(
 /// The fields of a JSON body that say something, apart from any that may hold a secret.
 fn summary(body: &[u8]) -> String {
     let Ok(Value::Object(mut fields)) = serde_json::from_slice(body) else { return String::new() };
-    fields.retain(|name, value| !name.contains("token") && !value.is_null());
+    let is_shown = |name: &String, value: &mut Value| {
+        !name.contains("token") && !name.contains("secret") && !value.is_null()
+    };
+    fields.retain(is_shown);
     for value in fields.values_mut() {
+        value.as_object_mut().into_iter().for_each(|inner| inner.retain(is_shown));
         let text = value.to_string();
         if text.len() > MAX_FIELD_BYTES {
             *value = format!("{}...", &text[..text.floor_char_boundary(MAX_FIELD_BYTES)]).into();

@@ -3,6 +3,7 @@
 pub mod accounts;
 pub mod audit;
 pub mod blocks;
+pub mod cells;
 pub mod collection;
 pub mod keys;
 pub mod migration;
@@ -32,6 +33,7 @@ impl Admin {
             .merge(accounts::routes())
             .merge(audit::routes())
             .merge(blocks::routes())
+            .merge(cells::routes())
             .merge(collection::routes())
             .merge(estate::routes())
             .merge(keys::routes())

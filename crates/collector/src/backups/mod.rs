@@ -130,7 +130,7 @@ impl Backups {
 
         let term = interval.clamp(SHORTEST_LEASE, LONGEST_LEASE);
         let mut lease = Lease::new(&self.metadata, Attempt::key(), version, term);
-        let work = async { Ok::<_, crate::Error>(self.make(id).await) };
+        let work = async { Ok::<_, crate::Error>(self.make(id, status.newest).await) };
         match lease.hold(|| attempt(true, status.clone()), work).await? {
             None => {}
             Some(Ok(backup)) => {
@@ -155,11 +155,15 @@ impl Backups {
         Ok(Duration::ZERO)
     }
 
-    /// Writes a backup's parts, and proves them and the store.
-    async fn make(&self, id: BackupId) -> Result<Backup> {
+    /// Writes a backup's parts, and proves them and the store. It avoids the cell of the `last`, so
+    /// that the loss of a cell leaves one of the two.
+    async fn make(&self, id: BackupId, last: Option<Backup>) -> Result<Backup> {
         self.tidy(id).await;
         let BackupSettings { copied_last, left_out, .. } = &self.settings;
-        let (engine, cell) = (self.metadata.clone().into_engine(), self.archive.0.choose_cell());
+        let (engine, objects) = (self.metadata.clone().into_engine(), &self.archive.0);
+        let elsewhere = objects.choose_cell_apart_from(last.map(|last| last.cell));
+        let cell =
+            elsewhere.filter(|it| !objects.is_outrun(*it)).unwrap_or_else(|| objects.choose_cell());
         let (file, pipe) = tokio::io::duplex(PIPE_BYTES);
         let copy = async { Ok(backup::create_without(engine, copied_last, left_out, file).await?) };
         let (bytes, contents) = futures::try_join!(self.archive.write(cell, id, pipe), copy)?;

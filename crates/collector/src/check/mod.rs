@@ -69,6 +69,9 @@ pub struct CheckReport {
     /// How many packs were repaired with chunks from the trash, or from objects that no record named.
     #[serde(default)]
     pub recovered_packs: u64,
+    /// How many copies of sound packs were found damaged, or could not be read. They get replaced.
+    #[serde(default)]
+    pub failed_copies: u64,
     /// How many roots were checked.
     pub files: u64,
     /// Those that are not whole.
@@ -132,6 +135,7 @@ struct Check<'a> {
     /// Which chunks of a damaged pack are lost, as of a version of its record.
     lost: Cache<(Hash, Version), ChunkSet>,
     recovered: AtomicU64,
+    failed_copies: AtomicU64,
     progress: Mutex<Progress>,
     /// `None` if the progress is not saved.
     saving: tokio::sync::Mutex<Option<Saving>>,
@@ -176,6 +180,7 @@ impl Collector {
         }
         report.damage.add(damage);
         report.recovered_packs = check.recovered.load(Relaxed);
+        report.failed_copies = check.failed_copies.load(Relaxed);
         check.discard_progress().await;
         Ok(report)
     }
@@ -199,6 +204,7 @@ impl<'a> Check<'a> {
             memory: Semaphore::new(PACKS_AT_ONCE),
             lost: Cache::new(REMEMBERED_PACKS),
             recovered: AtomicU64::new(0),
+            failed_copies: AtomicU64::new(0),
             progress: Mutex::default(),
             saving: None.into(),
             effort: Effort::new(UNSAVED_RECORDS),

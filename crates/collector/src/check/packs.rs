@@ -1,10 +1,11 @@
-//! Compares a pack's record with its object, and makes the record say what was found.
+//! Compares a pack's record with its objects, and makes the record say what was found.
 
 use std::sync::atomic::Ordering::Relaxed;
 
 use tessera_chunking::Hash;
 use tessera_formats::{ChunkSet, Table};
 use tessera_metadata::Versioned;
+use tessera_objects::ObjectKey;
 use tessera_store::PackRecord;
 
 use super::{Check, Depth};
@@ -19,6 +20,10 @@ impl Check<'_> {
         record: Versioned<PackRecord>,
         depth: Depth,
     ) -> Result<bool> {
+        if record.value.is_misplaced(&self.collector.store.objects().layout()) {
+            // A node whose layout was old may have published it without saying so.
+            self.collector.store.backlog().add(pack);
+        }
         let is_damaged = self.judge(pack, record, depth).await?;
         if is_damaged && self.recover(&pack, &ChunkSet::new()).await? {
             let record = self.metadata().get(&PackRecord::key(self.metadata(), &pack)).await?;
@@ -59,19 +64,27 @@ impl Check<'_> {
     }
 
     async fn has_structure(&self, pack: Hash, record: &PackRecord) -> bool {
+        let layout = self.collector.store.objects().layout();
+        let copies = record.copies().filter(|copy| !layout.of(copy.cell).is_gone());
+        let looks = copies.map(|copy| self.copy_has_structure(pack, record, copy));
+        let verdicts = futures::future::join_all(looks).await;
+        !verdicts.is_empty() && !verdicts.contains(&false)
+    }
+
+    async fn copy_has_structure(&self, pack: Hash, record: &PackRecord, copy: &ObjectKey) -> bool {
         self.throttle.admit(REQUEST_BYTES + u64::from(record.table_bytes)).await;
         self.effort.add_requests(2, record.table_bytes.into());
         let objects = self.collector.store.objects();
         let (front, end) = futures::join!(
-            objects.get(&record.object, 0..record.table_bytes.into()),
-            objects.get(&record.object, record.object_bytes - 1..record.object_bytes),
+            objects.get(copy, 0..record.table_bytes.into()),
+            objects.get(copy, record.object_bytes - 1..record.object_bytes),
         );
         // After any failure the caller reads the whole object, and that decides.
         let table = front.ok().and_then(|front| Table::of_pack(pack, &front));
         end.is_ok() && table.is_some_and(|table| table.present().contains_all(&record.present))
     }
 
-    /// The chunks that a record promises and its object cannot supply.
+    /// The chunks that a record promises and none of its objects can supply.
     pub(super) async fn lost_chunks(
         &self,
         pack: Hash,
@@ -79,11 +92,15 @@ impl Check<'_> {
     ) -> Result<ChunkSet> {
         let read = async {
             let _memory = self.memory.acquire().await.expect("it is never closed");
-            let object_bytes = record.value.object_bytes;
+            let object_bytes = record.value.object_bytes * record.value.copies().count() as u64;
             self.throttle.admit(REQUEST_BYTES.max(object_bytes)).await;
             self.effort.add_requests(1, object_bytes);
             self.collector.metrics.verified_bytes.inc_by(object_bytes);
-            Ok(self.collector.store.unreadable_chunks(&pack, &record.value).await?)
+            let unread = self.collector.store.read_copies(&pack, &record.value).await?;
+            let failed = (unread.damaged_copies + unread.silent_copies) as u64;
+            self.failed_copies
+                .fetch_add(if unread.chunks.is_empty() { failed } else { 0 }, Relaxed);
+            Ok(unread.chunks)
         };
         self.lost.get_or_insert_async(&(pack, record.version), read).await
     }

@@ -33,7 +33,7 @@ impl Run<'_> {
                 patiently(self.settings, || async { Ok(self.metadata().get(&key).await?) });
             let Some(record) = record.await? else { return Ok(()) };
             let judge = || check.pack(pack, record.clone(), Depth::Data);
-            if self.in_cell(record.value.object.cell, judge).await? == Some(false) {
+            if self.in_cell(self.cell_to_read(&record.value), judge).await? == Some(false) {
                 self.progress.lock().suspects.remove(&pack);
             }
             Ok(())

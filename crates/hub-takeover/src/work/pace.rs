@@ -5,6 +5,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use tessera_legacy::{Pacing, Window};
 use tessera_migration::{Haste, Orders, Rates};
+use tessera_store::Store;
 
 use crate::work::OverloadLimit;
 
@@ -13,6 +14,7 @@ pub(crate) struct Pacer {
     pub(crate) rates: Arc<Rates>,
     pub(crate) orders: Arc<Orders>,
     pub(crate) overload_limit: Arc<OverloadLimit>,
+    pub(crate) store: Store,
     /// The bytes that pulls have stored and this node has yet to book. A task is booking them whenever there are any.
     pub(crate) owed: Arc<parking_lot::Mutex<u64>>,
     /// For requests to the legacy hub that no user is waiting for.
@@ -24,6 +26,7 @@ impl Pacer {
     pub(crate) async fn pace(&self, bytes: u64, haste: Haste) {
         if haste == Haste::Ordinary {
             self.overload_limit.admit(bytes).await;
+            self.store.backlog().give_way(bytes).await;
         }
         self.rates.admit_bytes(bytes, haste).await;
     }

@@ -1,7 +1,7 @@
 //! Reads files past every shared cache, and says exactly which stored bytes such a read depends on.
 //!
 //! Invariant (kept): two fingerprints of a file are equal only if the store has the same epoch, the
-//! root the same manifest, and each of its packs the same object with the same stamp. A file has no
+//! root the same manifest, and each of its packs the same objects with the same stamps. A file has no
 //! fingerprint if a pack of it is missing, has lost one of its chunks, or is marked as damaged.
 
 use std::collections::BTreeMap;
@@ -20,7 +20,7 @@ use crate::{Error, Manifest, PackRecord, Result, Root, Store};
 
 const PACKS_AT_ONCE: usize = 16;
 
-/// A pack's record and its object's stamp, or `None` if the pack is missing or marked as damaged.
+/// A pack's record and its objects' stamps, or `None` if the pack is missing or marked as damaged.
 type Seen = Option<Arc<(PackRecord, String)>>;
 
 /// A reader whose caches start empty. It remembers every pack that it meets, so keep it only for a
@@ -77,6 +77,7 @@ impl ColdReader {
         while let Some(seen) = packs.try_next().await? {
             let Some((record, stamp)) = seen.as_deref() else { return Ok(None) };
             hasher.update(&encode(&(&record.object, stamp)));
+            record.second.iter().for_each(|second| hasher.update(&encode(second)));
         }
         Ok(Some(hasher.finish()))
     }
@@ -88,11 +89,21 @@ impl ColdReader {
         let record = self.store.pack_records([&pack]).await?.pop().flatten();
         let mut seen = None;
         if let Some(record) = record.filter(|record| !record.damaged) {
-            let stamp =
-                || async { Ok::<_, Error>(self.store.objects().stamp(&record.object).await?) };
-            seen = self.store.patiently(stamp).await?.map(|stamp| Arc::new((record, stamp)));
+            seen = self.stamps(&record).await?.map(|stamps| Arc::new((record, stamps)));
         }
         Ok(self.packs.lock().entry(pack).or_insert(seen).clone())
+    }
+
+    /// Those of a pack's copies, end to end. A copy in a lost cell has none.
+    async fn stamps(&self, record: &PackRecord) -> Result<Option<String>> {
+        let (objects, mut stamps) = (self.store.objects(), String::new());
+        for copy in record.copies().filter(|it| !objects.layout().of(it.cell).is_gone()) {
+            let Some(stamp) = self.store.patiently(|| objects.stamp(copy)).await? else {
+                return Ok(None);
+            };
+            stamps += &stamp;
+        }
+        Ok(Some(stamps).filter(|stamps| !stamps.is_empty()))
     }
 }
 

@@ -212,7 +212,7 @@ impl Store {
             Route::Cached => self.blocks().get(span, false).await?,
             Route::ForACrowd => self.blocks().get(span, true).await?,
             Route::Direct => {
-                vec![self.blocks().get_uncached(&span.object, span.range.clone()).await?]
+                vec![Box::pin(self.blocks().get_directly(&span.object, span.range.clone())).await?]
             }
         })
     }

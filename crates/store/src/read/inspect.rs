@@ -3,7 +3,7 @@
 //! Invariant (saved): a pack gets a record only after its object was read back as it was written.
 //!
 //! Invariant (saved): unless [`Settings::inspect_reused`](crate::Settings) is off, an upload, a copy
-//! or an import makes a root only if each chunk that it reuses was read from its object, past every
+//! or an import makes a root only if each chunk that it reuses was read from a copy, past every
 //! cache and since it began, and had its checksum. So it cannot inherit damage that nobody has found.
 
 use std::collections::BTreeMap;
@@ -106,7 +106,10 @@ impl Store {
         parts: &[Bytes],
     ) -> Result<bool> {
         for _ in 0..ATTEMPTS {
-            let mut stored = match self.get_in_turn(object, span.clone()).await {
+            let mut stored = match self
+                .in_turn(object, &span, self.objects().get(object, span.clone()))
+                .await
+            {
                 Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Corrupt) => {
                     continue;
                 }
@@ -119,9 +122,14 @@ impl Store {
         Ok(false)
     }
 
-    async fn get_in_turn(&self, object: &ObjectKey, span: Range<u64>) -> Result<Bytes> {
+    /// Runs `get`, which fetches `span` of `object`.
+    async fn in_turn(
+        &self,
+        object: &ObjectKey,
+        span: &Range<u64>,
+        get: impl Future<Output = tessera_objects::Result<Bytes>>,
+    ) -> Result<Bytes> {
         let (depth, due) = (&self.0.reading.fetching.depth, Due::new(Instant::now() + DEFERENCE));
-        let get = self.objects().get(object, span.clone());
         Ok(depth.run(object.cell, span.end - span.start, &due, get).await?)
     }
 
@@ -130,7 +138,8 @@ impl Store {
     }
 
     async fn read_back_table(&self, pack: &OpenPack) -> Result<()> {
-        let front = self.objects().get(&pack.object, 0..pack.table.table_bytes().into()).await?;
+        let front =
+            self.0.twins.get_named(&pack.object, 0..pack.table.table_bytes().into()).await?;
         let is_same = Table::parse(&front).ok().as_ref() == Some(&pack.table);
         is_same.then_some(()).ok_or_else(|| Error::damaged(&pack.hash, "its table has changed"))
     }
@@ -162,7 +171,8 @@ impl Store {
         pack: Arc<OpenPack>,
         (span, numbers): (Range<u64>, Vec<u32>),
     ) -> Result<()> {
-        let stored = self.get_in_turn(&pack.object, span.clone()).await?;
+        let get = self.0.twins.get_named(&pack.object, span.clone());
+        let stored = self.in_turn(&pack.object, &span, get).await?;
         background(move || {
             let (mut plain, start) = (Buffer::new(MAX_CHUNK_BYTES), span.start as usize);
             numbers.into_iter().try_for_each(|number| {

@@ -49,6 +49,7 @@ pub(crate) use self::inspect::{PackReading, READ_BACK_BYTES};
 pub use self::locations::Locations;
 pub(crate) use self::open::OpenPack;
 use self::open::{OpenPacks, Route};
+pub use self::whole::Unread;
 use crate::{Error, Manifest, Result, Root, Settings, Store};
 
 /// The most tables that are loaded for a read that may never come.

@@ -19,7 +19,7 @@ use tessera_runtime::phase::{Phase, timed};
 use crate::{Error, PackRecord, Result, Store};
 
 /// How often an object that its record still names is tried before it is called damaged.
-const ATTEMPTS_BEFORE_DAMAGE: u32 = 3;
+const ATTEMPTS_BEFORE_DAMAGE: usize = 3;
 const PAUSE_BETWEEN_ATTEMPTS: Duration = Duration::from_millis(50);
 const LEAST_CACHE_BYTES: u64 = 16 << 20;
 
@@ -101,7 +101,7 @@ impl Store {
     pub(super) async fn open_current(&self, pack: &Hash) -> Result<Arc<OpenPack>> {
         let known = self.open_pack(pack).await?;
         let record = self.pack_records([pack]).await?.pop().flatten();
-        if record.is_some_and(|record| record.object == known.object) {
+        if record.is_some_and(|record| record.names(&known.object)) {
             return Ok(known);
         }
         let load = |record, route| self.load_table(pack, record, route);
@@ -183,7 +183,8 @@ impl Store {
         F: Future<Output = Result<T>>,
     {
         let pack = known.hash;
-        if let Ok(found) = read(known, first_route).await {
+        let has_moved = self.objects().layout().of(known.object.cell).is_gone();
+        if !has_moved && let Ok(found) = read(known, first_route).await {
             return Ok(found);
         }
         let read = &read;
@@ -195,7 +196,8 @@ impl Store {
         .await
     }
 
-    /// Runs `read` on the object that a pack's record names, following the pack if it moves.
+    /// Runs `read` on each object that a pack's record names until one serves, following the pack if
+    /// it moves. The record that `read` is given has that object first.
     async fn with_current_object<T, F>(
         &self,
         pack: &Hash,
@@ -205,14 +207,14 @@ impl Store {
         F: Future<Output = Result<T>>,
     {
         let key = PackRecord::key(self.metadata(), pack);
-        let mut failed: Option<(ObjectKey, u32, Error)> = None;
+        let mut failed: Option<(PackRecord, usize, Error)> = None;
         loop {
             let record = self.patiently(|| self.metadata().get(&key)).await?;
-            let record = record.ok_or(Error::Gone { pack: *pack })?.value;
+            let mut record = self.better_first(record.ok_or(Error::Gone { pack: *pack })?.value);
             let attempts = match failed.take() {
-                Some((object, attempts, error)) if object == record.object => {
-                    if attempts == ATTEMPTS_BEFORE_DAMAGE {
-                        self.report_damage(pack, &object).await.ok();
+                Some((tried, attempts, error)) if record.copies().all(|it| tried.names(it)) => {
+                    if attempts >= ATTEMPTS_BEFORE_DAMAGE * record.copies().count() {
+                        self.report_damage(pack, &tried).await.ok();
                         return Err(if error.is_engine() {
                             Error::damaged(pack, error)
                         } else {
@@ -224,12 +226,22 @@ impl Store {
                 }
                 _ => 0,
             };
+            // The first attempt may have been misled by a cache, so the better copy gets two.
+            let is_others_turn = matches!(attempts, 2 | 4 | 5);
+            if let Some(second) = record.second.as_mut().filter(|_| is_others_turn) {
+                std::mem::swap(&mut record.object, second);
+            }
             let route = if attempts == 0 { Route::Cached } else { Route::Direct };
             match self.patiently(|| read(record.clone(), route)).await {
                 Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Corrupt) => {
-                    failed = Some((record.object, attempts + 1, error));
+                    failed = Some((record, attempts + 1, error));
                 }
-                outcome => return outcome,
+                outcome => {
+                    if attempts > 0 && record.second.is_some() {
+                        Box::pin(self.suspect(pack, &record)).await;
+                    }
+                    return outcome;
+                }
             }
         }
     }

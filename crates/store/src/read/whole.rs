@@ -15,10 +15,43 @@ use crate::{PackRecord, Result, Store};
 /// How often an object is asked for.
 pub(crate) const ATTEMPTS: usize = 3;
 
+/// What reading every copy of a pack has shown.
+pub struct Unread {
+    /// The chunks that its record promises, and that no copy gave.
+    pub chunks: ChunkSet,
+    /// How many copies answered, and lacked a chunk.
+    pub damaged_copies: usize,
+    /// How many did not answer, or lie in lost cells.
+    pub silent_copies: usize,
+}
+
+impl Unread {
+    pub(crate) fn are_all_whole(&self) -> bool {
+        self.damaged_copies + self.silent_copies == 0
+    }
+}
+
 impl Store {
-    /// What `parse` makes of an object, or `None` if the object was not found or `parse` refused
-    /// it on every attempt. That means "cannot be read now", and never "is empty" or "is lost".
-    pub async fn parse_object<T: Send + 'static>(
+    /// What `parse` makes of any copy of a pack, or `None` if none was found or `parse` refused
+    /// each on every attempt. That means "cannot be read now", and never "is empty" or "is lost".
+    pub async fn parse_pack<T: Send + 'static>(
+        &self,
+        record: &PackRecord,
+        parse: impl Fn(&Bytes) -> Option<T> + Clone + Send + 'static,
+    ) -> Result<Option<T>> {
+        let mut outcome = Ok(None);
+        for object in self.better_first(record.clone()).copies() {
+            match self.parse_object(object, parse.clone()).await {
+                Ok(None) => {}
+                Err(error) => outcome = Err(error),
+                parsed => return parsed,
+            }
+        }
+        outcome
+    }
+
+    /// The same for one object.
+    pub(crate) async fn parse_object<T: Send + 'static>(
         &self,
         object: &ObjectKey,
         parse: impl Fn(&Bytes) -> Option<T> + Clone + Send + 'static,
@@ -33,11 +66,46 @@ impl Store {
         Ok(None)
     }
 
-    /// The chunks that a record promises, and that no attempt could read from its object.
+    /// The chunks that a record promises, and that no attempt could read from any of its objects.
     pub async fn unreadable_chunks(&self, pack: &Hash, record: &PackRecord) -> Result<ChunkSet> {
-        let (pack, mut unread) = (*pack, record.present.clone());
+        Ok(self.read_copies(pack, record).await?.chunks)
+    }
+
+    /// Reads every copy that is not in a lost cell, and has a damaged one replaced if there is another.
+    /// A cell's failure is an error only if that copy could have made a difference.
+    pub async fn read_copies(&self, pack: &Hash, record: &PackRecord) -> Result<Unread> {
+        let chunks = record.present.clone();
+        let mut unread = Unread { chunks, damaged_copies: 0, silent_copies: 0 };
+        let (layout, mut failure) = (self.objects().layout(), None);
+        for object in record.copies() {
+            if layout.of(object.cell).is_gone() {
+                unread.silent_copies += 1;
+                continue;
+            }
+            match self.unreadable_in(*pack, object, record.present.clone()).await {
+                Ok(chunks) => {
+                    unread.damaged_copies += usize::from(!chunks.is_empty());
+                    unread.chunks = unread.chunks.intersection(&chunks);
+                }
+                Err(error) => {
+                    (unread.silent_copies, failure) = (unread.silent_copies + 1, Some(error))
+                }
+            }
+        }
+        if unread.damaged_copies > 0 && record.second.is_some() {
+            self.suspect(pack, record).await;
+        }
+        failure.filter(|_| !unread.chunks.is_empty()).map_or(Ok(unread), Err)
+    }
+
+    async fn unreadable_in(
+        &self,
+        pack: Hash,
+        object: &ObjectKey,
+        mut unread: ChunkSet,
+    ) -> Result<ChunkSet> {
         for _ in 0..ATTEMPTS {
-            let answer = self.objects().get_whole(&record.object).await;
+            let answer = self.objects().get_whole(object).await;
             // The bucket has made its own attempts, which on S3 take half a minute.
             if let Err(ObjectsError::Unreadable { .. }) = answer {
                 break;

@@ -63,11 +63,13 @@ async fn files_are_written_and_read_though_glances_miss_a_pack_or_its_move() {
         let (owner, first) = (repository("a"), noise(1, 4 * MIB));
         let first_root = write(&store, owner, &first).await;
 
-        let before = records::<PackRecord>(&store).await.remove(0).object;
-        let pack = tessera_store::Intent::pack_of(&before).unwrap();
+        let before = records::<PackRecord>(&store).await.remove(0);
+        let pack = tessera_store::Intent::pack_of(&before.object).unwrap();
         store.report_damage(&pack, &before).await.unwrap();
         write(&cold(&store), owner, &first).await;
-        assert!(records::<PackRecord>(&store).await.iter().all(|pack| pack.object != before));
+        assert!(
+            records::<PackRecord>(&store).await.iter().all(|pack| pack.object != before.object)
+        );
 
         let second = edited(&first, 0..MIB, 2);
         let second_root = write(&cold(&store), owner, &second).await;

@@ -65,6 +65,12 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     if *recovered_packs > 0 {
         text += &format!("Recovered     {recovered_packs} packs, from the trash or from strays\n");
     }
+    if report.failed_copies > 0 {
+        let count = report.failed_copies;
+        text += &format!(
+            "Bad copies    {count}, of packs whose other copy is sound; see `tessera cell list`\n"
+        );
+    }
     if *damaged_packs > 0 {
         text += &format!("DAMAGED       {damaged_packs} packs\n");
     }

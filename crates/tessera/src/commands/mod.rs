@@ -3,6 +3,7 @@
 mod audit;
 pub(crate) mod backup;
 mod block;
+mod cell;
 mod check;
 mod completions;
 mod config;
@@ -52,6 +53,7 @@ pub(crate) enum Command {
     Quota(quota::Args),
     Block(block::Args),
     Audit(audit::Args),
+    Cell(cell::Args),
     Backup(backup::Args),
     Etcd(etcd::Args),
     Completions(completions::Args),
@@ -79,6 +81,7 @@ impl Command {
             Self::Quota(args) => quota::run(args, output).await,
             Self::Block(args) => block::run(args, output).await,
             Self::Audit(args) => audit::run(args, output).await,
+            Self::Cell(args) => cell::run(args, output).await,
             Self::Backup(args) => backup::run(args, output).await,
             Self::Etcd(args) => etcd::run(args, output).await,
             Self::Completions(args) => completions::run(args),

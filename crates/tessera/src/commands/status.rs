@@ -76,6 +76,12 @@ fn describe(Status { census, backups, format_level, nodes, problems }: &Status) 
     if census.estimated {
         lines.push("Estimated     from a sample of packs, until the first count has ended".into());
     }
+    if census.one_copy_bytes > 0 {
+        lines.push(format!(
+            "One copy      {}; see `tessera cell list`",
+            bytes(census.one_copy_bytes)
+        ));
+    }
     if census.damaged_packs > 0 {
         let packs = counted(census.damaged_packs, "pack");
         lines.push(format!("DAMAGED       {packs}; run `tessera check` to list the files"));

@@ -58,7 +58,13 @@ pub(super) async fn run(
         buckets: engines.buckets()?,
         location: engines.location()?,
         copy_from: options.copy_objects_from.map(open_source).transpose()?,
-        lost_cells: options.lost_cell.into_iter().map(Cell).collect(),
+        lost_cells: options
+            .lost_cell
+            .into_iter()
+            .map(Cell)
+            .chain(engines.retired_cells())
+            .collect(),
+        retired_cells: engines.retired_cells(),
     };
     // Once the cells are claimed, neither store can start until the log has been read.
     Objects::new(Owner::default(), takeover.buckets.clone()).check_deletion_log().await?;

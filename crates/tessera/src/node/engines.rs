@@ -1,5 +1,6 @@
 //! Opens the two engines: SQLite or etcd, and a directory or S3.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
@@ -7,14 +8,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use tessera_admin::Error as AdminError;
 use tessera_metadata::engine::Engine;
 use tessera_metadata::{
     Error as MetadataError, EtcdEngine, EtcdSettings, Identity, Metadata, SqliteEngine,
 };
-use tessera_objects::{Bucket, Cell, DirectoryBucket, Objects, Owner, S3Bucket, S3Settings};
+use tessera_objects::{
+    Bucket, Cell, CellState, DirectoryBucket, MemoryBucket, Objects, Owner, S3Bucket, S3Settings,
+};
 use tessera_ownership::{Location, join};
 use tessera_runtime::ErrorKind;
+use tessera_store::StoredLayout;
 
 use super::witness::{CellWitness, Place};
 use crate::exit::failure;
@@ -34,6 +39,8 @@ pub(crate) struct Engines {
     cells: Vec<S3Settings>,
     write_cells: Vec<Cell>,
     expect_store: bool,
+    /// The buckets that were last opened, by cell.
+    opened: Mutex<BTreeMap<usize, Arc<S3Bucket>>>,
     pub(crate) partitions: u16,
 }
 
@@ -53,6 +60,7 @@ impl Engines {
             partitions: settings.partitions.unwrap_or(usual),
             write_cells: settings.write_cells.iter().copied().map(Cell).collect(),
             expect_store: settings.expect_store,
+            opened: Mutex::default(),
             etcd,
             cells,
         })
@@ -62,7 +70,7 @@ impl Engines {
     pub(super) fn check(&self) -> Result<(), AdminError> {
         self.etcd.iter().try_for_each(EtcdSettings::check)?;
         let invalid = |fix: String| Err(AdminError::new(ErrorKind::Invalid, fix));
-        for (number, cell) in self.cells.iter().enumerate() {
+        for (number, cell) in self.cells.iter().enumerate().filter(|(_, cell)| !cell.retired) {
             S3Bucket::new(cell.clone())?;
             let is_same =
                 |it: &S3Settings| it.bucket == cell.bucket && it.endpoint == cell.endpoint;
@@ -127,13 +135,50 @@ impl Engines {
     /// The cells' buckets, in order, whoever owns them.
     pub(crate) fn buckets(&self) -> Result<Vec<Arc<dyn Bucket>>, AdminError> {
         let mut buckets: Vec<Arc<dyn Bucket>> = Vec::new();
-        for cell in &self.cells {
-            buckets.push(Arc::new(S3Bucket::new(cell.clone())?));
+        for (number, cell) in self.cells.iter().enumerate() {
+            if cell.retired {
+                // A restore finds it empty, and no node writes to it.
+                buckets.push(Arc::new(MemoryBucket::default()));
+                continue;
+            }
+            let bucket = Arc::new(S3Bucket::new(cell.clone())?);
+            self.opened.lock().insert(number, bucket.clone());
+            buckets.push(bucket);
         }
         if buckets.is_empty() {
             buckets.push(Arc::new(DirectoryBucket::open(self.data.join(OBJECTS))?));
         }
         Ok(buckets)
+    }
+
+    /// The cells that the settings call retired.
+    pub(crate) fn retired_cells(&self) -> Vec<Cell> {
+        (0..)
+            .map(Cell)
+            .zip(&self.cells)
+            .filter(|(_, it)| it.retired)
+            .map(|(cell, _)| cell)
+            .collect()
+    }
+
+    /// The S3 buckets behind the handle that was last opened, by cell.
+    pub(super) fn opened_buckets(&self) -> BTreeMap<usize, Arc<S3Bucket>> {
+        self.opened.lock().clone()
+    }
+
+    /// Otherwise the node would claim a bucket that lies in its memory, or miss a cell's packs.
+    async fn check_retired(&self, metadata: &Metadata) -> Result<(), AdminError> {
+        for cell in self.retired_cells() {
+            if StoredLayout::read(metadata).await?.0.of(cell).state != CellState::Retired {
+                let fix = format!(
+                    "the settings say that cell {0} is retired, but it is not; name its bucket, and \
+                     run `tessera cell retire {0}` first",
+                    cell.0
+                );
+                return Err(AdminError::new(ErrorKind::Invalid, fix));
+            }
+        }
+        Ok(())
     }
 
     /// Where an embedded store is kept. Both engines must have been opened.
@@ -187,6 +232,7 @@ impl Engines {
             Ok(Metadata::open(self.metadata_engine().await?, self.partitions).await?)
         })
         .await?;
+        until_answered(&tell, || self.check_retired(&metadata)).await?;
         let owner = Owner { store: identity.store, epoch: identity.epoch };
         let mut objects = Objects::new(owner, self.buckets()?);
         if !self.write_cells.is_empty() {

@@ -1,6 +1,7 @@
 //! A node's life: bind, open the engines, serve, drain.
 
 mod availability;
+mod cell_keys;
 mod check;
 mod client_routes;
 mod connections;

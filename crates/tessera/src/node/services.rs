@@ -15,6 +15,7 @@ use tessera_buckets::Buckets;
 use tessera_cache::DiskCache;
 use tessera_collector::{BackupArchive, Backups, Collector};
 use tessera_gateway::Browsers;
+use tessera_copies::Copies;
 use tessera_hub::Hub;
 use tessera_hub_takeover::{Attachment, Backfill, StoredRecords, take_over};
 use tessera_jobs::SignalReader;
@@ -114,11 +115,17 @@ impl Assembly {
         objects.register_metrics(&mut registry);
         store.register_metrics(&mut registry);
         collector.register_metrics(&mut registry);
+        let copies = Copies::new(store.clone());
+        copies.register_metrics(&mut registry);
 
         let mut workers = JoinSet::new();
         let signals = SignalReader::new(metadata.clone());
         let (checked, signal) = (attachment.clone(), signals.signal());
         workers.spawn(async move { checked.keep_checking(signal).await });
+        workers.spawn(copies.clone().run(settings.roles.contains(&Role::Worker), signals.signal()));
+        if let Some(config) = settings.config.clone() {
+            workers.spawn(super::cell_keys::keep_reloading(config, engines.opened_buckets()));
+        }
         if settings.roles.contains(&Role::Worker) {
             let rhythm = settings.collection.collecting();
             workers.spawn(collector.clone().keep_collecting(
@@ -223,6 +230,7 @@ impl Assembly {
             audit_log,
             catalog,
             collector,
+            copies,
             collection,
             migration: migration.clone(),
             bucket_takeover,

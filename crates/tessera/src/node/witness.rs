@@ -11,7 +11,7 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, future};
 use parking_lot::Mutex;
 use tessera_metadata::{Error, ProgressWitness, Result};
-use tessera_objects::{Error as ObjectsError, Markers, Objects};
+use tessera_objects::{Cell, Error as ObjectsError, Markers, NoDeleting, Objects};
 use tokio::time::{Instant, timeout, timeout_at};
 
 /// Two, so that one cell that is down neither stops the witness nor keeps a node from starting.
@@ -25,15 +25,15 @@ const GRACE: Duration = Duration::from_millis(500);
 /// How long a node that starts waits for the cells that it does not keep markers in.
 const PATIENCE_WITH_OTHERS: Duration = Duration::from_secs(2);
 
+const PROGRESS: &str = "progress";
+const NOTICES: &str = "notices";
+
 /// Markers in the first cells that can be written to. A takeover begins with none.
 pub(super) struct CellWitness {
-    own: Vec<Markers>,
-    /// The other cells. They have the latest markers if `write_cells` has just been changed, so
-    /// they are asked too, but only the first time that each name is read.
-    others: Vec<Markers>,
-    read_before: Mutex<HashSet<String>>,
-    /// Where notices are kept, in the same cells as `own`.
-    notices: Vec<Markers>,
+    objects: Objects<NoDeleting>,
+    /// The other cells have the latest markers if the writable ones have just changed. So they are
+    /// asked too, but only the first time that each name is read from these.
+    read_before: Mutex<HashSet<(Vec<Cell>, String)>>,
     place: Place,
     data: PathBuf,
 }
@@ -50,34 +50,36 @@ pub(super) enum Place {
 
 impl CellWitness {
     pub(super) fn new(objects: &Objects, place: Place, data: PathBuf) -> Self {
-        let own: Vec<_> =
-            objects.cells().filter(|cell| objects.is_writable(*cell)).take(CELLS).collect();
-        let markers = |cell| objects.markers(cell, "progress");
-        Self {
-            others: objects.cells().filter(|cell| !own.contains(cell)).map(markers).collect(),
-            notices: own.iter().map(|cell| objects.markers(*cell, "notices")).collect(),
-            own: own.into_iter().map(markers).collect(),
-            read_before: Mutex::default(),
-            place,
-            data,
-        }
+        Self { objects: objects.without_deleting(), read_before: Mutex::default(), place, data }
+    }
+
+    fn own_cells(&self) -> Vec<Cell> {
+        self.objects.writable_cells().into_iter().take(CELLS).collect()
+    }
+
+    fn own(&self, topic: &str) -> Vec<Markers> {
+        self.own_cells().into_iter().map(|cell| self.objects.markers(cell, topic)).collect()
     }
 }
 
 #[async_trait]
 impl ProgressWitness for CellWitness {
     async fn read(&self, name: &str) -> Result<Vec<Bytes>> {
-        let others = if self.read_before.lock().contains(name) { &[][..] } else { &self.others };
+        let (asked, own) = ((self.own_cells(), name.to_owned()), self.own(PROGRESS));
+        let is_first = !self.read_before.lock().contains(&asked);
+        let others = self.objects.cells().filter(|cell| is_first && !asked.0.contains(cell));
+        let others = Vec::from_iter(others.map(|cell| self.objects.markers(cell, PROGRESS)));
         let others = others.iter().map(|markers| timeout(PATIENCE_WITH_OTHERS, markers.get(name)));
-        let own = at_least_one(self.own.iter().map(|markers| markers.get(name)).collect());
+        let own = at_least_one(own.iter().map(|markers| markers.get(name)).collect());
         let (own, others) = future::join(own, future::join_all(others)).await;
         let copies = own?.into_iter().chain(others.into_iter().flatten().flatten());
-        self.read_before.lock().insert(name.to_owned());
+        self.read_before.lock().insert(asked);
         Ok(copies.flatten().collect())
     }
 
     async fn write(&self, name: &str, value: Bytes) -> Result<()> {
-        let writes = self.own.iter().map(|markers| markers.replace(name, value.clone()));
+        let own = self.own(PROGRESS);
+        let writes = own.iter().map(|markers| markers.replace(name, value.clone()));
         at_least_one(writes.collect()).await.map(drop)
     }
 
@@ -90,16 +92,18 @@ impl ProgressWitness for CellWitness {
     }
 
     async fn notices(&self) -> Result<Vec<String>> {
-        Ok(at_least_one(self.notices.iter().map(Markers::list).collect()).await?.concat())
+        Ok(at_least_one(self.own(NOTICES).iter().map(Markers::list).collect()).await?.concat())
     }
 
     async fn post_notice(&self, name: &str) -> Result<Vec<String>> {
-        let posts = self.notices.iter().map(|notices| post_and_list(notices, name));
+        let own = self.own(NOTICES);
+        let posts = own.iter().map(|notices| post_and_list(notices, name));
         Ok(at_least_one(posts.collect()).await?.concat())
     }
 
     async fn remove_notice(&self, name: &str) -> Result<()> {
-        let removals = self.notices.iter().map(|notices| notices.remove(name));
+        let own = self.own(NOTICES);
+        let removals = own.iter().map(|notices| notices.remove(name));
         at_least_one(removals.collect()).await.map(drop)
     }
 

@@ -276,5 +276,6 @@ pub(super) fn pack_record() -> PackRecord {
         condemned: ChunkSet::new(),
         condemned_at: Timestamp::default(),
         damaged: false,
+        second: None,
     }
 }

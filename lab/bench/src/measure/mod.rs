@@ -29,6 +29,7 @@ mod legacy_load;
 mod lfs_files;
 mod long_backup;
 mod long_manifest;
+mod lost_cell;
 mod many_repositories;
 mod many_workers;
 mod metadata_calls;
@@ -130,6 +131,8 @@ enum Benchmark {
     LongBackup(long_backup::Args),
     /// Range reads from a file of 1.5 million chunks, against those from a small file.
     LongManifest(long_manifest::Args),
+    /// The main job with two copies, while a storage daemon is frozen, or a cell destroyed or retired.
+    LostCell(lost_cell::Args),
     /// The cost and memory of migrating 400,000 small repositories.
     ManyRepositories(many_repositories::Args),
     /// How soon up to a thousand workers reach full speed, and how much they then migrate.
@@ -205,6 +208,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::LfsFiles(args) => lfs_files::run(args)?,
         Benchmark::LongBackup(args) => long_backup::run(args).await?,
         Benchmark::LongManifest(args) => long_manifest::run(args).await?,
+        Benchmark::LostCell(args) => lost_cell::run(args).await?,
         Benchmark::ManyRepositories(args) => many_repositories::run(args).await?,
         Benchmark::ManyWorkers(args) => many_workers::run(args),
         Benchmark::MetadataCalls(args) => metadata_calls::run(args)?,

@@ -76,6 +76,10 @@ pub struct Options {
     pub tls: bool,
     /// Whether pack records and hints lie several to a key, as in a store of full size.
     pub bucketed: bool,
+    /// Whether each cell keeps objects as four parts and two of parity, on six storage daemons or
+    /// more, and not as three replicas.
+    #[serde(default)]
+    pub erasure_coded: bool,
     /// More lines for `ceph.conf`.
     pub ceph_settings: String,
     /// More flags for etcd.
@@ -103,6 +107,7 @@ impl Default for Options {
             osd_grace_seconds: 3,
             tls: false,
             bucketed: false,
+            erasure_coded: false,
             ceph_settings: String::new(),
             etcd_flags: Vec::new(),
             environment,

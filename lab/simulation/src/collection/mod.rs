@@ -6,6 +6,7 @@
 
 pub(crate) mod chunked;
 mod client;
+pub(crate) mod copies;
 pub(crate) mod race;
 
 use std::sync::Arc;
@@ -122,7 +123,10 @@ impl Plot {
         collect(node, Duration::ZERO, Duration::ZERO).await;
 
         let world = node.world();
-        let mut objects: Vec<_> = at_once(world.bucket.list("").try_collect());
+        let (buckets, mut objects) = (world.cells(), Vec::new());
+        for cell in node.store.objects().cells() {
+            objects.extend(at_once(buckets[usize::from(cell.0)].list("").try_collect::<Vec<_>>()));
+        }
         // The bucket's claim, which is empty, the deletion log and the file log are meant to stay.
         let is_log =
             |name: &str| name.starts_with("deletions/") || name.starts_with("markers/files/");

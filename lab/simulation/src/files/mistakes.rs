@@ -129,7 +129,13 @@ async fn restore(world: &Arc<World>, site: &Site, file: &[u8]) -> bool {
         // An earlier run may have finished without saying so, and this one is then refused.
         if let Ok(candidate) = backup::restore(link.clone(), file).await {
             let (buckets, location) = (vec![link.clone() as _], Some(site.location()));
-            let takeover = Takeover { buckets, location, copy_from: None, lost_cells: Vec::new() };
+            let takeover = Takeover {
+                buckets,
+                location,
+                copy_from: None,
+                retired_cells: Vec::new(),
+                lost_cells: Vec::new(),
+            };
             let metadata = candidate.metadata.clone();
             let (taking_over, objects) = takeover.run(candidate).await?;
             let store = Store::new(metadata, objects, Default::default());

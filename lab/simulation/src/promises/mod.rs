@@ -1,5 +1,6 @@
 //! One checker for each promise.
 
+pub(crate) mod doubled;
 pub(crate) mod exact;
 pub(crate) mod fresh;
 pub(crate) mod kept;

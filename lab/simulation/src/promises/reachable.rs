@@ -6,12 +6,10 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use parking_lot::Mutex;
 use tessera_chunking::Hash;
 use tessera_formats::{ChunkSet, Index, Page, Table};
 use tessera_metadata::{Key, Record, Versioned};
-use tessera_objects::Bucket;
 use tessera_store::{Manifest, PackRecord, Retired, Root};
 
 use crate::world::{World, at_once};
@@ -61,9 +59,12 @@ fn object_with(world: &World, pack: &Hash, chunks: &ChunkSet) -> Result<Bytes, S
     if record.damaged && !world.has_seen_damage() {
         return Err(format!("a root needs pack {pack}, which was taken for damaged"));
     }
-    let object =
-        world.bucket.get(&record.object.name, 0..u64::MAX).now_or_never().and_then(Result::ok);
-    let object = object.ok_or_else(|| format!("a root needs pack {pack}, whose object is gone"))?;
+    // `doubled.rs` looks at each copy, and this at the one that the story has not harmed.
+    let copy =
+        record.copies().find(|copy| !world.rot.has_struck_copy(copy)).unwrap_or(&record.object);
+    let object = world
+        .object(copy)
+        .ok_or_else(|| format!("a root needs pack {pack}, whose object is gone"))?;
     let table = Table::parse(&object).map_err(|error| format!("pack {pack}: {error}"))?;
     let mut held = table.present().intersection(&record.present);
     if world.has_seen_damage() {

@@ -73,8 +73,13 @@ impl Counted {
     ) -> tessera_collector::Result<u64> {
         let candidate = Candidate::existing(self.clone()).await?;
         let (metadata, buckets) = (candidate.metadata.clone(), vec![self.clone() as _]);
-        let takeover =
-            Takeover { buckets, location: None, copy_from: None, lost_cells: Vec::new() };
+        let takeover = Takeover {
+            buckets,
+            location: None,
+            copy_from: None,
+            lost_cells: Vec::new(),
+            retired_cells: Vec::new(),
+        };
         let (taking_over, objects) = takeover.run(candidate).await.expect("no faults");
         let store = Store::new(metadata, objects, Default::default());
         let interrupted_epoch = taking_over.interrupted_epoch.filter(|_| resume);

@@ -34,6 +34,7 @@ pub fn first_status(packs: u32) -> FirstStatus {
             condemned: ChunkSet::new(),
             condemned_at: Timestamp::default(),
             damaged: false,
+            second: None,
         };
         for number in 0..packs {
             let key = PackRecord::key(&metadata, &Hash::of_chunk(&number.to_le_bytes()));

@@ -90,8 +90,11 @@ pub(super) async fn restore_cluster(stage: &Stage) -> Result<()> {
     let cluster = stage.cluster().context("the store is not a cluster")?;
     let (nodes, members) = (stage.with_role(Role::Node), stage.with_role(Role::Etcd));
     let [file, config] = ["backup", "toml"].map(|it| stage.control_file(nodes[0], it));
-    let cells = (0..cluster.plan().cells()).map(|cell| cluster.s3_config(cell));
-    fs::write(&config, cluster.node_configuration(cells.collect())?)?;
+    let mut cells = Vec::from_iter((0..cluster.plan().cells()).map(|cell| cluster.s3_config(cell)));
+    for (cell, settings) in cells.iter_mut().enumerate() {
+        settings.retired = stage.is_destroyed(super::cells::members(stage, cell)?[0]);
+    }
+    fs::write(&config, cluster.node_configuration(cells)?)?;
     let [file, config] = [file, config].map(|path| path.display().to_string());
     let operator = Operator { admin_url: String::new(), token: ADMIN_TOKEN.into() };
 

@@ -1,5 +1,6 @@
 //! Strikes the processes of a stage, repairs them, and records when.
 
+mod cells;
 pub(crate) mod disk;
 mod lies;
 mod mistakes;
@@ -160,6 +161,7 @@ impl<'a> Nemesis<'a> {
         };
         self.expect_running(member).await?;
         let (role, target) = match kind.strikes_everything() {
+            _ if kind.is_hidden() => ("operator".to_owned(), "a cell".to_owned()),
             true => ("all".to_owned(), "everything".to_owned()),
             false => (member.role.name().to_owned(), member.name.clone()),
         };
@@ -296,6 +298,9 @@ impl<'a> Nemesis<'a> {
             Kind::CopiedStore => mistakes::collect_from_a_copy(stage, long / 2).await?,
             Kind::FrozenThroughRestore => mistakes::restore_around(stage, member, long / 4).await?,
             Kind::Restore => mistakes::restore_cluster(stage).await?,
+            Kind::CellOutage => cells::black_out(stage, member, 2 * long).await?,
+            Kind::CellDrain => cells::drain(stage, member, long).await?,
+            Kind::LostCell => cells::destroy_last(stage).await?,
         }
         if matches!(kind, Kind::Kill | Kind::Restart | Kind::OldDisk | Kind::EmptyDisk) {
             stage.revive(&[member]).await?;

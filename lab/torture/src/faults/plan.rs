@@ -59,6 +59,12 @@ pub enum Kind {
     FrozenThroughRestore,
     /// The operator stops a cluster's nodes, and moves it to new etcd groups by a backup and a restore.
     Restore,
+    /// Every S3 gateway of one cell is dead for a while, often until the cell is taken for lost.
+    CellOutage,
+    /// The operator drains a cell, and makes it active again. It needs a cell to spare.
+    CellDrain,
+    /// Once in a run with two copies and three cells, the last cell is destroyed, and then retired.
+    LostCell,
 }
 
 impl Kind {
@@ -70,7 +76,7 @@ impl Kind {
     /// The kinds that a run has unless it names some: those in which a process or a disk fails.
     pub(crate) fn failures() -> Vec<Self> {
         let all = Self::value_variants().iter().copied();
-        all.filter(|kind| !kind.is_lie() && !kind.is_mistake() && *kind != Self::Overload).collect()
+all.filter(|kind| !kind.is_lie() && !kind.is_mistake() && !kind.is_of_a_cell() && *kind != Self::Overload).collect()
     }
 
     /// Whether the legacy hub answers falsely. It then stands behind a proxy, which no partition cuts.
@@ -96,9 +102,18 @@ impl Kind {
         )
     }
 
+    fn is_of_a_cell(self) -> bool {
+        matches!(self, Self::CellOutage | Self::CellDrain | Self::LostCell)
+    }
+
+    /// Whether the store claims that clients notice nothing, so that it excuses no failure.
+    pub(super) fn is_hidden(self) -> bool {
+        matches!(self, Self::CellDrain | Self::LostCell)
+    }
+
     /// No other fault is in progress beside one of these.
     pub(super) fn strikes_everything(self) -> bool {
-        matches!(self, Self::Blackout | Self::Restore)
+        matches!(self, Self::Blackout | Self::Restore | Self::LostCell)
     }
 
     pub(super) fn needs_own_disks(self) -> bool {
@@ -119,6 +134,7 @@ impl Kind {
             (Self::Kill | Self::Restart | Self::Pause, _) => true,
             (Self::Partition | Self::OneWayPartition, _) => true,
             _ if self.is_lie() => role == Role::Legacy,
+            _ if self.is_of_a_cell() => role == Role::S3Gateway,
             (Self::Restore, _) => role == Role::Node && !embedded,
             _ if self.is_mistake() => role == Role::Node && embedded,
             (Self::Blackout | Self::Overload, _) => role == Role::Node,

@@ -61,6 +61,8 @@ pub(crate) struct Stage {
     store: Mutex<PathBuf>,
     cluster: Option<Cluster>,
     processes: Mutex<HashMap<String, Process>>,
+    /// The names of the members that are never started again.
+    destroyed: Mutex<Vec<String>>,
 }
 
 impl Role {
@@ -114,6 +116,7 @@ impl Stage {
             fronts: Vec::new(),
             cluster: None,
             processes: Mutex::default(),
+            destroyed: Mutex::default(),
         };
         let legacy = stage
             .launch("legacy-hub", "tessera-lab")?
@@ -269,9 +272,20 @@ impl Stage {
         Ok(())
     }
 
+    /// Crashes these members for good.
+    pub(crate) async fn destroy(&self, members: &[&Member]) -> Result<()> {
+        self.destroyed.lock().extend(members.iter().map(|member| member.name.clone()));
+        self.kill(members).await
+    }
+
+    pub(crate) fn is_destroyed(&self, member: &Member) -> bool {
+        self.destroyed.lock().contains(&member.name)
+    }
+
     /// Starts these members, all at once as machines boot, whatever state their disks are in.
     pub(crate) async fn revive(&self, members: &[&Member]) -> Result<()> {
-        try_join_all(members.iter().map(|member| self.start(member))).await.map(drop)
+        let members = members.iter().filter(|member| !self.is_destroyed(member));
+        try_join_all(members.map(|member| self.start(member))).await.map(drop)
     }
 
     async fn start(&self, member: &Member) -> Result<()> {

@@ -98,8 +98,17 @@ impl Cell<'_> {
         let small =
             SMALL_POOLS.map(|pool| (pool, if pool.ends_with("index") { index_groups } else { 2 }));
         let create = async |(pool, groups): (&str, usize)| {
-            self.ceph(&["osd", "pool", "create", pool, &groups.to_string(), &groups.to_string()])
-                .await
+            let groups = groups.to_string();
+            let mut command = vec!["osd", "pool", "create", pool, &groups, &groups];
+            if pool.ends_with("data") && self.cluster.plan.options.erasure_coded {
+                let code = ["plugin=isa", "k=4", "m=2", "crush-failure-domain=osd"];
+                self.ceph(
+                    &[&["osd", "erasure-code-profile", "set", "four-two"], &code[..]].concat(),
+                )
+                .await?;
+                command.extend(["erasure", "four-two"]);
+            }
+            self.ceph(&command).await
         };
         let pools = small.into_iter().chain([("default.rgw.buckets.data", groups)]);
         futures::future::try_join_all(pools.map(create)).await?;

@@ -1,0 +1,68 @@
+//! The cells: their states and weights, how many copies a pack gets, and the copying that follows.
+
+use axum::extract::State;
+use axum::routing::get;
+use axum::{Json, Router};
+use serde::{Deserialize, Serialize};
+use tessera_copies::{Order, Progress, Waiting};
+use tessera_objects::{Cell, CellState};
+use tessera_store::StoredLayout;
+
+use crate::{Admin, Result};
+
+/// The store's layout, without any cell's keys.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Cells {
+    /// In how many cells each pack is kept.
+    pub copies: usize,
+    /// After how long a silent cell is taken for lost.
+    pub lost_after_seconds: u64,
+    /// How fast each worker copies old packs.
+    pub bytes_per_second: u64,
+    /// Every cell, in order.
+    pub cells: Vec<CellStatus>,
+    /// How far the copying has come that the last change called for.
+    pub progress: Progress,
+    /// The new or damaged packs that waited for a copy at the last look.
+    pub waiting: Waiting,
+}
+
+/// One cell.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CellStatus {
+    /// Its number.
+    pub cell: Cell,
+    /// What the operator has ordered.
+    pub state: CellState,
+    /// Its share of new objects.
+    pub weight: u16,
+    /// Whether it is taken for lost.
+    pub lost: bool,
+}
+
+pub(super) fn routes() -> Router<Admin> {
+    Router::new().route("/api/cells", get(show).post(order))
+}
+
+async fn show(State(admin): State<Admin>) -> Result<Json<Cells>> {
+    let objects = admin.store.objects();
+    StoredLayout::follow(admin.store.metadata(), objects).await?;
+    let layout = objects.layout();
+    let cells = objects.cells_ever().map(|cell| {
+        let plan = layout.of(cell);
+        CellStatus { cell, state: plan.state, weight: plan.weight, lost: plan.is_lost }
+    });
+    Ok(Json(Cells {
+        copies: layout.copies,
+        lost_after_seconds: layout.lost_after_seconds,
+        bytes_per_second: layout.bytes_per_second,
+        cells: cells.collect(),
+        progress: admin.copies.progress(&layout).await?,
+        waiting: admin.copies.waiting().await?,
+    }))
+}
+
+async fn order(State(admin): State<Admin>, Json(order): Json<Order>) -> Result<Json<Cells>> {
+    admin.copies.obey(order).await?;
+    show(State(admin)).await
+}

@@ -1,0 +1,57 @@
+//! Why an order is refused, or some copying has failed.
+
+use tessera_runtime::ErrorKind;
+
+/// The result of work on copies.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// A refusal, or a failure of either engine.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says what its variant and fields mean")]
+pub enum Error {
+    #[error(transparent)]
+    Metadata(#[from] tessera_metadata::Error),
+    #[error(transparent)]
+    Objects(#[from] tessera_objects::Error),
+    #[error(transparent)]
+    Store(#[from] tessera_store::Error),
+    #[error(transparent)]
+    Ownership(#[from] tessera_ownership::Error),
+    #[error("the store has no cell {cell}; `tessera cell list` shows them")]
+    NoSuchCell { cell: u16 },
+    #[error("cell {cell} is retired or being retired, which cannot be undone; add a new cell")]
+    Retired { cell: u16 },
+    #[error("a pack can have one copy or two")]
+    WrongCount,
+    #[error(
+        "that would leave {left} cell(s) to take writes, and each pack needs {copies}; add a cell first"
+    )]
+    TooFewCells { left: usize, copies: usize },
+    #[error(
+        "pack {pack} is damaged, and cannot be moved out of cell {cell}; upload the files that \
+         `tessera check` lists again, or run `tessera cell retire {cell} --give-up`"
+    )]
+    Stuck { pack: tessera_chunking::Hash, cell: u16 },
+}
+
+impl Error {
+    /// What the caller should do next.
+    pub fn kind(&self) -> ErrorKind {
+        use tessera_objects::Error::{Misconfigured, NotOurs};
+        match self {
+            // Only a bucket that is being added can fail like this.
+            Self::Ownership(tessera_ownership::Error::Objects(
+                Misconfigured { .. } | NotOurs { .. },
+            ))
+            | Self::Objects(Misconfigured { .. } | NotOurs { .. }) => ErrorKind::Invalid,
+            Self::Metadata(error) => error.kind(),
+            Self::Objects(error) => error.kind(),
+            Self::Store(error) => error.kind(),
+            Self::Ownership(error) => error.kind(),
+            Self::NoSuchCell { .. } => ErrorKind::NotFound,
+            Self::WrongCount => ErrorKind::Invalid,
+            Self::Retired { .. } | Self::TooFewCells { .. } => ErrorKind::Conflict,
+            Self::Stuck { .. } => ErrorKind::Corrupt,
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! Keeps each pack in the cells that the store's layout asks for.
+//!
+//! | To follow | Start at |
+//! |---|---|
+//! | what an operator can change | `orders.rs` |
+//! | how a new pack gets its second copy | `node.rs` |
+//! | what a crashed node has left, and when a cell counts as lost | `survey.rs` |
+//! | how old packs are copied or moved, and a cell retired | `walk.rs` |
+//! | why none of it can lose a chunk | `copies/` in the crate `store` |
+//!
+//! All of this only chooses when `Store::mend` runs, and on which pack.
+
+mod error;
+mod metrics;
+mod node;
+mod orders;
+mod survey;
+mod walk;
+
+use std::sync::Arc;
+
+use tessera_metadata::Metadata;
+use tessera_objects::{NoDeleting, Objects};
+use tessera_store::Store;
+
+pub use error::{Error, Result};
+pub use orders::Order;
+pub use survey::Waiting;
+pub use walk::Progress;
+
+/// A handle to the work on copies. It holds nothing but metrics.
+#[derive(Clone)]
+pub struct Copies {
+    store: Store,
+    metrics: Arc<metrics::Metrics>,
+}
+
+impl Copies {
+    /// For this store.
+    pub fn new(store: Store) -> Self {
+        Self { store, metrics: Arc::default() }
+    }
+
+    fn metadata(&self) -> &Metadata {
+        self.store.metadata()
+    }
+
+    fn objects(&self) -> &Objects<NoDeleting> {
+        self.store.objects()
+    }
+
+    /// Whether enough cells take writes for a pack to have all its copies. Until then, to read a
+    /// pack in order to copy it would be in vain.
+    fn has_room(&self) -> bool {
+        self.objects().writable_cells().len() >= self.objects().layout().copies
+    }
+}

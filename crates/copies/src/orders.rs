@@ -1,0 +1,169 @@
+//! Changes to the layout. Each is one transaction, which also wakes every node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tessera_jobs::Signal;
+use tessera_metadata::{FormatLevel, Partition, Transaction};
+use tessera_objects::{Cell, CellPlan, CellState, Layout, S3Bucket, S3Settings};
+use tessera_ownership::claim_next_cell;
+use tessera_store::StoredLayout;
+use tokio::time::sleep;
+
+use crate::{Copies, Error, Result};
+
+/// Every running node has heard of a change after this long.
+pub(crate) const NOTICE: Duration = Duration::from_secs(5);
+
+/// What an operator can ask for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "order", rename_all = "snake_case", deny_unknown_fields)]
+#[allow(missing_docs, reason = "the fields are those of the layout")]
+pub enum Order {
+    /// Claim an empty bucket as the next cell.
+    Add { settings: Box<S3Settings>, weight: u16 },
+    /// Change a cell's share of new objects.
+    Weight { cell: Cell, weight: u16 },
+    /// Move a cell's packs to the others.
+    Drain { cell: Cell },
+    /// Stop draining a cell, and let it take writes again.
+    Activate { cell: Cell },
+    /// Drain a cell, and then never ask it again.
+    Retire { cell: Cell, give_up: bool },
+    /// Change how many copies each pack has.
+    Copies { count: usize, lost_after_seconds: Option<u64> },
+    /// Change how fast each worker copies old packs.
+    Rate { bytes_per_second: u64 },
+}
+
+impl Copies {
+    /// Changes the layout. Any copying that this calls for goes on afterwards.
+    pub async fn obey(&self, order: Order) -> Result<()> {
+        // This is what keeps a collector that knows no second copy from ever meeting one.
+        self.metadata().require_format(FormatLevel::TWO).await?;
+        match order {
+            Order::Add { settings, weight } => self.add(*settings, weight).await,
+            Order::Weight { cell, weight } => {
+                self.change_cell(cell, |plan| plan.weight = weight).await
+            }
+            Order::Drain { cell } => {
+                self.change_cell(cell, |it| it.state = CellState::Draining).await
+            }
+            Order::Activate { cell } => {
+                self.change_cell(cell, |it| it.state = CellState::Active).await
+            }
+            Order::Retire { cell, give_up } => {
+                let is_lost = give_up && !self.answers(cell).await;
+                let retire = |plan: &mut CellPlan| {
+                    if plan.state != CellState::Retired {
+                        plan.state = CellState::Retiring;
+                        (plan.gives_up, plan.is_lost) = (give_up, plan.is_lost || is_lost);
+                    }
+                };
+                self.change_cell(cell, retire).await
+            }
+            Order::Copies { count: count @ (1 | 2), lost_after_seconds } => {
+                self.change_checked(|layout| {
+                    layout.copies = count;
+                    layout.lost_after_seconds =
+                        lost_after_seconds.unwrap_or(layout.lost_after_seconds);
+                    Ok(())
+                })
+                .await
+            }
+            Order::Copies { .. } => Err(Error::WrongCount),
+            Order::Rate { bytes_per_second } => {
+                self.change(|layout| {
+                    layout.bytes_per_second = bytes_per_second;
+                    Ok(())
+                })
+                .await
+            }
+        }
+    }
+
+    /// The cell takes no writes until every node can read it.
+    async fn add(&self, settings: S3Settings, weight: u16) -> Result<()> {
+        StoredLayout::follow(self.metadata(), self.objects()).await?;
+        let bucket = Arc::new(S3Bucket::new(settings.clone())?);
+        let (cell, id) = claim_next_cell(self.metadata(), self.objects(), bucket).await?;
+        self.change(|layout| {
+            let added = Some((settings.clone(), id));
+            layout.cells.entry(cell).or_insert(CellPlan {
+                weight: 0,
+                added,
+                ..CellPlan::default()
+            });
+            Ok(())
+        })
+        .await?;
+        sleep(NOTICE).await;
+        self.change_cell(cell, |plan| plan.weight = weight).await
+    }
+
+    async fn change_cell(&self, cell: Cell, change: impl Fn(&mut CellPlan)) -> Result<()> {
+        self.change_checked(|layout| {
+            self.objects()
+                .has_cell(cell)
+                .then_some(())
+                .ok_or(Error::NoSuchCell { cell: cell.0 })?;
+            let plan = layout.of_mut(cell);
+            let is_final =
+                |it: &CellPlan| matches!(it.state, CellState::Retiring | CellState::Retired);
+            let was_final = is_final(plan);
+            change(plan);
+            if was_final && !is_final(plan) { Err(Error::Retired { cell: cell.0 }) } else { Ok(()) }
+        })
+        .await
+    }
+
+    /// Refuses a change that leaves the store shorter of cells than it was.
+    async fn change_checked(&self, change: impl Fn(&mut Layout) -> Result<()>) -> Result<()> {
+        self.change(|layout| {
+            let shortage = |layout: &Layout| {
+                let left =
+                    self.objects().cells().filter(|it| layout.of(*it).takes_writes()).count();
+                (layout.copies.saturating_sub(left), left)
+            };
+            let (earlier, _) = shortage(layout);
+            change(layout)?;
+            match shortage(layout) {
+                (now, left) if now > earlier => {
+                    Err(Error::TooFewCells { left, copies: layout.copies })
+                }
+                _ => Ok(()),
+            }
+        })
+        .await
+    }
+
+    /// Writes nothing if `change` changes nothing.
+    pub(crate) async fn change(&self, change: impl Fn(&mut Layout) -> Result<()>) -> Result<()> {
+        loop {
+            let (earlier, version) = StoredLayout::read(self.metadata()).await?;
+            self.objects().adopt(earlier.clone())?;
+            let mut layout = earlier.clone();
+            change(&mut layout)?;
+            if layout == earlier {
+                return Ok(());
+            }
+            layout.walk += u64::from(needs_walk(&earlier, &layout));
+            let mut transaction = Transaction::new(Partition(0));
+            transaction.require(&StoredLayout::key(), version);
+            transaction.put(&StoredLayout::key(), &StoredLayout::after(layout));
+            if Signal::commit(self.metadata(), transaction).await?.is_committed() {
+                return Ok(StoredLayout::follow(self.metadata(), self.objects()).await?);
+            }
+        }
+    }
+}
+
+/// Whether a change alters what a walk must do. That a cell has been retired is a walk's result.
+fn needs_walk(earlier: &Layout, layout: &Layout) -> bool {
+    let order = |plan: &CellPlan| (plan.state, plan.is_lost, plan.gives_up);
+    let is_changed = |(cell, plan): (&Cell, &CellPlan)| {
+        plan.state != CellState::Retired && order(plan) != order(earlier.of(*cell))
+    };
+    layout.copies != earlier.copies || layout.cells.iter().any(is_changed)
+}

@@ -1,0 +1,118 @@
+//! Reads a range from an object, or from its twin: an object with the same bytes in another cell.
+//!
+//! A twin is looked for only when the object is late or fails, or its cell has lately been so.
+
+use std::future::ready;
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use tessera_runtime::ErrorKind;
+use tokio::time::Instant;
+
+use crate::{Cell, Error, ObjectKey, Objects, Result};
+
+impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
+    /// Exactly the bytes of `range`. An object that ends sooner is reported as damaged. A slow
+    /// request is sent again, within a budget.
+    pub async fn get(&self, key: &ObjectKey, range: Range<u64>) -> Result<Bytes> {
+        self.note_cell_in_use(key.cell);
+        match self.open_cell(key.cell)?.bucket.is_remote() {
+            true => self.get_hedged(key, range, ready(None)).await,
+            false => self.get_once(key, range).await,
+        }
+    }
+
+    /// The same from `key` or its `twin`, whichever is better. That `key` is missing or short is
+    /// passed on, so that the caller learns of the damage.
+    pub async fn get_either<F: Future<Output = Option<ObjectKey>>>(
+        &self,
+        key: &ObjectKey,
+        range: Range<u64>,
+        twin: impl Fn() -> F,
+    ) -> Result<Bytes> {
+        if self.is_avoided(key.cell)
+            && let Some(twin) = twin().await.filter(|twin| self.is_better(twin.cell, key.cell))
+            && let Ok(bytes) = self.get_hedged(&twin, range.clone(), ready(Some(key.clone()))).await
+        {
+            return Ok(bytes);
+        }
+        match self.get_hedged(key, range.clone(), async { twin().await }).await {
+            Err(error) if is_of_cell(&error) => match twin().await {
+                Some(twin) => self.get_once(&twin, range).await.or(Err(error)),
+                None => Err(error),
+            },
+            answer => answer,
+        }
+    }
+
+    /// Whether reads had better go to `cell` than to `other`.
+    pub fn is_better(&self, cell: Cell, other: Cell) -> bool {
+        self.is_avoided(other) && self.misses(cell) < self.misses(other)
+    }
+
+    fn is_avoided(&self, cell: Cell) -> bool {
+        self.misses(cell) > crate::hedge::TOLERATED_MISSES
+    }
+
+    /// The share of its recent GETs that failed, or that a twin overtook.
+    fn misses(&self, cell: Cell) -> f64 {
+        match self.open_cell(cell) {
+            Ok(open) if !self.layout().of(cell).is_gone() => open.pulse.misses(),
+            _ => f64::INFINITY,
+        }
+    }
+
+    /// The second request goes to `other`, or else to `key` again.
+    async fn get_hedged(
+        &self,
+        key: &ObjectKey,
+        range: Range<u64>,
+        other: impl Future<Output = Option<ObjectKey>>,
+    ) -> Result<Bytes> {
+        let pulse = &self.open_cell(key.cell)?.pulse;
+        let second = async {
+            let other = other.await;
+            self.metrics().note_hedge(key.cell);
+            let bytes = self.get_once(other.as_ref().unwrap_or(key), range.clone()).await?;
+            self.metrics().note_hedge_won(key.cell);
+            other.inspect(|_| pulse.note_miss());
+            Ok(bytes)
+        };
+        let patience = pulse.patience(range.end.saturating_sub(range.start));
+        self.hedges().hedge(patience, self.get_once(key, range.clone()), second).await
+    }
+
+    /// It is boxed, since a hedge holds two, and the futures of its callers are deep already.
+    fn get_once<'a>(
+        &'a self,
+        key: &'a ObjectKey,
+        range: Range<u64>,
+    ) -> BoxFuture<'a, Result<Bytes>> {
+        Box::pin(self.get_exactly(key, range))
+    }
+
+    async fn get_exactly(&self, key: &ObjectKey, range: Range<u64>) -> Result<Bytes> {
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        let began = Instant::now();
+        let answer = self.get_up_to(key, range.clone()).await;
+        let pulse = &self.open_cell(key.cell)?.pulse;
+        match &answer {
+            Ok(bytes) => pulse.note_answer(bytes.len() as u64, began.elapsed()),
+            Err(error) if is_of_cell(error) => pulse.note_miss(),
+            Err(_) => {}
+        }
+        let bytes = answer?;
+        if bytes.len() as u64 != range.end - range.start {
+            return Err(Error::Truncated { name: key.to_string(), end: range.end });
+        }
+        Ok(bytes)
+    }
+}
+
+/// Whether a failure says nothing about the object.
+fn is_of_cell(error: &Error) -> bool {
+    !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Corrupt)
+}

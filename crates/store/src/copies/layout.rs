@@ -1,0 +1,61 @@
+//! Where the store keeps its layout, and how a cell is closed for good.
+//!
+//! Invariant (saved): a cell is retired only after each partition has a [`ClosedCell`] for it, and was
+//! *then* seen to have no record that names it. Publishing requires that there is no such record. So
+//! a node whose layout is old cannot acknowledge an upload in a bucket that is about to be removed.
+
+use serde::{Deserialize, Serialize};
+use tessera_metadata::{Error, Key, Metadata, Partition, Record, Result, Version};
+use tessera_objects::{Cell, Layout, Objects};
+
+/// A [`Layout`] as JSON, so that a cell's settings can gain fields.
+#[derive(Serialize, Deserialize)]
+pub struct StoredLayout(String);
+
+impl Record for StoredLayout {
+    const TABLE: &'static str = "layout";
+}
+
+impl StoredLayout {
+    /// The key of the only one.
+    pub fn key() -> Key<Self> {
+        Key::new(Partition(0))
+    }
+
+    /// The record of the edition that follows `layout`.
+    pub fn after(layout: Layout) -> Self {
+        let next = Layout { edition: layout.edition + 1, ..layout };
+        Self(serde_json::to_string(&next).expect("a layout can be serialised"))
+    }
+
+    /// The store's layout, and the version of its record if it has one.
+    pub async fn read(metadata: &Metadata) -> Result<(Layout, Option<Version>)> {
+        let Some(stored) = metadata.get(&Self::key()).await? else { return Ok(Default::default()) };
+        let damaged = |_| Error::DamagedRecord { key: format!("{:?}", Self::key()) };
+        Ok((serde_json::from_str(&stored.value.0).map_err(damaged)?, Some(stored.version)))
+    }
+
+    /// Reads the store's layout, and has `objects` go by it.
+    pub async fn follow<Rights: Clone + Send + Sync + 'static>(
+        metadata: &Metadata,
+        objects: &Objects<Rights>,
+    ) -> crate::Result<()> {
+        Ok(objects.adopt(Self::read(metadata).await?.0)?)
+    }
+}
+
+/// Says that no record of its partition may come to name an object in a cell.
+#[derive(Serialize, Deserialize)]
+pub struct ClosedCell;
+
+impl Record for ClosedCell {
+    const TABLE: &'static str = "closed-cell";
+    const REPEATABLE: bool = true;
+}
+
+impl ClosedCell {
+    /// Its key.
+    pub fn key(partition: Partition, cell: Cell) -> Key<Self> {
+        Key::new(partition).with(cell.0.to_be_bytes())
+    }
+}

@@ -1,0 +1,1 @@
+# Two copies, and second requests

@@ -1,0 +1,126 @@
+//! Cells are added, weighted, drained and retired while the store serves.
+
+use anyhow::{Result, ensure};
+use lab_cluster::Node;
+use lab_driver::Protocol;
+use lab_s3::{Config, Fault, S3};
+use lab_scenarios::files::{MIB, noise};
+use lab_scenarios::{ensure_file, eventually, overtake};
+
+use crate::{COLLECT, Site, model_at, refused, settings};
+
+#[tokio::test]
+async fn a_store_moves_to_a_new_cell_without_a_restart() -> Result<()> {
+    let (mut site, new) = (Site::start(1).await?, S3::start().await?);
+    let other = site.neighbour("gateway").await?;
+    site.push_files(0..6).await?;
+    let section = Config::new("", &[&new])?;
+    site.run(&["cell", "add", section.arguments()[1]]).await?;
+    ensure!(!site.run(&["audit", "--json"]).await?.contains("secret"));
+    site.run(&["cell", "retire", "0"]).await?;
+    assert_eq!(new.packs().len(), 6);
+
+    site.cells[0].edit(|objects| objects.clear());
+    site.cells[0].misbehave(|_| Some(Fault::Denied));
+    ensure_file(&model_at(&other), "main", "0.bin", &noise(0, MIB / 2)).await?;
+    site.push_files(6..8).await?;
+    assert_eq!(site.node.operator.json(COLLECT).await?["trash_bytes"], 0);
+    // The settings still name only the old bucket, and then say what has happened.
+    for sections in [site.sections(), format!("[[cells]]\nretired = true\n{}", new.section())] {
+        site.config.rewrite(&(settings(&site.data) + &sections), &[])?;
+        site.node.process.restart().await?;
+        site.ensure_files(0..8).await?;
+    }
+    site.ensure_sound().await
+}
+
+#[tokio::test]
+async fn a_drained_cell_is_emptied_by_collection_and_can_be_used_again() -> Result<()> {
+    let site = Site::with_two_copies(3).await?;
+    site.push_files(0..8).await?;
+    site.run(&["cell", "drain", "1"]).await?;
+    site.run(COLLECT).await?;
+    assert_eq!(site.objects(), [8, 0, 8]);
+    site.run(&["cell", "activate", "1"]).await?;
+    site.run(&["cell", "weight", "2", "0"]).await?;
+    site.push_files(8..10).await?;
+    site.until_each_pack_has_two_copies().await?;
+    assert_eq!(site.objects(), [10, 2, 8]);
+    site.ensure_files(0..10).await
+}
+
+#[tokio::test]
+async fn an_upload_that_slept_through_a_retirement_does_not_land_in_that_cell() -> Result<()> {
+    let site = Site::start(2).await?;
+    site.run(&["cell", "weight", "1", "0"]).await?;
+    let (mut gateway, bytes) = (site.neighbour("gateway").await?, noise(1, MIB));
+    let (model, gate) = (model_at(&gateway), gateway.gates.close("after-put")?);
+    let retire = async {
+        gateway.process.pause()?;
+        site.run(&["cell", "weight", "1", "100"]).await?;
+        site.run(&["cell", "retire", "0"]).await?;
+        gateway.process.resume()
+    };
+    overtake(gate, model.push(Protocol::WholeFile, "main", "a.bin", &bytes[..]), retire).await?.0?;
+    site.cells[0].edit(|objects| objects.clear());
+    ensure_file(&site.model(), "main", "a.bin", &bytes).await
+}
+
+#[tokio::test]
+async fn orders_that_cannot_work_are_refused_and_change_nothing() -> Result<()> {
+    let (site, used, denying) = (Site::start(1).await?, S3::start().await?, S3::start().await?);
+    used.edit(|objects| objects.insert("holiday.jpg".into(), "photo".into()));
+    denying.misbehave(|_| Some(Fault::Denied));
+    let before = site.layout().await?;
+    for (cells, reason) in [
+        (&[&used][..], "names no owner"),
+        (&[&denying], "AccessDenied"),
+        (&[&*site.cells[0]], "under another number"),
+        (&[&used, &denying], "exactly one"),
+    ] {
+        let section = Config::new("", cells)?;
+        refused(site.run(&["cell", "add", section.arguments()[1]]).await, reason)?;
+    }
+    for (order, reason) in [
+        (&["copies", "2"][..], "add a cell first"),
+        (&["drain", "0"], "add a cell first"),
+        (&["retire", "0"], "add a cell first"),
+        (&["weight", "0", "0"], "add a cell first"),
+        (&["drain", "1"], "no cell 1"),
+    ] {
+        refused(site.run(&[&["cell"], order].concat()).await, reason)?;
+    }
+    assert_eq!(site.layout().await?, before);
+
+    let sections = site.sections() + "[[cells]]\nretired = true\n";
+    site.config.rewrite(&(settings(&site.data) + &sections), &[])?;
+    refused(site.neighbour("gateway").await, "but it is not")
+}
+
+#[tokio::test]
+async fn new_keys_in_the_settings_are_used_without_a_restart() -> Result<()> {
+    let site = Site::start(1).await?;
+    site.push_files(0..1).await?;
+    let sections = site.sections().replace("\"key\"", "\"rotated\"");
+    site.config.rewrite(&(settings(&site.data) + &sections), &[])?;
+    let is_used =
+        async || Ok(site.cells[0].requests().iter().any(|(it, _)| it.access_key == "rotated"));
+    eventually("the new key is used", is_used).await?;
+    site.cells[0].misbehave(|it| (it.access_key != "rotated").then_some(Fault::Denied));
+    site.push_files(1..2).await?;
+    site.ensure_files(0..2).await
+}
+
+#[tokio::test]
+async fn a_bucket_in_another_region_stops_the_node_with_a_clear_error() -> Result<()> {
+    for fault in [Fault::WrongRegion, Fault::Moved] {
+        let cell = S3::start().await?;
+        cell.misbehave(move |_| Some(fault));
+        let config = Config::new("", &[&cell])?;
+        refused(
+            Node::options().args(&config.arguments()).start().await,
+            "set the cell's `region`",
+        )?;
+    }
+    Ok(())
+}

@@ -1,0 +1,112 @@
+//! A copy that rots, vanishes or is lost with its cell is replaced from the other, with no operator.
+
+use anyhow::{Context, Result, ensure};
+use lab_s3::Fault;
+use lab_scenarios::eventually;
+use lab_scenarios::files::MIB;
+
+use crate::{COLLECT, Site, refused};
+
+#[tokio::test]
+async fn a_reader_who_meets_a_damaged_copy_gets_the_file_and_has_the_copy_replaced() -> Result<()> {
+    for is_missing in [false, true] {
+        let site = Site::start(2).await?;
+        site.run(&["cell", "weight", "1", "0"]).await?;
+        site.push_files(0..1).await?;
+        site.run(&["cell", "weight", "1", "100"]).await?;
+        site.run(&["cell", "copies", "2"]).await?;
+        let key = site.cells[0].packs().into_keys().next().context("no pack")?;
+        match is_missing {
+            true => _ = site.cells[0].edit(|objects| objects.remove(&key)),
+            false => site.cells[0].rot(&key, MIB / 4),
+        }
+        site.ensure_files(0..1).await?;
+        let has_copied = async || Ok(site.cells[0].packs().into_keys().any(|it| it != key));
+        eventually("the copy is replaced", has_copied).await?;
+        eventually("both copies are sound", async || Ok(site.ensure_sound().await.is_ok())).await?;
+        site.run(COLLECT).await?;
+        assert_eq!(site.objects(), [1, 1]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_check_finds_damage_in_either_copy_and_in_both_at_different_places() -> Result<()> {
+    let site = Site::with_two_copies(2).await?;
+    site.push_files(0..1).await?;
+    site.until_each_pack_has_two_copies().await?;
+    for rotten in [&[0][..], &[1], &[0, 1]] {
+        for &cell in rotten {
+            let key = site.cells[cell].packs().into_keys().next().context("no pack")?;
+            site.cells[cell].rot(&key, MIB / 32 + cell * MIB * 7 / 16);
+        }
+        let report = site.node.operator.json(&["check", "--read-data"]).await?;
+        assert_eq!(report["failed_copies"], rotten.len(), "{report}");
+        site.ensure_files(0..1).await?;
+        eventually("both copies are sound", async || Ok(site.ensure_sound().await.is_ok())).await?;
+        site.run(COLLECT).await?;
+        assert_eq!(site.objects(), [1, 1]);
+    }
+    Ok(())
+}
+
+/// Runbook: TesseraCellLost
+#[tokio::test]
+async fn a_destroyed_cell_costs_no_file_and_its_packs_are_copied_anew() -> Result<()> {
+    let mut site = Site::with_two_copies(3).await?;
+    site.push_files(0..12).await?;
+    site.until_each_pack_has_two_copies().await?;
+    site.cells[0].edit(|objects| objects.clear());
+    site.ensure_files(0..12).await?;
+    site.node.process.restart().await?;
+    site.ensure_files(0..12).await?;
+
+    let is_lost = async || Ok(site.layout().await?["cells"][0]["lost"] == true);
+    eventually("the cell is taken for lost", is_lost).await?;
+    site.until_each_pack_has_two_copies().await?;
+    assert_eq!(site.objects(), [0, 12, 12]);
+    site.run(COLLECT).await?;
+    site.run(&["cell", "retire", "0"]).await?;
+    assert_eq!(site.node.operator.json(COLLECT).await?["trash_bytes"], 0);
+    assert_eq!(site.node.operator.status().await?["problems"], serde_json::json!([]));
+    site.ensure_sound().await
+}
+
+#[tokio::test]
+async fn a_cell_that_was_taken_for_lost_can_return() -> Result<()> {
+    let site = Site::with_two_copies(3).await?;
+    site.push_files(0..6).await?;
+    site.until_each_pack_has_two_copies().await?;
+    for (fault, is_lost) in [(Some(Fault::Denied), true), (None, false)] {
+        site.cells[2].misbehave(move |_| fault);
+        let is_judged = async || Ok(site.layout().await?["cells"][2]["lost"] == is_lost);
+        eventually("the cell is judged", is_judged).await?;
+        site.until_each_pack_has_two_copies().await?;
+    }
+    site.run(COLLECT).await?;
+    assert_eq!(site.objects(), [6, 6, 0]);
+    site.ensure_files(0..6).await
+}
+
+#[tokio::test]
+async fn a_cell_with_the_only_copy_of_a_lost_pack_is_retired_only_if_that_is_given_up() -> Result<()>
+{
+    let site = Site::start(2).await?;
+    site.run(&["cell", "weight", "1", "0"]).await?;
+    site.push_files(0..1).await?;
+    let key = site.cells[0].packs().into_keys().next().context("no pack")?;
+    site.push_files(1..4).await?;
+    site.cells[0].edit(|objects| objects.remove(&key));
+    site.run(&["cell", "weight", "1", "100"]).await?;
+    site.run(&["cell", "retire", "0", "--no-wait"]).await?;
+    let is_held_up = async || Ok(site.run(&["cell", "list"]).await?.contains("--give-up"));
+    eventually("the retirement is held up", is_held_up).await?;
+    ensure!(site.layout().await?["cells"][0]["state"] == "retiring");
+
+    site.run(&["cell", "retire", "0", "--give-up"]).await?;
+    site.cells[0].misbehave(|_| Some(Fault::Denied));
+    site.ensure_files(1..4).await?;
+    refused(site.run(&["check"]).await, "1 files are not whole")?;
+    site.push_files(0..1).await?;
+    site.ensure_files(0..4).await
+}

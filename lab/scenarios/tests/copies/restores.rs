@@ -1,0 +1,74 @@
+//! A restore finds whichever copies still stand, and the workers make up the rest.
+
+use anyhow::Result;
+use lab_s3::{Fault, S3, Verb};
+use lab_scenarios::{ensure_file, eventually};
+
+use crate::{COLLECT, Site, overlapping_files};
+
+#[tokio::test]
+async fn a_restore_loses_no_file_with_a_cell() -> Result<()> {
+    let mut old = Site::with_two_copies(3).await?;
+    old.push_files(0..8).await?;
+    old.until_each_pack_has_two_copies().await?;
+    let backup = old.back_up().await?;
+    old.node.process.pause()?;
+
+    let empty = S3::start().await?;
+    let rest = old.cells[1].section() + &old.cells[2].section();
+    for (first, flags) in
+        [(empty.section(), &["--lost-cell", "0"][..]), ("[[cells]]\nretired = true\n".into(), &[])]
+    {
+        let new = old.restore(&backup, &(first + &rest), flags).await?;
+        new.ensure_files(0..8).await?;
+        new.until_each_pack_has_two_copies().await?;
+        new.ensure_sound().await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_restore_follows_packs_that_were_compacted_and_moved_since() -> Result<()> {
+    let (mut old, (first, second)) = (Site::with_two_copies(3).await?, overlapping_files());
+    let purged = old.push("first.bin", &first).await?;
+    old.push("second.bin", &second).await?;
+    old.push_files(3..9).await?;
+    old.until_each_pack_has_two_copies().await?;
+    let backup = old.back_up().await?;
+    old.model().purge(&purged).await?;
+    old.run(&["cell", "drain", "0"]).await?;
+    old.run(COLLECT).await?;
+    old.node.process.pause()?;
+
+    let new = old.restore(&backup, &old.sections(), &[]).await?;
+    new.until_each_pack_has_two_copies().await?;
+    new.run(COLLECT).await?;
+    new.ensure_sound().await?;
+    assert_eq!(new.objects().iter().sum::<usize>(), 16);
+    new.ensure_files(3..9).await?;
+    ensure_file(&new.model(), "main", "second.bin", &second).await
+}
+
+/// The old store has dropped the second copies, and its DELETEs arrive after the restore.
+#[tokio::test]
+async fn a_restore_relies_on_no_copy_that_is_about_to_be_deleted() -> Result<()> {
+    let mut old = Site::with_two_copies(2).await?;
+    old.push_files(0..1).await?;
+    old.until_each_pack_has_two_copies().await?;
+    let backup = old.back_up().await?;
+    old.run(&["cell", "copies", "1"]).await?;
+    for cell in &old.cells {
+        cell.misbehave(|it| it.is_for_pack(Verb::Delete).then_some(Fault::Hold));
+    }
+    let _collection = old.node.operator.command(COLLECT)?.spawn()?;
+    eventually("a DELETE is held", async || Ok(old.cells.iter().any(|it| it.faults() > 0))).await?;
+    let held = |cell: &S3| cell.requests().into_iter().find(|(_, fault)| fault.is_some());
+    old.node.process.pause()?;
+
+    let new = old.restore(&backup, &old.sections(), &[]).await?;
+    for cell in &old.cells {
+        held(cell).inspect(|(request, _)| _ = cell.edit(|objects| objects.remove(&request.key)));
+    }
+    new.until_each_pack_has_two_copies().await?;
+    new.ensure_sound().await
+}
