@@ -17,6 +17,7 @@ use tessera_chunking::Hash;
 use tessera_jobs::{Lease, has_passed};
 use tessera_metadata::{Key, Partition, Record, Version, Versioned};
 use tessera_objects::{Cell, CellState, Layout, ObjectKey};
+use tessera_ownership::retirements;
 use tessera_runtime::{Throttle, Timestamp, fault, random};
 use tessera_store::{ClosedCell, PackRecord};
 use tokio::time::sleep;
@@ -35,7 +36,7 @@ const STALLED_AFTER: Duration = Duration::from_secs(20);
 const POLL: Duration = Duration::from_secs(5);
 
 /// What a restore reads from the cells besides the deletion log, and so must outlive a retired one.
-const LASTING_LOGS: [&str; 4] = ["files", "revocations", "blocks", "narrowings"];
+const LASTING_LOGS: [&str; 5] = ["files", "retirements", "revocations", "blocks", "narrowings"];
 
 /// How far the latest walk has come.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -252,6 +253,8 @@ impl Copies {
         for heir in heirs {
             self.objects().copy_logs(cell, heir, &LASTING_LOGS).await?;
         }
+        let logged = retirements(self.objects()).add(&cell.0.to_string(), "").await;
+        logged.map_err(|cause| tessera_objects::Error::Unavailable { cause })?;
         tracing::info!(cell = cell.0, "a cell is retired");
         self.change(|layout| {
             layout.of_mut(cell).state = CellState::Retired;

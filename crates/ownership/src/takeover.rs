@@ -11,13 +11,13 @@ use std::sync::Arc;
 use futures::{TryStreamExt, future};
 use tessera_metadata::{Candidate, Metadata, TakingOver};
 use tessera_objects::{
-    Bucket, BucketId, Cell, CellBucket, CellState, Claim, Claims, Error as ObjectsError, Layout,
-    Objects, Owner,
+    Bucket, BucketId, Cell, CellBucket, Claim, Claims, Error as ObjectsError, Objects, Owner,
 };
 use tessera_runtime::random;
-use tessera_store::{ClosedCell, Intent, PackRecord, StoredLayout};
+use tessera_store::{Intent, PackRecord};
 
 use crate::copy::copy_bucket;
+use crate::layout::renew_layout;
 use crate::register::{Register, has_packs_in};
 use crate::watch::NOTICE;
 use crate::{Error, Location, Result};
@@ -101,37 +101,11 @@ impl Takeover {
         if !metadata.put_if(&Register::key(), version, &register).await?.is_committed() {
             return Err(tessera_metadata::Error::Unsettled.into());
         }
-        let layout = self.renew_layout(&metadata).await?;
         let owner = Owner { store: identity.store, epoch };
         let objects = Objects::new(owner, self.buckets).checking_claims();
-        objects.adopt(layout)?;
         register.tell(&objects);
+        renew_layout(&metadata, &objects, self.retired_cells).await?;
         Ok((taking_over, objects))
-    }
-
-    /// Every cell has just answered, and is in the settings. Records may have lost copies, so the
-    /// workers must look at them all.
-    async fn renew_layout(&self, metadata: &Metadata) -> Result<Layout> {
-        let (mut layout, version) = StoredLayout::read(metadata).await?;
-        for plan in layout.cells.values_mut() {
-            (plan.is_lost, plan.added) = (false, None);
-        }
-        // A backup is no snapshot, so it may have these without the order that led to them.
-        for (key, _) in metadata.scan_table::<ClosedCell>().try_collect::<Vec<_>>().await? {
-            metadata.delete(&key).await?;
-        }
-        if version.is_none() && self.retired_cells.is_empty() {
-            return Ok(layout);
-        }
-        if !self.retired_cells.is_empty() {
-            metadata.raise_format_level().await?;
-        }
-        self.retired_cells.iter().for_each(|&cell| layout.of_mut(cell).state = CellState::Retired);
-        layout.walk += 1;
-        let written =
-            metadata.put_if(&StoredLayout::key(), version, &StoredLayout::after(layout)).await?;
-        written.version().ok_or(tessera_metadata::Error::Unsettled)?;
-        Ok(StoredLayout::read(metadata).await?.0)
     }
 
     /// Fails unless these are all the store's cells, and each is the bucket that it was.

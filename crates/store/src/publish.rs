@@ -133,7 +133,18 @@ impl Store {
         taken: Option<Cell>,
     ) -> Result<Staged> {
         let taken = taken.filter(|_| !fault::planted("BUG_SAME_CELL"));
-        let cell = self.objects().choose_cell_apart_from(taken).ok_or(Error::NoSpareCell)?;
+        let choose = || self.objects().choose_cell_apart_from(taken).ok_or(Error::NoSpareCell);
+        let cell = choose()?;
+        match self.stage_copy_in(cell, pack, original).await {
+            Err(error) => match choose()? {
+                other if other == cell => Err(error),
+                other => self.stage_copy_in(other, pack, original).await,
+            },
+            staged => staged,
+        }
+    }
+
+    async fn stage_copy_in(&self, cell: Cell, pack: &Pack, original: &ObjectKey) -> Result<Staged> {
         let (prefix, ending) = (Intent::prefix_of(&pack.hash), Intent::ending_of(original));
         let object = ObjectKey { cell, name: format!("{prefix}{:016x}-{ending}", random::<u64>()) };
         let transaction = Transaction::new(self.metadata().partition_of(pack.hash.as_bytes()));

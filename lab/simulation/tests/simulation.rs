@@ -263,8 +263,11 @@ fn every_bug_of_the_models_has_a_counterpart() {
     for bug in scripted {
         assert!(named.remove(&bug), "{bug} is in no model");
     }
-let others = [Story::Healing, Story::RestoreRace, Story::Keys, Story::FreezeRace, Story::Copies];
-    let of_these_models = BUGS.iter().filter(|(bug, story)| !others.contains(story) || *bug == "BUG_SECOND_UNCONDITIONAL");
+    let others =
+        [Story::Healing, Story::RestoreRace, Story::Keys, Story::FreezeRace, Story::Copies];
+    let of_these_models = BUGS
+        .iter()
+        .filter(|(bug, story)| !others.contains(story) || *bug == "BUG_SECOND_UNCONDITIONAL");
     assert_eq!(named, of_these_models.map(|(bug, _)| (*bug).to_owned()).collect());
 }
 

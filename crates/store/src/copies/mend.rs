@@ -91,7 +91,11 @@ impl Store {
                 let (pack, length) = (*pack, record.object_bytes);
                 match self.parse_object(&copy, move |it| sound_object(pack, length, it)).await {
                     Ok(Some(sound)) => _ = source.get_or_insert((sound, copy.clone())),
-                    Ok(None) => continue,
+                    Ok(None) => {
+                        // If its bucket has been emptied, this keeps the new copy out of it.
+                        self.objects().recheck_cell(copy.cell).await.ok();
+                        continue;
+                    }
                     Err(error) => failure = Some(error),
                 }
             }

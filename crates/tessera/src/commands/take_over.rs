@@ -138,6 +138,13 @@ pub(super) async fn run(
             "Rights had been narrowed {narrowed} time(s) since. They are narrowed here too."
         ));
     }
+    if store.objects().cells_ever().len() > 1 {
+        let (copies, cells) = (store.objects().layout().copies, store.objects().cells().len());
+        output.note(format!(
+            "Each pack is kept in {copies} of {cells} cell(s). Apart from retirements, any `tessera cell` \
+             order since the backup must be given again."
+        ));
+    }
     output.note("Start the nodes, and run `tessera check`.");
     output.note("Collection is on hold until `tessera backup release`.");
     let absent_keys = Vec::from_iter(

@@ -49,6 +49,21 @@ async fn a_restore_follows_packs_that_were_compacted_and_moved_since() -> Result
     ensure_file(&new.model(), "main", "second.bin", &second).await
 }
 
+#[tokio::test]
+async fn a_retirement_outlasts_the_restore_of_an_earlier_backup() -> Result<()> {
+    let mut old = Site::start(2).await?;
+    old.push_files(0..12).await?;
+    let backup = old.back_up().await?;
+    old.run(&["cell", "retire", "0"]).await?;
+    old.node.process.kill();
+
+    let new = old.restore(&backup, &old.sections(), &[]).await?;
+    new.push_files(12..18).await?;
+    new.cells[0].edit(|objects| objects.clear());
+    new.ensure_files(0..18).await?;
+    new.ensure_sound().await
+}
+
 /// The old store has dropped the second copies, and its DELETEs arrive after the restore.
 #[tokio::test]
 async fn a_restore_relies_on_no_copy_that_is_about_to_be_deleted() -> Result<()> {

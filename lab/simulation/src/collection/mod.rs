@@ -127,7 +127,7 @@ impl Plot {
         for cell in node.store.objects().cells() {
             objects.extend(at_once(buckets[usize::from(cell.0)].list("").try_collect::<Vec<_>>()));
         }
-        // The bucket's claim, which is empty, the deletion log and the file log are meant to stay.
+        // The bucket's claim and retirements, which are empty, the deletion log and the file log are meant to stay.
         let is_log =
             |name: &str| name.starts_with("deletions/") || name.starts_with("markers/files/");
         objects.retain(|(name, bytes)| *bytes > 0 && !is_log(name));

@@ -76,7 +76,10 @@ impl Kind {
     /// The kinds that a run has unless it names some: those in which a process or a disk fails.
     pub(crate) fn failures() -> Vec<Self> {
         let all = Self::value_variants().iter().copied();
-all.filter(|kind| !kind.is_lie() && !kind.is_mistake() && !kind.is_of_a_cell() && *kind != Self::Overload).collect()
+        all.filter(|kind| {
+            !kind.is_lie() && !kind.is_mistake() && !kind.is_of_a_cell() && *kind != Self::Overload
+        })
+        .collect()
     }
 
     /// Whether the legacy hub answers falsely. It then stands behind a proxy, which no partition cuts.
