@@ -1,1 +1,70 @@
 # Two copies, and second requests
+
+Packs go to cells at random. A study at 020d30fa showed what follows from that:
+
+- Losing one cell of ten took 80% of 1 GB files, and by arithmetic nearly every file above 3 GB.
+- A frozen storage daemon put a GET's p99 at 4,676 ms. [No cache hides that](frozen-storage.md).
+- One hung GET stalled a download for 60 s.
+- Adding a cell took two rolling restarts, and none could be weighted, drained or retired.
+
+One mechanism answers all of it: a pack's record may name a second object in another cell, and one function, `Store::mend`, gives a pack the copies that the layout asks for.
+
+## Where the copies go
+
+| Option | For | Against |
+|---|---|---|
+| A mirror below the record: every PUT goes to two buckets | Simple. In the study it took the frozen p99 from 4,676 ms to 96. | A PUT waits for both cells, and stalled for 5 s. It cannot drain, repair, or use three cells. |
+| A code across cells | Less space | A hedge needs several GETs, and compaction would tie packs together. |
+| The same name in a second cell | A reader needs no lookup. | A copy that is made again would reuse a key, whose DELETE may be on its way. |
+| **Two objects on the record, and an upload acknowledged on one** | Writes wait for one cell. Repair and draining are the same step. | A file has one copy for some seconds. |
+
+## How a reader finds the other copy
+
+We first meant to carry both keys wherever one is carried. That was wrong: a reader often does not know which objects hold its pack. A root's locations, and the table that an uploading node
+remembers, are made before the second copy exists. Spans between peers name one object, in a format that older nodes read.
+
+So a copy's name ends like its original's, which says that their bytes are the same, and a reader looks for such a twin only when a GET is late or its cell has been. A healthy read costs nothing more.
+A late one costs one read of metadata, remembered for ten seconds.
+
+## The budget for second requests
+
+In the study, hedges went out after a fixed 50 ms and 10 for each MiB. Once, when two erasure-coded cells filled the cores, 66% of GETs were hedged and 60% of pulls were late.
+
+- **Patience** is twice the cell's running 95th percentile, from 50 ms to 1 s, scaled by size. Requests that a hedge overtook are left out of it. Otherwise a frozen daemon, with a third of a cell's GETs, would make its own readers patient.
+- **A fixed share would not do.** 3% is too little for a frozen daemon, and enough for that would be too much in overload. So a second request is paid back if it wins *and* was itself answered within the patience. With a frozen daemon nearly all are. In overload some win by chance, but none promptly.
+- In the unit tests, 1,000 hung GETs in a row are all hedged at once. Of 10,000 GETs that are all slow, 300 to 400 are.
+- The budget also grows by one a second, so a hung GET on an idle node is always sent again.
+
+## Who makes the second copy
+
+One leased owner could not copy 80 Gb/s of pushes and migration, and workers that polled 4,096 partitions would not be idle. So the node that publishes a pack copies it. The same transaction leaves a note.
+One worker in 15 s reads all notes, and takes on those that a dead node has left. Old packs are walked only after a change of the layout, in up to 256 leased shares.
+
+The copy is read from the first cell, although the node has just had its bytes. Keeping them would tie upload memory to the slower cell. We did not measure what that would save.
+
+## Retiring a cell without a clock
+
+A node that sleeps through a retirement would acknowledge an upload in a bucket that is about to be removed.
+
+- Waiting long enough rests on a clock.
+- Reading the layout after each intent costs a call for each pack, all to one group.
+- **Chosen:** the walk writes a record in each partition before it scans that partition, and publishing requires its absence. That is one more condition, and no call.
+
+Those records could land late on a cell that had been made active again, and would then refuse its packs for ever. So retiring cannot be undone, and draining, which can, writes none.
+
+## An older collector
+
+It would take every second copy for a stray. The layout can be written only at format level two, which [shuts older nodes out](format-level.md).
+
+## What the checks found
+
+`copies.pml` has 11 million states and catches 11 planted bugs. With the copier beside both uploads, `gc.pml` grew to 40 million states and took 110 s. It now runs the copier in place of one upload, in 4 million.
+`ownership.pml` has a restore whose second copy is about to be deleted. The simulation's story `copies` catches six planted bugs in the real code, each within 30 seeds. A seventh, deleting the trash
+while a pack has one copy, took 9,577, so a scenario checks that rule.
+
+- **The story's seed 131 found a real fault.** A mender read a record with one copy, and stalled. Another added the second, and the first copy rotted. The mender then marked the pack as damaged, since the record still named
+  the object that had failed. A report of damage now names every copy that was tried.
+- **The independent check found a loss.** After a backup, a retirement and a restore of that backup, the cell was active again. Removing its bucket then took 15 of 20 files. Retirements are now logged in the other cells, and a restore keeps them.
+- A scenario failed in 2 of 7 runs: copies that were missing from an emptied bucket were written into that same bucket, until the node next read its claims. A mender that finds a copy damaged now reads them first.
+- While writing `--give-up` we had it count the cell as gone. Given for a cell that works, it would have skipped every pack there and lost them all. It now excuses only packs that are damaged.
+- The audit log would have kept the secret key of each added cell.

@@ -48,14 +48,14 @@ struct State {
     writes: BTreeSet<(Instant, u64)>,
     serial: u64,
     avoided_until: Option<Instant>,
-    /// A moving average of how long a write of a few bytes takes.
-    usual_write: Duration,
+    /// A moving average of how long a write of a few bytes takes, once there has been one.
+    usual_write: Option<Duration>,
 }
 
 /// How a cell takes this node's writes.
 pub(crate) struct Summary {
     pub(crate) writes_in_flight: usize,
-    pub(crate) usual_write: Duration,
+    pub(crate) usual_write: Option<Duration>,
 }
 
 impl Health {
@@ -67,7 +67,7 @@ impl Health {
         let state = self.state.lock();
         Summary {
             writes_in_flight: state.writes.len(),
-            usual_write: state.usual_write.max(QUICK_WRITE),
+            usual_write: state.usual_write.map(|usual| usual.max(QUICK_WRITE)),
         }
     }
 
@@ -107,7 +107,8 @@ impl Drop for WatchedWrite<'_> {
         let (took, slowest) = (self.id.0.elapsed(), &self.health.slowest);
         if self.succeeded == Some(true) {
             slowest.note(took);
-            state.usual_write = (state.usual_write * 7 + took.div_f64(weight(self.bytes))) / 8;
+            let usual = state.usual_write.get_or_insert_default();
+            *usual = (*usual * 7 + took.div_f64(weight(self.bytes))) / 8;
         } else if self.succeeded == Some(false) || took >= slowest.patience() {
             state.avoided_until = Some(Instant::now() + PENALTY);
         }

@@ -49,12 +49,15 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
         narrow(&mut cells, |cell| !self.is_stalled(cell));
         let health = |cell| self.open_cell(cell).expect("cells are never removed").health.summary();
         let cells = Vec::from_iter(cells.into_iter().map(|cell| (cell, health(cell))));
-        let quickest = cells.iter().map(|(_, it)| it.usual_write).min()?;
+        let quickest = cells.iter().filter_map(|(_, it)| it.usual_write).min();
         let weighted = Vec::from_iter(cells.into_iter().map(|(cell, health)| {
-            let share = TOLERATED_SLOWNESS * quickest.div_duration_f64(health.usual_write);
+            let speed =
+                quickest.zip(health.usual_write).map(|(best, own)| best.div_duration_f64(own));
+            let share = TOLERATED_SLOWNESS * speed.unwrap_or(1.0);
             let weight = f64::from(layout.of(cell).weight.max(1)) * share.clamp(LEAST_SHARE, 1.0);
             (cell, weight, health.writes_in_flight as f64 / weight)
         }));
+        let first = weighted.first()?;
         let total: f64 = weighted.iter().map(|(_, weight, _)| weight).sum();
         let draw = || {
             let mut left = total * f64::from(random::<u32>()) / f64::from(u32::MAX);
@@ -62,7 +65,7 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
                 left -= weight;
                 left < 0.0
             };
-            weighted.iter().find(is_reached).unwrap_or(&weighted[0])
+            weighted.iter().find(is_reached).unwrap_or(first)
         };
         Some(std::cmp::min_by(draw(), draw(), |one, other| one.2.total_cmp(&other.2)).0)
     }

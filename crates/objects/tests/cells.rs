@@ -135,6 +135,7 @@ async fn new_objects_are_dealt_by_weight_and_a_slow_cell_gets_fewer() {
     objects.adopt(layout).unwrap();
     assert!((70..80).contains(&percent_to_first()));
 
+    objects.put(&key(1, "quick"), "bytes".into()).await.unwrap();
     for _ in 0..32 {
         let stall = slow.stall.write().await;
         let end = async {
