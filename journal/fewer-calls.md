@@ -43,7 +43,7 @@ Requests to etcd by its own count, with four groups, one node, files of 14 MB an
 | A whole-file push: switched; not | 45 | 111; 121 | 69, 75; 85, 89 |
 | A push by Xet: switched; not | 45 | 109; 124 | 83, 86; 100, 101 |
 | Each further migrated file | 25 | 74 | 57, 60 |
-| Commits for a small repository, besides its files | 8 | 17 | 12 (one run, in the simulation) |
+| Commits for a small repository, besides its files | 8 | 17 | 12, as listed below; `measure many-workers` counts 15 to 16.5, with moved notices and three renewals of a lease |
 
 Nearly all of that gain is from [reading two members](two-member-reads.md) and not three. **The targets for pushes, files and repositories are missed.**
 

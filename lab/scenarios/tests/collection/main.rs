@@ -8,6 +8,7 @@ mod popular_base;
 mod races;
 mod reclaiming;
 mod runbooks;
+mod sharing;
 mod small_files;
 mod trash;
 
