@@ -28,5 +28,7 @@ as the run would, and stores what it has added: its notes, its counts and what i
 ## Left over
 
 Copying purges to the file log, passing hints on and checking damaged packs stay with the run. They grow with what was removed or damaged, and not with the store.
-What a helper did before it died is missing from the report. Each helper loads the whole note, which can be 200 MB. **No gain was timed:** tests show that helpers do all eleven steps,
-and keep to the cap, and the simulation runs them under faults.
+What a helper did before it died is missing from the report. Each helper loads the whole note, which can be 200 MB.
+
+**No gain was timed on a large store.** Tests show that helpers do all eleven steps and keep to the cap, and a helper takes a stretch in about one schedule in thirty of the simulation.
+On two real nodes, a run that was held to one deletion a second ended 90 in 33 s, since the other worker took 11 of 16 stretches at its own rate.

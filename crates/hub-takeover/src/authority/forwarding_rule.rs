@@ -57,7 +57,7 @@ pub enum Forwarded {
     /// It had no effect, and the repository is ours now. Make it here.
     Ours,
     /// This commit landed after the switch had looked. Apply it anew, and then say
-    /// [that it was](Migration::note_applied_anew), or [that it is refused](Migration::note_refused).
+    /// that it was, or that it is refused.
     Missed(CommitId),
 }
 
@@ -70,7 +70,7 @@ pub enum Condition {
     Gateways,
 }
 
-/// One attempt at a write, which has nothing left to wait for. [Send](Migration::send) it.
+/// One attempt at a write, which has nothing left to wait for. Send it.
 #[must_use]
 pub struct Attempt {
     /// The name's record just before the write is sent.

@@ -139,7 +139,7 @@ impl Forwarding {
         }
     }
 
-    /// See [`Migration::confirm_if_purged`].
+    /// See `NameRecords::confirm_if_purged`.
     async fn confirm_if_purged(&self, seen: &Repository, files: &[Sha256]) -> Result<()> {
         Ok(self.migration.names.confirm_if_purged(seen, files).await?)
     }

@@ -30,7 +30,7 @@ pub(crate) struct RefRecords {
 
 impl RefRecords {
     /// Makes these the repository's only refs. `seen` must have been read before they were listed,
-    /// and the listing must have been [checked](Self::check_listing).
+    /// and the listing must have been checked (`RefChecks::check_listing`).
     pub(crate) async fn write_refs(
         &self,
         seen: &Repository,

@@ -1,6 +1,7 @@
 //! A collection that takes long is shared with the other workers.
 
 use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
 use lab_driver::Protocol;
 use lab_scenarios::eventually;
 use lab_scenarios::files::noise;
@@ -16,9 +17,11 @@ async fn another_worker_takes_a_part_of_a_slow_sweep() -> Result<()> {
     let _helper = site.neighbour().await?;
     let kept = noise(DELETED, 20_000);
     let (model, _) = site.model_with("kept", &kept).await?;
-    for seed in 0..DELETED {
-        site.model_with(&format!("deleted-{seed}"), &noise(seed, 20_000)).await?.0.delete().await?;
-    }
+    let add_and_delete = async |seed| {
+        let (model, _) = site.model_with(&format!("deleted-{seed}"), &noise(seed, 20_000)).await?;
+        anyhow::Ok(model.delete().await?)
+    };
+    stream::iter(0..DELETED).map(add_and_delete).buffer_unordered(15).try_collect::<()>().await?;
     eventually("the nodes know each other", async || {
         let status = site.node.operator.json(&["status"]).await?;
         Ok(status["nodes"].as_array().is_some_and(|nodes| nodes.len() == 2))
