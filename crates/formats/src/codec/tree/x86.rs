@@ -157,23 +157,24 @@ impl Ssse3 {
         for (block, word) in blocks.iter().zip(words) {
             // Within one block the compiler can prove every index.
             let (lefts, rights) = (&mut left[..SLACK], &mut right[..SLACK]);
-            let mut went_right = 0;
+            let (mut all, mut shuffled) = (0_u64, [[[0_u8; 8]; 2]; 8]);
             for (quarter, ranks) in cast::<_, [__m128i; 4]>(*block).into_iter().enumerate() {
                 let raised = _mm_max_epu8(ranks, _mm_set1_epi8(pivot as i8));
                 let bits = _mm_movemask_epi8(_mm_cmpeq_epi8(raised, ranks)) as u16;
-                let [first, second] = bits.to_le_bytes();
-                for (eighth, ranks, bits) in [
-                    (2 * quarter, ranks, first),
-                    (2 * quarter + 1, _mm_unpackhi_epi64(ranks, ranks), second),
-                ] {
-                    let shuffled = _mm_shuffle_epi8(ranks, cast(SPLITS[usize::from(bits)]));
-                    let [low, high] = cast::<__m128i, [[u8; 8]; 2]>(shuffled);
-                    lefts[8 * eighth - went_right..][..8].copy_from_slice(&low);
-                    rights[went_right..][..8].copy_from_slice(&high);
-                    went_right += bits.count_ones() as usize;
-                    word[eighth] = bits;
-                }
+                all |= u64::from(bits) << (16 * quarter);
+                let [first, second] = bits.to_le_bytes().map(|it| cast(SPLITS[usize::from(it)]));
+                shuffled[2 * quarter] = cast(_mm_shuffle_epi8(ranks, first));
+                shuffled[2 * quarter + 1] =
+                    cast(_mm_shuffle_epi8(_mm_unpackhi_epi64(ranks, ranks), second));
             }
+            // The stores come last, since a load may have to wait until their addresses are known.
+            for (eighth, [low, high]) in shuffled.into_iter().enumerate() {
+                let before = (all & ((1 << (8 * eighth)) - 1)).count_ones() as usize;
+                lefts[8 * eighth - before..][..8].copy_from_slice(&low);
+                rights[before..][..8].copy_from_slice(&high);
+            }
+            *word = all.to_le_bytes();
+            let went_right = all.count_ones() as usize;
             (left, right) = (&mut left[SLACK - went_right..], &mut right[went_right..]);
         }
     }
