@@ -44,9 +44,16 @@ impl Hash {
     /// small file is found too, and a large one is found before much of it has been stored again. Each
     /// rate samples all that the thinner ones do.
     pub fn is_sampled_at(&self, offset: u64) -> bool {
-        const DENSEST: u64 = 16;
+        self.is_sampled_in(offset, u64::MAX)
+    }
+
+    /// The same in a file of known length. A short one is sampled more densely still, since a part that
+    /// it shares might otherwise have no sample at all (`journal/short-shared-parts.md`).
+    pub fn is_sampled_in(&self, offset: u64, file_bytes: u64) -> bool {
+        const SHORT_FILE_BYTES: u64 = 4 << 20;
         const XET: u64 = 1024;
-        let one_in = (1 << (offset >> 17).max(1).ilog2()).clamp(DENSEST, XET);
+        let densest = if file_bytes <= SHORT_FILE_BYTES { 4 } else { 16 };
+        let one_in = (1 << (offset >> 17).max(1).ilog2()).clamp(densest, XET);
         offset == 0 || self.last_word().is_multiple_of(one_in)
     }
 

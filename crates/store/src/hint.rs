@@ -79,6 +79,8 @@ pub(crate) type SeenHint = Option<Versioned<Hint>>;
 /// The sampled chunks of one file that need hints.
 #[derive(Default)]
 pub(crate) struct Samples {
+    /// If it is known beforehand.
+    file_bytes: Option<u64>,
     /// Each with the offset at which it first appears.
     chunks: BTreeMap<Hash, (u64, Source)>,
     /// Those of their hints that the file's upload has read or written on its way.
@@ -103,10 +105,15 @@ impl Addition {
 }
 
 impl Samples {
+    pub(crate) fn of_file(bytes: u64) -> Self {
+        Self { file_bytes: Some(bytes), ..Self::default() }
+    }
+
     pub(crate) fn consider(&mut self, chunk: &Hash, offset: u64, source: Source) {
         self.has_inherited |= source == Source::Inherited;
         let has_room = (self.chunks.len() as u64) < FIRST_SAMPLES + offset / BYTES_PER_SAMPLE;
-        if has_room && source != Source::Inherited && chunk.is_sampled_at(offset) {
+        let is_sampled = chunk.is_sampled_in(offset, self.file_bytes.unwrap_or(u64::MAX));
+        if has_room && source != Source::Inherited && is_sampled {
             self.chunks.entry(*chunk).or_insert((offset, source));
         } else if !self.chunks.contains_key(chunk) {
             self.seen.remove(chunk);
@@ -199,7 +206,7 @@ impl Store {
 
     async fn samples_of(&self, root: &Root) -> Result<Samples> {
         const STRETCH_BYTES: u64 = 1 << 30;
-        let mut samples = Samples::default();
+        let mut samples = Samples::of_file(root.size);
         let mut offset = 0;
         while offset < root.size && !root.manifest.is_embedded() {
             let (_, chunks) =

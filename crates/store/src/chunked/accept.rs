@@ -328,7 +328,7 @@ impl Store {
     ) -> Result<(Draft, Samples)> {
         let Shard { upload, sources, .. } = shard;
         let (mut runs, mut tree, mut samples) =
-            (ManifestBuilder::new(), TreeHasher::new(), Samples::default());
+            (ManifestBuilder::new(), TreeHasher::new(), Samples::of_file(file.size()));
         let (mut size, mut unbroken_chunks, payer) = (0, 0, self.payer(upload.repository));
         for (terms, reach) in batches(&file.terms) {
             let kept_before = kept_bytes(&runs, &samples);

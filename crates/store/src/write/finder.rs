@@ -144,7 +144,7 @@ impl<'a> Finder<'a> {
         for _ in 0..MAX_SEARCHES {
             within_limit(self.search(window, offset, known, seen)).await?;
             let Some(rivals) = self.rivals else { break };
-            let unknown = unknown_samples(window, offset, known);
+            let unknown = unknown_samples(window, offset..self.size, known);
             if rivals.claim(&unknown, seen, &mut self.ended).await.unwrap_or(true) {
                 break;
             }
@@ -176,7 +176,7 @@ impl<'a> Finder<'a> {
             self.follow(offset, known).await?;
         }
         let (chunks, offsets): (Vec<_>, Vec<_>) =
-            unknown_samples(window, offset, known).into_iter().unzip();
+            unknown_samples(window, offset..self.size, known).into_iter().unzip();
         seen.extend(chunks.iter().copied().zip(self.store.hints(&chunks).await));
         for (chunk, at) in chunks.iter().zip(offsets) {
             let repository = self.pins.repository;
@@ -341,12 +341,13 @@ async fn within_limit(search: impl Future<Output = Result<()>>) -> Result<()> {
     Ok(())
 }
 
-/// The chunks of a window that are worth asking about, each with its offset in the file.
-fn unknown_samples(window: &[Chunk], mut offset: u64, known: &Known) -> Vec<(Hash, u64)> {
-    let mut samples = Vec::new();
+/// The chunks of a window that are worth asking about, each with its offset in the file. The window
+/// begins the `rest` of that.
+fn unknown_samples(window: &[Chunk], rest: Range<u64>, known: &Known) -> Vec<(Hash, u64)> {
+    let (mut samples, mut offset) = (Vec::new(), rest.start);
     for chunk in window {
         // It may have been sampled nearer the start of another file.
-        if chunk.hash.is_sampled_at(offset / 2) && known.place_of(&chunk.hash).is_none() {
+        if chunk.hash.is_sampled_in(offset / 2, rest.end) && known.place_of(&chunk.hash).is_none() {
             samples.push((chunk.hash, offset));
         }
         offset += chunk.plain.len() as u64;

@@ -367,7 +367,7 @@ impl<'a> Writer<'a> {
             finder: Finder::new(store, pins, size, rivals),
             packer: Packer::new(store, pins, stored),
             tree: TreeHasher::new(),
-            samples: Samples::default(),
+            samples: Samples::of_file(size),
             heritage: None,
             seams: None,
             size,

@@ -36,6 +36,21 @@ async fn a_shifted_fork_in_another_account_is_found_by_hints() {
 }
 
 #[tokio::test]
+async fn a_part_that_short_files_of_many_accounts_share_is_stored_once() {
+    let (store, parts, holders) = (store(), 12, 4);
+    for part in 0..parts {
+        for holder in 0..holders {
+            let own = noise(100 * (1 + part) + holder, 20_000 + 3_001 * holder as usize);
+            let file = [own, noise(part, MIB)].concat();
+            write(&store, repository(&format!("{part}-{holder}")), &file).await;
+        }
+    }
+    // A file's first chunk or two are its own.
+    let kept = unique_bytes(&store).await;
+    assert!(kept < parts as usize * (MIB + holders as usize * (150 << 10)), "{kept}");
+}
+
+#[tokio::test]
 async fn purging_the_newest_sharer_does_not_hide_an_older_one() {
     let (store, file, second) = (store(), noise(1, 4 * MIB), repository("b"));
     write(&store, repository("a"), &file).await;
