@@ -20,7 +20,6 @@
 mod chunker;
 mod digest;
 mod hash;
-mod lanes;
 mod predict;
 mod prefix;
 mod sha256;
