@@ -17,6 +17,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [The stored formats](formats.md), [the codec](codec.md), [trees](trees.md) | That serving as stored would at least be quicker for Xet clients. |
 | | [Finding earlier chunks](deduplication.md) | That an account's latest files are what a new one resembles. |
 | | [A base with a thousand fine-tunes](popular-base.md) | That naming a public base reveals nothing private. |
+| | [A short part that many accounts share](short-shared-parts.md) | That denser samples could be given to every file. |
 | | [Unseen damage](unseen-damage.md) | That reading back what an upload reuses is too dear. |
 | | [Fragmentation](fragmentation.md) | That it needs a cap. |
 | Serving | [Reading](reading.md) | That slow readers were nearly free, and that more read-ahead is better. |
@@ -34,6 +35,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [Writing](writing.md) | That an upload may keep its memory while its sender dawdles. |
 | | [A push of 12 GB](large-push.md) | That the limit of four packs at once slows it. |
 | | [What a written byte costs](written-bytes.md) | That hashing two files at once would gain most. |
+| | [Every written byte once](write-cost.md), [what the main job costs a node](read-cost.md) | That a cold metadata file made the first seconds late. |
 | | [What one request may cost](request-budget.md) | That a limit on a request's size limits its cost. |
 | | [Clients' stale caches](stale-caches.md) | That nothing we send can make a client wait past its ten seconds. |
 | | [Requests that a deletion overtakes](overtaken.md) | That a 503 which blamed the switch had anything to do with a switch. |

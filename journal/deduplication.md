@@ -11,7 +11,7 @@ chunk?" but "which files does this one resemble?". Three small records answer it
 
 | Record | Says | Written |
 |---|---|---|
-| hint | A sampled chunk is at this offset of these four files. | One chunk in 16 at the start of a file, thinning to Xet's one in 1,024 at 128 MiB. |
+| hint | A sampled chunk is at this offset of these four files. | One chunk in 16 at the start of a file, thinning to Xet's one in 1,024 at 128 MiB. [A short file has more](short-shared-parts.md). |
 | recent | The latest 128 files of a repository and 16 of an account, with their sizes. | With each file of 256 KiB or more. |
 | expected | What the files that a client has just announced probably replace. | At `preupload`. |
 

@@ -66,6 +66,8 @@ Under TLS none of this could have helped.
 
 ## Lost: huge pages for the arena
 
+[They have since come back](read-cost.md).
+
 They make the copy cheaper, and we landed them first (`04447d3`), having looked at processor time. Then pulls were
 late. The same program, with and without them:
 

@@ -53,7 +53,14 @@ sender can still choose a worse code tree, but not one that saves under a sixtee
 The benchmark machine spent 0.16 of the main job's 2.6 seconds for each GB on coding, in SSSE3 kernels. Exponents lie in a few rows of their table, so `translate` now uses
 a shuffle for each row. `split` does a block's loads before its stores, and `merge` is inlined. These are nanoseconds for each byte of bf16, in cache.
 
-CODER
+| | Coding | Decoding |
+|---|---|---|
+| A busy, newer processor with AVX-512 turned off: before | 0.51 | 0.14 |
+| After | 0.32 | 0.13 |
+| The quiet machine: before | 1.30 | 0.76 |
+| A first version, whose `split` mixed loads and stores | **1.85** | 0.73 |
+
+That first version had gained a third on the newer processor. We suspect that the quiet one lets no load pass a store whose address is unknown.
 
 ## What lost
 

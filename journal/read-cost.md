@@ -1,0 +1,73 @@
+# What the main job costs a node
+
+## The problem
+
+The embedded main job cost 3.4 processor seconds for each GB that was read. A study put its floor at 0.81, and the target of 6 Gb/s for each busy core is 1.33.
+**That is missed: it now costs about 2.4, which is 3.3 Gb/s.** [The write path has its own entry](write-cost.md).
+
+## The method
+
+One store was prepared for 24 Gb/s. Each run began from a copy of it, with cold objects, and played the same ten seconds. One build had a switch for each change. The machine was quiet, with 32
+virtual cores and no AVX-512. Two runs of one variant differ by up to 0.2, and the two series ran on different machines, so compare only within a column.
+
+## What each change gains by itself
+
+| Processor seconds for each GB | First series | Second series |
+|---|---|---|
+| With everything that had landed | 2.62, 2.62 | 2.53, 2.34 |
+| Without batches of SQLite reads | 2.82, 2.82 | 2.40 |
+| Without huge pages | 2.74, 2.69 | 2.43 |
+| Without reading the metadata file at the start | | 2.42, 2.37 |
+| With direct reads of objects | 2.48, 2.49 | 2.21 |
+| With lookups on the serving threads | 2.56, 2.56 | |
+| With CUBIC in place of BBR | 2.51 | |
+| With 8 serving threads | 2.58, 2.73 | |
+| With 2 MiB unsent in a socket, not 0.5 | 2.75 | |
+| With 64 chunks decoded in a turn, not 8 | 2.70 | |
+
+Between the series a switch came to read its owner's tokens in bulk, which removed most metadata reads. Huge pages went to the arena only, and the coder changed.
+In the first series 0 to 33 of 1,471 pulls were late in a run, and in the second none in any.
+
+- **Batches of reads** stay. They saved 7% under those bursts of reads, and save nothing that we can measure without them.
+- **Huge pages** were first given to the heap too. An idle node then held 85 MB and not 20, and one whose settings allow 832 MiB held 856. Now only the arena has them,
+  and only where the kernel waits to be asked. In the main job that gains nothing that we can measure. For warm reads, see below.
+- **One layer of middleware** in place of six, and **a long manifest that is read with its table**, were not timed alone. The second saves a cold, steered read round trips to its cell, which a test counts.
+
+## What lost
+
+| Design | Why |
+|---|---|
+| [Direct reads](trials/direct-reads.patch) | They save 5 to 9%, and at 56 Gb/s 313 and 398 of 3,478 pulls were late, against 1,478 and 805. But the disk reads 13.2 GB in place of 4.5, and a node's default cache is only 1 GiB. That disk does 4 GB/s, and most do not. |
+| Reading the metadata file at the start | We blamed a cold file for the late pulls of the first seconds. It made no difference. |
+| Lookups on the serving threads | 2%, before most lookups went. A slow disk would then stop every connection of that thread. |
+| CUBIC | 4% on loopback. Which congestion control suits the users' network is for the operator to say. |
+
+## The profile beside the floor
+
+From the first series, which cost 2.95 under the profiler. The floor is the study's, from a processor with AVX-512. On that one the same job cost 1.44 in one overloaded run at 8 Gb/s.
+
+| | Measured | Floor |
+|---|---|---|
+| Sending: the copy is 0.22, and waking the client 0.07 | 0.49 | 0.28 |
+| Sleeping and waking, 8,700 times for each GB | 0.30 | 0 |
+| SHA-256 | 0.27 | 0.22 |
+| Decoding, for downloads and read-backs; and its CRC | 0.19; 0.07 | 0.10 |
+| Reading objects | 0.17 | 0.02 |
+| The gear scan; BLAKE3 | 0.17; 0.15 | 0.02; 0.06 |
+| Coding | 0.16 | 0.04 |
+| Receiving | 0.10 | 0.04 |
+| Copies; the allocator; page faults | 0.10; 0.09; 0.05 | 0 |
+| All else: tasks, HTTP, SQLite, writing, interrupts | 0.64 | 0.03 |
+| | **2.95** | **0.81** |
+
+The split of the floor is ours, from the study's costs for each step. Sending, receiving, the hashes and the codec are 1.6 on this machine, which is already over the target.
+A profile by caller found nothing of ours in the last row above 2% of the whole.
+
+## The highest load
+
+**The target, 1.5 times the baseline's 44 to 48 Gb/s, is missed.** At 56 Gb/s, 48 and 71% of the worse protocol's pulls were on time, and migration fell to 6 and 14% of the reads.
+One push took over ten seconds. The node used 17 cores, and most late pulls waited for chunks that were on their way.
+
+## Warm reads
+
+Of a request for 64 KiB, 41% is the send, and 9% the allocator. No function of ours has 3%.
