@@ -15,14 +15,15 @@ import tempfile
 import programs
 import stage
 import verdict
-from acts import (attacks, buckets, clones, copies, cuts, damage, full, lies, load, markers, members, memory, mistakes, mixed, names, newcomers, oddities, power,
-                  readings, refusals, rejoins, rescues, restores, rights, space, upgrade)
+from acts import (attacks, buckets, cells, clones, copies, crowds, cuts, damage, full, lies, load, markers, members, memory, mistakes, mixed, names, newcomers,
+                  oddities, power, pushes, readings, refusals, rejoins, rescues, restores, rights, space, takeover, upgrade)
 
 SHORT_ACTS = {act.__name__.removeprefix("acts."): act.play
               for act in (names, oddities, lies, rescues, rights, damage, cuts, power, restores, mistakes, clones, full, attacks, memory, upgrade,
-                          mixed, markers, copies, rejoins, refusals, space, members, readings, newcomers, buckets)}
+                          mixed, markers, copies, rejoins, refusals, space, members, readings, newcomers, buckets, pushes, takeover, cells, crowds)}
 ACTS = ["load", *SHORT_ACTS]
-LEFT_OUT = {("clones", "cluster"): "only the embedded store has one disk to clone", ("rejoins", "embedded"): "only the cluster has etcd members"}
+LEFT_OUT = {("clones", "cluster"): "only the embedded store has one disk to clone", ("rejoins", "embedded"): "only the cluster has etcd members",
+            ("cells", "cluster"): "its cells are MinIO servers, and torture has two cells of Ceph"}
 
 
 def parse_options():

@@ -47,6 +47,8 @@ class Estate:
         self.legacy, self.cluster = f"http://127.0.0.1:{LEGACY_PORT}", f"{folder}/cluster"
         self.hub_for_nodes = self.legacy  # or a proxy in front of it
         self.env, self.own_env = {**os.environ, **SETTINGS, "TESSERA_ADMIN_TOKEN": ADMIN_TOKEN}, collections.defaultdict(dict)
+        self.store_flags = []  # for the embedded store
+        self.others = {}  # an act's own processes, each with its command and the URL that shows it ready
         self.s3_port_offset = None  # from each gateway's port, if the nodes are to speak S3
         self.nodes, self.pids, self.groups, self.down = ["node-0", "node-1", "node-2"], {}, {}, set()
         self.legacy_flags = ["--commit-delay", "40ms", "--page-size", "50", *(w for u in USERS for w in ("--user", f"{u}:{u}"))] + ["--git"] * git
@@ -55,9 +57,9 @@ class Estate:
     def up(self, *flags):
         if self.embedded:
             self.gateways, self.admins = ([f"http://127.0.0.1:{port + 2 * i}" for i in range(3)] for port in (7010, 7011))
-            self.store = ["--data", f"{self.folder}/store"]
+            self.store = ["--data", f"{self.folder}/store", *self.store_flags]
         else:
-            described = json.loads(self.lab_cluster("up", "--json", "--legacy", self.hub_for_nodes, "--osd-gib", "4", *flags))
+            described = json.loads(self.lab_cluster("up", "--json", *self.legacy_of_nodes(), "--osd-gib", "4", *flags))
             self.gateways, self.admins = described["gateways"], described["admin_urls"]
             self.store = ["--config", f"{self.cluster}/run/node-0.toml"]
             self.pids.update({p["name"]: os.getpgid(p["pid"]) for p in described["processes"]})
@@ -68,6 +70,9 @@ class Estate:
             if not self.embedded and name in ("node-0", "etcd-1"):
                 self.copy_disk(name)
             self.start(name)
+
+    def legacy_of_nodes(self):
+        return ["--legacy", self.hub_for_nodes] if self.hub_for_nodes else []
 
     def use(self, binaries):
         """Whatever is started from now on is of this build."""
@@ -99,10 +104,12 @@ class Estate:
 
     def serve(self, name, port, *flags):
         self.spawn(name, [self.tessera, "serve", "--name", name, "--listen", f"127.0.0.1:{port}", "--admin-listen", f"127.0.0.1:{port + 1}",
-                          "--legacy", self.hub_for_nodes, *flags], f"http://127.0.0.1:{port}/health/ready")
+                          *self.legacy_of_nodes(), *flags], f"http://127.0.0.1:{port}/health/ready")
 
     def start(self, name, *flags):
-        if name == "legacy":
+        if name in self.others:
+            self.spawn(name, *self.others[name])
+        elif name == "legacy":
             self.spawn(name, [self.lab, "legacy-hub", "--listen", f"127.0.0.1:{LEGACY_PORT}", "--data", f"{self.folder}/legacy", "--operator-token", "operator",
                               *self.legacy_flags, *flags], self.legacy + "/api/models")
         elif self.embedded:

@@ -4,14 +4,15 @@ import collections
 from typing import Any
 
 from judge import digest_of, may_have_acted, ok, original, refused
-from register import ANY, SOMETHING, AllBut
+from register import ANY, SOMETHING, AllBut, OrNone
 
 Entry = dict[str, Any]
+PROMISE_OF_ACT = {"members": "P54", "pushes": "P59", "takeover": "P60"}
 
 
 class Keys:
     def __init__(self, ledger: Any):
-        self.ledger, self.promise = ledger, "P54" if ledger.run.get("name") == "members" else "P57"
+        self.ledger, self.promise = ledger, PROMISE_OF_ACT.get(ledger.run.get("name"), "P57")
         self.writes = ledger.by_op["key-write"]
         self.values = {e["s3_etag"]: e["value"] for e in self.writes if e["value"]}
 
@@ -26,12 +27,18 @@ class Keys:
     def value_of(self, s3_etag: str | None) -> str | None:
         return s3_etag and self.values.get(s3_etag, "bytes that nobody wrote")
 
+    def is_judged_laxly(self, e: Entry) -> bool:
+        """The old server judges conditions until the freeze, and may have been seen to ignore `If-Match` for an absent key."""
+        if not (e.get("if_etag") and any(probe["status"] == 200 for probe in self.ledger.by_op["lax-probe"])):
+            return False
+        return not any(e["key"].startswith(it["prefix"]) and it["t1"] < e["t0"] for it in self.ledger.by_op["prefix-switched"])
+
     def registers(self) -> None:
         ledger, steps = self.ledger, collections.defaultdict(list)
         for e in self.writes:
             need: Any = self.value_of(e.get("if_etag")) or (None if e.get("if_absent") else ANY)
             if may_have_acted(e):
-                steps[e["key"]].append(ledger.step(e, need, e["value"]))
+                steps[e["key"]].append(ledger.step(e, OrNone(need) if self.is_judged_laxly(e) else need, e["value"]))
                 ledger.counts["P57 uploads in parts"] += ok(e) and "parts" in e
                 ledger.counts["P57 copies"] += ok(e) and "source" in e
             elif need != ANY and e["status"] == 412:

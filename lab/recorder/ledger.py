@@ -33,6 +33,11 @@ LEAST = {"names": {"acknowledged rename": 30, "acknowledged purge": 10, "P34 ans
          "newcomers": {"P56 forbidden requests judged": 200, "P56 saved files read": 50},
          "buckets": {"P57 operations on keys": 1000, "P57 bodies of keys compared": 100, "P57 uploads in parts": 5, "P57 copies": 10, "P57 conditions that failed": 10,
                      "P58 answers for one commit id compared": 50},
+         "pushes": {"acknowledged rename": 5, "P59 operations on keys": 500, "P59 amounts judged": 2, "P59 saved files read": 50},
+         "takeover": {"P60 operations on keys": 3000, "P60 bodies of keys compared": 300, "P57 uploads in parts": 5, "P57 copies": 10, "P60 runs of migrate verify judged": 1,
+                      "P5 acknowledged commits found in the last log": 0, "P3 reads of a branch": 0},  # a store that takes over a bucket has no legacy hub to load
+         "cells": {"P61 saved files read": 300, "P61 amounts judged": 2, "P61 runs of cell retire judged": 3},
+         "crowds": {"P62 pulls that ended well": 160, "P62 amounts judged": 1, "acknowledged purge": 5},
          "space": {"P36 amounts judged": 4, "P36 saved files read": 10}}
 
 
@@ -120,12 +125,12 @@ class Ledger(Judge):
         self.counts["P55 bodies that the hub spoilt"] = len(self.by_op["spoilt"])
         for e in self.by_op["pull"]:
             ended_well = ok(e) and e["whole"]
-            self.counts["P55 pulls that ended well"] += ended_well
+            self.counts[f"{e['promise']} pulls that ended well"] += ended_well
             if e["is_spoilt"] and not ended_well and not refused(e):
                 self.allow(e)
                 self.counts["P55 pulls of spoilt files that failed"] += 1
             elif ok(e) and (e["digest"] != digest_of(recipes[e["etag"]], e["first"], e["length"]) or ended_well and e["length"] != e["asked"]):
-                self.breach("P55", e, "these are not the file's bytes")
+                self.breach(e["promise"], e, "these are not the file's bytes")
 
     # P17, P34: a gateway answers as the legacy hub does, before the switch and after it. P24: a refusal changes no answer.
 

@@ -99,7 +99,8 @@ def missed_plants_in_act(entries):
     kept = {e["commit"] for e in entries if e["op"] == "read" and ok(e) and e.get("last") and not removed & {(e["identity"], None), (e["identity"], e["etag"])}}
     oldest = next((e["commit"] for e in entries if e["op"] == "commit" and ok(e) and e["commit"] in kept), "none")
     written = collections.Counter(e["value"] for e in entries if e["op"] == "key-write")
-    first_key = next((e for e in entries if e["op"] == "key-write" and ok(e) and written[e["value"]] == 1 and not e["key"].startswith("own/")), {})
+    read_keys = {e["key"] for e in entries if e["op"] == "key-read" and ok(e)} & {e["key"] for e in entries if e["op"] == "key-write" and not e["value"]}
+    first_key = next((e for e in entries if e["op"] == "key-write" and ok(e) and written[e["value"]] == 1 and "/own-" not in e["key"] and e["key"] in read_keys), {})
     shown = {(e["commit"], e["key"]) for e in entries if e["op"] == "key-resolve" and ok(e) and e["rev"] == "main"}
     plants = {"a file vanishes": ("read", lambda e: ok(e) and e["commit"] == oldest, dict(status=404)),
               "a byte is wrong": ("read", lambda e: ok(e) and not e.get("last"), dict(digest="0" * 64)),

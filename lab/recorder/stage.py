@@ -57,11 +57,16 @@ class Stage:
         estate.legacy_flags += hub_flags
         estate.start("legacy")
         stories.seed_legacy_hub(Client(self.shared, "seed", [estate.legacy], seed=self.plan.seed), self.plan)
+        self.open_store()
+        self.load = multiprocessing.get_context("fork").Process(target=play, args=[BYSTANDERS, estate, self.shared, self.plan])
+        self.load.start()
+
+    def open_store(self):
+        """With no legacy hub, and no load."""
+        estate = self.estate
         estate.up(*["--bucketed"] * (self.plan.seed % 4 == 3))
         self.shared.phase = "load"
         self.shared.add(op="run", name=self.act, seed=self.plan.seed, embedded=estate.embedded, t0=now(), wall=time.time(), nodes={n: estate.port(n) for n in estate.nodes})
-        self.load = multiprocessing.get_context("fork").Process(target=play, args=[BYSTANDERS, estate, self.shared, self.plan])
-        self.load.start()
 
     def stop_load(self):
         self.plan.ended.value = True

@@ -50,7 +50,7 @@ def write(client: BucketClient, key: str) -> None:
         client.put_in_parts(key, client.file("parts", client.unique(), 2 * PART + 70_000))
     elif way == "remove":
         client.remove(key)
-    elif way == "copy" and client.put(source := f"own/{client.unique()}", file):
+    elif way == "copy" and client.put(source := f"{rng.choice([key.partition('/')[0], 'own'])}/own-{client.unique()}", file):
         client.copy(source, key, file)
         client.remove(source)
     else:
