@@ -84,6 +84,17 @@ pub(crate) async fn play(
     share: Share,
     start: Instant,
 ) -> Result<Record> {
+    play_at_fronts(workload, estate, (gateways, &[]), share, start).await
+}
+
+/// The same, if `gateways` are front ones. The `others` get the requests that name no client.
+pub(crate) async fn play_at_fronts(
+    workload: Workload,
+    estate: &Estate,
+    (gateways, others): (&[String], &[String]),
+    share: Share,
+    start: Instant,
+) -> Result<Record> {
     let client = Client::new(&gateways[0]);
     let mine = share.of(&workload, estate).into_iter();
     let balancer = share.retries.then(|| Balancer::start(gateways));
@@ -99,7 +110,7 @@ pub(crate) async fn play(
         let client = if own_client {
             client.in_new_process()
         } else {
-            client.in_process_of(transfer.program)
+            client.in_process_behind_fronts(transfer.program, others)
         };
         let balancer = balancer.clone().map(|balancer| (balancer, turn));
         Job { balancer, own_client, ..Job::new(transfer, estate, client) }

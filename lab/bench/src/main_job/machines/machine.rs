@@ -20,7 +20,7 @@ use super::summary::Summary;
 use super::{Args, idle};
 use crate::build::Build;
 use crate::main_job::estate::Estate;
-use crate::main_job::load::{Share, play, play_reference};
+use crate::main_job::load::{Share, play_at_fronts, play_reference};
 use crate::main_job::operate::{observe, operate, prepare_without_waiting, verify, watch};
 use crate::main_job::record::Record;
 use crate::main_job::report::Report;
@@ -294,7 +294,9 @@ impl Machine {
             let reference = Arc::new(servers::reference());
             play_reference(*workload, estate, (gateways, &reference), share, start).await?
         } else {
-            play(*workload, estate, gateways, share, start).await?
+            let are_fronts = *gateways != setting.for_pushes;
+            let others = if are_fronts { &setting.for_pushes[..] } else { &[] };
+            play_at_fronts(*workload, estate, (gateways, others), share, start).await?
         };
         let named = layout.gateways.iter().map(|it| Ok((address_of(it)?.to_string(), it)));
         let names: BTreeMap<_, _> = named.collect::<Result<_>>()?;
