@@ -1,7 +1,7 @@
 //! A real MinIO on one drive, in a temporary folder.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use tempfile::TempDir;
@@ -33,17 +33,20 @@ impl Minio {
         std::fs::create_dir(&data)?;
         // On one drive, a folder is a bucket.
         buckets.iter().try_for_each(|bucket| std::fs::create_dir(data.join(bucket)))?;
-        let process = Launch::new("minio", lab_tools::s3::minio()?, folder.path().join("log"))
+        let launch = Self::launch(address, folder.path(), folder.path().join("log"))?;
+        let process = launch.arg(data).start().await?;
+        Ok(Self { url, address, process, folder })
+    }
+
+    /// How to start one, once its drive has been added as the last argument.
+    pub fn launch(address: SocketAddr, home: &Path, log: PathBuf) -> Result<Launch> {
+        Ok(Launch::new("minio", lab_tools::s3::minio()?, log)
             .args(["server", "--quiet", "--address", &address.to_string()])
-            .arg(data)
-            .env("HOME", folder.path())
+            .env("HOME", home)
             .env("MINIO_ROOT_USER", Self::ACCESS_KEY_ID)
             .env("MINIO_ROOT_PASSWORD", Self::SECRET_ACCESS_KEY)
             .envs([("MINIO_UPDATE", "off"), ("MINIO_BROWSER", "off")])
-            .ready_when(Ready::Answering(format!("{url}/minio/health/cluster")))
-            .start()
-            .await?;
-        Ok(Self { url, address, process, folder })
+            .ready_when(Ready::Answering(format!("http://{address}/minio/health/cluster"))))
     }
 
     /// Its drive.

@@ -80,11 +80,6 @@ impl Climate {
         self.faults.lock().extend(vec![Fate::CutOff; one_of(&[0, 2, 6])]);
     }
 
-    /// Lets many of a story's faults be calls that take effect after their callers gave up.
-    pub(crate) fn add_late_calls(&self) {
-        self.faults.lock().extend([Fate::Late; 6]);
-    }
-
     /// How long a node is cut off, or a store goes on answering falsely. Others get through a few
     /// operations meanwhile, and sometimes it outlasts the patience of every retry loop.
     pub(crate) fn outage(&self) -> Duration {

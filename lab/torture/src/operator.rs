@@ -128,8 +128,17 @@ impl Operators {
         Ok(())
     }
 
+    /// How many repositories have switched.
+    pub(crate) async fn switched(&self) -> Result<u64> {
+        count(&self.any()?.json(&["migrate", "status"]).await?, "/repositories/switched")
+    }
+
+    pub(crate) async fn run(&self, arguments: &[&str]) -> Result<()> {
+        self.any()?.run(arguments).await.map(drop)
+    }
+
     pub(crate) async fn check_all_data(&self) -> Result<()> {
-        self.any()?.run(&["check", "--read-data"]).await.map(drop)
+        self.run(&["check", "--read-data"]).await
     }
 
     fn any(&self) -> Result<&Operator> {

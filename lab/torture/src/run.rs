@@ -26,6 +26,9 @@ pub struct Options {
     /// Use SQLite and a directory, in place of etcd and Ceph.
     #[arg(long)]
     pub embedded: bool,
+    /// Take over the bucket of a real MinIO, in place of a legacy hub, with clients of S3.
+    #[arg(long)]
+    pub bucket: bool,
     /// How many nodes. Embedded ones share a data directory.
     #[arg(long, default_value_t = 3)]
     pub nodes: usize,
@@ -73,6 +76,9 @@ pub fn supervise(options: &Options) -> Result<bool> {
         lab_tools::etcd()?;
         lab_tools::ceph()?;
     }
+    if options.bucket {
+        lab_tools::s3::minio()?;
+    }
     let mut arguments: Vec<String> = std::env::args().skip(1).collect();
     arguments.extend([format!("--seed={seed}"), format!("--dir={}", folder.display())]);
     let passed = sandbox::enter(&arguments, &folder, &tools)?;
@@ -87,9 +93,13 @@ pub fn supervise(options: &Options) -> Result<bool> {
 /// Starts a store and a legacy hub, tortures them, and stops them.
 pub async fn torture(options: &Options) -> Result<Report> {
     let folder = options.dir.as_deref().context("the supervisor names a folder")?;
-    eprintln!("seed {}: starting the store and the legacy hub", options.shape.seed);
+    eprintln!("seed {}: starting the store and the legacy store", options.shape.seed);
     let stage = Stage::lay_out(folder, options).await?;
-    perform(&stage, options, &folder.join("history.jsonl")).await
+    let history_path = folder.join("history.jsonl");
+    match options.bucket {
+        true => crate::keys::perform(&stage, options, &history_path).await,
+        false => perform(&stage, options, &history_path).await,
+    }
 }
 
 async fn perform(stage: &Stage, options: &Options, history_path: &Path) -> Result<Report> {

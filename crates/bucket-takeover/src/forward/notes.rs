@@ -48,15 +48,7 @@ impl Notes {
     /// Notes a write. If it is too late for that, this returns `None` once the repository is frozen.
     pub(super) async fn take(&self, keys: &Keyspace, key: &str) -> Result<Option<Key<Note>>> {
         let place = keys.repository().key().with(key).with([0]).with(random::<[u8; 16]>());
-        let note = |transaction: &mut Transaction| {
-            transaction.put(&place, &Note { at: Timestamp::now() });
-        };
-        let last = if fault::planted("BUG_NOTE_UNCONDITIONAL") {
-            Custody::Frozen
-        } else {
-            Custody::Legacy
-        };
-        if hold(|| self.commit_until(keys, last, note)).await? {
+        if hold(|| self.write_while_legacy(keys, &place)).await? {
             return Ok(Some(place));
         }
         let is_frozen = || async { Ok(keys.custody().await? >= Custody::Frozen) };
@@ -115,18 +107,14 @@ impl Notes {
         Ok(self.keys(keys, &format!("{key}\0")).await?.contains(key))
     }
 
-    /// Commits, unless the custody has gone beyond `last`.
-    async fn commit_until(
-        &self,
-        keys: &Keyspace,
-        last: Custody,
-        write: impl Fn(&mut Transaction),
-    ) -> Result<bool> {
+    async fn write_while_legacy(&self, keys: &Keyspace, note: &Key<Note>) -> Result<bool> {
         let key = keys.custody_key();
-        while let Some(custody) = self.metadata.get(&key).await?.filter(|it| it.value <= last) {
+        while let Some(custody) =
+            self.metadata.get(&key).await?.filter(|it| it.value == Custody::Legacy)
+        {
             let mut transaction = Transaction::new(key.partition());
             transaction.require(&key, Some(custody.version));
-            write(&mut transaction);
+            transaction.put(note, &Note { at: Timestamp::now() });
             if self.metadata.commit(transaction).await?.is_committed() {
                 return Ok(true);
             }

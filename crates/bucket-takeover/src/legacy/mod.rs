@@ -48,6 +48,8 @@ impl Error {
     /// What the caller of a read should do next.
     pub fn kind(&self) -> ErrorKind {
         match self {
+            // This node's clock is wrong, and another's is probably not.
+            Self::Refused { code, .. } if code == "RequestTimeTooSkewed" => ErrorKind::Retry,
             Self::Refused { status: 401 | 403, .. } => ErrorKind::Denied,
             Self::Refused { status: 408 | 429, .. } => ErrorKind::Retry,
             Self::Refused { status: 409, .. } => ErrorKind::Conflict,

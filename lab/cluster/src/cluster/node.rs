@@ -68,6 +68,9 @@ impl Cluster {
         {
             launch = launch.env("TESSERA_DIRECT_URL", self.plan.url(daemon, daemon.address));
         }
+        if let Some(address) = self.plan.options.s3_addresses.get(number) {
+            launch = launch.args(["--s3-listen", address]);
+        }
         if let Some(legacy) = &self.plan.options.legacy {
             let token = self.plan.options.environment.get("TESSERA_LEGACY_TOKEN");
             let token = token.map_or(LEGACY_TOKEN, String::as_str);

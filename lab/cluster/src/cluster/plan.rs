@@ -93,6 +93,9 @@ pub struct Options {
     /// rest. Without a number, it has one for each cell.
     #[serde(default)]
     pub s3_gateways_per_node: Option<usize>,
+    /// Where the first nodes speak S3 themselves.
+    #[serde(default)]
+    pub s3_addresses: Vec<String>,
 }
 
 impl Default for Options {
@@ -102,6 +105,7 @@ impl Default for Options {
             legacy: None,
             fronts: 0,
             s3_gateways_per_node: None,
+            s3_addresses: Vec::new(),
             partitions: 64,
             osd_gib: 16,
             osd_grace_seconds: 3,

@@ -35,6 +35,11 @@ async fn every_promise_is_kept_under_faults_on_the_cluster() -> Result<()> {
 }
 
 #[tokio::test]
+async fn every_promise_is_kept_under_faults_while_a_bucket_is_taken_over() -> Result<()> {
+    keeps_every_promise("--bucket --embedded --duration 45s").await
+}
+
+#[tokio::test]
 async fn every_promise_is_kept_through_restores_on_the_cluster() -> Result<()> {
     keeps_every_promise("--duration 60s --teams 2 --faults restore,kill,pause").await
 }

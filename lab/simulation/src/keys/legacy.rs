@@ -17,6 +17,7 @@ use tessera_runtime::Timestamp;
 
 use crate::dice::{below, chance};
 use crate::link::{Failure, Kind, Link};
+use crate::weather::racing_stall;
 
 const PAGE_ENTRIES: usize = 2;
 
@@ -24,6 +25,8 @@ const PAGE_ENTRIES: usize = 2;
 pub(crate) struct LegacyBucket {
     pub(super) is_off: bool,
     pub(super) lies: bool,
+    /// Whether it is often so slow to apply a write that the sender gives up first.
+    pub(super) lags: bool,
     objects: BTreeMap<String, (Object, Bytes)>,
     /// Each with its key, its headers and its parts.
     uploads: BTreeMap<String, (String, Headers, BTreeMap<u32, Bytes>)>,
@@ -225,6 +228,15 @@ impl LegacyS3 for Link {
         let (name, write) = (key.to_owned(), write.clone());
         let apply =
             move |bucket: &mut LegacyBucket| bucket.write(&name, write, pieces.concat().into());
+        if self.world.legacy_bucket.lock().lags && !self.world.is_calm() && chance(0.4) {
+            let world = self.world.clone();
+            tokio::spawn(async move {
+                tokio::time::sleep(racing_stall() * 2).await;
+                let answer = apply(&mut world.legacy_bucket.lock());
+                world.trace.note("legacy", format_args!("applies a write late: {answer:?}"));
+            });
+            return Err(Error::NoAnswer("it is slow".into()));
+        }
         self.ask_bucket((Kind::Write("write", b"legacy"), key), apply).await
     }
 

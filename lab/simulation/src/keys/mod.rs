@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{join, join_all, join3};
+use futures::future::{join_all, join3};
 use parking_lot::Mutex;
 use tessera_accounts::Accounts;
 use tessera_bucket_takeover::{
@@ -32,7 +32,7 @@ use crate::content::Content;
 use crate::dice::{below, chance, one_of};
 use crate::node::{Node, TOKEN};
 use crate::promises::key_history::{KeyHistory, Step};
-use crate::weather::racing_stall;
+use crate::weather::{Weather, racing_stall};
 use crate::world::World;
 
 const BUCKET: &str = "weights";
@@ -116,10 +116,13 @@ pub(crate) async fn tell_race(world: &Arc<World>) {
         first.work(5 * POLL).await;
     }
     first.start(Goal::Switch).await.expect("faults have not begun");
-    world.climate.add_late_calls();
+    world.legacy_bucket.lock().lags = chance(0.7);
     let client = async |number| {
         sleep(racing_stall() * below(4) as u32).await;
         let requests = async |node: &Node| {
+            if chance(0.4) {
+                *node.link.weather.lock() = Weather::default();
+            }
             for _ in 0..1 + below(3) {
                 plot.request(&plot.gateway(node)).await;
             }
@@ -129,15 +132,23 @@ pub(crate) async fn tell_race(world: &Arc<World>) {
     let worker = async |number| {
         let work = async |node: &Node| {
             // Without stalls, it gets to the freeze while the requests are on their way.
-            if chance(0.7) {
-                *node.link.weather.lock() = crate::weather::Weather::draw();
+            if chance(0.5) {
+                *node.link.weather.lock() = Weather::draw();
             }
-            plot.gateway(node).work(racing_stall() * 4).await
+            plot.gateway(node).work(racing_stall() * 8).await
         };
         Node::race(world, &format!("worker-{number}"), work).await;
     };
     let (clients, workers) = ((0..2 + below(5)).map(client), (0..1 + below(2)).map(worker));
-    world.storm(join(join_all(clients), join_all(workers))).await;
+    // It meets no fault, and so sees most of the states that the others pass through.
+    let watcher = async {
+        let gateway = plot.gateway(&Node::start(world, "watcher"));
+        for _ in 0..one_of(&[0, 12]) {
+            sleep(racing_stall()).await;
+            plot.read(&gateway, plot.keys[0]).await.ok();
+        }
+    };
+    world.storm(join3(watcher, join_all(clients), join_all(workers))).await;
     plot.epilogue(world).await;
 }
 

@@ -8,7 +8,7 @@ mod answers;
 mod commits;
 mod excuses;
 mod linearizable;
-mod register;
+pub(crate) mod register;
 #[cfg(test)]
 mod tests;
 

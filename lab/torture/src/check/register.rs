@@ -10,10 +10,10 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use crate::history::Id;
 
 /// What a register holds. It starts as `None`.
-pub(super) type Value = Option<Id>;
+pub(crate) type Value = Option<Id>;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Action {
+pub(crate) enum Action {
     Read,
     Write,
     /// Takes effect once between its start and its end, which may be `u64::MAX`, or never.
@@ -21,7 +21,7 @@ pub(super) enum Action {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Access {
+pub(crate) struct Access {
     pub action: Action,
     pub value: Value,
     pub start_us: u64,
@@ -49,7 +49,7 @@ struct Search<'a> {
 ///
 /// A value listed in `hidden_from_us` may also read as `None` from that time on, as a path does
 /// whose file is purged.
-pub(super) fn first_impossible(
+pub(crate) fn first_impossible(
     accesses: &[Access],
     hidden_from_us: &HashMap<Id, u64>,
 ) -> Option<usize> {

@@ -136,6 +136,8 @@ impl Kind {
         match (self, role) {
             (Self::Kill | Self::Restart | Self::Pause, _) => true,
             (Self::Partition | Self::OneWayPartition, _) => true,
+            // It has one drive, and gets its time as etcd does.
+            (_, Role::Minio) => false,
             _ if self.is_lie() => role == Role::Legacy,
             _ if self.is_of_a_cell() => role == Role::S3Gateway,
             (Self::Restore, _) => role == Role::Node && !embedded,
@@ -156,5 +158,8 @@ impl Kind {
 
 /// Roles that are struck one fault at a time. The lanes run side by side, so faults overlap, but
 /// no engine ever loses two members.
-pub(super) const LANES: [&[Role]; 3] =
-    [&[Role::Node], &[Role::Legacy, Role::Etcd], &[Role::Osd, Role::Monitor, Role::S3Gateway]];
+pub(super) const LANES: [&[Role]; 3] = [
+    &[Role::Node],
+    &[Role::Legacy, Role::Minio, Role::Etcd],
+    &[Role::Osd, Role::Monitor, Role::S3Gateway],
+];

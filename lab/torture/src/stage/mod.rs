@@ -10,13 +10,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
 use lab_cluster::{
-    Cluster, LEGACY_TOKEN, Launch, Liar, Lifetime, Options, Plan, Process, ProcessEntry, Ready,
-    Shape, binary, free_address,
+    Cluster, LEGACY_TOKEN, Launch, Liar, Lifetime, Minio, Options, Plan, Process, ProcessEntry,
+    Ready, Shape, binary, free_address,
 };
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{sleep, timeout};
 
+use crate::keys::BUCKET;
 use crate::run;
 use crate::settings::{cluster_settings, settings};
 use crate::workload::Access;
@@ -30,6 +31,7 @@ const DRAIN_PATIENCE: Duration = Duration::from_secs(90);
 pub(crate) enum Role {
     Node,
     Legacy,
+    Minio,
     Etcd,
     Monitor,
     Osd,
@@ -53,6 +55,8 @@ pub(crate) struct Stage {
     pub legacy_url: String,
     pub access: Access,
     pub admin_urls: Vec<String>,
+    /// Where each node speaks S3, if the legacy store is a bucket.
+    pub s3_urls: Vec<String>,
     /// The URLs of the gateways that send every long download away.
     pub fronts: Vec<String>,
     /// What stands between the nodes and the legacy hub, in a run in which that lies.
@@ -70,6 +74,7 @@ impl Role {
         match self {
             Self::Node => "node",
             Self::Legacy => "legacy-hub",
+            Self::Minio => "minio",
             Self::Etcd => "etcd",
             Self::Monitor => "ceph-monitor",
             Self::Osd => "ceph-osd",
@@ -113,6 +118,7 @@ impl Stage {
                 outsider_token: OUTSIDER_TOKEN.into(),
             },
             admin_urls: Vec::new(),
+            s3_urls: Vec::new(),
             fronts: Vec::new(),
             cluster: None,
             processes: Mutex::default(),
@@ -127,7 +133,16 @@ impl Stage {
             .args(["--operator-token", LEGACY_TOKEN, "--user", &format!("owner:{OWNER_TOKEN}")])
             .args(["--user", &format!("outsider:{OUTSIDER_TOKEN}")])
             .ready_when(Ready::Listening(legacy_address));
-        stage.add(Role::Legacy, legacy, folder.join("legacy-hub"))?;
+        if options.bucket {
+            let minio = Minio::launch(legacy_address, folder, folder.join("logs/minio.log"))?;
+            std::fs::create_dir_all(folder.join("minio").join(BUCKET))?;
+            stage.add(Role::Minio, minio, folder.join("minio"))?;
+            for _ in 0..nodes {
+                stage.s3_urls.push(format!("http://{}", free_address()?));
+            }
+        } else {
+            stage.add(Role::Legacy, legacy, folder.join("legacy-hub"))?;
+        }
         if options.embedded {
             for number in 0..nodes {
                 stage.add_embedded_node(&format!("node-{number}"))?;
@@ -150,6 +165,8 @@ impl Stage {
 
     fn add_embedded_node(&mut self, name: &str) -> Result<()> {
         let (launch, url, admin_url) = self.embedded_node(name)?;
+        let s3_address = self.s3_addresses().into_iter().nth(self.admin_urls.len());
+        let launch = launch.envs(s3_address.map(|it| ("TESSERA_S3_LISTEN", it)));
         self.access.gateways.push(url);
         self.admin_urls.push(admin_url);
         self.add(Role::Node, launch, self.store())
@@ -161,14 +178,29 @@ impl Stage {
         let launch = self
             .launch(name, "tessera")?
             .args(["serve", "--listen", &address, "--admin-listen", &admin_address])
-            .args(["--legacy", self.legacy_url_for_nodes()])
+            .envs(self.legacy_settings())
             .envs(settings(self.seed))
             .ready_when(Ready::Answering(format!("http://{address}/health/ready")));
         Ok((launch, format!("http://{address}"), format!("http://{admin_address}")))
     }
 
-    fn legacy_url_for_nodes(&self) -> &str {
-        self.liar.as_ref().map_or(&self.legacy_url, |liar| &liar.url)
+    /// The variables that put a node in front of the legacy store.
+    fn legacy_settings(&self) -> Vec<(String, String)> {
+        let url = self.liar.as_ref().map_or(&self.legacy_url, |liar| &liar.url);
+        let settings = match self.s3_urls.is_empty() {
+            true => vec![("TESSERA_LEGACY", url.clone())],
+            false => vec![
+                ("TESSERA_LEGACY_S3", url.clone()),
+                ("TESSERA_LEGACY_BUCKET", format!("{BUCKET}:1")),
+                ("TESSERA_LEGACY_ACCESS_KEY_ID", Minio::ACCESS_KEY_ID.into()),
+                ("TESSERA_LEGACY_SECRET_ACCESS_KEY", Minio::SECRET_ACCESS_KEY.into()),
+            ],
+        };
+        settings.into_iter().map(|(name, value)| (name.to_owned(), value)).collect()
+    }
+
+    fn s3_addresses(&self) -> Vec<String> {
+        self.s3_urls.iter().map(|url| url.trim_start_matches("http://").to_owned()).collect()
     }
 
     /// The data directory of the embedded store.
@@ -182,11 +214,12 @@ impl Stage {
     }
 
     fn add_cluster(&mut self, shape: Shape, seed: u64) -> Result<()> {
-        let (legacy, environment) =
-            (Some(self.legacy_url_for_nodes().to_owned()), cluster_settings(seed));
+        let (s3_addresses, mut environment) = (self.s3_addresses(), cluster_settings(seed));
+        environment.extend(self.legacy_settings());
+        let legacy = environment.remove("TESSERA_LEGACY");
         // A front needs a choice of two other nodes, or a fault of one would leave it none.
         let fronts = usize::from(shape.nodes >= 3);
-        let options = Options { legacy, environment, fronts, ..Options::default() };
+        let options = Options { legacy, s3_addresses, environment, fronts, ..Options::default() };
         let plan = Plan::on_this_machine(shape, options)?;
         let cluster = Cluster::lay_out(&self.folder, plan, Lifetime::Ours)?;
         let description = cluster.describe();
@@ -293,7 +326,8 @@ impl Stage {
             cluster.start(&member.name).await?;
         } else if let (Some(launch), None) = (&member.launch, self.pid(member)) {
             let data = if member.role == Role::Node { self.store() } else { member.data.clone() };
-            let process = launch.clone().arg("--data").arg(data).start().await?;
+            let flag = (member.role != Role::Minio).then_some("--data");
+            let process = launch.clone().args(flag).arg(data).start().await?;
             self.processes.lock().insert(member.name.clone(), process);
         }
         Ok(())
