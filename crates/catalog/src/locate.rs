@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::keys::head_at;
 use crate::{
-    Catalog, CommitId, DEFAULT_BRANCH, Error, Head, MAX_ATTEMPTS, RefName, Repository,
+    Catalog, Commit, CommitId, DEFAULT_BRANCH, Error, Head, MAX_ATTEMPTS, RefName, Repository,
     RepositoryName, Result,
 };
 
@@ -90,8 +90,12 @@ impl Catalog {
             let keys = (&name_key, &first.key(id), &second.key(id), &id.key::<Purges>());
             let blocklist = Key::<BlocklistChanged>::new(id.partition());
             let of_bucket = (id.key::<LastWrite>(), id.key::<OpenEpoch>());
-            let ((record, first_found, second_found, purges), of_bucket, blocklist) =
-                self.metadata.get_together((keys, of_bucket, blocklist)).await?;
+            // Most repositories have had no purge, so this is how a head that was met before is found.
+            let unmet =
+                commit.filter(|commit| !self.memory.heads.contains_key(&(id, None, *commit)));
+            let unmet = unmet.map(|commit| Commit::key(id, commit));
+            let ((record, first_found, second_found, purges), of_bucket, blocklist, stored) =
+                self.metadata.get_together((keys, of_bucket, blocklist, unmet)).await?;
             let blocklist = blocklist.map(|changed| changed.version);
             let Some(repository) = record.map(|record| Repository::read(name, record)) else {
                 return Ok(None);
@@ -124,9 +128,13 @@ impl Catalog {
                     continue;
                 }
             }
-            let pinned = match commit {
-                Some(commit) => self.head_by_id(id, purges, commit).await?,
-                None => None,
+            let pinned = match (commit, stored) {
+                (Some(commit), Some(stored)) => {
+                    let head = stored.map(|stored| stored.value.head(commit));
+                    head.inspect(|head| self.memory.heads.insert((id, purges, commit), *head))
+                }
+                (Some(commit), None) => self.head_by_id(id, purges, commit).await?,
+                (None, _) => None,
             };
             let named = [first_found, second_found].map(|found| found?.value.0);
             let is_by_ref = pinned.is_none() && named.iter().any(Option::is_some);

@@ -7,7 +7,8 @@
 //! Invariant: a door judges by the rights that the caller has when it is entered. A client decides how
 //! long its request takes to arrive, so those that it had at the start prove nothing.
 
-use futures::TryFutureExt;
+use futures::future::{Either, select};
+use futures::{FutureExt, TryFutureExt};
 use tessera_accounts::{Access, Caller, Origin, SealedToken, TokenId};
 use tessera_catalog::{
     Error as CatalogError, Located, Repository, RepositoryName, RepositoryRecord, Snapshot,
@@ -69,10 +70,36 @@ impl Hub {
     ) -> Result<Option<Caller>> {
         match (self.upstream(), secret) {
             (Some(upstream), Some(secret)) => {
-                let may_read = !self.visibilities.seems_public(name);
-                timed(Phase::Token, hold(|| upstream.authenticate_if_known(secret, may_read))).await
+                let known = |may_read| {
+                    timed(
+                        Phase::Token,
+                        hold(move || upstream.authenticate_if_known(secret, may_read)),
+                    )
+                };
+                let is_public = self.visibilities.seems_public(name);
+                if is_public || self.visibilities.seems_private(name) {
+                    return known(!is_public).await;
+                }
+                // The name is looked up meanwhile, which also spares the read its first round trip.
+                match select(Box::pin(known(true)), Box::pin(self.guess_visibility(name))).await {
+                    Either::Left((Ok(None), guess)) => Ok(guess.map(|()| None).await),
+                    Either::Left((known, _)) => known,
+                    Either::Right(((), reading)) if self.visibilities.seems_public(name) => {
+                        select(reading, Box::pin(known(false))).await.factor_first().0
+                    }
+                    Either::Right(((), reading)) => reading.await,
+                }
             }
             _ => self.authenticate(secret).await.map(Some),
+        }
+    }
+
+    /// Notes whether a name's record would allow a read without a token. A failure leaves that unknown.
+    async fn guess_visibility(&self, name: &RepositoryName) {
+        if let Ok(Some(found)) = self.catalog.lookup(name).await
+            && !(found.deleted || found.gated)
+        {
+            self.visibilities.note(name, !found.private);
         }
     }
 

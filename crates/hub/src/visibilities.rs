@@ -18,7 +18,7 @@ impl Visibilities {
         Self(Cache::new(NAMES))
     }
 
-    /// Notes what became of a read without a token.
+    /// Notes what became of a read without a token, or would by the name's record.
     pub fn note(&self, name: &RepositoryName, was_allowed: bool) {
         if !(was_allowed && self.seems_public(name)) {
             self.0.insert(name.clone(), (!was_allowed).then(Instant::now));

@@ -98,12 +98,9 @@ pub(super) async fn fetch(
     };
     let range = segment.in_file(&Segment::chunks_in(&wire));
     let steerable = steerable.for_xet(part_marked_in(&last_part));
-    let fetch = Box::pin(Fetch::admit(&gateway.hub, &ticket, range.clone())).await?;
-    let served = steerable.read(&gateway, &ticket, range, Form::Plain).await;
-    if let Err(error) = &served {
-        Box::pin(fetch.note_refusal(error)).await;
-    }
-    let plain = match served? {
+    let fetch = Fetch::of(&gateway.hub, &ticket);
+    let begin = || steerable.read(&gateway, &ticket, range.clone(), Form::Plain);
+    let plain = match fetch.admit(&ticket, range.clone(), begin).await? {
         Served::Here(plain) => fetch.watch(plain),
         Served::Elsewhere(redirect) => return Ok(redirect),
     };

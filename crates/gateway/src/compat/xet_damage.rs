@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use axum::http::StatusCode;
+use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, future};
 use tessera_catalog::{Subject, Topic};
 use tessera_chunking::Sha256;
@@ -16,7 +17,7 @@ use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{ErrorKind, fault};
 use tokio::time::{Instant, sleep};
 
-use crate::bridge::Source;
+use crate::bridge::{Served, Source};
 use crate::error::{Error, Result};
 
 /// It is well within the minute of silence that load balancers allow.
@@ -36,28 +37,55 @@ pub(crate) struct Fetch {
 }
 
 impl Fetch {
-    /// Lets a fetch go on, unless its file has shown damage lately, and these bytes stay damaged. They
-    /// are read through, because damage that shows once a body has begun can only break the connection.
-    pub(crate) async fn admit(
-        hub: &Hub,
-        ticket: &ContentTicket,
-        range: Range<u64>,
-    ) -> Result<Self> {
-        let ContentTicket { repository, sha256, .. } = ticket;
+    pub(crate) fn of(hub: &Hub, ContentTicket { repository, sha256, .. }: &ContentTicket) -> Self {
         let name = Sha256::of(format!("damage in {repository} {sha256}").as_bytes());
         let file = Subject { topic: Topic::Damage, partition: repository.partition(), name };
-        let (fetch, began) = (Self { hub: hub.clone(), file }, Instant::now());
-        let Some(known) = hold(|| hub.catalog().memo(file)).await? else { return Ok(fetch) };
+        Self { hub: hub.clone(), file }
+    }
+
+    /// What `begin` gives, unless the file has shown damage lately, and these bytes stay damaged. The memo
+    /// is read meanwhile. A fetch that is sent elsewhere does not wait for it, since it is read there.
+    pub(crate) async fn admit<F: Future<Output = Result<Served>>>(
+        &self,
+        ticket: &ContentTicket,
+        range: Range<u64>,
+        begin: impl Fn() -> F,
+    ) -> Result<Served> {
+        let memo = Box::pin(hold(|| self.hub.catalog().memo(self.file)));
+        let served = match select(memo, Box::pin(begin())).await {
+            Either::Right((Ok(elsewhere @ Served::Elsewhere(_)), _)) => return Ok(elsewhere),
+            Either::Right((served, memo)) => memo.await?.map_or(Ok(served), Err),
+            Either::Left((known, served)) => match known? {
+                None => Ok(served.await),
+                Some(known) => Err(known),
+            },
+        };
+        let served = match served {
+            Ok(served) => served,
+            Err(known) => {
+                Box::pin(self.try_again(ticket, range, known)).await?;
+                Box::pin(begin()).await
+            }
+        };
+        if let Err(error) = &served {
+            Box::pin(self.note_refusal(error)).await;
+        }
+        served
+    }
+
+    /// Reads the bytes through, because damage that shows once a body has begun can only break the connection.
+    async fn try_again(&self, ticket: &ContentTicket, range: Range<u64>, known: u64) -> Result<()> {
+        let (hub, began) = (&self.hub, Instant::now());
         let read_through =
             async || hub.read(ticket, range.clone()).await?.try_for_each(|_| future::ok(())).await;
         loop {
             let is_last_try = known == LASTING || began.elapsed() >= PATIENCE;
             match read_through().await {
-                Ok(()) => return Ok(fetch),
+                Ok(()) => return Ok(()),
                 Err(error) if error.kind() != ErrorKind::Corrupt => return Err(error.into()),
                 Err(error) if is_last_try => {
                     tracing::warn!(%error, "a fetch is refused for good");
-                    fetch.note(LASTING).await;
+                    self.note(LASTING).await;
                     return Err(Error::from(error).with_status(StatusCode::UNPROCESSABLE_ENTITY));
                 }
                 Err(_) => {
@@ -69,7 +97,7 @@ impl Fetch {
     }
 
     /// Notes the file, if the fetch could not even begin because of damage.
-    pub(crate) async fn note_refusal(&self, error: &Error) {
+    async fn note_refusal(&self, error: &Error) {
         if error.code == Some("Damaged") {
             self.note(SEEN).await;
         }
