@@ -57,3 +57,21 @@ Files' calls were a sixth of the main job's, and the late pulls were waiting for
 
 **A trial that lost.** A push's 25 reads made 24 batches, so we guessed that a lane splits a burst by starting its second sender too soon. `trials/bursts-in-one-batch.patch` prevents that. Batches for each read fell from 0.95 to 0.88,
 and requests did not change measurably: most of those reads follow each other.
+
+## Round trips in a row
+
+On separate machines a round trip took 3 to 5 ms when idle and 20 to 40 on a busy link, and a short pull has 100 ms. So depth counts there, and not the number of calls.
+A gateway that met a name and a token for the first time read the token, then its account, and found the token due. It then tried the read without it, which took two more trips to be refused, and began again.
+
+- The name is now looked up beside the token. A public one ends the wait for the token, a private one skips the try without it, and either way the read has its guess of the id. This only chooses what to try first.
+- A commit that is named by its id is read in the same call as the name.
+- A fetch by Xet read the memo of its file's damage before anything else, on the gateway that redirected it and again on the one that served it. It now reads that meanwhile, and a redirect does not wait for it. This was not timed.
+
+A HEAD at `resolve` of a switched repository that the gateway has not met, with a due token that is not in its memory. Each request to etcd was held 200 ms; the median of three, rounded.
+
+| Round trips | Before | After |
+|---|---|---|
+| Public: by branch; by commit | 5; 6 | 3; 3 |
+| Private: by branch; by commit | 7; 8 | 5; 5 |
+
+A private one also asks the legacy hub once, after the account. Asking beside the account, or keeping a user's account in the token's partition, would each take away one more. Neither was built.
