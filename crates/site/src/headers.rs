@@ -135,7 +135,10 @@ impl Visit {
         if reply.status == StatusCode::UNAUTHORIZED && self.shows_our_token() {
             let message =
                 "the old hub serves this, and it knows only its own tokens: use one of those";
-            return Err(Error::new(StatusCode::FORBIDDEN, message));
+            // To such a token the route does not exist. Git would call that a missing repository.
+            let status =
+                if self.route.is_git() { StatusCode::FORBIDDEN } else { StatusCode::NOT_FOUND };
+            return Err(Error::new(status, message));
         }
         let mut response = (reply.status, Body::from_stream(reply.body)).into_response();
         *response.headers_mut() = of_the_message(reply.headers);
