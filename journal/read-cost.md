@@ -3,7 +3,7 @@
 ## The problem
 
 The embedded main job cost 3.4 processor seconds for each GB that was read. A study put its floor at 0.81, and the target of 6 Gb/s for each busy core is 1.33.
-**That is missed: it now costs about 2.4, which is 3.3 Gb/s.** [The write path has its own entry](write-cost.md).
+**That is missed: it now costs about 2.4, which is 3.3 Gb/s.** One whole `bench --gbps 24` gave 2.95, and was on time. [The write path has its own entry](write-cost.md).
 
 ## The method
 
@@ -66,8 +66,18 @@ A profile by caller found nothing of ours in the last row above 2% of the whole.
 ## The highest load
 
 **The target, 1.5 times the baseline's 44 to 48 Gb/s, is missed.** At 56 Gb/s, 48 and 71% of the worse protocol's pulls were on time, and migration fell to 6 and 14% of the reads.
-One push took over ten seconds. The node used 17 cores, and most late pulls waited for chunks that were on their way.
+One push took over ten seconds. The node used 17 cores, and most late pulls waited for chunks that were on their way. We have no profile at that load, and did not search between 24 and 56. A deeper `--read-depth` is what we would try first.
 
 ## Warm reads
 
+These are of `measure warm-reads --seconds 1` **on a machine with a load of 200**, in turn. The two builds were also optimised differently, in the newer one's favour.
+
+| GB for each processor second, and over nginx's in that run | 10 MiB | 64 KiB |
+|---|---|---|
+| `020d30f` | 2.72, 2.38, 2.78; 0.23, 0.24, 0.26 | 0.84, 1.04, 1.27; 0.37, 0.36, 0.37 |
+| `cee4f65` without huge pages | 3.16, 2.86, 3.06; 0.38, 0.50, 0.26 | 0.90, 1.04, 1.02; 0.42, 0.43, 0.40 |
+| `cee4f65` | 3.67, 2.94, 3.37; 0.33, 0.30, 0.27 | 1.07, 0.99, 1.45; 0.36, 0.45, 0.52 |
+| Target | 0.7 | 0.5 |
+
+Huge pages gave 3 to 16% more for 10 MiB in each pair, which is why they stay. **Both targets are missed.** What would close the first is [not to copy](sending.md).
 Of a request for 64 KiB, 41% is the send, and 9% the allocator. No function of ours has 3%.

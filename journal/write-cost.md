@@ -61,6 +61,7 @@ a shuffle for each row. `split` does a block's loads before its stores, and `mer
 | A first version, whose `split` mixed loads and stores | **1.85** | 0.73 |
 
 That first version had gained a third on the newer processor. We suspect that the quiet one lets no load pass a store whose address is unknown.
+**The last version has not been timed there.**
 
 ## What lost
 
