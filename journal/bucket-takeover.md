@@ -43,6 +43,29 @@ a hash does not say which are alike.
 | The claims by which a hub's imports share chunks | Not built. They need the file's SHA-256 beforehand. |
 | **A lease on the marks of up to eight windows of 64 KiB** | **Chosen.** Unlike files do not wait for each other, and no order has to be planned. It costs 8 small GETs and 2 commits for each file of 16 MiB or more. |
 
+What the leases gain by themselves, with eight files that share 99%, in a debug build on a busy machine:
+
+| Workers | Each file | Stored without them | With them |
+|---|---|---|---|
+| One | 12 MiB | 15.0 MB | 15.0 MB |
+| Four, at 20 MB/s in all | 12 MiB | 15.0 MB | 15.0 MB |
+| Four | 12 MiB | 27.4 MB | not run |
+| Four | 48 MiB | 201 MB, in 26 s | 55.9 MB, in 30 s |
+
+We expected a gain on one worker too. There is none, probably because a node's own uploads already wait for each other's chunks (`store/src/write/convoy.rs`). The leases matter between workers,
+so neither the scenario nor the benchmark, which have one, would notice their loss. The last two rows are single runs, and the times include filling the bucket.
+
+## What testing found
+
+The simulation at first caught only 6 of 11 planted bugs. Nearly all the rules about notes matter only when a forward lands after its sender has given up, and that was one call in hundreds.
+With a bucket that applies four writes in ten late, and a reader who meets no fault, it catches nine. `BUG_NOTE_UNCONDITIONAL` and `BUG_INDEXED_THOUGH_CLOSED` are caught only in their models.
+
+With one attempt, the aws command fails against MinIO itself, in the request after an empty PUT, as it [once did against us](s3-bridge.md#a-surprise). So rclone and s5cmd write the old keys in that scenario.
+
+A backup copies each partition at another moment, so the index can name a repository that the backup lacks, and a job can say that a frozen repository has switched. A restore mends both.
+
+In a torture run without faults, on a machine at a load of over 100, 2 of 338 writes got no usable answer. We did not look at why. A forward that outlasts the seal's one second gets a 503 by design.
+
 ## What Gitea needs
 
 Holding a write for 30 s makes Gitea forget a push that it has acknowledged, so a seal waits one second, and whoever has waited that long freezes the repository. Gitea says that bytes are

@@ -16,7 +16,7 @@ use tessera_buckets::Layout;
 use tessera_jobs::has_passed;
 use tessera_metadata::{Key, Record, Transaction};
 use tessera_migration::Haste;
-use tessera_runtime::{Timestamp, fault};
+use tessera_runtime::Timestamp;
 use tokio::time::{Instant, sleep};
 
 use super::Importer;
@@ -54,7 +54,7 @@ impl Importer {
         let marks = join_all(starts.map(|start| self.mark(&layout.bucket, key, start))).await;
         let place = |mark: u64| layout.record.repository.key::<Turn>().with(mark.to_be_bytes());
         let places = Vec::from_iter(marks.into_iter().flatten().map(place));
-        if places.is_empty() || fault::is_closed("bucket-without-turns") {
+        if places.is_empty() {
             return import.await;
         }
         let began = Instant::now();
