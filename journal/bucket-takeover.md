@@ -66,6 +66,8 @@ A backup copies each partition at another moment, so the index can name a reposi
 
 In a torture run without faults, on a machine at a load of over 100, 2 of 338 writes got no usable answer. We did not look at why. A forward that outlasts the seal's one second gets a 503 by design.
 
+Two runs of the benchmark's 200,000 keys gave no figures. One was cut off by a time limit at about 80%, and one on MinIO was stopped, because the other had starved it of processor time.
+
 ## What Gitea needs
 
 Holding a write for 30 s makes Gitea forget a push that it has acknowledged, so a seal waits one second, and whoever has waited that long freezes the repository. Gitea says that bytes are
