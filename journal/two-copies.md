@@ -55,6 +55,8 @@ Those records could land late on a cell that had been made active again, and wou
 ## An older collector
 
 It would take every second copy for a stray. The layout can be written only at format level two, which [shuts older nodes out](format-level.md).
+We ran 020d30f's own binary beside the new one, on SQLite and MinIO. `cell copies 2` was refused while the old node ran. Paused, that node was shut out after 52 s, and the copies were made.
+When it woke, its collection failed, no old node could start, and the old `restore` refused the new backup. All six objects stayed. In a first try we had allowed 55 s, and the level had not yet risen.
 
 ## What the checks found
 
@@ -68,3 +70,32 @@ while a pack has one copy, took 9,577, so a scenario checks that rule.
 - A scenario failed in 2 of 7 runs: copies that were missing from an emptied bucket were written into that same bucket, until the node next read its claims. A mender that finds a copy damaged now reads them first.
 - While writing `--give-up` we had it count the cell as gone. Given for a cell that works, it would have skipped every pack there and lost them all. It now excuses only packs that are damaged.
 - The audit log would have kept the secret key of each added cell.
+
+## Measured
+
+`tessera-lab measure lost-cell --gbps 2 --estate 3GB` at 39ae6b73, on 16 cores of a quiet machine, with another run on the other 16 and Ceph's disks in memory. There are three nodes, and three cells of four daemons.
+We did not search for the highest load that is on time, so 2 Gb/s is not known to be four fifths of it. Each row is one run, from a second before the fault.
+
+| Fault | Pulls | On time | Longest wait: stored files; migrating ones | Failed | Files lost | Repaired after |
+|---|---|---|---|---|---|---|
+| A daemon frozen for 12 s | 217 | 99.5% | 0.10 s; 0.12 s | 0 | 0 | |
+| The same | 238 | 100% | 0.09 s; 0.14 s | 0 | 0 | |
+| A cell destroyed | 243 | 98.8% | 0.13 s; **10 s** | **one pull of a migrating file, and one push** | 0 of 152 | 28 s |
+| A cell retired, and then destroyed | 226 | 99.6% | 0.09 s; 0.12 s | 0 | 0 of 149 | 12 s |
+
+The two that failed began seven and nine seconds after the cell died, and the client gave up after ten. We did not trace them. An upload may wait four seconds for a PUT, and eight to learn that a cell
+which it would reuse is silent, until the cell is taken for lost.
+Before any fault, a pull of a migrating file waited up to 0.5 to 1.4 s in each run. So the limit of 0.5 s on those can be missed for reasons that have nothing to do with cells.
+
+## Two coded cells, or one of three replicas
+
+Both take three bytes of disk for each one stored. The study measured Ceph alone, at 100 GETs a second and 24 MiB/s of PUTs, on a busy machine:
+
+| | Cores: GETs; with PUTs | GET p50, p99 | p99 with a daemon frozen | Survives a cell |
+|---|---|---|---|---|
+| One cell, three replicas | 0.62-0.65; 0.93-1.04 | 8, 57-85 ms | 4,676 ms | No |
+| 4+2, hedged over two cells | 1.03; 1.34, for one cell | 12, 86 ms | 166 ms | Yes |
+
+In the main job above, one cell of twelve daemons with one copy kept Ceph's cores 1.55 busy, and missed a target while a daemon was frozen. Two copies in replicated cells took 1.77 and 1.97.
+The run with two coded cells did not start: its pool had more placement groups than Ceph allows. It now has half as many, and that run is still owed.
+So choose two coded cells unless processors are the limit.

@@ -94,6 +94,8 @@ impl Cell<'_> {
         // busiest of many gets twice its share. The smallest cells would sooner start quickly.
         let osds = self.osd_count();
         let groups = (osds * if osds > 4 { 24 } else { 8 }).next_power_of_two();
+        // A coded group takes twice as many daemons, and Ceph limits the groups on each.
+        let groups = if self.cluster.plan.options.erasure_coded { groups / 2 } else { groups };
         let index_groups = (2 * osds).next_power_of_two();
         let small =
             SMALL_POOLS.map(|pool| (pool, if pool.ends_with("index") { index_groups } else { 2 }));
