@@ -99,3 +99,9 @@ Both take three bytes of disk for each one stored. The study measured Ceph alone
 In the main job above, one cell of twelve daemons with one copy kept Ceph's cores 1.55 busy, and missed a target while a daemon was frozen. Two copies in replicated cells took 1.77 and 1.97.
 The run with two coded cells did not start: its pool had more placement groups than Ceph allows. It now has half as many, and that run is still owed.
 So choose two coded cells unless processors are the limit.
+
+## Torture
+
+One run with `--cells 3 --two-copies --faults cell-outage,cell-drain,lost-cell`, seed 1407304667, on a debug build at a load of 130 to 190, has **no verdict**: we ended it after 400 s, before its audit.
+A cell was destroyed, taken for lost and retired, and another was lost and returned. But no collection ended within the minute that the run allows each, even before the first fault, so it would have failed for want of sweeps.
+We do not know whether that was the load. It has yet to be repeated on a quiet machine.
