@@ -53,6 +53,16 @@ impl Signer {
 
     /// The value, if `text` was signed for this `purpose` and has not expired.
     pub fn verify<T: DeserializeOwned>(&self, purpose: &str, text: &str) -> Result<T> {
+        let (value, expires) = self.verify_at_any_age(purpose, text)?;
+        if Timestamp::now() < expires { Ok(value) } else { Err(Error::Expired) }
+    }
+
+    /// The value and when it expires, if `text` was signed for this `purpose`.
+    pub fn verify_at_any_age<T: DeserializeOwned>(
+        &self,
+        purpose: &str,
+        text: &str,
+    ) -> Result<(T, Timestamp)> {
         let bytes = URL_SAFE_NO_PAD.decode(text).map_err(|_| Error::BadSignature)?;
         // BLAKE3's hashes compare in constant time. Nothing is parsed until they match.
         let signed = match bytes.split_last_chunk::<32>() {
@@ -61,8 +71,7 @@ impl Signer {
         };
         // As in a stored record, last fields that an earlier release did not write read as empty.
         match postcard::from_bytes::<(u8, Timestamp, T)>(&[signed, &[0; 8]].concat()) {
-            Ok((FORMAT, expires, value)) if Timestamp::now() < expires => Ok(value),
-            Ok((FORMAT, ..)) => Err(Error::Expired),
+            Ok((FORMAT, expires, value)) => Ok((value, expires)),
             _ => Err(Error::BadSignature),
         }
     }

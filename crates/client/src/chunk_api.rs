@@ -108,23 +108,20 @@ impl ChunkApi {
         self.client.transport.retry("asking what the hub has", attempt).await
     }
 
+    /// Sends a pack once.
     pub(crate) async fn send_pack(&self, pack: Hash, body: &[Bytes]) -> Result<()> {
         let transport = &self.client.transport;
-        let attempt = || async {
-            let mut request =
-                self.request(Method::POST, &format!("/v1/xorbs/default/{pack}")).await?;
-            if self.takes_frames {
-                request = request.header(CONTENT_TYPE, Frame::MEDIA_TYPE);
+        let mut request = self.request(Method::POST, &format!("/v1/xorbs/default/{pack}")).await?;
+        if self.takes_frames {
+            request = request.header(CONTENT_TYPE, Frame::MEDIA_TYPE);
+        }
+        match transport.send_body(request, body, BodyKind::Pack).await {
+            // We made the pack, so it was sound when it left.
+            Err(error) if error.status() == Some(400) => {
+                Err(Error::Mismatch(format!("a pack, as the hub received it ({error}),")))
             }
-            match transport.send_body(request, body, BodyKind::Pack).await {
-                // We made the pack, so it was sound when it left.
-                Err(error) if error.status() == Some(400) => {
-                    Err(Error::Mismatch(format!("a pack, as the hub received it ({error}),")))
-                }
-                answer => transport.body(answer?).await.map(drop),
-            }
-        };
-        transport.retry("sending a pack", attempt).await
+            answer => transport.body(answer?).await.map(drop),
+        }
     }
 
     /// Has the hub hash the `stretch` of a file that follows `prefix`. Returns the longer prefix.

@@ -154,6 +154,7 @@ impl<'a> Run<'a> {
             self.end_abandoned_uploads(partition).await?;
             if !self.options.dry_run {
                 tessera_keyspace::Upload::tidy(self.store, partition).await?;
+                tessera_store::Parts::tidy(self.store, partition).await?;
                 let is_idle = |since: Timestamp| since.age() >= self.options.upload_timeout;
                 tessera_store::Count::end_needless_uploads(self.store, partition, is_idle).await?;
             }

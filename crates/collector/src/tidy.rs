@@ -9,7 +9,7 @@ use tessera_catalog::Pending;
 use tessera_metadata::{Key, MAX_OPERATIONS, Partition, Record, Transaction, Version, Versioned};
 use tessera_store::{
     Expected, FileHashAlias, Grant, Importing, PartialImport, Pin, Purged, Purges, Recent,
-    RepositoryId, Retired, Returned, Root,
+    RepositoryId, Retired, Returned, Root, SentPack,
 };
 
 use crate::Result;
@@ -44,6 +44,7 @@ impl Run<'_> {
         let metadata = self.metadata();
         futures::try_join!(
             metadata.delete_all(repository.key::<Pin>()),
+            metadata.delete_all(repository.key::<SentPack>()),
             metadata.delete_all(repository.key::<Root>()),
             metadata.delete_all(repository.key::<FileHashAlias>()),
             metadata.delete_all(repository.key::<Purged>()),
@@ -108,6 +109,9 @@ impl Run<'_> {
 
     pub(crate) async fn drop_expired_records(&self, partition: Partition) -> Result<()> {
         self.drop_if(partition, |grant: &Grant| grant.renewed.age() >= Grant::LIFETIME).await?;
+        // An upload that is moving can outlast its timeout many times.
+        let lifetime = self.options.upload_timeout.saturating_mul(7);
+        self.drop_if(partition, |sent: &SentPack| sent.since.age() >= lifetime).await?;
         self.forget_logged_drops(partition).await?;
         self.drop_if(partition, PartialImport::is_abandoned).await
     }

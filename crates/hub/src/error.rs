@@ -61,6 +61,8 @@ pub enum Error {
     ObjectNotFound(Sha256),
     #[error("object {sha256} has {stored} bytes, not {claimed}")]
     WrongObjectSize { sha256: Sha256, stored: u64, claimed: u64 },
+    #[error("part {0} of this upload has not arrived: send it, and complete the upload again")]
+    MissingPart(u32),
     #[error("this token of the chunk API only reads: get one from xet-write-token")]
     PassOnlyReads,
     #[error(
@@ -152,9 +154,10 @@ impl Error {
             | Self::NoLongerPublic
             | Self::RightsEnded => ErrorKind::Denied,
             Self::EntryNotFound { .. } | Self::ObjectNotFound(_) => ErrorKind::NotFound,
-            Self::WrongObjectSize { .. } | Self::InvalidParent | Self::TooLarge { .. } => {
-                ErrorKind::Invalid
-            }
+            Self::WrongObjectSize { .. }
+            | Self::MissingPart(_)
+            | Self::InvalidParent
+            | Self::TooLarge { .. } => ErrorKind::Invalid,
             Self::PassOnlyReads | Self::CopyAllowanceSpent(_) => ErrorKind::Denied,
             Self::StaleChunks(_) | Self::ResemblesAPointer(_) => ErrorKind::Invalid,
             Self::TokenUnconfirmed

@@ -38,6 +38,8 @@ mod shared_bytes;
 mod sorted;
 mod told;
 mod upload;
+mod upload_parts;
+mod upload_urls;
 pub mod upstream;
 mod visibilities;
 
@@ -67,6 +69,7 @@ pub use sorted::{Order, SortBy};
 pub use tessera_accounts::{Access, Caller, TokenId};
 pub use tessera_catalog::{DEFAULT_BRANCH, Kind, Repository, RepositoryName};
 pub use upload::{Announced, Placement, UploadTicket};
+pub use upload_urls::UploadBatch;
 pub use visibilities::Visibilities;
 
 /// What can be tuned.
@@ -76,6 +79,8 @@ pub struct Settings {
     pub url_lifetime: Duration,
     /// For how long a cache may serve a public file without asking again.
     pub public_cache_time: Duration,
+    /// The length of the parts in which a long file is uploaded. With 0, every file is sent whole.
+    pub upload_part_bytes: u64,
     /// How much one account may have copied to the legacy hub each day, besides what it earns by sending.
     pub daily_copy_bytes: u64,
     /// An uncopied file of up to this size is checked against its hash before any range of it is sent.
@@ -87,6 +92,7 @@ impl Default for Settings {
         Self {
             url_lifetime: Duration::from_secs(24 * 3600),
             public_cache_time: Duration::ZERO,
+            upload_part_bytes: 64 << 20,
             daily_copy_bytes: 4 << 40,
             always_checked_bytes: 256 << 20,
         }

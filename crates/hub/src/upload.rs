@@ -15,7 +15,6 @@ use tessera_accounts::{Access, Caller, SealedToken, TokenId};
 use tessera_catalog::{
     Error as CatalogError, File, Repository, RepositoryName, Snapshot, check_path,
 };
-use tessera_runtime::Timestamp;
 use tessera_store::{Claim, FileId, Origin, RepositoryId, Root, WriteOptions};
 use tokio::time::{Instant, timeout_at};
 
@@ -23,8 +22,6 @@ use crate::access::Holder;
 use crate::hold::read_anew;
 use crate::upstream::{Reads, Side};
 use crate::{Error, FileInfo, Hub, Object, Result, hold};
-
-const PURPOSE: &str = "upload";
 
 /// Larger text is better sent by itself, where it can be retried and need not sit in memory.
 const LARGEST_ADVISED_INLINE_BYTES: u64 = 1 << 20;
@@ -104,10 +101,12 @@ pub struct UploadTicket {
     pub object: Object,
     /// That token's text, if the legacy hub issued it.
     pub legacy_token: SealedToken,
+    /// The length of each part but the last, if it may come in parts.
+    pub part_bytes: Option<u64>,
 }
 
 impl UploadTicket {
-    fn holder(&self) -> Holder<'_> {
+    pub(crate) fn holder(&self) -> Holder<'_> {
         Holder(self.token, &self.legacy_token)
     }
 }
@@ -227,6 +226,16 @@ impl Hub {
         name: &RepositoryName,
         objects: &[Object],
     ) -> Result<Vec<Result<Option<String>>>> {
+        self.offer_uploads_in_parts(caller, name, (objects, None)).await
+    }
+
+    /// The same, with tickets that also take parts of this length.
+    pub async fn offer_uploads_in_parts(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        (objects, part_bytes): (&[Object], Option<u64>),
+    ) -> Result<Vec<Result<Option<String>>>> {
         let hashes: Vec<_> = objects.iter().map(|object| object.sha256).collect();
         let (first, rest) = hashes.split_at(hashes.len().min(ROOTS_WITH_THE_NAME));
         let keys = |id| first.iter().map(|sha256| Root::key(id, sha256)).collect::<Vec<_>>();
@@ -246,6 +255,7 @@ impl Hub {
             false => vec![false; objects.len()],
         };
         let deadline = Instant::now() + LONGEST_CHECK;
+        let batch = self.new_batch();
         let known = objects.iter().copied().zip(roots).zip(mirrored);
         let offers = known.map(|((object, root), is_mirrored)| async move {
             if let Some(root) = root {
@@ -263,12 +273,16 @@ impl Hub {
                     return Ok(Ok(None));
                 }
             }
-            Ok(Ok(Some(self.sign_upload(&UploadTicket {
-                repository,
-                token: caller.token_id(),
-                object,
-                legacy_token: self.signer.seal(caller),
-            }))))
+            Ok(Ok(Some(self.sign_upload(
+                &UploadTicket {
+                    repository,
+                    token: caller.token_id(),
+                    object,
+                    legacy_token: self.signer.seal(caller),
+                    part_bytes,
+                },
+                batch,
+            ))))
         });
         stream::iter(offers).buffered(CHECKS_AT_ONCE).boxed().try_collect().await
     }
@@ -291,16 +305,6 @@ impl Hub {
             Some(upstream) => upstream.has(&repository.name, objects).await,
             None => Ok(vec![true; objects.len()]),
         }
-    }
-
-    /// The text of a ticket, for a URL.
-    fn sign_upload(&self, ticket: &UploadTicket) -> String {
-        self.signer.sign(PURPOSE, ticket, Timestamp::now() + self.settings.url_lifetime)
-    }
-
-    /// The ticket in a URL, if it is ours and has not expired.
-    pub fn upload_ticket(&self, signed: &str) -> Result<UploadTicket> {
-        Ok(self.signer.verify(PURPOSE, signed)?)
     }
 
     /// Stores the ticket's file as it streams in. Success is the acknowledgement.

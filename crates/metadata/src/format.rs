@@ -34,6 +34,7 @@ impl FormatLevel {
     /// - claims to the reading of a file on the legacy hub, and the call by which other nodes follow it
     /// - requests that are passed on to the legacy hub, and the marks by which git holds up a switch
     /// - the layout of the cells, and a pack record's second object, which an older collector would delete
+    /// - notes of the packs that unfinished uploads have sent, and the Hub API's uploads in parts
     pub const TWO: Self = Self(2);
 
     /// The highest level that this release knows.

@@ -62,8 +62,8 @@ use tessera_objects::{NoDeleting, Objects};
 
 pub use blocklist::{Blocked, Blocklist, BlocklistChanged};
 pub use chunked::{
-    Expected, FileHashAlias, Grant, Grantee, Offer, OfferedPack, Reach, SentChunk, StatedFile,
-    Term, Upload, VerifiedPrefix,
+    Expected, FileHashAlias, Grant, Grantee, Offer, OfferedPack, Reach, SentChunk, SentPack,
+    StatedFile, Term, Upload, VerifiedPrefix,
 };
 pub use copies::{Backlog, ClosedCell, Mended, StoredLayout, Wanted};
 pub use counted::{Count, Counted, CountedRoots, Dropped, PinnedFile, Recount};

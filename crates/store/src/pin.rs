@@ -101,6 +101,21 @@ impl Pin {
 }
 
 impl Store {
+    /// Notes that an upload is moving, with a pin of nothing.
+    pub async fn note_movement(&self, repository: RepositoryId, upload: UploadId) -> Result<()> {
+        self.pin(&Pin::key(repository, upload, &[0; 32]), Pinned::Packs(Vec::new())).await.map(drop)
+    }
+
+    /// When that was last noted, unless the upload has been ended since.
+    pub async fn last_movement(
+        &self,
+        repository: RepositoryId,
+        upload: UploadId,
+    ) -> Result<Option<Timestamp>> {
+        let key = Pin::key(repository, upload, &[0; 32]);
+        Ok(self.patiently(|| self.metadata().get(&key)).await?.map(|pin| pin.value.since))
+    }
+
     /// Writes a pin. Its packs may be relied on only once they have been checked, afterwards.
     pub(crate) async fn pin(&self, key: &Key<Pin>, pinned: Pinned) -> Result<Version> {
         self.pin_all(&[(key, &Pin::of(pinned))]).await
@@ -123,8 +138,8 @@ impl Store {
         self.patiently(|| self.commit(transaction.clone())).await?.ok_or(Error::Retired)
     }
 
-    /// Drops pins. Any that cannot be dropped now are left to the collector's timer.
-    pub(crate) async fn unpin(&self, keys: &[Key<Pin>]) {
+    /// Drops pins, or an upload's notes. Any that cannot be dropped now are left to the collector's timer.
+    pub(crate) async fn unpin<R: Record>(&self, keys: &[Key<R>]) {
         for batch in keys.chunks(MAX_OPERATIONS) {
             let mut transaction = Transaction::new(batch[0].partition());
             for key in batch {

@@ -198,21 +198,23 @@ impl Store {
         Ok(listed)
     }
 
-    /// Steps 1 and 2 for a pack whose bytes are at hand. `along` is a write in the pack's
-    /// partition, which has been made too when this succeeds.
+    /// Steps 1 and 2 for a pack whose bytes are at hand. `along` are writes in the pin's and in
+    /// the pack's partition, which have been made too when this succeeds.
     pub(crate) async fn pin_and_store(
         &self,
         key: Key<Pin>,
         pack: &Pack,
-        along: Option<Transaction>,
+        along: Option<(Transaction, Transaction)>,
     ) -> Result<CheckedPin> {
+        let (with_pin, along) = along.unzip();
         let check_first = fault::planted("BUG_CHECK_BEFORE_PIN");
         let repository = RepositoryId::leading(key.suffix()).expect("made by Pin::key");
         let provenance = self.provenance_before_pin(repository);
         if check_first {
             self.store_pinned(pack, None, provenance).await?;
         }
-        let pin = self.pin(&key, Pinned::Packs(vec![pack.hash]));
+        let pins = [(&key, &Pin::of(Pinned::Packs(vec![pack.hash])))];
+        let pin = self.pin_in(with_pin.unwrap_or(Transaction::new(key.partition())), &pins);
         let (version, announced) =
             futures::join!(pin, self.announce_if_new(pack, along.as_ref(), provenance));
         let version = version?;

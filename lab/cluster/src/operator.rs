@@ -56,10 +56,15 @@ impl Operator {
         self.json(&["status"]).await
     }
 
-    /// The value of one of the node's metrics, which must have no labels.
-    pub async fn counter(&self, name: &str) -> Result<u64> {
+    /// The page of the node's metrics.
+    pub async fn metrics(&self) -> Result<String> {
         let http = reqwest::Client::builder().no_proxy().build()?;
-        let page = http.get(format!("{}/metrics", self.admin_url)).send().await?.text().await?;
+        Ok(http.get(format!("{}/metrics", self.admin_url)).send().await?.text().await?)
+    }
+
+    /// The value of one of them, which must have no labels.
+    pub async fn counter(&self, name: &str) -> Result<u64> {
+        let page = self.metrics().await?;
         let value = page.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
         Ok(value.with_context(|| format!("the node does not count {name}"))?.parse()?)
     }

@@ -4,6 +4,8 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Result;
 use parking_lot::Mutex;
@@ -40,6 +42,7 @@ struct State {
     counts: [u64; 2],
     planned: Option<(Fault, Direction, u64)>,
     has_struck: bool,
+    longest_request: Option<usize>,
     cuts: Arc<Notify>,
     text_to_delay: Option<&'static str>,
     deliveries: Arc<Notify>,
@@ -107,6 +110,11 @@ impl Relay {
         (state.planned, state.has_struck) = (Some((fault, direction, at)), false);
     }
 
+    /// Closes each connection on which so many bytes are sent with no answer between them.
+    pub fn cut_requests_over(&self, bytes: usize) {
+        self.state.lock().longest_request = Some(bytes);
+    }
+
     /// Holds the next bytes that contain `text` until [`Self::deliver`]. Their connection carries
     /// nothing after them.
     pub fn delay(&self, text: &'static str) {
@@ -143,9 +151,10 @@ async fn connect(
     client.set_nodelay(true)?;
     server.set_nodelay(true)?;
     let ((from_client, to_client), (from_server, to_server)) = (client.split(), server.split());
+    let unanswered = AtomicUsize::new(0);
     tokio::try_join!(
-        forward(from_client, to_server, Direction::Sent, &state),
-        forward(from_server, to_client, Direction::Received, &state),
+        forward(from_client, to_server, Direction::Sent, (&state, &unanswered)),
+        forward(from_server, to_client, Direction::Received, (&state, &unanswered)),
     )?;
     Ok(())
 }
@@ -154,7 +163,7 @@ async fn forward(
     mut from: ReadHalf<'_>,
     mut to: WriteHalf<'_>,
     direction: Direction,
-    state: &Mutex<State>,
+    (state, unanswered): (&Mutex<State>, &AtomicUsize),
 ) -> Result<()> {
     let (mut buffer, cuts) = (vec![0; 128 * 1024], state.lock().cuts.clone());
     loop {
@@ -168,6 +177,9 @@ async fn forward(
             to.write_all(&buffer[..length]).await?;
             return std::future::pending().await;
         }
+        let sent = if direction == Direction::Sent { unanswered.load(Relaxed) + length } else { 0 };
+        unanswered.store(sent, Relaxed);
+        anyhow::ensure!(state.lock().longest_request.is_none_or(|most| sent <= most), "too long");
         let cut = cuts.notified();
         let fault = state.lock().pass(direction, length);
         match fault {

@@ -57,8 +57,8 @@ impl Draft {
     /// Puts the packs' names in place of their slots.
     pub(super) fn finish(mut self, index: &Index) -> ListedFile {
         self.end_term();
-        let name = |(slot, term): (Slot, Term)| Term { pack: index.name(slot), ..term };
-        let terms = self.terms.into_iter().map(name).collect();
+        let terms =
+            self.terms.into_iter().flat_map(|(slot, term)| index.named(slot, term)).collect();
         ListedFile { hash: self.tree.file_hash(), terms, sha256: self.sha256 }
     }
 

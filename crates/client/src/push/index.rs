@@ -2,10 +2,10 @@
 
 use std::collections::HashMap;
 
-use tessera_chunking::Hash;
-use tessera_xet::{DedupAnswer, ListedPack};
+use tessera_chunking::{Hash, verification_hash};
+use tessera_xet::{DedupAnswer, ListedPack, Term};
 
-/// A pack's number within one upload. A pack that is still open has no name yet.
+/// A pack's number within one upload. A pack has no name until it has arrived.
 pub(super) type Slot = u32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +23,7 @@ impl Place {
 #[derive(Debug, Default)]
 pub(super) struct Index {
     names: Vec<Option<Hash>>,
+    pieces: HashMap<Slot, Vec<ListedPack>>,
     slots: HashMap<Hash, Slot>,
     /// Chunks that we sent, now or in an interrupted push.
     sent: HashMap<Hash, Place>,
@@ -36,12 +37,34 @@ impl Index {
         self.names.len() as Slot - 1
     }
 
-    pub(super) fn close_pack(&mut self, slot: Slot, name: Hash) {
-        self.names[slot as usize] = Some(name);
+    /// Notes as what packs a slot's chunks have arrived. It is one, unless requests were cut.
+    pub(super) fn close_pack(&mut self, slot: Slot, pieces: Vec<ListedPack>) {
+        match &pieces[..] {
+            [whole] => self.names[slot as usize] = Some(whole.hash),
+            _ => _ = self.pieces.insert(slot, pieces),
+        }
     }
 
-    pub(super) fn name(&self, slot: Slot) -> Hash {
-        self.names[slot as usize].expect("every pack has been closed")
+    /// The terms that name what `term` says of a slot.
+    pub(super) fn named(&self, slot: Slot, term: Term) -> Vec<Term> {
+        if let Some(pack) = self.names[slot as usize] {
+            return vec![Term { pack, ..term }];
+        }
+        let (mut terms, mut start) = (Vec::new(), 0);
+        for piece in self.pieces.get(&slot).expect("every pack has arrived") {
+            let end = start + piece.chunks.len() as u32;
+            let within = |number: u32| number.clamp(start, end) - start;
+            let chunks = within(term.chunks.start)..within(term.chunks.end);
+            let listed = &piece.chunks[chunks.start as usize..chunks.end as usize];
+            if !listed.is_empty() {
+                let hashes = Vec::from_iter(listed.iter().map(|it| it.hash));
+                let plain_bytes = listed.iter().map(|it| it.plain_bytes).sum();
+                let verification = Some(verification_hash(&hashes));
+                terms.push(Term { pack: piece.hash, chunks, plain_bytes, verification });
+            }
+            start = end;
+        }
+        terms
     }
 
     pub(super) fn add_sent(&mut self, chunk: Hash, place: Place) {

@@ -16,6 +16,7 @@ mod ignored;
 mod index;
 mod journal;
 mod packer;
+mod pieces;
 mod prefix;
 mod reader;
 mod selection;

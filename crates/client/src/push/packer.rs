@@ -6,11 +6,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::TryFutureExt;
 use parking_lot::Mutex;
-use tessera_chunking::{Hash, TreeHasher};
+use tessera_chunking::Hash;
 use tessera_formats::Frame;
 use tessera_runtime::compute;
 use tessera_xet::xorb::{self, Scheme};
-use tessera_xet::{ListedChunk, ListedFile, ListedPack};
+use tessera_xet::{ListedChunk, ListedFile};
 use tokio::sync::{OnceCell, Semaphore, watch};
 use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
 
@@ -18,6 +18,7 @@ use super::Trust;
 use super::draft::{Draft, SHORT_RUN};
 use super::index::{Index, Place, Slot};
 use super::journal::Journal;
+use super::pieces::PackLimit;
 use super::prefix::{self, Follower};
 use super::reader::{Chunk, Reader};
 use super::selection::LocalFile;
@@ -43,6 +44,7 @@ pub(super) struct Upload {
     used: Mutex<HashSet<Hash>>,
     /// Bounds the memory of packs that are closed but not yet sent.
     sending: Arc<Semaphore>,
+    limit: PackLimit,
     /// The packs that have been opened, and have not arrived yet.
     pub(super) on_their_way: watch::Sender<BTreeSet<Slot>>,
     /// The chunk with which a short file asked for the hub's guesses, once they are in the index.
@@ -75,6 +77,7 @@ impl Upload {
             journal,
             used: Mutex::default(),
             sending,
+            limit: PackLimit::none(),
             on_their_way: watch::Sender::default(),
             first_asked: OnceCell::new(),
         }
@@ -104,10 +107,10 @@ struct OpenPack {
     slot: Slot,
     chunks: Vec<ListedChunk>,
     plain_bytes: usize,
-    /// Stretches of the body, each being compressed on a thread of its own.
-    parts: Vec<JoinHandle<Bytes>>,
+    /// The encoded chunks, in stretches, each being compressed on a thread of its own.
+    parts: Vec<JoinHandle<Vec<Bytes>>>,
     unencoded: Vec<Bytes>,
-    encode: fn(&[Bytes]) -> Bytes,
+    encode: fn(&[Bytes]) -> Vec<Bytes>,
 }
 
 impl OpenPack {
@@ -125,23 +128,22 @@ impl OpenPack {
     }
 }
 
-fn as_frames(chunks: &[Bytes]) -> Bytes {
-    let frames =
-        chunks.iter().flat_map(|chunk| Frame::from(tessera_formats::encode(chunk)).on_wire());
-    Vec::from_iter(frames).concat().into()
+fn as_frames(chunks: &[Bytes]) -> Vec<Bytes> {
+    let encode =
+        |chunk: &Bytes| Frame::from(tessera_formats::encode(chunk)).on_wire().concat().into();
+    chunks.iter().map(encode).collect()
 }
 
 /// Compresses neighbouring chunks in the way that suits the first, if any way is worth the time.
-fn as_xorb(chunks: &[Bytes]) -> Bytes {
+fn as_xorb(chunks: &[Bytes]) -> Vec<Bytes> {
     let cost = |scheme: &Scheme| {
         xorb::encode(&chunks[..1], *scheme).len() * if *scheme == Scheme::Raw { 19 } else { 20 }
     };
     let scheme = [Scheme::Raw, Scheme::Lz4, Scheme::GroupedLz4].into_iter().min_by_key(cost);
-    let mut body = Vec::with_capacity(chunks.iter().map(|it| it.len() + xorb::HEADER_BYTES).sum());
     chunks
-        .iter()
-        .for_each(|chunk| xorb::encode_chunk(chunk, scheme.unwrap_or(Scheme::Raw), &mut body));
-    body.into()
+        .chunks(1)
+        .map(|chunk| xorb::encode(chunk, scheme.unwrap_or(Scheme::Raw)).into())
+        .collect()
 }
 
 /// Takes files one after another. Small ones share a pack.
@@ -285,10 +287,7 @@ impl Packer {
     async fn close_pack(&mut self) -> Result<()> {
         let Some(mut pack) = self.open.take() else { return Ok(()) };
         pack.start_encoding();
-        let tree: TreeHasher =
-            pack.chunks.iter().map(|it| (it.hash, it.plain_bytes.into())).collect();
-        let (upload, hash) = (self.upload.clone(), tree.pack_hash());
-        upload.index.lock().close_pack(pack.slot, hash);
+        let upload = self.upload.clone();
         let turn = upload.sending.clone().acquire_owned().await;
         while let Some(sent) = self.sends.try_join_next() {
             sent.expect("sending does not panic")?;
@@ -296,12 +295,20 @@ impl Packer {
         self.sends.spawn(async move {
             let body =
                 futures::future::try_join_all(pack.parts).await.expect("encoding does not panic");
-            upload.api.send_pack(hash, &body).await?;
-            drop((body, turn));
-            upload.on_their_way.send_modify(|slots| _ = slots.remove(&pack.slot));
-            if let Some(journal) = upload.journal.clone() {
-                compute(move || journal.note(ListedPack { hash, chunks: pack.chunks })).await;
+            let (body, mut pieces, mut sent) = (body.concat(), Vec::new(), 0);
+            while sent < body.len() {
+                let way = (&upload.client, &upload.api);
+                let piece = upload.limit.send_from(way, (&pack.chunks, &body), sent).await?;
+                sent += piece.chunks.len();
+                if let Some(journal) = upload.journal.clone() {
+                    let piece = piece.clone();
+                    compute(move || journal.note(piece)).await;
+                }
+                pieces.push(piece);
             }
+            drop((body, turn));
+            upload.index.lock().close_pack(pack.slot, pieces);
+            upload.on_their_way.send_modify(|slots| _ = slots.remove(&pack.slot));
             Ok(())
         });
         Ok(())

@@ -8,19 +8,22 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, StatusCode};
 use serde_json::{Value, json};
+use tessera_chunking::Hash;
 use tessera_formats::{Frame, FrameParser};
 use tessera_http::{Incoming, try_charge};
-use tessera_runtime::{ErrorKind, Timestamp, background};
+use tessera_runtime::phase::inherit;
+use tessera_runtime::{ErrorKind, Meter, Timestamp, background};
 use tessera_store::{OfferedPack, Reach};
 use tessera_xet::xorb::Parser;
 use tessera_xet::{DedupAnswer, ListedChunk, ListedPack};
+use tracing::Instrument;
 
 use super::Named;
 use super::batches::{BATCH_BYTES, batches};
 use super::pass::Shown;
-use crate::Shared;
 use crate::error::{Error, Result};
 use crate::request::{Path, Query};
+use crate::{Gateway, Shared};
 
 /// A client's upload waits for each answer, and can do without one.
 const QUERY_PATIENCE: Duration = Duration::from_secs(30);
@@ -73,22 +76,33 @@ pub(super) async fn pack(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Value>> {
-    let mut body = Incoming::new(body);
-    let received = async {
-        let Shown(pass) = pass?;
-        // One batch, as it arrived and decoded. The store counts the pack itself.
-        try_charge(2 * BATCH_BYTES).await?;
-        let (hub, limits) = (&gateway.hub, &gateway.limits);
-        if headers.get(CONTENT_TYPE).is_some_and(|form| form == Frame::MEDIA_TYPE) {
-            Box::pin(hub.receive_pack(&pass, hash, batches::<FrameParser>(&mut body, limits)))
-                .await?;
-        } else {
-            Box::pin(hub.receive_pack(&pass, hash, batches::<Parser>(&mut body, limits))).await?;
-        }
-        gateway.hub.note_pack_received(&pass, body.received_bytes);
-        Ok::<_, Error>(())
+    let receiving = async move {
+        let mut body = Incoming::new(body);
+        let received = receive(&gateway, pass, (hash, &headers), &mut body).await;
+        body.drain().await;
+        received
+    };
+    // What came of a pack is kept even if its client has hung up.
+    let meter = Meter::current().expect("every pack is metered");
+    let receiving = async move { meter.run(Box::pin(receiving)).await };
+    tokio::spawn(inherit(receiving.in_current_span())).await.expect("a pack does not panic")??;
+    Ok(Json(json!({ "was_inserted": true })))
+}
+
+async fn receive(
+    Gateway { hub, limits, .. }: &Gateway,
+    pass: Result<Shown>,
+    (hash, headers): (Hash, &HeaderMap),
+    body: &mut Incoming,
+) -> Result<()> {
+    let Shown(pass) = pass?;
+    // One batch, as it arrived and decoded. The store counts the pack itself.
+    try_charge(2 * BATCH_BYTES).await?;
+    if headers.get(CONTENT_TYPE).is_some_and(|form| form == Frame::MEDIA_TYPE) {
+        Box::pin(hub.receive_pack(&pass, hash, batches::<FrameParser>(body, limits))).await?;
+    } else {
+        Box::pin(hub.receive_pack(&pass, hash, batches::<Parser>(body, limits))).await?;
     }
-    .await;
-    body.drain().await;
-    received.map(|()| Json(json!({ "was_inserted": true })))
+    hub.note_pack_received(&pass, body.received_bytes);
+    Ok(())
 }

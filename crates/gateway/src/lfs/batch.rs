@@ -47,6 +47,25 @@ enum Direction {
     Download,
 }
 
+/// How a batch's objects are cut into parts.
+#[derive(Clone, Copy)]
+struct Parting {
+    bytes: u64,
+    /// Whether an object that fits in one part is sent as a part too.
+    even_one: bool,
+}
+
+impl Parting {
+    /// The Hub's way to ask for parts. git-lfs's agent takes the URLs in the order of their keys.
+    async fn header(self, url: &str, size: u64) -> Result<Value> {
+        let count = size.div_ceil(self.bytes);
+        try_charge(count as usize * 4 * url.len()).await?;
+        let parts =
+            (1..=count).map(|number| (format!("{number:05}"), format!("{url}/parts/{number}")));
+        Ok(Value::from_iter(parts.chain([("chunk_size".into(), self.bytes.to_string())])))
+    }
+}
+
 #[derive(Deserialize)]
 struct ObjectJson {
     oid: Sha256,
@@ -75,8 +94,8 @@ pub(super) async fn batch(
         }
         try_charge(batch.objects.len() * ANSWER_BYTES).await?;
         // git-lfs's own Xet agent expects more of a batch than `huggingface_hub` does, so it gets `basic`.
-        let offers_xet = batch.transfers.iter().flatten().any(|transfer| transfer == "xet");
-        let mut by_xet = offers_xet && !is_git_lfs && batch.operation == Direction::Upload;
+        let offers = |name| batch.transfers.iter().flatten().any(|transfer| transfer == name);
+        let mut by_xet = offers("xet") && !is_git_lfs && batch.operation == Direction::Upload;
         if by_xet && keeps_its_pass {
             let caller = reader.identify(&gateway.hub, (&target.name, Access::Write)).await?;
             by_xet = !gateway.hub.may_hold_outdated_pass(&caller).await?;
@@ -87,21 +106,32 @@ pub(super) async fn batch(
             gateway.hub.fetch_from_legacy(&caller, &target.name, &batch.objects()).await?;
             reader = Reader::Known(caller);
         }
-        let mut objects = answer(&gateway.hub, reader, &target.name, &batch, &base).await?;
+        let part_bytes =
+            match offers("multipart") && !by_xet && batch.operation == Direction::Upload {
+                true => gateway.hub.part_bytes_for(&batch.objects()).await,
+                false => None,
+            };
+        // git-lfs chooses one agent for a whole batch. Other clients look at each object.
+        let transfer = match part_bytes {
+            Some(_) if is_git_lfs => "multipart",
+            _ if by_xet => "xet",
+            _ => "basic",
+        };
+        let parts = part_bytes.map(|bytes| Parting { bytes, even_one: is_git_lfs });
+        let mut objects = answer(&gateway.hub, reader, &target.name, (&batch, parts), &base).await?;
         // `@huggingface/hub` asks for its pass at the URL of the upload. Python's clients ignore that.
         let urls = objects.iter_mut().filter(|_| by_xet);
         for url in urls.filter_map(|object| object.pointer_mut("/actions/upload/href")) {
             *url = format!("{}/api/{}/xet-write-token", base.0, target.name).into();
         }
-        Ok((objects, by_xet))
+        Ok((objects, transfer))
     };
-    let (objects, by_xet) = if is_git_lfs {
+    let (objects, transfer) = if is_git_lfs {
         let busy = |_| Error::new(StatusCode::TOO_MANY_REQUESTS, "the hub is busy: try again");
         tokio::time::timeout(LONGEST_HOLD_FOR_GIT_LFS, answering).await.map_err(busy)??
     } else {
         answering.await?
     };
-    let transfer = if by_xet { "xet" } else { "basic" };
     let reply = json!({ "transfer": transfer, "objects": objects, "hash_algo": "sha256" });
     Ok(([(CONTENT_TYPE, "application/vnd.git-lfs+json")], Json(reply)).into_response())
 }
@@ -110,7 +140,7 @@ async fn answer(
     hub: &Hub,
     reader: Reader,
     name: &RepositoryName,
-    batch: &Batch,
+    (batch, parts): (&Batch, Option<Parting>),
     base: &BaseUrl,
 ) -> Result<Vec<Value>> {
     let action =
@@ -119,15 +149,24 @@ async fn answer(
     Ok(match batch.operation {
         Direction::Upload => {
             let caller = reader.identify(hub, (name, Access::Write)).await?;
-            let offers = hold(|| hub.offer_uploads(&caller, name, &objects)).await?;
-            let actions = |ticket: String| {
-                let url = format!("{}/upload/{ticket}", base.0);
-                json!({ "verify": action(format!("{url}/verify")), "upload": action(url) })
-            };
-            let offers = objects.into_iter().zip(offers);
-            offers
-                .map(|(object, offer)| spell(object, offer.map(|ticket| ticket.map(actions))))
-                .collect()
+            let wanted = (&objects[..], parts.map(|parts| parts.bytes));
+            let offers = hold(|| hub.offer_uploads_in_parts(&caller, name, wanted)).await?;
+            let mut answers = Vec::new();
+            for (object, offer) in objects.iter().zip(offers) {
+                let mut actions = None;
+                if let Ok(Some(ticket)) = &offer {
+                    let url = format!("{}/upload/{ticket}", base.0);
+                    let mut upload = action(url.clone());
+                    if let Some(parts) = parts.filter(|it| it.even_one || object.size > it.bytes) {
+                        upload["header"] = parts.header(&url, object.size).await?;
+                    }
+                    // git-lfs would not try a URL whose stated time ran out during the upload.
+                    let verify = json!({ "href": format!("{url}/verify") });
+                    actions = Some(json!({ "verify": verify, "upload": upload }));
+                }
+                answers.push(spell(*object, offer.map(|_| actions)));
+            }
+            answers
         }
         Direction::Download => {
             let wanted = &objects;

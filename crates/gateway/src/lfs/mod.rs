@@ -1,7 +1,6 @@
 //! Git LFS: the batch API, and the signed URLs to which it sends uploads.
 //!
-//! Every upload is one PUT, however large. Parts would arrive in any order, and could not be
-//! chunked or hashed as they stream in.
+//! An upload is one PUT, unless the file is long and its client offers the Hub's `multipart`.
 
 mod batch;
 mod upload;
@@ -17,6 +16,7 @@ pub(crate) fn routes() -> Router<Shared> {
     Router::new()
         .route(&models, post(batch::batch))
         .route(&datasets, post(batch::batch))
-        .route("/upload/{ticket}", put(upload::receive))
+        .route("/upload/{ticket}", put(upload::receive).post(upload::complete))
+        .route("/upload/{ticket}/parts/{number}", put(upload::receive_part))
         .route("/upload/{ticket}/verify", post(upload::verify))
 }

@@ -188,17 +188,18 @@ impl Store {
         spent.extend(shard.inspection.take_marks());
         let mut stub = (keeps_pins && !files.is_empty()).then(|| upload.stub());
         // A shard of one file drops its pins with its root. In another, later files still need them.
-        let mut tidying = None;
-        if files.len() == 1 && spent.len() <= PINS_DROPPED_WITH_A_ROOT {
+        let (mut tidying, mut notes) = (None, upload.notes_on(files));
+        if files.len() == 1 && spent.len() + notes.len() <= PINS_DROPPED_WITH_A_ROOT {
             let tidying = tidying.insert(Transaction::new(upload.repository.partition()));
             spent.drain(..).for_each(|pin| tidying.delete(&pin));
+            notes.drain(..).for_each(|note| tidying.delete(&note));
             stub.take().inspect(|(key, pin)| tidying.put(key, pin));
         }
         let rooted = stream::iter(verified)
             .map(|file| self.commit_file(upload.repository, file, tidying.take()))
             .buffered(FILES_AT_ONCE);
         let rooted: Vec<_> = rooted.try_collect().await?;
-        self.unpin(&spent).await;
+        futures::join!(self.unpin(&spent), self.unpin(&notes));
         if let Some((key, pin)) = &stub {
             // Without it the upload only ends later.
             self.pin_all(&[(key, pin)]).await.ok();

@@ -80,6 +80,19 @@ impl Store {
         self.extend_grants(chunks, held).await
     }
 
+    /// The packs of which all of these chunks have been granted.
+    pub(super) async fn granted(
+        &self,
+        grantee: Grantee,
+        chunks: &BTreeMap<Hash, ChunkSet>,
+    ) -> Result<Vec<Hash>> {
+        let held = chunks.iter().zip(self.grants(grantee, chunks).await?);
+        let granted = held.filter(|((_, wanted), (_, grant))| {
+            grant.as_ref().is_some_and(|grant| grant.value.chunks.contains_all(wanted))
+        });
+        Ok(granted.map(|((pack, _), _)| *pack).collect())
+    }
+
     async fn grants(
         &self,
         grantee: Grantee,

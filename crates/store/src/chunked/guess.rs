@@ -15,7 +15,7 @@ use tessera_chunking::{Hash, Sha256};
 use tessera_metadata::Key;
 
 use super::{Expected, Upload};
-use crate::{FileId, Pin, Recent, RepositoryId, Result, Root, Store};
+use crate::{FileId, Pin, Pinned, Recent, RepositoryId, Result, Root, Store};
 
 /// Of a file that a hint leads to, this much before the chunk is offered, and this much after.
 const AROUND_BYTES: (u64, u64) = (1 << 30, 15 << 30);
@@ -24,6 +24,8 @@ pub(super) const MAX_SHARES: usize = 16;
 const MAX_INSTALMENTS: u64 = 256;
 /// A larger file is offered no relatives, because beside it 64 MiB is nothing.
 const LARGEST_RELATIVE_BYTES: u64 = 8 << 30;
+/// To look for what an upload of smaller files has sent before costs more than it is likely to spare.
+const SMALLEST_RESUMED_BYTES: u64 = 4 << 20;
 /// A client asks about many files at once. After this long it has loaded the first answer.
 const ANSWER_LOADED: Duration = Duration::from_secs(5);
 
@@ -38,6 +40,8 @@ pub(super) struct Guess {
     pub(super) stretches: Vec<Stretch>,
     /// An empty pin, by which any gateway can tell that this instalment has been offered.
     pub(super) instalment: Option<Key<Pin>>,
+    /// Present if packs that earlier uploads sent are to be offered: the first, or those after one.
+    pub(super) sent_after: Option<Option<Hash>>,
 }
 
 impl Store {
@@ -96,7 +100,8 @@ impl Store {
             upload.pin_key(Sha256::of(format!("instalment {number}").as_bytes()).as_bytes())
         };
         let keys = (repository.key::<Expected>(), repository.key::<Recent>(), instalment_key(0));
-        let (announced, own, first) = self.metadata().get_together(keys).await?;
+        let ((announced, own, first), bookmark) =
+            self.metadata().get_together((keys, upload.bookmark())).await?;
         let own = own.map(|own| own.value).unwrap_or_default();
         let Expected { mut predecessors, largest_bytes, since } =
             Expected::or_newest(announced, &self.or_of_account(repository, own.clone()).await);
@@ -115,7 +120,11 @@ impl Store {
         });
 
         let instalment = next.map(|next| keys[next].clone());
-        let mut guess = Guess { stretches: Vec::new(), instalment };
+        let sent_after = match bookmark.map(|pin| pin.value.pinned) {
+            Some(Pinned::Packs(last)) if !last.is_empty() => Some(last.last().copied()),
+            _ => (next == Some(0) && largest_bytes >= SMALLEST_RESUMED_BYTES).then_some(None),
+        };
+        let mut guess = Guess { stretches: Vec::new(), instalment, sent_after };
         // A repository that has no files yet was given its account's.
         for other in BTreeSet::from_iter(predecessors.iter().map(|file| file.repository)) {
             if other != upload.repository && !may_read(other).await {

@@ -13,6 +13,7 @@ mod inspection;
 mod offer;
 mod prefix;
 mod receive;
+mod resume;
 mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,6 +37,7 @@ pub use self::grant::{Grant, Grantee};
 pub use self::offer::{OfferedPack, Reach};
 pub use self::prefix::VerifiedPrefix;
 pub use self::receive::SentChunk;
+pub use self::resume::SentPack;
 pub(crate) use self::turns::Turns;
 use crate::checked::{Checked, CheckedPin};
 use crate::{Pin, Pinned, RepositoryId, Result, Store, UploadId};
@@ -138,6 +140,7 @@ impl Store {
     /// Drops the pins that an upload no longer needs, now that `files` have been refused.
     pub async fn end_upload(&self, upload: &Upload, files: &[StatedFile]) -> Result<()> {
         self.unpin(&upload.useless_pins(&self.pins_of(upload).await?, files)).await;
+        self.unpin(&upload.notes_on(files)).await;
         Ok(())
     }
 

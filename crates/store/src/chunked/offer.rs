@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::Range;
 
+use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_chunking::{Hash, Sha256};
 use tessera_formats::{ChunkSet, Entry, MAX_PACK_BYTES, MAX_PACK_CHUNKS};
@@ -35,7 +36,7 @@ const MAX_RUNS: usize = 1 << 16;
 const FEW_RUNS: usize = 512;
 const LOADS_AT_ONCE: usize = 32;
 
-/// An excerpt of a file, which the client takes for a pack.
+/// An excerpt of a file, which the client takes for a pack, or a pack that it has sent before.
 #[derive(Clone, Debug)]
 pub struct OfferedPack {
     /// The name by which terms refer to it.
@@ -90,14 +91,28 @@ impl Store {
         };
         let (asked, guess) = futures::try_join!(self.around(upload, chunk, &may_read), guess)?;
         let stretches = asked.into_iter().chain(guess.stretches).collect();
+        let sent = OptionFuture::from(guess.sent_after.map(|it| self.offer_sent(upload, it)));
+        let (sent, excerpts) =
+            futures::join!(sent, self.offer_excerpts(upload, stretches, guess.instalment));
+        let mut offered = excerpts?;
+        offered.extend(sent.transpose()?.into_iter().flatten());
+        Ok(offered)
+    }
+
+    async fn offer_excerpts(
+        &self,
+        upload: &Upload,
+        stretches: Vec<Stretch>,
+        instalment: Option<Key<Pin>>,
+    ) -> Result<Vec<OfferedPack>> {
         let chosen = self.choose(upload.repository, stretches).await?;
         if chosen.is_empty() {
-            if let Some(instalment) = guess.instalment {
+            if let Some(instalment) = instalment {
                 self.pin(&instalment, Pinned::Packs(Vec::new())).await?;
             }
             return Ok(Vec::new());
         }
-        let records = self.promise(upload, &chosen, guess.instalment).await?;
+        let records = self.promise(upload, &chosen, instalment).await?;
         Ok(self.describe(chosen, records).await)
     }
 

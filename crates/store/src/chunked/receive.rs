@@ -12,6 +12,9 @@ use super::Upload;
 use crate::write::{Chunk, Filling};
 use crate::{Error, Result, Store};
 
+/// Less of a broken pack than this is not worth its records.
+const SMALLEST_KEPT_BYTES: usize = 2 << 20;
+
 /// A chunk as a client sent it. It is decoded, hashed and coded again in one turn on a thread, while
 /// it is in that core's cache.
 pub trait SentChunk: Send + 'static {
@@ -38,7 +41,8 @@ impl SentChunk for Frame {
 impl Store {
     /// Stores the pack whose chunks arrive in `batches`, and lets the sender name it.
     ///
-    /// The answer is the same whether or not the pack was there before.
+    /// The answer is the same whether or not the pack was there before. If the batches break off, what
+    /// has come is kept as a shorter pack, to be offered when the upload is repeated.
     pub async fn receive_pack<C: SentChunk, E>(
         &self,
         upload: &Upload,
@@ -53,24 +57,33 @@ impl Store {
         if turn.is_none() {
             filling.move_to_disk().await?;
         }
-        while let Some(batch) = batches.next().await {
-            let batch = batch.map_err(|error| Error::Body(error.into().into()))?;
-            self.add_chunks(&mut filling, batch).await?;
-        }
+        let broken = loop {
+            let batch =
+                batches.next().await.map(|it| it.map_err(|it| Error::Body(it.into().into())));
+            match batch {
+                Some(Ok(batch)) => self.add_chunks(&mut filling, batch).await?,
+                Some(Err(error)) if filling.chunks().plain_bytes() < SMALLEST_KEPT_BYTES => {
+                    return Err(error);
+                }
+                Some(Err(error)) => break Some(error),
+                None => break None,
+            }
+        };
         if filling.chunks().is_empty() {
             return Err(Error::WrongPackSize);
         }
         let plain_bytes = filling.chunks().plain_bytes() as u64;
         let (pack, _memory) = filling.finish(upload.id).await?;
-        if pack.hash != declared {
+        if pack.hash != declared && broken.is_none() {
             return Err(Error::WrongPackHash { declared, actual: pack.hash });
         }
         // The sender has shown the bytes, which is all that a grant says.
         let (key, grant) =
             (upload.pin_key(pack.hash.as_bytes()), self.granting(upload.grantee, &pack));
-        self.0.checked_uploads.add(upload, self.pin_and_store(key, &pack, Some(grant)).await?);
+        let along = (self.noting(upload, &pack).await, grant);
+        self.0.checked_uploads.add(upload, self.pin_and_store(key, &pack, Some(along)).await?);
         self.0.metrics.new_bytes.inc_by(plain_bytes);
-        Ok(())
+        broken.map_or(Ok(()), Err)
     }
 
     async fn add_chunks(&self, filling: &mut Filling, batch: Vec<impl SentChunk>) -> Result<()> {

@@ -15,7 +15,8 @@ use crate::advertise::Novelty;
 use crate::checked::Checked;
 use crate::hint::{Samples, Source};
 use crate::manifest::Draft;
-use crate::{Error, FileId, PinnedFile, Result, Root, UploadId};
+use crate::rely::Ending;
+use crate::{Claim, Error, FileId, Origin, PinnedFile, Result, Root, UploadId};
 
 const PARTS_AT_ONCE: usize = 32;
 /// The most that a part's record takes in memory.
@@ -68,6 +69,16 @@ impl Parts {
         }
         let sha256 = digest.hasher().expect("only a digest that can be read is built on").finish();
         Ok(Hashed { parts: parts.into_iter().map(|part| part.value).collect(), sha256 })
+    }
+
+    /// Makes a root of the file that the parts make, if it is the one that is claimed.
+    pub async fn make_root(&self, hashed: Hashed, claim: Claim) -> Result<Root> {
+        claim.check_sha256(hashed.sha256)?;
+        let PinnedFile { sha256, secured } = self.join(hashed).await?;
+        let root =
+            self.store.make_root(secured, (&sha256, Origin::User), Ending::default()).await?;
+        self.store.0.metrics.written_bytes.inc_by(root.size);
+        Ok(root)
     }
 
     /// Pins and checks the file that the parts make.

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
-use tessera_metadata::{Key, Metadata, Record, Transaction, Versioned};
+use tessera_metadata::{Key, Metadata, Partition, Record, Transaction, Versioned};
 use tessera_runtime::{Timestamp, random};
 
 use self::digest::Digest;
@@ -70,6 +70,11 @@ impl Part {
         self.root.created
     }
 
+    fn upload(key: &Key<Self>) -> (RepositoryId, [u8; 16]) {
+        let (repository, rest) = key.suffix().split_first_chunk().expect("made by Parts::key");
+        (RepositoryId::from_bytes(*repository), *rest.first_chunk().expect("made by Parts::key"))
+    }
+
     /// The size of each open upload whose parts lie under `prefix`, with its repository.
     pub(crate) async fn open_sizes(
         metadata: &Metadata,
@@ -77,10 +82,7 @@ impl Part {
     ) -> Result<Vec<(RepositoryId, u64)>> {
         let (mut parts, mut sizes) = (metadata.scan_all(prefix), BTreeMap::<_, u64>::new());
         while let Some((key, part)) = parts.try_next().await? {
-            let (repository, rest) = key.suffix().split_first_chunk().expect("made by Parts::key");
-            let upload = *rest.first_chunk().expect("made by Parts::key");
-            *sizes.entry((RepositoryId::from_bytes(*repository), upload)).or_default() +=
-                part.value.size();
+            *sizes.entry(Self::upload(&key)).or_default() += part.value.size();
         }
         let pins =
             sizes.keys().map(|&(repository, upload)| first_pin(repository, UploadId(upload)));
@@ -109,6 +111,39 @@ impl Parts {
         self.store.require_alive(transaction, self.repository);
         let nothing = Pinned::Manifest(Manifest::Embedded(Bytes::new()));
         transaction.put(&self.first_pin(), &Pin::of(nothing));
+    }
+
+    /// Opens the upload, unless it is open. It may have been before, and may have parts from then.
+    pub async fn open(&self) -> Result<()> {
+        let (store, key) = (&self.store, self.first_pin());
+        while store.patiently(|| store.metadata().get(&key)).await?.is_none() {
+            let mut transaction = Transaction::new(key.partition());
+            transaction.require(&key, None);
+            self.open_in(&mut transaction);
+            if store.patiently(|| store.commit(transaction.clone())).await?.is_some() {
+                break;
+            }
+            let retired = self.repository.key::<crate::Retired>();
+            if store.patiently(|| store.metadata().get(&retired)).await?.is_some() {
+                return Err(Error::Retired);
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes a partition's parts whose uploads are not open.
+    pub async fn tidy(store: &Store, partition: Partition) -> Result<()> {
+        let (mut parts, mut open) = (store.metadata().scan_all(Key::<Part>::new(partition)), None);
+        while let Some((key, _)) = parts.try_next().await? {
+            let (repository, upload) = Part::upload(&key);
+            if open != Some((repository, upload)) {
+                let mut transaction = Transaction::new(partition);
+                transaction.require(&first_pin(repository, UploadId(upload)), None);
+                transaction.delete(&key);
+                open = store.commit(transaction).await?.is_none().then_some((repository, upload));
+            }
+        }
+        Ok(())
     }
 
     /// Makes `transaction` end it, so that it takes no more parts. Then call [`Self::clear`].

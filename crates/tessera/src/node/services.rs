@@ -82,6 +82,7 @@ impl Assembly {
             accounts.clone(),
             signer,
             tessera_hub::Settings {
+                upload_part_bytes: settings.limits.upload_part_size,
                 url_lifetime: settings.network.url_lifetime,
                 public_cache_time: settings.network.public_cache_time,
                 daily_copy_bytes: settings.migration.legacy_copy_allowance,

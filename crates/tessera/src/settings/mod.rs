@@ -197,6 +197,10 @@ pub(crate) struct Limits {
     #[arg(long, env = "TESSERA_READ_AHEAD", value_name = "SIZE", default_value = "6MiB")]
     #[arg(value_parser = parse_bytes)]
     pub(crate) read_ahead: u64,
+    /// The parts in which clients without Xet send a file of more than four. With 0 it is sent whole
+    #[arg(long, env = "TESSERA_UPLOAD_PART_SIZE", value_name = "SIZE", default_value = "64MiB")]
+    #[arg(value_parser = parse_bytes)]
+    pub(crate) upload_part_size: u64,
     /// The speed at which a download counts as on time. A gateway that is too full to give it to all
     /// lets new ones wait. With 0 none ever waits
     #[arg(long, env = "TESSERA_DOWNLOAD_PACE", value_name = "RATE", default_value = "62500kB/s")]

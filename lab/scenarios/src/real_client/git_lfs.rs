@@ -5,18 +5,36 @@ use std::path::Path;
 
 use anyhow::Result;
 use lab_driver::{Pointer, Resolved};
+use lab_tools::python::Release;
 
 use super::{RealClient, scratch};
 
+const PUSH: &str = "
+    git init -q --bare \"$HOME/remote\"
+    git remote add origin \"$HOME/remote\"
+    echo '* filter=lfs -text' > .git/info/attributes
+    git add . && git commit -qm 'Add files' && git push origin HEAD
+";
+
 impl RealClient {
     pub(super) async fn push_with_git(&self, repository: &str, folder: &Path) -> Result<()> {
-        let script = "
-            git init -q --bare \"$HOME/remote\"
-            git remote add origin \"$HOME/remote\"
-            echo '* filter=lfs -text' > .git/info/attributes
-            git add . && git commit -qm 'Add files' && git push origin HEAD
-        ";
-        self.in_clone(repository, folder, script).await.map(drop)
+        self.in_clone(repository, folder, PUSH).await.map(drop)
+    }
+
+    /// Pushes a folder's files with the agent for parts that this release of `huggingface_hub` has.
+    pub async fn push_with_agent(
+        &self,
+        repository: &str,
+        folder: &Path,
+        release: Release,
+    ) -> Result<()> {
+        let cli = release.environment()?.command("huggingface-cli");
+        let cli = cli.get_program().display();
+        let script = format!(
+            "git config lfs.customtransfer.multipart.path {cli}
+            git config lfs.customtransfer.multipart.args lfs-multipart-upload {PUSH}"
+        );
+        self.in_clone(repository, folder, &script).await.map(drop)
     }
 
     /// Pushes a commit that names a file which the clone does not hold, as after a revert.

@@ -15,6 +15,7 @@ mod proxies;
 mod repeats;
 mod resuming;
 mod stale;
+mod surviving;
 
 use anyhow::{Context, Result};
 use lab_scenarios::Deployment;

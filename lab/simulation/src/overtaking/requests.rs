@@ -140,6 +140,7 @@ impl Request {
                         token,
                         object,
                         legacy_token: Default::default(),
+                        part_bytes: None,
                     })
                     .await?,
                 )

@@ -1,0 +1,131 @@
+//! Whole-file uploads in parts, so that a broken connection costs one part.
+//! [`tessera_store::Parts`] stores, hashes and joins them, as it does for S3.
+//!
+//! Invariant (saved): a part acknowledges nothing. Completing does, and only once the parts have been
+//! seen to have the ticket's SHA-256, they are a root, and until the switch the legacy hub has the file.
+
+use bytes::Bytes;
+use futures::Stream;
+use tessera_catalog::Repository;
+use tessera_chunking::Sha256;
+use tessera_metadata::FormatLevel;
+use tessera_store::{Claim, Error as StoreError, Part, Parts, UploadId};
+
+use crate::{Error, Hub, Object, Result, UploadTicket, hold};
+
+/// Each part costs a few round trips, so a file of up to this many is sent whole.
+const LEAST_PARTS: u64 = 4;
+/// Each has a URL in the batch's answer. Parts grow so that a batch has about this many at most.
+const MOST_PARTS: u64 = 4096;
+
+impl UploadTicket {
+    /// How many parts it comes in: none if it comes whole.
+    pub fn parts(&self) -> u32 {
+        self.part_bytes.map_or(0, |bytes| self.object.size.div_ceil(bytes) as u32)
+    }
+
+    /// The length of the part with this number, if there is one. They are numbered from 1.
+    pub fn size_of_part(&self, number: u32) -> Option<u64> {
+        let bytes = self.part_bytes.filter(|_| (1..=self.parts()).contains(&number))?;
+        Some(bytes.min(self.object.size - u64::from(number - 1) * bytes))
+    }
+}
+
+impl Hub {
+    /// The length of the parts in which these objects had better be sent, if any of them is long.
+    pub async fn part_bytes_for(&self, objects: &[Object]) -> Option<u64> {
+        let least = self.settings.upload_part_bytes;
+        let all = objects.iter().fold(0, |all: u64, object| all.saturating_add(object.size));
+        let is_long = least > 0 && objects.iter().any(|it| it.size.div_ceil(least) > LEAST_PARTS);
+        // Until that level, a part may reach a gateway that takes none.
+        (is_long && self.store.metadata().has_format(FormatLevel::TWO).await.unwrap_or(false))
+            .then(|| least.max((all / MOST_PARTS).next_multiple_of(1 << 20)))
+    }
+
+    /// A repeated upload has the same id, so its parts replace the earlier ones and take no more room.
+    fn parts_of(
+        &self,
+        UploadTicket { repository, token, object, part_bytes, .. }: &UploadTicket,
+    ) -> Parts {
+        let sizes = [object.size, part_bytes.unwrap_or(0)].map(u64::to_be_bytes);
+        let hash = Sha256::of(&[&token.0[..], &object.sha256.0, sizes.as_flattened()].concat());
+        Parts::new(&self.store, *repository, UploadId(*hash.0.first_chunk().expect("it is longer")))
+    }
+
+    /// Stores one part of the ticket's file, which is `size` bytes long, as it streams in.
+    pub async fn receive_part<E>(
+        &self,
+        ticket: &UploadTicket,
+        (number, size): (u32, u64),
+        body: impl Stream<Item = Result<Bytes, E>> + Send,
+    ) -> Result<()>
+    where
+        E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
+    {
+        let repository = self.reopen_to_store(ticket.holder(), ticket.repository).await?;
+        let parts = self.parts_of(ticket);
+        let write = async {
+            parts.open().await?;
+            parts.write((number, size), None, body, Vec::new).await
+        };
+        let written = match Box::pin(write).await {
+            // A twin of this upload has completed.
+            Err(StoreError::UploadEnded) if self.has_whole(&repository, ticket.object).await? => {
+                Ok(())
+            }
+            written => written.map(drop).map_err(Error::from),
+        };
+        self.explain_by_deletion(&repository, written).await?;
+        self.upstream().inspect(|upstream| upstream.note_received(repository.id, size));
+        Ok(())
+    }
+
+    /// Makes the ticket's file of its parts. Success is the acknowledgement, also when it is repeated.
+    pub async fn complete_parts(&self, ticket: &UploadTicket) -> Result<()> {
+        let repository = self.reopen_to_store(ticket.holder(), ticket.repository).await?;
+        let (parts, Object { sha256, size }) = (self.parts_of(ticket), ticket.object);
+        let all = |stored: &[&Part]| {
+            let is_stored = |number: &u32| {
+                stored.get(*number as usize - 1).is_some_and(|it| it.number == *number)
+            };
+            match (1..=ticket.parts()).find(|number| !is_stored(number)) {
+                Some(number) => Err(Error::MissingPart(number)),
+                None => Ok(Vec::from_iter(1..=ticket.parts())),
+            }
+        };
+        let join = async {
+            let hashed = parts.hash(parts.choose(all).await?).await?;
+            // Hashing can take long.
+            self.reopen_to_store(ticket.holder(), ticket.repository).await?;
+            let made = parts.make_root(hashed, Claim { size, sha256: Some(sha256) }).await;
+            if matches!(made, Ok(_) | Err(StoreError::WrongSha256 { .. })) {
+                // The collector removes whatever this leaves.
+                parts.clear().await.ok();
+            }
+            Ok(made.map(drop)?)
+        };
+        let joined = match Box::pin(join).await {
+            Err(Error::MissingPart(_)) if self.has_whole(&repository, ticket.object).await? => {
+                Ok(())
+            }
+            joined => joined,
+        };
+        self.explain_by_deletion(&repository, joined).await?;
+        self.mirror(repository.id, &[sha256]).await
+    }
+
+    /// Whether the repository has this file in a way that a batch would call "already exists".
+    async fn has_whole(&self, repository: &Repository, object: Object) -> Result<bool> {
+        hold(|| async {
+            let root = self.store.root(repository.id, &object.sha256).await?;
+            let Some(root) = root.filter(|it| it.size == object.size && !it.inline) else {
+                return Ok::<_, Error>(false);
+            };
+            let is_kept = !self.catalog.has_keys(&repository.name, repository.id).await?
+                && self.store.is_whole(&root).await?;
+            self.store.exclude_clones().await?;
+            Ok(is_kept)
+        })
+        .await
+    }
+}
