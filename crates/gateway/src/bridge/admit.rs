@@ -1,17 +1,25 @@
 //! Puts downloads under [admission control](tessera_admission), and carries its decision about a
 //! whole pull by chunks to each of that pull's fetches.
 
+use std::ops::Range;
 use std::time::Duration;
 
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
 use tessera_admission::{Demand, Part};
-use tessera_hub::ContentTicket;
+use tessera_hub::{ContentTicket, Error as HubError};
 use tessera_runtime::{Meter, Timestamp};
+use tessera_store::{Form, Frame};
 
 use super::Source;
 use crate::Gateway;
 
 /// `huggingface_hub` gives up after ten seconds of silence, which is the least of these clients.
 const LONGEST_SILENCE: Duration = Duration::from_secs(8);
+/// This keeps a client waiting for a quarter of an hour.
+const FIRST_READ_BYTES: u64 = 32 << 10;
+/// A shorter download often finds a place where a long one would not.
+const SHORTEST_SPLIT_BYTES: u64 = 8 << 20;
 const ADMITTED: &str = "-admitted";
 const HELD: &str = "-held-";
 
@@ -25,6 +33,32 @@ pub(super) fn admit(
     let Some(admission) = &gateway.settings.admission else { return source };
     let holder = ticket.holder.unwrap_or_default();
     admission.regulate(Demand { holder, bytes, part, longest_silence: LONGEST_SILENCE }, source)
+}
+
+/// The same bytes as `frames`, in a way that is cheap to keep waiting if that is likely.
+///
+/// The bytes that keep a client waiting then come from a short read of their own. A long one would
+/// read ahead for nothing, and make the running downloads read ahead less.
+pub(super) fn fit_to_wait(
+    gateway: &Gateway,
+    (ticket, part): (&ContentTicket, Part),
+    (range, form): (Range<u64>, Form),
+    frames: BoxStream<'static, Result<Frame, HubError>>,
+) -> BoxStream<'static, Result<Frame, HubError>> {
+    let will_wait = gateway.settings.admission.as_ref().is_some_and(|admission| match part {
+        Part::Whole => !admission.has_room(ticket.holder.unwrap_or_default()),
+        Part::OfHeld(_) => admission.is_overloaded(),
+        Part::OfAdmitted => false,
+    });
+    if !will_wait || range.end - range.start < SHORTEST_SPLIT_BYTES {
+        return frames;
+    }
+    let (hub, ticket, cut) = (gateway.hub.clone(), ticket.clone(), range.start + FIRST_READ_BYTES);
+    let reads = stream::iter([range.start..cut, cut..range.end]).then(move |range| {
+        let (hub, ticket) = (hub.clone(), ticket.clone());
+        async move { hub.read_frames(&ticket, range, form, None).await.map(|it| it.frames) }
+    });
+    reads.try_flatten().boxed()
 }
 
 /// Admits or holds a pull of so many fetches, and returns what is to be added to their URLs. It is

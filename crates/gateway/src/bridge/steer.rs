@@ -19,7 +19,7 @@ use tessera_peers::{Choice, Content};
 use tessera_runtime::{Holder, SharedHolder};
 use tessera_store::Form;
 
-use super::admit::admit;
+use super::admit::{admit, fit_to_wait};
 use super::{Source, frames};
 use crate::Gateway;
 use crate::compat::client::Client;
@@ -83,10 +83,14 @@ impl Steerable {
         form: Form,
     ) -> Result<Served> {
         let (hub, bytes) = (&gateway.hub, range.end - range.start);
-        let send = |Frames { frames, are_relayed }| match frames::on_wire(frames, form) {
+        let whole = range.clone();
+        let send = |Frames { frames, are_relayed }| {
             // Its speed says nothing of this gateway, and the legacy hub would not wait for it.
-            source if are_relayed => source,
-            source => admit(gateway, ticket, (bytes, self.part), source),
+            if are_relayed {
+                return frames::on_wire(frames, form);
+            }
+            let frames = fit_to_wait(gateway, (ticket, self.part), (whole, form), frames);
+            admit(gateway, ticket, (bytes, self.part), frames::on_wire(frames, form))
         };
         // hf_transfer asks for one byte first, and sends all its ranges to wherever that came from.
         let Some(steering) = gateway.settings.steering.as_ref().filter(|_| bytes > 1) else {
