@@ -14,6 +14,8 @@ const GROWTH: f64 = 1.8;
 const SLOWED_SHARE: f64 = 0.4;
 /// They must get less than this part of the pace on average.
 const LATE: f64 = 0.7;
+/// With less than this part, and twice as many of them, less evidence is needed.
+const JAMMED: f64 = 0.5;
 /// The speeds that are aimed at, in multiples of the pace: for downloads that never waited, and
 /// for all of them when one that has waited begins. The second leaves room for a burst of the first.
 const PROMPT_SPEED: f64 = 1.3;
@@ -54,9 +56,12 @@ struct Onset {
     base: Sample,
     /// The one in which fewest waited for the store, since what they get last changed.
     level: Sample,
+    /// The one with the least load since the whole rate last changed.
+    flat: Sample,
     /// For how long each kind of evidence has held.
     slowed_seconds: f64,
     starved_seconds: f64,
+    jammed_seconds: f64,
 }
 
 struct Overload {
@@ -134,12 +139,22 @@ impl Onset {
         // Cached files stay fast meanwhile, so only the others are looked at.
         let are_starved = now.starved_rate < LATE * pace * now.starved
             && now.starved > LEAST_LOAD.max(GROWTH * self.level.starved);
+        // Once downloads are slow from their start, none is seen to slow. Only a worse state proves it then.
+        if has_collapsed || now.load < self.flat.load || now.rate > 1.3 * self.flat.rate {
+            self.flat = now;
+        }
+        let is_jammed = now.typical_speed() < JAMMED * pace
+            && now.load > (2.0 * LEAST_LOAD).max(1.5 * GROWTH * self.flat.load)
+            && now.count > 1.5 * GROWTH * self.flat.count
+            || now.starved > 2.0 * LEAST_LOAD
+                && now.starved_rate < JAMMED / 2.0 * pace * now.starved;
         // A stall of this whole process counts for no more than any other tick.
         let longer = |so_far: f64, holds| if holds { so_far + seconds.min(0.06) } else { 0.0 };
         self.slowed_seconds = longer(self.slowed_seconds, have_slowed);
         self.starved_seconds = longer(self.starved_seconds, are_starved);
+        self.jammed_seconds = longer(self.jammed_seconds, is_jammed);
         // A distant store needs a moment to answer a burst.
-        self.slowed_seconds > 0.07 || self.starved_seconds > 0.3
+        self.slowed_seconds > 0.07 || self.starved_seconds.max(self.jammed_seconds) > 0.3
     }
 }
 

@@ -45,6 +45,8 @@ struct Pull {
     frozen_until: Option<Instant>,
     /// How long each fetch from the store takes at least.
     round_trip: Duration,
+    /// For how long its connection takes nothing at first.
+    slow_start: Duration,
 }
 
 const ORDINARY: Pull = Pull {
@@ -54,6 +56,7 @@ const ORDINARY: Pull = Pull {
     speed: 200 * MB,
     frozen_until: None,
     round_trip: Duration::ZERO,
+    slow_start: Duration::ZERO,
 };
 
 struct Outcome {
@@ -124,6 +127,7 @@ impl Gateway {
             None => source.boxed(),
         });
         let (mut received, mut longest, mut taken_until) = (0, Duration::ZERO, Instant::now());
+        sleep(pull.slow_start).await;
         while received < bytes {
             let asked = Instant::now();
             let length = body.try_next().await.unwrap().expect("it is too short").len() as u64;
@@ -416,4 +420,11 @@ async fn a_distant_store_that_is_not_full_has_none_held() {
     let far = Pull { round_trip: Duration::from_millis(200), ..ORDINARY };
     outcomes(gateway.offer(0.2, 60, far).await).await;
     assert_eq!(gateway.holds(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overload_is_noticed_even_if_no_download_is_ever_seen_to_slow() {
+    let gateway = Gateway::new(500 * MB);
+    gateway.offer(2.0, 5, Pull { slow_start: Duration::from_millis(300), ..ORDINARY }).await;
+    assert!(gateway.holds() > 0);
 }

@@ -2,6 +2,8 @@
 //! whole pull by chunks to each of that pull's fetches.
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use futures::stream::{self, BoxStream};
@@ -42,7 +44,7 @@ pub(super) fn admit(
 pub(super) fn fit_to_wait(
     gateway: &Gateway,
     (ticket, part): (&ContentTicket, Part),
-    (range, form): (Range<u64>, Form),
+    (range, form, shares): (Range<u64>, Form, Option<Arc<AtomicBool>>),
     frames: BoxStream<'static, Result<Frame, HubError>>,
 ) -> BoxStream<'static, Result<Frame, HubError>> {
     let will_wait = gateway.settings.admission.as_ref().is_some_and(|admission| match part {
@@ -55,8 +57,8 @@ pub(super) fn fit_to_wait(
     }
     let (hub, ticket, cut) = (gateway.hub.clone(), ticket.clone(), range.start + FIRST_READ_BYTES);
     let reads = stream::iter([range.start..cut, cut..range.end]).then(move |range| {
-        let (hub, ticket) = (hub.clone(), ticket.clone());
-        async move { hub.read_frames(&ticket, range, form, None).await.map(|it| it.frames) }
+        let (hub, ticket, shares) = (hub.clone(), ticket.clone(), shares.clone());
+        async move { hub.read_frames(&ticket, range, form, shares).await.map(|it| it.frames) }
     });
     reads.try_flatten().boxed()
 }

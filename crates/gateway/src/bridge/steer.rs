@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use axum::extract::FromRequestParts;
 use axum::http::header::{LOCATION, USER_AGENT};
@@ -23,7 +24,7 @@ use super::admit::{admit, fit_to_wait};
 use super::{Source, frames};
 use crate::Gateway;
 use crate::compat::client::Client;
-use crate::error::Result;
+use crate::error::{Error, Result};
 
 /// A repository's files have homes for each part of this size. Successive checkpoints keep a tensor
 /// at about the same offset, so they find each other's chunks.
@@ -83,18 +84,21 @@ impl Steerable {
         form: Form,
     ) -> Result<Served> {
         let (hub, bytes) = (&gateway.hub, range.end - range.start);
-        let whole = range.clone();
-        let send = |Frames { frames, are_relayed }| {
+        let (start, end) = (range.start, range.end);
+        let read = |shares: Option<Arc<AtomicBool>>| async move {
+            let Frames { frames, are_relayed } =
+                hub.read_frames(ticket, start..end, form, shares.clone()).await?;
             // Its speed says nothing of this gateway, and the legacy hub would not wait for it.
             if are_relayed {
-                return frames::on_wire(frames, form);
+                return Ok::<_, Error>(frames::on_wire(frames, form));
             }
-            let frames = fit_to_wait(gateway, (ticket, self.part), (whole, form), frames);
-            admit(gateway, ticket, (bytes, self.part), frames::on_wire(frames, form))
+            let frames =
+                fit_to_wait(gateway, (ticket, self.part), (start..end, form, shares), frames);
+            Ok(admit(gateway, ticket, (bytes, self.part), frames::on_wire(frames, form)))
         };
         // hf_transfer asks for one byte first, and sends all its ranges to wherever that came from.
         let Some(steering) = gateway.settings.steering.as_ref().filter(|_| bytes > 1) else {
-            return Ok(Served::Here(send(hub.read_frames(ticket, range, form, None).await?)));
+            return Ok(Served::Here(read(None).await?));
         };
         let content = content_of(ticket, &range);
         // Any client can add the mark. No gateway sends a download to a front one, so there it is false.
@@ -121,7 +125,7 @@ impl Steerable {
         // Such a client is served wherever it arrives, so only keepers can spare its fetches.
         let shares =
             if self.must_stay { Arc::new(true.into()) } else { download.is_crowded.clone() };
-        let source = send(hub.read_frames(ticket, range, form, Some(shares)).await?);
+        let source = read(Some(shares)).await?;
         Ok(Served::Here(source.inspect(move |_| _ = &download).boxed()))
     }
 }

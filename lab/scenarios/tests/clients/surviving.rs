@@ -35,7 +35,6 @@ async fn ensure_stored(user: &User, repository: &str, bytes: &[u8]) -> Result<()
 async fn a_cut_connection_costs_an_old_client_one_part() -> Result<()> {
     let (_node, user, _) = &start(Node::options()).await?;
     let kinds = [
-        Kind::Python(HUB_0_16),
         Kind::Python(HUB_0_25),
         Kind::PythonWithTransfer(HUB_0_25),
         Kind::PythonWithoutXet(XET_1_9),
@@ -51,6 +50,16 @@ async fn a_cut_connection_costs_an_old_client_one_part() -> Result<()> {
         ensure_stored(user, &repository, &bytes).await
     });
     try_join_all(uploads).await.map(drop)
+}
+
+/// It repeats no request whose connection broke.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_oldest_client_sends_parts() -> Result<()> {
+    let (node, user, repository) = start(Node::options()).await?;
+    let (client, bytes) = (RealClient::new(Kind::Python(HUB_0_16), &user)?, noise(1, 5 * PART));
+    client.upload(&repository, &[("w.bin", &bytes)]).await?;
+    ensure!(node.operator.metrics().await?.contains("/parts/"), "no part was sent");
+    ensure_stored(&user, &repository, &bytes).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
