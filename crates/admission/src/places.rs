@@ -22,7 +22,8 @@ const PROMPT_SPEED: f64 = 1.3;
 const LATE_SPEED: f64 = 2.7;
 /// The capacity is the rate of about so many seconds.
 const CAPACITY_SECONDS: f64 = 1.0;
-/// The places are too few if the capacity seems to fall to this part. A real one varies by a third.
+/// The places are too few if the capacity seems to fall to this part, and the load with it. A real
+/// capacity varies by a third.
 const FALLEN: f64 = 0.6;
 /// So are they, perhaps, if far more downloads run and hardly any has ended for this long.
 const STUCK_SECONDS: f64 = 3.0;
@@ -67,6 +68,8 @@ struct Onset {
 struct Overload {
     capacity: f64,
     highest_capacity: f64,
+    /// The load, and what each download got, when the capacity was last near that.
+    when_full: (f64, f64),
     prompt_rate: f64,
     /// What a download would get if it were alone.
     own_speed: f64,
@@ -108,6 +111,7 @@ impl Judge {
             self.overload = Some(Overload {
                 capacity: now.rate,
                 highest_capacity: now.rate,
+                when_full: (now.load, 0.0),
                 prompt_rate: now.rate,
                 own_speed: f64::INFINITY,
                 calm_seconds: 0.0,
@@ -192,14 +196,21 @@ impl Overload {
             true => (so_far + seconds, load),
             false => (0.0, now.load),
         });
+        if self.capacity > 0.9 * self.highest_capacity {
+            self.when_full = (now.load, speed);
+        }
         if has_slowed(now) {
             return;
         }
         let is_stuck = self.stuck.take_if(|(so_far, _)| *so_far > STUCK_SECONDS).is_some();
-        if is_stuck || self.capacity < FALLEN * self.highest_capacity {
+        let has_fallen = self.capacity < FALLEN * self.highest_capacity;
+        let (load_then, speed_then) = self.when_full;
+        if is_stuck || has_fallen && now.load < 0.7 * load_then && (0.75..1.5).contains(&(speed / speed_then)) {
             // Clients are slower than was aimed at, so it takes more of them to keep the gateway busy.
             self.highest_capacity = self.capacity.max(0.9 * self.highest_capacity);
             (self.own_speed, self.capacity) = (speed, self.highest_capacity);
+        } else if has_fallen {
+            self.highest_capacity = self.capacity;
         }
     }
 }
