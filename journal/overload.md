@@ -25,7 +25,24 @@ A download either begins at once and is never slowed, or waits before its first 
 
 ## Measured
 
-`tessera-lab measure overload` measures the capacity with twelve busy clients, and then offers a multiple of it.
+`tessera-lab measure overload --seconds 15` takes the most that twelve busy clients get as the capacity, which is more than can be on time, and offers
+a multiple of it. These are single runs on an idle machine of 32 cores, without LTO, before the last two changes below.
+
+| What is full | Capacity, Gb/s | On time at twice: never holding | Holding | At four times | Pulls on time 5 s after each |
+|---|---|---|---|---|---|
+| One node's two cores | 14.5 | 0.17 | 0.82 | **0.57** | 0.996, **0.95**; 0.60 without |
+| Four nodes' two cores | 7.4 | 0.20 | **0.35** | **0.36** | **0.29, 0.45**; 0.20 without |
+| A link of 4 Gb/s | 4.0 | 0.05 | **0.03**, never noticed | 0.72 | **0, 0.98**; 0 without |
+| A bucket of 300 GETs a second | 4.4 | 0.69 | 0.98 | 1.37, never noticed | **0.82, 0.12**; 0.14 without |
+
+On a busy machine the link had 0.93 and the node 0.83 at twice, and all was on time afterwards. Where nothing was held, the full link also reset about 25 connections.
+The main job at 24 Gb/s had no download held in two runs; 99.9% and 99.2% of its pulls were on time.
+
+- **Twice an overload was never noticed.** The evidence that downloads have slowed lasts about a second. After that they are slow from their start, as they also are
+  while TCP finds its window. So a worse state now suffices by itself: 24 downloads, 2.7 times as many as before, at half the pace with no more bytes.
+- **A fall of the rate passed for slow clients** on nodes that compete for cores. Now the load must have fallen with it.
+- **A held download was not free.** It counted among the streams that share the room for reading ahead, and its first 256 bytes made it read 4 MiB. With the bucket full, that left 0.23 on time and not 0.98.
+  Those bytes now come from a read of 32 KiB, except by S3.
 
 ## What was tried
 

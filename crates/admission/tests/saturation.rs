@@ -99,7 +99,8 @@ impl Gateway {
             move |start| Bytes::from_static(&PIECE[..PIECE.len().min((bytes - start) as usize)]);
         let store = self.store.clone().filter(|_| !pull.bytes.is_multiple_of(3));
         let pieces = stream::iter((0..bytes).step_by(PIECE.len())).then(move |start| {
-            let is_fetched = start % READ_BYTES == 0;
+            // The gateway keeps a held client waiting with a short read of its own.
+            let is_fetched = start % READ_BYTES == PIECE.len() as u64;
             let mut ready = Instant::now() + pull.round_trip * u32::from(is_fetched);
             if let Some((rate, busy_until)) = store.as_ref().filter(|_| is_fetched) {
                 let seconds = READ_BYTES.min(bytes - start) as f64 / *rate as f64;
