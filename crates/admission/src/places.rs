@@ -205,7 +205,11 @@ impl Overload {
         let is_stuck = self.stuck.take_if(|(so_far, _)| *so_far > STUCK_SECONDS).is_some();
         let has_fallen = self.capacity < FALLEN * self.highest_capacity;
         let (load_then, speed_then) = self.when_full;
-        if is_stuck || has_fallen && now.load < 0.7 * load_then && (0.75..1.5).contains(&(speed / speed_then)) {
+        if is_stuck
+            || has_fallen
+                && now.load < 0.7 * load_then
+                && (0.75..1.5).contains(&(speed / speed_then))
+        {
             // Clients are slower than was aimed at, so it takes more of them to keep the gateway busy.
             self.highest_capacity = self.capacity.max(0.9 * self.highest_capacity);
             (self.own_speed, self.capacity) = (speed, self.highest_capacity);

@@ -14,6 +14,11 @@ pub(super) const BATCH_BYTES: usize = 512 << 10;
 /// However short a chunk is, it may keep a network buffer of this size alive.
 const LEAST_CHUNK_BYTES: usize = 8 << 10;
 
+/// Nothing is kept of a pack that fails so.
+fn malformed(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, cause)
+}
+
 /// One form of a pack's body.
 pub(super) trait Splitter: Default + Send {
     type Chunk: SentChunk;
@@ -39,13 +44,13 @@ impl Splitter for Parser {
 
     fn split(&mut self, piece: Bytes, chunks: &mut Vec<XetChunk>) -> io::Result<()> {
         let mut parsed = Vec::new();
-        self.push(piece, &mut parsed).map_err(io::Error::other)?;
+        self.push(piece, &mut parsed).map_err(malformed)?;
         chunks.extend(parsed.into_iter().map(XetChunk));
         Ok(())
     }
 
     fn end(self) -> io::Result<()> {
-        self.finish().map_err(io::Error::other)
+        self.finish().map_err(malformed)
     }
 
     fn bytes_of(XetChunk(chunk): &XetChunk) -> usize {
@@ -58,9 +63,9 @@ impl Splitter for FrameParser {
 
     fn split(&mut self, piece: Bytes, chunks: &mut Vec<Frame>) -> io::Result<()> {
         self.push(&piece);
-        while let Some(frame) = self.next_frame().map_err(io::Error::other)? {
+        while let Some(frame) = self.next_frame().map_err(malformed)? {
             if chunks.len() == MAX_PACK_CHUNKS as usize {
-                return Err(io::Error::other("a pack holds at most 8,192 chunks"));
+                return Err(malformed("a pack holds at most 8,192 chunks"));
             }
             chunks.push(frame);
         }
@@ -68,7 +73,7 @@ impl Splitter for FrameParser {
     }
 
     fn end(self) -> io::Result<()> {
-        self.is_empty().then_some(()).ok_or_else(|| io::Error::other("it ends within a frame"))
+        self.is_empty().then_some(()).ok_or_else(|| malformed("it ends within a frame"))
     }
 
     fn bytes_of(frame: &Frame) -> usize {

@@ -118,7 +118,8 @@ pub(super) async fn batch(
             _ => "basic",
         };
         let parts = part_bytes.map(|bytes| Parting { bytes, even_one: is_git_lfs });
-        let mut objects = answer(&gateway.hub, reader, &target.name, (&batch, parts), &base).await?;
+        let mut objects =
+            answer(&gateway.hub, reader, &target.name, (&batch, parts), &base).await?;
         // `@huggingface/hub` asks for its pass at the URL of the upload. Python's clients ignore that.
         let urls = objects.iter_mut().filter(|_| by_xet);
         for url in urls.filter_map(|object| object.pointer_mut("/actions/upload/href")) {

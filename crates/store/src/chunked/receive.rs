@@ -41,7 +41,7 @@ impl SentChunk for Frame {
 impl Store {
     /// Stores the pack whose chunks arrive in `batches`, and lets the sender name it.
     ///
-    /// The answer is the same whether or not the pack was there before. If the batches break off, what
+    /// The answer is the same whether or not the pack was there before. If its connection breaks off, what
     /// has come is kept as a shorter pack, to be offered when the upload is repeated.
     pub async fn receive_pack<C: SentChunk, E>(
         &self,
@@ -58,14 +58,16 @@ impl Store {
             filling.move_to_disk().await?;
         }
         let broken = loop {
-            let batch =
-                batches.next().await.map(|it| it.map_err(|it| Error::Body(it.into().into())));
-            match batch {
+            match batches.next().await.map(|it| it.map_err(Into::<Malformed>::into)) {
                 Some(Ok(batch)) => self.add_chunks(&mut filling, batch).await?,
-                Some(Err(error)) if filling.chunks().plain_bytes() < SMALLEST_KEPT_BYTES => {
-                    return Err(error);
+                Some(Err(error)) => {
+                    let kind = error.downcast_ref().map(std::io::Error::kind);
+                    let was_cut = kind.is_some_and(|kind| kind != std::io::ErrorKind::InvalidData);
+                    if !was_cut || filling.chunks().plain_bytes() < SMALLEST_KEPT_BYTES {
+                        return Err(Error::Body(error.into()));
+                    }
+                    break Some(Error::Body(error.into()));
                 }
-                Some(Err(error)) => break Some(error),
                 None => break None,
             }
         };
