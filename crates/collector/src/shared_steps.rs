@@ -123,6 +123,11 @@ impl Run<'_> {
             let taking =
                 self.metadata().put_if(&taken, None, &Taken { run, outcome: None }).await?;
             let Some(version) = taking.version() else { continue };
+            // A run that has ended meanwhile has deleted its records, so the stretch only looked free.
+            if self.metadata().get(key).await?.is_none() {
+                self.metadata().delete(&taken).await?;
+                break;
+            }
             let outcome = self.do_stretch(&offer, given, stretch).await;
             let stored =
                 self.keep(postcard::to_stdvec(&outcome).expect("it can be serialised")).await?;
