@@ -2,8 +2,8 @@
 
 ## The problem
 
-`tessera-lab bench --cluster` is to be on time at 20 Gb/s on 32 cores, at 1.5 Gb/s for each busy core. **The release build is on time at 14, at 0.93.**
-[The last section](#the-release-build) has those runs, and says why all before it are too dark.
+`tessera-lab bench --cluster` is to be on time at 20 Gb/s on 32 cores, at 1.5 Gb/s for each busy core. **Both are missed.** The release build was on time at 14, at 0.93, and 60% on time at 20.
+[The last section](#the-release-build) has those runs.
 
 Every row is one run of 10 s on an otherwise idle virtual machine. Each table had a machine of its own, and those differ: one load was 80% on time on one and 94% on
 another. *Stolen* is the cores that the host took. Except in the last section, builds had no link-time optimisation.
@@ -79,11 +79,11 @@ Collecting S3's answers in the arena, and computing MD5 at the uploads' lower pr
 
 ## Two designs that lost
 
-Both are patches in [`trials/`](trials), against `main` as it was just before packs got second copies. The runs on separate machines are in [their own entry](separate-machines.md).
+Both are patches in [`trials/`](trials), against `de162f2`. The runs on separate machines are in [their own entry](separate-machines.md).
 
 **[Sparing a busy cell](trials/sparing-a-busy-cell.patch).** A fixed limit would slow a far bucket, and it made small pushes wait for seconds. So this one narrows a node's read-backs and
 background PUTs only while its downloads' GETs take over 20 ms, and four times the quickest. On a machine whose host took 2 to 8 cores, 14 Gb/s was 62 and 86% on time with it
-and 87% without, and migration fell from 24% to 11 and 12. On a quiet one it changed nothing (below). Where it acts, it fails the job by its migration instead.
+and 87% without, and migration fell from 24% to 11 and 12. On a quiet one it changed nothing (below). At 20 Gb/s it gained 16 points in one pair of runs, and migration fell further. It made no load pass.
 
 **[Steering by shown speed](trials/steering-by-shown-speed.patch).** A gateway counts as only as many cores as the most that it has sent is worth. On the reference cluster, pulls alone at 12 Gb/s
 were 75.0% on time with it, and 79.3 and 78.6 without. Calling 12 downloads a crowd, and not 3, gave 76.6, and reading 12 MiB ahead 76.1. None of them shows a gain.
@@ -91,7 +91,7 @@ were 75.0% on time with it, and 79.3 and 78.6 without. Calling 12 downloads a cr
 ## The release build
 
 We had left link-time optimisation out to save minutes of each trial, and had taken its cost to be a tenth. These runs have it: `c107bfd`, with both patches switched off unless a row says so.
-The nodes took a quarter to a third less, which brought the machine back from its edge. The host was also quieter, and we did not separate the two. **Measure the build that ships first.**
+The nodes took a sixth to a third less. At 10 and 14 Gb/s the host was also quieter, and we did not separate the two. **Measure the build that ships first.**
 
 | Gb/s | On time, the worse protocol | Pushes on time: switched, not | Migration | Cores: nodes, etcd, S3 gateways, storage daemons | Gb/s for each core | Median GET, ms |
 |---|---|---|---|---|---|---|
@@ -99,7 +99,9 @@ The nodes took a quarter to a third less, which brought the machine back from it
 | 10, with one etcd member frozen from the third second | 100% | 100, 100% | 26.2% | 4.6, 2.2, 2.7, 2.1 | 0.86 | 12 |
 | 14 | 99.7% | 91, 83% | 23.4% | 6.1, 3.1, 3.2, 2.6 | 0.93 | 14 |
 | 14, sparing a busy cell | 99.7% | 96, 83% | 23.5% | 6.1, 3.2, 3.2, 2.6 | 0.93 | 13 |
+| 20, on another machine, whose host took 3.5 cores | 60.1% | 3, 3% | 12.4% | 8.8, 3.7, 3.4, 3.5 | 1.03 | 104 |
+| The same, sparing a busy cell; 2.4 cores | 76.0% | 3, 7% | 10.5% | 7.9, 4.0, 3.6, 3.6 | 1.05 | 70 |
 
-We did not note whether the frozen member was its group's leader.
+At 20 Gb/s some transfers were given up after 10 s. We did not note whether the frozen member was its group's leader.
 
 The engines take three fifths of the cores, and nearly half of what is read from the cell is read-backs. Those are where 1.5 Gb/s for each core would have to come from.
