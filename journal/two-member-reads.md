@@ -42,6 +42,12 @@ Both are planted in `pairs.pml`, and the model fails with either. [The manual](.
 - Two members that lack the same record. The promises already assume one bad disk in a group.
 - A read that spans the restart of a member whose database applies nothing.
 
+## A wrong answer that pairs caused
+
+etcd 3.4 applies a write that was under way when it filled, and then says that it is full. So a node looks for that batch's receipt before it believes the refusal.
+It looked with an ordinary read. Three members had included the one that refused; a pair of followers need not, since nobody has confirmed that write. The node then reported as refused
+a deletion that was done. `a_deletion_that_was_under_way_when_the_group_filled…` showed this once, at a load of over 100. That read now goes through the log.
+
 ## Less work for a struggling group
 
 | Loop | Before | Now |

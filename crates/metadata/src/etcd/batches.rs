@@ -189,9 +189,8 @@ impl Batch for Commits {
         let answer = match group.write(operations).await {
             // etcd applies what was under way when it filled, and then says that it is full.
             Err(Error::Full) => {
-                let reads = vec![group.joined.run.read_count(), receipt.read()];
-                let found = group.read(reads, Freshness::Linearizable, Duration::ZERO).await;
-                match found {
+                let reads = [group.joined.run.read_count(), receipt.read()];
+                match group.read_after_log(&reads).await {
                     Ok(answer) if receipt.is_in(&answer) => Some(answer),
                     // Only a batch that was given up on can have overwritten the receipt.
                     Ok(_) if fence.round() == round => return Err(Error::Full),

@@ -178,6 +178,13 @@ impl Group {
         self.read_with_stamps(reads, stamps, freshness, grace).await
     }
 
+    /// Runs `reads` after all that is in the log. Only this sees a write that no second member has
+    /// confirmed, which a pair can miss.
+    pub(super) async fn read_after_log(&self, reads: &[RequestOp]) -> Result<Answer> {
+        self.metrics.logged_reads.inc();
+        complete(self.read_through_log(reads, &[], Duration::ZERO).await?, reads.len())
+    }
+
     async fn read_with_stamps(
         &self,
         mut reads: Vec<RequestOp>,
