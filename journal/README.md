@@ -98,7 +98,8 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [A benchmark for a thousand machines](visits.md) | That a late cluster has busy processors. |
 | | [A cluster on one machine, and its busy cell](busy-cells.md) | That the disk was the limit, and that a quicker build would do for measuring. |
 | | [What an idle node costs](idle-nodes.md) | |
-| | [The main job on separate machines](separate-machines.md) | |
+| | [The main job on separate machines](separate-machines.md) | That front gateways carry few bytes. |
+| | [How long the checks take](time-of-ci.md) | |
 | Checking | [The simulation](simulation.md) | That long random stories find every planted bug. |
 | | [Checking from outside](faults.md) | That a planted bug which goes unseen has no effect. |
 | | [A second legacy hub, and a hostile reading](review.md) | That `verify` read from the disks. |
