@@ -20,7 +20,7 @@ No answer was wrong in any run, and `verify` passed after the one run that asked
 ## The runs
 
 Each is 20 s on an estate of 24 GB, with cold caches, on the same 106 machines. The builds had no link-time optimisation, which [costs the nodes](busy-cells.md#the-release-build) a fifth or more.
-The hosts took 6 to 11% of the gateways' processor time, the machines' speeds can differ twofold, and their traffic passes through tunnels on their own cores.
+The hosts took 4 to 11% of the gateways' processor time, the machines' speeds can differ twofold, and their traffic passes through tunnels on their own cores.
 Figures are the % of pulls on time: whole files / Xet.
 
 | Build | Arrangement | Main job at 12 | At 8 | Pulls alone at 12 | At 8 |
@@ -40,7 +40,7 @@ Figures are the % of pulls on time: whole files / Xet.
 | | Reading 12 MiB ahead | | | 88.8 / 76.1 | |
 
 Reading further ahead gained eight points once and lost three the next time, so one run here cannot show a gain of that size. Both runs without admission were better than all three with it, by two to seven points.
-Their seeds differ, but for one pair. That needs a proper comparison.
+It held no download in any of them, so that is probably chance, but it needs a proper comparison.
 
 The fewer round trips of a cold resolve (`d0e6e9b`) came from these runs, and have not been measured here.
 
