@@ -34,7 +34,10 @@ const RENEWAL: Duration = Duration::from_secs(3);
 const OFFER_LIFETIME: Duration = Duration::from_secs(15);
 /// A run waits for silent helpers this many times as long as it works alone, or as its own stretches take.
 const PATIENCE_FACTOR: u32 = 3;
+/// The shortest pause between two looks at the helpers. It grows with their silence.
 const POLL: Duration = Duration::from_millis(250);
+/// A run in which no partition has been finished for this long lets its offer lapse, until one is.
+const STUCK_AFTER: Duration = Duration::from_secs(3600);
 
 /// A step with which a run wants help. Its key is random.
 #[derive(Clone, Serialize, Deserialize)]
@@ -210,9 +213,16 @@ impl Run<'_> {
             (Key::<Offer>::new(OFFERS).with(random::<[u8; 16]>()), self.stretches_left(step));
         let Some(offer) = self.offer(&key, step, stretches).await else { return Ok(()) };
         let renew = async {
+            let (mut finished, mut moved_at) = (0, Instant::now());
             loop {
                 sleep(RENEWAL).await;
-                if let Ok(Some(seen)) = self.metadata().get(&key).await {
+                let now_finished = self.progress.lock().finished.len();
+                if now_finished != finished {
+                    (finished, moved_at) = (now_finished, Instant::now());
+                }
+                if moved_at.elapsed() < STUCK_AFTER
+                    && let Ok(Some(seen)) = self.metadata().get(&key).await
+                {
                     let renewed = Offer { renewed: Timestamp::now(), ..seen.value };
                     self.metadata().put_if(&key, Some(seen.version), &renewed).await.ok();
                 }
@@ -312,7 +322,7 @@ impl Run<'_> {
             } else if ours.is_empty() && heard_at.elapsed() >= PATIENCE_FACTOR * slowest {
                 ours.push(left[0].clone());
             } else if ours.is_empty() {
-                sleep(POLL).await;
+                sleep(POLL.max(heard_at.elapsed() / 16)).await;
             }
             left.retain(|stretch| !ours.contains(stretch));
             for stretch in ours {
