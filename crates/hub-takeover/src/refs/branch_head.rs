@@ -59,6 +59,7 @@ impl RefChecks {
         branch: &str,
         parent: CommitId,
     ) -> Result<Objection> {
+        let mut turn = Some(self.has_refused.lock().await).filter(|has_refused| !**has_refused);
         if self.makes_any_write.load(Ordering::Relaxed) {
             return Ok(Objection::Other);
         }
@@ -73,7 +74,11 @@ impl RefChecks {
                 Change::Large { path: format!("{sha256}.bin"), sha256, size: Some(1) },
             ],
         });
-        match self.legacy.write(&Credential::Operator, name, &impossible).await {
+        let answer = self.legacy.write(&Credential::Operator, name, &impossible).await;
+        if let Some(has_refused) = &mut turn {
+            **has_refused = matches!(answer, Err(legacy::Error::Refused(_)));
+        }
+        match answer {
             Err(legacy::Error::Refused(refusal)) => match (refusal.status, refusal.absent) {
                 (_, Some(Absent::Repository)) => Err(legacy::Error::Refused(refusal).into()),
                 (_, Some(Absent::Revision)) => Ok(Objection::Branch),
