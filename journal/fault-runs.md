@@ -1553,3 +1553,10 @@ Writing the entry later would avoid that, but lose it with the node. The operato
 all 13 planted errors caught, and one documented 412 (P10, weakened).
 
 On e44b1059, a store filled by 020d30f gave the same 629 answers after the upgrade, the migration and a restore, embedded and on the cluster, except for the change to `tags` that the changelog has.
+
+## Found by the whole suite on `c077a69`
+
+- The simulation's `copies`, seed 2620, went round in circles, as seed 82000781 had. A run that was stalled for days renewed its offer every 3 s, and then looked for a silent helper four times a second, for three times as long.
+  Now the offer lapses after an hour without progress, and the pauses grow.
+- `a_hub_that_makes_an_impossible_commit_is_sent_no_other` failed, and then in 12 of 60 runs. Two tasks of one worker each sent such a commit before either had its answer. They now take turns until the hub has refused one.
+  We did not find out why two tasks were at that repository at once.
