@@ -9,6 +9,7 @@ import threading
 import time
 from typing import Any
 
+from disks import etcd_members
 from operators import shuffled
 from s3 import BucketClient, open_bucket
 
@@ -46,14 +47,18 @@ def play(stage: Any) -> None:
 def relay(stage: Any) -> None:
     """One member falls behind. A second then restarts while the third is frozen, so that the first two are the only pair."""
     estate = stage.estate
-    behind, restarted, frozen = stage.rng.sample(estate.named("etcd"), 3)
-    with stage.faults.fault("restart-beside-lagging-peer", restarted), estate.cut(behind, "peers"):
+    groups = etcd_members(estate)
+    group = stage.rng.choice(list(groups.values()))[0]
+    behind, restarted, frozen = stage.rng.sample([name for name in groups if groups[name][0] == group], 3)
+    with stage.faults.fault("restart-beside-lagging-peer", restarted), contextlib.ExitStack() as cut:
+        cut.enter_context(estate.cut(behind, "peers"))
         time.sleep(2)
         estate.kill(restarted)
         with estate.frozen(frozen):
             starting = threading.Thread(target=stage.faults.guarded, args=[estate.start, restarted])
             starting.start()
             time.sleep(3)
+        cut.close()  # a member starts only once both others answer
         starting.join()
         estate.start(restarted)  # the first call may leave it waiting for the others
 
