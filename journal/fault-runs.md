@@ -1560,3 +1560,198 @@ On e44b1059, a store filled by 020d30f gave the same 629 answers after the upgra
   Now the offer lapses after an hour without progress, and the pauses grow.
 - `a_hub_that_makes_an_impossible_commit_is_sent_no_other` failed, and then in 12 of 60 runs. Two tasks of one worker each sent such a commit before either had its answer. They now take turns until the hub has refused one.
   We did not find out why two tasks were at that repository at once.
+
+## Two-member reads, shared readings, S3, git, takeovers and cells
+
+The checker wrote none of this code. The acts from `members` on, and the promises from P54 on, are new. The machine's load was 35 to 250.
+
+### What was found
+
+| Find | By | Outcome |
+|---|---|---|
+| [An S3 key that was being overwritten read as absent](bugs/overtaken_key_is_sought_on_the_hub.md), on a node with a legacy hub | `buckets`, `members` | Fixed. Both acts have passed since, with other seeds. |
+| A node held 856 MiB where its settings allow 832, and 243 at rest | `memory` | Huge pages are now for the arena only. The same seed then passed. |
+| A restore undid a cell's retirement. Deleting that bucket, as the operator had been told to, then lost 15 of 20 files. It also went back to one copy without a word. | A script, before that code was merged | Fixed in 4ce16035. Five orders of adding, draining, retiring and restoring then lost nothing. |
+| [A token's failed examination was not repeated](first-use-of-a-token.md#what-an-independent-reading-found) | Reading | Fixed. A gateway's death can still forget a token, which is a known issue. |
+| [A deletion that was done was reported as refused](two-member-reads.md#a-wrong-answer-that-pairs-caused), as its group filled | The test suite, on a35e32de; then 4 of 60 runs | Fixed in c077a692. The checker had read that code, and missed it. |
+| For the same reason, a sound group could be taken for one that has lost writes | Reading that fix | A new test failed three times of three on c077a692, and passed three times with `Group::read_expecting`. |
+| A repository was blocked by `went-backwards` after five renames and a tag that was moved, deleted and made again. Every push had been acknowledged, and no gateway killed. | `pushes`, 850008 | Open, and the cause is not known. The act could not waive it, since it names no repository, and was stopped by hand in its last reading. |
+
+Reading found no loss or wrong answer in stamps, the quota, folded sightings, shared readings, prefixes, read-backs, SQLite's batches, the signal, key epochs or the log of narrowings.
+
+### The recorder
+
+Of 120 runs, with 1,324,423 operations and 1,136 faults, 9 failed. Every run that passed caught each planted answer. Builds are for release unless marked.
+
+| Seed | Commit | Where | Act | Operations | Faults | Result |
+|---|---|---|---|---|---|---|
+| 810004 | a985470a, debug | embedded | `newcomers` | 3,310 | 5 | Passed |
+| 810001 | a985470a, debug | embedded | `buckets` | 17,115 | 13 | **Failed** (P57: 1) |
+| 810005 | a985470a, debug | cluster | `members` | 27,552 | 10 | **Failed** (P54: 4) |
+| 810002 | a985470a, debug | embedded | `readings` | 12,989 | 18 | **Failed** (P55: 1) |
+| 811001 | a985470a | embedded | `load` | 75,247 | 24 | Passed |
+| 812001 | a985470a | cluster | `load` | 52,323 | 30 | Passed |
+| 811002 | a985470a | embedded | `readings` | 11,398 | 18 | Passed |
+| 811003 | a985470a | embedded | `names` | 5,370 | 12 | Passed |
+| 812002 | a985470a | cluster | `rejoins` | 11,099 | 9 | Passed |
+| 811004 | a985470a | embedded | `oddities` | 10,854 | 5 | Passed |
+| 811005 | a985470a | embedded | `lies` | 3,160 | 3 | Passed |
+| 812003 | a985470a | cluster | `damage` | 15,045 | 20 | Passed |
+| 811006 | a985470a | embedded | `rescues` | 7,613 | 5 | Passed |
+| 811007 | a985470a | embedded | `rights` | 3,691 | 7 | Passed |
+| 811008 | a985470a | embedded | `damage` | 3,266 | 9 | Passed |
+| 811009 | a985470a | embedded | `cuts` | 8,657 | 2 | Passed |
+| 812004 | a985470a | cluster | `power` | 9,265 | 8 | Passed |
+| 811010 | a985470a | embedded | `power` | 5,968 | 7 | Passed |
+| 811011 | a985470a | embedded | `restores` | 4,057 | 8 | Passed |
+| 811012 | a985470a | embedded | `mistakes` | 1,058 | 1 | Passed |
+| 812005 | a985470a | cluster | `restores` | 4,078 | 7 | Passed |
+| 811013 | a985470a | embedded | `clones` | 1,770 | 1 | Passed |
+| 811014 | a985470a | embedded | `full` | 3,604 | 4 | Passed |
+| 811015 | a985470a | embedded | `attacks` | 2,624 | 1 | Passed |
+| 812006 | a985470a | cluster | `mistakes` | 1,272 | 2 | Passed |
+| 811016 | a985470a | embedded | `memory` | 5,523 | 1 | **Failed** (P47: 1) |
+| 811017 | a985470a | embedded | `markers` | 1,560 | 1 | Passed |
+| 812007 | a985470a | cluster | `full` | 10,404 | 10 | Passed |
+| 811018 | a985470a | embedded | `copies` | 11,364 | 12 | Passed |
+| 811019 | a985470a | embedded | `refusals` | 2,197 | 1 | Passed |
+| 811020 | a985470a | embedded | `space` | 1,733 | 4 | Passed |
+| 812008 | a985470a | cluster | `readings` | 13,591 | 18 | Passed |
+| 812009 | a985470a | cluster | `newcomers` | 2,908 | 5 | Passed |
+| 812010 | a985470a | cluster | `cuts` | 10,929 | 8 | Passed |
+| 814001 | before 12e9ff1d, debug | embedded | `takeover` | 3,711 | 20 | **Failed** (P60: 2) |
+| 812011 | a985470a | cluster | `markers` | 1,513 | 1 | Passed |
+| 812012 | a985470a | cluster | `rights` | 3,917 | 7 | Passed |
+| 812013 | a985470a | cluster | `copies` | 12,855 | 12 | Passed |
+| 812014 | a985470a | cluster | `names` | 6,985 | 15 | Passed |
+| 814002 | cee4f65c, debug | embedded | `pushes` | 4,175 | 6 | Passed |
+| 812015 | a985470a | cluster | `space` | 1,675 | 4 | Passed |
+| 811016 | cee4f65c, debug | embedded | `memory` | 6,222 | 1 | Passed |
+| 814001 | before 12e9ff1d, debug | embedded | `takeover` | 4,096 | 19 | Passed |
+| 814005 | before 12e9ff1d, debug | embedded | `takeover` | 4,049 | 19 | Passed |
+| 814004 | before 12e9ff1d, debug | cluster | `takeover` | 2,543 | 14 | Passed |
+| 815001 | cee4f65c, debug | embedded | `pushes` | 4,346 | 5 | Passed |
+| 815002 | cee4f65c, debug | embedded | `pushes` | 4,542 | 6 | Passed |
+| 815101 | cee4f65c, debug | cluster | `members` | 26,006 | 10 | Passed |
+| 815003 | cee4f65c, debug | embedded | `pushes` | 5,272 | 7 | Passed |
+| 814006 | before 12e9ff1d, debug | embedded | `takeover` | 3,631 | 17 | Passed |
+| 815004 | cee4f65c, debug | embedded | `buckets` | 15,830 | 12 | Passed |
+| 815102 | cee4f65c, debug | cluster | `buckets` | 10,822 | 17 | Passed |
+| 815005 | cee4f65c, debug | embedded | `members` | 33,322 | 10 | Passed |
+| 815006 | cee4f65c, debug | embedded | `pushes` | 3,639 | 5 | Passed |
+| 815103 | cee4f65c, debug | cluster | `pushes` | 4,225 | 6 | Passed |
+| 816001 | before 39ae6b73, debug | embedded | `cells` | 37,450 | 26 | Passed |
+| 817002 | cee4f65c | embedded | `pushes` | 4,571 | 6 | Passed |
+| 817003 | cee4f65c | embedded | `pushes` | 4,629 | 6 | Passed |
+| 817001 | cee4f65c | embedded | `pushes` | 5,320 | 7 | Passed |
+| 818001 | 7891ec8d, debug | embedded | `crowds` | 2,251 | 1 | **Failed** (P62: 1) |
+| 818001 | 7891ec8d, debug | embedded | `crowds` | 2,803 | 1 | Passed |
+| 821001 | 12e9ff1d | embedded | `upgrade` | 4,602 | 5 | Passed |
+| 821002 | 12e9ff1d | embedded | `mixed` | 6,078 | 6 | Passed |
+| 821003 | 12e9ff1d | embedded | `takeover` | 2,800 | 15 | Passed |
+| 821004 | 12e9ff1d | embedded | `memory` | 6,190 | 1 | Passed |
+| 820003 | 12e9ff1d | cluster | `load` | 37,778 | 32 | Passed |
+| 821005 | 12e9ff1d | embedded | `readings` | 12,494 | 18 | Passed |
+| 820004 | 12e9ff1d | cluster | `upgrade` | 5,205 | 11 | Passed |
+| 820005 | 12e9ff1d | cluster | `mixed` | 11,056 | 12 | Passed |
+| 820006 | 12e9ff1d | cluster | `takeover` | 2,735 | 19 | Passed |
+| 821006 | 12e9ff1d | embedded | `load` | 69,692 | 26 | Passed |
+| 820007 | 12e9ff1d | cluster | `crowds` | 3,323 | 1 | Passed |
+| 832001 | 9415651c, debug | embedded | `buckets` | 14,977 | 13 | Passed |
+| 832002 | 9415651c, debug | embedded | `takeover` | 2,991 | 17 | Passed |
+| 832003 | 9415651c, debug | embedded | `pushes` | 5,103 | 7 | Passed |
+| 832004 | 9415651c, debug | embedded | `newcomers` | 2,972 | 6 | Passed |
+| 831001 | 9415651c, debug | embedded | `cells` | 25,277 | 24 | Passed |
+| 831002 | 9415651c, debug | embedded | `damage` | 3,587 | 9 | Passed |
+| 832005 | 9415651c, debug | embedded | `members` | 26,140 | 10 | Passed |
+| 830001 | 9415651c, debug | embedded | `load` | 68,209 | 26 | Passed |
+| 831003 | 9415651c, debug | embedded | `restores` | 4,046 | 9 | Passed |
+| 832006 | 9415651c, debug | embedded | `crowds` | 3,341 | 1 | Passed |
+| 831004 | 9415651c, debug | embedded | `mistakes` | 1,063 | 2 | Passed |
+| 833003 | 9415651c, debug | cluster | `load` | 39,827 | 30 | Passed |
+| 830002 | 9415651c, debug | embedded | `memory` | 6,823 | 1 | Passed |
+| 831005 | 9415651c, debug | embedded | `clones` | 1,702 | 1 | Passed |
+| 830003 | 9415651c, debug | embedded | `names` | 6,888 | 15 | Passed |
+| 831006 | 9415651c, debug | embedded | `full` | 3,851 | 4 | Passed |
+| 832007 | 9415651c, debug | embedded | `readings` | 12,531 | 18 | Passed |
+| 831007 | 9415651c, debug | embedded | `markers` | 1,527 | 1 | Passed |
+| 830004 | 9415651c, debug | embedded | `oddities` | 10,728 | 5 | Passed |
+| 830005 | 9415651c, debug | embedded | `lies` | 2,940 | 4 | Passed |
+| 831008 | 9415651c, debug | embedded | `space` | 2,071 | 4 | Passed |
+| 831009 | 9415651c, debug | embedded | `refusals` | 1,794 | 1 | Passed |
+| 832008 | 9415651c, debug | embedded | `copies` | 11,026 | 12 | Passed |
+| 831010 | 9415651c, debug | embedded | `power` | 6,182 | 7 | Passed |
+| 830006 | 9415651c, debug | embedded | `rescues` | 7,789 | 6 | Passed |
+| 832009 | 9415651c, debug | embedded | `cuts` | 8,327 | 2 | Passed |
+| 830007 | 9415651c, debug | embedded | `rights` | 3,927 | 7 | Passed |
+| 830008 | 9415651c, debug | embedded | `attacks` | 2,744 | 1 | Passed |
+| 834001 | 9415651c, debug | cluster | `power` | 9,467 | 8 | Passed |
+| 834002 | 9415651c, debug | cluster | `full` | 9,913 | 10 | Passed |
+| 833004 | 9415651c, debug | cluster | `members` | 21,290 | 10 | **Failed** (P51: 2) |
+| 834003 | 9415651c, debug | cluster | `buckets` | 9,070 | 18 | Passed |
+| 834004 | 9415651c, debug | cluster | `mistakes` | 1,455 | 2 | Passed |
+| 833005 | 9415651c, debug | cluster | `damage` | 14,986 | 20 | Passed |
+| 840001 | before c4983fa8, debug | embedded | `parts` | 9,139 | 10 | **Failed** (P63: 4) |
+| 840001 | before c4983fa8, debug | embedded | `parts` | 8,074 | 10 | Passed |
+| 833004 | 9415651c, debug | cluster | `members` | 26,712 | 10 | Passed |
+| 833006 | 9415651c, debug | cluster | `restores` | 4,150 | 7 | Passed |
+| 833007 | 9415651c, debug | cluster | `rejoins` | 12,105 | 9 | Passed |
+| 850001 | c077a692, debug | embedded | `parts` | 8,187 | 10 | Passed |
+| 850002 | c077a692, debug | embedded | `load` | 81,581 | 25 | Passed |
+| 850003 | c077a692, debug | embedded | `crowds` | 3,527 | 1 | Passed |
+| 851001 | c077a692, debug | cluster | `members` | 22,047 | 10 | Passed |
+| 850004 | c077a692, debug | embedded | `full` | 3,602 | 4 | Passed |
+| 850005 | c077a692, debug | embedded | `memory` | 4,905 | 1 | Passed |
+| 850006 | c077a692, debug | embedded | `buckets` | 18,684 | 13 | Passed |
+| 850007 | c077a692, debug | embedded | `takeover` | 4,178 | 15 | Passed |
+| 850008 | c077a692, debug | embedded | `pushes` | 18,021 | 5 | **Failed** (P10: 4, P12: 30, P14: 10, P17: 916, P25: 229, P27: 1, P29: 1); did too little; THE RECORDER BROKE OFF |
+
+810001, 810005, 811016 and 850008 are the finds above. In five failures the new act was wrong. A second reader has checked only the change for 833004, and found it as strict.
+
+- **810002** counted stored files by a field that `migrate status` does not have. It now reads the nodes' counters.
+- **814001** had two conditional PUTs succeed on deleted keys, before their prefix froze. MinIO ignores `If-Match` for an absent key, and the guide says that the old server judges conditions until then.
+  The act now asks MinIO directly, and only if it is lax allows that one outcome, until the prefix is seen to have switched.
+- **818001** held no download, since files of 3 MB fit in a socket's buffers. It now has files of 24 MB.
+- **833004** kept one member cut off while it waited for another to start, whose guard waits for both. It had also chosen the three from two groups. It now ends the cut first, and keeps to one group.
+- **840001** falsified a part by reversing it, which four times left a part of one byte as it was. It now flips a bit.
+
+On c077a692 only the acts in the table have run. 820003 had `--git`. `upgrade` and `mixed` began with 020d30f. Runs of `load` had a few documented 412s each (P10, weakened).
+
+### Torture, on the cluster
+
+| Seed | Commit | Faults | Operations | Sweeps | Result |
+|---|---|---|---|---|---|
+| 958010747 | a985470a | 30, with four restores | 17,081 | 0 | **Failed**: no promise was broken, but nothing was swept. |
+| 813001 | a985470a | 32, of every kind | 25,221 | 59 | Passed |
+| 813002 | a985470a | None, for 40 s | 8,369 | 48 | Passed |
+| 813002 | 020d30f | None, for 40 s | 6,881 | 30 | Passed |
+| 1407304667 | near 39ae6b73 | Whole cells, with two copies | | | No verdict: it was cut short at a load of 130 to 190. |
+| 1407304667 | a35e32de | The same, but only `lost-cell` came | | | Passed |
+| 822001 | 12e9ff1d | 33: pauses, partitions, kills, power and disks | 19,380 | 13 | Passed |
+| 834000 | 9415651c, debug | 62, of every kind | 30,815 | 51 | Passed |
+
+958010747 was the test `every_promise_is_kept_through_restores_on_the_cluster`, at a load of 100. A sweep needs two whole collections, each took 6 to 17 s, and faults came back to back through all three rounds.
+The signal adds at most a second to a long mark. Without faults, 12 collections ended on a985470a and 8 on 020d30f. So collection has not become slower, and that test can fail in this way again on a busy machine. It is unchanged.
+
+### The simulation
+
+| Commit | First seed | Schedules | Result |
+|---|---|---|---|
+| a985470a | 81000000 | 20,000 of each of 12 stories | Passed |
+| 9415651c, debug | 82000000 | 3,000 of each of 14 stories, and 1,259 of `copies` | **Failed**: `copies`, 82000781, went round in circles. Later stories did not run. |
+
+That is 283,259 schedules, far short of two million. In 82000781 a call stalls for days, and a shared step's offer is renewed every three seconds meanwhile, which used up the limit on calls. 0e326d49 is meant to fix that, and this seed has not been replayed on it.
+
+### Upgrades, and the reproductions of earlier bugs
+
+A store that 020d30f had filled gave the same 629 answers on a985470a and on 9415651c, embedded and on the cluster, except for the change to `tags` that the changelog has.
+
+Of 208 reproductions, 184 held on a985470a, 194 on 9415651c and 195 on c077a692. Those that do not hold on the last:
+
+- Nine purge before the switch or expect a salvage to give rights by itself, neither of which is so any more.
+- `dead_gateway_stale_cache` is the client's own, and `llama_drops_the_token` needs a program that was not installed.
+- `one_bad_transfer_blocks_file` spoils only a reply that has the whole file, which now comes in parts. A copy that spoils the first part held on a985470a and 9415651c.
+
+- `restart_while_member_rejoins` reads `/proc` for a thread that has just ended, in three runs of four. It held on 9415651c, and so did a copy that reads again, on a985470a.
+
+On a985470a, in `damaged_member_is_believed`, a group did not serve within 90 s, at a load of about 170. Its logs were not kept, so the cause is unknown. Three later runs held.
