@@ -1706,7 +1706,7 @@ Of 120 runs, with 1,324,423 operations and 1,136 faults, 9 failed. Every run tha
 | 850007 | c077a692, debug | embedded | `takeover` | 4,178 | 15 | Passed |
 | 850008 | c077a692, debug | embedded | `pushes` | 18,021 | 5 | **Failed** (P10: 4, P12: 30, P14: 10, P17: 916, P25: 229, P27: 1, P29: 1); did too little; THE RECORDER BROKE OFF |
 
-810001, 810005, 811016 and 850008 are the finds above. 850008 was stopped before it read the last logs, without which the judge knows no commit's tree, so its counts for P12, P14, P17 and P25 say nothing.
+810001, 810005, 811016 and 850008 are the finds above. 850008 was stopped before it read the last logs, without which the judge knows no commit's tree, which probably explains its counts for P12, P14, P17 and P25. That could not be confirmed, since its record was then deleted by mistake.
 In five failures the new act was wrong. A second reader has checked only the change for 833004, and found it as strict.
 
 - **810002** counted stored files by a field that `migrate status` does not have. It now reads the nodes' counters.
