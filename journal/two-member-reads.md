@@ -48,6 +48,9 @@ etcd 3.4 applies a write that was under way when it filled, and then says that i
 It looked with an ordinary read. Three members had included the one that refused; a pair of followers need not, since nobody has confirmed that write. The node then reported as refused
 a deletion that was done. `a_deletion_that_was_under_way_when_the_group_filled…` showed this once, at a load of over 100. That read now goes through the log.
 
+The same mistake could stop a sound group. A process's count of its batches, and a checkpoint's token, rest on one member's answer at first. A pair that lacked either took that for a loss of writes.
+With stuttering members a test showed it within 114 writes, three times of three. Such a miss is now believed only from the log (`Group::read_expecting`).
+
 ## Less work for a struggling group
 
 | Loop | Before | Now |

@@ -22,7 +22,7 @@ use bytes::Bytes;
 use tessera_runtime::{Timestamp, random};
 use tokio::time::{sleep, timeout};
 
-use super::answer::{State, WITNESSED_KEY};
+use super::answer::{Answer, State, WITNESSED_KEY};
 use super::group::{Freshness, Group};
 use super::runs::RunFile;
 use super::wire::{Compare, Relation, RequestOp, TxnRequest};
@@ -175,9 +175,11 @@ impl Checkpoints {
         // From now on, every request to a group that is behind the witness fails and stops it.
         self.group.joined.raise_floor(witnessed.progress);
         let read = vec![RequestOp::get(token_key(witnessed.progress))];
-        let answer = self.group.read(read, Freshness::Linearizable, Duration::ZERO).await?;
-        let ours = answer.first_value().and_then(Checkpoint::decode).unwrap_or_default();
-        if witnessed.token == 0 || ours == witnessed || ours.progress > witnessed.progress {
+        let includes_it = |answer: &Answer| {
+            let ours = answer.first_value().and_then(Checkpoint::decode).unwrap_or_default();
+            witnessed.token == 0 || ours == witnessed || ours.progress > witnessed.progress
+        };
+        if includes_it(&self.group.read_expecting(read, includes_it).await?) {
             return Ok(());
         }
         self.group.stop().await

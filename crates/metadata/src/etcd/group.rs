@@ -185,6 +185,17 @@ impl Group {
         complete(self.read_through_log(reads, &[], Duration::ZERO).await?, reads.len())
     }
 
+    /// Runs `reads` for evidence that one member alone may have given. A pair can lack that, so an
+    /// answer that is not `as_expected` is believed only from the log.
+    pub(super) async fn read_expecting(
+        &self,
+        reads: Vec<RequestOp>,
+        as_expected: impl Fn(&Answer) -> bool,
+    ) -> Result<Answer> {
+        let answer = self.read(reads.clone(), Freshness::Linearizable, Duration::ZERO).await?;
+        if as_expected(&answer) { Ok(answer) } else { self.read_after_log(&reads).await }
+    }
+
     async fn read_with_stamps(
         &self,
         mut reads: Vec<RequestOp>,

@@ -351,12 +351,12 @@ impl Engine for EtcdEngine {
         Some(self.lanes(partition).group.joined.run.position())
     }
 
-    async fn has_reached(&self, Position { run, commits }: Position) -> Result<bool> {
+    async fn has_reached(&self, position @ Position { run, .. }: Position) -> Result<bool> {
         let mut groups = self.groups.iter().map(|lanes| &lanes.group);
         let Some(group) = groups.find(|group| group.number() == runs::group_of(run)) else {
             return Ok(false);
         };
-        Ok(runs::batches_of(group, run).await? >= commits)
+        runs::has_reached(group, position).await
     }
 
     async fn problems(&self) -> Vec<String> {

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use super::group::Group;
 use super::runs::{self, Count};
 use super::sightings::{self, Reading, Sighting};
-use crate::Result;
+use crate::{Position, Result};
 
 /// The other groups of a store.
 #[derive(Default)]
@@ -82,7 +82,8 @@ async fn verify(group: &Group, sightings: &[Sighting]) -> Result<Vec<Sighting>> 
     sightings.retain(|it| it.batches > 0);
     // This keeps the progress, and has the group read even if no batch was sighted.
     sightings.push(Sighting { progress, batches: 0, ..ours });
-    let counts = runs::counts_of(group, &Vec::from_iter(sightings.iter().map(|it| it.run))).await?;
+    let seen = sightings.iter().map(|it| Position { run: it.run, commits: it.batches });
+    let counts = runs::counts_of(group, &Vec::from_iter(seen)).await?;
     if sightings.iter().zip(&counts).any(|(sighting, count)| count.batches < sighting.batches) {
         group.stop().await?;
     }

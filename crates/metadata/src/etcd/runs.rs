@@ -20,14 +20,14 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use bytes::Bytes;
 use tessera_runtime::{compute, random};
 use tokio::sync::watch;
 
+use super::answer::Answer;
 use super::fence::Fence;
-use super::group::{Freshness, Group};
+use super::group::Group;
 use super::receipts::Receipts;
 use super::wire::{Compare, KeyValue, Relation, RequestOp, ResponseOp};
 use crate::witness::Checkpoint;
@@ -102,18 +102,20 @@ pub(super) struct Count {
     pub(super) revision: i64,
 }
 
-/// How many batches of the run with this id the group has.
-pub(super) async fn batches_of(group: &Group, run: u64) -> Result<u64> {
-    Ok(counts_of(group, &[run]).await?[0].batches)
+/// Whether the group has all the batches up to this position.
+pub(super) async fn has_reached(group: &Group, position: Position) -> Result<bool> {
+    Ok(counts_of(group, &[position]).await?[0].batches >= position.commits)
 }
 
-/// What the group has of each of these runs.
-pub(super) async fn counts_of(group: &Group, runs: &[u64]) -> Result<Vec<Count>> {
+/// What the group has of each of these runs, which have been seen at these positions.
+pub(super) async fn counts_of(group: &Group, seen: &[Position]) -> Result<Vec<Count>> {
     let mut counts = Vec::new();
-    for runs in runs.chunks(MAX_OPERATIONS) {
-        let reads = runs.iter().map(|run| RequestOp::get(key(*run))).collect();
-        let answer = group.read(reads, Freshness::Linearizable, Duration::ZERO).await?;
-        counts.extend(answer.results.iter().map(count_in));
+    for seen in seen.chunks(MAX_OPERATIONS) {
+        let reads = seen.iter().map(|it| RequestOp::get(key(it.run))).collect();
+        let has_all = |answer: &Answer| {
+            answer.results.iter().zip(seen).all(|(found, it)| count_in(found).batches >= it.commits)
+        };
+        counts.extend(group.read_expecting(reads, has_all).await?.results.iter().map(count_in));
     }
     Ok(counts)
 }
@@ -138,7 +140,7 @@ impl RunFile {
         let path = self.path.clone();
         let noted = compute(move || Checkpoint::decode(&fs::read(path).ok()?)).await;
         let Some(Checkpoint { progress, token }) = noted else { return Ok(true) };
-        Ok(batches_of(&self.group, token).await? >= progress)
+        has_reached(&self.group, Position { run: token, commits: progress }).await
     }
 
     pub(super) async fn keep_writing(self) -> Infallible {

@@ -97,18 +97,47 @@ async fn whoever_reads_a_pin_and_then_its_root_finds_one_while_members_stutter()
         }
         Ok(())
     };
-    let stutter = async |name| {
-        let moment = || sleep(Duration::from_millis(rand::random_range(0..10)));
-        while !is_done.get() {
-            cluster.pause(name)?;
-            moment().await;
-            cluster.resume(name)?;
-            moment().await;
-        }
-        anyhow::Ok(())
-    };
+    let stutters = MEMBERS.map(|name| stutter(&cluster, name, &is_done));
     let marks = future::try_join_all(nodes.iter().map(mark));
-    tokio::try_join!(upload, marks, future::try_join_all(MEMBERS.map(stutter))).map(drop)
+    tokio::try_join!(upload, marks, future::try_join_all(stutters)).map(drop)
+}
+
+/// A process counts a batch once one member has answered. The other two may not have applied it yet.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_position_that_has_no_receipts_yet_is_not_taken_for_a_loss() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let nodes = future::try_join_all((0..6).map(|_| Notebook::open(&cluster))).await?;
+    let is_done = Cell::new(false);
+    let write = async {
+        for number in 0..300 {
+            nodes[0].write(&number.to_string()).await?;
+        }
+        is_done.set(true);
+        Ok(())
+    };
+    let compare = async |node: &Notebook| {
+        while !is_done.get() {
+            let position = nodes[0].0.position(Partition(0)).context("etcd has positions")?;
+            ensure!(node.0.has_reached(&[position]).await?, "{position:?} seems to be lost");
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    };
+    let stutters = MEMBERS.map(|name| stutter(&cluster, name, &is_done));
+    let comparisons = future::try_join_all(nodes[1..].iter().map(compare));
+    tokio::try_join!(write, comparisons, future::try_join_all(stutters)).map(drop)
+}
+
+/// Freezes and wakes a member every few milliseconds.
+async fn stutter(cluster: &Cluster, name: &str, is_done: &Cell<bool>) -> Result<()> {
+    let moment = || sleep(Duration::from_millis(rand::random_range(0..10)));
+    while !is_done.get() {
+        cluster.pause(name)?;
+        moment().await;
+        cluster.resume(name)?;
+        moment().await;
+    }
+    Ok(())
 }
 
 #[tokio::test]
