@@ -38,6 +38,7 @@ LEAST = {"names": {"acknowledged rename": 30, "acknowledged purge": 10, "P34 ans
                       "P5 acknowledged commits found in the last log": 0, "P3 reads of a branch": 0},  # a store that takes over a bucket has no legacy hub to load
          "cells": {"P61 saved files read": 300, "P61 amounts judged": 2, "P61 runs of cell retire judged": 3},
          "crowds": {"P62 pulls that ended well": 160, "P62 amounts judged": 1, "acknowledged purge": 5},
+         "parts": {"P63 saved files read": 60, "P63 forbidden requests judged": 5},
          "space": {"P36 amounts judged": 4, "P36 saved files read": 10}}
 
 
