@@ -139,6 +139,8 @@ async fn a_worker_keeps_to_the_rate_until_a_pull_takes_its_reading_to_the_end() 
     let copied = async || counted(&site.world.worker, "copied_bytes").await;
     site.world.migrate(&["start", "--rate=100kB/s"]).await?;
     eventually("the worker has begun", async || Ok(copied().await? > 0)).await?;
+    // Its first bytes may be those of a small file.
+    eventually("it reads the large one", async || Ok(site.crossings().await? > 0.001)).await?;
     ensure!(!site.is_stored().await?);
     timeout(Duration::from_secs(60), site.pull(&site.other, Protocol::Xet)).await??;
     site.world.wait().await?;
