@@ -1756,3 +1756,8 @@ Of 208 reproductions, 184 held on a985470a, 194 on 9415651c and 195 on c077a692.
 - `restart_while_member_rejoins` reads `/proc` for a thread that has just ended, in three runs of four. It held on 9415651c, and so did a copy that reads again, on a985470a.
 
 On a985470a, in `damaged_member_is_believed`, a group did not serve within 90 s, at a load of about 170. Its logs were not kept, so the cause is unknown. Three later runs held.
+
+## Found by the whole suite on `251e10b`
+
+`a_worker_keeps_to_the_rate_until_a_pull_takes_its_reading_to_the_end` failed, and then in one of 24 runs. It took the 50 bytes of a small file for the worker's start on the large one, so the pull could begin that reading itself.
+It now also waits for the large file's bytes, and passed 48 of 48. Its checks are unchanged. Nobody else has read that change.
