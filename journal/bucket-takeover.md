@@ -52,7 +52,7 @@ What the leases gain by themselves, with eight files that share 99%, in a debug 
 | Four | 12 MiB | 27.4 MB | not run |
 | Four | 48 MiB | 201 MB, in 26 s | 55.9 MB, in 30 s |
 
-We expected a gain on one worker too. There is none, probably because a node's own uploads already wait for each other's chunks (`store/src/write/convoy.rs`). The leases matter between workers,
+We expected a gain on one worker too. There is none, probably because a node's own uploads already wait for each other's chunks (`store/src/write/concurrent_uploads.rs`). The leases matter between workers,
 so neither the scenario nor the benchmark, which have one, would notice their loss. The last two rows are single runs, and the times include filling the bucket.
 
 ## What testing found

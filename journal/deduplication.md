@@ -83,7 +83,7 @@ checkpoints was stored almost as if they had nothing in common. Imports [wait fo
 but a user cannot wait for a whole file of 200 GB.
 
 They can wait for one pack. Within a node, the first upload to meet a sampled chunk says which of its packs will
-hold it, and the others wait until that is stored (`store/src/write/convoy.rs`). Whoever waits closes their own
+hold it, and the others wait until that is stored (`store/src/write/concurrent_uploads.rs`). Whoever waits closes their own
 pack first, so no two wait for each other. It costs no metadata, and one wait of ten seconds ends the following.
 
 Five checkpoints of 300 MB, each sharing 75% with the last, in one commit of `huggingface_hub` 0.25:

@@ -35,7 +35,7 @@ It holds at most 256 tokens, about 2.3 KB, since every request reads it.
 `excuses.rs` and the trials on copies are deleted. A worker no longer tries an owner's tokens on each copy as well as at its switch, and a new token is not tried on copies.
 So a limit that shows in only one copy is now found before that copy's switch, or by `verify`, as it always was for a repository that had no copy yet.
 
-**A wrong guess.** The plan also deleted `salvages_begun.rs` and the doubts about late holders, and for half an hour that was on main. An independent tester showed that it widened a right.
+**A wrong guess.** The plan also deleted `salvage_log.rs` and the doubts about late holders, and for half an hour that was on main. An independent tester showed that it widened a right.
 The hub lost Dan's only repository, and a later holder of `dan` showed a token before the salvage. Grants kept him out of that repository, but he kept the *name*, and so read the operator's
 private duplicate `dan/copy`: a 404 on 020d30f, and now a 200. The seven tests of those doubts had all gone on passing, since each looked only at the salvaged repository. They now look at such a duplicate too, and the doubts are back.
 To doubt at the examination instead would need no second look, but one false denial would then lock an honest owner out and block their switches. That was not built.

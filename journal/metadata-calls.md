@@ -29,7 +29,7 @@ goes with the number of requests, and a [unanimous read](engines.md) makes three
 
 Many reads only spare work: hints, recent files, the board, the rate limit. Others are of something that never
 changes, such as a tree's node or the way to a pack's table, and need care only when they find nothing. These are
-now *glances* (`crates/metadata/src/glance.rs`). A glance asks one member, and may be out of date. It travels in the
+now *glances* (`crates/metadata/src/stale_read.rs`). A glance asks one member, and may be out of date. It travels in the
 same batches as other reads, and a batch is as strict as its strictest call, so there are never more batches for it.
 
 `tessera-lab bench --cluster --gbps 10 --seconds 10` on an idle machine of 32 cores, four seeds, each side in turn.

@@ -52,7 +52,7 @@ workers with 16 jobs each. The figures are chunk bytes kept over exact deduplica
 
 The last column has the newest file first, and the fragmentation cap, which may store 3% again.
 
-A *claim* is a hint written early (`store/src/write/rivals.rs`). An import that meets one waits for the
+A *claim* is a hint written early (`store/src/write/concurrent_imports.rs`). An import that meets one waits for the
 claimant to end, and then looks again. Users' uploads never wait. It cost no speed that we could see:
 659 to 1,303 MB/s without, and 988 to 1,413 with, in one run of each layout. The cost is that a
 family of fine-tunes waits for whichever of them began first.

@@ -26,7 +26,7 @@ The last two, from their histories:
 ## The rule
 
 A request is answered as if it had come wholly before the deletion, or wholly after
-(`crates/hub/src/overtaken.rs`).
+(`crates/hub/src/concurrent_delete.rs`).
 
 - What a request *found* is good. What it *missed* may have been cleared, so it is believed only if
   the repository is alive afterwards. That costs listings and refusals one more read. A resolve

@@ -41,7 +41,7 @@ and made whole files no slower, so it is the default with S3. It does limit a lo
 each round trip: on the local cluster, from about 390 MB/s to 215, with nearly twice the GETs. That is why
 `--read-ahead` exists.
 
-So a long stream now tries (`read/ceiling.rs`). After six windows it doubles its ceiling, and keeps that only if
+So a long stream now tries (`read/readahead_limit.rs`). After six windows it doubles its ceiling, and keeps that only if
 it is then 1.35 times as fast: a third can be had merely by crowding out one equal stream. Reads under 36 MiB never
 try. One cold file of 768 MB from Ceph, on a busy machine, two runs each in turn:
 

@@ -8,7 +8,7 @@ damage, and that a pass which took over an hour was taken over by another worker
 
 ## The choice
 
-Each kind of work saves its progress whenever a fortieth of what it has read would otherwise be lost (`collector/src/effort.rs`). We rejected a timer, because
+Each kind of work saves its progress whenever a fortieth of what it has read would otherwise be lost (`collector/src/checkpoint_policy.rs`). We rejected a timer, because
 tests would then depend on the machine's speed. With this rule a small store never saves, and the largest saves a few hundred times.
 
 | | What is saved | Why resuming is safe |

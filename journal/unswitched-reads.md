@@ -35,7 +35,7 @@ pulls of a small file, on an idle node.
 | With no read repeated, and the guess | 33 / 22 ms | 54 / 40 ms |
 
 That second row has 2 M and 4 M. The rest went when the steps after a resolve began to remember it
-for a second (`hub/src/served.rs`), and that last change was not timed in this way. A client whose next
+for a second (`hub/src/download_cache.rs`), and that last change was not timed in this way. A client whose next
 step lands on another gateway pays one to three reads there, and one more request to the legacy hub.
 
 ## Bytes

@@ -1,4 +1,4 @@
-/* The purge of an object, against a commit that gives its bytes a second path (crates/hub/src/shared_bytes.rs).
+/* The purge of an object, against a commit that gives its bytes a second path (crates/hub/src/purge_guard.rs).
  *
  * If the commit comes first, the purge is refused. If the purge comes first, a commit that carries the
  * bytes brings them back, and one that only names them is refused. Checked: in neither order does an

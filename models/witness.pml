@@ -1,4 +1,4 @@
-/* A group that goes back to old disks (crates/metadata/src/etcd/checkpoints.rs and joined.rs).
+/* A group that goes back to old disks (crates/metadata/src/etcd/checkpoints.rs and group_identity.rs).
  * The witness is a register whose writes may land late. A loss that no node remembers and that the
  * witness does not show cannot be noticed, so the promises are these:
  *   - a node never gets an answer from a group that is behind what that node has seen;

@@ -12,7 +12,7 @@ it leaves are in no tree, and take their room once, as an upload that is never c
 client, stall until someone breaks its claim, or lose a file to a purge that has [waited its turn](claims_starve_a_purge.md). It then gets no answer, or a 503 that says what happened, and never a refusal. The same commit, sent again, takes no more room.
 
 **Fix, in part.** Purged files wait for the transaction that moves the branch, if there are at most 62 of them (`catalog/src/precedence.rs`). And a commit that has made a root goes on
-when its client hangs up, for as long as it holds its claim (`gateway/src/api/unattended.rs`). `claim.pml` is unchanged: it has no tombstones, and never stops a commit that holds a claim.
+when its client hangs up, for as long as it holds its claim (`gateway/src/api/detached_commit.rs`). `claim.pml` is unchanged: it has no tombstones, and never stops a commit that holds a claim.
 
 **What remains.** If the gateway dies or the commit is overtaken, new files keep their room, and so do purged ones if there are over 62. We tried making all the roots in the transaction that
 moves the branch, and undid it: 200 tiny files fitted, but 300 took 603 operations of the 500 that are allowed, and an honest commit got a 400. These other ways out were weighed, and none was written:

@@ -7,7 +7,7 @@ Nor had it one while the hub's route for commits hung.
 
 **Cause.** The gateway wanted a head that the branch had not left by the time that the hub was asked about it, and waited for that answer without a limit of its own.
 
-**Fix.** If the branch has left the head, the revision is read again, and a head that [keeps moving](two_replicas_skip_a_copy.md) is believed. The hub has five seconds for its refusal (`hub/src/forwarded/fresh_paths.rs`).
+**Fix.** If the branch has left the head, the revision is read again, and a head that [keeps moving](two_replicas_skip_a_copy.md) is believed. The hub has five seconds for its refusal (`hub/src/forwarded/preupload_check.rs`).
 
 **Test.** `the_library_is_told_of_paths_on_a_branch_that_leaves_every_head` in `lab/scenarios/tests/migration/commits.rs`. The time limit has none.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Since [purges wait for claims](purges_starve_large_commit.md), a purge needed a moment at which no branch had one. Claims that overlap leave none.
 
-**Fix.** After five seconds a purge waits only for the commits whose claims it found when it came (`store/src/precedence.rs`, `models/claim.pml`). A later commit is still made on condition that
+**Fix.** After five seconds a purge waits only for the commits whose claims it found when it came (`store/src/commit_priority.rs`, `models/claim.pml`). A later commit is still made on condition that
 nothing was purged since it saw its roots, so it never lacks a file.
 
 **Test.** `a_purge_ends_although_some_branch_always_has_a_claim`.

@@ -6,7 +6,7 @@
 
 **Cause.** So that a refused commit should bring no purged file back, the branch moved first and the files were stored afterwards.
 
-**Fix.** Up to 62 such files get their roots in the transaction that moves the branch (`store/src/returning.rs`). Any more are
+**Fix.** Up to 62 such files get their roots in the transaction that moves the branch (`store/src/inline_roots.rs`). Any more are
 brought back just before it, once the commit has been rehearsed and is known to fit the quota. Before the switch all come back
 first, if the legacy hub shows the branch, the parent and the large files that the commit needs.
 

@@ -9,7 +9,7 @@ one in that cell.
 held whole files in the same way.
 
 **Fix.** A cell that does not answer a one-byte read in 8 s counts as silent for 30 s, if another takes writes
-(`store/src/silence.rs`). Its chunks are not offered or reused, and whatever is waiting to read them back stores them anew. A
+(`store/src/unresponsive_cells.rs`). Its chunks are not offered or reused, and whatever is waiting to read them back stores them anew. A
 shard that names them is refused at once if the cell is left out of `write_cells`, and otherwise [after a minute](dead_cell_holds_shard.md). Either way its
 client gets a new epoch, and sends them next time.
 

@@ -8,7 +8,7 @@ hangs up after two minutes was never given the new epoch that makes it send thos
 **Cause.** Such a cell may only be restarting, and a refusal makes the client start again. So each shard waited with all of the store's patience.
 
 **Fix.** The wait is the cell's, and not the shard's. A node notes since when a cell has been silent, and refuses these shards once it has found it so for a minute
-(`store/src/silence.rs`). The first is answered within 90 s, and later ones at once.
+(`store/src/unresponsive_cells.rs`). The first is answered within 90 s, and later ones at once.
 
 **Test.** `a_shard_outwaits_a_restart_of_a_cell_that_takes_writes_but_not_its_death`.
 

@@ -9,7 +9,7 @@ else held the guess.
 lies in depends on other tenants.
 
 **Fix.** A chunk is inherited only if its hash is among those of the repository's own files with which the write began, near the
-same offset (`store/src/write/heritage.rs`). Neither packs nor the course of the search have a say.
+same offset (`store/src/write/inherited_chunks.rs`). Neither packs nor the course of the search have a say.
 
 **Test.** `which_of_its_own_chunks_are_offered_does_not_show_what_a_stranger_holds`.
 

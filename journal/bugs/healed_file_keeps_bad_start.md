@@ -7,7 +7,7 @@ the same download then resumed and succeeded, with the wrong bytes in its start.
 
 **Cause.** The mark of a failed hash meant nothing once the file had a root, but the partial file was still on the client's disk.
 
-**Fix.** A failed hash also leaves a mark that lasts as long as the repository (`catalog/src/spoiled.rs`). A range without an end of such a
+**Fix.** A failed hash also leaves a mark that lasts as long as the repository (`catalog/src/corrupt_partials.rs`). A range without an end of such a
 file gets a 412, except from aria2, which checks the whole. Whole downloads and ranges with an end are served, so hf_xet, git-lfs and
 `tessera pull` are not affected.
 

@@ -16,7 +16,7 @@ wanted a little stood still, and anyone could have the hub send 200 GB. Now only
 what the file has beyond 4 GiB.
 
 Each gateway also counted alone, so behind a load balancer with over 16 of them, none took enough to hold the last part. They now add their parts up in the metadata
-(`hub/src/forwarded/tally.rs`), and count alone only while that is full.
+(`hub/src/forwarded/commit_counter.rs`), and count alone only while that is full.
 
 **What remains, and why.** A reader of single ranges is done as soon as it has them. SHA-256 says nothing of any byte until all have been read, and the hub
 has no other hash. So such a range is either sent unverified or sent after the whole file has been read, which makes the footer of a 200 GB file take half an hour at

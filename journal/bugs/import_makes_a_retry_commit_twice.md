@@ -6,7 +6,7 @@
 
 **Cause.** The import's roots are younger than their commit, as is that of a file which has come back.
 
-**Fix.** That fix was undone for repositories that have not switched (`hub/src/repeats.rs`).
+**Fix.** That fix was undone for repositories that have not switched (`hub/src/idempotency.rs`).
 
 **Test.** `it_is_made_once_although_the_migration_has_imported_its_first_try`.
 

@@ -7,7 +7,7 @@ not be checked".
 
 **Cause.** Every failure counted against the repository, and nothing kept a failing worker from taking the job again.
 
-**Fix.** A worker to which the hub gives no answer stands back until the hub has answered it anything (`work/reach.rs`). Meanwhile it takes
+**Fix.** A worker to which the hub gives no answer stands back until the hub has answered it anything (`work/connectivity.rs`). Meanwhile it takes
 no job of `verify` but read-backs, and one other job at a time, since some end without the hub. No worker blames a repository for a missing
 answer unless it reaches the hub itself. If no worker does, [the round ends and says so](verify_hangs_on_full_disk.md).
 

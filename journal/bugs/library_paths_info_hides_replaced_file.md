@@ -6,7 +6,7 @@
 
 **Cause.** That route asks the legacy hub by a commit's id, and an answer about a commit needs no confirming.
 
-**Fix.** The answer is confirmed against the revision that the client named (`hub/src/forwarded/fresh_paths.rs`).
+**Fix.** The answer is confirmed against the revision that the client named (`hub/src/forwarded/preupload_check.rs`).
 
 **Test.** `the_library_is_told_of_a_file_that_was_replaced_and_purged_as_it_asked`.
 

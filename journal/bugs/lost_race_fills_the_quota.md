@@ -9,7 +9,7 @@ The loser could not delete them, because another commit might have come to rely 
 
 **Fix.** No inline file gets a root while its commit can still be refused. It is stored and pinned (`store/src/unrooted.rs`), and up to 62 get their roots in the transaction that
 moves the branch. A commit with more writes the first 62 on its own conditions, together with a claim to go next, and the rest on condition of that claim. Other commits to the branch, its
-deletion and every purge in the repository wait for the claim, and are made on condition that there is none (`store/src/precedence.rs`, `models/claim.pml`). Files that had to be stored early, for want
+deletion and every purge in the repository wait for the claim, and are made on condition that there is none (`store/src/commit_priority.rs`, `models/claim.pml`). Files that had to be stored early, for want
 of disk, are only pinned too. A commit whose [gateway dies](broken_off_commit_leaves_files.md) between those transactions still leaves files.
 
 **Test.** `a_commit_that_loses_a_race_takes_no_room`, `nothing_refuses_a_commit_that_has_begun_to_give_its_files_their_roots` and

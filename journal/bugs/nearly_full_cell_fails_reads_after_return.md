@@ -7,7 +7,7 @@ and the listing and that file answered 507 until there was room. Nothing was los
 
 **Cause.** [The entry was written before the commit was sent](full_cell_fails_reads_after_return.md), but the pack only afterwards, and each reader then tried to write it.
 
-**Fix.** The pack is stored and pinned before the commit is sent too (`store/src/returning.rs`), so that gets a 507 and nothing lands. Whoever brings the file back makes the same pack, and finds it there.
+**Fix.** The pack is stored and pinned before the commit is sent too (`store/src/inline_roots.rs`), so that gets a 507 and nothing lands. Whoever brings the file back makes the same pack, and finds it there.
 
 **Test.** `no_commit_takes_a_purged_file_to_the_legacy_hub_until_its_pack_is_stored`.
 

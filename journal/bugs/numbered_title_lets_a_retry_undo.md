@@ -6,7 +6,7 @@
 
 **Cause.** The library adds " (part 2)" to a title. Titles were compared up to their last such words, which were the user's in the first try and the library's in the second.
 
-**Fix.** They are compared up to the first (`hub/src/repeats.rs`).
+**Fix.** They are compared up to the first (`hub/src/idempotency.rs`).
 
 **Test.** `a_title_that_its_user_numbered_is_known_once_the_library_has_numbered_it_too`, in that file.
 

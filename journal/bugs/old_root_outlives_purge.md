@@ -6,7 +6,7 @@
 
 **Cause.** A resolve renewed its cached root if the file's hash was cached under the present version of the repository's purges. But a listing caches hashes too, and reads no root into that cache.
 
-**Fix.** A resolve renews only a root that a resolve has read under that version (`hub/src/served.rs`).
+**Fix.** A resolve renews only a root that a resolve has read under that version (`hub/src/download_cache.rs`).
 
 **Test.** `a_listing_does_not_make_a_gateway_trust_a_root_from_before_a_purge` in `lab/scenarios/tests/store/deletions.rs`.
 

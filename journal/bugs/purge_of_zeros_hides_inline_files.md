@@ -6,7 +6,7 @@
 
 **Cause.** The legacy hub gives no SHA-256 for an inline file, so its ticket has zeros there. The download found a tombstone under those.
 
-**Fix.** A tombstone for that hash hides nothing (`hub/src/served.rs`). The file's own tombstone is still looked for, once its bytes have been read.
+**Fix.** A tombstone for that hash hides nothing (`hub/src/download_cache.rs`). The file's own tombstone is still looked for, once its bytes have been read.
 
 **Test.** `a_purge_of_the_hash_that_is_all_zeros_hides_no_inline_file`.
 

@@ -7,7 +7,7 @@ So did a file in the place of a folder whose files had all been purged.
 
 **Cause.** A purged file stays in the tree, since it comes back with its bytes, and the check looked only at the tree.
 
-**Fix.** If all that is in the way has been purged, the commit deletes it, on condition that no file has come back since (`catalog/src/obstacles.rs`).
+**Fix.** If all that is in the way has been purged, the commit deletes it, on condition that no file has come back since (`catalog/src/path_conflicts.rs`).
 
 **What is left.** Before the switch the legacy hub still has the file, so a gateway would have to add deletions to the commit that it forwards, and no
 transaction could make those depend on the tombstone. We tried it, for a large file in the way of a folder, and the script then holds. But we also uploaded that file again while the commit was on its way.

@@ -7,7 +7,7 @@
 **Cause.** A commit is made on condition that nothing was purged since its first read, and each attempt builds its tree anew. Purges did not give
 way to a [claim to go next](large_commit_starves.md).
 
-**Fix.** A purge waits for every claim in its repository, and is made on condition that there has been no new one (`store/src/precedence.rs`).
+**Fix.** A purge waits for every claim in its repository, and is made on condition that there has been no new one (`store/src/commit_priority.rs`).
 
 **Test.** `a_slow_commit_lands_although_other_files_keep_being_purged`.
 

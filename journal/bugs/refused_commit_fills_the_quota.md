@@ -8,7 +8,7 @@
 
 **Fix.** A commit reserves room for all its inline files before it stores any. Each file's own write then shares that room. At
 first this held only up to 16 MiB, since a larger commit stored files to get them out of memory, and so left them behind whatever it
-was refused for. Those now wait on the node's disk (`store/src/write/shelf.rs`).
+was refused for. Those now wait on the node's disk (`store/src/write/staging.rs`).
 
 **Test.** `a_commit_whose_inline_files_do_not_all_fit_stores_none` and
 `a_refused_commit_stores_nothing_although_its_inline_files_outgrow_memory`.

@@ -7,7 +7,7 @@ After a first fix, a token that was first seen after the rename still did, and o
 
 **Cause.** Removals and reading roles are filed under the user's name, and the next adoption gave the token another.
 
-**Fix.** Before a token's record gets a name, the limits of its user's former name are copied to that one (`accounts/src/rulings.rs`). The former name is the one in the token's record,
+**Fix.** Before a token's record gets a name, the limits of its user's former name are copied to that one (`accounts/src/role_overrides.rs`). The former name is the one in the token's record,
 and the one with which the hub's id for the user was last seen. A command may also use a new name that no gateway has heard yet. So `org remove` and `org add --role read` ask the hub whose the organisation's
 kept tokens are. If it does not answer in five seconds, or `verify` has passed, a token gets the new name and its limits when it is next examined.
 

@@ -8,7 +8,7 @@
 Preupload is not told of the deletions, and the commit is not told of what was left out.
 
 **Fix.** Those releases are given no `oid`, and so send every file (`gateway/src/api/commit.rs`). They used it to avoid empty commits, so the hub now does that for them:
-if a branch has all that a commit adds, and it deletes nothing, the answer is the branch's head (`hub/src/repeats.rs`). A damaged or purged file counts as missing.
+if a branch has all that a commit adds, and it deletes nothing, the answer is the branch's head (`hub/src/idempotency.rs`). A damaged or purged file counts as missing.
 At first this went back to 0.24. But until 1.8 the library sends all files or none, and so loses nothing: it only had to send an unchanged folder again. Before the switch it [still does](stale_preupload_skips_a_commit.md).
 
 **What remains.** Those releases also leave out a `CommitOperationCopy` whose source is the same as its destination. They learn that from `paths-info`, whose `oid` is the

@@ -7,7 +7,7 @@
 **Cause.** The retry and a deliberate second upload have the same body, and no id. But they differ in what comes before: only the deliberate one asks preupload anew.
 
 **Fix.** For releases after 1.8, preupload sets a cookie that names the branch's head (`gateway/src/compat/commit_retries.rs`). A commit gets a 412 if a newer commit than that has
-the same title, and had what this one would now put back (`hub/src/repeats.rs`). The parts into which the library splits a failed commit are caught too. If the branch still has all its files, the
+the same title, and had what this one would now put back (`hub/src/idempotency.rs`). The parts into which the library splits a failed commit are caught too. If the branch still has all its files, the
 answer is the branch's head, and no second commit is made. A gateway that has died can cost the library its cookies, so a commit with none is compared with those of the last 15 minutes.
 
 It is a refusal, and not the first try's success, because a wrong guess then loses nothing. The history is the only record, so it works through any gateway, and on either side of a switch.

@@ -6,7 +6,7 @@
 
 **Cause.** The [first try](retried_folder_upload_undoes_commit.md) was sought by the whole message, and git gives back only its start as the title.
 
-**Fix.** The first line, or the first paragraph as one line, counts too (`hub/src/repeats.rs`).
+**Fix.** The first line, or the first paragraph as one line, counts too (`hub/src/idempotency.rs`).
 
 **Test.** `a_title_is_known_by_what_git_keeps_of_it`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** huggingface_hub keeps a commit's listing for good. The upload had given the file its root back, so its commit seemed to change nothing, and was left out. `tessera push` did the same by itself.
 
-**Fix.** In a repository that has had a purge, a commit is left out only if none of its files' roots is younger than the head (`hub/src/repeats.rs`). Our client leaves that decision to the gateway if
+**Fix.** In a repository that has had a purge, a commit is left out only if none of its files' roots is younger than the head (`hub/src/idempotency.rs`). Our client leaves that decision to the gateway if
 a file has appeared by its upload alone. A clock that is behind by more than the head's age defeats this. Earlier commits and other branches that name the file keep their ids, as they do when it is purged.
 
 **Test.** `a_purged_file_that_is_uploaded_again_gets_one_new_commit` and `a_purged_file_that_is_pushed_again_gets_one_new_commit`.

@@ -7,7 +7,7 @@ the folder. With `.staging` as the link, the folders in it would have been delet
 
 **Cause.** Root [gave each folder to the owner](takeover_as_root_stops_collection.md) by a path that followed links.
 
-**Fix.** Root refuses a link to a folder that is not that user's already, and gives a folder away only if that user owns its parent (`objects/src/heir.rs`).
+**Fix.** Root refuses a link to a folder that is not that user's already, and gives a folder away only if that user owns its parent (`objects/src/file_ownership.rs`).
 That user could still hold the lock on `.staging`, and swap it for a link while root waited. So root clears the folder that it has opened, and not its path.
 
 **Test.** `a_link_in_another_users_folder_does_not_make_root_give_away_what_it_leads_to` and

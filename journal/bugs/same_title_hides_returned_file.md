@@ -7,7 +7,7 @@ The owner was answered with that commit, so the reader never saw her file.
 
 **Cause.** Any new head with the commit's title was taken for its first try.
 
-**Fix.** After the switch, the dates are compared all the same (`hub/src/repeats.rs`). Before it, that was tried with a second of slack for the legacy hub's whole seconds,
+**Fix.** After the switch, the dates are compared all the same (`hub/src/idempotency.rs`). Before it, that was tried with a second of slack for the legacy hub's whole seconds,
 and undone, since [an import then had a retry committed twice](import_makes_a_retry_commit_twice.md).
 
 **Test.** `it_gets_one_although_a_commit_with_its_title_lands_before_its_bytes`. For what is left, `lab/scenarios/known-issues/wrong/same_title_hides_returned_file.py`, which is expected to fail.

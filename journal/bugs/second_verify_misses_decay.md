@@ -8,7 +8,7 @@ run said that the legacy hub could be turned off, although that had the only sou
 **Cause.** A round relied on an earlier round's read for as long as the file's fingerprint stayed the same. No fingerprint shows decay.
 
 **Fix.** A round that is about to release the hub first queues again each repository whose verdict rests on earlier reads, and reads those
-files (`migration/src/report/last_reading.rs`). [An interrupted round's reads are no exception](resumed_verify_misses_decay.md). A limit on a
+files (`migration/src/report/final_read_back.rs`). [An interrupted round's reads are no exception](resumed_verify_misses_decay.md). A limit on a
 read's age was rejected: it rests on a clock, and leaves the same wrong answer within the limit.
 
 At first this left out a round whose token is unproved, although that lets nodes go without the hub too. Now every round that finishes the

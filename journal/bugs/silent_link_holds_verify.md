@@ -7,7 +7,7 @@
 **Cause.** On a connection that is already open, a read fails only after 30 s of silence, and its 20 s of retries begin then. The worker kept its job for all that time.
 
 **Fix.** While a job of `verify` has run for over ten seconds, its worker asks the hub two cheap questions, and gives each ten seconds. If neither is answered, it hands those jobs back
-and [stands back](lame_worker_fails_verify.md) (`work/reach.rs`). Only a job that has not failed yet is handed back, so a hub that is merely very slow is still verified.
+and [stands back](lame_worker_fails_verify.md) (`work/connectivity.rs`). Only a job that has not failed yet is handed back, so a hub that is merely very slow is still verified.
 Counting the retries from the read's start would have been simpler, but then no read or download would outlast one silent connection.
 
 **Test.** `a_worker_whose_link_goes_silent_hands_its_jobs_of_verify_back`. With 150 repositories and two workers, `verify` now took 33 s.

@@ -8,7 +8,7 @@ While that log failed, its commits waited for two minutes and were refused, alth
 **Cause.** To [leave out a commit that changes nothing](replaced_folder_loses_unchanged_file.md), the gateway read the branch's head from the log, and believed it.
 
 **Fix.** The head comes from the list of refs, as for any commit, and the wait for it is the commit's own. A commit is left out only if the hub confirms that head by
-[the way in which it refuses a write](stale_replica_undoes_early_write.md) (`hub/src/repeats.rs`). Otherwise it is sent, and is at worst empty.
+[the way in which it refuses a write](stale_replica_undoes_early_write.md) (`hub/src/idempotency.rs`). Otherwise it is sent, and is at worst empty.
 
 **Test.** `a_commit_that_only_a_stale_replica_calls_unchanged_is_made` and `a_commit_of_the_library_needs_no_log` in `lab/scenarios/tests/migration/commits.rs`.
 

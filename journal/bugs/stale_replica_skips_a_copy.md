@@ -8,7 +8,7 @@ huggingface_hub was asked to copy `good` to `latest` again. It sent no commit, a
 **Cause.** The library compares a copy's source and destination by `paths-info`, whose `oid` [cannot be withheld](replaced_folder_loses_unchanged_file.md). The gateway passed on the replica's answer.
 
 **Fix.** If a release from 0.24 on asks with a token that may write there, the gateway first looks up the revision's commit, and sends the hub
-[a commit that it must refuse](stale_replica_undoes_early_write.md), with that parent (`hub/src/forwarded/fresh_paths.rs`). Unless the hub objects to the parent, the paths are read at that commit.
+[a commit that it must refuse](stale_replica_undoes_early_write.md), with that parent (`hub/src/forwarded/preupload_check.rs`). Unless the hub objects to the parent, the paths are read at that commit.
 Otherwise a head that [has moved meanwhile](busy_branch_starves_paths_info.md) is tried, and the fourth in a row is taken. Failing that, the head in the list of refs is tried, and then the request is held, and gets a 503 after two minutes.
 
 **What remains.** The replica is still believed if that write fails or takes over five seconds, if the reads show [four different heads in a row](two_replicas_skip_a_copy.md), if the hub looks at a commit's files before its parent, or if the list of refs lacks the branch or has a tag of its name.

@@ -6,7 +6,7 @@
 
 **Cause.** If the legacy hub did not confirm the head at which a commit changed nothing, the commit was sent, as at worst empty. But a head that the branch has left is just where it is not.
 
-**Fix.** The head is read again, and if it has changed the commit is compared anew, with three heads at most (`hub/src/repeats.rs`). The comparison is still
+**Fix.** The head is read again, and if it has changed the commit is compared anew, with three heads at most (`hub/src/idempotency.rs`). The comparison is still
 [no part of the commit](retried_folder_upload_undoes_commit.md), so it misses a correction that lands after it, or that the hub's reads do not show yet.
 
 **Test.** `a_retry_is_compared_again_if_its_branch_has_left_the_head_that_was_read` in `lab/scenarios/tests/migration/commits.rs`.

@@ -9,7 +9,7 @@ neither recovered nor listed them, but purged them and exited with 0, even files
 
 **Fix.** An entry's name now has its writer's epoch. A takeover records its own epoch in the metadata, and a later one ignores what earlier
 epochs removed. It also logs the removed files that it keeps, for the case that an earlier backup is restored again. A deletion excuses no
-root that is newer than it. And every file is recovered if it can be, before the log is asked for an excuse (`collector/src/fates.rs`). A
+root that is newer than it. And every file is recovered if it can be, before the log is asked for an excuse (`collector/src/file_log_replay.rs`). A
 store that an earlier release restored has no such record until its next takeover. So an entry of an earlier release excuses a file only if
 it is later than the backup, and in a takeover without a backup it may excuse none.
 

@@ -6,7 +6,7 @@
 
 **Cause.** That version stored a ref's list of commits as one chain. An import skips what is stored, and `verify` listed only the histories of refs, which were that same chain.
 
-**Fix.** For a repository that 0.1 copied, `verify` works out every commit's history from the hub alone, and reports `history-differs` if one is not ours (`migration/src/import/flattened.rs`).
+**Fix.** For a repository that 0.1 copied, `verify` works out every commit's history from the hub alone, and reports `history-differs` if one is not ours (`migration/src/import/linearized_merges.rs`).
 
 **What remains.** The lists stay wrong, and the obstacle needs a waiver. A correction was tried and undone, since [false lists made it shorten a true history](verify_shortens_a_true_history.md).
 A commit that no imported ref reaches is not examined.

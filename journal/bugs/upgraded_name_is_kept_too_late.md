@@ -10,7 +10,7 @@
 **Cause.** Such a name was [kept only when a token first came with it](upgrade_keeps_no_name.md), and only if the hub listed no older repository there. 1: a repository keeps its date when it is moved.
 2: `token create` came first, found a repository of the hub's under the name, and shared it.
 
-**Fix.** Each node that has a legacy hub keeps all such names when it starts, in the background (`migration/src/unkept_names.rs`). `token create` and `tessera org` apply the same rule, and go by the catalog if the hub is down.
+**Fix.** Each node that has a legacy hub keeps all such names when it starts, in the background (`migration/src/reserve_names.rs`). `token create` and `tessera org` apply the same rule, and go by the catalog if the hub is down.
 
 **What remains.** If the repository is moved before any node of this release has settled the name, Eve gets the operator's, as she would have under version 0.1. The hub's listing then shows what it shows for an owner who had
 the name and that repository all along, and for whom the operator made one more. To keep every such name would lock those owners out.

@@ -7,7 +7,7 @@ and that copy went on counting against its owner's quota.
 
 **Cause.** Those commands worked without a hub only in a store that had given it up before the start.
 
-**Fix.** They work on any node without a hub, once the store is detached (`migration/src/attachment.rs`, `leftovers.rs`).
+**Fix.** They work on any node without a hub, once the store is detached (`migration/src/attachment.rs`, `orphaned_copies.rs`).
 
 **Test.** `a_copy_under_an_old_name_can_be_dropped_once_the_legacy_hub_is_off`.
 

@@ -9,7 +9,7 @@ use tessera_chunking::Sha256;
 use tessera_runtime::{Stopwatch, Timestamp};
 
 use crate::caller::{Member, Who};
-use crate::heard::Heard;
+use crate::pending_revocations::Heard;
 use crate::{Accounts, Caller, Result, Token, TokenId};
 
 /// For how long a node may go on trusting a token that was revoked through another node.

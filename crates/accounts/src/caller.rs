@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tessera_runtime::Timestamp;
 
 use crate::account::check_name;
-use crate::rulings::Rulings;
+use crate::role_overrides::Rulings;
 use crate::{Account, Error, Grants, Result, Roles, Token, TokenId};
 
 /// What someone wants to do, or may do. Writing includes reading.

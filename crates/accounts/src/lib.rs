@@ -11,20 +11,20 @@ mod adoption;
 mod audit;
 mod authenticate;
 mod caller;
-mod ceilings;
 mod error;
 mod grants;
-mod heard;
-mod holders;
 mod import;
+mod name_owners;
 mod names;
+mod pending_revocations;
 mod provisional;
+mod role_overrides;
 mod roles;
-mod rulings;
 mod sealed;
 mod signer;
 mod token;
-mod untried;
+mod token_limits;
+mod unverified_scope;
 
 use std::sync::Arc;
 
@@ -42,7 +42,7 @@ pub use roles::Roles;
 pub use sealed::{KeptToken, SealedText, SealedToken};
 pub use signer::Signer;
 pub use token::{Token, TokenId};
-pub use untried::{MOST_UNTRIED, Shown, Trials, Untried};
+pub use unverified_scope::{MOST_UNTRIED, Shown, Trials, Untried};
 
 /// The accounts and their tokens. Clones are cheap, and share one cache.
 #[derive(Clone)]
@@ -60,14 +60,14 @@ impl Accounts {
     /// relies on them. A backup copies them last, and in this order.
     pub const TABLES: [&str; 8] = [
         Token::TABLE,
-        ceilings::TokenCeiling::TABLE,
-        holders::Holder::TABLE,
+        token_limits::TokenCeiling::TABLE,
+        name_owners::Holder::TABLE,
         names::KeptName::TABLE,
         names::SharedName::TABLE,
         Account::TABLE,
-        rulings::LastName::TABLE,
+        role_overrides::LastName::TABLE,
         // A removal is written before the role leaves the account, and before its user's new name.
-        rulings::Rulings::TABLE,
+        role_overrides::Rulings::TABLE,
     ];
 
     /// `operator_tokens` may do anything. They come from a node's settings, and are never stored.

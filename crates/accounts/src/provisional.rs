@@ -10,7 +10,7 @@ use tessera_chunking::Sha256;
 use tessera_runtime::Stopwatch;
 
 use crate::caller::{Member, Standing, Who};
-use crate::rulings::Rulings;
+use crate::role_overrides::Rulings;
 use crate::{
     Access, Account, Accounts, Caller, MAX_ATTEMPTS, REVOCATION_DELAY, Result, TokenId, Vouched,
 };

@@ -13,7 +13,7 @@ use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Metadata, Outcome, Partition, Record};
 use tessera_runtime::{Timestamp, fault, random};
 
-use crate::ceilings::TokenCeiling;
+use crate::token_limits::TokenCeiling;
 use crate::{Accounts, Adoption, Error, Extent, MAX_ATTEMPTS, Result, Scope};
 
 /// Names a token without granting anything: the first eight bytes of its hash.

@@ -11,11 +11,11 @@ mod census;
 mod dashboard;
 mod error;
 mod estate_gauges;
-mod following;
 mod health;
 mod history;
 mod legacy_gauges;
 mod membership;
+mod membership_watch;
 mod phases;
 mod presence;
 mod revocation_log;
@@ -37,8 +37,8 @@ use tessera_store::Store;
 pub use block_log::BlockLog;
 pub use census::{Census, CensusTaker, Repositories};
 pub use error::{Error, Result};
-pub use following::MemberUpdates;
 pub use membership::{Member, Members};
+pub use membership_watch::MemberUpdates;
 pub use phases::SlowRequest;
 pub use presence::{Node, NodeState, Role};
 pub use revocation_log::RevocationLog;
@@ -81,7 +81,7 @@ pub struct Admin(Arc<Shared>);
 struct Shared {
     services: Services,
     presence: presence::Presence,
-    following: following::Following,
+    following: membership_watch::Following,
     traffic: Arc<traffic::Traffic>,
     history: history::History,
     census: Arc<CensusTaker>,
@@ -106,7 +106,7 @@ impl Admin {
             estate_gauges: estate_gauges::EstateGauges::new(&mut registry),
             legacy_gauges: legacy_gauges::LegacyGauges::new(&mut registry),
             presence: presence::Presence::new(node, &mut registry),
-            following: following::Following::new(&mut registry),
+            following: membership_watch::Following::new(&mut registry),
             history: history::History::default(),
             metrics_token: metrics_token.map(|token| tessera_chunking::Sha256::of(token.as_ref())),
             ask_node: OnceLock::new(),

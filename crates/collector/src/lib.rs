@@ -15,10 +15,10 @@
 
 mod backups;
 mod check;
+mod checkpoint_policy;
 mod compact;
-mod effort;
 mod error;
-mod fates;
+mod file_log_replay;
 mod forecast;
 mod helpers;
 mod hints;

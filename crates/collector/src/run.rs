@@ -16,7 +16,7 @@ use tessera_store::{PackRecord, Store};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use crate::effort::Effort;
+use crate::checkpoint_policy::Effort;
 use crate::forecast::Spared;
 use crate::resume::{Progress, Saving, Step};
 use crate::steps::{each, estimate_size, patiently};

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Metadata, Partition, Record, Version};
 use tessera_store::Store;
 
-use crate::effort::Effort;
+use crate::checkpoint_policy::Effort;
 use crate::{Relinked, Result};
 
 /// How many records are read, at least, between two saves.

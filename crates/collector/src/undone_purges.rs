@@ -10,7 +10,7 @@
 use tessera_catalog::EarlyPurge;
 use tessera_store::{FileId, Purged};
 
-use crate::fates::Fates;
+use crate::file_log_replay::Fates;
 use crate::{Collector, Result};
 
 impl Collector {

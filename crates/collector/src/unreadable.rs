@@ -18,7 +18,7 @@ use tessera_runtime::Throttle;
 use tessera_store::{FileId, Manifest, PackRecord, RepositoryId, Retired, Root, Store};
 use tokio::sync::Mutex;
 
-use crate::fates::Fates;
+use crate::file_log_replay::Fates;
 use crate::manifest::needs_of;
 use crate::run::RECORDS_AT_ONCE;
 use crate::steps::each;

@@ -16,8 +16,8 @@ mod browsers;
 mod chunk_api;
 mod compat;
 mod cross_site;
-mod elsewhere;
 mod error;
+mod fallback;
 mod lfs;
 mod renamed;
 mod request;
@@ -40,8 +40,8 @@ use crate::compat::cookies::FIRST_COOKIE;
 use crate::compat::head_memo::lacks_cookies;
 use crate::compat::stale_cache;
 pub use crate::compat::stale_cache::{Closing, guard_caches, needs_cache_guard};
-pub use crate::elsewhere::{Elsewhere, NO_RENAMES};
 pub use crate::error::Error;
+pub use crate::fallback::{Elsewhere, NO_RENAMES};
 pub use crate::request::shown_token;
 
 /// What can be set.
@@ -99,7 +99,7 @@ pub fn router(hub: Hub, settings: Settings) -> Router {
         .method_not_allowed_fallback(async || {
             Error::new(StatusCode::METHOD_NOT_ALLOWED, "this route takes another method")
         })
-        .fallback(elsewhere::answer)
+        .fallback(fallback::answer)
         .with_state(gateway)
 }
 

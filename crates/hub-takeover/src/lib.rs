@@ -14,7 +14,7 @@
 //! | how files and history are copied | `import/` | `RepositoryImporter`, `FileCopier`, `RefRecords` |
 //! | the switch, and what blocks it | `switch/` | `Switcher`, `ProgressRecords`, `PinnedCommits` |
 //! | how purged files stay hidden | `purge/` | `Tombstones` |
-//! | what happens when the legacy hub denies a repository | `recover/` | `Formers`, `Rescue` |
+//! | what happens when the legacy hub denies a repository | `recover/` | `PreviousIncarnations`, `Rescue` |
 //! | which legacy hub a node must have, and whether it is on | `attachment/` | `Attachment`, `Availability` |
 //! | `plan` and `status` | `report/` | `Reporter`, `Backlog` |
 //! | `verify` | `verify/` | `Verifier`, `OperatorToken` |
@@ -84,7 +84,7 @@ use crate::work::queue::Queue;
 
 pub use attachment::Attachment;
 pub use attachment::health::LegacyHealth;
-pub use attachment::leftovers::Leftovers;
+pub use attachment::orphaned_copies::Leftovers;
 pub use authority::forwarding_rule::{Attempt, Condition, Forwarded};
 pub use backfill::Backfill;
 pub use error::{Error, Result};
@@ -99,8 +99,8 @@ pub use rights::tokens::is_made_here;
 pub use switch::Left;
 pub use switch::obstacle::{Obstacle, Reason};
 pub use tessera_migration::{
-    AccountStatus, Basis, Blocked, Finding, Goal, OnlyThere, Phase, Plan, ReadEarlier, Remaining,
-    RepositoryStatus, Selection, Stage, Status, Tally, Use, Verification,
+    AccountStatus, Basis, Blocked, Finding, Goal, LegacyOnlyUsage, Phase, Plan, PreviouslyVerified,
+    Remaining, RepositoryStatus, Selection, Stage, Status, Tally, Use, Verification,
 };
 pub use upstream::{StoredRecords, take_over};
 pub use verify::Reread;
@@ -200,7 +200,7 @@ impl Deref for Migration {
 impl Migration {
     /// The tables in which a token is noted under its owners, before its own record is written.
     pub const TOKEN_NOTES: [&str; 2] =
-        [rights::kept_tokens::Entry::TABLE, rights::exceptions::Exception::TABLE];
+        [rights::kept_tokens::Entry::TABLE, rights::unsupported_scopes::Exception::TABLE];
 
     /// What the operator has asked for.
     pub fn orders(&self) -> &Orders {

@@ -25,7 +25,7 @@ use crate::names::lookups::Lookups;
 use crate::passed::{Passing, Uses, Withheld};
 use crate::purge::Tombstones;
 use crate::recover::Rescue;
-use crate::recover::formers::Formers;
+use crate::recover::previous_incarnations::PreviousIncarnations;
 use crate::refs::RefChecks;
 use crate::report::Reporter;
 use crate::report::backlog::Backlog;
@@ -72,7 +72,7 @@ impl Migration {
             Seals::new(metadata.clone(), catalog.clone(), settings.seal_patience).into();
         let waivers: Arc<Waivers> = Waivers::new(metadata.clone(), catalog.clone()).into();
         let tokens_probed = Arc::new(Cache::new(CACHED_ITEMS));
-        let exceptions = Arc::new(rights::exceptions::Exceptions::new(
+        let exceptions = Arc::new(rights::unsupported_scopes::Exceptions::new(
             store.metadata().clone(),
             accounts.clone(),
         ));
@@ -134,7 +134,8 @@ impl Migration {
             sightings: sightings.clone(),
             orders: orders.clone(),
         });
-        let formers = Arc::new(Formers { metadata: metadata.clone(), catalog: catalog.clone() });
+        let formers =
+            Arc::new(PreviousIncarnations { metadata: metadata.clone(), catalog: catalog.clone() });
         let availability = Arc::new(Availability {
             legacy: legacy.clone(),
             orders: orders.clone(),

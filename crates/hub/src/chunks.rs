@@ -23,7 +23,7 @@ use tessera_store::{
 };
 
 use crate::access::{Holder, origin_of};
-use crate::served::Standing;
+use crate::download_cache::Standing;
 use crate::upstream::Receipt;
 use crate::{ContentTicket, Error, Hub, Result, hold};
 

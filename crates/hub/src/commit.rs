@@ -19,8 +19,8 @@ use tessera_runtime::{background, charge};
 use tessera_store::{Error as StoreError, Reservation, Rooting, Shelf, Unrooted};
 use tokio::sync::Mutex;
 
+use crate::concurrent_delete::leaves_doubt;
 use crate::key_commit::KeyCommit;
-use crate::overtaken::leaves_doubt;
 use crate::{Error, Hub, Result, hold};
 
 /// The largest file that a commit may carry inline.

@@ -11,7 +11,7 @@ use tessera_catalog::Spoiled;
 use tessera_chunking::Hash;
 use tessera_store::{Error as StoreError, FileId, Form, Frame, Manifest};
 
-use crate::served::Standing;
+use crate::download_cache::Standing;
 use crate::upstream::FailedHash;
 use crate::{ContentTicket, Error, Hub, Result, hold};
 

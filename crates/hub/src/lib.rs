@@ -2,7 +2,7 @@
 //!
 //! Each takes a [`Caller`] and a repository's name, and gives plain values that a gateway has only
 //! to spell out. Each begins in `access.rs`, the one place that decides who may do what.
-//! `overtaken.rs` has the one rule for what it answers if its repository is deleted meanwhile.
+//! `concurrent_delete.rs` has the one rule for what it answers if its repository is deleted meanwhile.
 //!
 //! While another hub is being taken over, operations on what has not switched go to the [`upstream`].
 //!
@@ -16,32 +16,32 @@ mod answer;
 mod browse;
 mod chunks;
 mod commit;
+mod concurrent_delete;
 mod content;
 mod copy;
 mod download;
+mod download_cache;
 mod duplicate;
 mod error;
 mod hold;
+mod idempotency;
 mod ignored;
 mod key_commit;
-mod narrowings;
 mod objects;
-mod overtaken;
 mod overwritten;
 mod owners;
+mod purge_guard;
 mod refs;
-mod repeats;
 mod repositories;
-mod rootless;
-mod served;
-mod shared_bytes;
+mod revocation_log;
 mod sorted;
-mod told;
+mod unimported;
 mod upload;
 mod upload_parts;
 mod upload_urls;
 pub mod upstream;
-mod visibilities;
+mod user_errors;
+mod visibility_cache;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -59,18 +59,18 @@ pub use commit::{CommitHeader, Draft, MAX_INLINE_BYTES, Operation};
 pub use download::{ContentTicket, Resolved};
 pub use error::{Error, Result};
 
+pub use download_cache::RecentRoot;
 pub use hold::hold;
-pub use narrowings::{Narrowing, NarrowingLog};
+pub use idempotency::{EarlierTry, Effect};
 pub use objects::Purge;
-pub use repeats::{EarlierTry, Effect};
 pub use repositories::Filter;
-pub use served::RecentRoot;
+pub use revocation_log::{Narrowing, NarrowingLog};
 pub use sorted::{Order, SortBy};
 pub use tessera_accounts::{Access, Caller, TokenId};
 pub use tessera_catalog::{DEFAULT_BRANCH, Kind, Repository, RepositoryName};
 pub use upload::{Announced, Placement, UploadTicket};
 pub use upload_urls::UploadBatch;
-pub use visibilities::Visibilities;
+pub use visibility_cache::Visibilities;
 
 /// What can be tuned.
 #[derive(Clone, Debug)]
@@ -107,7 +107,7 @@ pub struct Hub {
     store: Store,
     signer: Signer,
     settings: Settings,
-    served: Arc<served::Served>,
+    served: Arc<download_cache::Served>,
     overwrites: Arc<overwritten::Overwrites>,
     visibilities: Arc<Visibilities>,
     upstream: Option<Arc<dyn Upstream>>,
@@ -123,7 +123,7 @@ impl Hub {
             store,
             signer,
             settings,
-            served: Arc::new(served::Served::new(|| false)),
+            served: Arc::new(download_cache::Served::new(|| false)),
             overwrites: Arc::new(overwritten::Overwrites::new()),
             visibilities: Arc::new(Visibilities::new()),
             upstream: None,
@@ -134,7 +134,7 @@ impl Hub {
     /// Lets deletions skip their wait for other gateways, whenever `is_alone` says that none runs.
     #[must_use]
     pub fn alone_when(self, is_alone: impl Fn() -> bool + Send + Sync + 'static) -> Self {
-        Self { served: Arc::new(served::Served::new(is_alone)), ..self }
+        Self { served: Arc::new(download_cache::Served::new(is_alone)), ..self }
     }
 
     /// Puts this hub in front of another, which answers for repositories that have not switched.

@@ -6,7 +6,7 @@ use tessera_chunking::Sha256;
 use tessera_runtime::fault;
 use tessera_store::RepositoryId;
 
-use crate::shared_bytes::Unshared;
+use crate::purge_guard::Unshared;
 use crate::upstream::Reads;
 use crate::{Error, Hub, LfsFile, Page, Result, hold};
 

@@ -92,7 +92,7 @@ impl Hub {
                 };
             new.check()?;
             let write = Write::CreateRef { name: new.clone(), commit, message: message.to_owned() };
-            if self.change_ref_there(caller, name, write).await?.is_none() {
+            if self.forward_ref_change(caller, name, write).await?.is_none() {
                 return Ok(());
             }
         }
@@ -124,14 +124,14 @@ impl Hub {
         name: &RepositoryName,
         old: &RefName,
     ) -> Result<()> {
-        match self.change_ref_there(caller, name, Write::DeleteRef(old.clone())).await? {
+        match self.forward_ref_change(caller, name, Write::DeleteRef(old.clone())).await? {
             Some(repository) => hold(|| self.catalog.delete_ref(&repository, old)).await,
             None => Ok(()),
         }
     }
 
     /// Makes or deletes a ref on the legacy hub, or else returns the repository to do that in.
-    async fn change_ref_there(
+    async fn forward_ref_change(
         &self,
         caller: &Caller,
         name: &RepositoryName,
@@ -141,7 +141,7 @@ impl Hub {
         if write.is_of_a_tag() {
             self.inherit_tag_messages(&repository).await?;
         }
-        self.write_there(caller, repository, write).await
+        self.forward_write(caller, repository, write).await
     }
 
     /// Commits from `revision` backwards. A cursor is a place in the history of one commit, so pages

@@ -112,7 +112,7 @@ impl Hub {
             hold(|| upstream.settle_old_names(&opened)).await?;
         }
         let now = self.open(caller, name, Access::Write).await?;
-        if let Some(repository) = self.write_there(caller, now, Write::Delete).await? {
+        if let Some(repository) = self.forward_write(caller, now, Write::Delete).await? {
             hold(|| self.catalog.reuse_old_name(&repository.name)).await?;
             hold(|| self.catalog.delete(&repository)).await?;
         }

@@ -138,12 +138,12 @@ pub struct Status {
     pub is_of_buckets: bool,
     /// What would stop working without the legacy hub.
     #[serde(default)]
-    pub only_there: OnlyThere,
+    pub only_there: LegacyOnlyUsage,
 }
 
 /// What people have reached through a gateway, and only the legacy hub serves.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct OnlyThere {
+pub struct LegacyOnlyUsage {
     /// The unswitched repositories that git has reached, the latest first.
     pub by_git: Vec<Use>,
     /// Whether there are more of those than are listed.

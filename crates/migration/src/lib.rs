@@ -26,8 +26,8 @@ mod waiver;
 
 pub use error::{Error, Result};
 pub use figures::{
-    AccountStatus, Blocked, OnlyThere, Phase, Remaining, RepositoryStatus, Stage, Status, Tally,
-    Use,
+    AccountStatus, Blocked, LegacyOnlyUsage, Phase, Remaining, RepositoryStatus, Stage, Status,
+    Tally, Use,
 };
 pub use obstacle::{Extent, Obstacle, Waivable};
 pub use orders::{Control, Goal, Goals, HOME, Orders, Selection};
@@ -35,7 +35,7 @@ pub use plan::{Plan, Sampled};
 pub use priority_sample::PrioritySample;
 pub use rates::{Haste, Rates};
 pub use seal::{Seal, Seals, is_legacy, is_sealed, is_switched};
-pub use verification::{Basis, Finding, ReadEarlier, Verification};
+pub use verification::{Basis, Finding, PreviouslyVerified, Verification};
 pub use waiver::{EVERY_REPOSITORY, Judged, Waiver, Waivers, live_legacy_id};
 
 /// How often a read-then-write is tried while others keep getting in between.

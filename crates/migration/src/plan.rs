@@ -42,7 +42,7 @@ pub struct Plan {
     pub seconds: u64,
     /// What would stop working without the legacy store.
     #[serde(default)]
-    pub only_there: crate::OnlyThere,
+    pub only_there: crate::LegacyOnlyUsage,
     /// What would block a bucket's switch.
     #[serde(default)]
     pub obstacles: Vec<String>,

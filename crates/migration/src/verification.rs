@@ -6,7 +6,7 @@ use tessera_runtime::Timestamp;
 /// The files that a round did not read from their start, because an earlier round had, and nothing
 /// that they are stored in has changed since.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct ReadEarlier {
+pub struct PreviouslyVerified {
     /// How many there are.
     pub files: u64,
     /// Their size.
@@ -15,7 +15,7 @@ pub struct ReadEarlier {
     pub oldest: Option<Timestamp>,
 }
 
-impl ReadEarlier {
+impl PreviouslyVerified {
     /// Counts those of `other` too.
     pub fn add(&mut self, other: &Self) {
         self.files += other.files;
@@ -91,7 +91,7 @@ pub struct Verification {
     pub bytes: u64,
     /// Those of them for which this round relies on an earlier one.
     #[serde(default)]
-    pub read_earlier: ReadEarlier,
+    pub read_earlier: PreviouslyVerified,
     /// The first of the reasons why the legacy hub must stay on.
     pub problems: Vec<Finding>,
     /// The first of the things that should be known, such as what reached the legacy hub late.
@@ -104,7 +104,7 @@ pub struct Verification {
     pub basis: Basis,
     /// What would stop working without the legacy store.
     #[serde(default)]
-    pub only_there: crate::OnlyThere,
+    pub only_there: crate::LegacyOnlyUsage,
     /// If the legacy store is a bucket, how many of its keys were compared.
     #[serde(default)]
     pub keys: Option<u64>,

@@ -24,8 +24,8 @@ use tessera_runtime::{Buffer, Reserve, Turn, compute, fault, random};
 
 use crate::bucket::check_name;
 use crate::disk::Disk;
+use crate::file_ownership::{Heir, open_to_clear};
 use crate::handle::is_reserved;
-use crate::heir::{Heir, open_to_clear};
 use crate::{Bucket, Error, Payload, Result, direct};
 
 const STAGING: &str = ".staging";

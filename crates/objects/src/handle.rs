@@ -20,7 +20,7 @@ use crate::hedge::{Budget, Pulse};
 use crate::markers::MARKERS;
 use crate::metrics::Metrics;
 use crate::owner::CLAIMS;
-use crate::standing::Standing;
+use crate::ownership_status::Standing;
 use crate::{
     Bucket, BucketId, CellBucket, CellState, Error, Layout, MemoryBucket, Owner, Payload, Result,
     S3Bucket,

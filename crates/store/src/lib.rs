@@ -20,6 +20,7 @@ mod advertise;
 mod blocklist;
 mod checked;
 mod chunked;
+mod commit_priority;
 mod copies;
 mod counted;
 mod error;
@@ -27,6 +28,7 @@ mod file_log;
 mod heal;
 mod hint;
 mod holders;
+mod inline_roots;
 mod lineage;
 mod manifest;
 mod metrics;
@@ -35,7 +37,6 @@ mod pack;
 mod parts;
 mod patience;
 mod pin;
-mod precedence;
 mod provenance;
 mod publish;
 mod purge;
@@ -45,12 +46,11 @@ mod recent;
 mod rely;
 mod repair;
 mod repository;
-mod returning;
 mod root;
 mod rooting;
 mod settings;
-mod silence;
 mod trash;
+mod unresponsive_cells;
 mod unrooted;
 mod write;
 
@@ -65,17 +65,18 @@ pub use chunked::{
     Expected, FileHashAlias, Grant, Grantee, Offer, OfferedPack, Reach, SentChunk, SentPack,
     StatedFile, Term, Upload, VerifiedPrefix,
 };
+pub use commit_priority::{Claimed, Precedence, Queue};
 pub use copies::{Backlog, ClosedCell, Mended, StoredLayout, Wanted};
 pub use counted::{Count, Counted, CountedRoots, Dropped, PinnedFile, Recount};
 pub use error::{Error, Result};
 pub use file_log::{FileEvent, Moment};
 pub use hint::{FileId, Hint};
 pub use holders::{Holder, IsPublic};
+pub use inline_roots::Returning;
 pub use manifest::Manifest;
 pub use pack::PackRecord;
 pub use parts::{Chosen, Hashed, Part, Parts};
 pub use pin::{Pin, Pinned, UploadId};
-pub use precedence::{Claimed, Precedence, Queue};
 pub use publish::{Intent, Published, Staged};
 pub use purge::{Purged, Purges, Returned, Witness};
 pub use quota::{Quota, ReadTenures, Reservation, Tenure};
@@ -83,7 +84,6 @@ pub use read::{ColdReader, Form, Locations, Unread};
 pub use recent::Recent;
 pub use rely::Origin;
 pub use repository::{RepositoryId, Retired};
-pub use returning::Returning;
 pub use root::Root;
 pub use rooting::Rooting;
 pub use settings::Settings;
@@ -116,7 +116,7 @@ struct Shared {
     leads: write::Leads,
     ledgers: quota::Ledgers,
     owners: owners::Owners,
-    silences: silence::Silences,
+    silences: unresponsive_cells::Silences,
     is_public: OnceLock<IsPublic>,
     read_tenures: OnceLock<ReadTenures>,
     /// Each whole file that is being cut holds a clone.
@@ -155,7 +155,7 @@ impl Store {
             leads: write::Leads::default(),
             ledgers: quota::Ledgers::default(),
             owners: owners::Owners::default(),
-            silences: silence::Silences::default(),
+            silences: unresponsive_cells::Silences::default(),
             is_public: OnceLock::new(),
             read_tenures: OnceLock::new(),
             bodies: Arc::default(),

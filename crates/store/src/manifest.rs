@@ -13,7 +13,7 @@ use tessera_formats::{
 use tessera_runtime::Timestamp;
 use tessera_runtime::phase::{Phase, timed};
 
-use crate::silence::Waiting;
+use crate::unresponsive_cells::Waiting;
 use crate::{Error, Result, Root, Store};
 
 const RUNS_AT_ONCE: usize = 4096;

@@ -10,7 +10,7 @@ use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Keys, MAX_OPERATIONS, Record, Transaction, Version};
 use tessera_runtime::Timestamp;
 
-use crate::precedence::{Queue, Way};
+use crate::commit_priority::{Queue, Way};
 use crate::{Claimed, Error, FileHashAlias, FileId, RepositoryId, Result, Retired, Root, Store};
 
 /// Rewritten whenever the set of a repository's purged files changes, or healing gives a file another hash.

@@ -6,7 +6,7 @@
 //!
 //! Making a pack's first record counts as its check, since a new record has nothing condemned.
 //!
-//! Every root is made here or in `returning.rs`. The types carry the order: only
+//! Every root is made here or in `inline_roots.rs`. The types carry the order: only
 //! [`Store::secure`] makes a [`Secured`], and only a `Secured` becomes a root.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,7 +25,7 @@ use crate::manifest::Draft;
 use crate::provenance::Provenance;
 use crate::publish::Announced;
 use crate::quota::Reservation;
-use crate::silence::Waiting;
+use crate::unresponsive_cells::Waiting;
 use crate::{
     Count, Counted, Error, FileHashAlias, FileId, Manifest, PackRecord, Pin, Pinned, Published,
     Purged, Purges, Recent, RepositoryId, Result, Retired, Root, Store, UploadId,

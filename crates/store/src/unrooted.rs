@@ -1,6 +1,6 @@
 //! The inline files of a commit that has not been made yet.
 //!
-//! They are stored and pinned, and only the commit gives them roots (`returning.rs`). So one that is
+//! They are stored and pinned, and only the commit gives them roots (`inline_roots.rs`). So one that is
 //! refused takes no room in a quota, and brings no purged file back.
 
 use std::collections::BTreeMap;

@@ -35,7 +35,7 @@ use tokio::sync::Semaphore;
 
 pub use self::lost_writes::LostWrites;
 use self::progress::{Progress, Saving, UNSAVED_RECORDS};
-use crate::effort::Effort;
+use crate::checkpoint_policy::Effort;
 use crate::run::RECORDS_AT_ONCE;
 use crate::steps::{pack_of, patiently};
 use crate::{Collector, Result};

@@ -3,6 +3,7 @@
 mod browse;
 mod card;
 mod commit;
+mod detached_commit;
 mod identity;
 mod json;
 mod lines;
@@ -15,7 +16,6 @@ mod refs;
 mod repositories;
 mod resolve;
 mod storage;
-mod unattended;
 mod unknown;
 
 use axum::Router;

@@ -14,7 +14,7 @@ use tessera_hub::{DEFAULT_BRANCH, Error as HubError, FileInfo, Hub, Object, Repo
 
 use crate::error::{Error, Result};
 use crate::request::{Asking, BaseUrl, Query, Target};
-use crate::{Shared, elsewhere};
+use crate::{Shared, fallback};
 
 const CONFIGURATION: &str = r#"{"model_format":"gguf"}"#;
 const USUAL_QUANTISATION: &str = "Q4_K_M";
@@ -28,7 +28,7 @@ pub(super) async fn manifest(
 ) -> Result<Response> {
     let hub = &gateway.hub;
     if !has_switched(hub, &name).await? {
-        return elsewhere::answer(State(gateway), request).await;
+        return fallback::answer(State(gateway), request).await;
     }
     let info = hold(|| hub.info(&caller, &name, DEFAULT_BRANCH, true)).await?;
     let (path, model) = choose(&info.files, &tag)?;
@@ -63,7 +63,7 @@ pub(super) async fn blob(
     let sha256 = digest.strip_prefix("sha256:").and_then(|digits| digits.parse::<Sha256>().ok());
     let sha256 = sha256.ok_or_else(|| Error::invalid("write a digest as sha256:DIGITS"))?;
     if !has_switched(hub, &name).await? {
-        return elsewhere::answer(State(gateway), request).await;
+        return fallback::answer(State(gateway), request).await;
     }
     let own_url = format!("{}{}?bytes=1", base.0, request.uri().path());
     let (size, location) = match sha256 == Sha256::of(CONFIGURATION.as_bytes()) {

@@ -7,7 +7,7 @@
 //! operator detaches it, a node that has looked at this record serves only if it has that hub.
 
 pub(crate) mod health;
-pub(crate) mod leftovers;
+pub(crate) mod orphaned_copies;
 pub(crate) mod preflight;
 pub(crate) mod sample;
 pub(crate) mod turned_off;

@@ -37,7 +37,7 @@ use crate::import::Occasion;
 use crate::import::refs::RefRecords;
 use crate::names::NameRecords;
 use crate::names::lookups::Lookups;
-use crate::recover::formers::Formers;
+use crate::recover::previous_incarnations::PreviousIncarnations;
 use crate::refs::RefChecks;
 use crate::report::metrics::Metrics;
 use crate::{Error, MAX_ATTEMPTS, Result, Settings};
@@ -98,7 +98,7 @@ pub(crate) struct ForwardingRule {
     pub(crate) pending_writes: Arc<PendingWrites>,
     pub(crate) ref_records: Arc<RefRecords>,
     pub(crate) lookups: Arc<Lookups>,
-    pub(crate) formers: Arc<Formers>,
+    pub(crate) formers: Arc<PreviousIncarnations>,
     pub(crate) write_log: Arc<WriteLog>,
     pub(crate) ref_checks: Arc<RefChecks>,
     pub(crate) names: Arc<NameRecords>,

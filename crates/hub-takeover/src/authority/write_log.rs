@@ -24,7 +24,7 @@ use tessera_store::{RepositoryId, Store};
 use crate::Result;
 use crate::authority::forwarding_rule::patiently;
 use crate::keys::{by_name, epoch};
-use crate::recover::formers::{Deletion, Formers};
+use crate::recover::previous_incarnations::{Deletion, PreviousIncarnations};
 
 /// Rewritten whenever the record of a deletion under one name is withdrawn.
 #[derive(Serialize, Deserialize)]
@@ -57,7 +57,7 @@ pub(crate) struct WriteLog {
     pub(crate) store: Store,
     pub(crate) catalog: Catalog,
     pub(crate) orders: Arc<Orders>,
-    pub(crate) formers: Arc<Formers>,
+    pub(crate) formers: Arc<PreviousIncarnations>,
 }
 
 impl WriteLog {

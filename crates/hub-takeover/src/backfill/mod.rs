@@ -1,12 +1,12 @@
 //! Writes, once for a store, the records that version 0.1 did not keep: its purges' entries in the index
-//! (`unindexed_purges.rs`), and the operator's names (`unkept_names.rs`).
+//! (`unindexed_purges.rs`), and the operator's names (`reserve_names.rs`).
 //!
 //! A rename or a registration on the legacy hub can make either unknowable, so a node does it before it
 //! serves. Both need the hub's answers. If it does not answer, the node serves and keeps trying, since
 //! waiting would protect nothing, and would take the switched repositories down too.
 
+pub(crate) mod reserve_names;
 pub(crate) mod unindexed_purges;
-pub(crate) mod unkept_names;
 
 use std::sync::Arc;
 use std::time::Duration;

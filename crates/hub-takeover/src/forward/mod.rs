@@ -9,9 +9,9 @@
 //! legacy hub checks rights in the same step as it answers, and a repository that was made again
 //! behind our back, now private, stays hidden.
 
-mod allowance;
 mod bytes;
 mod cached;
+mod copy_budget;
 mod deadline;
 mod default_branch;
 mod detached_copy;
@@ -19,16 +19,16 @@ mod downloads;
 mod early_copy;
 mod fetches;
 mod folders;
-mod fresh_paths;
-mod full_names;
 mod heads;
 mod inline_purges;
 mod last_part;
 mod list_cursor;
 mod listing;
 mod objects;
+mod preupload_check;
 mod pulls;
 mod purge_race;
+mod qualified_refs;
 mod queue;
 mod reads;
 mod rebase;
@@ -82,7 +82,7 @@ pub(crate) struct Forwarding {
     inline_files: Arc<bytes::InlineFiles>,
     arriving_inline: Arc<bytes::Arriving>,
     receipts: Arc<receipts::Receipts>,
-    full_names: Arc<full_names::FullNames>,
+    full_names: Arc<qualified_refs::FullNames>,
     trees: Arc<trees::Trees>,
     /// The queues of commits that race for a branch.
     queues: queue::Queues,
@@ -94,7 +94,7 @@ pub(crate) struct Forwarding {
     copies: Budget,
     fetches: Arc<fetches::Fetches>,
     detached_copies: Arc<detached_copy::DetachedCopies>,
-    allowances: Arc<allowance::Allowances>,
+    allowances: Arc<copy_budget::Allowances>,
 }
 
 /// One caller's view of one repository on the legacy hub.
@@ -124,7 +124,7 @@ impl Forwarding {
             copies: Budget::new(COPIES_TO_LEGACY),
             fetches: fetches::Fetches::new().into(),
             detached_copies: detached_copy::DetachedCopies::new(),
-            allowances: allowance::Allowances::new(hub.settings().daily_copy_bytes),
+            allowances: copy_budget::Allowances::new(hub.settings().daily_copy_bytes),
             inline_hashes: Cache::new(CACHED_FILES).into(),
             returns_seen: Cache::new(CACHED_FILES).into(),
             migration,

@@ -35,7 +35,7 @@ impl Forwarding {
         condition: Condition,
     ) -> Result<Forwarded> {
         let (migration, credential) = (&self.migration, credential_of(caller));
-        let (began, told) = (Instant::now(), |error| as_told_to(caller, to, error));
+        let (began, told) = (Instant::now(), |error| to_user_error(caller, to, error));
         while let Some(attempt) =
             migration.rule.prepare_attempt(to, write, began).await.map_err(told)?
         {
@@ -120,7 +120,7 @@ pub(crate) fn credential_of(caller: &Caller) -> Credential {
 }
 
 /// What the sender of a write is told of its failure.
-fn as_told_to(caller: &Caller, to: &Repository, error: MigrationError) -> Error {
+fn to_user_error(caller: &Caller, to: &Repository, error: MigrationError) -> Error {
     match conceal(caller, &to.name, error.into()) {
         error if matches!(credential_of(caller), Credential::Operator) => {
             not_the_users_fault(error)

@@ -33,7 +33,7 @@ use crate::names::recent_lists::RecentLists;
 use crate::names::seen::Sightings;
 use crate::purge::Tombstones;
 use crate::recover::deleted_or_lost::Neighbours;
-use crate::recover::formers::Formers;
+use crate::recover::previous_incarnations::PreviousIncarnations;
 use crate::report::metrics::Metrics;
 use crate::switch::pinned_commits::PinnedCommits;
 use crate::switch::progress::ProgressRecords;
@@ -60,7 +60,7 @@ pub(crate) struct NameRecords {
     pub(crate) progress: Arc<ProgressRecords>,
     pub(crate) pending_writes: Arc<PendingWrites>,
     pub(crate) lookups: Arc<Lookups>,
-    pub(crate) formers: Arc<Formers>,
+    pub(crate) formers: Arc<PreviousIncarnations>,
     pub(crate) availability: Arc<Availability>,
     pub(crate) operator_token: Arc<OperatorToken>,
     pub(crate) importer: Arc<RepositoryImporter>,

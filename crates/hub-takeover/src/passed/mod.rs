@@ -27,7 +27,7 @@ use crate::authority::pending_writes::PendingWrites;
 use crate::authority::write_log::WriteLog;
 use crate::names::NameRecords;
 use crate::names::lookups::Lookups;
-use crate::recover::formers::Formers;
+use crate::recover::previous_incarnations::PreviousIncarnations;
 use crate::refs::RefChecks;
 use crate::{Error, Result};
 
@@ -43,7 +43,7 @@ pub struct Passing {
     pub(crate) seals: Arc<Seals>,
     pub(crate) pending_writes: Arc<PendingWrites>,
     pub(crate) lookups: Arc<Lookups>,
-    pub(crate) formers: Arc<Formers>,
+    pub(crate) formers: Arc<PreviousIncarnations>,
     pub(crate) write_log: Arc<WriteLog>,
     pub(crate) ref_checks: Arc<RefChecks>,
     pub(crate) names: Arc<NameRecords>,

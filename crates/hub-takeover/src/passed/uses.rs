@@ -10,7 +10,7 @@ use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Catalog, Repository, RepositoryName};
 use tessera_metadata::{Key, Metadata, Record};
-use tessera_migration::{HOME, OnlyThere, Use, is_legacy};
+use tessera_migration::{HOME, LegacyOnlyUsage, Use, is_legacy};
 use tessera_runtime::{ErrorKind, Timestamp};
 
 use super::Passing;
@@ -64,7 +64,10 @@ impl Uses {
     }
 
     /// The routes, and those of the repositories that have not switched and are `wanted`.
-    pub(crate) async fn list(&self, wanted: impl Fn(&RepositoryName) -> bool) -> Result<OnlyThere> {
+    pub(crate) async fn list(
+        &self,
+        wanted: impl Fn(&RepositoryName) -> bool,
+    ) -> Result<LegacyOnlyUsage> {
         let (marks, routes) = (Key::<GitUse>::new(HOME), Key::<RouteUse>::new(HOME));
         let (marks, routes) = tokio::try_join!(biased;
             self.metadata.scan(&marks, None, MARKS_READ),
@@ -89,7 +92,7 @@ impl Uses {
             what: String::from_utf8_lossy(key.suffix()).into_owned(),
             last: found.value.0,
         });
-        Ok(OnlyThere { by_git, more_by_git, routes: routes.collect() })
+        Ok(LegacyOnlyUsage { by_git, more_by_git, routes: routes.collect() })
     }
 
     /// Carries a mark to a repository's new name.

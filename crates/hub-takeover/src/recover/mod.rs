@@ -2,9 +2,9 @@
 
 pub(crate) mod after_loss;
 pub(crate) mod deleted_or_lost;
-pub(crate) mod formers;
+pub(crate) mod previous_incarnations;
 pub(crate) mod salvage;
-pub(crate) mod salvages_begun;
+pub(crate) mod salvage_log;
 pub(crate) mod set_aside;
 pub(crate) mod shadowed;
 
@@ -22,7 +22,7 @@ use crate::names::NameRecords;
 use crate::names::aliases::Aliases;
 use crate::names::lookups::Lookups;
 use crate::names::seen::Sightings;
-use crate::recover::formers::Formers;
+use crate::recover::previous_incarnations::PreviousIncarnations;
 use crate::rights::TokenRights;
 use crate::switch::progress::ProgressRecords;
 use crate::work::queue::Queue;
@@ -38,7 +38,7 @@ pub(crate) struct Rescue {
     pub(crate) progress: Arc<ProgressRecords>,
     pub(crate) ref_records: Arc<RefRecords>,
     pub(crate) lookups: Arc<Lookups>,
-    pub(crate) formers: Arc<Formers>,
+    pub(crate) formers: Arc<PreviousIncarnations>,
     pub(crate) availability: Arc<Availability>,
     pub(crate) importer: Arc<RepositoryImporter>,
     pub(crate) write_log: Arc<WriteLog>,

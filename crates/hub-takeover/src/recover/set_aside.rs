@@ -7,7 +7,7 @@
 //! Invariant (kept): an incarnation that has not switched is retired only by [`NameRecords::give_up`],
 //! once the legacy hub has confirmed a deletion that a gateway forwarded, and by
 //! [`NameRecords::drop_set_aside`], which is the operator's command (`models/switch.pml`) and
-//! works without a hub too (`attachment/leftovers.rs`). A copy
+//! works without a hub too (`attachment/orphaned_copies.rs`). A copy
 //! under an old name also goes when the same repository is deleted under its new one (`names/old_copies.rs`).
 
 use futures::{StreamExt, TryStreamExt};
@@ -26,7 +26,7 @@ use crate::keys::by_name;
 use crate::names::NameRecords;
 use crate::names::rename::was_renamed;
 use crate::purge::index::PurgeIndex;
-use crate::recover::formers::Deletion;
+use crate::recover::previous_incarnations::Deletion;
 use crate::switch::obstacle::denial_of;
 use crate::{Error, MAX_ATTEMPTS, Obstacle, Result};
 

@@ -1,18 +1,18 @@
 //! What each legacy token may do, before and after a switch, and when that ends.
 
 pub(crate) mod confirmations;
-pub(crate) mod exceptions;
 pub(crate) mod first_uses;
 pub(crate) mod kept_tokens;
 pub(crate) mod late_trials;
 pub(crate) mod name_conflicts;
 pub(crate) mod new_tokens;
-mod patrol;
-pub(crate) mod permits;
+pub(crate) mod permission_checks;
 pub(crate) mod refusals;
+mod revalidation;
 pub(crate) mod revocations;
 pub(crate) mod tokens;
 pub(crate) mod trials;
+pub(crate) mod unsupported_scopes;
 
 use std::sync::Arc;
 
@@ -29,16 +29,16 @@ use crate::attachment::turned_off::Availability;
 use crate::authority::forwarding_rule::ForwardingRule;
 use crate::names::NameRecords;
 use crate::names::lookups::Lookups;
-use crate::recover::formers::Formers;
+use crate::recover::previous_incarnations::PreviousIncarnations;
 use crate::rights::confirmations::Confirmations;
-use crate::rights::exceptions::Exceptions;
 use crate::rights::first_uses::FirstUses;
 use crate::rights::kept_tokens::KeptTokens;
 use crate::rights::late_trials::Rounds;
 use crate::rights::new_tokens::NewTokens;
-use crate::rights::permits::Permits;
+use crate::rights::permission_checks::Permits;
 use crate::rights::refusals::Refusals;
 use crate::rights::revocations::Questions;
+use crate::rights::unsupported_scopes::Exceptions;
 use crate::verify::operator_token::OperatorToken;
 use crate::work::pace::Pacer;
 use crate::work::queue::Queue;
@@ -69,7 +69,7 @@ pub(crate) struct TokenRights {
     pub(crate) queue: Arc<Queue>,
     pub(crate) pacer: Arc<Pacer>,
     pub(crate) lookups: Arc<Lookups>,
-    pub(crate) formers: Arc<Formers>,
+    pub(crate) formers: Arc<PreviousIncarnations>,
     pub(crate) availability: Arc<Availability>,
     pub(crate) operator_token: Arc<OperatorToken>,
     pub(crate) names: Arc<NameRecords>,

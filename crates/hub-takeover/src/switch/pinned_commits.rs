@@ -17,7 +17,7 @@ use tessera_metadata::{MAX_OPERATIONS, Metadata, Transaction};
 use tessera_store::{RepositoryId, Store};
 
 use crate::names::lookups::Lookups;
-use crate::recover::formers::Formers;
+use crate::recover::previous_incarnations::PreviousIncarnations;
 use crate::{Obstacle, Reason, Result};
 
 /// Notes the commits that were read by id, and finds those that were not imported.
@@ -27,7 +27,7 @@ pub(crate) struct PinnedCommits {
     /// The commits that this node has noted as read by their ids.
     pub(crate) pins_noted: Cache<(RepositoryId, CommitId), ()>,
     pub(crate) lookups: Arc<Lookups>,
-    pub(crate) formers: Arc<Formers>,
+    pub(crate) formers: Arc<PreviousIncarnations>,
 }
 
 impl PinnedCommits {

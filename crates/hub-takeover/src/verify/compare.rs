@@ -4,7 +4,7 @@
 //! Invariant (kept): a repository passes only if every commit that a legacy ref reaches is here
 //! with the same tree, and every legacy file, unless it was purged, was read back with its hash,
 //! from the object store and not from a cache. That read may be an earlier round's (`file_reader.rs`),
-//! until the round is about to release the hub (`last_reading.rs`).
+//! until the round is about to release the hub (`final_read_back.rs`).
 //!
 //! Each ref's history is listed whole here, whereas the import pieces it together from short
 //! listings, so that the two check each other.

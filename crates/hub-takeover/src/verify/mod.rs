@@ -9,9 +9,9 @@
 
 mod compare;
 mod file_reader;
+mod final_read_back;
 mod first_release;
 mod inventory;
-mod last_reading;
 mod late_writes;
 pub(crate) mod operator_token;
 mod own_files;
@@ -21,7 +21,7 @@ mod stalled;
 mod switch_check;
 mod tokens;
 pub(crate) mod unaccounted;
-mod unreached;
+mod unreferenced_files;
 mod vanished;
 mod verdict;
 
@@ -57,16 +57,16 @@ use crate::passed::Uses;
 use crate::purge::Tombstones;
 use crate::recover::Rescue;
 use crate::recover::deleted_or_lost::{Neighbourhood, Neighbours};
-use crate::recover::formers::Formers;
+use crate::recover::previous_incarnations::PreviousIncarnations;
 use crate::recover::set_aside::{UNSEEN, denial};
 use crate::refs::RefChecks;
 use crate::report::Reporter;
 use crate::report::backlog::Backlog;
 use crate::report::metrics::Metrics;
 use crate::rights::TokenRights;
-use crate::rights::exceptions::Exceptions;
 use crate::rights::kept_tokens::KeptTokens;
 use crate::rights::refusals::Refusals;
+use crate::rights::unsupported_scopes::Exceptions;
 use crate::switch::pinned_commits::PinnedCommits;
 use crate::switch::progress::ProgressRecords;
 use crate::verify::operator_token::OperatorToken;
@@ -104,7 +104,7 @@ pub(crate) struct Verifier {
     pub(crate) ref_records: Arc<RefRecords>,
     pub(crate) missed_commits: Arc<MissedCommits>,
     pub(crate) lookups: Arc<Lookups>,
-    pub(crate) formers: Arc<Formers>,
+    pub(crate) formers: Arc<PreviousIncarnations>,
     pub(crate) availability: Arc<Availability>,
     pub(crate) operator_token: Arc<OperatorToken>,
     pub(crate) importer: Arc<RepositoryImporter>,

@@ -19,7 +19,7 @@ use tessera_migration::{HOME, Orders, Waivers};
 use crate::Finding;
 use crate::Result;
 use crate::names::lookups::Lookups;
-use crate::recover::formers::Formers;
+use crate::recover::previous_incarnations::PreviousIncarnations;
 use crate::rights::refusals::Refusals;
 use crate::switch::progress::ProgressRecords;
 
@@ -87,7 +87,7 @@ pub(crate) struct OperatorToken {
     pub(crate) waivers: Arc<Waivers>,
     pub(crate) progress: Arc<ProgressRecords>,
     pub(crate) lookups: Arc<Lookups>,
-    pub(crate) formers: Arc<Formers>,
+    pub(crate) formers: Arc<PreviousIncarnations>,
 }
 
 impl OperatorToken {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record};
 use tessera_migration::bounds::first_lines;
-use tessera_migration::{Basis, Finding, HOME, ReadEarlier, Verification};
+use tessera_migration::{Basis, Finding, HOME, PreviouslyVerified, Verification};
 use tessera_runtime::Timestamp;
 use tessera_store::RepositoryId;
 
@@ -35,7 +35,7 @@ pub(super) struct Verdict {
     pub(super) is_unswitched: bool,
     /// Whether it is shadowed, and is copied under another name.
     pub(super) is_recovered: bool,
-    pub(super) read_earlier: ReadEarlier,
+    pub(super) read_earlier: PreviouslyVerified,
     /// The incarnation of this name whose every root has been read.
     pub(super) read_whole: Option<RepositoryId>,
     /// Whether the legacy hub has nothing to compare it with.
@@ -58,7 +58,11 @@ impl Verdict {
     pub(super) fn add_file(&mut self, size: u64, round: &Round, read_in: u64, began: Timestamp) {
         (self.files, self.bytes) = (self.files + 1, self.bytes + size);
         if !round.owns(read_in) {
-            self.read_earlier.add(&ReadEarlier { files: 1, bytes: size, oldest: Some(began) });
+            self.read_earlier.add(&PreviouslyVerified {
+                files: 1,
+                bytes: size,
+                oldest: Some(began),
+            });
         }
     }
 
@@ -82,7 +86,7 @@ pub(super) struct Round {
     pub(super) unmatched: Vec<Finding>,
     /// Stored records have a number here, so its place cannot be given to another field.
     pub(super) unused: u64,
-    /// How often it has queued the repositories that it had not read (`last_reading.rs`).
+    /// How often it has queued the repositories that it had not read (`final_read_back.rs`).
     pub(super) catch_ups: u32,
 }
 

@@ -8,17 +8,17 @@
 //! `slowdown` makes requests to the legacy hub give way to users.
 //! `reach` makes a worker stand back while the legacy hub does not answer it.
 
-mod contested;
+mod connectivity;
 pub(crate) mod demand;
 mod enrol;
-mod hasten;
+mod expedite_switch;
+mod lease_contention;
 mod notices;
 mod overload;
-mod owed;
 pub(crate) mod pace;
 pub(crate) mod queue;
 mod ramp;
-mod reach;
+mod rate_debt;
 mod room;
 mod search;
 mod slowdown;
@@ -34,10 +34,10 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 pub(crate) use self::overload::OverloadLimit;
+pub(crate) use connectivity::Reach;
 pub(crate) use enrol::Purpose;
 pub(crate) use notices::SHORTEST_POLL;
 pub(crate) use queue::{Job, Lease, MAX_PASSING_FAILURES, Task};
-pub(crate) use reach::Reach;
 pub(crate) use slowdown::RoundTrips;
 pub(crate) use tessera_migration::Haste;
 

@@ -19,7 +19,7 @@ use tessera_runtime::{Timestamp, random};
 use tokio::time::Instant;
 
 use super::Job;
-use super::contested::Contested;
+use super::lease_contention::Contested;
 use super::notices::{Notice, PAGE_NOTICES};
 use super::room::Room;
 use crate::{Migration, Result};

@@ -29,9 +29,9 @@ pub use writes::{Write, Writes};
 // An upstream needs these to answer as the hub itself would.
 pub use crate::access::{follows_the_hub, hidden, origin_of};
 pub use crate::browse::LISTED_FILE_BYTES;
+pub use crate::concurrent_delete::leaves_doubt;
 pub use crate::download::if_unrecorded;
-pub use crate::overtaken::leaves_doubt;
-pub use crate::served::{Sighting, Standing};
+pub use crate::download_cache::{Sighting, Standing};
 pub use crate::upload::resembles_a_pointer;
 
 use crate::{Hub, Result};
@@ -85,7 +85,7 @@ impl Hub {
 
     /// Makes a write on the upstream, or else returns the repository to make it in. The caller must
     /// have been admitted to `repository` already.
-    pub(crate) async fn write_there(
+    pub(crate) async fn forward_write(
         &self,
         caller: &Caller,
         repository: Repository,

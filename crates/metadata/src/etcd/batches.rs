@@ -12,10 +12,10 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::answer::PROGRESS_KEY;
+use super::batcher::Batch;
 use super::group::{Freshness, Group};
-use super::lane::Batch;
 use super::wire::{Compare, KeyValue, Relation, RequestOp, ResponseOp, TxnRequest};
-use super::{sightings, stamps};
+use super::{stamps, watermarks};
 use crate::engine::{Change, Entry, Verdict};
 use crate::{Error, MAX_BYTES, Partition, Result, Version};
 
@@ -169,7 +169,7 @@ impl Batch for Commits {
         let partitions = self.written.iter().map(|(partition, _)| *partition).collect();
         let (mut of_newest_level, mut of_first_level) = (stamps::put(&partitions), Vec::new());
         if let Some(known) = group.neighbours.sightings().filter(|_| self.has_puts) {
-            of_newest_level.push(sightings::put(group.joined.run.position().run, &known));
+            of_newest_level.push(watermarks::put(group.joined.run.position().run, &known));
             of_first_level = if group.joined.is_newest() { Vec::new() } else { known };
         }
         let mut operations = vec![

@@ -17,8 +17,8 @@ use tokio::time::{Instant, timeout_at};
 
 use super::answer::Answer;
 use super::checksums::holds_more;
-use super::disputes::{Disputes, Wrong};
-use super::joined::Joined;
+use super::divergence::{Disputes, Wrong};
+use super::group_identity::Joined;
 use super::member::Member;
 use super::wire::RequestOp;
 

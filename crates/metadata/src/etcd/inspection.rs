@@ -13,7 +13,7 @@ use tessera_runtime::random;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::answer::Answer;
-use super::disputes::Dispute;
+use super::divergence::Dispute;
 use super::group::{Freshness, Group};
 use super::member::Failure;
 use super::roster::{self, GROUP_SIZE, Roster};

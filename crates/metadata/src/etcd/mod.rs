@@ -15,20 +15,21 @@
 
 mod answer;
 mod backoff;
+mod batcher;
 pub(crate) mod batches;
 mod checkpoints;
 pub(crate) mod checksums;
 mod confirm;
-mod disputes;
+mod divergence;
 mod fence;
 mod group;
+mod group_identity;
 mod inspection;
-mod joined;
 mod label;
-mod lane;
 mod leader;
 pub(crate) mod member;
 mod metrics;
+mod multi_scan;
 mod neighbours;
 mod pages;
 mod pairs;
@@ -36,10 +37,9 @@ pub(crate) mod quota;
 mod receipts;
 pub(crate) mod roster;
 mod runs;
-mod sightings;
 mod stamps;
 mod unanimous;
-mod wide;
+mod watermarks;
 pub mod wire;
 
 use std::collections::HashSet;
@@ -60,11 +60,11 @@ use tessera_runtime::Reserve;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use self::batcher::Lane;
 use self::batches::{Commits, Gets, Scans, Terms};
 use self::checkpoints::Checkpoints;
 use self::group::{Freshness, Group};
-use self::joined::Joined;
-use self::lane::Lane;
+use self::group_identity::Joined;
 pub use self::member::EtcdTls;
 use self::member::Member;
 use self::metrics::Metrics;
@@ -185,7 +185,8 @@ impl EtcdEngine {
             |lanes: &Lanes| inspection::keep_inspecting(lanes.group.clone(), groups.len());
         let mut background: JoinSet<_> = groups.iter().map(inspect).collect();
         background.extend(groups.iter().map(|lanes| leader::keep_following(lanes.group.clone())));
-        background.extend(groups.iter().map(|lanes| disputes::keep_deciding(lanes.group.clone())));
+        background
+            .extend(groups.iter().map(|lanes| divergence::keep_deciding(lanes.group.clone())));
         let engine = Self {
             background: Arc::new(Mutex::new(background)),
             groups: groups.into(),
@@ -257,7 +258,7 @@ impl Engine for EtcdEngine {
         range: Range<Bytes>,
         limit: usize,
     ) -> Result<Vec<Page>> {
-        let scans = wide::scan_each(self, partitions, range, limit);
+        let scans = multi_scan::scan_each(self, partitions, range, limit);
         timeout(CALL_DEADLINE, scans).await.map_err(|_| too_slow())?
     }
 

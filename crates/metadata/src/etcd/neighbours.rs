@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 
 use super::group::Group;
 use super::runs::{self, Count};
-use super::sightings::{self, Reading, Sighting};
+use super::watermarks::{self, Reading, Sighting};
 use crate::{Position, Result};
 
 /// The other groups of a store.
@@ -52,7 +52,7 @@ impl Neighbours {
     pub(super) fn sightings(&self) -> Option<Vec<u8>> {
         let groups = self.0.get().into_iter().flatten().filter_map(Weak::upgrade);
         let sightings: Vec<_> = groups.map(|group| Sighting::of(&group)).collect();
-        (!sightings.is_empty()).then(|| sightings::encode(&sightings))
+        (!sightings.is_empty()).then(|| watermarks::encode(&sightings))
     }
 }
 
@@ -66,7 +66,7 @@ pub(super) async fn compare(groups: &[Arc<Group>]) -> Result<()> {
     let readings = future::try_join_all(groups.iter().map(|it| Reading::of(it, &note))).await?;
     let sightings = Vec::from_iter(furthest.into_inner().0.into_values());
     let kept = future::try_join_all(groups.iter().map(|group| verify(group, &sightings))).await?;
-    let summary = sightings::encode(&kept.concat());
+    let summary = watermarks::encode(&kept.concat());
     future::join_all(readings.iter().map(|reading| reading.fold(&summary))).await;
     Ok(())
 }

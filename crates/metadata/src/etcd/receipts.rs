@@ -19,8 +19,8 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::answer::Answer;
 use super::backoff::{POLL_PAUSE, RETRY_PAUSE, pause};
+use super::batcher::MAX_BATCHES_IN_FLIGHT;
 use super::group::{CONFIRMATION_PATIENCE, Group};
-use super::lane::MAX_BATCHES_IN_FLIGHT;
 use super::wire::{RequestOp, TxnRequest};
 use crate::engine::Verdict;
 

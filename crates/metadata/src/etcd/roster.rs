@@ -20,7 +20,7 @@ use futures::future;
 use tokio::time::timeout;
 
 use super::answer::{Answer, ROSTER_KEY};
-use super::joined::{Joined, unjudged};
+use super::group_identity::{Joined, unjudged};
 use super::member::Member;
 use super::wire::{Compare, Relation, RequestOp, TxnRequest};
 

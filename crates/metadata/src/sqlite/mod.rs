@@ -10,11 +10,11 @@
 
 mod checkpoints;
 mod clones;
+mod commit_counter;
 mod format;
 mod private;
 mod readers;
 mod runs;
-mod tally;
 mod turns;
 mod versions;
 
@@ -38,9 +38,9 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
 use self::checkpoints::Checkpoints;
+use self::commit_counter::Tally;
 use self::readers::Readers;
 use self::runs::Run;
-use self::tally::Tally;
 use self::turns::Turns;
 use crate::engine::{Change, Engine, Entry, Page, Verdict};
 use crate::witness::Checkpoint;

@@ -19,7 +19,7 @@ use tessera_formats::{MAX_PACK_CHUNKS, Run};
 
 use super::{Grantee, StatedFile, StoredPin, Upload};
 use crate::read::OpenPack;
-use crate::silence::Waiting;
+use crate::unresponsive_cells::Waiting;
 use crate::{Error, FileId, Manifest, RepositoryId, Result, Root, Store};
 
 /// Few real packs have a name that decodes to this. Those that do are told apart by their grants.

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use super::{Grantee, Upload};
 use crate::read::READ_BACK_BYTES;
-use crate::silence::Waiting;
+use crate::unresponsive_cells::Waiting;
 use crate::{Error, FileId, Pin, Pinned, RepositoryId, Result, Root, Store, UploadId};
 
 const FILES_AT_ONCE: usize = 8;

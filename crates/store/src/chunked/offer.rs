@@ -21,7 +21,7 @@ use super::excerpt::{Excerpt, Offer, Source};
 use super::guess::{Guess, Stretch};
 use crate::manifest::PlacedRun;
 use crate::read::OpenPack;
-use crate::silence::Waiting;
+use crate::unresponsive_cells::Waiting;
 use crate::{
     Blocked, FileId, Manifest, PackRecord, Pin, Pinned, RepositoryId, Result, Root, Store,
 };

@@ -6,11 +6,11 @@
 //! when it runs.
 
 mod backlog;
+mod copy_lookup;
 mod layout;
 mod mend;
-mod twins;
 
 pub use self::backlog::{Backlog, Wanted};
+pub(crate) use self::copy_lookup::Twins;
 pub use self::layout::{ClosedCell, StoredLayout};
 pub use self::mend::Mended;
-pub(crate) use self::twins::Twins;

@@ -1,4 +1,4 @@
-//! What the joined file lists for a chunk that overhangs an end of a part (`write/seams.rs`).
+//! What the joined file lists for a chunk that overhangs an end of a part (`write/part_boundaries.rs`).
 //!
 //! Invariant (saved): such a chunk is listed whole only if two neighbours were sent all of it between
 //! them. Otherwise the bytes inside the part become a chunk of their own.

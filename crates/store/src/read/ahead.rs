@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::ceiling::Ceiling;
+use super::readahead_limit::Ceiling;
 
 const MIB: u64 = 1 << 20;
 const LEAST_WINDOW_BYTES: u64 = 32 << 10;

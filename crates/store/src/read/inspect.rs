@@ -24,7 +24,7 @@ use tokio::time::Instant;
 use super::OpenPack;
 use super::due::Due;
 use super::whole::ATTEMPTS;
-use crate::silence::Waiting;
+use crate::unresponsive_cells::Waiting;
 use crate::{Error, Result, Root, Store};
 
 /// A request costs an object store far more than its bytes do.

@@ -11,7 +11,6 @@
 //! memory.
 
 mod ahead;
-mod ceiling;
 mod cold;
 mod due;
 mod fetch;
@@ -21,6 +20,7 @@ mod lanes;
 mod locations;
 mod open;
 mod plan;
+mod readahead_limit;
 mod samples;
 pub(crate) mod whole;
 

@@ -13,14 +13,14 @@ use futures::{StreamExt, stream};
 use tessera_chunking::{Hash, Sha256};
 use tessera_formats::ChunkSet;
 
+use super::concurrent_imports::{Ended, Rivals};
 use super::known::Known;
-use super::rivals::{Ended, Rivals};
 use super::{Chunk, Guess, WINDOW_BYTES};
 use crate::hint::SeenHint;
 use crate::manifest::chunks_of;
 use crate::pin::Pins;
 use crate::recent::SMALLEST_FILE_BYTES;
-use crate::silence::Waiting;
+use crate::unresponsive_cells::Waiting;
 use crate::{Error, FileId, Pin, Pinned, Recent, RepositoryId, Result, Root, Store};
 
 pub(super) const MAX_SOURCES: usize = 6;

@@ -10,9 +10,9 @@ use tessera_runtime::phase::inherit;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Chunk;
-use super::convoy::Stored;
-use super::filling::{Filling, Held};
+use super::concurrent_uploads::Stored;
 use super::known::{Known, Place, Slot};
+use super::pack_buffer::{Filling, Held};
 use crate::pin::Pins;
 use crate::{Result, Store};
 

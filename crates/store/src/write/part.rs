@@ -5,8 +5,8 @@ use futures::Stream;
 use tessera_chunking::Sha256Hasher;
 use tokio::sync::mpsc;
 
-use super::convoy::Stored;
-use super::seams::{Overhang, Seams};
+use super::concurrent_uploads::Stored;
+use super::part_boundaries::{Overhang, Seams};
 use super::{Writer, cut};
 use crate::checked::Checked;
 use crate::manifest::Draft;

@@ -5,7 +5,7 @@
 //! own bytes, so the rest of the file is cut just as it would have been.
 //!
 //! Invariant (saved): the recorded state is that of exactly the bytes which the recorded manifest
-//! lists, since both come from the same blocks (`trail.rs`). So the hash of a resumed import is
+//! lists, since both come from the same blocks (`import_digest.rs`). So the hash of a resumed import is
 //! still the hash of all that its root will list.
 //!
 //! Invariant (reachable): nothing rests on the earlier import's pin, which only makes it likely that
@@ -24,7 +24,7 @@ use tessera_runtime::{Timestamp, fault};
 use tokio::sync::mpsc;
 
 use super::cut::{self, Cut, MAX_BLOCKS_AHEAD};
-use super::trail::Trail;
+use super::import_digest::Trail;
 use super::{Claim, WriteOptions, Writer};
 use crate::checked::Checked;
 use crate::hint::Source;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tessera_hub_takeover::{
-    AccountStatus, Basis, Blocked, Cause, OnlyThere, Phase, Plan, RepositoryStatus, SetAside,
+    AccountStatus, Basis, Blocked, Cause, LegacyOnlyUsage, Phase, Plan, RepositoryStatus, SetAside,
     Status, Use, Verification,
 };
 
@@ -51,7 +51,7 @@ pub(super) fn plan(plan: &Plan) -> String {
 }
 
 /// What people reach only through the legacy hub.
-fn only_there(found: &OnlyThere) -> Vec<String> {
+fn only_there(found: &LegacyOnlyUsage) -> Vec<String> {
     let names = |uses: &[Use], has_more: bool| {
         let names = Vec::from_iter(uses.iter().take(LISTED_USES).map(|it| &*it.what)).join(", ");
         let has_more = has_more || uses.len() > LISTED_USES;

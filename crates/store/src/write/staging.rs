@@ -15,7 +15,7 @@ use tessera_chunking::Sha256;
 use tessera_formats::checksum;
 use tessera_runtime::{Charge, compute};
 
-use super::filling::failed;
+use super::pack_buffer::failed;
 use crate::{Error, RepositoryId, Result, Store};
 
 /// Files that wait on disk. They take from their account's share of it until this is dropped.

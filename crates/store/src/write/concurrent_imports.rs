@@ -5,7 +5,7 @@
 //! hint early. One that meets a claim waits for that import to end, and then looks again.
 //!
 //! Nobody waits for a younger import that is itself waiting, so the oldest of any circle goes on.
-//! Users cannot wait so long (`convoy.rs`). As with hints, a failure here costs only space.
+//! Users cannot wait so long (`concurrent_uploads.rs`). As with hints, a failure here costs only space.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! What the operator has taken from legacy tokens. `rulings.rs` has the same for their users.
+//! What the operator has taken from legacy tokens. `role_overrides.rs` has the same for their users.
 //!
 //! Invariant: no answer of the legacy hub's raises a ceiling. Each lies in a table of its own, which
 //! neither an adoption nor an earlier release writes, and is applied whenever a token is read.

@@ -12,12 +12,12 @@ use crate::keys::by_name;
 use crate::recover::set_aside::Former;
 
 /// Reads the records of incarnations that were deleted or set aside before their switch.
-pub(crate) struct Formers {
+pub(crate) struct PreviousIncarnations {
     pub(crate) metadata: Metadata,
     pub(crate) catalog: Catalog,
 }
 
-impl Formers {
+impl PreviousIncarnations {
     /// The incarnations that this name stood for earlier, both deleted and set aside.
     pub(crate) async fn of(&self, name: &RepositoryName) -> Result<Vec<Versioned<Former>>> {
         let formers = self.metadata.scan_all(by_name::<Former>(&self.catalog, name));

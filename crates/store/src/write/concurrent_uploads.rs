@@ -2,7 +2,7 @@
 //!
 //! The first to meet a sampled chunk *leads*: it says which of its packs will hold it. One that meets
 //! it later waits for that pack, and then pins and checks it like any other. It never waits for the
-//! whole file, as an import does (`rivals.rs`), and not for long: a failure here costs only space.
+//! whole file, as an import does (`concurrent_imports.rs`), and not for long: a failure here costs only space.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
