@@ -143,7 +143,7 @@ impl Accounts {
         })
     }
 
-    /// Has the next request with this token read its record, which another node may have changed.
+    /// Makes the next request with this token read its record, which another node may have changed.
     pub fn read_again(&self, id: TokenId) {
         self.recent.forget(id);
     }

@@ -88,7 +88,7 @@ impl BucketTakeover {
         self.reporter.remaining(selection).await
     }
 
-    /// Has the workers verify the selected repositories, and returns the number of that round.
+    /// Makes the workers verify the selected repositories, and returns the number of that round.
     pub async fn begin_verification(&self, selection: &Selection) -> Result<u64> {
         self.verifier.begin(selection).await
     }

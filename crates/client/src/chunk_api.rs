@@ -124,7 +124,7 @@ impl ChunkApi {
         }
     }
 
-    /// Has the hub hash the `stretch` of a file that follows `prefix`. Returns the longer prefix.
+    /// Makes the hub hash the `stretch` of a file that follows `prefix`. Returns the longer prefix.
     pub(crate) async fn extend_prefix(
         &self,
         prefix: Option<&str>,
@@ -141,7 +141,7 @@ impl ChunkApi {
         Ok(transport.json::<Answer>(answer).await?.prefix)
     }
 
-    /// Has the hub verify files and keep them. It shows signs of life while it reads them.
+    /// Makes the hub verify files and keep them. It shows signs of life while it reads them.
     pub(crate) async fn send_shard(&self, shard: &Shard, prefix: Option<&str>) -> Result<()> {
         let (transport, body) = (&self.client.transport, [Bytes::from(shard.encode())]);
         let attempt = || async {

@@ -1,4 +1,4 @@
-//! Has the kernel stop a process whenever a file is renamed in a folder, with no further help from us.
+//! Makes the kernel stop a process whenever a file is renamed in a folder, with no further help from us.
 //!
 //! A signal to a process wakes one thread, and the others run on until that one has had its turn. So
 //! each thread is sent its own, and the one that has renamed the file stops before its next step.

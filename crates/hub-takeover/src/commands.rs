@@ -54,7 +54,7 @@ impl Migration {
         self.rescue.find_shadowed(name).await
     }
 
-    /// Has every later `verify` copy a shadowed repository into this new one.
+    /// Makes every later `verify` copy a shadowed repository into this new one.
     pub async fn recover_into(
         &self,
         theirs: &legacy::Repository,
@@ -111,7 +111,7 @@ impl Migration {
         self.switcher.advance(name).await
     }
 
-    /// Has workers compare the selected repositories with the legacy hub's. Returns the round.
+    /// Makes workers compare the selected repositories with the legacy hub's. Returns the round.
     pub async fn begin_verification(
         &self,
         selection: &Selection,

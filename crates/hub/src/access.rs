@@ -1,10 +1,10 @@
-//! The doors. Every operation enters a repository through one of them.
+//! The access checks. Every operation on a repository begins with one of them.
 //!
 //! To someone who may not read it, a repository looks exactly as if it did not exist.
 //!
 //! Until a repository switches, the legacy hub decides what its own tokens may do there.
 //!
-//! Invariant: a door judges by the rights that the caller has when it is entered. A client decides how
+//! Invariant: a check uses the rights that the caller has at that moment. A client decides how
 //! long its request takes to arrive, so those that it had at the start prove nothing.
 
 use futures::future::{Either, select};
@@ -143,7 +143,7 @@ impl Hub {
         self.admit(caller, name, Some(opened), Access::Write).await
     }
 
-    /// Has the legacy hub say anew what one of its tokens may do, so that the next door goes by that.
+    /// Makes the legacy hub say anew what one of its tokens may do, so that the next check uses that.
     pub(crate) async fn confirm_token(&self, caller: &Caller, opened: &Repository) -> Result<()> {
         let Some(upstream) = self.upstream() else { return Ok(()) };
         let is_confirmed = Box::pin(hold(|| upstream.confirm_token(caller, opened))).await?;

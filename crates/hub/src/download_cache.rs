@@ -184,7 +184,7 @@ impl Hub {
         Ok(())
     }
 
-    /// Has this node read anew what it remembers of a repository's files.
+    /// Makes this node read anew what it remembers of a repository's files.
     pub fn forget_served(&self, repository: RepositoryId) {
         self.served.forget(repository);
     }

@@ -1,4 +1,4 @@
-//! Keeps the purge of an object from taking a file that its sender was not shown, and that has the same bytes.
+//! Refuses a purge that would also delete a current file which the user's listing did not show.
 //!
 //! A purge goes by content, and `lfs-files` gives each object one path. So a purge is refused if the
 //! head of a branch, or a tag, has the same bytes at another path, or if a branch has them inline.

@@ -1,4 +1,4 @@
-//! Gives what root makes in the embedded bucket to the user who owns it.
+//! Gives the files that the superuser makes in the embedded bucket to the bucket's owner.
 //!
 //! An operator's command that was run with `sudo` would otherwise leave folders in which the node
 //! cannot write. That user can put links in the bucket, and must gain nothing that they lead to.

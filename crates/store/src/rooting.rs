@@ -1,4 +1,4 @@
-//! What a large commit and the request that carries it must know of each other.
+//! The state that a large commit shares with its request, so that it is not cancelled halfway.
 //!
 //! Once such a commit has given some of its inline files their roots, to stop would leave those behind.
 

@@ -1,4 +1,4 @@
-//! Has large files that resemble each other imported one after another, by whichever workers.
+//! Arranges that similar large files are imported one after another, by whichever workers.
 //!
 //! Files that are stored at the same time find none of each other's chunks, and keys that are hashes do
 //! not say which are alike. So a few short windows of each file give it *marks*, and an import first

@@ -164,7 +164,7 @@ impl Client {
         Ok(())
     }
 
-    /// Has the hub keep `files`. If it refuses, packs that we relied on have been collected.
+    /// Makes the hub keep `files`. If it refuses, packs that we relied on have been collected.
     async fn upload(
         &self,
         repository: &Repository,

@@ -1,4 +1,4 @@
-//! Has the hub hash a large file while it is still being sent, so that its shard is answered at once.
+//! Makes the hub hash a large file while it is still being sent, so that its shard is answered at once.
 //!
 //! It is only ever a saving. The shard leaves the hub whatever was not done here.
 

@@ -132,7 +132,7 @@ async fn read(gateway: &Shared, pass: Result<Shown>, body: Body) -> Result<(Pass
     read
 }
 
-/// A shard also lists its packs' chunks, but we believe only our own tables.
+/// A shard also lists its packs' chunks, but we trust only our own tables.
 async fn files(whole: Vec<u8>, meter: &Meter) -> Result<Vec<StatedFile>> {
     // A record of 48 bytes becomes a value of at most 96.
     try_charge(2 * whole.len()).await?;

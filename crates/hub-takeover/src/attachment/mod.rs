@@ -118,7 +118,7 @@ impl Attachment {
         Ok(Seen::read(metadata).await?.is_needed())
     }
 
-    /// Has the store need its hub again, unless that is verified. Returns whether it had been detached.
+    /// Makes the store need its hub again, unless that is verified. Returns whether it had been detached.
     pub(crate) async fn undo_detach(metadata: &Metadata) -> Result<bool> {
         let Seen { attached, version, .. } = Seen::read(metadata).await?;
         let Some(detached) = attached.filter(|it| it.is_detached) else { return Ok(false) };

@@ -1,10 +1,10 @@
 //! The forwarding rule: ask the legacy hub, and *then* see who has authority.
 //!
 //! Invariant (kept): a forwarded write is acknowledged only if one of these holds.
-//! - Any switch has yet to list it: after it landed and was recorded (`write_log.rs`), the
-//!   repository was unsealed or its note stood.
+//! - No switch has listed the refs yet: after it landed and was recorded (`write_log.rs`), the
+//!   repository was unsealed, or the write's note (`pending_writes.rs`) still existed.
 //! - The refs as they stood at the switch show its effect.
-//! - The incarnation that it was sent to has been deleted since, and so owes nothing, and the write
+//! - The incarnation that it was sent to has been deleted since, and the write
 //!   cannot have conflicted with one that was made here after a switch.
 //! - It is a commit whose branch was deleted before the switch, and it has been imported by its id.
 //!

@@ -1,4 +1,5 @@
-//! Has a change of authority wait for forwarded writes that could not be applied anew: all but commits.
+//! Delays a switch until forwarded writes have finished, other than commits, which can be applied anew.
+//! Each such write is announced by a record, its *note*.
 //!
 //! Invariant (kept): a note is written only while its repository is unsealed, and a worker lists
 //! only once every note from before its seal is gone. So a note that still stands after its write

@@ -35,7 +35,7 @@ pub trait OtherNodes: Send + Sync {
     /// False if this node is both a worker and the only gateway.
     fn has_other_roles(&self) -> bool;
 
-    /// Has the node at `url` give `call` to [`answer_call`](crate::answer_call).
+    /// Makes the node at `url` give `call` to [`answer_call`](crate::answer_call).
     fn call(&self, url: &str, call: &Call) -> BoxStream<'static, io::Result<Bytes>>;
 }
 

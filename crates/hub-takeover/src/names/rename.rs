@@ -124,7 +124,7 @@ impl NameRecords {
         Ok(None)
     }
 
-    /// Has the import of `new` take in the commits and tags' messages of a copy that it has left under an old name.
+    /// Makes the import of `new` take in the commits and tags' messages of a copy that it has left under an old name.
     pub(crate) async fn carry_over(&self, old: RepositoryId, new: &Repository) -> Result<()> {
         self.catalog.inherit_tag_messages(old, new.id).await?;
         self.pinned_commits.inherit_pins(old, new.id).await?;

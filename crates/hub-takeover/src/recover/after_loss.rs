@@ -1,5 +1,5 @@
-//! Puts right what one etcd group says of another, after that one has lost writes, and what
-//! `verify` has said, after files are lost.
+//! Repairs records after a loss: those that refer to writes which another etcd group has lost, and
+//! the verdicts of `verify` on files that are lost.
 //!
 //! A backup copies the partitions in an order that keeps them in step. A group that comes back from
 //! old disks is in step with nothing.

@@ -72,7 +72,7 @@ impl Rescue {
         Ok(theirs)
     }
 
-    /// Has every later `verify` copy a shadowed repository into this new one.
+    /// Makes every later `verify` copy a shadowed repository into this new one.
     pub(crate) async fn recover_into(
         &self,
         theirs: &legacy::Repository,

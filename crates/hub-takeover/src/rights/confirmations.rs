@@ -5,7 +5,7 @@
 //!
 //! Invariant: a request goes by an outdated record only if, within one token lifetime, the legacy hub has
 //! said of the token exactly what that record was made from, and has let the token do the same in that
-//! very repository. For a read, it must also refuse strangers.
+//! very repository. For a read, it must also refuse a request without a token.
 //! Any other answer, or none, leads to an examination.
 
 use std::sync::Arc;

@@ -65,7 +65,7 @@ impl TokenRights {
         Ok(self.accounts.authenticate(secret).await?)
     }
 
-    /// Has a token tried where it is untried, even if it is never shown again.
+    /// Arranges for a token to be tried where it is untried, even if it is never shown again.
     pub(crate) fn try_soon(&self, token: &Token, secret: &str) {
         self.round_for(token, secret);
     }

@@ -1,4 +1,15 @@
-//! What each legacy token may do, before and after a switch, and when that ends.
+//! What each legacy token may do, before and after a switch, and when that ends (`docs/legacy-rights.md`).
+//!
+//! To *examine* a token is to ask the legacy hub whose it is, and what it may do under each owner.
+//! To *try* it is to probe its access to one repository. This folder learns rights in those ways;
+//! the `accounts` crate stores them, and `hub/src/access.rs` enforces them.
+//!
+//! | Question | Files |
+//! |---|---|
+//! | Whose is a token? | `tokens`, `new_tokens`, `kept_tokens`, `name_conflicts` |
+//! | May this request go on now? | `permission_checks`, `first_uses`, `confirmations` |
+//! | What may it do after the switch? | `trials`, `late_trials`, `unsupported_scopes` |
+//! | Has it ended? | `revocations`, `revalidation`, `refusals` |
 
 pub(crate) mod confirmations;
 pub(crate) mod first_uses;

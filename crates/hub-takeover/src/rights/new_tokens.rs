@@ -91,7 +91,7 @@ impl TokenRights {
         self.examine_later(secret);
     }
 
-    /// Has a token examined when the legacy hub has time, unless workers can ask about it already.
+    /// Queues a token to be examined when the legacy hub has time, unless workers can ask about it already.
     pub(crate) fn examine_later(&self, secret: &str) {
         let (new_tokens, id) = (&self.new_tokens, id_of(secret));
         let is_queued = new_tokens

@@ -1,4 +1,4 @@
-//! Has a round read what it has not read yet, before it releases the legacy hub: the repositories
+//! Makes a round read what it has not read yet, before it releases the legacy hub: the repositories
 //! that were made here, and the files that only earlier rounds had read.
 //!
 //! A disk can decay without changing any fingerprint (`file_reader.rs`), so only a read shows it.

@@ -118,7 +118,7 @@ pub(crate) struct Verifier {
 }
 
 impl Verifier {
-    /// Has workers compare the selected repositories with the legacy hub's. Returns the round.
+    /// Makes workers compare the selected repositories with the legacy hub's. Returns the round.
     ///
     /// `inventory` is the operator's own list of the legacy hub's repositories.
     pub(crate) async fn begin_verification(

@@ -40,7 +40,7 @@ pub trait Rights: Send + Sync {
         access: Access,
     ) -> Result<Permit>;
 
-    /// Has the next [`Self::permit`] to write ask the upstream again.
+    /// Makes the next [`Self::permit`] to write ask the upstream again.
     fn forget_permit_to_write(&self, token: TokenId, repository: RepositoryId);
 
     /// Asks anew whether the caller's token still stands. `false` if the upstream does not say.

@@ -1,4 +1,4 @@
-//! Has a second member confirm what one member answered through the log.
+//! Makes a second member confirm what one member answered through the log.
 //!
 //! The log makes an answer fresh, but the member still takes it from its own database, in which a
 //! flipped bit can hide a record or bring an old one back.

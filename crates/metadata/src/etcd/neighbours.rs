@@ -1,4 +1,4 @@
-//! Has each group remember how far the others had come, so that none can go back alone unnoticed.
+//! Makes each group remember how far the others had come, so that none can go back alone unnoticed.
 //!
 //! A write to one group often rests on an earlier write to another: a repository on its name in its
 //! owner's index, or the verdict of `verify` on all that it has read. So each batch stores what its

@@ -1,4 +1,4 @@
-//! Has a second member confirm the verdict on each commit (`models/receipts.pml`).
+//! Makes a second member confirm the verdict on each commit (`models/receipts.pml`).
 //!
 //! Each member tests a commit's conditions against its own database, and only one answers. So a batch
 //! makes every member write down what it has decided. The batch stores its number, and each commit

@@ -130,7 +130,7 @@ impl Store {
         transaction.put(&Wanted::key(self.metadata(), pack), &wanted);
     }
 
-    /// Has each copy of a pack read, and a damaged one replaced. If this fails, the next reader or the
+    /// Queues a pack, so that each copy is read and a damaged one replaced. If this fails, the next reader or the
     /// scrub finds the damage again.
     pub(crate) async fn suspect(&self, pack: &Hash, record: &PackRecord) {
         let key = Wanted::key(self.metadata(), pack);

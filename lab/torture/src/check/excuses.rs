@@ -1,4 +1,4 @@
-//! Which fault excuses which failure. `docs/promises.md` has the same rules as a table.
+//! Which fault excuses which failure.
 //!
 //! A fault excuses nothing before it struck or after its repair. A struck node excuses only the
 //! requests that were sent or steered to it. A struck member of an engine excuses only those that need that
