@@ -58,6 +58,8 @@ pub(super) fn make_room_for_files(count: u32) {
 /// Makes the arena for bytes that are cached, fetched or packed. Only it may have huge pages.
 pub(super) fn arrange_memory(limits: &Limits) {
     keep_freed_memory();
+    #[cfg(target_env = "gnu")]
+    grow_system_heaps_at_once();
     let arena_bytes = limits.cache_memory + limits.read_memory + limits.upload_memory;
     if let Err(error) = Buffer::reserve(arena_bytes) {
         tracing::warn!(%error, "cannot reserve memory for the cache, so reads will cost more");
@@ -89,6 +91,20 @@ fn keep_freed_memory() {
         safe fn mi_option_set_default(option: c_int, value: c_long);
     }
     mi_option_set_default(PURGE_DELAY_MS, 10_000);
+}
+
+/// SQLite uses the system's allocator, which by default calls `mprotect` for each page that it adds.
+/// Under load each call waits for tens of milliseconds, and page faults wait behind it
+/// (`journal/first-seconds.md`). A heap's pages are still resident only once they are used.
+#[cfg(target_env = "gnu")]
+#[allow(unsafe_code, reason = "the standard library does not offer this call")]
+fn grow_system_heaps_at_once() {
+    /// `M_TOP_PAD` in malloc.h.
+    const GROWTH_BYTES: c_int = -2;
+    unsafe extern "C" {
+        safe fn mallopt(option: c_int, value: c_int) -> c_int;
+    }
+    mallopt(GROWTH_BYTES, 64 << 20);
 }
 
 pub(super) fn host_name() -> String {
