@@ -235,6 +235,64 @@ paths:
       responses:
         "200": { description: Done }
         default: { $ref: "#/components/responses/Error" }
+  /api/prune/{name}:
+    parameters:
+      - { name: name, in: path, required: true, schema: { type: string }, example: models/ada/llama }
+    post:
+      summary: Purge the large files that only a repository's old commits have
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [rule]
+              properties:
+                rule: { $ref: "#/components/schemas/Retention" }
+                dry_run: { type: boolean }
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  dry_run: { type: boolean }
+                  files:
+                    type: array
+                    items:
+                      type: object
+                      properties: { sha256: { type: string }, size: { type: integer }, path: { type: string }, committed_at: { type: integer } }
+                  logical_bytes: { type: integer }
+                  freed_bytes: { type: [integer, "null"], description: Only a dry run has it. }
+                  freed_is_upper_bound: { type: boolean }
+        default: { $ref: "#/components/responses/Error" }
+  /api/prune-rule/{name}:
+    parameters:
+      - { name: name, in: path, required: true, schema: { type: string }, example: models/ada/llama }
+    get:
+      summary: A repository's standing rule
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { oneOf: [{ type: "null" }, { $ref: "#/components/schemas/Retention" }] } } }
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      summary: Set it
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Retention" } } }
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { $ref: "#/components/schemas/Retention" } } }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      summary: Remove it
+      responses:
+        "200": { description: Done }
+        default: { $ref: "#/components/responses/Error" }
   /api/quotas:
     get:
       summary: List the quotas, each with an estimate of its use
@@ -798,6 +856,12 @@ components:
         size: { type: integer }
         created_at: { type: integer }
         origins: { type: array, items: { type: integer } }
+    Retention:
+      description: What a prune keeps besides heads and tags. At least one must be given.
+      type: object
+      properties:
+        keep_last: { type: [integer, "null"], minimum: 1 }
+        keep_days: { type: [integer, "null"], minimum: 1 }
     Usage:
       description: The lengths of the distinct files of each of an account's repositories, and its quota.
       type: object

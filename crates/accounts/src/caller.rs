@@ -189,6 +189,11 @@ impl Caller {
         Self { who: Who::Anonymous { has_bad_token: false }, secret: None }
     }
 
+    /// The operator, for what a worker does by itself because of an order that was given earlier.
+    pub fn for_standing_orders() -> Self {
+        Self { who: Who::Operator(TokenId::ANONYMOUS), secret: None }
+    }
+
     /// Someone who showed a token that is unknown, revoked or expired. They too are anonymous.
     pub fn with_bad_token() -> Self {
         Self { who: Who::Anonymous { has_bad_token: true }, secret: None }

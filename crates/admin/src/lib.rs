@@ -60,6 +60,8 @@ pub struct Services {
     pub catalog: Catalog,
     /// Collection, check and scrub.
     pub collector: Collector,
+    /// Pruning, and its standing rules.
+    pub pruner: tessera_pruning::Pruner,
     /// Second copies, and the life of cells.
     pub copies: tessera_copies::Copies,
     /// What a collection may do, unless its request says otherwise.

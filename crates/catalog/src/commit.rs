@@ -70,7 +70,7 @@ pub struct Proposal {
 }
 
 /// Rewritten by every commit that adds a file, and for every new branch or tag. A purge that has
-/// searched those for [twins](crate::Twin) is made on condition of its version.
+/// searched those for [twins](crate::Twin) is made on condition of its version, and so is a prune.
 ///
 /// There is one for each size, so that a stream of other files does not hold a purge up, and one
 /// that stands for all sizes.

@@ -33,6 +33,10 @@ pub enum Error {
     FileAndFolder(String),
     #[error("the default branch cannot be deleted")]
     MainBranch,
+    #[error("only a branch can be squashed, and this is a tag")]
+    SquashOfATag,
+    #[error("say what a prune is to keep: give keep_last, keep_days or both")]
+    NothingKept,
     #[error(
         "this repository is a bucket's, which is private, and has no history, branches or tags"
     )]
@@ -92,6 +96,8 @@ impl Error {
             | Self::InvalidCursor
             | Self::FileAndFolder(_)
             | Self::MainBranch
+            | Self::SquashOfATag
+            | Self::NothingKept
             | Self::OnlyKeys
             | Self::KeysNotSwitched
             | Self::TakenOver

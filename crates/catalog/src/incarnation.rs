@@ -7,13 +7,14 @@ use tessera_store::{Claimed, Precedence, RepositoryId, Retired, Tenure};
 
 use crate::paths::{IndexedFromStart, LastAdded, LastForwarded};
 use crate::pushed::Pushed;
+use crate::squash::Squashed;
 use crate::tree::{Node, is_half_full};
 use crate::{
     Acknowledged, AppliedAnew, BranchQueue, Catalog, Commit, Conventions, DroppedCommit,
     EarlyPurge, ExpectedReturn, FewestDigits, FileAdded, ForwardedCommit, ImportedRef, LateCommit,
     MissingFile, Pending, PinnedCommit, PointerLength, ProbablyDeleted, ReadBack, Ref, RefChange,
-    RefsWritten, RepositoryName, RepositoryRecord, Result, RevivedRef, Spoiled, TagMessage,
-    TagObject,
+    RefsWritten, RepositoryName, RepositoryRecord, Result, RevivedRef, Spoiled, StandingRule,
+    TagMessage, TagObject,
 };
 
 /// Leads from an id back to its name, which never changes.
@@ -68,6 +69,7 @@ impl Catalog {
         self.copy_table::<PointerLength>(from, to, |_| true).await?;
         self.copy_table::<IndexedFromStart>(from, to, |_| true).await?;
         self.copy_table::<LastAdded>(from, to, |_| true).await?;
+        self.copy_table::<Squashed>(from, to, |_| true).await?;
         self.copy_table::<Node>(from, to, |_| true).await?;
         self.copy_table::<Commit>(from, to, |key| commits.binary_search(key).is_ok()).await
     }
@@ -111,6 +113,8 @@ impl Catalog {
         self.metadata.delete_all(id.key::<Precedence>()).await?;
         self.metadata.delete_all(id.key::<Claimed>()).await?;
         self.metadata.delete_all(id.key::<Pushed>()).await?;
+        self.metadata.delete_all(id.key::<Squashed>()).await?;
+        self.metadata.delete_all(id.key::<StandingRule>()).await?;
         self.metadata.delete_all(id.key::<Commit>()).await?;
         self.metadata.delete_all(id.key::<Node>()).await?;
         Ok(self.metadata.delete_all(id.key::<Incarnation>()).await?)

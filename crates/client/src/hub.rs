@@ -174,6 +174,21 @@ impl Client {
         transport.retry("setting the default branch", attempt).await.map(drop)
     }
 
+    /// Calls any `route` below `/api/`, once, and gives the hub long to answer.
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        route: &str,
+        body: Option<&Value>,
+    ) -> Result<T> {
+        const STALL_TIMEOUTS: u32 = 60;
+        let transport = &self.transport;
+        let request =
+            transport.request(method, &transport.url(["api"].into_iter().chain(route.split('/'))));
+        let request = body.into_iter().fold(request, |request, body| request.json(body));
+        transport.json(transport.send_patiently(request, &STALL_TIMEOUTS.into()).await?).await
+    }
+
     /// Whether a repository has no commit at all, as on some legacy hubs. Fails if it does not exist.
     pub(crate) async fn is_empty(&self, repository: &Repository) -> Result<bool> {
         let (transport, url) = (&self.transport, self.api_url(repository, &[]));

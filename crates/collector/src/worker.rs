@@ -86,7 +86,8 @@ impl Collector {
         Ok(self.duty(job).set_pace(change).await?)
     }
 
-    fn duty(&self, job: Job) -> Duty<'_> {
+    /// A job as a duty, whose pace other work may follow too.
+    pub fn duty(&self, job: Job) -> Duty<'_> {
         let (name, number) = match job {
             Job::Collection => ("collection", 0),
             Job::Scrub => ("scrub", 1),

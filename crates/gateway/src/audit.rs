@@ -38,7 +38,7 @@ impl Audit {
         caller: &Caller,
         admission: impl Future<Output = Result<T, HubError>>,
         subjects: impl IntoIterator<Item = Value>,
-        action: impl Future<Output = Result<(), HubError>>,
+        action: impl Future<Output = Result<(), impl Into<Error>>>,
     ) -> Result<()> {
         if self.log.is_some() {
             self.admit(caller, admission).await?;
@@ -75,11 +75,11 @@ impl Audit {
         self,
         caller: &Caller,
         subjects: impl IntoIterator<Item = Value>,
-        action: impl Future<Output = Result<(), HubError>>,
+        action: impl Future<Output = Result<(), impl Into<Error>>>,
     ) -> Result<()> {
         let details = subjects.into_iter().map(|subject| subject.to_string()).collect();
-        let Some(log) = self.log else { return Ok(action.await?) };
-        let action = async { Ok::<_, Error>(action.await?) };
+        let action = async { action.await.map_err(Into::into) };
+        let Some(log) = self.log else { return action.await };
         let status =
             |outcome: &Result<()>| outcome.as_ref().map_or_else(|it| it.status.as_u16(), |()| 200);
         // Purges and deletions are how a full disk gets room again.

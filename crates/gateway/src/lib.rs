@@ -34,6 +34,7 @@ use tessera_admission::Admission;
 use tessera_http::Limits;
 use tessera_hub::Hub;
 use tessera_peers::Steering;
+use tessera_pruning::Pruner;
 
 pub use crate::browsers::Browsers;
 use crate::compat::cookies::FIRST_COOKIE;
@@ -80,6 +81,7 @@ struct Gateway {
     settings: Settings,
     limits: Limits,
     cards: api::Cards,
+    pruner: Pruner,
 }
 
 type Shared = Arc<Gateway>;
@@ -87,7 +89,8 @@ type Shared = Arc<Gateway>;
 /// Every route that clients use.
 pub fn router(hub: Hub, settings: Settings) -> Router {
     let limits = Limits::new(settings.request_memory_bytes);
-    let gateway = Arc::new(Gateway { hub, settings, limits, cards: api::Cards::new() });
+    let pruner = Pruner::new(hub.clone(), settings.audit_log.clone());
+    let gateway = Arc::new(Gateway { hub, pruner, settings, limits, cards: api::Cards::new() });
     Router::new()
         .merge(api::routes())
         .merge(lfs::routes())

@@ -119,11 +119,20 @@ impl Hub {
         let purged = self.purge_unshared(repository.id, searched).await;
         self.explain_by_deletion(&repository, purged).await?;
         self.purge_unsearched(repository.id, &others).await?;
-        let old_copies = self.purge_old_copies(&repository, files).await;
+        self.spread_purge(&repository, files).await
+    }
+
+    /// Makes a purge hold on every gateway, and under the repository's other names.
+    pub(crate) async fn spread_purge(
+        &self,
+        repository: &Repository,
+        files: &[Sha256],
+    ) -> Result<()> {
+        let old_copies = self.purge_old_copies(repository, files).await;
         self.served.forget_everywhere(repository.id).await;
         let old_copies = old_copies?;
         if let Some(upstream) = self.upstream() {
-            hold(|| upstream.index_purge(&repository, &old_copies, files)).await?;
+            hold(|| upstream.index_purge(repository, &old_copies, files)).await?;
         }
         Ok(())
     }

@@ -59,13 +59,18 @@ impl Hub {
                 || self.history(caller, name, &revision, cursor.as_deref(), COMMITS_ON_A_PAGE);
             let page = hold(read_page).await?;
             let commits: Vec<_> = page.items.iter().map(|entry| entry.id).collect();
+            let oldest = commits.last().copied().unwrap_or(*commit);
             let files = stream::iter(commits)
                 .map(|commit| hold(move || self.file_at(caller, name, commit, path)))
                 .buffered(COMMITS_AT_ONCE);
             let differs = files.try_any(|file| ready(file.is_some_and(|it| it.etag() != etag)));
             match (differs.await?, page.next) {
                 (false, Some(next)) => cursor = Some(next),
-                (differs, _) => break differs,
+                (true, _) => break true,
+                // A squash hides the versions before it.
+                (false, None) => {
+                    break hold(|| self.catalog.is_squash(*repository, oldest)).await?;
+                }
             }
         };
         self.overwrites.known.insert(key, was_overwritten);

@@ -3,33 +3,28 @@
 //! A purge goes by content, and `lfs-files` gives each object one path. So a purge is refused if the
 //! head of a branch, or a tag, has the same bytes at another path, or if a branch has them inline.
 //!
-//! Invariant (saved): a commit rewrites [`FileAdded`] in its own transaction, and a purge is made only
-//! if that has not changed since it searched. A new branch or tag rewrites that record too. And a file
+//! Invariant (saved): an object is purged behind [`Fences`] that were read before the search. And a file
 //! that was no object, and so needed no search, is purged only if it still is none.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-use futures::TryFutureExt;
-use tessera_catalog::{Error as CatalogError, FileAdded, Twin};
+use tessera_catalog::{Error as CatalogError, Twin};
 use tessera_chunking::Sha256;
-use tessera_metadata::Version;
 use tessera_store::{Purged, Queue, RepositoryId};
 use tokio::time::Instant;
 
+use crate::fences::{Fences, LONGEST_RACING};
 use crate::{Error, Hub, Result, hold};
 
 const ROOTS_AT_ONCE: usize = 1000;
-/// A purge searches again for this long while commits keep overtaking it.
-const LONGEST_RACING: Duration = Duration::from_secs(120);
 
 /// Objects and their sizes.
 type Sizes = BTreeMap<Sha256, u64>;
 
-/// Objects whose bytes no other file had at these versions of [`FileAdded`].
+/// Objects whose bytes no other file had when these fences had been read.
 pub(crate) struct Unshared {
     pub(crate) objects: Sizes,
-    versions: BTreeMap<Option<u64>, Option<Version>>,
+    fences: Fences,
 }
 
 /// How far a purge has come, which decides what becomes of it if it finds shared bytes.
@@ -90,12 +85,10 @@ impl Hub {
     ) -> Result<()> {
         let (began, mut queue) = (Instant::now(), Queue::default());
         while !left.objects.is_empty() {
-            let (batch, sizes): (Vec<Sha256>, BTreeSet<u64>) =
-                left.objects.iter().take(Purged::AT_ONCE).unzip();
-            let fences = sizes.into_iter().map(Some).chain([None]);
-            let fences = fences.map(|it| (FileAdded::key(repository, it), left.versions[&it]));
-            if self.store.purge_behind(repository, &batch, &Vec::from_iter(fences), &queue).await? {
-                batch.iter().for_each(|sha256| _ = left.objects.remove(sha256));
+            let batch = left.objects.iter().take(Purged::AT_ONCE);
+            let batch = Vec::from_iter(batch.map(|(sha256, size)| (*sha256, *size)));
+            if left.fences.purge(&self.store, &batch, &queue).await? {
+                batch.iter().for_each(|(sha256, _)| _ = left.objects.remove(sha256));
                 (stage, queue) = (stage.max(Stage::Begun), Queue::default());
             } else if began.elapsed() < LONGEST_RACING {
                 left = self.search_other_paths(repository, left.objects, stage).await?;
@@ -112,14 +105,11 @@ impl Hub {
         mut objects: Sizes,
         stage: Stage,
     ) -> Result<Unshared> {
+        let fences =
+            Fences::read(&self.store, repository, objects.values().copied().collect()).await?;
         if objects.is_empty() {
-            return Ok(Unshared { objects, versions: BTreeMap::new() });
+            return Ok(Unshared { objects, fences });
         }
-        let sizes = BTreeSet::from_iter(objects.values().copied().map(Some).chain([None]));
-        let fences = Vec::from_iter(sizes.iter().map(|it| FileAdded::key(repository, *it)));
-        let found = hold(|| self.store.metadata().get_many(&fences).err_into::<CatalogError>());
-        let versions = found.await?.into_iter().map(|found| Some(found?.version));
-        let versions = sizes.into_iter().zip(versions).collect();
         // A file with the bytes of an object that has been purged already is gone too.
         let hashes = Vec::from_iter(objects.keys().copied());
         let purged = hold(|| self.store.purged(repository, &hashes)).await?;
@@ -135,6 +125,6 @@ impl Hub {
                 Stage::Begun | Stage::AtLateUploads => _ = objects.remove(&sha256),
             }
         }
-        Ok(Unshared { objects, versions })
+        Ok(Unshared { objects, fences })
     }
 }

@@ -117,6 +117,25 @@ impl Hub {
         hold(|| self.catalog.set_default_branch(&repository, branch)).await
     }
 
+    /// Gives a branch a history of one commit, with the files that it has now. No file is purged.
+    pub async fn squash(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        branch: &str,
+        message: &str,
+    ) -> Result<()> {
+        if message.len() > MAX_MESSAGE_BYTES {
+            return Err(too_large("a commit's message", "128 KiB", "put the rest in a file"));
+        }
+        let repository = self.open_switched(caller, name, Access::Write).await?;
+        if hold(|| self.catalog.has_keys(name, repository.id)).await? {
+            return Err(CatalogError::OnlyKeys.into());
+        }
+        let new = (branch.strip_prefix("refs/heads/").unwrap_or(branch), CommitId::random());
+        hold(|| self.catalog.squash(&repository, new, message, caller.name())).await
+    }
+
     /// Deletes a branch or tag.
     pub async fn delete_ref(
         &self,

@@ -36,7 +36,7 @@ pub struct Duty<'a> {
     pub metadata: &'a Metadata,
     /// What logs call it.
     pub name: &'static str,
-    /// The key of its pace. No two duties have the same.
+    /// The key of its pace. Duties that have the same are paused together.
     pub number: u8,
 }
 

@@ -282,6 +282,16 @@ impl Store {
         self.patiently(|| self.commit(transaction.clone())).await.map(drop)
     }
 
+    /// Which of these files are marked as [`Returned`].
+    pub async fn have_returned(
+        &self,
+        repository: RepositoryId,
+        files: &[Sha256],
+    ) -> Result<Vec<bool>> {
+        let keys = Vec::from_iter(files.iter().map(|sha256| Returned::key(repository, sha256)));
+        Ok(self.metadata().get_many(&keys).await?.iter().map(Option::is_some).collect())
+    }
+
     /// For each of these files that is marked as [`Returned`], the version of its root or tombstone.
     /// While that stands, it has neither gone nor come back.
     pub async fn versions_of_returned(
@@ -289,9 +299,8 @@ impl Store {
         repository: RepositoryId,
         files: &[Sha256],
     ) -> Result<Vec<Version>> {
-        let keys = Vec::from_iter(files.iter().map(|sha256| Returned::key(repository, sha256)));
-        let marks = files.iter().zip(self.metadata().get_many(&keys).await?);
-        let returned = Vec::from_iter(marks.filter_map(|(sha256, mark)| mark.and(Some(*sha256))));
+        let marks = files.iter().zip(self.have_returned(repository, files).await?);
+        let returned = Vec::from_iter(marks.filter_map(|(sha256, has)| has.then_some(*sha256)));
         let mut versions = Vec::new();
         for batch in returned.chunks(MAX_OPERATIONS / 2) {
             let keys =

@@ -1,5 +1,6 @@
 //! The `tessera` binary: a node, the operator's commands, and the client.
 
+mod asker;
 mod client;
 mod commands;
 mod confirm;

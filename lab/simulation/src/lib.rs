@@ -39,7 +39,10 @@ mod trace;
 mod weather;
 mod world;
 
-pub use overtaking::{Rival, failures_that_free_a_name, overtake_every_request};
+pub use overtaking::{
+    Rival, failures_that_free_a_name, overtake_every_request, versions_kept_for_a_week,
+    wrong_prunes,
+};
 pub use promises::{Promise, Violation};
 pub use schedule::{BUGS, Outcome, Schedule, Story};
 pub use search::{Findings, search};

@@ -1,6 +1,9 @@
 //! Whatever overtakes a request, and wherever, it is answered as if it had come before or after.
 
-use lab_simulation::{Rival, failures_that_free_a_name, overtake_every_request};
+use lab_simulation::{
+    Rival, failures_that_free_a_name, overtake_every_request, versions_kept_for_a_week,
+    wrong_prunes,
+};
 
 fn assert_answers_rightly(rival: Rival) {
     let (races, wrong) = overtake_every_request(rival);
@@ -53,4 +56,24 @@ fn a_switch_and_then_a_purge_may_overtake_any_request() {
 fn a_deletion_that_was_refused_frees_no_name_whichever_call_fails() {
     assert_eq!(failures_that_free_a_name(None), [0; 0]);
     assert!(!failures_that_free_a_name(Some("BUG_FAILED_WITHDRAWAL_IGNORED")).is_empty());
+}
+
+#[test]
+fn a_prune_leaves_what_any_racing_write_holds() {
+    assert_eq!(wrong_prunes(None), [""; 0]);
+}
+
+#[test]
+fn a_prune_without_its_fences_is_caught() {
+    for bug in ["BUG_PURGE_UNFENCED", "BUG_SEARCH_BEFORE_FENCES"] {
+        let wrong = wrong_prunes(Some(bug));
+        for write in ["TagTheOldest", "BranchAtTheSecond", "CommitTheOldest"] {
+            assert!(wrong.iter().any(|race| race.contains(write)), "{bug} and {write}");
+        }
+    }
+}
+
+#[test]
+fn a_prune_by_days_keeps_whatever_a_branch_had_in_those_days() {
+    assert_eq!(versions_kept_for_a_week(), [vec![0, 1, 2, 3], vec![3], vec![]]);
 }

@@ -16,6 +16,7 @@ mod estate;
 pub mod grants;
 pub(crate) mod guard;
 mod metrics;
+mod pruning;
 mod requests;
 mod sharing;
 
@@ -38,6 +39,7 @@ impl Admin {
             .merge(estate::routes())
             .merge(keys::routes())
             .merge(migration::routes())
+            .merge(pruning::routes())
             .merge(quotas::routes())
             .merge(requests::routes())
             .merge(sharing::routes())

@@ -11,6 +11,7 @@ mod listing;
 mod objects;
 mod ollama;
 mod paging;
+mod pruning;
 mod raw;
 mod refs;
 mod repositories;
@@ -60,6 +61,12 @@ pub(crate) fn routes() -> Router<Shared> {
         (api_paths("/refs"), get(refs::list)),
         (api_paths("/branch/{*revision}"), post(refs::create_branch).delete(refs::delete_branch)),
         (api_paths("/tag/{*revision}"), post(refs::create_tag).delete(refs::delete_tag)),
+        (api_paths("/super-squash/{*revision}"), post(pruning::squash)),
+        (api_paths("/prune"), post(pruning::prune)),
+        (
+            api_paths("/prune-rule"),
+            get(pruning::rule).put(pruning::set_rule).delete(pruning::remove_rule),
+        ),
         (api_paths("/lfs-files"), get(objects::list)),
         (api_paths("/lfs-files/batch"), post(objects::purge)),
         (api_paths("/lfs-files/duplicate"), post(objects::copy)),

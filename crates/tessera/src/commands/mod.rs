@@ -16,6 +16,7 @@ mod ls;
 mod migrate;
 mod org;
 mod pace;
+mod prune;
 mod pull;
 mod push;
 mod quota;
@@ -39,6 +40,7 @@ pub(crate) enum Command {
     Ls(ls::Args),
     Log(log::Args),
     DefaultBranch(default_branch::Args),
+    Prune(prune::Args),
     Serve(serve::Args),
     Config(config::Args),
     Status(status::Args),
@@ -67,6 +69,7 @@ impl Command {
             Self::Ls(args) => ls::run(args, output).await,
             Self::Log(args) => log::run(args, output).await,
             Self::DefaultBranch(args) => default_branch::run(args, output).await,
+            Self::Prune(args) => prune::run(args, output).await,
             Self::Serve(args) => serve::run(args, output).await,
             Self::Config(args) => config::run(args, output, matches),
             Self::Status(args) => status::run(args, output).await,

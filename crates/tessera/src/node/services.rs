@@ -110,6 +110,7 @@ impl Assembly {
         let catalog = hub.catalog().clone();
         let collector = Collector::new(store.clone(), catalog.clone(), Default::default());
         let collection = settings.collection.options();
+        let pruner = tessera_pruning::Pruner::new(hub.clone(), Some(audit_log.clone()));
 
         let mut registry = Registry::with_prefix("tessera");
         metadata.register_metrics(&mut registry);
@@ -128,6 +129,8 @@ impl Assembly {
             workers.spawn(super::cell_keys::keep_reloading(config, engines.opened_buckets()));
         }
         if settings.roles.contains(&Role::Worker) {
+            let interval = settings.collection.prune_interval;
+            workers.spawn(pruner.clone().keep_pruning(interval, signals.signal()));
             let rhythm = settings.collection.collecting();
             workers.spawn(collector.clone().keep_collecting(
                 rhythm,
@@ -231,6 +234,7 @@ impl Assembly {
             audit_log,
             catalog,
             collector,
+            pruner,
             copies,
             collection,
             migration: migration.clone(),

@@ -30,6 +30,10 @@ pub(crate) struct Collection {
     #[arg(long, env = "TESSERA_UPLOAD_TIMEOUT", value_name = "TIME", default_value = "1d")]
     #[arg(value_parser = parse_duration)]
     upload_timeout: Duration,
+    /// How often a worker applies the standing rules of `tessera prune`, or 0s for never
+    #[arg(long, env = "TESSERA_PRUNE_INTERVAL", value_name = "TIME", default_value = "1h")]
+    #[arg(value_parser = parse_duration)]
+    pub(crate) prune_interval: Duration,
     /// How often every stored byte is read and verified, or 0s for never
     #[arg(long, env = "TESSERA_SCRUB_INTERVAL", value_name = "TIME", default_value = "30d")]
     #[arg(value_parser = parse_duration)]

@@ -5,6 +5,7 @@ mod damage;
 mod load;
 mod metadata;
 mod popular_base;
+mod pruning;
 mod races;
 mod reclaiming;
 mod runbooks;

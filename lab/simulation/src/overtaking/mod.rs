@@ -3,6 +3,8 @@
 //! Nothing is left to chance here. The request must get the answer, and leave the repository, as it
 //! would wholly before its rival or wholly after. If it is refused, nobody may have seen it take effect.
 
+mod history;
+mod pruning;
 pub(crate) mod requests;
 mod scene;
 mod withdrawals;
@@ -16,6 +18,7 @@ use futures::future::join;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+pub use self::pruning::{versions_kept_for_a_week, wrong_prunes};
 use self::requests::{Answer, Request};
 pub use self::scene::Rival;
 use self::scene::{Beginning, Scene};

@@ -1,0 +1,56 @@
+//! Makes a purge conditional on the search that came before it (`models/twins.pml`, `prune.pml`).
+//!
+//! Invariant (saved): a commit rewrites [`FileAdded`] in its own transaction, and so does a new branch or
+//! tag. A purge reads those records, then searches, and is made only if they have not changed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::TryFutureExt;
+use tessera_catalog::{Error as CatalogError, FileAdded};
+use tessera_chunking::Sha256;
+use tessera_metadata::Version;
+use tessera_runtime::fault;
+use tessera_store::{Purged, Queue, RepositoryId, Store};
+
+use crate::{Result, hold};
+
+/// A purge searches again for this long while commits keep overtaking it.
+pub(crate) const LONGEST_RACING: Duration = Duration::from_secs(120);
+
+/// The versions of [`FileAdded`] for some sizes, from before a search.
+pub(crate) struct Fences {
+    repository: RepositoryId,
+    versions: BTreeMap<Option<u64>, Option<Version>>,
+}
+
+impl Fences {
+    pub(crate) async fn read(
+        store: &Store,
+        repository: RepositoryId,
+        sizes: BTreeSet<u64>,
+    ) -> Result<Self> {
+        let any_size = (!sizes.is_empty()).then_some(None);
+        let sizes = Vec::from_iter(any_size.into_iter().chain(sizes.into_iter().map(Some)));
+        let keys = Vec::from_iter(sizes.iter().map(|it| FileAdded::key(repository, *it)));
+        let found = hold(|| store.metadata().get_many(&keys).err_into::<CatalogError>()).await?;
+        let versions = found.into_iter().map(|found| Some(found?.version));
+        Ok(Self { repository, versions: sizes.into_iter().zip(versions).collect() })
+    }
+
+    /// Purges at most [`Purged::AT_ONCE`] files of those sizes, unless the search is out of date.
+    /// Returns whether it did.
+    pub(crate) async fn purge(
+        &self,
+        store: &Store,
+        batch: &[(Sha256, u64)],
+        queue: &Queue,
+    ) -> Result<bool> {
+        assert!(batch.len() <= Purged::AT_ONCE, "one transaction has room for no more");
+        let (files, sizes): (Vec<Sha256>, BTreeSet<u64>) = batch.iter().copied().unzip();
+        let sizes = sizes.into_iter().map(Some).chain([None]);
+        let fences = sizes.map(|it| (FileAdded::key(self.repository, it), self.versions[&it]));
+        let fences = Vec::from_iter(fences.filter(|_| !fault::planted("BUG_PURGE_UNFENCED")));
+        Ok(store.purge_behind(self.repository, &files, &fences, queue).await?)
+    }
+}

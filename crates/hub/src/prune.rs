@@ -1,0 +1,174 @@
+//! Purges the large files that only old commits name (`models/prune.pml`).
+//!
+//! Invariant (saved): at the instant that a file goes, a commit names it, and no ref or kept commit holds
+//! it. Each batch is purged behind [`Fences`] that were read before the refs were.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::TryFutureExt;
+use tessera_accounts::{Access, Caller};
+use tessera_catalog::{
+    Error as CatalogError, Outdated, OutdatedFile, Repository, RepositoryName, Retention,
+};
+use tessera_metadata::FormatLevel;
+use tessera_runtime::fault;
+use tessera_store::{Purged, Queue};
+use tokio::time::Instant;
+
+use crate::fences::{Fences, LONGEST_RACING};
+use crate::{Error, Hub, Result, hold};
+
+const ROOTS_AT_ONCE: usize = 500;
+
+/// For so long, a standing rule leaves a file that has come back. That is the time to commit or tag it.
+const RESPITE: Duration = Duration::from_hours(24);
+
+/// Who wants a prune.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Occasion {
+    /// Somebody has just asked for it.
+    Request,
+    /// The repository's standing rule. The prune stops if that changes.
+    StandingRule,
+}
+
+/// A prune that has taken nothing yet.
+pub struct Prune {
+    /// Where it takes place.
+    pub repository: Repository,
+    standing_rule: Option<Retention>,
+    outdated: Outdated,
+}
+
+impl Prune {
+    /// The most that it takes. It leaves any of these that is committed or tagged in time.
+    pub fn files(&self) -> Vec<OutdatedFile> {
+        self.outdated.files.values().cloned().collect()
+    }
+}
+
+impl Hub {
+    /// Opens a repository that the caller may prune.
+    pub async fn open_to_prune(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+    ) -> Result<Repository> {
+        let repository = self.open_irrevocably(caller, name).await?;
+        // A recovery brings its refs one by one, and a later one may hold any file.
+        let may_lack_refs = repository.grants.is_some() && self.may_still_import().await?;
+        if !repository.authority.is_switched() || may_lack_refs {
+            return Err(Error::NotYetSwitched(repository.name));
+        }
+        if hold(|| self.catalog.has_keys(name, repository.id)).await? {
+            return Err(CatalogError::OnlyKeys.into());
+        }
+        // The commits of older nodes do not rewrite the fences.
+        let is_upgraded = self.store.metadata().require_format(FormatLevel::TWO);
+        is_upgraded.err_into::<CatalogError>().await?;
+        Ok(repository)
+    }
+
+    /// A repository's standing rule, for one who may write to it.
+    pub async fn standing_rule(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+    ) -> Result<Option<Retention>> {
+        let repository = self.open(caller, name, Access::Write).await?;
+        let rule = hold(|| self.catalog.standing_rule(repository.id)).await;
+        self.fail_if_deleted(&repository, rule).await
+    }
+
+    async fn may_still_import(&self) -> Result<bool> {
+        match &self.takeover_records {
+            Some(records) => hold(|| records.needs_upstream()).await,
+            None => Ok(self.upstream().is_some()),
+        }
+    }
+
+    /// Finds what a prune would take. It changes nothing.
+    pub async fn plan_prune(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        retention: Retention,
+        occasion: Occasion,
+    ) -> Result<Prune> {
+        retention.check()?;
+        let repository = self.open_to_prune(caller, name).await?;
+        let find = || self.find_prunable(&repository, retention, occasion);
+        let outdated = self.fail_if_deleted(&repository, hold(find).await).await?;
+        let standing_rule = (occasion == Occasion::StandingRule).then_some(retention);
+        Ok(Prune { repository, standing_rule, outdated })
+    }
+
+    async fn find_prunable(
+        &self,
+        repository: &Repository,
+        retention: Retention,
+        occasion: Occasion,
+    ) -> Result<Outdated> {
+        // `migrate verify` imports a late commit first, and gives it a branch afterwards.
+        let only_reached = repository.is_from_the_hub() && self.may_still_import().await?;
+        let id = repository.id;
+        let mut outdated = self.catalog.find_outdated(id, retention, only_reached).await?;
+        for batch in Vec::from_iter(outdated.files.keys().copied()).chunks(ROOTS_AT_ONCE) {
+            let (roots, returned) =
+                (self.store.roots(id, batch).await?, self.store.have_returned(id, batch).await?);
+            for ((sha256, root), has_returned) in batch.iter().zip(roots).zip(returned) {
+                let has_respite = has_returned && occasion == Occasion::StandingRule;
+                let file = outdated.files.remove(sha256).expect("it was listed");
+                let root = root.filter(|it| !it.inline);
+                if let Some(root) = root.filter(|it| !has_respite || it.created.age() >= RESPITE) {
+                    // A legacy pointer may state another size, and fences go by the true one.
+                    outdated.files.insert(*sha256, OutdatedFile { size: root.size, ..file });
+                }
+            }
+        }
+        Ok(outdated)
+    }
+
+    /// Carries a prune out, and returns what it took. If it fails, it may have taken some files.
+    pub async fn prune(&self, prune: Prune) -> Result<Vec<OutdatedFile>> {
+        let (repository, mut taken) = (prune.repository.clone(), Vec::new());
+        let outcome = self.purge_outdated(prune, &mut taken).await;
+        if !taken.is_empty() {
+            let files = Vec::from_iter(taken.iter().map(|file| file.sha256));
+            self.spread_purge(&repository, &files).await?;
+        }
+        self.explain_by_deletion(&repository, outcome).await.map(|()| taken)
+    }
+
+    async fn purge_outdated(&self, prune: Prune, taken: &mut Vec<OutdatedFile>) -> Result<()> {
+        let Prune { repository, standing_rule, mut outdated } = prune;
+        let (mut last_progress, mut queue) = (Instant::now(), Queue::default());
+        while !outdated.files.is_empty() {
+            if last_progress.elapsed() >= LONGEST_RACING {
+                return Err(CatalogError::Contended.into());
+            }
+            let sizes = BTreeSet::from_iter(outdated.files.values().map(|file| file.size));
+            let fences = Fences::read(&self.store, repository.id, sizes).await?;
+            if standing_rule.is_some()
+                && hold(|| self.catalog.standing_rule(repository.id)).await? != standing_rule
+            {
+                break;
+            }
+            if !fault::planted("BUG_SEARCH_BEFORE_FENCES") {
+                outdated = hold(|| self.catalog.spare_held(outdated.clone())).await?;
+            }
+            while !outdated.files.is_empty() {
+                let batch = outdated.files.values().take(Purged::AT_ONCE);
+                let batch = Vec::from_iter(batch.map(|file| (file.sha256, file.size)));
+                fault::gate("prune-before-tombstones").await;
+                if !fences.purge(&self.store, &batch, &queue).await? {
+                    break;
+                }
+                taken.extend(batch.iter().filter_map(|(sha256, _)| outdated.files.remove(sha256)));
+                (last_progress, queue) = (Instant::now(), Queue::default());
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,74 @@
+/* A prune against commits, new tags and the removal of its rule (hub/src/prune.rs, catalog/src/outdated.rs).
+ * A set of files is a mask, and each file has a size of its own. At first old commits name files 1 and 2,
+ * the head holds file 4, and file 8 is an object that no commit names. The prune takes one file at a time.
+ * Each -DBUG_* removes one rule, and must break an assertion. */
+
+byte stored = 15, named = 7, head = 4, tagged;
+byte rewritten;           /* the sizes whose fences have changed since the prune read them */
+byte unpurged;            /* bit u: nothing has been purged since user u saw its root */
+bool rule = true;
+
+inline choose(file) { if :: file = 1 :: file = 2 :: file = 4 :: file = 8 fi }
+
+proctype user(byte u) {
+  byte file;
+  if
+  :: atomic { choose(file); file = file & stored; unpurged = unpurged | u };   /* a commit sees its root */
+     atomic {
+       if
+#ifdef BUG_COMMIT_IGNORES_PURGES
+       :: file ->
+#else
+       :: file && (unpurged & u) ->
+#endif
+          assert(stored & file);
+          if :: head = file :: head = head | file fi;
+          named = named | file;
+#ifndef BUG_COMMIT_KEEPS_FENCE
+          rewritten = rewritten | file
+#endif
+       :: else
+       fi }
+  :: atomic {                                                                 /* a tag, at any commit */
+       choose(file); tagged = tagged | (file & named);
+#ifndef BUG_TAG_KEEPS_FENCE
+       rewritten = 15
+#endif
+     }
+  :: atomic {
+       rule = false;
+#ifndef BUG_RULE_KEEPS_FENCE
+       rewritten = 15
+#endif
+     }
+  fi
+}
+
+proctype prune() {
+  byte going, file;
+#ifdef BUG_TAKES_EVERY_ROOT
+  going = stored;
+#else
+  going = named;
+#endif
+  going = going & ~(head | tagged);
+search:
+  rewritten = 0;
+  if :: !rule -> going = 0 :: else fi;
+#ifndef BUG_SEARCH_BEFORE_FENCES
+  going = going & ~head;                          /* the refs are no snapshot */
+  going = going & ~tagged;
+#endif
+  do
+  :: !going -> break
+  :: atomic {
+       going -> file = going & -going;
+#ifndef BUG_PURGE_UNFENCED
+       if :: rewritten & file -> goto search :: else fi;
+#endif
+       assert(rule && (named & file) && !((head | tagged) & file));
+       stored = stored & ~file; going = going & ~file; unpurged = 0 }
+  od
+}
+
+init { atomic { run prune(); run user(1); run user(2); run user(4) } }
