@@ -125,8 +125,15 @@ impl SignalReader {
         let partition = partitions[self.turn % partitions.len()];
         let keys = (&Key::<Raised>::new(partition), &Key::<R>::new(partition));
         let (raised, beside) = self.metadata.glance().get_together(keys).await?;
-        if let Some(change) = raised.map(|it| it.value.copy_of.unwrap_or(it.version)) {
-            if !self.last_seen.values().any(|seen| *seen == change) {
+        let change_in = |it: Versioned<Raised>| it.value.copy_of.unwrap_or(it.version);
+        let is_new = |change| !self.last_seen.values().any(|seen| *seen == change);
+        let mut change = raised.map(change_in);
+        if change.is_some_and(is_new) {
+            // A glance can be ahead of the reads that follow it, which would then miss the orders.
+            change = self.metadata.get(keys.0).await?.map(change_in);
+        }
+        if let Some(change) = change {
+            if is_new(change) {
                 self.heard.send_modify(|_| {});
             }
             self.last_seen.insert(partition, change);
@@ -137,6 +144,13 @@ impl SignalReader {
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    use bytes::Bytes;
+    use tessera_metadata::MemoryEngine;
+    use tessera_metadata::engine::{Change, Engine, Entry, Page, Verdict};
     use tokio::time::Instant;
 
     use super::*;
@@ -164,5 +178,48 @@ mod tests {
             reader.read_with::<Pace>().await.unwrap();
             assert!(waited(&mut signal).await >= LONGEST_WAIT / 2);
         }
+    }
+
+    /// Only its glances show its commits, until those are confirmed.
+    #[derive(Default)]
+    struct Unconfirmed {
+        leader: Arc<MemoryEngine>,
+        is_confirmed: AtomicBool,
+    }
+
+    #[async_trait::async_trait]
+    impl Engine for Unconfirmed {
+        async fn get_many(&self, of: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
+            let found = self.leader.get_many(of, keys).await?.into_iter();
+            Ok(found.map(|it| it.filter(|_| self.is_confirmed.load(Relaxed))).collect())
+        }
+
+        async fn scan(&self, _: Partition, _: Range<Bytes>, _: usize) -> Result<Page> {
+            unreachable!("the signal is never scanned")
+        }
+
+        async fn commit(&self, partition: Partition, change: Change) -> Result<Verdict> {
+            self.leader.commit(partition, change).await
+        }
+
+        fn glancing(&self) -> Option<Arc<dyn Engine>> {
+            Some(self.leader.clone())
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_task_is_woken_only_once_it_can_read_the_orders() {
+        let engine = Arc::<Unconfirmed>::default();
+        let metadata = Metadata::new(engine.clone(), 4);
+        let mut reader = SignalReader::new(metadata.clone());
+        reader.read_with::<Pace>().await.unwrap();
+        let mut signal = reader.signal();
+        let outcome = Signal::commit(&metadata, Transaction::new(Partition(0))).await.unwrap();
+        assert!(outcome.is_committed());
+        reader.read_with::<Pace>().await.unwrap();
+        assert!(waited(&mut signal).await >= LONGEST_WAIT / 2);
+        engine.is_confirmed.store(true, Relaxed);
+        reader.read_with::<Pace>().await.unwrap();
+        assert_eq!(waited(&mut signal).await, Duration::ZERO);
     }
 }
