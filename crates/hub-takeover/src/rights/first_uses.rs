@@ -1,6 +1,7 @@
 //! Lets a token that no gateway has seen pull from or push to one repository before it is examined (`models/first_use.pml`).
 //!
-//! This takes one round trip to the legacy hub, and writes nothing. `new_tokens.rs` examines the token afterwards.
+//! This takes one round trip to the legacy hub, and one commit, which lists the token so that it outlives this gateway.
+//! `new_tokens.rs` examines it afterwards.
 //!
 //! Invariant: a token without a record is let into a repository only if, within the last `REVOCATION_DELAY`,
 //! - the hub has said that its user acts for the owner, and has stated no limit;
@@ -110,6 +111,9 @@ async fn ask(
     if !(is_same && (theirs.private || access == Access::Write) && is_rightful) {
         return Ok(FirstUse::Undecided);
     }
+    let Ok(has_listed_it) = rights.kept_tokens.note_new(&identity.user, secret).await else {
+        return Ok(FirstUse::Undecided);
+    };
     let (stated, place) = (as_stated(&identity), name.to_string());
     let Some(caller) =
         accounts.admit_provisionally(secret, stated, (&place, access), asked_at).await?
@@ -118,6 +122,6 @@ async fn ask(
     };
     // This was the trial that its record will call for.
     rights.permits.grant((id, ours.id, access), began);
-    rights.examine_admitted(secret);
+    rights.examine_admitted(secret, has_listed_it);
     Ok(FirstUse::Admitted(caller))
 }

@@ -14,6 +14,7 @@ use quick_cache::sync::Cache;
 use tessera_accounts::{Caller, TokenId};
 use tessera_chunking::Sha256;
 use tessera_legacy::Pacing;
+use tessera_runtime::fault;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep};
 
@@ -36,8 +37,9 @@ pub(crate) struct NewTokens {
     /// Locked while a request is waiting for that token to be examined.
     in_progress: Cache<TokenId, Arc<Mutex<()>>>,
     vouched_for: Cache<TokenId, ()>,
-    /// Those that have been let in without a record, and that no task is trying again yet.
-    admitted: Cache<TokenId, ()>,
+    /// Those that have been let in without a record, and that no task is trying again yet. Each
+    /// comes with whether this gateway was the one to list it.
+    admitted: Cache<TokenId, bool>,
     /// When each token was last put in the queue.
     queued: Cache<TokenId, Instant>,
     places: Arc<Semaphore>,
@@ -86,8 +88,9 @@ impl TokenRights {
 
     /// Like [`Self::examine_later`] for a token that has been let in. It may not be shown again while
     /// there is a hub to ask, so a failed examination is repeated.
-    pub(crate) fn examine_admitted(&self, secret: &str) {
-        self.new_tokens.admitted.insert(id_of(secret), ());
+    pub(crate) fn examine_admitted(&self, secret: &str, has_listed_it: bool) {
+        let (admitted, id) = (&self.new_tokens.admitted, id_of(secret));
+        admitted.insert(id, has_listed_it || admitted.get(&id) == Some(true));
         self.examine_later(secret);
     }
 
@@ -136,6 +139,7 @@ impl TokenRights {
     /// A client shows its token to several gateways at once, and the one that lists it under its user
     /// examines it. Returns false if this one has lost, which it can only if it `may_yield`.
     async fn examine_in_turn(&self, secret: &str, may_yield: bool) -> Result<bool> {
+        fault::gate("token-before-its-turn").await;
         let _turn = self.new_tokens.turns.acquire().await;
         // If the read has been refused meanwhile, its own examination is under way.
         if let Some(lock) = self.new_tokens.in_progress.get(&id_of(secret)) {
@@ -148,6 +152,7 @@ impl TokenRights {
         let identity = self.legacy.whoami(secret).await?;
         if let Some(identity) = identity.as_ref().filter(|_| may_yield && before.is_none())
             && !self.kept_tokens.note_new(&identity.user, secret).await?
+            && self.new_tokens.admitted.get(&id_of(secret)) != Some(true)
         {
             return Ok(false);
         }

@@ -55,6 +55,19 @@ async fn a_token_that_is_shown_once_gets_its_record_though_its_examination_fails
 }
 
 #[tokio::test]
+async fn a_token_that_is_shown_once_outlives_its_gateway_and_the_hub() -> Result<()> {
+    let (mut world, _liar) = with_three().await?;
+    world.switch_all().await?;
+    let gate = world.gateway.gates.close("token-before-its-turn")?;
+    through(&world, CAT, "lab/a").resolve("main", WEIGHTS).await?;
+    world.gateway.process.kill();
+    gate.open();
+    world.gateway.process.restart().await?;
+    world.turn_off().await?;
+    ensure_readable(&through(&world, CAT, "lab/a")).await
+}
+
+#[tokio::test]
 async fn a_first_read_before_the_switch_waits_for_no_record() -> Result<()> {
     let (world, _liar) = with_three().await?;
     let _gate = world.gateway.gates.close("token-before-adoption")?;
