@@ -283,7 +283,7 @@ impl RefChecks {
         for (name, commits) in early {
             let lacking = self.not_undone(seen, &heads, name, &commits, changes).await?;
             if lacking.is_empty() && matches!(name, RefName::Tag(_)) {
-                let doubt = self.doubt_early_tag(&seen.name, &heads, (name, &commits), changes);
+                let doubt = self.doubt_early_tag(seen, &heads, (name, &commits), changes);
                 found.extend(Box::pin(doubt).await?);
             }
             for commit in lacking {

@@ -342,6 +342,33 @@ async fn a_tag_that_a_gateway_has_moved_is_owed_only_its_last_place_after_a_rena
 }
 
 #[tokio::test]
+async fn a_tag_that_was_moved_between_renames_is_owed_only_its_last_place() -> Result<()> {
+    const NAMES: [&str; 3] = [ID, "ada/second", "ada/third"];
+    let (world, liar) = World::with_liar(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+    let rename = async |from: usize| {
+        let names = json!({ "fromRepo": NAMES[from], "toRepo": NAMES[from + 1] });
+        world.direct(ID).client().post("/api/repos/move", &names).await
+    };
+    world.old_model(ID).await?.create_tag("latest", "main").await?;
+    let older = world.direct(ID).refs().await?["tags"].clone();
+    rename(0).await?;
+    world.model(NAMES[1]).delete_tag("latest").await?;
+    rename(1).await?;
+    let model = world.model(NAMES[2]);
+    write_note(&model, "second").await?;
+    model.create_tag("latest", "main").await?;
+    let mut stale = world.direct(NAMES[2]).refs().await?;
+    stale["tags"] = older;
+    let lying = liar.tell(Lie::refs(NAMES[2], stale));
+    world.migrate(&["start"]).await?;
+    world.blocked_by("went-backwards").await?;
+
+    lying.end();
+    world.wait().await?;
+    ensure_file(&model, "latest", NOTE, b"second").await
+}
+
+#[tokio::test]
 async fn a_hub_that_is_stale_on_every_route_drops_no_early_tag() -> Result<()> {
     for write in ["creation", "deletion", "move back", "creation again"] {
         let (world, liar) = World::with_liar(Setup::default()).await?;
