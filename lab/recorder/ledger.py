@@ -39,6 +39,7 @@ LEAST = {"names": {"acknowledged rename": 30, "acknowledged purge": 10, "P34 ans
          "cells": {"P61 saved files read": 300, "P61 amounts judged": 2, "P61 runs of cell retire judged": 3},
          "crowds": {"P62 pulls that ended well": 160, "P62 amounts judged": 1, "acknowledged purge": 5},
          "parts": {"P63 saved files read": 60, "P63 forbidden requests judged": 5},
+         "resumes": {"P64 saved files read": 20, "P64 amounts judged": 9},
          "space": {"P36 amounts judged": 4, "P36 saved files read": 10}}
 
 

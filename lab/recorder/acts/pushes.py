@@ -22,7 +22,7 @@ class Clone:
 
     def __init__(self, owner: Owner, repo: str, folder: str):
         self.owner, self.repo, self.folder, self.is_turned_away = owner, repo, folder, False
-        self.first_name = repo
+        self.first_name, self.has_unanswered_push = repo, False
         os.makedirs(folder)
         self.git("clone", "-q", f"{owner.hub}/{repo}", ".")
         self.heads = {REFS[0]: self.git("rev-parse", "HEAD").stdout.strip()}
@@ -88,6 +88,7 @@ class Clone:
             elif done.returncode and "has moved to new storage" in done.stderr:
                 entry.update(status=410, tolerated=[410])
                 self.is_turned_away = True
+        self.has_unanswered_push |= entry["status"] == 0
         if not done.returncode:
             self.heads[ref] = commit or ""
         return not done.returncode
@@ -123,7 +124,9 @@ def play(stage: Any) -> None:
     stage.command("migrate", "waive", "*", "git")
     stage.start_migration()
     stage.command("migrate", "wait", "--timeout", "30s")
-    stage.command("migrate", "waive", "*", "went-backwards")  # as the guide says, after a gateway's death in a forced push
+    for clone in sum(clones, []):
+        if clone.has_unanswered_push:  # as the guide says, after a gateway's death in a forced push
+            stage.command("migrate", "waive", f"models/{clone.repo}", "went-backwards")
     stage.migrate()
     stage.stop_load()
     stage.verify()
