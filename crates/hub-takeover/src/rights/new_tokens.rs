@@ -16,6 +16,7 @@ use tessera_chunking::Sha256;
 use tessera_legacy::Pacing;
 use tessera_runtime::fault;
 use tokio::sync::{Mutex, Semaphore};
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
 use super::TokenRights;
@@ -87,11 +88,17 @@ impl TokenRights {
     }
 
     /// Like [`Self::examine_later`] for a token that has been let in. It may not be shown again while
-    /// there is a hub to ask, so a failed examination is repeated.
-    pub(crate) fn examine_admitted(&self, secret: &str, has_listed_it: bool) {
-        let (admitted, id) = (&self.new_tokens.admitted, id_of(secret));
-        admitted.insert(id, has_listed_it || admitted.get(&id) == Some(true));
-        self.examine_later(secret);
+    /// there is a hub to ask. So this task lists it at once, and a failed examination is repeated.
+    pub(crate) fn list_and_examine(&self, user: String, secret: &str) -> JoinHandle<()> {
+        let (rights, secret) = (self.clone(), secret.to_owned());
+        tokio::spawn(async move {
+            fault::gate("token-before-listing").await;
+            let has_listed_it = rights.kept_tokens.note_new(&user, &secret).await.unwrap_or(false);
+            fault::gate("token-after-listing").await;
+            let (admitted, id) = (&rights.new_tokens.admitted, id_of(&secret));
+            admitted.insert(id, has_listed_it || admitted.get(&id) == Some(true));
+            rights.examine_later(&secret);
+        })
     }
 
     /// Queues a token to be examined when the legacy hub has time, unless workers can ask about it already.

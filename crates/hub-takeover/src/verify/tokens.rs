@@ -46,7 +46,8 @@ impl Verifier {
     }
 
     async fn verify_token(&self, id: TokenId, secret: &str) -> Result<()> {
-        if self.accounts.token(id).await?.is_none_or(|token| token.revoked) {
+        // One without a record was listed by a gateway that died before it had examined it.
+        if self.accounts.token(id).await?.is_some_and(|token| token.revoked) {
             return Ok(());
         }
         let ask = || async {

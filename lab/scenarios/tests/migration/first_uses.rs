@@ -54,17 +54,32 @@ async fn a_token_that_is_shown_once_gets_its_record_though_its_examination_fails
     lab_scenarios::eventually("the token is recorded", is_listed).await
 }
 
-#[tokio::test]
-async fn a_token_that_is_shown_once_outlives_its_gateway_and_the_hub() -> Result<()> {
+/// Whether a token that is shown once outlives the hub, if its gateway dies at this point.
+async fn outlives_a_crash_at(point: &str) -> Result<bool> {
     let (mut world, _liar) = with_three().await?;
     world.switch_all().await?;
-    let gate = world.gateway.gates.close("token-before-its-turn")?;
+    let gates = &world.gateway.gates;
+    let (turn, gate) = (gates.close("token-before-its-turn")?, gates.close(point)?);
     through(&world, CAT, "lab/a").resolve("main", WEIGHTS).await?;
+    gate.reached().await?;
     world.gateway.process.kill();
+    turn.open();
     gate.open();
     world.gateway.process.restart().await?;
     world.turn_off().await?;
-    ensure_readable(&through(&world, CAT, "lab/a")).await
+    Ok(ensure_readable(&through(&world, CAT, "lab/a")).await.is_ok())
+}
+
+#[tokio::test]
+async fn a_token_that_is_shown_once_outlives_its_gateway_and_the_hub() -> Result<()> {
+    ensure!(outlives_a_crash_at("token-after-listing").await?);
+    Ok(())
+}
+
+#[tokio::test]
+#[should_panic(expected = "it is forgotten")]
+async fn token_shown_once_is_forgotten() {
+    assert!(outlives_a_crash_at("token-before-listing").await.unwrap(), "it is forgotten");
 }
 
 #[tokio::test]
