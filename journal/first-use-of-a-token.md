@@ -51,5 +51,7 @@ These are counted from the code.
 No right was widened, by reading or in the recorder's act `newcomers`. But a private read no longer means that its token will outlive the hub.
 
 - **An examination that failed was never repeated** unless the token was shown again. With a backlog, one restart of the hub would have dropped every token in it. It is now repeated for a token that was let in.
-- **A gateway's death still empties its queue** (`token_shown_once_is_forgotten`). Once the token is listed under its user, which is the first step, workers and `verify` do the rest.
+- **A gateway's death still empties its queue** (`token_shown_once_is_forgotten`). We had thought that `verify` does the rest once the token is listed under its user. A test showed that it
+  skipped any token without a record, so a member with no repository of her own was forgotten even then. It no longer does, and a token that is let in is now listed at once, and not in its turn.
+  The request waits for that commit at most as long as it waited for the hub. Waiting it out would close the gap, but would put an election on a pull's path. Listing it beside the hub's questions would let made-up tokens write.
 - **Six scenarios ask `whoami` after their first read.** Their assertions are unchanged, but none then had a limited token meet a switch without a record. One more does. Two others had come to race the examination, and now ask too.

@@ -31,6 +31,9 @@ The model has 1.7 million states and 11 planted bugs. Scenarios on real git catc
 A rename needed one change elsewhere. A creation here waited for notes, read the name's record again, and claimed it on that second reading. A rename's note could slip in
 between (`BUG_CLAIM_ON_A_LATER_READ`). The claim is now on the first reading, and the rename writes the record anew with its note.
 
+A rename carries over the places at which gateways have seen a tag, but not the records of its deletions. So a tag that was deleted, and made elsewhere after a rename, blocked the switch as `went-backwards`:
+in 8 of 160 random lives of a repository, with no fault. Before a tag is doubted, its changes under all the earlier names are now counted too. Copying those records instead would have voided the counts on which the new copy's own imports rest.
+
 Other writes, such as a squash or an edit in a page, do not say what they change. The gateway lists the refs before and after. A ref that seems to have gone back is recorded only
 if the hub confirms that in a way that no replica answers, or else one stale listing would excuse the next.
 

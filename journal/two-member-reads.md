@@ -51,6 +51,23 @@ a deletion that was done. `a_deletion_that_was_under_way_when_the_group_filledâ€
 The same mistake could stop a sound group. A process's count of its batches, and a checkpoint's token, rest on one member's answer at first. A pair that lacked either took that for a loss of writes.
 With stuttering members a test showed it within 114 writes, three times of three. Such a miss is now believed only from the log (`Group::read_expecting`).
 
+## Every other use of one member's word
+
+After those two, a second reader went through each place that acts on something which one member alone has shown.
+
+| One member's word | What follows it | Verdict |
+|---|---|---|
+| A glance at the signal | A pair is asked for the new orders. | **Wrong.** The glance can be ahead, so the node read the old orders, and the new ones only 30 to 60 s later. A new signal is now confirmed by a pair first, which costs each node one read for each order. |
+| The other glances: hints, leases, notices, tree nodes, pack records, quotas, tokens | Nothing, a conditional write, or a read of what was stored before | Sound. None takes a later read's miss for a fact. |
+| A write without a second receipt | Its outcome is unknown, and `settle` looks for it with a pair. | Sound. A miss leads to another attempt, whose verdict has two receipts, and then to another look. |
+| The floor, raised by such a write | A pair that is below it does not count. | Sound. Only the log stops a group. |
+| The label's new format level | It is read back. | Sound. A node asks all three until it knows of that level. |
+| The mark of a full group | A pair is asked for it before the next write. | Harmless. A miss lets one more write through. |
+| A summary of sightings | The keys that it covers are deleted. | Sound. Every member applies the two in that order. |
+| The relabelling that accepts a loss | A node joins. | Sound. Joining goes through the log, and a member with the old label does not count. |
+
+The signal's fault was found by reading, and its test uses an engine whose glances are ahead. The simulation has no glances, so it could not have found it.
+
 ## Less work for a struggling group
 
 | Loop | Before | Now |
