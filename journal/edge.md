@@ -24,8 +24,18 @@ Accounts keep their own URLs by default. A stable one cannot say whose share of 
 
 ## CORS
 
-The header goes on every reply of our own routes, and not only on those that have `Origin`, or a cache would need `Vary` and keep each file twice. `*` is the default because a cut-in must not break
-the pages that the legacy hub let in. Its cost is in [the manual](../docs/edge.md#browsers).
+A cut-in must not break the pages that the legacy hub let in. So our first default was `*`, with a warning in the manual. That was a leak: on an intranet "public" means the network, and any
+page that a colleague opened could read every public repository.
+
+| | |
+|---|---|
+| `*`, and rely on Private Network Access | It is the browser's choice, and goes by the address's range. An intranet with public addresses gets nothing from it. |
+| `*` if our own address is public | A node behind a proxy or a firewall cannot know who reaches it. |
+| None | Safe, but the cut-in breaks working pages. |
+| **What the legacy hub allows, and else none** | Chosen. We ask for each origin, since a hub may echo only those on its list. |
+| The same, and store the answers for when the hub has gone | A rule that no setting shows and nobody can end. The log names the sites instead. |
+
+Answers by origin need `Vary: Origin`, so a cache keeps one copy for each site. A fixed setting goes on every reply and needs none.
 
 ## Decoded slashes
 

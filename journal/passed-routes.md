@@ -37,6 +37,16 @@ in 8 of 160 random lives of a repository, with no fault. Before a tag is doubted
 Other writes, such as a squash or an edit in a page, do not say what they change. The gateway lists the refs before and after. A ref that seems to have gone back is recorded only
 if the hub confirms that in a way that no replica answers, or else one stale listing would excuse the next.
 
+## A write that names its repository only in its body
+
+At first it was passed like a read, so the hub alone got a write to a switched repository, and the client was told that it had been made.
+
+| | |
+|---|---|
+| Refuse every write whose path names no repository | It is airtight, but ends logging in, tokens and settings at the cut-in, and a list of exceptions would fit one hub only. |
+| Leave it to `verify` | It finds only commits, and long after the acknowledgement. |
+| **Search the query and the body** | Chosen. It reads words and no format, so one rule covers JSON and both kinds of form. A comment that only mentions a switched repository is refused too, but not a login's `next`. |
+
 ## Blocked files
 
 A block goes by SHA-256, and the hub lists none for a file that git itself holds. That is the usual place for a leaked key.

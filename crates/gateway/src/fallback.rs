@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use axum::extract::{FromRequestParts, Request, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderValue, StatusCode};
 use axum::response::Response;
 use tessera_http::meter_for;
 
@@ -19,6 +19,9 @@ pub const NO_RENAMES: &str = "a repository in the new storage cannot be renamed:
 pub trait Elsewhere: Send + Sync {
     /// Whether it takes requests at present.
     async fn is_open(&self) -> Result<bool>;
+
+    /// Whether it lets pages of this origin read its public files. `None` if it does not say.
+    async fn lets_pages_read(&self, origin: &HeaderValue) -> Option<bool>;
 
     /// Answers a request. `base` is the gateway's address as the client spells it.
     async fn pass(&self, base: String, request: Request) -> Result<Response>;

@@ -57,7 +57,7 @@ impl Visit {
     /// The request as the hub is to get it, with `start` before the rest of its body.
     pub(crate) async fn onward(
         &self,
-        of: Option<&Repository>,
+        of: &[Repository],
         start: Bytes,
         body: Incoming,
     ) -> Result<PassedRequest> {
@@ -86,7 +86,7 @@ impl Visit {
     }
 
     /// False for Tessera's own tokens, and for the hub's wherever the operator has ended their rights.
-    async fn may_show_credential(&self, of: Option<&Repository>) -> Result<bool> {
+    async fn may_show_credential(&self, of: &[Repository]) -> Result<bool> {
         let (caller, headers) = (&self.caller, &self.head.headers);
         if self.shows_our_token() {
             return Ok(false);
@@ -111,7 +111,7 @@ impl Visit {
         let is_in_scope =
             !matches!(self.route.action, Action::Push | Action::Rename | Action::Write)
                 || token.scope.access == Access::Write;
-        Ok(token.adoption.is_some() && is_in_scope && of.is_none_or(has_rights))
+        Ok(token.adoption.is_some() && is_in_scope && of.iter().all(has_rights))
     }
 
     /// It may be revoked, or stand in the place of a user's name.

@@ -8,24 +8,28 @@
 //! | File | Its job |
 //! |---|---|
 //! | `route.rs` | which repository a path names, and what it does there |
+//! | `mentions.rs` | which ones a query or a body names |
 //! | `headers.rs` | which headers and credentials go on |
-//! | `reads.rs`, `writes.rs`, `rename.rs` | each kind of request, from start to end |
+//! | `reads.rs`, `writes.rs`, `unnamed.rs`, `rename.rs` | each kind of request, from start to end |
 //! | `git.rs` | what a push asks for and was given, and refusals that git shows |
 
 mod git;
 mod headers;
+mod mentions;
 mod reads;
 mod rename;
 mod route;
+mod unnamed;
 mod writes;
 
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use axum::extract::Request;
-use axum::http::StatusCode;
 use axum::http::request::Parts;
+use axum::http::{HeaderValue, StatusCode};
 use axum::response::Response;
+use bytes::Bytes;
 use tessera_gateway::{Elsewhere, Error, NO_RENAMES};
 use tessera_http::Incoming;
 use tessera_hub::upstream::hidden;
@@ -68,6 +72,10 @@ impl Elsewhere for Site {
         Ok(hold(|| self.passing.is_open()).await?)
     }
 
+    async fn lets_pages_read(&self, origin: &HeaderValue) -> Option<bool> {
+        self.legacy.lets_pages_read(origin).await
+    }
+
     async fn pass(&self, base: String, request: Request) -> Result<Response> {
         let (head, body) = request.into_parts();
         let route = Route::of(&head)?;
@@ -92,7 +100,8 @@ impl Visit {
                 self.refuse(refusal, body).await
             }
             (Some(to), Action::Push) => self.push(to, body).await,
-            (Some(to), Action::Write) => self.write(to, body).await,
+            (Some(to), Action::Write) => self.write(vec![to], Bytes::new(), body).await,
+            (None, Action::Write) => self.write_unnamed(body).await,
             // Some hubs make a repository for a push, and nothing would keep its name from being taken here.
             (None, _) if self.route.is_git() && !self.route.names.is_empty() => {
                 let refusal = hidden(&self.caller, &self.route.names[0]).into();

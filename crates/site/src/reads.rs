@@ -21,7 +21,7 @@ use crate::{Result, Visit, failed, git};
 
 impl Visit {
     pub(crate) async fn read(self, of: Option<Repository>, body: Incoming) -> Result<Response> {
-        let request = self.onward(of.as_ref(), Bytes::new(), body).await?;
+        let request = self.onward(of.as_slice(), Bytes::new(), body).await?;
         let mut reply = self.send(request).await?;
         fault::gate("passed-after-read").await;
         match self.check(of.as_ref(), reply.status, &reply.headers).await {

@@ -31,7 +31,7 @@ impl Visit {
             Some("dataset") => Kind::Dataset,
             // No space is ever migrated.
             Some("space") => {
-                return self.relay(self.send(self.onward(None, text, body).await?).await?);
+                return self.relay(self.send(self.onward(&[], text, body).await?).await?);
             }
             Some(other) => {
                 return Err(Error::invalid(format!("{other:?} is no kind of repository")));
@@ -51,7 +51,7 @@ impl Visit {
                 .admit(&self.caller, &from.name, Some(from.clone()), Access::Write)
                 .await?;
         }
-        let request = self.onward(Some(&from), text, body).await?;
+        let request = self.onward(std::slice::from_ref(&from), text, body).await?;
         to_the_end(async move {
             let passing = &self.site.passing;
             let renaming = match passing.begin_rename(&from, &to, is_known).await {

@@ -91,6 +91,12 @@ impl Route {
         matches!(self.action, Action::Fetch | Action::OfferPush | Action::Push)
     }
 
+    /// No space is ever migrated.
+    pub(crate) fn is_of_a_space(&self) -> bool {
+        let words = Vec::from_iter(self.segments.iter().map(String::as_str));
+        matches!(words[..], ["spaces", _, _, ..] | ["api", "spaces", _, _, ..])
+    }
+
     /// The route as the operator is told of it, with nothing that is particular to one request.
     pub(crate) fn label(&self, method: &Method, names_a_repository: bool) -> String {
         let words = self.segments.iter().map(String::as_str);

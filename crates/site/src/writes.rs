@@ -7,6 +7,7 @@ use axum::http::StatusCode;
 use axum::http::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
 use axum::response::Response;
 use bytes::{Bytes, BytesMut};
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_gateway::Error;
 use tessera_http::Incoming;
@@ -39,7 +40,7 @@ impl Visit {
         }
         let push = Push::read(&mut body).await?;
         let has_bands = push.has_bands;
-        let mut request = self.onward(Some(&to), push.start.clone(), body).await?;
+        let mut request = self.onward(std::slice::from_ref(&to), push.start.clone(), body).await?;
         request.headers.remove(ACCEPT_ENCODING);
         // Before a large push, git tries its credentials with one that asks for nothing.
         if push.is_empty() {
@@ -85,32 +86,50 @@ impl Visit {
         self.relay(reply)
     }
 
-    pub(crate) async fn write(self, to: Repository, body: Incoming) -> Result<Response> {
-        if let Err(refusal) = self.require_nothing_withheld(&to).await {
-            return self.refuse(refusal, body).await;
-        }
-        let request = self.onward(Some(&to), Bytes::new(), body).await?;
-        to_the_end(async move {
-            let passing = &self.site.passing;
-            let Some(write) = passing.begin_other(&to).await.map_err(failed)? else {
-                drain(request).await;
-                return Err(self.refusal_for_changed(&to).await);
-            };
-            match self.send_write(request).await {
-                Outcome::Refused(reply) => {
-                    passing.call_off(write).await;
-                    self.relay(reply?)
-                }
-                Outcome::Made(reply) => {
-                    passing.conclude_other(write).await.map_err(unacknowledged)?;
-                    self.note_use(Some(&to), reply.status).await?;
-                    self.relay(reply)
-                }
-                Outcome::Unknown(reply) => {
-                    passing.conclude_other(write).await.map_err(unacknowledged)?;
-                    self.relay(reply?)
-                }
+    /// Passes on a request that may change any of these repositories. Its body begins with `start`.
+    pub(crate) async fn write(
+        self,
+        to: Vec<Repository>,
+        start: Bytes,
+        body: Incoming,
+    ) -> Result<Response> {
+        for each in &to {
+            if let Err(refusal) = self.require_nothing_withheld(each).await {
+                return self.refuse(refusal, body).await;
             }
+        }
+        let request = self.onward(&to, start, body).await?;
+        to_the_end(async move {
+            let (passing, mut writes) = (&self.site.passing, Vec::new());
+            let call_off =
+                |writes: Vec<_>| join_all(writes.into_iter().map(|it| passing.call_off(it)));
+            for each in &to {
+                let refusal = match passing.begin_other(each).await {
+                    Ok(Some(write)) => {
+                        writes.push(write);
+                        continue;
+                    }
+                    Ok(None) => self.refusal_for_changed(each).await,
+                    Err(error) => failed(error),
+                };
+                call_off(writes).await;
+                drain(request).await;
+                return Err(refusal);
+            }
+            let reply = match self.send_write(request).await {
+                Outcome::Refused(reply) => {
+                    call_off(writes).await;
+                    return self.relay(reply?);
+                }
+                Outcome::Made(reply) => Ok(reply),
+                Outcome::Unknown(reply) => reply,
+            };
+            for ended in join_all(writes.into_iter().map(|it| passing.conclude_other(it))).await {
+                ended.map_err(unacknowledged)?;
+            }
+            let reply = reply?;
+            self.note_use(to.first(), reply.status).await?;
+            self.relay(reply)
         })
         .await
     }

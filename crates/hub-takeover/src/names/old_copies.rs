@@ -56,10 +56,15 @@ impl<'a> OldCopies<'a> {
         legacy_id: &str,
         than: &RepositoryName,
     ) -> Result<Vec<RepositoryName>> {
-        let names = self.store.metadata().scan_all(by_legacy_id::<KnownAs>(self.store, legacy_id));
-        let mut names: Vec<_> = names.map_ok(|(_, found)| found.value.0).try_collect().await?;
+        let mut names = self.all_names(legacy_id).await?;
         names.retain(|name| name != than);
         Ok(names)
+    }
+
+    /// Every name that the repository with this `_id` has had on the legacy hub.
+    pub(crate) async fn all_names(&self, legacy_id: &str) -> Result<Vec<RepositoryName>> {
+        let names = self.store.metadata().scan_all(by_legacy_id::<KnownAs>(self.store, legacy_id));
+        Ok(names.map_ok(|(_, found)| found.value.0).try_collect().await?)
     }
 
     /// The incarnations that are set aside under this repository's other names.

@@ -9,6 +9,7 @@ mod uses;
 mod withheld;
 mod writes;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tessera_catalog::{Catalog, Repository, RepositoryName};
@@ -27,6 +28,7 @@ use crate::authority::pending_writes::PendingWrites;
 use crate::authority::write_log::WriteLog;
 use crate::names::NameRecords;
 use crate::names::lookups::Lookups;
+use crate::names::old_copies::OldCopies;
 use crate::recover::previous_incarnations::PreviousIncarnations;
 use crate::refs::RefChecks;
 use crate::{Error, Result};
@@ -74,6 +76,32 @@ impl Passing {
             name = alias.to;
         }
         Err(Error::Contended)
+    }
+
+    /// The same for many names, and for the hub's `_id`s, by our records alone. They are guesses, and
+    /// one may be a password, so the hub is not asked about them.
+    pub async fn recorded(
+        &self,
+        names: &BTreeSet<RepositoryName>,
+        ids: &BTreeSet<String>,
+    ) -> Result<Vec<Repository>> {
+        let (mut names, mut records) = (names.clone(), BTreeMap::new());
+        for id in ids {
+            names.extend(OldCopies::new(&self.store, &self.catalog).all_names(id).await?);
+        }
+        for mut name in names {
+            for _ in 0..=MAX_RENAMES {
+                let found = self.catalog.lookup(&name).await?;
+                if let Some(found) = found.filter(|it| !it.deleted || it.authority.is_switched()) {
+                    records.insert(found.id, found);
+                    break;
+                }
+                let aliases = self.catalog.aliases(&name).await?;
+                let Some(alias) = aliases.latest() else { break };
+                name = alias.to.clone();
+            }
+        }
+        Ok(records.into_values().collect())
     }
 
     /// Whether an answer that the hub has given about `seen` may be used.

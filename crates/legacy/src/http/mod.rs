@@ -7,6 +7,7 @@ mod git;
 mod history;
 mod link;
 mod marks;
+mod origins;
 mod pass;
 mod probe;
 mod redirect;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::{Request, State};
+use axum::http::header::ORIGIN;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use tessera_admin::Admin;
@@ -41,12 +42,17 @@ async fn answer(State(checks): State<Arc<Checks>>, request: Request, next: Next)
         return refusal;
     }
     let browsers = browsers.as_ref().filter(|_| Browsers::concerns(&request));
-    if let Some(leave) = browsers.and_then(|it| it.preflight(&request)) {
-        return leave;
+    let allowed = match browsers {
+        Some(browsers) => browsers.allowed(request.headers().get(ORIGIN)).await,
+        None => None,
+    };
+    let mut response = match browsers.and_then(|it| it.preflight(&request)) {
+        Some(leave) => leave,
+        // A replaced node's refusals are counted, so that they raise an alert.
+        None => admin.observe(request, |request| unless_replaced(watch, request, next)).await,
+    };
+    if let Some(browsers) = browsers {
+        browsers.let_read(allowed, &mut response);
     }
-    // A replaced node's refusals are counted, so that they raise an alert.
-    let mut response =
-        admin.observe(request, |request| unless_replaced(watch, request, next)).await;
-    browsers.into_iter().for_each(|it| it.let_read(&mut response));
     response
 }

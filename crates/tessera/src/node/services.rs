@@ -193,7 +193,7 @@ impl Assembly {
                     admission: admission.clone(),
                     audit_log: Some(audit_log.clone()),
                     request_memory_bytes,
-                    elsewhere: site,
+                    elsewhere: site.clone(),
                 },
             )
         } else {
@@ -258,8 +258,11 @@ impl Assembly {
         let presence = future::join(beating, following).map(drop).boxed();
         let for_peers = for_peers.merge(super::slow_requests::share(&admin, peers.clone()));
         let warm_up = WarmUp { admin: admin.clone(), name, peers, is_gateway };
-        let origin = Some(&settings.network.allow_origin).filter(|origin| *origin != "none");
-        let browsers = origin.map(|origin| origin.parse().map(Browsers::of)).transpose()?;
+        let browsers = match settings.network.allow_origin.as_deref() {
+            None => site.map(Browsers::as_on),
+            Some("none") => None,
+            Some(origin) => Some(Browsers::of(origin.parse()?)),
+        };
         let gateway = for_clients(gateway, &admin, &watch, Some(mark), browsers);
         let gateway = refuse_once_replaced(for_peers, &watch).merge(gateway);
         let s3 = for_clients(s3, &admin, &watch, None, None);

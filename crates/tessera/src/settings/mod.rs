@@ -135,10 +135,10 @@ pub(crate) struct Network {
     #[arg(value_parser = parse_duration)]
     pub(crate) public_cache_time: Duration,
     /// The site whose pages may read from this hub in a browser, such as https://app.example.com; `*` for
-    /// every site, or `none`. A page gets only what is public, unless it sends a token
-    #[arg(long, env = "TESSERA_ALLOW_ORIGIN", value_name = "ORIGIN", default_value = "*")]
+    /// every site, or `none`. By default, the sites that the legacy hub lets in, and without one no site
+    #[arg(long, env = "TESSERA_ALLOW_ORIGIN", value_name = "ORIGIN")]
     #[arg(value_parser = parse_origin)]
-    pub(crate) allow_origin: String,
+    pub(crate) allow_origin: Option<String>,
     /// A PEM certificate chain. With it, every address speaks TLS. SIGHUP reloads it
     // It keeps tokens and files from whoever is on the path. It is off because only the operator
     // has a certificate. Set it unless a proxy ends TLS or all clients are on this machine. Its

@@ -13,6 +13,7 @@ use lab_cluster::{LEGACY_TOKEN, LegacyHub, Node};
 use lab_driver::{Client, Protocol, Repository};
 use lab_scenarios::{Kind, RealClient, User};
 use parking_lot::Mutex;
+use serde_json::json;
 use tessera_chunking::Sha256;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
@@ -20,6 +21,8 @@ use tokio::task::JoinSet;
 use crate::world::{ADA, NOTE, WEIGHTS, ensure_file, status, texts, weights, write_note};
 
 const ID: &str = "lab/model";
+/// The one site whose pages the hub lets read.
+const FRIEND: &str = "https://app.example.com";
 
 /// A hub with pages, a gateway in front of it, and the headers of each request for a page.
 struct Site {
@@ -77,7 +80,9 @@ async fn answer(
                 [("location", format!("{own_url}/lab")), ("set-cookie", "session=1".into())];
             (StatusCode::SEE_OTHER, headers, body).into_response()
         }
-        "/lab/model/settings/drop-side" => model.delete_branch("side").await?.into_response(),
+        "/lab/model/settings/drop-side" | "/api/actions/drop-side" => {
+            model.delete_branch("side").await?.into_response()
+        }
         "/lab/model/settings/delete" => model.delete().await?.into_response(),
         path if path == "/api/models/model" || path.starts_with("/model/resolve/") => {
             let location =
@@ -85,9 +90,13 @@ async fn answer(
             return Ok((StatusCode::TEMPORARY_REDIRECT, [("location", location)]).into_response());
         }
         path => {
+            let is_let_in = head.headers.get("origin").is_some_and(|it| it == FRIEND);
             let request = model.client().anonymous().request(head.method, &target);
             let reply = request.headers(head.headers).body(body).send().await?;
             let mut reply = axum::http::Response::from(reply).map(Body::new);
+            if is_let_in {
+                reply.headers_mut().insert("access-control-allow-origin", FRIEND.parse()?);
+            }
             // As some edges do with text.
             if path.ends_with(NOTE) {
                 reply.headers_mut().remove("content-length");
@@ -226,4 +235,51 @@ async fn a_name_without_an_owner_outlives_the_hub() -> Result<()> {
 async fn a_file_is_served_although_the_hubs_edge_does_not_state_its_length() -> Result<()> {
     let site = Site::start().await?;
     ensure_file(&site.ada().model(ID), "main", NOTE, b"first").await
+}
+
+#[tokio::test]
+async fn a_write_counts_for_the_repository_that_only_its_body_names() -> Result<()> {
+    let site = Site::start().await?;
+    let (model, direct) = (site.ada().model(ID), site.ada().at(&site.hub.url).model(ID));
+    let id = direct.info("main").await?["_id"].clone();
+    let drop_side = async |body| {
+        let request = site.ada().request(Method::POST, "/api/actions/drop-side");
+        anyhow::Ok(request.json(&body).send().await?.status())
+    };
+    model.create_branch("side", "main").await?;
+    site.migrate(&["--no-switch"]).await?;
+    ensure!(drop_side(json!({ "repo": ID })).await? == 200);
+    // Had the deletion not been recorded, it would block the switch.
+    site.migrate(&[]).await?;
+    ensure!(status(model.info("side").await) == 404);
+    site.seen.lock().clear();
+    for body in
+        [json!({ "repo": ID }), json!({ "owner": "lab", "name": "model" }), json!({ "repoId": id })]
+    {
+        ensure!(drop_side(body.clone()).await? == 410, "{body}");
+    }
+    ensure!(site.seen.lock().is_empty());
+    ensure!(site.status(Method::POST, "/login?next=/lab/model").await? == 303);
+    Ok(())
+}
+
+#[tokio::test]
+async fn by_default_only_the_sites_that_the_hub_lets_in_may_read() -> Result<()> {
+    let (site, alone) = (Site::start().await?, Node::options().start().await?);
+    for (node, origin, is_let_in) in [
+        (&site.node, FRIEND, true),
+        (&site.node, "https://other.example.com", false),
+        (&site.node, "null", false),
+        (&alone, FRIEND, false),
+    ] {
+        for method in [Method::GET, Method::OPTIONS] {
+            let request =
+                Client::new(&node.url).request(method, "/api/models").header("origin", origin);
+            let reply = request.header("access-control-request-method", "GET").send().await?;
+            let allowed = reply.headers().get("access-control-allow-origin");
+            ensure!(allowed.map(|it| it == origin) == is_let_in.then_some(true), "{reply:?}");
+            ensure!(!is_let_in || reply.headers()["vary"] == "origin");
+        }
+    }
+    Ok(())
 }
