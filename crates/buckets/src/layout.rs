@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tessera_catalog::{Catalog, Error as CatalogError, RepositoryName};
 use tessera_keyspace::{Custody, Keyspace};
 use tessera_metadata::{Key, Metadata, Record, Transaction, Versioned};
+use tessera_runtime::fault;
 use tessera_store::{RepositoryId, Store};
 
 use crate::{BucketRecord, Error, Result};
@@ -134,7 +135,9 @@ impl Layout {
                 self.catalog.keys(repository).advance(born).await?;
             }
             let mut transaction = Transaction::new(self.stage_key().partition());
-            transaction.require(&self.stage_key(), Some(stage.version));
+            if !fault::planted("BUG_INDEXED_THOUGH_CLOSED") {
+                transaction.require(&self.stage_key(), Some(stage.version));
+            }
             transaction.require(&self.index_key(prefix), None);
             transaction.put(&self.index_key(prefix), &Indexed { repository, is_born_here });
             self.metadata.commit(transaction).await.map(drop)?;

@@ -49,6 +49,8 @@ pub const BUGS: &[(&str, Story)] = &[
     ("BUG_NOTE_DROPPED_ON_TIMEOUT", Story::FreezeRace),
     ("BUG_KEY_READ_UNCHECKED", Story::FreezeRace),
     ("BUG_TOMBSTONES_IGNORED", Story::FreezeRace),
+    ("BUG_INDEXED_THOUGH_CLOSED", Story::Sleepers),
+    ("BUG_NOTE_UNCONDITIONAL", Story::Sleepers),
     ("BUG_UNREAD_IS_LOST", Story::Healing),
     ("BUG_DELETE_UNANNOUNCED", Story::RestoreRace),
     ("BUG_COMPACT_ONE_COPY", Story::Copies),
@@ -92,6 +94,8 @@ pub enum Story {
     Keys,
     /// The same for one key and its freeze, with stalls at every turn.
     FreezeRace,
+    /// The same, where a writer, a worker and a reader each sleep through the others' work.
+    Sleepers,
     /// The same as `Collection`, with two copies of each pack, while cells are drained, retired and lost.
     Copies,
 }
@@ -113,6 +117,7 @@ impl Story {
         Self::FalseTrees,
         Self::Keys,
         Self::FreezeRace,
+        Self::Sleepers,
         Self::Copies,
     ];
 
@@ -133,6 +138,7 @@ impl Story {
             Self::FalseTrees => "false-trees",
             Self::Keys => "keys",
             Self::FreezeRace => "freeze-race",
+            Self::Sleepers => "sleepers",
             Self::Copies => "copies",
         }
     }
@@ -150,6 +156,7 @@ impl Story {
             Self::Lies => migration::lies::tell(world, Falsehood::OF_THE_LEGACY_HUB).boxed_local(),
             Self::FalseTrees => migration::lies::tell(world, Falsehood::OF_TREES).boxed_local(),
             Self::Keys => keys::tell(world).boxed_local(),
+            Self::Sleepers => keys::sleepers::tell(world).boxed_local(),
             Self::FreezeRace => keys::tell_race(world).boxed_local(),
             Self::Copies => collection::copies::tell(world).boxed_local(),
             Self::Mistakes => files::mistakes::tell(world).boxed_local(),

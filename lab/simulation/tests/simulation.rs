@@ -113,6 +113,15 @@ fn races_for_a_freeze_keep_every_promise() {
     assert_keeps_every_promise(Story::FreezeRace, USES_OF_KEYS);
 }
 
+#[test]
+fn requests_that_sleep_through_a_buckets_takeover_keep_every_promise() {
+    let Findings { counts, failure, .. } = search(Story::Sleepers, None, 0..SCHEDULES, THREADS);
+    if let Some((schedule, violation)) = failure {
+        panic!("{violation}\nreplay it with: {schedule}");
+    }
+    assert!(counts["sleepers woken"] > SCHEDULES && counts["puts"] > 0, "{counts:?}");
+}
+
 const USES_OF_FILES: &[&str] = &[
     "nodes cut off",
     "uploads of chunks",
@@ -263,8 +272,14 @@ fn every_bug_of_the_models_has_a_counterpart() {
     for bug in scripted {
         assert!(named.remove(&bug), "{bug} is in no model");
     }
-    let others =
-        [Story::Healing, Story::RestoreRace, Story::Keys, Story::FreezeRace, Story::Copies];
+    let others = [
+        Story::Healing,
+        Story::RestoreRace,
+        Story::Keys,
+        Story::FreezeRace,
+        Story::Sleepers,
+        Story::Copies,
+    ];
     let of_these_models = BUGS
         .iter()
         .filter(|(bug, story)| !others.contains(story) || *bug == "BUG_SECOND_UNCONDITIONAL");
@@ -309,5 +324,5 @@ fn every_bug_planted_in_second_copies_is_caught() {
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "bugs can be planted only in debug builds")]
 fn every_bug_planted_in_a_buckets_takeover_is_caught() {
-    assert_catch_their_bugs(&[Story::Keys, Story::FreezeRace]);
+    assert_catch_their_bugs(&[Story::Keys, Story::FreezeRace, Story::Sleepers]);
 }

@@ -113,7 +113,9 @@ impl Notes {
             self.metadata.get(&key).await?.filter(|it| it.value == Custody::Legacy)
         {
             let mut transaction = Transaction::new(key.partition());
-            transaction.require(&key, Some(custody.version));
+            if !fault::planted("BUG_NOTE_UNCONDITIONAL") {
+                transaction.require(&key, Some(custody.version));
+            }
             transaction.put(note, &Note { at: Timestamp::now() });
             if self.metadata.commit(transaction).await?.is_committed() {
                 return Ok(true);

@@ -217,6 +217,10 @@ impl Pass<'_> {
         let (keys, _turn) = (&self.place.1.keys, self.committing.lock().await);
         loop {
             let outcome = hold(|| self.write(keys, &batch)).await;
+            // A client has deleted or replaced a key, and so our copy of it, since that was looked at.
+            if let Err(tessera_buckets::Error::Store(StoreError::NoRoot { .. })) = outcome {
+                return Err(crate::legacy::Error::Changed.into());
+            }
             let Err(tessera_buckets::Error::Store(StoreError::UploadEnded | StoreError::NeedsPack)) =
                 outcome
             else {

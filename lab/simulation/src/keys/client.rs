@@ -93,7 +93,12 @@ impl Plot {
         is_done
     }
 
-    async fn put(&self, gateway: &Gateway, (key, condition): (&str, Condition), bytes: Bytes) {
+    pub(super) async fn put(
+        &self,
+        gateway: &Gateway,
+        (key, condition): (&str, Condition),
+        bytes: Bytes,
+    ) {
         let (version, headers) = self.new_version(etag_of(&bytes));
         let put = async |requester: &Requester| {
             gateway.buckets.put(requester, (BUCKET, key), (headers, &condition), body(&bytes)).await
@@ -101,7 +106,7 @@ impl Plot {
         self.write((gateway, "puts"), (key, &condition, Some(version)), put).await;
     }
 
-    async fn delete(&self, gateway: &Gateway, key: &str) {
+    pub(super) async fn delete(&self, gateway: &Gateway, key: &str) {
         let delete = async |requester: &Requester| {
             let bucket = gateway.buckets.open(requester, BUCKET, Access::Write).await?;
             match chance(0.5) {

@@ -7,6 +7,7 @@
 
 mod client;
 mod legacy;
+pub(crate) mod sleepers;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -228,15 +229,19 @@ impl Plot {
             detach_released(metadata, &gateway.buckets, &[]).await.expect("faults have stopped");
         }
         collect(&gateway.node, Duration::ZERO, Duration::ZERO).await;
+        self.check_keys(gateway).await;
+        if !report.legacy_can_be_turned_off {
+            world.violate(Promise::Kept, format!("verify says {:?}", report.problems));
+        }
+    }
+
+    async fn check_keys(&self, gateway: &Gateway) {
         self.read_everything(gateway).await;
         for (key, history) in self.histories.lock().iter().filter(|(_, it)| !it.is_linearizable()) {
-            world.violate(
+            gateway.node.world().violate(
                 Promise::Kept,
                 format!("no order explains the answers about {key}:{history}"),
             );
-        }
-        if !report.legacy_can_be_turned_off {
-            world.violate(Promise::Kept, format!("verify says {:?}", report.problems));
         }
     }
 

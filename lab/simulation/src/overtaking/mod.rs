@@ -45,6 +45,16 @@ pub(crate) struct Halt {
 }
 
 impl Halt {
+    pub(crate) fn before(call: usize) -> Self {
+        Self { plan: Some((call, false)), ..Self::default() }
+    }
+
+    /// Lets the node go on. Returns whether it had come so far.
+    pub(crate) fn end(&self) -> bool {
+        self.ended.cancel();
+        self.begun.is_cancelled()
+    }
+
     /// Whether the next call is to be refused. If so, it is counted here.
     pub(crate) fn refuses(&self) -> bool {
         let is_due = self.refused == Some(self.calls.load(Ordering::Relaxed));

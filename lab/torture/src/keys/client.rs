@@ -46,14 +46,16 @@ pub(super) struct Ledger {
     /// How many operations of each kind were answered.
     pub(super) counts: Mutex<BTreeMap<&'static str, u64>>,
     pub(super) wrong_bytes: Mutex<Vec<String>>,
+    /// What was said in the place of an answer.
+    pub(super) unanswered: Mutex<Vec<String>>,
     /// How many versions of about each size a key has had.
     versions: Mutex<HashMap<(String, usize), usize>>,
 }
 
 impl Ledger {
     pub(super) fn new(recorder: Arc<Recorder>, keys: Vec<String>) -> Self {
-        let (accesses, counts, wrong_bytes, versions) = Default::default();
-        Self { recorder, keys, accesses, counts, wrong_bytes, versions }
+        let (accesses, counts, wrong_bytes, unanswered, versions) = Default::default();
+        Self { recorder, keys, accesses, counts, wrong_bytes, unanswered, versions }
     }
 
     /// One operation, on one of these keys.
@@ -107,7 +109,10 @@ impl Ledger {
             ) => {
                 return self.count("writes refused");
             }
-            Err(_) => (Action::LostWrite, u64::MAX, "writes without an answer"),
+            Err(error) => {
+                self.unanswered.lock().push(format!("a write of {key} failed: {error}"));
+                (Action::LostWrite, u64::MAX, "writes without an answer")
+            }
         };
         self.count(kind);
         self.add(key, Access { action, value, start_us, end_us });

@@ -107,6 +107,9 @@ pub(crate) async fn perform(
     let failure = wound_up.await.err().map(|error| format!("{error:#}"));
     recorder.flush()?;
     report.failures.extend(failure.into_iter().chain(judge(ledger)));
+    if faults.as_ref().is_some_and(Vec::is_empty) {
+        report.failures.extend(ledger.unanswered.lock().drain(..));
+    }
     report.failures.extend(panics_in(&stage.folder.join("logs"))?);
     report.counts.extend(ledger.counts.lock().iter());
     report.counts.insert("faults", History::read(&[history_path])?.faults.len() as u64);
