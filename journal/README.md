@@ -24,7 +24,8 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [The S3 bridge](s3-bridge.md), [uploads in parts](parts.md) | |
 | | [Taking over a bucket](bucket-takeover.md) | That a bucket can switch in one step, as a hub does. |
 | | [Who is told of Xet on a branch](xet-on-branches.md), [tags from cards](card-tags.md) | That withholding Xet's headers is safe for every old release. |
-| | [A real edge](edge.md) | |
+| | [A real edge](edge.md) | That CORS for every site gives away only what is public. |
+| | [Renaming a switched repository](renames.md) | That somebody must finish it after a crash. |
 | | [Sending](sending.md) | That the copy was worth removing, and that huge pages are free. |
 | | [The cache](cache.md) | That one hop must beat two. |
 | | [A cold node's first second](cold-start.md) | That cheaper changes add up to a faster node, and that a full disk should be shared fairly. |

@@ -62,13 +62,7 @@ A block goes by SHA-256, and the hub lists none for a file that git itself holds
 Git prints the body of a refused `info/refs` if it is `text/plain`. Of a refused POST it prints only the status, so that gets a 200 with a fatal line: `ERR` for a fetch, and band 3 for a
 push. An `ng` line would say that the push had failed, which is not known when it has crossed the switch.
 
-## Not built: renaming a switched repository
-
-A repository's records lie in the partition of its name, and no transaction spans two. So a rename is a copy and a deletion, and every write in between must be fenced off or carried over.
-The only fence that all writes obey is the deletion itself, which also lets the collector free the files that the copy's last round still needs. It wants a fence that keeps them, someone to finish
-after a crash, a rule for tokens whose rights go by name, and a model. Until then the request gets a 410 that says to duplicate and delete.
-
 ## Result
 
 The study's script, with `waive '*' git` added at its last step: all 18 tries before the switch pass, where git and renames had failed. Its loop made 97 round trips with no failure.
-After the switch git and the rename are refused in words, and a gated repository's guest gets the 404 that its waiver announces.
+After the switch git is refused in words, [the rename is served](renames.md), and a gated repository's guest gets the 404 that its waiver announces.

@@ -13,8 +13,8 @@ use crate::{
     Acknowledged, AppliedAnew, BranchQueue, Catalog, Commit, Conventions, DroppedCommit,
     EarlyPurge, ExpectedReturn, FewestDigits, FileAdded, ForwardedCommit, ImportedRef, LateCommit,
     MissingFile, Pending, PinnedCommit, PointerLength, ProbablyDeleted, ReadBack, Ref, RefChange,
-    RefsWritten, RepositoryName, RepositoryRecord, Result, RevivedRef, Spoiled, StandingRule,
-    TagMessage, TagObject,
+    RefName, RefsWritten, RepositoryName, RepositoryRecord, Result, RevivedRef, Spoiled,
+    StandingRule, TagMessage, TagObject,
 };
 
 /// Leads from an id back to its name, which never changes.
@@ -72,6 +72,23 @@ impl Catalog {
         self.copy_table::<Squashed>(from, to, |_| true).await?;
         self.copy_table::<Node>(from, to, |_| true).await?;
         self.copy_table::<Commit>(from, to, |key| commits.binary_search(key).is_ok()).await
+    }
+
+    /// Gives `to` what a rename keeps and a duplicate does not.
+    pub async fn copy_remainder(&self, from: RepositoryId, to: RepositoryId) -> Result<()> {
+        if let (Some(rule), None) = (self.standing_rule(from).await?, self.standing_rule(to).await?)
+        {
+            let mut transaction = Transaction::new(to.partition());
+            // Conditional, so that a lost attempt cannot bring back a rule that has been removed.
+            transaction.require(&to.key::<StandingRule>(), None);
+            transaction.put(&to.key(), &StandingRule(Some(rule)));
+            self.commit_while_alive(to, transaction).await?;
+        }
+        self.copy_table::<Spoiled>(from, to, |_| true).await?;
+        self.copy_table::<MissingFile>(from, to, |_| true).await?;
+        let refs = self.versioned_refs(from).await?.into_iter().map(|(name, head, _)| (name, head));
+        let others = refs.filter(|(name, _)| matches!(name, RefName::Other(_)));
+        self.seed_refs(to, &Vec::from_iter(others)).await
     }
 
     /// Removes the refs, commits and trees of a deleted incarnation.
@@ -164,6 +181,7 @@ pub(crate) async fn tenures(
         futures::try_join!(metadata.get_many(&names), metadata.get_many(&pending))?;
     let tenures = names.into_iter().zip(pending).map(|(name, pending)| Tenure {
         owner: name.map(|name| name.value.0.owner().to_owned()),
+        is_exempt: pending.as_ref().is_some_and(|pending| pending.value.is_exempt),
         is_broken_off: pending.is_some_and(|pending| pending.value.is_broken_off()),
     });
     Ok(tenures.collect())

@@ -35,6 +35,7 @@ mod pushed;
 mod reach;
 mod rebase;
 mod refs;
+mod rename;
 mod repository;
 mod retention;
 mod revision;

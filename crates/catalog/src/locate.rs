@@ -100,6 +100,10 @@ impl Catalog {
             let Some(repository) = record.map(|record| Repository::read(name, record)) else {
                 return Ok(None);
             };
+            if repository.fenced_for.is_some() {
+                guess = None;
+                continue;
+            }
             if repository.id != id {
                 guess = Some(self.remember(&repository));
                 continue;

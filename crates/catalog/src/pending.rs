@@ -1,6 +1,6 @@
 //! An incarnation that is being filled, and that no name leads to yet.
 //!
-//! A duplicate is built in one. Nobody else can read it or write to it, so any step of filling it
+//! A duplicate or a rename is built in one. Nobody else can read it or write to it, so any step of filling it
 //! may be repeated. One transaction then gives it its name, and it appears whole or not at all.
 //!
 //! Invariant (kept): an incarnation is either named or abandoned, never both. Naming it requires
@@ -21,6 +21,8 @@ use crate::{Catalog, Head, RefName, Repository, RepositoryName, Result};
 pub struct Pending {
     /// When it was last worked on.
     pub since: Timestamp,
+    /// Whether it is to replace another of its owner's, and so needs no room in their quota.
+    pub is_exempt: bool,
 }
 
 impl Pending {
@@ -42,6 +44,16 @@ impl Catalog {
     /// Begins the incarnation `id`, which is to be called `name`, or notes that it is still being
     /// filled. It must not be called once [`Self::name_pending`] has been.
     pub async fn keep_pending(&self, name: &RepositoryName, id: RepositoryId) -> Result<()> {
+        self.keep_pending_as(name, id, false).await
+    }
+
+    /// The same, for one that may be [exempt](Pending::is_exempt).
+    pub async fn keep_pending_as(
+        &self,
+        name: &RepositoryName,
+        id: RepositoryId,
+        is_exempt: bool,
+    ) -> Result<()> {
         let key = id.key::<Pending>();
         loop {
             let (seen, None) = self.metadata.get_together((&key, &id.key::<Retired>())).await?
@@ -57,7 +69,7 @@ impl Catalog {
                 transaction.require(&id.key::<Incarnation>(), None);
                 transaction.put(&id.key(), &Incarnation(name.clone()));
             }
-            transaction.put(&key, &Pending { since: Timestamp::now() });
+            transaction.put(&key, &Pending { since: Timestamp::now(), is_exempt });
             let outcome = self.metadata.commit(transaction).await;
             if outcome.map_err(MetadataError::repeatable)?.is_committed() {
                 return Ok(());
@@ -99,6 +111,11 @@ impl Catalog {
         transaction.require(&key, Some(seen));
         transaction.delete(&key);
         self.store.retire(&mut transaction, id);
-        Ok(self.metadata.commit(transaction).await?.is_committed())
+        Ok(self
+            .metadata
+            .commit(transaction)
+            .await
+            .map_err(MetadataError::repeatable)?
+            .is_committed())
     }
 }

@@ -85,6 +85,12 @@ pub struct RepositoryRecord {
     pub is_rescued: bool,
     /// The only legacy tokens that have rights in it, if a salvage or a recovery has stated those.
     pub grants: Option<Grants>,
+    /// The pending incarnation that is to take its place, while it is being renamed.
+    pub fenced_for: Option<RepositoryId>,
+    /// The name and the `_id` that it has on the legacy hub, if it has been renamed since its switch.
+    pub on_the_hub: Option<Box<(RepositoryName, String)>>,
+    /// Whether it came from the legacy hub, and has been renamed here without changing its owner.
+    pub keeps_hub_rights: bool,
 }
 
 impl Record for RepositoryRecord {
@@ -94,7 +100,7 @@ impl Record for RepositoryRecord {
 impl RepositoryRecord {
     /// Whether it was made on the legacy hub, and not in Tessera.
     pub fn is_from_the_hub(&self) -> bool {
-        self.authority.legacy_id().is_some() || self.is_rescued
+        self.authority.legacy_id().is_some() || self.is_rescued || self.keeps_hub_rights
     }
 
     pub(crate) fn key(metadata: &Metadata, name: &RepositoryName) -> Key<Self> {
@@ -165,9 +171,15 @@ impl Catalog {
         id
     }
 
-    /// A name's record, **which may be a tombstone**, by a linearizable read.
+    /// A name's record, **which may be a tombstone**, by a linearizable read. It waits for a rename.
     pub async fn lookup(&self, name: &RepositoryName) -> Result<Option<Repository>> {
-        Ok(self.looked_up(name, self.metadata.get(&self.name_key(name)).await?))
+        loop {
+            let found = self.looked_up(name, self.metadata.get(&self.name_key(name)).await?);
+            match found.as_ref().and_then(|it| Some((it, it.fenced_for?))) {
+                Some((fenced, heir)) => Box::pin(self.settle(fenced, heir)).await?,
+                None => return Ok(found),
+            }
+        }
     }
 
     /// Like [`Self::lookup`], and reads some records of the incarnation at the same instant. Those
@@ -180,6 +192,9 @@ impl Catalog {
         let guess = self.memory.likely_ids.get(name);
         let (found, records) =
             self.metadata.get_together((self.name_key(name), guess.map(keys))).await?;
+        if found.as_ref().is_some_and(|it| it.value.fenced_for.is_some()) {
+            return Ok((Box::pin(self.lookup(name)).await?, None));
+        }
         Ok((self.looked_up(name, found), guess.zip(records)))
     }
 
@@ -249,7 +264,7 @@ impl Catalog {
         private: bool,
         author: &str,
     ) -> Result<Repository> {
-        let add_first_commit = |transaction: &mut Transaction, date| {
+        let add_first_commit = |transaction: &mut Transaction, record: &mut RepositoryRecord| {
             let first = Commit {
                 parent: None,
                 height: 0,
@@ -257,7 +272,7 @@ impl Catalog {
                 title: "initial commit".to_owned(),
                 message: String::new(),
                 authors: vec![author.to_owned()],
-                date,
+                date: record.created_at,
                 merge: None,
             };
             let head = first.put(transaction, id, CommitId::random());
@@ -273,7 +288,7 @@ impl Catalog {
         name: &RepositoryName,
         id: RepositoryId,
         private: bool,
-        also: impl Fn(&mut Transaction, Timestamp),
+        also: impl Fn(&mut Transaction, &mut RepositoryRecord),
     ) -> Result<Repository> {
         for _ in 0..MAX_ATTEMPTS {
             let keys = (&self.name_key(name), &id.key::<Retired>());
@@ -290,7 +305,7 @@ impl Catalog {
             self.list_name(name).await?;
             let created_at = Timestamp::now();
             let authority = Authority::Switched { legacy_id: None };
-            let record = RepositoryRecord {
+            let mut record = RepositoryRecord {
                 id,
                 private,
                 created_at,
@@ -301,10 +316,14 @@ impl Catalog {
                 made_for_local: false,
                 is_rescued: false,
                 grants: None,
+                fenced_for: None,
+                on_the_hub: None,
+                keeps_hub_rights: false,
             };
-            let mut transaction = self.replacing(name, seen.as_ref(), &record);
+            let mut transaction = Transaction::new(id.partition());
+            also(&mut transaction, &mut record);
+            transaction.include(&self.replacing(name, seen.as_ref(), &record));
             self.store.require_alive(&mut transaction, id);
-            also(&mut transaction, created_at);
             let outcome = self.metadata.commit(transaction).await;
             if let Outcome::Committed(version) = outcome.map_err(MetadataError::repeatable)? {
                 return Ok(Repository { name: name.clone(), record, version });
@@ -316,6 +335,9 @@ impl Catalog {
     /// Deletes this incarnation. The collector frees what it held. Safe to repeat.
     pub async fn delete(&self, repository: &Repository) -> Result<()> {
         match self.change(repository, |record| record.deleted = true).await {
+            Err(Error::RepositoryNotFound(_)) if repository.authority.is_switched() => {
+                Ok(self.store.require_deleted(repository.id).await?)
+            }
             Err(Error::RepositoryNotFound(_)) => Ok(()),
             // Deleting one incarnation twice does no harm, so the caller may simply try again.
             Err(Error::Metadata(error)) => Err(error.repeatable().into()),

@@ -102,7 +102,8 @@ impl Run<'_> {
             };
             // Another collector may have swept the manifest of a reference that has since gone.
             let retired = repository_of(key).key::<Retired>();
-            match self.metadata().get_together((key, &retired)).await? {
+            let (now, retired) = self.metadata().get_together((key, &retired)).await?;
+            match (now, retired.filter(|it| !it.value.is_fence)) {
                 (None, _) | (_, Some(_)) => return Ok(Needs::default()),
                 (Some(now), None) if now.version != seen.version => seen = now,
                 (Some(_), None) => {

@@ -82,7 +82,8 @@ impl Run<'_> {
         while let Some((key, retired)) = deletions.try_next().await? {
             let event = FileEvent::Deleted(repository_of(&key));
             // A restore would purge a copy's files, and so keep them from being copied again.
-            events.extend((is_new(retired.value.at) && !retired.value.was_a_copy).then_some(event));
+            let lives_on = retired.value.was_a_copy || retired.value.heir.is_some();
+            events.extend((is_new(retired.value.at) && !lives_on).then_some(event));
         }
         Ok(events)
     }

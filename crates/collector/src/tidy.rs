@@ -29,6 +29,11 @@ impl Run<'_> {
     pub(crate) async fn clear_deleted_repositories(&self, partition: Partition) -> Result<()> {
         self.abandon_idle_duplicates(partition).await?;
         for (repository, retired) in self.uncleared(partition).await? {
+            if retired.is_fence {
+                // This settles a rename whose gateway has died.
+                self.collector.catalog.find(repository).await?;
+                continue;
+            }
             if self.options.dry_run {
                 self.spared.lock().repositories.insert(repository);
             } else {

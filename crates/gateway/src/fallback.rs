@@ -10,10 +10,6 @@ use crate::error::{Error, Result};
 use crate::request::BaseUrl;
 use crate::{Shared, renamed};
 
-/// What is said to the rename of a repository that Tessera has authority over.
-pub const NO_RENAMES: &str = "a repository in the new storage cannot be renamed: copy it with \
-    `duplicate_repo`, which stores no file again, and then delete it";
-
 /// A server that may know such a route.
 #[async_trait]
 pub trait Elsewhere: Send + Sync {
@@ -42,7 +38,6 @@ async fn redirect_or_pass(gateway: &Shared, request: Request) -> Result<Response
             let BaseUrl(base) = BaseUrl::from_request_parts(&mut head, gateway).await?;
             elsewhere.pass(base, Request::from_parts(head, body)).await
         }
-        _ if head.uri.path() == "/api/repos/move" => Err(Error::new(StatusCode::GONE, NO_RENAMES)),
         _ => Err(Error::new(StatusCode::NOT_FOUND, "this hub serves no such route")),
     }
 }

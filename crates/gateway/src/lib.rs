@@ -36,13 +36,14 @@ use tessera_hub::Hub;
 use tessera_peers::Steering;
 use tessera_pruning::Pruner;
 
+pub use crate::api::names_in_rename;
 pub use crate::browsers::Browsers;
 use crate::compat::cookies::FIRST_COOKIE;
 use crate::compat::head_memo::lacks_cookies;
 use crate::compat::stale_cache;
 pub use crate::compat::stale_cache::{Closing, guard_caches, needs_cache_guard};
 pub use crate::error::Error;
-pub use crate::fallback::{Elsewhere, NO_RENAMES};
+pub use crate::fallback::Elsewhere;
 pub use crate::request::shown_token;
 
 /// What can be set.

@@ -615,6 +615,8 @@ pub(crate) fn is_untried(
         return false;
     }
     let origin = origin_of(record);
+    let theirs = record.on_the_hub.as_ref().filter(|_| record.keeps_hub_rights);
+    let name = theirs.map_or(name, |it| &it.0);
     caller.awaits_trial(access, &name.to_string(), origin)
         || record.is_rescued && caller.is_untried_in_rescued(access, name.owner(), origin)
 }

@@ -1,4 +1,4 @@
-//! Where to send a request that named no repository, if the legacy hub knew one by that name.
+//! Where to send a request that named no repository, if one had that name here or on the legacy hub.
 
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{Alias, Error as CatalogError, Repository, RepositoryName};
@@ -27,15 +27,15 @@ impl Hub {
             if let Some(upstream) = upstream.filter(|_| may_be_stale) {
                 found = hold(|| upstream.confirm_afresh(&name, found.clone())).await?;
             }
-            if let Some(found) = found.filter(|found| !found.deleted) {
+            if let Some(found) = found.filter(|it| !it.deleted || it.authority.is_switched()) {
                 let is_wanted = wanted.is_some() && self.legacy_id_of(&found).await? == wanted;
-                if !is_wanted || !found.private {
-                    return Ok(is_wanted.then_some(found.name));
+                if !found.deleted {
+                    return self.name_if_visible(caller, Some(found).filter(|_| is_wanted)).await;
                 }
-                return match self.admit(caller, &name, Some(found), Access::Read).await {
-                    Err(error) if error.is_refusal() => Ok(None),
-                    admitted => Ok(Some(admitted?.name)),
-                };
+                if let Some(heir) = hold(|| self.catalog.renamed_to(found.id)).await? {
+                    let heir = Some(heir).filter(|_| is_wanted || wanted.is_none());
+                    return self.name_if_visible(caller, heir).await;
+                }
             }
             let Some(Alias { to, legacy_id, .. }) = self.alias(&name, upstream).await? else {
                 break;
@@ -43,6 +43,20 @@ impl Hub {
             (name, wanted) = (to, wanted.or(Some(legacy_id)));
         }
         Ok(None)
+    }
+
+    async fn name_if_visible(
+        &self,
+        caller: &Caller,
+        found: Option<Repository>,
+    ) -> Result<Option<RepositoryName>> {
+        let Some(name) = found.as_ref().filter(|it| it.private).map(|it| it.name.clone()) else {
+            return Ok(found.map(|it| it.name));
+        };
+        match self.admit(caller, &name, found, Access::Read).await {
+            Err(error) if error.is_refusal() => Ok(None),
+            admitted => Ok(Some(admitted?.name)),
+        }
     }
 
     /// The name, or the repository's own if it differs only in case and the caller may see it.

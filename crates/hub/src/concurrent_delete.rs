@@ -31,8 +31,14 @@ impl Hub {
         repository: &Repository,
         outcome: Result<T>,
     ) -> Result<T> {
-        if outcome.as_ref().is_err_and(|error| !leaves_doubt(error)) {
+        if let Some(refusal) = outcome.as_ref().err().filter(|error| !leaves_doubt(error)) {
+            let says_gone = says_retired(refusal)
+                || matches!(refusal, Error::Catalog(CatalogError::RepositoryNotFound(it)) if *it == repository.name);
             self.require_alive(repository).await?;
+            // It has met the fence of a rename that was then called off.
+            if says_gone && repository.authority.is_switched() {
+                return Err(CatalogError::Contended.into());
+            }
         }
         outcome
     }
@@ -50,4 +56,12 @@ impl Hub {
 pub fn leaves_doubt(error: &Error) -> bool {
     matches!(error.kind(), ErrorKind::Retry | ErrorKind::OutcomeUnknown)
         && !matches!(error, Error::Store(StoreError::UploadEnded | StoreError::Gone { .. }))
+}
+
+pub(crate) fn says_retired(error: &Error) -> bool {
+    matches!(
+        error,
+        Error::Store(StoreError::Retired)
+            | Error::Catalog(CatalogError::Store(StoreError::Retired))
+    )
 }

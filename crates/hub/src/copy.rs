@@ -79,7 +79,9 @@ impl Hub {
             match hold(|| self.store.copy(from, to, sha256)).await {
                 Err(Error::Store(tessera_store::Error::NoRoot { .. })) => Ok(Some(*sha256)),
                 // Another file may have arrived before the deletion, so they all count as such.
-                Err(Error::Store(tessera_store::Error::Retired)) => Ok(None),
+                Err(Error::Store(tessera_store::Error::Retired)) => {
+                    Ok(self.store.require_deleted(to).await.map(|()| None)?)
+                }
                 outcome => outcome.map(|_| None),
             }
         });

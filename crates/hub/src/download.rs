@@ -48,6 +48,9 @@ pub struct ContentTicket {
     /// The repository's name, if the ticket is the same for everybody and never expires. It is then good
     /// only while that repository is public.
     pub while_public: Option<RepositoryName>,
+    /// The time in its signature, if it was read from a URL.
+    #[serde(skip)]
+    pub expires: Option<Timestamp>,
 }
 
 /// What a ticket for one of this repository's files has as [`ContentTicket::unrecorded`].
@@ -74,6 +77,7 @@ impl ContentTicket {
             token: None,
             provisional: None,
             while_public: None,
+            expires: None,
         }
     }
 
@@ -160,6 +164,7 @@ impl Hub {
             token: None,
             provisional: None,
             while_public: None,
+            expires: None,
         };
         let ticket = if self.gives_stable_url(&repository, caller).await {
             self.served.saw_public(repository.id, sighting);
@@ -260,7 +265,11 @@ impl Hub {
 
     /// The ticket in a URL, if it is ours and neither it nor its token has ended.
     pub async fn admit_ticket(&self, signed: &str) -> Result<ContentTicket> {
-        let ticket = self.content_ticket(signed)?;
+        let (ticket, expires) = self.signer.verify_at_any_age(PURPOSE, signed)?;
+        let ticket = ContentTicket { expires: Some(expires), ..ticket };
+        if Timestamp::now() >= expires {
+            Box::pin(self.admit_late(&ticket, expires)).await?;
+        }
         if let Some(name) = &ticket.while_public {
             self.require_public(&ticket, name).await?;
         }

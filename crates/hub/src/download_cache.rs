@@ -365,6 +365,10 @@ impl Hub {
         let keys = (keys, public.map(|name| self.catalog.name_key(name)));
         let ((records, doubt, blocked, purges), named) =
             self.store.metadata().get_together(keys).await?;
+        if records.1.as_ref().is_some_and(|retired| retired.value.is_fence) {
+            Box::pin(self.catalog.find(repository)).await?;
+            return Box::pin(self.check_with_purges(file, public)).await;
+        }
         if let Some(name) = public {
             match named.flatten().map(|it| it.value).filter(|it| it.id == repository && !it.deleted)
             {

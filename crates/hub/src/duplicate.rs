@@ -14,26 +14,21 @@
 //! That copy may have what was never public, so it is private unless they have asked otherwise.
 
 use std::collections::BTreeSet;
-use std::convert::Infallible;
 use std::future::ready;
 
 use futures::TryStreamExt;
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{
-    Catalog, Commit, CopiedRefs, Error as CatalogError, Pending, Repository, RepositoryName,
+    Commit, CopiedRefs, Error as CatalogError, Pending, Repository, RepositoryName,
 };
 use tessera_chunking::Sha256;
-use tessera_metadata::{Key, Metadata, Version};
-use tessera_runtime::{ErrorKind, fault};
-use tessera_store::{Purged, RepositoryId};
-use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tessera_metadata::{Key, Version};
+use tessera_runtime::fault;
 
 use crate::access::{admit_writer, is_untried, may};
+use crate::pending_copy::{PendingCopy, repeat};
+use crate::{Hub, Result, hold};
 
-use crate::{Error, Hub, Result, hold};
-
-const ROOTS_AT_ONCE: usize = 500;
 /// How often a copy is begun, if the settings of its source keep changing.
 const ATTEMPTS: usize = 3;
 
@@ -48,18 +43,11 @@ impl Hub {
     ) -> Result<()> {
         for attempt in 1..=ATTEMPTS {
             let (source, right) = self.admit_duplicate(caller, from, to, private).await?;
-            let id = self.catalog.new_id(to);
-            let copy = Duplicate { hub: self, caller, source, right, name: to, id };
-            copy.require_free_name().await?;
+            let copy = &PendingCopy::new(self, source.id, to);
+            copy.require_free_name(caller).await?;
             self.settle_owner(caller, to.owner()).await?;
-            let ended = copy.abandon_if_dropped();
-            let made = copy.make(private, attempt == ATTEMPTS).await;
-            if !matches!(made, Ok(true)) {
-                // If this fails too, the collector abandons it later.
-                abandon(&self.catalog, self.store.metadata(), copy.id).await.ok();
-            }
-            ended.send(()).ok();
-            if made? {
+            let duplicate = Duplicate { hub: self, caller, source, right, copy };
+            if copy.or_abandon(Box::pin(duplicate.make(private, attempt == ATTEMPTS))).await? {
                 return Ok(());
             }
         }
@@ -99,8 +87,7 @@ struct Duplicate<'a> {
     source: Repository,
     /// Anyone but a writer is given only what the source's refs reach, since the rest is not theirs to list.
     right: Option<Access>,
-    name: &'a RepositoryName,
-    id: RepositoryId,
+    copy: &'a PendingCopy<'a>,
 }
 
 /// What is to be copied.
@@ -123,34 +110,28 @@ impl Duplicate<'_> {
             hold(|| self.inspect_files(first.only.as_ref())).await?;
             let Contents { refs, commits, .. } = repeat(|| async {
                 let contents = self.renew_contents(&first).await?;
-                self.copy_files(&contents).await.map(|()| contents)
+                self.copy
+                    .copy_files(contents.only.as_ref(), contents.purges)
+                    .await
+                    .map(|()| contents)
             })
             .await?;
             repeat(|| async {
-                catalog.copy_history(self.source.id, self.id, &commits).await?;
-                Ok(catalog.seed_copied_refs(self.id, &refs).await?)
+                catalog.copy_history(self.source.id, self.copy.id, &commits).await?;
+                Ok(catalog.seed_copied_refs(self.copy.id, &refs).await?)
             })
             .await
         };
-        let filled = tokio::select! {
-            biased;
-            filled = filled => filled,
-            never = self.keep_renewing() => match never {},
-        };
+        let filled = self.copy.renewing(Pending::RENEWAL, Box::pin(filled)).await;
         // Had the source been deleted and cleared meanwhile, the scans would have found too little.
-        match self.hub.fail_if_deleted(&self.source, filled).await {
-            // The collector took the copy for abandoned.
-            Err(Error::Catalog(CatalogError::Store(tessera_store::Error::Retired))) => {
-                return Err(CatalogError::Contended.into());
-            }
-            filled => filled?,
-        }
+        self.hub.fail_if_deleted(&self.source, filled).await?;
         let may_outlast_a_change = is_last_try && self.right.is_some();
         if may_outlast_a_change && private == Some(false) {
             // It may publish what the source has hidden meanwhile.
             self.hub.confirm_token(self.caller, &self.source).await?;
         }
-        let again = self.hub.admit_duplicate(self.caller, &self.source.name, self.name, private);
+        let again =
+            self.hub.admit_duplicate(self.caller, &self.source.name, self.copy.name, private);
         let (source, right) = again.await?;
         let has_changed = source.version != self.source.version;
         if source.id != self.source.id || right < self.right || has_changed && !may_outlast_a_change
@@ -159,10 +140,10 @@ impl Duplicate<'_> {
         }
         let private = private.unwrap_or(source.private || has_changed);
         fault::gate("duplicate-before-naming").await;
-        self.require_free_name().await?;
-        hold(|| catalog.name_pending(self.name, self.id, private)).await?;
+        self.copy.require_free_name(self.caller).await?;
+        hold(|| catalog.name_pending(self.copy.name, self.copy.id, private)).await?;
         // If this fails, the copy hides the old name, and its deletion ends it.
-        catalog.reuse_old_name(self.name).await.ok();
+        catalog.reuse_old_name(self.copy.name).await.ok();
         Ok(true)
     }
 
@@ -196,102 +177,6 @@ impl Duplicate<'_> {
         let (store, from) = (&self.hub.store, self.source.id);
         let roots = (store.all_roots(from))
             .try_filter(|(sha256, _)| ready(only.is_none_or(|files| files.contains(sha256))));
-        Ok(store.inspect_before_copying(from, self.id, roots).await?)
+        Ok(store.inspect_before_copying(from, self.copy.id, roots).await?)
     }
-
-    /// Copies the roots and the tombstones. It fails, to be repeated, if a purge has come since `contents`.
-    async fn copy_files(&self, contents: &Contents) -> Result<()> {
-        let Hub { store, catalog, .. } = self.hub;
-        let (only, mut after) = (contents.only.as_ref(), None);
-        loop {
-            catalog.keep_pending(self.name, self.id).await?;
-            let mut page = store.list_roots(self.source.id, after.as_ref(), ROOTS_AT_ONCE).await?;
-            let Some((last, _)) = page.last() else { break };
-            after = Some(*last);
-            page.retain(|(sha256, _)| only.is_none_or(|files| files.contains(sha256)));
-            let files: Vec<_> = page.iter().map(|(sha256, _)| *sha256).collect();
-            // A later round must be short, or it would meet the next purge.
-            let lacking =
-                page.iter().zip(store.roots(self.id, &files).await?).filter(|((_, root), copy)| {
-                    copy.as_ref()
-                        .is_none_or(|it| (it.file_hash, it.inline) != (root.file_hash, root.inline))
-                });
-            let lacking = Vec::from_iter(lacking.map(|((sha256, _), _)| *sha256));
-            self.hub.copy_roots(self.source.id, self.id, &lacking).await?;
-            page.retain(|(_, root)| !root.inline);
-            let dates = catalog.push_dates(self.source.id, &page).await?;
-            let dates: Vec<_> = page.iter().map(|(sha256, _)| *sha256).zip(dates).collect();
-            catalog.keep_push_dates(self.id, &dates).await?;
-        }
-        fault::gate("duplicate-after-roots").await;
-        let tombstones = store.metadata().scan_all(self.source.id.key::<Purged>());
-        let purged = tombstones.map_ok(|(key, _)| key.suffix().last_chunk().copied().map(Sha256));
-        let purged: Vec<_> = purged.try_collect().await.map_err(CatalogError::from)?;
-        let purged = Vec::from_iter(purged.into_iter().flatten());
-        let new = purged.iter().zip(store.purged(self.id, &purged).await?).filter(|(_, was)| !was);
-        store.purge(self.id, &Vec::from_iter(new.map(|(sha256, _)| *sha256))).await?;
-        match store.purges_version(self.source.id).await? == contents.purges {
-            true => Ok(()),
-            false => Err(CatalogError::Contended.into()),
-        }
-    }
-
-    /// The legacy hub cannot duplicate, so the name must be one that it has no say over.
-    async fn require_free_name(&self) -> Result<()> {
-        let is_the_legacy_hubs = match self.hub.upstream() {
-            Some(upstream) => upstream.would_create(self.caller, self.name).await?,
-            None => false,
-        };
-        self.hub.require_unused(self.name).await?;
-        match is_the_legacy_hubs {
-            true => Err(Error::NotYetSwitched(self.name.clone())),
-            false => Ok(()),
-        }
-    }
-
-    /// A copy that is not renewed stops counting against its owner's quota.
-    async fn keep_renewing(&self) -> Infallible {
-        loop {
-            sleep(Pending::RENEWAL).await;
-            self.hub.catalog.keep_pending(self.name, self.id).await.ok();
-        }
-    }
-
-    /// Abandons the copy if the sender is dropped unused, as it is when a client hangs up.
-    fn abandon_if_dropped(&self) -> oneshot::Sender<()> {
-        let (catalog, store, id) = (self.hub.catalog.clone(), self.hub.store.clone(), self.id);
-        let (ended, has_ended) = oneshot::channel();
-        tokio::spawn(async move {
-            if has_ended.await.is_err() {
-                hold(|| abandon(&catalog, store.metadata(), id)).await.ok();
-            }
-        });
-        ended
-    }
-}
-
-/// Gives up a copy, unless it has been named. A renewal that was on its way may get in between.
-async fn abandon(
-    catalog: &Catalog,
-    metadata: &Metadata,
-    id: RepositoryId,
-) -> Result<(), CatalogError> {
-    while let Some(pending) = metadata.get(&id.key::<Pending>()).await?
-        && !catalog.abandon_pending(id, pending.version).await?
-    {}
-    Ok(())
-}
-
-/// Like [`hold`], but also repeats a step whose outcome is unknown. That is harmless only because
-/// nobody else writes to the copy.
-async fn repeat<T, F: Future<Output = Result<T>>>(step: impl Fn() -> F) -> Result<T> {
-    hold(|| async {
-        match step().await {
-            Err(error) if error.kind() == ErrorKind::OutcomeUnknown => {
-                Err(CatalogError::Contended.into())
-            }
-            outcome => outcome,
-        }
-    })
-    .await
 }

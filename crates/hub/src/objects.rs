@@ -128,6 +128,7 @@ impl Hub {
         repository: &Repository,
         files: &[Sha256],
     ) -> Result<()> {
+        let repository = &repository.as_on_the_hub();
         let old_copies = self.purge_old_copies(repository, files).await;
         self.served.forget_everywhere(repository.id).await;
         let old_copies = old_copies?;

@@ -108,6 +108,7 @@ impl Hub {
     pub async fn delete_repository(&self, caller: &Caller, name: &RepositoryName) -> Result<()> {
         let opened = self.open_irrevocably(caller, name).await?;
         hold(|| self.catalog.require_deletable(name, opened.id)).await?;
+        let opened = opened.as_on_the_hub();
         if let Some(upstream) = self.upstream() {
             hold(|| upstream.settle_old_names(&opened)).await?;
         }
@@ -141,7 +142,12 @@ impl Hub {
         hold(|| self.catalog.set_private(&repository, private)).await?;
         if private {
             self.served.forget_everywhere(repository.id).await;
-            NarrowingLog(&self.store).add(&Narrowing::Hidden(repository.id)).await?;
+            // A backup may have it under an earlier name.
+            let mut next = Some(repository.id);
+            while let Some(id) = next {
+                NarrowingLog(&self.store).add(&Narrowing::Hidden(id)).await?;
+                next = hold(|| self.catalog.renamed_from(id)).await?;
+            }
         }
         Ok(())
     }
@@ -197,6 +203,9 @@ impl Hub {
             for it in
                 read.into_iter().filter(|it| !it.deleted && wanted(it) && filter.finds(&it.name))
             {
+                if it.fenced_for.is_some() && self.catalog.find(it.id).await?.is_none() {
+                    continue;
+                }
                 let switched = it.authority.is_switched().then_some(&it.record);
                 if !it.private || self.may_list(caller, &it.name, origin_of(&it), switched)? {
                     shown.push(it);

@@ -30,6 +30,7 @@ impl FormatLevel {
     /// - stamps on etcd's partitions, and with them reads from two members
     /// - keys of their own for what etcd groups remember of each other, and a summary of those
     /// - migration's goals in records of their own, once they name many repositories
+    /// - renames of switched repositories, whose fences an older collector would take for deletions
     /// - offers to share the steps of a collection
     /// - more than one board of migration's notices
     /// - claims to the reading of a file on the legacy hub, and the call by which other nodes follow it

@@ -30,7 +30,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::Response;
 use bytes::Bytes;
-use tessera_gateway::{Elsewhere, Error, NO_RENAMES};
+use tessera_gateway::{Elsewhere, Error};
 use tessera_http::Incoming;
 use tessera_hub::upstream::hidden;
 use tessera_hub::{Access, Caller, Error as HubError, Hub, Repository, hold};
@@ -138,7 +138,9 @@ impl Visit {
     async fn refusal_for_switched(&self, of: &Repository) -> Error {
         let name = of.name.owner_and_name();
         if self.route.action == Action::Rename {
-            return self.refusal(of, Error::new(StatusCode::GONE, NO_RENAMES)).await;
+            let message =
+                format!("{name} has moved to new storage: ask again, by exactly that name");
+            return self.refusal(of, Error::new(StatusCode::CONFLICT, message)).await;
         }
         let lost = if self.route.is_git() { "git" } else { "this route" };
         let message = format!(

@@ -2,43 +2,23 @@
 
 use axum::response::Response;
 use bytes::Bytes;
-use serde::Deserialize;
-use tessera_gateway::Error;
+use tessera_gateway::names_in_rename;
 use tessera_http::Incoming;
 use tessera_hub::upstream::hidden;
-use tessera_hub::{Access, Kind, RepositoryName, hold};
+use tessera_hub::{Access, hold};
 
 use crate::writes::{Outcome, to_the_end, unacknowledged};
 use crate::{Result, Visit, failed};
 
 const MAX_BODY_BYTES: usize = 16 << 10;
 
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-struct Move {
-    from_repo: String,
-    to_repo: String,
-    r#type: Option<String>,
-}
-
 impl Visit {
     pub(crate) async fn rename(self, mut body: Incoming) -> Result<Response> {
         let text = Bytes::from(body.whole(MAX_BODY_BYTES, "a rename is limited to 16 KiB").await?);
-        let asked: Move = serde_json::from_slice(&text)
-            .map_err(|error| Error::invalid(format!("malformed JSON: {error}")))?;
-        let kind = match asked.r#type.as_deref() {
-            None | Some("model") => Kind::Model,
-            Some("dataset") => Kind::Dataset,
+        let Some((name, to)) = names_in_rename(&text)? else {
             // No space is ever migrated.
-            Some("space") => {
-                return self.relay(self.send(self.onward(&[], text, body).await?).await?);
-            }
-            Some(other) => {
-                return Err(Error::invalid(format!("{other:?} is no kind of repository")));
-            }
+            return self.relay(self.send(self.onward(&[], text, body).await?).await?);
         };
-        let name = RepositoryName::within(kind, &asked.from_repo)?;
-        let to = RepositoryName::within(kind, &asked.to_repo)?;
         let from = hold(|| self.site.passing.find(&name)).await?;
         let from = from.ok_or_else(|| hidden(&self.caller, &name))?;
         if from.authority.is_switched() {

@@ -240,7 +240,7 @@ impl Store {
         let seen = loop {
             let keys = (&fence, &claims, &retired);
             let (seen, claimed, None) = self.metadata().get_together(keys).await? else {
-                return Ok(None);
+                return self.require_deleted(repository).await.map(|()| None);
             };
             let way = match claimed {
                 Some(_) => self.give_way_to_all(repository, queue).await?,

@@ -7,7 +7,7 @@ use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Partition, Record, Transaction};
 use tessera_runtime::{Timestamp, random};
 
-use crate::Store;
+use crate::{Error, Result, Store};
 
 /// One incarnation of a repository. A repository that is made again gets a new one.
 ///
@@ -73,7 +73,8 @@ impl fmt::Debug for RepositoryId {
     }
 }
 
-/// Says that an incarnation was deleted. It stays for ever, to stop writers who wake up late.
+/// Says that an incarnation was deleted or renamed. Unless it is a fence, it stays for ever, to stop
+/// writers who wake up late.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Retired {
     /// When the repository was deleted.
@@ -82,6 +83,23 @@ pub struct Retired {
     pub cleared: bool,
     /// Whether it was only our copy of a legacy repository, whose files nobody has asked to destroy.
     pub was_a_copy: bool,
+    /// The incarnation that takes over all that it held, under another name.
+    pub heir: Option<RepositoryId>,
+    /// Whether that rename is undecided. Nothing may be cleared, and this record goes if it is called off.
+    pub is_fence: bool,
+}
+
+impl Retired {
+    /// For a deletion at this moment.
+    pub fn now() -> Self {
+        Self {
+            at: Timestamp::now(),
+            cleared: false,
+            was_a_copy: false,
+            heir: None,
+            is_fence: false,
+        }
+    }
 }
 
 impl Record for Retired {
@@ -91,17 +109,25 @@ impl Record for Retired {
 impl Store {
     /// Makes `transaction` delete an incarnation, and so give up all its roots and pins.
     pub fn retire(&self, transaction: &mut Transaction, repository: RepositoryId) {
-        let retired = Retired { at: Timestamp::now(), cleared: false, was_a_copy: false };
-        transaction.put(&repository.key(), &retired);
+        transaction.put(&repository.key(), &Retired::now());
     }
 
     /// The same, for a copy of a repository that may live on elsewhere.
     pub fn retire_copy(&self, transaction: &mut Transaction, repository: RepositoryId) {
-        let retired = Retired { at: Timestamp::now(), cleared: false, was_a_copy: true };
+        let retired = Retired { was_a_copy: true, ..Retired::now() };
         transaction.put(&repository.key(), &retired);
     }
 
-    /// Makes `transaction` conflict if the incarnation has been deleted.
+    /// For a write that has found its incarnation retired. After a deletion nobody can tell whether it was
+    /// made, so it may be acknowledged. After a rename they can, and this fails.
+    pub async fn require_deleted(&self, repository: RepositoryId) -> Result<()> {
+        let key = repository.key::<Retired>();
+        let read = || async { Ok::<_, Error>(self.metadata().get(&key).await?) };
+        let retired = self.patiently(read).await?;
+        retired.filter(|it| it.value.heir.is_none()).map(drop).ok_or(Error::Retired)
+    }
+
+    /// Makes `transaction` conflict if the incarnation has been deleted, or is fenced for a rename.
     pub fn require_alive(&self, transaction: &mut Transaction, repository: RepositoryId) {
         transaction.require(&repository.key::<Retired>(), None);
     }

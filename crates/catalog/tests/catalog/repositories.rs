@@ -36,7 +36,7 @@ async fn a_duplicate_whose_node_has_died_takes_no_room() {
     world.store.copy(world.repository.id, copy, &file.sha256).await.unwrap();
     assert_eq!(world.store.usage("bob").await.unwrap().1, 4);
     let since = Timestamp(Timestamp::now().0 - 61_000);
-    world.store.metadata().put(&copy.key(), &Pending { since }).await.unwrap();
+    world.store.metadata().put(&copy.key(), &Pending { since, is_exempt: false }).await.unwrap();
     assert_eq!(world.store.usage("bob").await.unwrap().1, 0);
 }
 

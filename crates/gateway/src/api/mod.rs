@@ -14,6 +14,7 @@ mod paging;
 mod pruning;
 mod raw;
 mod refs;
+mod rename;
 mod repositories;
 mod resolve;
 mod storage;
@@ -24,6 +25,7 @@ use axum::routing::{delete, get, post, put};
 use tessera_hub::Kind;
 
 pub(crate) use self::card::Cards;
+pub use self::rename::names_in_rename;
 use crate::Shared;
 use crate::compat::stale_cache;
 use crate::request::{api_paths, web_paths};
@@ -35,6 +37,7 @@ pub(crate) fn routes() -> Router<Shared> {
         .route("/api/whoami-v2", get(identity::whoami))
         .route("/api/validate-yaml", post(commit::validate_yaml))
         .route("/api/repos/create", post(repositories::create))
+        .route("/api/repos/move", post(rename::rename))
         .route("/api/repos/delete", delete(repositories::delete))
         .route("/api/settings/repositories", get(storage::list))
         .route("/api/organizations/{account}/settings/repositories", get(storage::list))

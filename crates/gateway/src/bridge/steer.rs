@@ -88,6 +88,10 @@ impl Steerable {
         let read = |shares: Option<Arc<AtomicBool>>| async move {
             let Frames { frames, are_relayed } =
                 hub.read_frames(ticket, start..end, form, shares.clone()).await?;
+            let frames = match hub.on_movement(ticket) {
+                Some(mut note) => frames.inspect(move |_| note()).boxed(),
+                None => frames,
+            };
             // Its speed says nothing of this gateway, and the legacy hub would not wait for it.
             if are_relayed {
                 return Ok::<_, Error>(frames::on_wire(frames, form));

@@ -98,6 +98,7 @@ impl Forwarding {
             token: None,
             provisional: None,
             while_public: None,
+            expires: None,
         };
         let ticket = there.hub.sign_content(&there.hub.bind_ticket(ticket, &repository, caller));
         let resolved = Resolved { repository: repository.id, commit, file, ticket, receipt: None };

@@ -376,6 +376,9 @@ impl NameRecords {
             made_for_local: false,
             is_rescued: false,
             grants: None,
+            fenced_for: None,
+            on_the_hub: None,
+            keeps_hub_rights: false,
         }
     }
 
@@ -395,6 +398,9 @@ impl NameRecords {
             made_for_local: false,
             is_rescued: false,
             grants: None,
+            fenced_for: None,
+            on_the_hub: None,
+            keeps_hub_rights: false,
         }
     }
 

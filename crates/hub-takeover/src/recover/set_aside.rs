@@ -87,6 +87,9 @@ impl From<StoredFormer> for Former {
             made_for_local,
             is_rescued: false,
             grants: None,
+            fenced_for: None,
+            on_the_hub: None,
+            keeps_hub_rights: false,
         };
         Self { name: stored.name, record, since: stored.since, deleted: stored.deleted }
     }

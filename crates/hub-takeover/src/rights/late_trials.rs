@@ -186,9 +186,18 @@ impl TokenRights {
         let is_all = untried.owners.contains_key(owner);
         let may_be_due =
             |it: &Repository| is_named(it, untried) || is_all && is_triable(it) && is_missed(it);
+        let found =
+            self.catalog.select(owner, usize::MAX, |it| may_be_due(&it.for_trials())).await?;
+        let found = Vec::from_iter(found.iter().map(Repository::for_trials));
+        // A renamed repository is tried under its old name, whatever has that name here.
+        let tried =
+            BTreeSet::from_iter(found.iter().filter(|it| is_triable(it)).map(|it| it.name.clone()));
         let mut due = Vec::new();
-        for repository in self.catalog.select(owner, usize::MAX, may_be_due).await? {
-            if is_triable(&repository) || !self.is_lost_on_the_hub(&repository.name).await? {
+        for repository in found {
+            if is_triable(&repository)
+                || !tried.contains(&repository.name)
+                    && !self.is_lost_on_the_hub(&repository.name).await?
+            {
                 due.push(repository);
             }
         }
@@ -214,6 +223,7 @@ impl TokenRights {
         access: Access,
     ) -> Result<Option<bool>> {
         let Some((token, secret)) = caller.token().zip(caller.secret()) else { return Ok(None) };
+        let repository = &repository.for_trials();
         let (name, question) = (&repository.name, (token.id(), repository.id, access));
         if !is_triable(repository) {
             // Only the owner's other repositories can speak for it.

@@ -47,6 +47,21 @@ pub struct Contents {
     pub records: u64,
 }
 
+/// Its version changes whenever records move between partitions.
+#[derive(Serialize, Deserialize)]
+struct Moves;
+
+impl Record for Moves {
+    const TABLE: &'static str = "record-moves";
+    const REPEATABLE: bool = true;
+}
+
+/// To be called once records have been copied to another partition, and before the originals are given
+/// up. A backup that is running might miss both, and so it fails (`models/rename.pml`).
+pub async fn note_move(metadata: &Metadata) -> Result<()> {
+    metadata.put(&Key::new(Partition(0)), &Moves).await
+}
+
 /// Writes a backup of the store in `engine`, which may be in use. It is for the caller to prove that
 /// the store owns its cells and has lost no writes.
 ///
@@ -78,6 +93,8 @@ pub async fn create_without(
     let label = Label { identity, date: Timestamp::now() };
     engine.check_structure().await?;
     let level = engine.format_level().await?;
+    let (first, key) = (Metadata::new(engine.clone(), 1), Key::<Moves>::new(Partition(0)));
+    let moves = first.get(&key).await?.map(|it| it.version);
     let mut writer = FrameWriter::new(file, label, level).await?;
     let mut records = 0;
     let everything = Bytes::new()..Bytes::from_static(&[u8::MAX]);
@@ -108,6 +125,11 @@ pub async fn create_without(
     // An older release must not be able to restore records that it does not know.
     if engine.format_level().await? != level {
         return Err(Error::Unavailable { cause: "its format level rose during the backup".into() });
+    }
+    if first.get(&key).await?.map(|it| it.version) != moves {
+        return Err(Error::Unavailable {
+            cause: "a repository was renamed during the backup".into(),
+        });
     }
     writer.finish().await?;
     Ok(Contents { label, records })

@@ -226,7 +226,7 @@ impl Store {
                 self.0.metrics.written_bytes.inc_by(size);
                 Ok(Some((sha256, root)))
             }
-            Err(Error::Retired) => Ok(None),
+            Err(Error::Retired) => self.require_deleted(repository).await.map(|()| None),
             Err(error) => Err(error),
         }
     }

@@ -48,6 +48,8 @@ pub struct Tenure {
     pub owner: Option<String>,
     /// Whether it is a duplicate that has no name, and that nobody is filling any longer.
     pub is_broken_off: bool,
+    /// Whether it has no name, and is to replace another of its owner's. So it needs no room.
+    pub is_exempt: bool,
 }
 
 /// Reads the [`Tenure`] of each repository.
@@ -55,8 +57,8 @@ pub type ReadTenures =
     for<'a> fn(&'a Metadata, &'a [RepositoryId]) -> BoxFuture<'a, Result<Vec<Tenure>>>;
 
 impl Tenure {
-    pub(super) fn is_owned_by(&self, account: &str) -> bool {
-        self.owner.as_ref().is_none_or(|owner| owner == account)
+    pub(super) fn counts_for(&self, account: &str) -> bool {
+        !self.is_exempt && self.owner.as_ref().is_none_or(|owner| owner == account)
     }
 }
 
@@ -159,7 +161,9 @@ impl Store {
         let keys: Vec<_> = repositories.iter().map(RepositoryId::key::<Retired>).collect();
         let retired = self.metadata().get_many(&keys).await?;
         let counts = tenures.iter().zip(retired).map(|(tenure, retired)| {
-            retired.is_none() && tenure.is_owned_by(account) && !tenure.is_broken_off
+            retired.is_none_or(|it| it.value.is_fence)
+                && tenure.counts_for(account)
+                && !tenure.is_broken_off
         });
         let counted = sizes.values().zip(counts).filter(|(_, counts)| *counts);
         Ok(Count { bytes: counted.map(|(size, _)| size).sum(), roots: scanned })

@@ -109,7 +109,7 @@ impl Store {
         }
         let Some(quota) = ledger.quota() else { return false };
         match timeout(PATIENCE, self.tenures(&[repository])).await {
-            Ok(Ok(tenures)) => tenures[0].is_owned_by(&quota.account),
+            Ok(Ok(tenures)) => tenures[0].counts_for(&quota.account),
             _ => true,
         }
     }

@@ -127,3 +127,25 @@ async fn the_operator_chooses_whose_pages_may_read() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_download_url_outlasts_its_time_only_while_it_moves_and_its_rights_stand() -> Result<()> {
+    let node = Node::options().args(&["--url-lifetime=20s"]).start().await?;
+    let model = public_file(&node).await?;
+    model.push(Protocol::WholeFile, "main", "large", noise(2, 8 << 20)).await?;
+    let moving = model.resolve("main", "large").await?.url;
+    model.commit("main", &[Edit::Inline("note", b"later")]).await?;
+    let idle = model.resolve("main", "large").await?.url;
+    let http = reqwest::Client::builder().no_proxy().build()?;
+    let range = async || http.get(&moving).header("range", "bytes=5-9").send().await;
+    lab_scenarios::eventually("the idle URL has expired", async || {
+        range().await?.error_for_status()?;
+        Ok(http.head(&idle).send().await?.status() == 403)
+    })
+    .await?;
+    ensure!(range().await?.bytes().await? == noise(2, 8 << 20)[5..10]);
+    let settings = model.client().request(Method::PUT, "/api/models/ada/model/settings");
+    settings.json(&json!({ "private": true })).send().await?.error_for_status()?;
+    ensure!(range().await?.status() == 403);
+    Ok(())
+}

@@ -33,6 +33,22 @@ async fn the_newest_python_duplicates_a_repository_and_copies_between_two() -> R
 }
 
 #[tokio::test]
+async fn python_renames_a_repository_and_still_downloads_by_the_old_name() -> Result<()> {
+    let deployment = Deployment::embedded().await?;
+    for kind in [Kind::OLD, Kind::NEW] {
+        let user = deployment.user().await?;
+        let model = user.model(&user.create_repository("model").await?);
+        model.push(Protocol::WholeFile, "main", "weights", noise(1, MIB)).await?;
+        let program = "api.move_repo(arguments, arguments + '-2')";
+        RealClient::new(kind, &user)?.python(program, json!(model.id())).await?;
+        for id in [model.id(), &format!("{}-2", model.id())] {
+            assert!(RealClient::new(kind, &user)?.download(id, "weights").await? == noise(1, MIB));
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn one_process_goes_on_downloading_from_a_repository_that_was_put_back() -> Result<()> {
     const PROGRAM: &str = "\
 hub.hf_hub_download(arguments, 'first')

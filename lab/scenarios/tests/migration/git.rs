@@ -272,9 +272,12 @@ async fn a_rename_is_passed_on_and_takes_git_and_the_history_with_it() -> Result
     let head = checkout.push_note("renamed", "").await?;
     switch_with_the_word(&world).await?;
     ensure_refused(checkout.run("git pull").await, &["lab/third has moved to new storage"])?;
-    ensure!(rename(&ada, "lab/third", "lab/fourth").await == 410);
+    ensure!(rename(&ada, "lab/third", "lab/fourth").await == 200);
+    ensure_refused(checkout.run("git pull").await, &["not found"])?;
     world.turn_off().await?;
-    ensure_head(&world.model("lab/third"), &head, "renamed").await
+    let first = ada.request(reqwest::Method::GET, &format!("/api/models/{ID}")).send().await?;
+    ensure!(first.headers()["location"] == "/api/models/lab/fourth");
+    ensure_head(&world.model("lab/fourth"), &head, "renamed").await
 }
 
 #[tokio::test]

@@ -62,6 +62,27 @@ async fn a_token_that_is_first_seen_after_the_switch_is_tried_on_every_repositor
 }
 
 #[tokio::test]
+async fn a_limit_follows_a_repository_that_is_renamed_after_its_switch() -> Result<()> {
+    for is_seen_before in [false, true] {
+        let (mut world, liar) = with_three().await?;
+        let _limit = limit_cat(&liar);
+        world.switch_all().await?;
+        if is_seen_before {
+            ensure_cat_does_not_write(&world).await?;
+        }
+        let names = serde_json::json!({ "fromRepo": "lab/c", "toRepo": "lab/d" });
+        world.model("lab/c").client().post("/api/repos/move", &names).await?;
+        world.model("lab/c").create(true).await?;
+        let cats = through(&world, CAT, "lab/d");
+        ensure!(is_refused(write_note(&cats, "mine").await), "Cat may write");
+        world.turn_off().await?;
+        ensure!(is_refused(write_note(&cats, "mine").await), "Cat may write in the end");
+        write_note(&world.model("lab/d"), "Ada may").await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn verify_finds_a_limit_that_was_set_after_the_switch() -> Result<()> {
     let (mut world, liar) = with_three().await?;
     ensure_readable(&through(&world, CAT, "lab/a")).await?;

@@ -10,6 +10,7 @@ mod duplicates;
 mod frames;
 mod full_disk;
 mod quotas;
+mod renames;
 
 use std::fmt::Debug;
 

@@ -1,0 +1,63 @@
+//! `POST /api/repos/move`. The legacy hub renames what has not switched.
+
+use axum::Json;
+use axum::extract::{FromRequestParts, Request, State};
+use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
+use serde::Deserialize;
+use serde_json::json;
+use tessera_hub::{Access, Kind, RepositoryName, hold};
+
+use crate::Shared;
+use crate::audit::Audit;
+use crate::body::{Small, parse_json};
+use crate::error::{Error, Result};
+use crate::request::{Asking, BaseUrl};
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Move {
+    from_repo: String,
+    to_repo: String,
+    r#type: Option<String>,
+}
+
+/// The old name and the new in the body of a rename, unless they are a space's.
+pub fn names_in_rename(body: &[u8]) -> Result<Option<(RepositoryName, RepositoryName)>> {
+    let asked: Move = parse_json(body)?;
+    let kind = match asked.r#type.as_deref() {
+        None | Some("model") => Kind::Model,
+        Some("dataset") => Kind::Dataset,
+        Some("space") => return Ok(None),
+        Some(_) => return Err(Error::invalid("`type` must be `model` or `dataset`")),
+    };
+    let name = |text| RepositoryName::within(kind, text);
+    Ok(Some((name(&asked.from_repo)?, name(&asked.to_repo)?)))
+}
+
+pub(super) async fn rename(
+    State(gateway): State<Shared>,
+    base: BaseUrl,
+    audit: Audit,
+    mut head: Parts,
+    Small(body): Small,
+) -> Result<Response> {
+    let (hub, names) = (&gateway.hub, names_in_rename(&body)?);
+    let found = match &names {
+        Some((from, _)) => hold(|| hub.catalog().lookup(from)).await?,
+        None => None,
+    };
+    if let Some(elsewhere) = &gateway.settings.elsewhere
+        && found.is_none_or(|it| !it.authority.is_switched())
+        && elsewhere.is_open().await?
+    {
+        return elsewhere.pass(base.0, Request::from_parts(head, body.into())).await;
+    }
+    let (from, to) = names.ok_or_else(|| Error::invalid("this hub has no spaces"))?;
+    let Asking(caller) = Asking::from_request_parts(&mut head, &gateway).await?;
+    let from = hub.own_spelling(&caller, from).await?;
+    let subject = json!({ "repository": from.to_string(), "to": to.to_string() });
+    let admission = hub.open(&caller, &from, Access::Write);
+    audit.record(&caller, admission, [subject], Box::pin(hub.rename(&caller, &from, &to))).await?;
+    Ok(Json(json!({ "url": base.web(&to) })).into_response())
+}

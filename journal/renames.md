@@ -1,0 +1,30 @@
+# Renaming a switched repository
+
+## The problem
+
+`move_repo` worked until a repository's switch, and got a 410 after it. A repository's records lie in the partition of its name, its id holds that partition and its owner, and no transaction spans two partitions.
+
+## Options
+
+None but the last was built, so they have no figures.
+
+| | Why not, or why |
+|---|---|
+| Let the new name point to the old records | The rename is instant, but every later read needs two partitions and so two calls, which are not of one instant. Quotas count by the id's owner. |
+| Duplicate, and then delete | A write in between is acknowledged and lost. |
+| Reserve the new name, retire the old, and have anybody finish the copy | Our first design. A full disk or a damaged file after the retirement leaves the repository with no name, and no way back. |
+| **A fence that can be lifted** | Chosen. |
+
+The fence is the `Retired` record that every write already requires to be absent, so no write gained a condition or a call. The naming of the pending copy decides: it is named or abandoned, never both.
+Whoever finds a fence reads which, and ends the old name or lifts the fence. So recovery copies nothing, and needs no worker. Roots are the slow part, since each is pinned and checked, and they are copied before the fence.
+
+`models/rename.pml` has 3.7 million states and 7 planted bugs.
+
+## What was true of a deletion, and is false of a rename
+
+| Assumed | Now |
+|---|---|
+| A purge, a deletion, a copy or a shard that meets `Retired` may be acknowledged, since nobody can tell | `Store::require_deleted` fails after a rename, and the client is redirected. |
+| A backup may copy partitions at any instants | It could see the new name too early and the old too late, and so lack the repository. It now fails. Mending that in the restore would need the old records, which the collector may have cleared. So constant renames can starve backups. |
+| A restore hides again what was hidden, by its id | A hiding is logged for the earlier ids too. |
+| A legacy token's limit in one repository goes by its name | The record keeps its name on the hub, and tokens are tried and limited under that. |

@@ -1,0 +1,175 @@
+//! A rename happens whole or not at all, and loses no write that races with it.
+
+use anyhow::Result;
+use lab_driver::{Client, Edit, Protocol, Repository};
+use lab_scenarios::files::{MIB, noise};
+use lab_scenarios::{ensure_file, overtake};
+use reqwest::Method;
+use serde_json::json;
+use tessera_chunking::Sha256;
+
+use crate::{Scene, assert_refused};
+
+const OLD: &str = "ada/engine";
+const NEW: &str = "ada/motor";
+const COLLECT: &[&str] = &["gc", "run", "--grace", "0s"];
+
+async fn rename(client: &Client, from: &str, to: &str) -> Result<u16> {
+    let request = client.request(Method::POST, "/api/repos/move");
+    Scene::status(request.json(&json!({ "fromRepo": from, "toRepo": to }))).await
+}
+
+async fn start() -> Result<(Scene, Repository)> {
+    let scene = Scene::start().await?;
+    scene.model.push(Protocol::WholeFile, "main", "weights", noise(1, MIB)).await?;
+    let new = scene.ada.model(NEW);
+    Ok((scene, new))
+}
+
+async fn leads_to(client: &Client, id: &str) -> Result<Option<String>> {
+    let reply = client.request(Method::GET, &format!("/api/models/{id}")).send().await?;
+    let place = reply.headers().get("location").map(|it| it.to_str()).transpose()?;
+    Ok(place.map(|it| it.replace("/api/models/", "")))
+}
+
+async fn listed(client: &Client) -> Result<Vec<serde_json::Value>> {
+    Ok(client.list("/api/models").await?.iter().map(|it| it["id"].clone()).collect())
+}
+
+#[tokio::test]
+async fn everything_moves_although_the_quota_is_full_and_old_names_lead_there() -> Result<()> {
+    let (mut scene, _) = start().await?;
+    scene.model.create_tag("v1", "main").await?;
+    for (seed, path) in [(2, "purged"), (3, "blocked")] {
+        scene.model.push(Protocol::Xet, "main", path, noise(seed, MIB)).await?;
+    }
+    let hash = |seed| Sha256::of(&noise(seed, MIB)).to_string();
+    scene.model.purge(&hash(2)).await?;
+    scene.node.operator.run(&["block", "add", &hash(3)]).await?;
+    scene.node.operator.run(&["quota", "set", "ada", "2MiB"]).await?;
+    let before = (scene.state().await?, scene.model.commits("main").await?);
+    assert_eq!(rename(&scene.ada, OLD, "ada/between").await?, 200);
+    assert_eq!(rename(&scene.ada, "ada/between", NEW).await?, 200);
+    scene.ada.model("ada/between").create(false).await?;
+    scene.node.operator.run(COLLECT).await?;
+    scene.model = scene.ada.model(NEW);
+    assert_eq!(scene.state().await?[..3], before.0[..3]);
+    assert_eq!(scene.model.commits("main").await?, before.1);
+    ensure_file(&scene.model, "v1", "weights", &noise(1, MIB)).await?;
+    assert_refused(scene.model.pull(Protocol::WholeFile, "main", "blocked").await, 403, "");
+    assert_eq!(leads_to(&scene.ada, OLD).await?.as_deref(), Some(NEW));
+    assert_eq!(leads_to(&scene.ada.anonymous(), OLD).await?, None);
+    scene.node.operator.run(&["check", "--read-data"]).await?;
+    scene.model.delete().await?;
+    scene.model.create(false).await?;
+    assert_eq!(leads_to(&scene.ada, OLD).await?, None);
+    Ok(())
+}
+
+#[tokio::test]
+async fn it_takes_rights_to_both_names_and_a_free_one() -> Result<()> {
+    let (scene, _) = start().await?;
+    let bob = scene.client(&["bob"]).await?;
+    scene.ada.model("ada/public").create(false).await?;
+    for (client, from, to, status) in [
+        (&bob, OLD, "bob/engine", 404),
+        (&bob, "ada/public", "bob/public", 403),
+        (&scene.ada.anonymous(), "ada/public", NEW, 401),
+        (&scene.ada, OLD, "bob/engine", 403),
+        (&scene.ada, OLD, "ada/public", 409),
+        (&scene.ada, OLD, OLD, 409),
+        (&scene.ada, OLD, "no owner", 400),
+    ] {
+        assert_eq!(rename(client, from, to).await?, status, "{from} to {to}");
+    }
+    let operator = scene.ada.token(lab_cluster::ADMIN_TOKEN);
+    for (quota, status) in [("1KiB", 403), ("10MiB", 200)] {
+        scene.node.operator.run(&["quota", "set", "bob", quota]).await?;
+        assert_eq!(rename(&operator, OLD, "bob/engine").await?, status);
+    }
+    assert_eq!(leads_to(&scene.ada, OLD).await?, None);
+    ensure_file(&bob.model("bob/engine"), "main", "weights", &noise(1, MIB)).await
+}
+
+#[tokio::test]
+async fn what_is_written_before_the_fence_moves_too() -> Result<()> {
+    let (scene, new) = start().await?;
+    let gate = scene.node.gates.close("rename-before-fence")?;
+    let write = async {
+        scene.model.push(Protocol::Xet, "main", "later", noise(2, MIB)).await?;
+        Ok(scene.model.purge(&Sha256::of(&noise(1, MIB)).to_string()).await?)
+    };
+    assert_eq!(overtake(gate, rename(&scene.ada, OLD, NEW), write).await?.0?, 200);
+    assert_refused(new.resolve("main", "weights").await, 404, "EntryNotFound");
+    ensure_file(&new, "main", "later", &noise(2, MIB)).await
+}
+
+#[tokio::test]
+async fn a_write_that_is_overtaken_is_sent_to_the_new_name() -> Result<()> {
+    let (scene, new) = start().await?;
+    let gate = scene.node.gates.close("commit-before-ref")?;
+    let header = json!({ "key": "header", "value": { "summary": "late" } });
+    let deletion = json!({ "key": "deletedFile", "value": { "path": "weights" } });
+    let commit = scene.ada.request(Method::POST, &scene.model.api("commit/main"));
+    let commit = commit
+        .header("content-type", "application/x-ndjson")
+        .body(format!("{header}\n{deletion}\n"));
+    let (late, renamed) =
+        overtake(gate, Scene::status(commit), rename(&scene.ada, OLD, NEW)).await?;
+    assert_eq!((late?, renamed), (307, 200));
+    let gate = scene.node.gates.close("purge-before-tombstones")?;
+    let files = json!({ "sha": [Sha256::of(&noise(1, MIB)).to_string()], "rewriteHistory": false });
+    let purge = scene
+        .ada
+        .request(Method::POST, &new.api("lfs-files/batch"))
+        .json(&json!({ "deletions": files }));
+    let (late, renamed) =
+        overtake(gate, Scene::status(purge), rename(&scene.ada, NEW, OLD)).await?;
+    assert_eq!((late?, renamed), (307, 200));
+    ensure_file(&scene.model, "main", "weights", &noise(1, MIB)).await
+}
+
+#[tokio::test]
+async fn after_a_crash_it_has_exactly_one_name() -> Result<()> {
+    for (gate, name) in
+        [("rename-before-fence", OLD), ("rename-after-fence", OLD), ("rename-after-naming", NEW)]
+    {
+        let (mut scene, _) = start().await?;
+        let (gate, ada) = (scene.node.gates.close(gate)?, scene.ada.clone());
+        let renaming = tokio::spawn(async move { rename(&ada, OLD, NEW).await });
+        gate.reached().await?;
+        scene.node.process.kill();
+        assert!(renaming.await?.is_err());
+        gate.open();
+        scene.node.process.restart().await?;
+        scene.node.operator.run(COLLECT).await?;
+        let ada = scene.ada.in_new_process();
+        assert_eq!(listed(&ada).await?, [name]);
+        ada.model(name).push(Protocol::Xet, "main", "later", noise(2, MIB)).await?;
+        ensure_file(&ada.model(name), "main", "weights", &noise(1, MIB)).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_rename_that_stands_still_is_called_off_by_a_writer_and_begins_again() -> Result<()> {
+    let (scene, new) = start().await?;
+    let gate = scene.node.gates.close("rename-before-naming")?;
+    let write = async { Ok(scene.model.commit("main", &[Edit::Inline("note", b"kept")]).await?) };
+    assert_eq!(overtake(gate, rename(&scene.ada, OLD, NEW), write).await?.0?, 200);
+    ensure_file(&new, "main", "note", b"kept").await
+}
+
+#[tokio::test]
+async fn a_backup_that_a_rename_overtakes_fails() -> Result<()> {
+    let (scene, _) = start().await?;
+    let (folder, data) = (tempfile::tempdir()?, scene.node.data());
+    let mut create = scene.node.operator.command(&["backup", "create"])?;
+    create.arg(folder.path().join("backup")).arg("--data").arg(data);
+    create.env("TESSERA_GATES", scene.node.gates.folder());
+    let gate = scene.node.gates.close("backup-after-pass")?;
+    let ended = overtake(gate, create.output(), rename(&scene.ada, OLD, NEW)).await?.0?;
+    assert!(String::from_utf8_lossy(&ended.stderr).contains("renamed"), "{ended:?}");
+    assert!(!ended.status.success() && create.output().await?.status.success());
+    Ok(())
+}

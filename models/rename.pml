@@ -1,0 +1,93 @@
+/* The rename of a switched repository (hub/src/rename.rs, catalog/src/rename.rs). The old name and the
+ * new lie in two partitions. A client writes twice, by either name, and another reads; two requests and
+ * the collector settle what they find; somebody takes the new name; and a backup runs. The renamer may
+ * stop for ever at any step. A repository's contents are the number of writes that it has had.
+ * Each -DBUG_* removes one rule, and must break an assertion. */
+
+mtype = { alive, fenced, moved, pending, named, abandoned };
+mtype old = alive, copy = pending;
+byte inOld, inCopy, acknowledged;
+bool taken;               /* another repository has the new name */
+byte moves;               /* the version of the record that a backup looks at */
+
+inline lookUp() {
+  do
+  :: old != fenced -> break
+  :: old == fenced ->
+#ifndef BUG_LIFTED_BEFORE_ABANDONED
+     atomic { if :: copy == pending -> copy = abandoned :: else fi };   /* its timer may fire at any time */
+#endif
+     if
+     :: copy == named ->
+#ifndef BUG_BACKUP_NOT_TOLD
+        moves++;
+#endif
+        atomic { if :: old == fenced -> old = moved :: else fi }
+     :: else -> atomic { if :: old == fenced -> old = alive :: else fi }
+     fi
+  od
+}
+
+proctype rename() {
+#ifdef BUG_COPIED_BEFORE_THE_FENCE
+  inCopy = inOld; old = fenced;
+#else
+  old = fenced; inCopy = inOld;
+#endif
+  atomic { if :: copy == pending && !taken -> copy = named :: else fi };
+  lookUp();
+  assert((old == moved) == (copy == named))
+}
+
+proctype write() {
+  if
+  :: lookUp();
+#ifdef BUG_WRITE_IGNORES_THE_FENCE
+     atomic { old != moved -> inOld++; acknowledged++ }
+#elif defined(BUG_FENCE_TAKEN_FOR_A_DELETION)
+     atomic { if :: old == alive -> inOld++ :: else fi; acknowledged++ }   /* a deletion does a purge's work */
+#else
+     atomic { old == alive -> inOld++; acknowledged++ }
+#endif
+  :: atomic { copy == named -> inCopy++; acknowledged++ }
+  fi
+}
+
+proctype read() {
+  byte before;
+  before = acknowledged;
+#ifndef BUG_FENCED_NAME_IS_READ
+  lookUp();
+#endif
+  if
+#ifdef BUG_FENCED_NAME_IS_READ
+  :: atomic { old == fenced -> assert(inOld >= before) }
+#endif
+  :: atomic { old == alive -> assert(inOld >= before) }
+  :: atomic { old == moved -> assert(copy == named) }
+  :: atomic { copy == named -> assert(inCopy >= before) }
+  fi
+}
+
+proctype collect() {
+#ifdef BUG_FENCED_IS_CLEARED
+  old != alive -> inOld = 0
+#else
+  lookUp(); old == moved -> inOld = 0
+#endif
+}
+
+proctype create() { atomic { copy != named -> taken = true } }
+
+/* In a restored store, a fence is lifted unless that store has the named copy. */
+proctype backUp() {
+  byte began; bool hasOld, hasCopy;
+  began = moves;
+  if
+  :: hasOld = (old != moved); hasCopy = (copy == named)
+  :: hasCopy = (copy == named); hasOld = (old != moved)
+  fi;
+  moves == began -> assert(hasOld || hasCopy)
+}
+
+init { atomic { run rename(); run write(); run write(); run read(); run collect(); run create(); run backUp() } }
