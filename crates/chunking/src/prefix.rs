@@ -28,6 +28,22 @@ impl Prefix {
         self.hasher.state()
     }
 
+    /// Its length and its state in hexadecimal, with a colon between them.
+    pub fn to_text(&self) -> String {
+        format!("{}:{}", self.bytes, hex::encode(self.state()))
+    }
+
+    /// The inverse of [`Self::to_text`].
+    pub fn from_text(text: &str) -> Option<Self> {
+        let (bytes, state) = text.split_once(':')?;
+        Self::from_state(bytes.parse().ok()?, &hex::decode(state).ok()?)
+    }
+
+    /// A hasher that goes on from here.
+    pub fn hasher(&self) -> Sha256Hasher {
+        self.hasher.clone()
+    }
+
     /// Its length.
     pub fn bytes(&self) -> u64 {
         self.bytes

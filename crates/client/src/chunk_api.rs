@@ -6,7 +6,7 @@ use bytes::{Buf, Bytes};
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder, Url};
 use serde::Deserialize;
-use tessera_chunking::{Hash, MAX_CHUNK_BYTES};
+use tessera_chunking::{Hash, MAX_CHUNK_BYTES, Prefix};
 use tessera_formats::Frame;
 use tessera_xet::{DedupAnswer, ListedChunk, Shard};
 use tokio::sync::Mutex;
@@ -17,6 +17,7 @@ use crate::{Client, Error, Result};
 
 const RENEWAL_MARGIN: Duration = Duration::from_secs(120);
 const PREFIX_HEADER: &str = "x-tessera-prefix";
+const STATES_HEADER: &str = "x-tessera-hash-states";
 const LIST_ENTRY_BYTES: usize = 36;
 
 #[derive(Debug, Deserialize)]
@@ -125,10 +126,12 @@ impl ChunkApi {
     }
 
     /// Makes the hub hash the `stretch` of a file that follows `prefix`. Returns the longer prefix.
+    /// It can use one more core for each of the `states` that the hash has within the stretch.
     pub(crate) async fn extend_prefix(
         &self,
         prefix: Option<&str>,
         stretch: &Shard,
+        states: &[Prefix],
     ) -> Result<String> {
         #[derive(Deserialize)]
         struct Answer {
@@ -137,6 +140,8 @@ impl ChunkApi {
 
         let (transport, body) = (&self.client.transport, [Bytes::from(stretch.encode())]);
         let request = showing(prefix, self.request(Method::POST, "/v1/prefixes").await?);
+        let states = Vec::from_iter(states.iter().map(Prefix::to_text));
+        let request = request.header(STATES_HEADER, states.join(","));
         let answer = transport.send_body(request, &body, BodyKind::Shard).await?;
         Ok(transport.json::<Answer>(answer).await?.prefix)
     }

@@ -14,7 +14,7 @@ use futures::{Stream, TryFutureExt};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Caller, SealedText, SealedToken, TokenId};
 use tessera_catalog::{Repository, RepositoryName};
-use tessera_chunking::{Hash, Sha256};
+use tessera_chunking::{Hash, Prefix, Sha256};
 use tessera_metadata::{Key, Record};
 use tessera_runtime::{Timestamp, random};
 use tessera_store::{
@@ -331,10 +331,16 @@ impl Hub {
     }
 
     /// Hashes one more stretch of a file whose shard is yet to come.
-    pub async fn extend_prefix(&self, pass: &Pass, stretch: &StatedFile) -> Result<VerifiedPrefix> {
+    pub async fn extend_prefix(
+        &self,
+        pass: &Pass,
+        stretch: &StatedFile,
+        states: &[Prefix],
+    ) -> Result<VerifiedPrefix> {
         let upload = self.admit_upload(pass).await?;
         let may_read = async |other| self.may_read(pass.holder(), other).await.unwrap_or(false);
-        Ok(Box::pin(VerifiedPrefix::extend(&self.store, &upload, stretch, &may_read)).await?)
+        Ok(Box::pin(VerifiedPrefix::extend(&self.store, &upload, stretch, states, &may_read))
+            .await?)
     }
 
     /// Makes roots of the files of a shard. Success is the acknowledgement.

@@ -19,7 +19,7 @@ use super::draft::{Draft, SHORT_RUN};
 use super::index::{Index, Place, Slot};
 use super::journal::Journal;
 use super::pieces::PackLimit;
-use super::prefix::{self, Follower};
+use super::prefix::{self, Follower, HashStates};
 use super::reader::{Chunk, Reader};
 use super::selection::LocalFile;
 use crate::chunk_api::ChunkApi;
@@ -159,9 +159,10 @@ impl Packer {
     }
 
     pub(super) async fn pack(&mut self, file: &LocalFile) -> Result<(Draft, Option<Follower>)> {
-        let (mut reader, mut draft) = (Reader::start(file), Draft::default());
+        let states = HashStates::default();
+        let (mut reader, mut draft) = (Reader::start(file, states.clone()), Draft::default());
         let follower = (file.size > prefix::SMALLEST_FILE_BYTES)
-            .then(|| Follower::start(self.upload.clone(), file.size));
+            .then(|| Follower::start(self.upload.clone(), file.size, states));
         let mut has_relative = self.upload.trust == Trust::Nothing;
         while let Some(chunks) = reader.next().await {
             self.ask_about(&chunks, draft.bytes == 0, file.size).await?;

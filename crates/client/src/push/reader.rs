@@ -9,11 +9,12 @@ use std::sync::mpsc::{Receiver, sync_channel};
 use std::thread;
 
 use bytes::Bytes;
-use tessera_chunking::{Chunker, Hash, Sha256, Sha256Hasher};
+use tessera_chunking::{Chunker, Hash, Prefix, Sha256};
 use tessera_runtime::Buffer;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
+use super::prefix::HashStates;
 use super::selection::LocalFile;
 use crate::{Error, Result};
 
@@ -32,10 +33,10 @@ pub(super) struct Reader {
 
 impl Reader {
     /// Starts reading. Dropping the reader stops it.
-    pub(super) fn start(file: &LocalFile) -> Self {
+    pub(super) fn start(file: &LocalFile, states: HashStates) -> Self {
         let (sender, blocks) = mpsc::channel(BLOCKS_AHEAD);
         let file = file.clone();
-        Self { blocks, sha256: spawn_blocking(move || read(&file, &sender)) }
+        Self { blocks, sha256: spawn_blocking(move || read(&file, &sender, &states)) }
     }
 
     /// The chunks of the next block.
@@ -49,15 +50,22 @@ impl Reader {
     }
 }
 
-fn read(local: &LocalFile, blocks: &mpsc::Sender<JoinHandle<Vec<Chunk>>>) -> Result<Sha256> {
+fn read(
+    local: &LocalFile,
+    blocks: &mpsc::Sender<JoinHandle<Vec<Chunk>>>,
+    states: &HashStates,
+) -> Result<Sha256> {
     let mut file = File::open(&local.source).map_err(Error::file(&local.source))?;
     let (to_hasher, for_hasher) = sync_channel::<Bytes>(BLOCKS_AHEAD);
     let (to_cutter, for_cutter) = sync_channel(BLOCKS_AHEAD);
     let (read, sha256) = thread::scope(|scope| {
         let hasher = scope.spawn(|| {
-            let mut hasher = Sha256Hasher::new();
-            for_hasher.into_iter().for_each(|block| hasher.update(&block));
-            hasher.finish()
+            let mut hashed = Prefix::default();
+            for block in for_hasher {
+                hashed.extend(vec![block]);
+                states.note(hashed.clone());
+            }
+            hashed.sha256()
         });
         let reader = scope.spawn(move || {
             for offset in (0..local.size).step_by(BLOCK_BYTES as usize) {

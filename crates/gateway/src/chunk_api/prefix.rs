@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use axum::http::HeaderMap;
 use tessera_accounts::Signer;
+use tessera_chunking::Prefix;
 use tessera_runtime::Timestamp;
 use tessera_store::VerifiedPrefix;
 
 const HEADER: &str = "x-tessera-prefix";
+const STATES_HEADER: &str = "x-tessera-hash-states";
 const PURPOSE: &str = "prefix of a file";
 const LIFETIME: Duration = Duration::from_secs(24 * 3600);
 
@@ -20,4 +22,10 @@ pub(super) fn write(signer: &Signer, prefix: &VerifiedPrefix) -> String {
 pub(super) fn shown(signer: &Signer, headers: &HeaderMap) -> Option<VerifiedPrefix> {
     let sealed = signer.verify(PURPOSE, headers.get(HEADER)?.to_str().ok()?).ok()?;
     serde_json::from_str(&signer.unseal_text(&sealed)?).ok()
+}
+
+/// The states that a request says the file's SHA-256 has. Malformed ones are left out likewise.
+pub(super) fn claimed_states(headers: &HeaderMap) -> Vec<Prefix> {
+    let text = headers.get(STATES_HEADER).and_then(|it| it.to_str().ok()).unwrap_or_default();
+    text.split(',').filter_map(Prefix::from_text).collect()
 }

@@ -90,7 +90,8 @@ pub(super) async fn extend_prefix(
         let [mut stretch] = <[_; 1]>::try_from(files(whole, &meter).await?)
             .map_err(|_| Error::invalid("a prefix grows by exactly one file's terms"))?;
         stretch.prefix = prefix::shown(signer, &headers);
-        Ok::<_, Error>(gateway.hub.extend_prefix(&pass, &stretch).await?)
+        let states = prefix::claimed_states(&headers);
+        Ok::<_, Error>(gateway.hub.extend_prefix(&pass, &stretch, &states).await?)
     };
     let longer = gateway.limits.in_turns(&meter, std::pin::pin!(work)).await?;
     Ok(Json(json!({ "prefix": prefix::write(signer, &longer) })))

@@ -281,7 +281,8 @@ impl Store {
                     let starts = digests.get(&key).into_iter().chain(start);
                     let start = starts.max_by_key(|(offset, _)| *offset).unwrap_or_default();
                     let note = |so_far| digests.insert(key, so_far);
-                    let hasher = self.hash_from(upload, root, (start, repeats), note).await?;
+                    let hasher =
+                        self.hash_from(upload, (root, root.size), (start, repeats), note).await?;
                     Ok((hasher.finish(), outset))
                 }
             }
@@ -383,19 +384,19 @@ impl Store {
         Ok((Draft::new(runs, size, file.file_hash, false)?, samples))
     }
 
-    /// Gives `hasher` a file's bytes from `offset` on, and shows `note` how far it has got.
+    /// Gives `hasher` a file's bytes from `offset` to `end`, and shows `note` how far it has got.
     pub(super) async fn hash_from(
         &self,
         upload: &Upload,
-        root: &Root,
+        (root, end): (&Root, u64),
         ((mut offset, mut hasher), repeats): ((u64, Sha256Hasher), u64),
         note: impl Fn((u64, Sha256Hasher)),
     ) -> Result<Sha256Hasher> {
         let payer = self.payer(upload.repository);
-        while offset < root.size {
-            let bytes = READ_BYTES.min(root.size - offset);
+        while offset < end {
+            let bytes = READ_BYTES.min(end - offset);
             let memory = self.0.verifying.memory(payer, bytes).await;
-            let mut steps = self.read_to_hash(root, offset).try_chunks(CHUNKS_PER_DIGEST_STEP);
+            let mut steps = self.read_to_hash(root, offset..end).try_chunks(CHUNKS_PER_DIGEST_STEP);
             let (mut next, mut taken) = (steps.try_next().await, 0);
             while let Some(chunks) = next.map_err(|failed| failed.1)? {
                 // The turn ends with the hashing, so a slow object store keeps nobody else waiting.

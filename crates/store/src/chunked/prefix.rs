@@ -5,11 +5,14 @@
 //!
 //! Invariant (saved): a prefix names exactly the stored chunks that were hashed and read back, and the
 //! upload for which that was done. It is used only for a file of that upload which begins with those.
+//! Work that began from a state which the client claimed counts only if our own hash has reached that state.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use tessera_chunking::{Hash, Sha256Hasher};
+use tessera_chunking::{Hash, Prefix, Sha256Hasher};
 use tessera_formats::ChunkSet;
 use tessera_metadata::FormatLevel;
 
@@ -20,6 +23,8 @@ use crate::{Error, RepositoryId, Result, Root, Store, UploadId};
 
 /// Nothing stops the work on a stretch if its sender's rights end, so it must not be long.
 const LONGEST_STRETCH_BYTES: u64 = 8 << 30;
+/// A stretch is hashed in so many parts at once, at most.
+const MOST_PARTS: usize = 8;
 
 /// What has been done for the first chunks of a file. Whoever hands one to a client must keep that
 /// from changing it, and from reading it, since it tells where chunks are stored.
@@ -44,11 +49,13 @@ pub(super) struct Rest {
 impl VerifiedPrefix {
     /// The prefix that `stretch` names, if it names one, followed by its chunks.
     ///
+    /// `states` are those that the client claims the file's SHA-256 to have within the stretch.
     /// `may_read` says whether the uploader may read another repository.
     pub async fn extend<F: Future<Output = bool>>(
         store: &Store,
         upload: &Upload,
         stretch: &StatedFile,
+        states: &[Prefix],
         may_read: impl Fn(RepositoryId) -> F,
     ) -> Result<Self> {
         store.metadata().require_format(FormatLevel::TWO).await?;
@@ -73,7 +80,12 @@ impl VerifiedPrefix {
             secured = Some(store.secure(upload, draft, &Checked::default()).await?);
         }
         let outcome = futures::try_join!(
-            store.hash_from(upload, &root, ((0, hasher), repeats), |_| ()),
+            hash_in_parts(
+                store,
+                upload,
+                (&root, repeats),
+                part_starts(start..bytes, hasher, states)
+            ),
             shard.inspection.of(&root),
             store.visit_chunks(&root.manifest, |pack, number, _| add(&mut places, pack, number)),
         );
@@ -110,6 +122,40 @@ impl VerifiedPrefix {
         Sha256Hasher::from_state(&self.hasher)
             .filter(|_| self.upload == (upload.repository, upload.id))
     }
+}
+
+/// Where each part of a stretch begins within it, and with what state. Only the first is known to be true.
+fn part_starts(
+    stretch: Range<u64>,
+    first: Sha256Hasher,
+    claimed: &[Prefix],
+) -> Vec<(u64, Sha256Hasher)> {
+    let within = claimed.iter().filter(|it| stretch.contains(&it.bytes())).take(MOST_PARTS - 1);
+    let mut starts =
+        BTreeMap::from_iter(within.map(|it| (it.bytes() - stretch.start, it.hasher())));
+    starts.insert(0, first);
+    starts.into_iter().collect()
+}
+
+/// One SHA-256 is no faster than the client's, and so would never catch up with it.
+async fn hash_in_parts(
+    store: &Store,
+    upload: &Upload,
+    (root, repeats): (&Root, u64),
+    starts: Vec<(u64, Sha256Hasher)>,
+) -> Result<Sha256Hasher> {
+    let hash = |part: usize, from: Sha256Hasher| {
+        let end = starts.get(part + 1).map_or(root.size, |(offset, _)| *offset);
+        store.hash_from(upload, (root, end), ((starts[part].0, from), repeats), |_| ())
+    };
+    let hashed =
+        try_join_all((0..starts.len()).map(|part| hash(part, starts[part].1.clone()))).await?;
+    let mut ours = starts[0].1.clone();
+    for (part, hashed) in hashed.into_iter().enumerate() {
+        let was_true = ours.state() == starts[part].1.state();
+        ours = if was_true { hashed } else { hash(part, ours).await? };
+    }
+    Ok(ours)
 }
 
 fn add(places: &mut Hash, pack: Hash, number: u32) {

@@ -106,18 +106,18 @@ impl Store {
         self.read_with(root, range, form, is_crowded, 0)
     }
 
-    /// The rest of a file, for a hash of it. A hash takes bytes faster than a download's read-ahead
+    /// A range of a file, for a hash of it. A hash takes bytes faster than a download's read-ahead
     /// brings them, so for a large file this reads further ahead.
     pub(crate) fn read_to_hash(
         &self,
         root: &Root,
-        start: u64,
+        range: Range<u64>,
     ) -> BoxStream<'static, Result<Bytes>> {
         const LARGE_FILE_BYTES: u64 = 1 << 30;
         const FAR_AHEAD_BYTES: u64 = 64 << 20;
         let wanted = if root.size < LARGE_FILE_BYTES { 0 } else { FAR_AHEAD_BYTES };
         let ahead_bytes = wanted.min(self.0.reading.waiting_room_bytes / 4);
-        let frames = self.read_with(root, start..root.size, Form::Plain, None, ahead_bytes);
+        let frames = self.read_with(root, range, Form::Plain, None, ahead_bytes);
         frames.map_ok(|frame| frame.bytes).boxed()
     }
 

@@ -1,7 +1,7 @@
 //! The start of a file that is hashed and read back before its shard comes.
 
 use bytes::Bytes;
-use tessera_chunking::{Hash, Sha256};
+use tessera_chunking::{Hash, Prefix, Sha256};
 use tessera_store::{Error, PackRecord, StatedFile, Store, Upload, UploadId, VerifiedPrefix};
 
 use crate::chunked::{chunks, send, stated, tree, upload};
@@ -22,7 +22,7 @@ async fn extend(
     upload: &Upload,
     stretch: StatedFile,
 ) -> Result<VerifiedPrefix, Error> {
-    VerifiedPrefix::extend(&cold(store), upload, &stretch, async |_| false).await
+    VerifiedPrefix::extend(&cold(store), upload, &stretch, &[], async |_| false).await
 }
 
 /// Returns how much the node read to find the file's SHA-256, which it checks.
@@ -46,6 +46,32 @@ async fn a_shard_has_only_what_follows_its_prefix_hashed() {
     }
     let file = StatedFile { prefix, ..stated(pack, 0, &chunks) };
     assert_eq!(accept(&store, &upload, file, &chunks.concat()).await, chunks[30..].concat().len());
+}
+
+#[tokio::test]
+async fn a_false_state_of_the_hash_only_has_its_part_hashed_again() {
+    // Where the state is said to be, what it is really the hash of, and how much is read twice.
+    for (claimed_at, hashed, repeated_bytes) in [
+        (2 * MIB + 5, 0..2 * MIB + 5, 0),
+        (2 * MIB, 1..2 * MIB + 1, MIB),
+        (7 * MIB / 2, 0..MIB, MIB / 2),
+        (0, 0..MIB, 0),
+        (4 * MIB, 0..MIB, 0),
+    ] {
+        let (store, upload) = (store(), upload(repository("a"), 1));
+        let (pack, chunks) = sent(&store, &upload).await;
+        let (bytes, file) = (Bytes::from(chunks.concat()), stated(pack, 0, &chunks));
+        let states =
+            [(3 * MIB, 0..3 * MIB), (claimed_at, hashed), (MIB, 0..MIB)].map(|(at, range)| {
+                let state = Prefix::default().extend(vec![bytes.slice(range)]).after().state();
+                Prefix::from_state(at as u64, &state).unwrap()
+            });
+        let node = cold(&store);
+        let prefix = VerifiedPrefix::extend(&node, &upload, &file, &states, async |_| false).await;
+        assert_eq!(node.read_bytes() as usize, bytes.len() + repeated_bytes);
+        let file = StatedFile { prefix: Some(prefix.unwrap()), ..file };
+        assert_eq!(accept(&store, &upload, file, &bytes).await, 0);
+    }
 }
 
 #[tokio::test]
@@ -99,7 +125,7 @@ async fn damage_behind_a_warm_cache_is_found_within_a_prefix_and_after_it() {
         flip(&store, &records::<PackRecord>(&store).await[0], &[damaged_at]).await;
 
         let stretch = stated(offered, 1, &chunks[1..chunks.len() / 2]);
-        let prefix = VerifiedPrefix::extend(&store, &upload, &stretch, async |_| false).await;
+        let prefix = VerifiedPrefix::extend(&store, &upload, &stretch, &[], async |_| false).await;
         assert_eq!(prefix.is_err(), is_within);
         let files = [StatedFile { prefix: prefix.ok(), ..stated(offered, 1, &chunks[1..]) }];
         let refusal = store.accept(&upload, &files, async |_| false).await;
