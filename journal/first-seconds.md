@@ -1,0 +1,61 @@
+# Why a new node's first seconds were late
+
+## The problem
+
+At 24 Gb/s, the embedded main job had 99.4, 100, 98.6, 99.5 and 94.5% of pulls on time. Of 81 late pulls, 78 began in a run's first four seconds, and most of them waited for metadata.
+A lookup that takes 0.4 ms at the median took 50 to 330 ms there. Each run begins with a node that has just been restarted.
+
+## The cause
+
+We recorded every context switch of a run's first two seconds, with `perf record -e sched:sched_switch -g`, and added up for how long threads stood in each stack.
+The machine was overloaded, which magnifies the waits and does not change their order.
+
+| Threads | Waited for | Seconds in all | Longest, ms |
+|---|---|---|---|
+| Lookups; SQLite's writer | A mutex of the C library | 26.9; 1.5 | 280 |
+| Lookups; SQLite's writer | The lock on the process's mappings, in `mprotect` | 1.2; 0.2 | 48 |
+| Serving | The same lock, in a page fault | 14.3 | 94 |
+| Serving | A pool of threads, to hand it work | 10.0 | 240 |
+| Lookups | The metadata file's pages | 0.5 | 17 |
+| The writer and its counter | `fdatasync` | 0.35 | 10 |
+
+It is one chain.
+
+1. A new connection to SQLite fills its cache from `malloc`, which grows a thread's heap a page at a time, with an `mprotect` for each.
+2. That call needs the lock on the mappings, for which a new node has much other use: it touches 3 GB for the first time, and starts over a hundred threads.
+3. SQLite counts its memory under one mutex for all connections, and holds it while it calls `malloc`. So every lookup, and the writer, stood behind each call.
+
+It ends once the heaps have grown. A host that takes a processor away from the holder makes it much worse, which is why the runs differed so.
+
+## What each change gains by itself
+
+One store was prepared for 24 Gb/s. Each run began from a cold copy of it and played the same ten seconds, on 32 cores. The variants ran in turn, three times.
+
+| Scaled | Late pulls, of 1,555 | p99 of a pull's time, over its allowance | Gb/s for each busy core |
+|---|---|---|---|
+| As it was | 2, 1, 0 | 0.52, 0.51, 0.41 | 2.86, 2.94, 3.01 |
+| SQLite does not count its memory | 0, 0, 0 | 0.35, 0.32, 0.32 | 3.38, 3.32, 3.60 |
+| Also, a heap grows 64 MiB at a time | 0, 0, 0 | 0.29, 0.47 (*), 0.29 | 3.44, 2.88 (*), 3.79 |
+| Also, all threads start before the node serves | 0, 0, 0 | 0.28, 0.35, 0.30 | 3.51, 3.25, 3.68 |
+
+(*) The host took 38 processor seconds from this run, and under 4 from each other run of the last three rows. It took 34 and 7 from the last two runs of the first row, so **the first row's gap is partly the host's.**
+
+| Unscaled, on another machine | Late pulls that lost most in `metadata`: two quiet rounds; one with a very busy host |
+|---|---|
+| As it was | 5, 14; 58 of a sample of 169 |
+| Only the heaps' growth changed | 2, 0; 15 of 151 |
+| Only the metadata file was in memory | 5; 48 of a sample of 192, and 52 of 143 |
+
+All three changes stay. Starting the threads early gains nothing that a quiet machine shows. It removes the fourth row of the first table, in which a pool stays locked while it starts a thread.
+
+## Wrong guesses
+
+| Guess | What we found |
+|---|---|
+| The migration's opening burst fills the writer's queue, or syncs are slow | The writer waited four times as long for the mutex as for syncs. The burst matters only because it opens all sixteen connections at once. |
+| The metadata file is cold | A fiftieth of the lookups' wait. [Reading it at the start](read-cost.md#what-lost) had already gained nothing. |
+| Huge pages are slow to touch | Without them: no late pull, p99 of 0.28, 0.33 and 0.40, and 3.48, 3.37 and 3.27 Gb/s. No difference. |
+| The cache should be touched before the node is ready | With 2 GiB touched: p99 of 0.31 and 0.30, and 3.70 and 3.76 Gb/s. A third run, from which the host took 74 s, had 5 late pulls. It only moves a cost that is paid once, and an idle node would hold its whole cache. |
+
+[An earlier entry](cold-start.md#smaller-things) had seen the waits for `mprotect`, and let them come back as a small thing. It had not seen the mutex, which turns one thread's wait into everyone's.
+The report's phases said where the time went, and not why. One record of context switches did, after three rounds of guesses.
