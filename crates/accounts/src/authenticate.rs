@@ -16,6 +16,7 @@ use crate::{Accounts, Caller, Result, Token, TokenId};
 pub const REVOCATION_DELAY: Duration = Duration::from_secs(2);
 
 const RECENT_TOKENS: usize = 50_000;
+const BEGUN_TOKENS: usize = 1000;
 
 /// Tokens that were valid a moment ago. Unknown ones are not kept: a new token works at once.
 pub(crate) struct Recent {
@@ -23,6 +24,8 @@ pub(crate) struct Recent {
     pub(crate) members: Cache<TokenId, (Arc<Member>, Stopwatch)>,
     /// The same for tokens without a record, each of which may use one repository.
     pub(crate) provisional: Cache<TokenId, (Arc<Member>, Stopwatch)>,
+    /// The same for tokens whose accounts have yet to be read.
+    begun: Cache<TokenId, (Token, Stopwatch)>,
     /// The same for tokens of which only that was asked, with when each expires.
     unended: Cache<TokenId, (Option<Timestamp>, Stopwatch)>,
     /// Counts the changes made through this node, so that a read which overlaps one is not kept.
@@ -35,6 +38,7 @@ impl Default for Recent {
         Self {
             members: Cache::new(RECENT_TOKENS),
             provisional: Cache::new(RECENT_TOKENS),
+            begun: Cache::new(BEGUN_TOKENS),
             unended: Cache::new(RECENT_TOKENS),
             changes: AtomicU64::new(0),
             heard: Cache::new(RECENT_TOKENS),
@@ -48,12 +52,14 @@ impl Recent {
         self.members.remove(&id);
         self.provisional.remove(&id);
         self.unended.remove(&id);
+        self.begun.remove(&id);
     }
 
     pub(crate) fn forget_all(&self) {
         self.changes.fetch_add(1, Ordering::SeqCst);
         self.members.clear();
         self.provisional.clear();
+        self.begun.clear();
     }
 }
 
@@ -67,7 +73,26 @@ impl Accounts {
         Ok(self.holder(secret, hash, self.member(TokenId::of(hash)).await?))
     }
 
-    /// The same, but also `None` if that would take a read.
+    /// Makes the first of the two reads of [`Self::authenticate`], which then need not. Returns the token's
+    /// record if it is valid. No right may rest on that alone.
+    pub async fn begin_authenticating(&self, secret: &str) -> Result<Option<Token>> {
+        if let Some(caller) = self.authenticate_from_memory(secret) {
+            return Ok(caller.token().cloned());
+        }
+        let hash = Sha256::of(secret.as_bytes());
+        let (id, changes) = (TokenId::of(hash), self.recent.changes.load(Ordering::SeqCst));
+        let Some(begun) = self.valid_token(id).await?.filter(|(token, _)| token.hash == hash)
+        else {
+            return Ok(None);
+        };
+        self.recent.begun.insert(id, begun.clone());
+        if self.recent.changes.load(Ordering::SeqCst) != changes {
+            self.recent.begun.remove(&id);
+        }
+        Ok(Some(begun.0))
+    }
+
+    /// Like [`Self::authenticate`], but also `None` if that would take a read.
     pub fn authenticate_from_memory(&self, secret: &str) -> Option<Caller> {
         let hash = Sha256::of(secret.as_bytes());
         let member = self.recent_member(TokenId::of(hash)).filter(|it| it.token.is_valid());
@@ -153,14 +178,24 @@ impl Accounts {
         (read_at.elapsed() < REVOCATION_DELAY).then_some(member)
     }
 
+    /// A token's record if it is valid, with when the reading of it began.
+    async fn valid_token(&self, id: TokenId) -> Result<Option<(Token, Stopwatch)>> {
+        if let Some((_, (token, read_at))) = self.recent.begun.remove(&id)
+            && read_at.elapsed() < REVOCATION_DELAY / 2
+            && token.is_valid()
+        {
+            return Ok(Some((token, read_at)));
+        }
+        let read_at = Stopwatch::start();
+        Ok(self.token_as_heard(id).await?.filter(Token::is_valid).map(|token| (token, read_at)))
+    }
+
     async fn member(&self, id: TokenId) -> Result<Option<Arc<Member>>> {
         if let Some(member) = self.recent_member(id) {
             return Ok(member.token.is_valid().then_some(member));
         }
-        let (changes, read_at) = (self.recent.changes.load(Ordering::SeqCst), Stopwatch::start());
-        let Some(token) = self.token_as_heard(id).await?.filter(|token| token.is_valid()) else {
-            return Ok(None);
-        };
+        let changes = self.recent.changes.load(Ordering::SeqCst);
+        let Some((token, read_at)) = self.valid_token(id).await? else { return Ok(None) };
         let (account, rulings) = self.account_and_rulings(&token.user).await?;
         let member = Arc::new(Member::new(token, account, &rulings));
         self.recent.members.insert(id, (member.clone(), read_at));

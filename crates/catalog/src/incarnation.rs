@@ -49,6 +49,13 @@ impl Catalog {
         Ok(name.inspect(|name| self.memory.names.insert(id, name.clone())))
     }
 
+    /// Spares [`Self::name_of`] a read. The name must come from something that we signed.
+    pub fn note_name(&self, id: RepositoryId, name: &RepositoryName) {
+        if !self.memory.names.contains_key(&id) {
+            self.memory.names.insert(id, name.clone());
+        }
+    }
+
     /// The keys of the commits that a repository has now, for [`Self::copy_history`].
     pub async fn list_commits(&self, repository: RepositoryId) -> Result<Vec<Key<Commit>>> {
         let commits = self.metadata.scan_all(repository.key::<Commit>()).map_ok(|(key, _)| key);

@@ -104,6 +104,8 @@ struct Memory {
     conventions: Cache<(RepositoryId, Option<Version>), Conventions>,
     /// The id that a name had when last read. Only ever a guess, checked by the read that uses it.
     likely_ids: Cache<RepositoryName, RepositoryId>,
+    /// The tree that was last located in a repository. It too is only a guess.
+    likely_trees: Cache<RepositoryId, TreeId>,
     /// Roots seen while their repository's record of purges had that version.
     file_hashes: Cache<(RepositoryId, Option<Version>, Sha256), XetFile>,
     /// When the tombstones of each purge were first read.
@@ -127,6 +129,7 @@ impl Catalog {
             names: Cache::new(CACHED_ITEMS),
             conventions: Cache::new(CACHED_ITEMS),
             likely_ids: Cache::new(CACHED_ITEMS),
+            likely_trees: Cache::new(CACHED_ITEMS),
             file_hashes: Cache::new(CACHED_ITEMS),
             tombstones_seen: Cache::new(CACHED_ITEMS),
             downloaded: Cache::new(CACHED_ITEMS),

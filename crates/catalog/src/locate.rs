@@ -5,8 +5,8 @@
 
 use tessera_chunking::{Hash, Sha256};
 use tessera_keyspace::{LastWrite, OpenEpoch};
-use tessera_metadata::{Key, MAX_OPERATIONS, Version};
-use tessera_store::{BlocklistChanged, Purged, Purges, RepositoryId, Root};
+use tessera_metadata::{Key, Keys, MAX_OPERATIONS, Version};
+use tessera_store::{BlocklistChanged, FileId, Purged, Purges, RepositoryId, Root};
 use tokio::time::Instant;
 
 use crate::keys::head_at;
@@ -35,6 +35,8 @@ pub struct Snapshot {
     pub purges: Option<Version>,
     /// That of its partition's [`BlocklistChanged`].
     pub blocklist: Option<Version>,
+    /// Whether a record's absence at a later instant may have decided what the revision means.
+    pub rests_on_absence: bool,
     /// If a branch or a tag led to the commit, its [`fingerprint`] and a moment before it was read.
     via: Option<(Sha256, Instant)>,
 }
@@ -73,6 +75,34 @@ impl Catalog {
     /// or [`DEFAULT_BRANCH`]. This takes one call, or two the first time that a node meets the
     /// name. The revisions of `revision.rs` take more.
     pub async fn locate(&self, name: &RepositoryName, revision: &str) -> Result<Option<Located>> {
+        self.locate_and_read(name, revision, None::<Key<Purges>>, &mut None).await
+    }
+
+    /// The same, with other records of the name's partition as they were at the snapshot's instant.
+    pub async fn locate_with<K: Keys>(
+        &self,
+        name: &RepositoryName,
+        revision: &str,
+        others: K,
+    ) -> Result<(Option<Located>, Option<K::Records>)> {
+        let mut records = None;
+        Ok((self.locate_and_read(name, revision, Some(others), &mut records).await?, records))
+    }
+
+    /// A guess, from memory alone, at the file that a path names.
+    pub fn likely_file(&self, name: &RepositoryName, path: &str) -> Option<FileId> {
+        let repository = self.memory.likely_ids.get(name)?;
+        let file = self.tree(repository, self.memory.likely_trees.get(&repository)?).peek(path)?;
+        Some(FileId { repository, sha256: file.sha256 })
+    }
+
+    async fn locate_and_read<K: Keys>(
+        &self,
+        name: &RepositoryName,
+        revision: &str,
+        others: Option<K>,
+        records: &mut Option<K::Records>,
+    ) -> Result<Option<Located>> {
         let (began, (commit, [mut first, mut second])) = (Instant::now(), meanings(revision));
         let mut means_default = revision == DEFAULT_BRANCH;
         let name_key = self.name_key(name);
@@ -94,8 +124,9 @@ impl Catalog {
             let unmet =
                 commit.filter(|commit| !self.memory.heads.contains_key(&(id, None, *commit)));
             let unmet = unmet.map(|commit| Commit::key(id, commit));
-            let ((record, first_found, second_found, purges), of_bucket, blocklist, stored) =
-                self.metadata.get_together((keys, of_bucket, blocklist, unmet)).await?;
+            let ((record, first_found, second_found, purges), of_bucket, blocklist, stored, read) =
+                self.metadata.get_together((keys, of_bucket, blocklist, unmet, &others)).await?;
+            *records = read;
             let blocklist = blocklist.map(|changed| changed.version);
             let Some(repository) = record.map(|record| Repository::read(name, record)) else {
                 return Ok(None);
@@ -120,11 +151,13 @@ impl Catalog {
                     head,
                     purges,
                     blocklist,
+                    rests_on_absence: true,
                     via: None,
                 });
                 return Ok(Some(Located { repository, snapshot }));
             }
             let purges = purges.map(|purges| purges.version);
+            let knew_conventions = self.memory.conventions.contains_key(&(id, purges));
             if means_default {
                 let default = self.conventions_of(&repository, purges).await?.default_branch();
                 if default != first {
@@ -162,8 +195,22 @@ impl Catalog {
             };
             let leading = if named[0] == head { &first } else { &second };
             let via = is_by_ref.then(|| (fingerprint(leading), began));
-            let snapshot =
-                head.map(|head| Snapshot { repository: id, head, purges, blocklist, via });
+            let needed_conventions = means_default || named.iter().all(Option::is_some);
+            let rests_on_absence = pinned.is_none()
+                && (commit.is_some() || !is_by_ref || needed_conventions && !knew_conventions);
+            let snapshot = head.map(|head| Snapshot {
+                repository: id,
+                head,
+                purges,
+                blocklist,
+                rests_on_absence,
+                via,
+            });
+            if let Some(Head { tree, .. }) = head
+                && self.memory.likely_trees.peek(&id) != Some(tree)
+            {
+                self.memory.likely_trees.insert(id, tree);
+            }
             return Ok(Some(Located { repository, snapshot }));
         }
         Err(Error::Contended)

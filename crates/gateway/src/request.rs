@@ -1,6 +1,8 @@
 //! What handlers take from a request's head: who, which repository, and at what address.
 
 use std::convert::Infallible;
+use std::pin::pin;
+use std::task::Poll;
 
 use axum::extract::{FromRequestParts, MatchedPath, RawPathParams};
 use axum::http::HeaderMap;
@@ -10,7 +12,8 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde::de::DeserializeOwned;
 use tessera_hub::{
-    Access, Caller, DEFAULT_BRANCH, Error as HubError, Hub, Intent, Kind, RepositoryName, hold,
+    Access, Ahead, Caller, DEFAULT_BRANCH, Error as HubError, Hub, Intent, Kind, RepositoryName,
+    hold,
 };
 use tessera_runtime::{Holder, identify};
 
@@ -127,6 +130,47 @@ impl FromRequestParts<Shared> for Reader {
         refuse_forgery(parts)?;
         let Target { name, .. } = Target::from_request_parts(parts, gateway).await?;
         Self::of(&gateway.hub, shown_token(&parts.headers), &name).await
+    }
+}
+
+/// A [`Reader`] of one revision, whose token has yet to be looked up. The revision is read meanwhile.
+pub(crate) struct RevisionReader(Option<String>);
+
+impl RevisionReader {
+    /// Like [`Reader::read`].
+    pub(crate) async fn read<T, F: Future<Output = Result<T, HubError>>>(
+        self,
+        hub: &Hub,
+        Target { name, revision, path }: &Target,
+        read: impl Fn(Caller) -> F,
+    ) -> Result<(T, Caller)> {
+        let (reader, ahead) = {
+            let mut reader = pin!(async {
+                match Reader::of(hub, self.0, name).await? {
+                    new @ Reader::New { .. } if hub.visibilities().seems_private(name) => {
+                        Ok(Reader::Known(new.identify(hub, (name, Access::Read)).await?))
+                    }
+                    reader => Result::<_>::Ok(reader),
+                }
+            });
+            match futures::poll!(&mut reader) {
+                Poll::Ready(reader) => (reader?, None),
+                Poll::Pending => {
+                    let ahead = Box::pin(async { Ok(hub.look_ahead(name, revision, path).await) });
+                    futures::try_join!(reader, ahead)?
+                }
+            }
+        };
+        Ok(Ahead::spare(ahead, pin!(reader.read(hub, name, read))).await?)
+    }
+}
+
+impl FromRequestParts<Shared> for RevisionReader {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, _: &Shared) -> Result<Self> {
+        refuse_forgery(parts)?;
+        Ok(Self(shown_token(&parts.headers)))
     }
 }
 

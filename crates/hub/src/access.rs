@@ -7,8 +7,8 @@
 //! Invariant: a check uses the rights that the caller has at that moment. A client decides how
 //! long its request takes to arrive, so those that it had at the start prove nothing.
 
+use futures::TryFutureExt;
 use futures::future::{Either, select};
-use futures::{FutureExt, TryFutureExt};
 use tessera_accounts::{Access, Caller, Origin, SealedToken, TokenId};
 use tessera_catalog::{
     Error as CatalogError, Located, Repository, RepositoryName, RepositoryRecord, Snapshot,
@@ -62,7 +62,8 @@ impl Hub {
     }
 
     /// Who is asking, unless that means waiting for a legacy token to be looked up or examined.
-    /// A read may then be tried as an anonymous one, and repeated if that is refused.
+    /// A read may then be tried as an anonymous one, and repeated if that is refused. Where the name seems
+    /// private, it is quicker to go straight to [`Self::authenticate_for`].
     pub async fn authenticate_if_known(
         &self,
         secret: Option<&str>,
@@ -70,25 +71,21 @@ impl Hub {
     ) -> Result<Option<Caller>> {
         match (self.upstream(), secret) {
             (Some(upstream), Some(secret)) => {
-                let known = |may_read| {
-                    timed(
-                        Phase::Token,
-                        hold(move || upstream.authenticate_if_known(secret, may_read)),
-                    )
-                };
-                let is_public = self.visibilities.seems_public(name);
-                if is_public || self.visibilities.seems_private(name) {
-                    return known(!is_public).await;
-                }
-                // The name is looked up meanwhile, which also spares the read its first round trip.
-                match select(Box::pin(known(true)), Box::pin(self.guess_visibility(name))).await {
-                    Either::Left((Ok(None), guess)) => Ok(guess.map(|()| None).await),
-                    Either::Left((known, _)) => known,
-                    Either::Right(((), reading)) if self.visibilities.seems_public(name) => {
-                        select(reading, Box::pin(known(false))).await.factor_first().0
+                let visibilities = &self.visibilities;
+                if !(visibilities.seems_public(name) || visibilities.seems_private(name)) {
+                    // Either read leaves its answer in memory, or else is made again when it is needed.
+                    let token = upstream.begin_authenticating(secret);
+                    match select(token, Box::pin(self.guess_visibility(name))).await {
+                        Either::Left(((), guess)) => guess.await,
+                        Either::Right(_) if visibilities.seems_public(name) => {}
+                        Either::Right(((), token)) => timed(Phase::Token, token).await,
                     }
-                    Either::Right(((), reading)) => reading.await,
                 }
+                if visibilities.seems_private(name) {
+                    return Ok(None);
+                }
+                let may_read = !visibilities.seems_public(name);
+                timed(Phase::Token, hold(|| upstream.authenticate_if_known(secret, may_read))).await
             }
             _ => self.authenticate(secret).await.map(Some),
         }
@@ -441,6 +438,15 @@ impl Hub {
     ) -> Result<(Repository, Caller)> {
         let found = match self.served.admitted(holder.0, id) {
             Some(found) => found,
+            None if let Some(name) = hold(|| self.catalog.name_of(id)).await? => {
+                let caller = Box::pin(self.recognise(holder, Some((&name, Access::Read))));
+                let (found, caller) = futures::try_join!(self.find_signed_for(id), caller)?;
+                match self.readmit_as(caller, found, Access::Read).await {
+                    // An examination of the token may have changed the record since it was read.
+                    Err(Error::RightsEnded) => self.find_signed_for(id).await?,
+                    admitted => return admitted,
+                }
+            }
             None => self.find_signed_for(id).await?,
         };
         self.readmit(holder, found, Access::Read).await
@@ -449,10 +455,19 @@ impl Hub {
     async fn readmit(
         &self,
         holder: Holder<'_>,
-        mut found: Repository,
+        found: Repository,
         access: Access,
     ) -> Result<(Repository, Caller)> {
         let caller = self.recognise(holder, Some((&found.name, access))).await?;
+        self.readmit_as(caller, found, access).await
+    }
+
+    async fn readmit_as(
+        &self,
+        caller: Caller,
+        mut found: Repository,
+        access: Access,
+    ) -> Result<(Repository, Caller)> {
         if access == Access::Read && !found.seen_since_start {
             // Nothing has confirmed this record, and the pass may be hours old.
             found = self.recheck_if_public(&caller, found).await?;
@@ -518,10 +533,22 @@ impl Hub {
     where
         F: Future<Output = Result<Option<T>>>,
     {
-        let mut located = match self.upstream().and_then(|it| it.likely_legacy(name)) {
-            Some(repository) => Some(Located { repository, snapshot: None }),
-            None => hold(|| self.catalog.locate(name, revision)).await?,
-        };
+        let located = self.look((caller, access), (name, revision), "").await?.located;
+        self.open_located(caller, (name, revision), access, question, located).await
+    }
+
+    /// The same, once that read has been made.
+    pub(crate) async fn open_located<'a, T, F>(
+        &'a self,
+        caller: &'a Caller,
+        (name, revision): (&'a RepositoryName, &str),
+        access: Access,
+        question: impl Fn(&'a dyn Reads, Request<'a>) -> F,
+        mut located: Option<Located>,
+    ) -> Result<Side<T, (Repository, Snapshot)>>
+    where
+        F: Future<Output = Result<Option<T>>>,
+    {
         let seen = located.as_ref().map(|located| &located.repository);
         if let Some(upstream) = self.upstream_for(seen)? {
             let request = Request { hub: self, caller, name, seen: seen.cloned(), access };
@@ -631,7 +658,7 @@ pub(crate) fn may(caller: &Caller, access: Access, repository: &Repository) -> b
 }
 
 /// Judges by the caller's stored rights alone. Only its owners pass a repository's gate.
-fn admit_by_our_rules(
+pub(crate) fn admit_by_our_rules(
     caller: &Caller,
     name: &RepositoryName,
     found: Option<Repository>,

@@ -9,8 +9,9 @@ use tessera_catalog::{
 };
 use tessera_runtime::charge;
 
+use crate::hold::read_anew;
 use crate::repositories::summarise;
-use crate::upstream::Reads;
+use crate::upstream::{Reads, Side};
 use crate::{Error, FileInfo, Hub, Info, Item, Page, Result, TreeEntry};
 
 /// Even with the longest paths, so many files take less than any request may have for nothing.
@@ -29,8 +30,16 @@ impl Hub {
         with_files: bool,
     ) -> Result<Info> {
         let there = |there, request| Reads::info(there, request, revision, with_files);
-        let here = |repository, snapshot| self.info_here(repository, snapshot, with_files);
-        match self.read_at(caller, (name, revision), Access::Read, there, here).await {
+        let read = || async {
+            match self.open_at(caller, (name, revision), Access::Read, there).await? {
+                Side::There(info) => Ok(info),
+                Side::Here((repository, snapshot)) => {
+                    let info = self.info_here(&repository, snapshot, with_files).await;
+                    self.explain_by_deletion(&repository, info).await
+                }
+            }
+        };
+        match read_anew(read).await {
             Err(error) if error.is_unborn(revision) => {
                 // If the default branch has a commit, then `main` is only a branch that is missing.
                 if revision != DEFAULT_BRANCH {
@@ -62,7 +71,7 @@ impl Hub {
 
     async fn info_here(
         &self,
-        repository: Repository,
+        repository: &Repository,
         snapshot: Snapshot,
         with_files: bool,
     ) -> Result<Info> {
@@ -88,11 +97,18 @@ impl Hub {
         }
         let listed = files.iter().map(|(_, file)| *file);
         let pointers = self.catalog.pointer_lengths(snapshot.repository, listed).await?;
+        // Otherwise all of the answer was found, and none of it can be missing because of a deletion.
+        if snapshot.rests_on_absence
+            || snapshot.may_hide_files()
+            || files.iter().any(|(_, file)| file.has_unusual_pointer())
+        {
+            self.require_alive(repository).await?;
+        }
         let files = files
             .into_iter()
             .map(|(path, file)| (path, as_listed(file, None, &pointers)))
             .collect();
-        Ok(Info { summary: summarise(&repository, Some(snapshot.head)), files })
+        Ok(Info { summary: summarise(repository, Some(snapshot.head)), files })
     }
 
     /// What is in `folder`, or with `recursive` anywhere beneath it. The top folder is `""`.

@@ -10,7 +10,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use futures::{Stream, TryFutureExt};
+use futures::{FutureExt, Stream, TryFutureExt};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Caller, SealedText, SealedToken, TokenId};
 use tessera_catalog::{Repository, RepositoryName};
@@ -47,6 +47,10 @@ pub struct Pass {
     receipt: Option<Receipt>,
     /// A token that its holder showed, and did not need. It counts if the repository is hidden later.
     spare_token: SealedText,
+    /// The repository's name. Like the next, it only spares another gateway a round trip.
+    name: Option<RepositoryName>,
+    /// The SHA-256 of the file that was last resolved with its token.
+    likely_file: SealedText,
 }
 
 impl Pass {
@@ -127,7 +131,8 @@ impl Hub {
                 }
             },
         };
-        let legacy_token = self.signer.seal(caller);
+        let (legacy_token, likely_file) =
+            (self.signer.seal(caller), self.served.last_file(token, repository));
         let pass = Pass {
             repository,
             token,
@@ -135,6 +140,10 @@ impl Hub {
             legacy_token,
             receipt,
             spare_token: SealedText::default(),
+            name: Some(name.clone()),
+            likely_file: likely_file
+                .map(|it| self.signer.seal_text(&it.to_string()))
+                .unwrap_or_default(),
         };
         Ok(self.sign_pass(&pass, "read".into()))
     }
@@ -196,6 +205,8 @@ impl Hub {
             legacy_token,
             receipt: None,
             spare_token: SealedText::default(),
+            name: Some(name.clone()),
+            likely_file: SealedText::default(),
         };
         Ok(self.sign_pass(&pass, memory))
     }
@@ -219,7 +230,9 @@ impl Hub {
 
     /// The pass that a request shows, if it is ours and has not expired.
     pub fn pass(&self, signed: &str) -> Result<Pass> {
-        Ok(self.signer.verify(PURPOSE, signed)?)
+        let pass: Pass = self.signer.verify(PURPOSE, signed)?;
+        pass.name.iter().for_each(|name| self.catalog.note_name(pass.repository, name));
+        Ok(pass)
     }
 
     /// A ticket for the file that has this file hash, or this SHA-256, in the pass's repository.
@@ -244,11 +257,14 @@ impl Hub {
         if let Some((upstream, receipt)) = self.upstream().zip(pass.receipt.as_ref()) {
             upstream.honour(receipt);
         }
-        let ((open, caller), sha256) = futures::try_join!(
+        let probably = || self.signer.unseal_text(&pass.likely_file)?.parse().ok();
+        // Nothing is said of the file, not even why it cannot be read, to someone without the right.
+        let ((open, caller), served) = futures::try_join!(
             self.reopen_to_download(pass.holder(), repository),
-            self.served_sha256(repository, *hash)
+            self.find_served(repository, *hash, probably).map(Ok)
         )?;
-        let mut size = match self.standing(repository, sha256).await? {
+        let (sha256, standing) = served?;
+        let mut size = match standing {
             Standing::Rooted(root) => Some(root.size),
             Standing::Deleted => None,
             Standing::Rootless { .. } => {

@@ -9,9 +9,10 @@ use tessera_catalog::{BlobId, CommitId, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_metadata::FormatLevel;
 use tessera_runtime::{Holder, Meter, Timestamp};
-use tessera_store::RepositoryId;
+use tessera_store::{FileId, RepositoryId};
 
 use crate::hold::read_anew;
+use crate::look::Look;
 use crate::upstream::{Reads, Request, Side};
 use crate::{Error, FileInfo, Hub, Object, Result, access, hold};
 
@@ -108,7 +109,7 @@ pub struct Resolved {
 }
 
 impl Hub {
-    /// Finds a file. On a warm node this is one linearizable read, and it never reads an object.
+    /// Finds a file. On a node that has met its tree this is one linearizable read, and it never reads an object.
     pub async fn resolve(
         &self,
         caller: &Caller,
@@ -116,7 +117,12 @@ impl Hub {
         revision: &str,
         path: &str,
     ) -> Result<Resolved> {
-        read_anew(|| self.resolve_once(caller, name, revision, path)).await
+        let resolved = read_anew(|| self.resolve_once(caller, name, revision, path)).await?;
+        if let Some(sha256) = resolved.file.lfs {
+            self.served
+                .saw_file(caller.token_id(), FileId { repository: resolved.repository, sha256 });
+        }
+        Ok(resolved)
     }
 
     async fn resolve_once(
@@ -126,27 +132,30 @@ impl Hub {
         revision: &str,
         path: &str,
     ) -> Result<Resolved> {
-        let sighting = self.served.now();
+        let Look { sighting, located, file: records } =
+            self.look((caller, Access::Read), (name, revision), path).await?;
         let expect_pass = |repository: &Repository, commit| {
             self.served.admit(caller.token_id(), repository, sighting);
             self.served.saw_commit(commit, repository.id);
         };
         let question = |there, request| Reads::resolve(there, request, (revision, path), sighting);
-        let (repository, snapshot) =
-            match self.open_at(caller, (name, revision), Access::Read, question).await? {
-                Side::There((repository, answer)) => {
-                    expect_pass(&repository, answer.commit);
-                    return Ok(answer);
-                }
-                Side::Here(opened) => opened,
-            };
+        let (repository, snapshot) = match self
+            .open_located(caller, (name, revision), Access::Read, question, located)
+            .await?
+        {
+            Side::There((repository, answer)) => {
+                expect_pass(&repository, answer.commit);
+                return Ok(answer);
+            }
+            Side::Here(opened) => opened,
+        };
         let commit = snapshot.head.commit;
         expect_pass(&repository, commit);
         let missing = || Error::EntryNotFound { path: path.chars().take(1024).collect(), commit };
         let found = async {
             let tree = self.catalog.tree(snapshot.repository, snapshot.head.tree);
             let file = tree.get(path).await?.ok_or_else(missing)?;
-            let hash = self.expect_download(&snapshot, file.sha256, sighting).await?;
+            let hash = self.expect_download(&snapshot, (file.sha256, records), sighting).await?;
             Ok((file, FileInfo::new(file, Some(hash.ok_or_else(missing)?))))
         };
         let (file, info) = self.explain_by_deletion(&repository, found.await).await?;
@@ -263,8 +272,13 @@ impl Hub {
         self.signer.sign(PURPOSE, &ticket, Timestamp::now() + self.settings.url_lifetime)
     }
 
-    /// The ticket in a URL, if it is ours and neither it nor its token has ended.
-    pub async fn admit_ticket(&self, signed: &str) -> Result<ContentTicket> {
+    /// Runs `begin` with the ticket in a URL, if it is ours and has not ended. What that gives is withheld
+    /// if the ticket's token has ended, which is found out meanwhile.
+    pub async fn admit_ticket<F: Future>(
+        &self,
+        signed: &str,
+        begin: impl FnOnce(ContentTicket) -> F,
+    ) -> Result<F::Output> {
         let (ticket, expires) = self.signer.verify_at_any_age(PURPOSE, signed)?;
         let ticket = ContentTicket { expires: Some(expires), ..ticket };
         if Timestamp::now() >= expires {
@@ -273,18 +287,27 @@ impl Hub {
         if let Some(name) = &ticket.while_public {
             self.require_public(&ticket, name).await?;
         }
-        let Some(id) = ticket.token else { return Ok(ticket) };
+        let token = self.require_token(ticket.repository, ticket.token, ticket.provisional.clone());
+        Ok(tokio::try_join!(biased; token, async { Ok(begin(ticket).await) })?.1)
+    }
+
+    async fn require_token(
+        &self,
+        repository: RepositoryId,
+        token: Option<TokenId>,
+        provisional: Option<(SealedToken, Timestamp)>,
+    ) -> Result<()> {
+        let Some(id) = token else { return Ok(()) };
         // The gateway that admitted the token may have died before it was examined.
-        if let Some((sealed, issued_at)) = &ticket.provisional
+        if let Some((sealed, issued_at)) = &provisional
             && issued_at.age() >= REVOCATION_DELAY
             && Box::pin(hold(|| self.accounts.caller(id))).await?.is_none()
         {
-            Box::pin(self.reopen(access::Holder(id, sealed), ticket.repository, Access::Read))
-                .await?;
+            Box::pin(self.reopen(access::Holder(id, sealed), repository, Access::Read)).await?;
         }
         match Box::pin(hold(|| self.accounts.has_ended(id))).await? {
             true => Err(Error::RightsEnded),
-            false => Ok(ticket),
+            false => Ok(()),
         }
     }
 

@@ -11,13 +11,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 use tessera_accounts::TokenId;
 use tessera_catalog::{CommitId, ProbablyDeleted, Repository, RepositoryName, Snapshot, XetFile};
 use tessera_chunking::{Hash, Sha256};
-use tessera_metadata::Version;
+use tessera_metadata::{Key, Keys, Version};
 use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{Stopwatch, fault};
 use tessera_store::{
@@ -56,6 +57,26 @@ impl Standing {
 #[derive(Serialize, Deserialize)]
 pub struct RecentRoot(FileId, Arc<Root>, bool);
 
+type FileKeys = (
+    (Key<Root>, Key<Retired>, Key<Purged>, Key<FailedHash>),
+    Key<ProbablyDeleted>,
+    Key<Blocked>,
+    Key<Purges>,
+);
+
+/// All that decides a file's [`Standing`].
+pub(crate) type FileRecords = <FileKeys as Keys>::Records;
+
+pub(crate) fn file_keys(FileId { repository, sha256 }: FileId) -> FileKeys {
+    let own = (
+        Root::key(repository, &sha256),
+        repository.key(),
+        Purged::key(repository, &sha256),
+        FailedHash::key(repository, sha256),
+    );
+    (own, repository.key(), Blocked::key(repository.partition(), &sha256), repository.key())
+}
+
 pub(crate) struct Served {
     roots: Cache<FileId, (Arc<Root>, Sighting)>,
     /// The versions of the purges and the blocklist under which a resolve last read each of those roots.
@@ -68,6 +89,8 @@ pub(crate) struct Served {
     admissions: Cache<(TokenId, RepositoryId), (Repository, Sighting)>,
     /// The incarnation in which a path was resolved at a commit.
     commits: Cache<CommitId, RepositoryId>,
+    /// The file that each token last resolved in each incarnation.
+    last_files: Cache<(TokenId, RepositoryId), Sha256>,
     /// A file hash means the same bytes for ever.
     aliases: Cache<(RepositoryId, Hash), Sha256>,
     deletions: AtomicU64,
@@ -92,6 +115,7 @@ impl Served {
             public: Cache::new(SERVED_FILES),
             admissions: Cache::new(SERVED_FILES),
             commits: Cache::new(SERVED_FILES),
+            last_files: Cache::new(SERVED_FILES),
             aliases: Cache::new(SERVED_FILES),
             deletions: AtomicU64::new(0),
             deleted_at: Mutex::default(),
@@ -127,7 +151,12 @@ impl Served {
         Sighting { at: Stopwatch::start(), deletions: self.deletions.load(Ordering::SeqCst) }
     }
 
-    fn is_recent(&self, sighting: Sighting) -> bool {
+    /// Whether a resolve of this file will probably need none of its records.
+    pub(crate) fn has_resolved(&self, file: &FileId) -> bool {
+        self.resolved.contains_key(file) && self.roots.contains_key(file)
+    }
+
+    pub(crate) fn is_recent(&self, sighting: Sighting) -> bool {
         sighting.at.elapsed() < DELETION_DELAY
             && sighting.deletions == self.deletions.load(Ordering::SeqCst)
     }
@@ -163,6 +192,16 @@ impl Served {
     pub(crate) fn admitted(&self, token: TokenId, id: RepositoryId) -> Option<Repository> {
         let (repository, sighting) = self.admissions.get(&(token, id))?;
         self.is_recent(sighting).then_some(repository)
+    }
+
+    pub(crate) fn saw_file(&self, token: TokenId, FileId { repository, sha256 }: FileId) {
+        if self.last_file(token, repository) != Some(sha256) {
+            self.last_files.insert((token, repository), sha256);
+        }
+    }
+
+    pub(crate) fn last_file(&self, token: TokenId, repository: RepositoryId) -> Option<Sha256> {
+        self.last_files.get(&(token, repository))
     }
 
     pub(crate) fn saw_commit(&self, commit: CommitId, repository: RepositoryId) {
@@ -215,11 +254,12 @@ impl Hub {
     }
 
     /// Makes sure that the root of a file which has just been resolved is at hand for its download.
-    /// Returns what Xet clients would be served, unless it has been purged.
+    /// Returns what Xet clients would be served, unless it has been purged. Its `records` may have been
+    /// read with the snapshot.
     pub(crate) async fn expect_download(
         &self,
         snapshot: &Snapshot,
-        sha256: Sha256,
+        (sha256, records): (Sha256, Option<Box<(FileId, FileRecords)>>),
         sighting: Sighting,
     ) -> Result<Option<XetFile>> {
         let file = FileId { repository: snapshot.repository, sha256 };
@@ -236,7 +276,12 @@ impl Hub {
                 root
             }
             _ => {
-                let Some(root) = self.check(file).await?.root() else {
+                let is_retired = |((_, retired, ..), ..): &FileRecords| retired.is_some();
+                let standing = match records.filter(|read| read.0 == file && !is_retired(&read.1)) {
+                    Some(read) => Box::pin(self.judge(file, read.1, sighting)).await?.0,
+                    None => self.check(file).await?,
+                };
+                let Some(root) = standing.root() else {
                     self.catalog.confirm_files(snapshot, &[sha256], &[]).await?;
                     return Ok(None);
                 };
@@ -253,19 +298,27 @@ impl Hub {
         Ok(Some(XetFile::of(&root, sha256)))
     }
 
-    /// The SHA-256 of the file that a Xet client knows by this hash, which may be that SHA-256.
-    pub(crate) async fn served_sha256(
+    /// The file that a Xet client knows by this hash, which may be its SHA-256, and where its bytes are.
+    /// While the hash is looked up, so is the file that it `probably` means.
+    pub(crate) async fn find_served(
         &self,
         repository: RepositoryId,
         hash: Hash,
-    ) -> Result<Sha256> {
+        probably: impl FnOnce() -> Option<Sha256>,
+    ) -> Result<(Sha256, Standing)> {
         if let Some(sha256) = self.served.aliases.get(&(repository, hash)) {
-            return Ok(sha256);
+            return Ok((sha256, self.standing(repository, sha256).await?));
         }
-        let found = self.store.sha256_of(repository, &hash).await?;
-        Ok(found
-            .inspect(|sha256| self.served.aliases.insert((repository, hash), *sha256))
-            .unwrap_or(hash.into()))
+        let guess = probably();
+        let guessed = OptionFuture::from(guess.map(|it| Box::pin(self.standing(repository, it))));
+        let (found, guessed) = futures::join!(self.store.sha256_of(repository, &hash), guessed);
+        let found =
+            found?.inspect(|sha256| self.served.aliases.insert((repository, hash), *sha256));
+        let sha256 = found.unwrap_or(hash.into());
+        match guessed.filter(|_| guess == Some(sha256)) {
+            Some(standing) => Ok((sha256, standing?)),
+            None => Ok((sha256, self.standing(repository, sha256).await?)),
+        }
     }
 
     /// Notes that the legacy hub has just resolved a path to a file, whose download will follow.
@@ -348,24 +401,12 @@ impl Hub {
         file: FileId,
         public: Option<&RepositoryName>,
     ) -> Result<(Standing, bool), tessera_catalog::Error> {
-        let (FileId { repository, sha256 }, sighting) = (file, self.served.now());
+        let (repository, sighting) = (file.repository, self.served.now());
         fault::gate("download-before-recheck").await;
-        let keys = (
-            &Root::key(repository, &sha256),
-            &repository.key::<Retired>(),
-            &Purged::key(repository, &sha256),
-            &FailedHash::key(repository, sha256),
-        );
-        let keys = (
-            keys,
-            &repository.key::<ProbablyDeleted>(),
-            &Blocked::key(repository.partition(), &sha256),
-            &repository.key::<Purges>(),
-        );
-        let keys = (keys, public.map(|name| self.catalog.name_key(name)));
-        let ((records, doubt, blocked, purges), named) =
-            self.store.metadata().get_together(keys).await?;
-        if records.1.as_ref().is_some_and(|retired| retired.value.is_fence) {
+        let keys = (file_keys(file), public.map(|name| self.catalog.name_key(name)));
+        let (records, named) = self.store.metadata().get_together(keys).await?;
+        let ((_, retired, ..), ..) = &records;
+        if retired.as_ref().is_some_and(|retired| retired.value.is_fence) {
             Box::pin(self.catalog.find(repository)).await?;
             return Box::pin(self.check_with_purges(file, public)).await;
         }
@@ -376,10 +417,20 @@ impl Hub {
                     self.served.saw_public(repository, sighting)
                 }
                 // It is retired, and its files are refused as deleted.
-                None if records.1.is_some() => {}
+                None if retired.is_some() => {}
                 _ => return Err(tessera_catalog::Error::RepositoryNotFound(name.clone())),
             }
         }
+        self.judge(file, records, sighting).await
+    }
+
+    async fn judge(
+        &self,
+        file: FileId,
+        (records, doubt, blocked, purges): FileRecords,
+        sighting: Sighting,
+    ) -> Result<(Standing, bool), tessera_catalog::Error> {
+        let FileId { repository, sha256 } = file;
         let is_withheld = doubt.is_some() && self.catalog.find(repository).await?.is_none();
         let standing = match records {
             _ if is_withheld => Standing::Deleted,

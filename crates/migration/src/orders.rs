@@ -192,6 +192,7 @@ pub struct Orders {
     /// The orders, and when the reading of them began.
     cached: Mutex<Option<(Arc<Control>, Instant)>>,
     lifetime: Mutex<Duration>,
+    refreshing: tokio::sync::Mutex<()>,
     news: Arc<Notify>,
 }
 
@@ -209,6 +210,7 @@ impl Orders {
             metadata,
             cached: Mutex::default(),
             lifetime: CONTROL_LIFETIME.into(),
+            refreshing: Default::default(),
             news,
         }
     }
@@ -249,11 +251,23 @@ impl Orders {
 
     /// The orders as they were a moment ago.
     pub async fn recent(&self) -> Result<Arc<Control>> {
-        let (cached, lifetime) = (self.cached.lock().clone(), *self.lifetime.lock());
-        match cached {
-            Some((control, read_at)) if read_at.elapsed() < lifetime => Ok(control),
-            _ => self.current().await,
+        if let Some(control) = self.cached_if_recent() {
+            return Ok(control);
         }
+        // Callers that come together share one read, unless it fails.
+        let first = self.refreshing.try_lock().ok();
+        if first.is_none() {
+            drop(self.refreshing.lock().await);
+        }
+        match self.cached_if_recent() {
+            Some(control) => Ok(control),
+            None => self.current().await,
+        }
+    }
+
+    fn cached_if_recent(&self) -> Option<Arc<Control>> {
+        let (control, read_at) = self.cached.lock().clone()?;
+        (read_at.elapsed() < *self.lifetime.lock()).then_some(control)
     }
 
     /// The orders, by a linearizable read.

@@ -14,7 +14,7 @@ use tessera_runtime::Timestamp;
 use tessera_runtime::phase::{Phase, timed};
 
 use crate::unresponsive_cells::Waiting;
-use crate::{Error, Result, Root, Store};
+use crate::{Error, Locations, Result, Root, Store};
 
 const RUNS_AT_ONCE: usize = 4096;
 
@@ -226,7 +226,7 @@ impl Store {
 
     async fn index(&self, pack: &Hash) -> Result<Arc<Index>> {
         let load = async {
-            Box::pin(self.open_manifest(pack)).await?;
+            Box::pin(self.open_manifest(pack, &Locations::default())).await?;
             let index = Index::parse(&self.chunk(pack, 0).await?);
             index.map(Arc::new).map_err(|error| Error::damaged(pack, error))
         };

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use lab_data::{Overlap, Recipe};
 use lab_simulation::costs::{
-    Call, MIGRATED_FILES, Protocol, Service, count_calls, throughput, time_to_full_speed,
-    time_with_the_last_worker,
+    Call, MIGRATED_FILES, Protocol, Pull, Service, Trips, count_calls, count_trips, throughput,
+    time_to_full_speed, time_with_the_last_worker,
 };
 
 #[test]
@@ -38,6 +38,50 @@ fn pushes_and_migrated_files_keep_to_their_calls() {
     }
     let (files, cost) = (MIGRATED_FILES as usize, &costs.migration);
     assert!(cost.count(Call::is_of_files) <= 20 * files, "{cost}");
+}
+
+/// The counts are for a gateway that has not met the repository, and then for one that has, but has
+/// forgotten the token and has not met the file. The token is due, so a private pull asks the legacy hub.
+#[test]
+fn each_request_of_a_cold_pull_keeps_to_its_round_trips() {
+    let chain =
+        Recipe { overlap: Overlap::Scattered, shared_percent: 60, ..Recipe::new(1, 4 << 20) };
+    // Resolve, bytes.
+    let plain = Pull {
+        is_switched: true,
+        is_private: false,
+        is_snapshot: false,
+        protocol: Protocol::WholeFile,
+        ends_elsewhere: false,
+        bytes: 1 << 20,
+    };
+    // Revision, resolve, token, reconstruction, bytes.
+    let snapshot = Pull { is_snapshot: true, protocol: Protocol::Xet, bytes: 1 << 16, ..plain };
+    // Resolve, token; and at a gateway that knows nothing, reconstruction, bytes.
+    let divided = Pull { is_snapshot: false, ends_elsewhere: true, ..snapshot };
+    let private = |pull| Pull { is_private: true, ..pull };
+    let unswitched = |pull| Pull { is_switched: false, ..pull };
+    let expected: [(_, [&[u32]; 2]); _] = [
+        (plain, [&[4, 1], &[1, 1]]),
+        (snapshot, [&[3, 1, 0, 0, 1], &[1, 1, 0, 0, 1]]),
+        (divided, [&[4, 0, 1, 1], &[1, 0, 1, 1]]),
+        (private(plain), [&[4, 1], &[2, 1]]),
+        (private(snapshot), [&[3, 1, 0, 0, 1], &[2, 1, 0, 0, 1]]),
+        (private(divided), [&[4, 0, 2, 1], &[2, 0, 2, 1]]),
+        (private(Pull { ends_elsewhere: true, ..plain }), [&[4, 2], &[2, 2]]),
+        (unswitched(plain), [&[3, 1], &[2, 1]]),
+        (unswitched(snapshot), [&[4, 4, 1, 0, 1], &[4, 2, 1, 0, 1]]),
+        (unswitched(private(divided)), [&[4, 1, 2, 1], &[4, 1, 2, 1]]),
+    ];
+    let mut wrong = String::new();
+    for (pull, counts) in expected {
+        for (Trips { by_request, cost }, expected) in count_trips(chain, pull).iter().zip(counts) {
+            if by_request != expected {
+                wrong += &format!("{pull:?} takes {by_request:?}, not {expected:?}:\n{cost}");
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{wrong}");
 }
 
 #[test]

@@ -125,6 +125,20 @@ impl Tree<'_> {
         Ok(found.filter(|(found, _)| found == path).map(|(_, file)| file))
     }
 
+    /// The same, if the nodes that lead to it are in memory.
+    pub(crate) fn peek(&self, path: &str) -> Option<File> {
+        let mut id = self.id.0?;
+        loop {
+            match &*self.catalog.memory.nodes.peek(&id)? {
+                Node::Branch(children) => id = at_or_after(children, path).first()?.1,
+                Node::Leaf(files) => {
+                    let (found, file) = at_or_after(files, path).first()?;
+                    return (found == path).then_some(*file);
+                }
+            }
+        }
+    }
+
     /// Whether any file lies beneath `path`.
     pub async fn is_folder(&self, path: &str) -> Result<bool> {
         Ok(!self.files(&format!("{path}/"), "", 1).await?.is_empty())

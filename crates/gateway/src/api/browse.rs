@@ -21,7 +21,7 @@ use crate::compat::decoded_slashes::{lacks_revision, rejoin};
 use crate::compat::open_files::after_listing;
 use crate::compat::releases::Quirk;
 use crate::error::{Error, Result};
-use crate::request::{Asking, Query, Reader, Target};
+use crate::request::{Asking, Query, RevisionReader, Target};
 
 /// Marks the link to a next page whose revision a proxy has split.
 const REJOIN: &str = "rejoin";
@@ -31,17 +31,17 @@ const MAX_TITLE_CHARACTERS: usize = 256;
 
 pub(super) async fn info(
     State(gateway): State<Shared>,
-    reader: Reader,
-    Target { name, revision, .. }: Target,
+    reader: RevisionReader,
+    target: Target,
     query: Query,
 ) -> Result<Response> {
     let wants = |field| query.get("expand").is_none() || query.all("expand").any(|it| it == field);
     let with_card = ["tags", "pipeline_tag", "library_name"].into_iter().any(wants);
     let with_siblings = wants("siblings");
     let with_files = with_siblings || with_card;
-    let (hub, name, revision) = (&gateway.hub, &name, &revision);
+    let (hub, name, revision) = (&gateway.hub, &target.name, &target.revision);
     let describe = |caller| async move { hub.info(&caller, name, revision, with_files).await };
-    let (info, caller) = reader.read(hub, name, describe).await?;
+    let (info, caller) = reader.read(hub, &target, describe).await?;
     let blobs = query.is_set("blobs");
     let file = info.files.iter().find(|(path, _)| path == CARD).map(|(_, file)| file.blob);
     let card = match with_card {
@@ -57,7 +57,7 @@ pub(super) async fn info(
 
 pub(super) async fn tree(
     State(gateway): State<Shared>,
-    reader: Reader,
+    reader: RevisionReader,
     target: Target,
     mut paging: Paging,
     headers: HeaderMap,
@@ -88,7 +88,7 @@ pub(super) async fn tree(
             listed => listed,
         }
     };
-    let ((page, last_commit, meant), _) = reader.read(hub, name, list).await?;
+    let ((page, last_commit, meant), _) = reader.read(hub, asked, list).await?;
     // A later page names a commit, and so would not notice by itself.
     if meant.revision != target.revision && !paging_rejoins {
         paging.query.0.push((REJOIN.to_owned(), "1".to_owned()));

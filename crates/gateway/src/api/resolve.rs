@@ -22,11 +22,11 @@ use crate::compat::releases::Quirk;
 use crate::compat::resume::{ResolveRequest, Verdict};
 use crate::compat::xet_headers::withholds_xet;
 use crate::error::Result;
-use crate::request::{BaseUrl, Path, Reader, Target};
+use crate::request::{BaseUrl, Path, RevisionReader, Target};
 
 pub(super) async fn resolve(
     State(gateway): State<Shared>,
-    reader: Reader,
+    reader: RevisionReader,
     base: BaseUrl,
     (route, target): (MatchedPath, Target),
     steerable: Steerable,
@@ -44,7 +44,7 @@ pub(super) async fn resolve(
             resolved => Ok((resolved?, None)),
         }
     };
-    let ((mut resolved, meant), caller) = reader.read(hub, name, resolve).await?;
+    let ((mut resolved, meant), caller) = reader.read(hub, asked, resolve).await?;
     let target = meant.as_ref().unwrap_or(&target);
     if let Some(sha256) = resolved.file.lfs.filter(|_| route.as_str().ends_with(raw::ROUTE)) {
         return raw::pointer(&method, &headers, sha256, &resolved.file);

@@ -54,16 +54,19 @@ pub(crate) async fn content(
     method: Method,
     request: HeaderMap,
 ) -> Result<Response> {
-    let mut ticket = gateway.hub.admit_ticket(&ticket).await?;
-    ticket.holder = ticket.holder.or(steerable.holder);
-    match answer(&gateway, &steerable, &ticket, &method, &request).await {
-        // The file's pointer states a wrong size. As on the legacy hub, the true bytes are served.
-        Err(Error { true_size: Some(size), .. }) => {
-            let ticket = ContentTicket { size, ..ticket };
-            Box::pin(answer(&gateway, &steerable, &ticket, &method, &request)).await
+    let (gateway, steerable, method, request) = (&gateway, &steerable, &method, &request);
+    let begin = |mut ticket: ContentTicket| async move {
+        ticket.holder = ticket.holder.or(steerable.holder);
+        match answer(gateway, steerable, &ticket, method, request).await {
+            // The file's pointer states a wrong size. As on the legacy hub, the true bytes are served.
+            Err(Error { true_size: Some(size), .. }) => {
+                let ticket = ContentTicket { size, ..ticket };
+                Box::pin(answer(gateway, steerable, &ticket, method, request)).await
+            }
+            response => response,
         }
-        response => response,
-    }
+    };
+    gateway.hub.admit_ticket(&ticket, begin).await?
 }
 
 async fn answer(

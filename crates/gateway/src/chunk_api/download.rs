@@ -8,17 +8,18 @@ use axum::response::{IntoResponse, Response};
 use bytes::BufMut;
 use serde::Serialize;
 use tessera_http::{Wanted, content_range, try_charge};
+use tessera_hub::ContentTicket;
 use tessera_store::Form;
 use tessera_xet::reconstruction::{FetchV1, Term, V1, V2};
 
 use super::Named;
 use super::framing::Segment;
-use super::pass::Shown;
+use super::pass::{Shown, shown_pass};
 use crate::Shared;
 use crate::bridge::{Served, Steerable, mark_for, part_marked_in, respond, unsatisfiable};
 use crate::compat::xet_damage::Fetch;
 use crate::error::{Error, Result};
-use crate::request::{BaseUrl, Path, Query};
+use crate::request::{BaseUrl, Path, Query, count_against};
 
 /// How much of a file one chunk list covers. It covers less if the chunks are tiny.
 const LISTED_BYTES: u64 = 512 << 20;
@@ -27,32 +28,32 @@ const FILE_BYTES_PER_ANSWER_BYTE: u64 = 8 << 10;
 
 pub(super) async fn reconstruction_v1(
     gateway: State<Shared>,
-    pass: Shown,
     base: BaseUrl,
     file: Path<Named>,
     request: HeaderMap,
 ) -> Result<Response> {
-    reconstruction::<V1>(gateway, pass, base, file, request).await
+    reconstruction::<V1>(gateway, base, file, request).await
 }
 
 pub(super) async fn reconstruction_v2(
     gateway: State<Shared>,
-    pass: Shown,
     base: BaseUrl,
     file: Path<Named>,
     request: HeaderMap,
 ) -> Result<Response> {
-    reconstruction::<V2>(gateway, pass, base, file, request).await
+    reconstruction::<V2>(gateway, base, file, request).await
 }
 
 async fn reconstruction<Answer: From<V1> + Serialize>(
     State(gateway): State<Shared>,
-    Shown(pass): Shown,
     base: BaseUrl,
     Path(Named { hash }): Path<Named>,
     request: HeaderMap,
 ) -> Result<Response> {
+    let pass = shown_pass(&gateway, &request)?;
     let ticket = gateway.hub.locate(&pass, &hash).await?;
+    // By now the holder is in memory.
+    count_against(&gateway.hub.holder_of(pass.token).await?);
     let range = match Wanted::of(&request, ticket.size) {
         Wanted::Whole => 0..ticket.size,
         Wanted::One(range) => range,
@@ -88,18 +89,27 @@ pub(super) async fn fetch(
     steerable: Steerable,
     request: HeaderMap,
 ) -> Result<Response> {
-    let ticket = gateway.hub.admit_ticket(&ticket).await?;
+    let steerable = steerable.for_xet(part_marked_in(&last_part));
+    let begin = |ticket| begin_fetch(&gateway, (ticket, number), &steerable, &request);
+    gateway.hub.admit_ticket(&ticket, begin).await?
+}
+
+async fn begin_fetch(
+    gateway: &Shared,
+    (ticket, number): (ContentTicket, u64),
+    steerable: &Steerable,
+    request: &HeaderMap,
+) -> Result<Response> {
     let segment = Segment::of(ticket.size, number)
         .ok_or_else(|| Error::new(StatusCode::NOT_FOUND, "the file has no such segment"))?;
-    let (status, wire) = match Wanted::of(&request, segment.wire_bytes()) {
+    let (status, wire) = match Wanted::of(request, segment.wire_bytes()) {
         Wanted::Whole => (StatusCode::OK, 0..segment.wire_bytes()),
         Wanted::One(range) => (StatusCode::PARTIAL_CONTENT, range),
         Wanted::Several(_) | Wanted::Nothing => return Ok(unsatisfiable(segment.wire_bytes())),
     };
     let range = segment.in_file(&Segment::chunks_in(&wire));
-    let steerable = steerable.for_xet(part_marked_in(&last_part));
     let fetch = Fetch::of(&gateway.hub, &ticket);
-    let begin = || steerable.read(&gateway, &ticket, range.clone(), Form::Plain);
+    let begin = || steerable.read(gateway, &ticket, range.clone(), Form::Plain);
     let plain = match fetch.admit(&ticket, range.clone(), begin).await? {
         Served::Here(plain) => fetch.watch(plain),
         Served::Elsewhere(redirect) => return Ok(redirect),

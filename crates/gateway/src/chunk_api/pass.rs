@@ -2,8 +2,8 @@
 
 use axum::Json;
 use axum::extract::{FromRequestParts, State};
-use axum::http::StatusCode;
 use axum::http::request::Parts;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use serde_json::json;
 use tessera_formats::Frame;
@@ -23,7 +23,7 @@ pub(super) async fn to_read(
     base: BaseUrl,
     Target { name, revision, .. }: Target,
     query: Query,
-    headers: axum::http::HeaderMap,
+    headers: HeaderMap,
 ) -> Result<Response> {
     let (hub, place, receipt) = (&gateway.hub, (&name, &*revision), query.get("receipt"));
     let issue = |caller| async move { hub.issue_pass_to_read(&caller, place, receipt).await };
@@ -57,15 +57,20 @@ fn reply(IssuedPass { pass, expires, memory }: IssuedPass, base: &BaseUrl) -> Re
 }
 
 /// The pass that came with a request.
+pub(super) fn shown_pass(gateway: &Shared, request: &HeaderMap) -> Result<Pass> {
+    let pass = shown_token(request).and_then(|signed| gateway.hub.pass(&signed).ok());
+    let refusal = "this needs an unexpired token from xet-read-token or xet-write-token";
+    pass.ok_or_else(|| Error::new(StatusCode::UNAUTHORIZED, refusal))
+}
+
+/// The same, once the request counts against its holder.
 pub(super) struct Shown(pub(super) Pass);
 
 impl FromRequestParts<Shared> for Shown {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Shared) -> Result<Self> {
-        let pass = shown_token(&parts.headers).and_then(|signed| gateway.hub.pass(&signed).ok());
-        let refusal = "this needs an unexpired token from xet-read-token or xet-write-token";
-        let pass = pass.ok_or_else(|| Error::new(StatusCode::UNAUTHORIZED, refusal))?;
+        let pass = shown_pass(gateway, &parts.headers)?;
         count_against(&gateway.hub.holder_of(pass.token).await?);
         let session = parts.headers.get("x-xet-session-id");
         Ok(Self(pass.in_session(session.map_or(&[], |session| session.as_bytes()))))

@@ -5,11 +5,12 @@
 //! may recover. Only then is it refused, with a 4xx: the releases that sleep retry every 5xx, even a 501.
 
 use std::ops::Range;
+use std::pin::Pin;
 use std::time::Duration;
 
 use axum::http::StatusCode;
 use futures::future::{Either, select};
-use futures::{StreamExt, TryStreamExt, future};
+use futures::{FutureExt, StreamExt, TryStreamExt, future};
 use tessera_catalog::{Subject, Topic};
 use tessera_chunking::Sha256;
 use tessera_hub::{ContentTicket, Error as HubError, Hub, hold};
@@ -54,6 +55,15 @@ impl Fetch {
         let memo = Box::pin(hold(|| self.hub.catalog().memo(self.file)));
         let served = match select(memo, Box::pin(begin())).await {
             Either::Right((Ok(elsewhere @ Served::Elsewhere(_)), _)) => return Ok(elsewhere),
+            Either::Right((Ok(Served::Here(bytes)), memo)) => {
+                // Only a stream that is polled begins to fetch.
+                let mut bytes = bytes.peekable();
+                let known = match select(memo, Pin::new(&mut bytes).peek().map(drop)).await {
+                    Either::Left((known, _)) => known,
+                    Either::Right(((), memo)) => memo.await,
+                };
+                known?.map_or(Ok(Ok(Served::Here(bytes.boxed()))), Err)
+            }
             Either::Right((served, memo)) => memo.await?.map_or(Ok(served), Err),
             Either::Left((known, served)) => match known? {
                 None => Ok(served.await),

@@ -11,7 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt};
+use futures::future::OptionFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use tessera_accounts::{Caller, SealedText};
 use tessera_catalog::{
     BlobId, CommitId, DEFAULT_BRANCH, HistoryCursor, RefName, Repository, XetFile, check_path,
@@ -111,9 +112,17 @@ impl<'a> There<'a> {
         self.refuse_out_of_reach(revision, path).await?;
         let began = Instant::now();
         let asked = self.for_a_url(revision).await?;
-        let resolved =
-            self.legacy().resolve(&self.credential, &self.repository.name, &asked, path).await?;
-        self.forwarding.migration.note_round_trip(began.elapsed());
+        let migration = &self.forwarding.migration;
+        let resolve = async {
+            let resolved =
+                self.legacy().resolve(&self.credential, &self.repository.name, &asked, path).await;
+            resolved.inspect(|_| migration.note_round_trip(began.elapsed()))
+        };
+        let note = revision
+            .parse()
+            .ok()
+            .map(|commit| migration.pinned_commits.is_noted(self.repository.id, commit));
+        let (resolved, _) = futures::try_join!(resolve, OptionFuture::from(note).map(Ok))?;
         self.note_served(revision, Some(resolved.commit)).await;
         if let Some(Content::Large(object)) = resolved.content {
             self.remember_size(object).await?;
@@ -175,9 +184,14 @@ impl<'a> There<'a> {
 
     pub(crate) async fn info(self, revision: &str, with_files: bool) -> Result<Info> {
         let theirs = self.revision(revision).await?;
-        let mut files = Vec::new();
+        let (mut files, mut has_purges) = (Vec::new(), false);
         if with_files && theirs.commit.is_some() {
-            let listing = self.listing(&theirs, Folder::EVERYTHING).await?;
+            let listing;
+            // The commit's files are fixed by now, so the purges need not be read after them.
+            (listing, has_purges) = futures::try_join!(
+                self.listing(&theirs, Folder::EVERYTHING),
+                self.forwarding.has_purges(self.repository.id)
+            )?;
             // If the listing came from the cache, nothing has been charged for it yet.
             charge(listing.keys().map(|path| path.len() + LISTED_FILE_BYTES).sum()).await;
             files.extend(listing.iter().filter_map(|(path, file)| Some((path.clone(), (*file)?))));
@@ -185,7 +199,7 @@ impl<'a> There<'a> {
         let large = Vec::from_iter(files.iter().filter_map(|(_, file)| file.sha256));
         let inline = files.iter().filter(|(_, file)| file.sha256.is_none());
         let inline = inline.map(|(path, file)| (path.clone(), file.blob)).collect();
-        let (purged_inline, purged) = match theirs.commit {
+        let (purged_inline, purged) = match theirs.commit.filter(|_| has_purges) {
             Some(commit) => {
                 self.forwarding.purged_in((&self.repository, commit), inline, &large).await?
             }
@@ -195,7 +209,7 @@ impl<'a> There<'a> {
             Some(sha256) => !purged.contains(&sha256),
             None => !purged_inline.contains(&file.blob),
         });
-        if let Some(commit) = theirs.commit {
+        if let Some(commit) = theirs.commit.filter(|_| has_purges) {
             let shown = Vec::from_iter(files.iter().filter_map(|(_, it)| self.hash_of_shown(it)));
             if shown.len() + purged.len() + purged_inline.len() > 0 {
                 self.confirm_files((revision, commit), &shown).await?;

@@ -38,6 +38,10 @@ impl Rights for Forwarding {
         Ok(self.migration.rights.authenticate_if_known(secret, may_read).await?)
     }
 
+    async fn begin_authenticating(&self, secret: &str) {
+        self.migration.rights.begin_authenticating(secret).await.ok();
+    }
+
     async fn after_trials(&self, caller: Option<Caller>) -> Result<Option<Caller>> {
         Ok(self.migration.rights.after_trials(caller).await?)
     }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quick_cache::sync::Cache;
-use tessera_accounts::{Access, Caller, Origin, TokenId};
+use tessera_accounts::{Access, Token, TokenId};
 use tessera_catalog::RepositoryName;
 use tessera_chunking::Sha256;
 use tessera_hub::Intent;
@@ -45,14 +45,15 @@ impl Confirmations {
         Self { legacy, lifetime, confirmed: Cache::new(CACHED_ITEMS) }
     }
 
-    /// Whether the hub confirms a right that the caller's record gives.
-    pub(crate) async fn confirm(&self, caller: &Caller, (name, access): Intent<'_>) -> bool {
-        let digest = caller.token().and_then(|token| token.adoption.as_ref()?.identity);
-        let may = caller.may(access, &name.to_string(), Origin::Legacy);
-        let Some((digest, secret)) = digest.zip(caller.secret()).filter(|_| may) else {
-            return false;
-        };
-        let (id, legacy) = (caller.token_id(), &self.legacy);
+    /// Whether the hub confirms a right. That counts only if the token's records give it too.
+    pub(crate) async fn confirm(
+        &self,
+        token: &Token,
+        secret: &str,
+        (name, access): Intent<'_>,
+    ) -> bool {
+        let Some(digest) = token.adoption.as_ref().and_then(|it| it.identity) else { return false };
+        let (id, legacy) = (token.id(), &self.legacy);
         let is_unchanged = async {
             matches!(legacy.whoami(secret).await, Ok(Some(it)) if digest_of(&it) == digest)
         };

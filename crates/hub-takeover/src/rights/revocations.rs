@@ -67,12 +67,14 @@ impl TokenRights {
         age_of_record(caller) >= Some(self.settings.token_lifetime)
     }
 
-    /// Asks the legacy hub about a token that has been shown, if its last word is too old.
+    /// Asks the legacy hub about a token that has been shown, if its last word is too old. It
+    /// `is_doubted` if the hub has just failed to confirm the intent.
     pub(crate) async fn revalidate(
         &self,
         caller: Caller,
         secret: &str,
         intent: Option<Intent<'_>>,
+        is_doubted: bool,
     ) -> Result<Option<Caller>> {
         let Some(age) = age_of_record(&caller) else { return Ok(Some(caller)) };
         if age < self.settings.token_lifetime {
@@ -83,15 +85,10 @@ impl TokenRights {
             return Ok(Some(caller));
         }
         // A question from before it was due does not count, since that has failed.
-        let lifetime = self.settings.token_lifetime;
-        let since_due = age.saturating_sub(lifetime).min(lifetime);
-        // A hub that has left an examination unanswered is not waited for again within its lifetime.
-        let latest = self.questions.latest.lock().get(&caller.token_id());
-        let overdue = OPINION_TIMEOUT..since_due;
-        if let Some(intent) = intent
-            && !latest.is_some_and(|it| overdue.contains(&it.began.elapsed()))
-            && !self.orders.is_verified().await?
-            && Box::pin(self.confirmations.confirm(&caller, intent)).await
+        let since_due = caller.token().and_then(|it| self.since_due(it)).unwrap_or_default();
+        if let Some((token, (name, access))) = caller.token().zip(intent).filter(|_| !is_doubted)
+            && caller.may(access, &name.to_string(), Origin::Legacy)
+            && self.is_confirmed(token, secret, (name, access)).await?
         {
             self.examine_later(secret);
             return Ok(Some(caller));
@@ -102,6 +99,27 @@ impl TokenRights {
             let _unanswered = timeout_at(began + OPINION_TIMEOUT, ended).await;
         }
         Ok(self.accounts.authenticate(secret).await?)
+    }
+
+    /// For how long a legacy token has been due for an examination, up to one lifetime.
+    pub(super) fn since_due(&self, token: &Token) -> Option<Duration> {
+        let lifetime = self.settings.token_lifetime;
+        Some(token.adoption.as_ref()?.checked_at.age().checked_sub(lifetime)?.min(lifetime))
+    }
+
+    /// Whether the hub confirms an intent of a token that is due.
+    pub(super) async fn is_confirmed(
+        &self,
+        token: &Token,
+        secret: &str,
+        intent: Intent<'_>,
+    ) -> Result<bool> {
+        // A hub that has left an examination unanswered is not waited for again within its lifetime.
+        let latest = self.questions.latest.lock().get(&token.id());
+        let overdue = OPINION_TIMEOUT..self.since_due(token).unwrap_or_default();
+        Ok(!latest.is_some_and(|it| overdue.contains(&it.began.elapsed()))
+            && !self.orders.is_verified().await?
+            && Box::pin(self.confirmations.confirm(token, secret, intent)).await)
     }
 
     /// A recent question about a token, or else a new one. It goes on even if nobody waits for it, or

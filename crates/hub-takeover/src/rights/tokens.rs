@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::{try_join, try_join_all};
+use futures::{FutureExt, TryFutureExt};
 use tessera_accounts::{Access, Caller, Origin, Token, TokenId, Vouched};
 use tessera_catalog::{Kind, Repository, RepositoryName};
 use tessera_chunking::Sha256;
@@ -38,15 +39,53 @@ impl TokenRights {
         secret: &str,
         intent: Option<Intent<'_>>,
     ) -> Result<Option<Caller>> {
-        let caller = match self.accounts.authenticate(secret).await? {
-            Some(caller) => self.revalidate(caller, secret, intent).await?,
+        let (known, is_doubted) = match (self.accounts.authenticate_from_memory(secret), intent) {
+            (Some(caller), _) => (Some(caller), false),
+            (None, Some(intent)) if !is_made_here(secret) => {
+                Box::pin(self.read_and_confirm(secret, intent)).await?
+            }
+            (None, _) => (self.accounts.authenticate(secret).await?, false),
+        };
+        let caller = match known {
+            Some(caller) => self.revalidate(caller, secret, intent, is_doubted).await?,
             None => self.authenticate_new_token(secret, intent).await?,
         };
         caller.iter().filter_map(Caller::token).for_each(|token| self.try_soon(token, secret));
         Ok(caller)
     }
 
-    /// The same for a request that may do without rights. A token counts as nobody's if the legacy hub
+    /// A token's valid record. The orders are wanted next if it is due, so they are read meanwhile.
+    pub(crate) async fn begin_authenticating(&self, secret: &str) -> Result<Option<Token>> {
+        let orders = self.orders.clone();
+        let mut reading = Box::pin(async move { orders.recent().await });
+        if (&mut reading).now_or_never().is_none() {
+            tokio::spawn(reading);
+        }
+        Ok(self.accounts.begin_authenticating(secret).await?)
+    }
+
+    /// Who holds a token by its records. If the hub will have to confirm the `intent`, it is asked while the
+    /// account is read. The flag says that it has not confirmed it.
+    async fn read_and_confirm(
+        &self,
+        secret: &str,
+        intent: Intent<'_>,
+    ) -> Result<(Option<Caller>, bool)> {
+        let Some(token) = self.begin_authenticating(secret).await? else {
+            return Ok((None, false));
+        };
+        let is_doubted = async {
+            if self.since_due(&token).is_none()
+                || token.access_under(intent.0.owner()) < Some(intent.1)
+            {
+                return Ok(false);
+            }
+            Ok(!self.is_confirmed(&token, secret, intent).await?)
+        };
+        try_join(self.accounts.authenticate(secret).err_into(), is_doubted).await
+    }
+
+    /// Like [`Self::authenticate`], for a request that may do without rights. A token counts as nobody's if the legacy hub
     /// would have to be asked about it, and one that no gateway has seen is examined afterwards. Unless it
     /// `may_read` the metadata, so does a legacy token that is not in this node's memory.
     pub(crate) async fn authenticate_if_known(

@@ -42,21 +42,26 @@ impl PinnedCommits {
     ) {
         let is_id = revision.len() >= FewestDigits::IN_GIT
             && commit.to_string().starts_with(&revision.to_ascii_lowercase());
-        if !is_id || self.pins_noted.get(&(repository, commit)).is_some() {
-            return;
-        }
         // Usually another gateway has noted it, and a read is far cheaper than a commit.
-        let key = repository.key().with(commit.0);
-        if matches!(self.metadata.get(&key).await, Ok(Some(_))) {
-            return self.pins_noted.insert((repository, commit), ());
+        if !is_id || self.is_noted(repository, commit).await {
+            return;
         }
         let mut transaction = Transaction::new(repository.partition());
         self.store.require_alive(&mut transaction, repository);
-        transaction.put(&key, &PinnedCommit(commit));
+        transaction.put(&repository.key().with(commit.0), &PinnedCommit(commit));
         match self.metadata.commit(transaction).await {
             Ok(_deleted_if_it_conflicts) => self.pins_noted.insert((repository, commit), ()),
             Err(error) => tracing::warn!(%error, %commit, "a read by id was not noted for verify"),
         }
+    }
+
+    /// Whether a commit is known to have its note. This node remembers a yes.
+    pub(crate) async fn is_noted(&self, repository: RepositoryId, commit: CommitId) -> bool {
+        if self.pins_noted.get(&(repository, commit)).is_some() {
+            return true;
+        }
+        let note = self.metadata.get(&repository.key::<PinnedCommit>().with(commit.0)).await;
+        note.ok().flatten().inspect(|_| self.pins_noted.insert((repository, commit), ())).is_some()
     }
 
     /// Gives `successor` the notes of a copy that is set aside, so that they outlive it.

@@ -14,6 +14,7 @@ use tessera_runtime::phase::{Phase, inherit, timed};
 use tokio::time::Instant;
 
 use super::due::Due;
+use super::guess::Guess;
 use super::lanes::Lanes;
 use super::open::Route;
 use super::plan::Piece;
@@ -80,7 +81,7 @@ impl Store {
         form: Form,
     ) -> Requested {
         let reading = &self.0.reading;
-        let mut missing: BTreeMap<Hash, (&Arc<OpenPack>, Vec<u32>)> = BTreeMap::new();
+        let mut missing = BTreeMap::new();
         let (mut chunks, due) = (Vec::with_capacity(pieces.len()), LazyCell::new(|| Due::new(at)));
         for piece in pieces {
             let hash = &piece.entry().hash;
@@ -91,23 +92,24 @@ impl Store {
             chunks.push(cached.map(Promised::Here).unwrap_or_else(|| {
                 let Piece { pack, number, .. } = piece;
                 let begin = || {
-                    missing.entry(pack.hash).or_insert((pack, Vec::new())).1.push(*number);
-                    due.clone()
+                    let guess = pack.guess_at(*number).inspect(|it| it.due.bring_forward(at));
+                    let due = guess.as_ref().map_or_else(|| due.clone(), |it| it.due.clone());
+                    let source = (pack.hash, guess.as_ref().map(|guess| guess.range.start));
+                    missing.entry(source).or_insert((pack, guess, Vec::new())).2.push(*number);
+                    due
                 };
                 let (flight, joined) = ((pack.hash, *number), |due: &Due| due.bring_forward(at));
                 reading.fetching.flights.join(flight, &reading.chunks, hash, begin, joined)
             }));
         }
         let began_fetch = !missing.is_empty();
-        for (pack, mut numbers) in missing.into_values() {
+        for (pack, guess, mut numbers) in missing.into_values() {
             numbers.sort_unstable();
-            for neighbours in neighbours(pack, &numbers) {
-                tokio::spawn(inherit(self.clone().deliver(
-                    pack.clone(),
-                    neighbours,
-                    due.clone(),
-                    (route, form),
-                )));
+            let groups = if guess.is_some() { vec![numbers] } else { in_requests(pack, &numbers) };
+            for numbers in groups {
+                let due = guess.as_ref().map_or_else(|| due.clone(), |it| it.due.clone());
+                let source = (pack.clone(), guess.clone());
+                tokio::spawn(inherit(self.clone().deliver(source, numbers, due, (route, form))));
             }
         }
         Requested { chunks, began_fetch }
@@ -116,8 +118,8 @@ impl Store {
     /// Fetches chunks, and hands them to the cache and to whoever waits for them.
     async fn deliver(
         self,
-        pack: Arc<OpenPack>,
-        numbers: Arc<[u32]>,
+        (pack, guess): (Arc<OpenPack>, Option<Arc<Guess>>),
+        numbers: Vec<u32>,
         due: Due,
         (route, form): (Route, Form),
     ) {
@@ -126,7 +128,7 @@ impl Store {
         let plain_bytes: u64 =
             numbers.iter().map(|&n| u64::from(entries[n as usize].plain_bytes)).sum();
         self.0.metrics.missed_bytes.inc_by(plain_bytes);
-        let left = Mutex::new(numbers.to_vec());
+        let left = Mutex::new(numbers);
         let closed = Mutex::new(BTreeMap::<u32, Closed<Error>>::new());
         let land = |number: u32, chunk: Result<Bytes>| match closed.lock().remove(&number) {
             Some(flight) => flight.land(chunk),
@@ -135,6 +137,16 @@ impl Store {
                 fetching.flights.land(&(pack.hash, number), cache, hash, chunk);
             }
         };
+        if let Some(guess) = guess {
+            let get = async |range| {
+                let bytes = timed(Phase::ObjectStore, guess.get(range)).await;
+                Ok(vec![bytes.ok_or(Error::Gone { pack: pack.hash })?])
+            };
+            if decode(&pack, &left, &land, form, get).await.is_ok() {
+                self.0.metrics.cached_bytes.set(cache.used_bytes() as i64);
+                return;
+            }
+        }
         let attempt = || {
             let fetch = self.with_pack(pack.clone(), route, |pack, route| {
                 self.fetch(pack, &left, &land, (route, form), &due)
@@ -156,10 +168,6 @@ impl Store {
         self.0.metrics.cached_bytes.set(cache.used_bytes() as i64);
     }
 
-    /// Fetches, decodes, verifies and lands the chunks that are `left`, whose numbers ascend.
-    ///
-    /// It fails if any is still left, being swept or damaged. The others have landed by then, since
-    /// they may be all that the reader of another file wants.
     async fn fetch(
         &self,
         pack: Arc<OpenPack>,
@@ -168,42 +176,17 @@ impl Store {
         (route, form): (Route, Form),
         due: &Due,
     ) -> Result<()> {
-        let fetching = &self.0.reading.fetching;
-        let places: Vec<_> = left
-            .lock()
-            .iter()
-            .filter_map(|&number| Some((number, stored(&pack, number)?)))
-            .collect();
-        let mut failure = Error::Gone { pack: pack.hash };
-        let Some(((_, first), (_, last))) = places.first().zip(places.last()) else {
-            return Err(failure);
+        let get = async |range: Range<u64>| {
+            let (depth, length) = (&self.0.reading.fetching.depth, range.end - range.start);
+            let span = Span {
+                object: pack.object.clone(),
+                object_bytes: pack.table.object_bytes(),
+                range,
+            };
+            let get = depth.run(pack.object.cell, length, due, self.fetch_span(&span, route));
+            timed(Phase::ObjectStore, get).await
         };
-        let (mut position, range) = (first.start, first.start..last.end);
-        let span =
-            Span { object: pack.object.clone(), object_bytes: pack.table.object_bytes(), range };
-        let get = self.fetch_span(&span, route);
-        let fetched = timed(
-            Phase::ObjectStore,
-            fetching.depth.run(pack.object.cell, last.end - first.start, due, get),
-        )
-        .await?;
-        let (mut pieces, mut sound) = (Pieces(fetched.into()), Vec::with_capacity(places.len()));
-        for (count, (number, place)) in (1..).zip(places) {
-            let entry = &pack.table.entries()[number as usize];
-            pieces.skip((place.start - position) as usize);
-            position = place.end;
-            match form.keep(entry, &pieces.take((place.end - place.start) as usize)) {
-                Ok(chunk) => sound.push((number, chunk)),
-                Err(error) => failure = Error::damaged(&pack.hash, error),
-            }
-            if count % CHUNKS_PER_TURN == 0 {
-                tokio::task::yield_now().await;
-            }
-        }
-        let mut left = left.lock();
-        left.retain(|number| sound.binary_search_by_key(number, |it| it.0).is_err());
-        sound.into_iter().for_each(|(number, chunk)| land(number, Ok(chunk)));
-        if left.is_empty() { Ok(()) } else { Err(failure) }
+        decode(&pack, left, land, form, get).await
     }
 
     pub(super) async fn fetch_span(&self, span: &Span, route: Route) -> Result<Vec<Bytes>> {
@@ -216,6 +199,43 @@ impl Store {
             }
         })
     }
+}
+
+/// Decodes, verifies and lands the chunks that are `left`, whose numbers ascend, from what `get` gives.
+///
+/// It fails if any is still left, being swept or damaged. The others have landed by then, since
+/// they may be all that the reader of another file wants.
+async fn decode<F: Future<Output = Result<Vec<Bytes>>>>(
+    pack: &OpenPack,
+    left: &Mutex<Vec<u32>>,
+    land: &(dyn Fn(u32, Result<Bytes>) + Sync),
+    form: Form,
+    get: impl FnOnce(Range<u64>) -> F,
+) -> Result<()> {
+    let places: Vec<_> =
+        left.lock().iter().filter_map(|&number| Some((number, stored(pack, number)?))).collect();
+    let mut failure = Error::Gone { pack: pack.hash };
+    let Some(((_, first), (_, last))) = places.first().zip(places.last()) else {
+        return Err(failure);
+    };
+    let (mut position, fetched) = (first.start, get(first.start..last.end).await?);
+    let (mut pieces, mut sound) = (Pieces(fetched.into()), Vec::with_capacity(places.len()));
+    for (count, (number, place)) in (1..).zip(places) {
+        let entry = &pack.table.entries()[number as usize];
+        pieces.skip((place.start - position) as usize);
+        position = place.end;
+        match form.keep(entry, &pieces.take((place.end - place.start) as usize)) {
+            Ok(chunk) => sound.push((number, chunk)),
+            Err(error) => failure = Error::damaged(&pack.hash, error),
+        }
+        if count % CHUNKS_PER_TURN == 0 {
+            tokio::task::yield_now().await;
+        }
+    }
+    let mut left = left.lock();
+    left.retain(|number| sound.binary_search_by_key(number, |it| it.0).is_err());
+    sound.into_iter().for_each(|(number, chunk)| land(number, Ok(chunk)));
+    if left.is_empty() { Ok(()) } else { Err(failure) }
 }
 
 /// The bytes of a span, to be taken in order. There are as many as were asked for.
@@ -253,25 +273,33 @@ fn stored(pack: &OpenPack, number: u32) -> Option<Range<u64>> {
     entry.is_present().then(|| entry.stored.clone())
 }
 
-/// Splits ascending chunk numbers into groups that are each worth one request. A group may skip
-/// chunks, but wastes at most half as many bytes as it uses.
-fn neighbours(pack: &OpenPack, numbers: &[u32]) -> Vec<Arc<[u32]>> {
-    let (mut used, mut wasted) = (0, 0);
-    let mut groups = Vec::new();
-    let mut group: Vec<u32> = Vec::new();
-    for run in numbers.chunk_by(|a, b| a + 1 == *b) {
-        let bytes =
-            |chunks: Range<u32>| pack.plain_span(chunks).map_or(0, |span| span.len() as u64);
-        let run_bytes = bytes(run[0]..run[run.len() - 1] + 1);
-        let gap = group.last().map_or(0, |last| bytes(last + 1..run[0]));
-        if gap > LARGEST_GAP_BYTES || 2 * (wasted + gap) > used + run_bytes {
-            groups.push(std::mem::take(&mut group).into());
-            (used, wasted) = (run_bytes, 0);
+/// Splits ascending chunk numbers into groups that are each worth one request.
+fn in_requests(pack: &OpenPack, numbers: &[u32]) -> Vec<Vec<u32>> {
+    let runs = numbers.chunk_by(|a, b| a + 1 == *b);
+    let runs =
+        runs.map(|run| (pack.plain_span(run[0]..run[run.len() - 1] + 1).unwrap_or_default(), run));
+    let groups = neighbours(runs.map(|(span, run)| (span.start.into()..span.end.into(), run)));
+    groups.into_iter().map(|(_, runs)| runs.concat()).collect()
+}
+
+/// Gathers spans, whose starts ascend, into those that are each worth one request. One may have gaps,
+/// but wastes at most half as many bytes as it uses.
+pub(super) fn neighbours<T>(
+    spans: impl IntoIterator<Item = (Range<u64>, T)>,
+) -> Vec<(Range<u64>, Vec<T>)> {
+    let (mut groups, mut wasted) = (Vec::<(Range<u64>, Vec<T>)>::new(), 0);
+    for (span, item) in spans {
+        if let Some((group, items)) = groups.last_mut()
+            && let (gap, end) = (span.start.saturating_sub(group.end), group.end.max(span.end))
+            && gap <= LARGEST_GAP_BYTES
+            && 3 * (wasted + gap) <= end - group.start
+        {
+            (group.end, wasted) = (end, wasted + gap);
+            items.push(item);
         } else {
-            (used, wasted) = (used + run_bytes, wasted + gap);
+            groups.push((span, vec![item]));
+            wasted = 0;
         }
-        group.extend_from_slice(run);
     }
-    groups.push(group.into());
     groups
 }

@@ -5,7 +5,7 @@
 //!
 //! A manifest names packs and chunk numbers, so there is no chunk index to ask. `plan` turns a
 //! range into pieces of chunks, `fetch` gets the chunks that the cache lacks, `ahead` decides how
-//! early, and `due` in what order. `locations` spares a short cold read two round trips.
+//! early, and `due` in what order. `locations` and `guess` spare a cold read two round trips.
 //! `form` says whether a chunk is cached and sent plain or encoded.
 //! A stream holds one small batch and reads ahead only into the cache, so a slow reader costs little
 //! memory.
@@ -15,6 +15,7 @@ mod cold;
 mod due;
 mod fetch;
 mod form;
+mod guess;
 mod inspect;
 mod lanes;
 mod locations;
@@ -38,6 +39,7 @@ use tessera_cache::MemoryCache;
 use tessera_chunking::Hash;
 use tessera_formats::{Frame, Index, Page};
 use tessera_runtime::phase::inherit;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::ahead::ReadAhead;
@@ -45,10 +47,12 @@ pub use self::cold::ColdReader;
 use self::due::Timetable;
 use self::fetch::{Fetching, Interest};
 pub use self::form::Form;
+use self::guess::Guess;
 pub(crate) use self::inspect::{PackReading, READ_BACK_BYTES};
 pub use self::locations::Locations;
 pub(crate) use self::open::OpenPack;
 use self::open::{OpenPacks, Route};
+use self::plan::Piece;
 pub use self::whole::Unread;
 use crate::{Error, Manifest, Result, Root, Settings, Store};
 
@@ -143,7 +147,7 @@ impl Store {
             is_crowded,
             form,
             manifest: root.manifest.clone(),
-            locations: self.locations_to_use(root, &range),
+            locations: self.locations_to_use(root),
             ahead: ReadAhead::new(range.clone(), share_bytes, *read_ahead_bytes),
             timetable: Timetable::new(range.clone()),
             planning: VecDeque::new(),
@@ -156,11 +160,13 @@ impl Store {
     }
 
     /// Loads the tables that a read of `range` will need first. They are a thousandth of its bytes,
-    /// but cost it two round trips. Where downloads are steered, another node will probably serve it.
+    /// but cost it two round trips. Where downloads are steered, another node will probably serve it,
+    /// so only a long manifest is loaded, from which that node is chosen.
     pub async fn expect_read(&self, root: &Root, range: Range<u64>) -> Result<()> {
         const EXPECTED_BYTES: u64 = 256 << 20;
         if self.blocks().are_downloads_steered() {
-            return Ok(());
+            let Some(pages) = root.manifest.pages() else { return Ok(()) };
+            return self.open_manifest(pages, &root.locations).await;
         }
         let range = range.start..range.end.min(range.start + EXPECTED_BYTES);
         let mut packs = Vec::new();
@@ -170,6 +176,23 @@ impl Store {
             }
         }
         try_join_all(packs.iter().map(|pack| self.open_pack(pack))).await.map(drop)
+    }
+
+    /// Plans `range`, with any guesses at its chunks, which must be kept until those are requested.
+    /// There are none unless the chunks are `due`.
+    async fn plan_located(
+        &self,
+        (manifest, locations): (&Manifest, Option<&Locations>),
+        range: Range<u64>,
+        due: Option<Instant>,
+    ) -> Result<(Vec<Piece>, Vec<Arc<Guess>>)> {
+        let guesses = match locations {
+            Some(locations) => {
+                Box::pin(self.open_located((manifest, locations), range.clone(), due)).await?
+            }
+            None => Vec::new(),
+        };
+        Ok((self.plan(manifest, range).await?, guesses))
     }
 
     /// The hashes and lengths of the chunks that overlap `range`, and where the first one starts.
@@ -203,8 +226,7 @@ struct Reader {
     is_crowded: Option<Arc<AtomicBool>>,
     form: Form,
     manifest: Manifest,
-    /// Until they have been used.
-    locations: Option<Box<Locations>>,
+    locations: Option<Arc<Locations>>,
     remaining: Range<u64>,
     ahead: ReadAhead,
     timetable: Timetable,
@@ -218,11 +240,10 @@ impl Reader {
         if start == end {
             return Ok(None);
         }
-        if let Some(locations) = self.locations.take()
-            && matches!(self.route(), Route::Cached)
+        if let Some((pages, locations)) = self.manifest.pages().zip(self.locations.as_ref())
+            && !self.store.0.reading.indexes.contains_key(pages)
         {
-            let file = (&self.manifest, &*locations);
-            Box::pin(self.store.read_by_locations(file, start..end, self.form)).await;
+            Box::pin(self.store.open_manifest(pages, locations)).await?;
         }
         self.timetable.follow(start);
         // A read that is one batch looks for its chunks only once.
@@ -238,7 +259,11 @@ impl Reader {
         while let Some((_, task)) = self.planning.pop_front_if(|(from, _)| *from < batch.end) {
             task.await.ok();
         }
-        let mut pieces = self.store.plan(&self.manifest, batch.clone()).await?;
+        let due = (self.timetable.due_at(start), self.route());
+        // A prefetch has used the locations for any other batch.
+        let file = (&self.manifest, self.locations.as_deref().filter(|_| is_short));
+        let (mut pieces, guesses) =
+            self.store.plan_located(file, batch.clone(), unless_shared(due)).await?;
         let batch = start..start + pieces.iter().map(|it| it.within.len() as u64).sum::<u64>();
         // Its last chunk might be gone from the cache by the next batch, so all of it goes now.
         let last = pieces.last_mut().expect("a batch is not empty");
@@ -247,8 +272,8 @@ impl Reader {
         last.within.end += rest as usize;
         let batch = start..batch.end + rest;
         let interest = if is_short { Interest::New } else { Interest::Counted };
-        let due = (self.timetable.due_at(start), self.route());
         let requested = self.store.request(&pieces, interest, due, self.form);
+        drop(guesses);
         if requested.began_fetch {
             self.ahead.was_too_early(batch.end);
         }
@@ -282,8 +307,12 @@ impl Reader {
     fn prefetch(&self, range: Range<u64>) -> Option<AbortOnDropHandle<()>> {
         let (store, manifest) = (self.store.clone(), self.manifest.clone());
         let (due, form) = ((self.timetable.due_at(range.start), self.route()), self.form);
+        let locations = self.locations.clone();
         let mut prefetch = Box::pin(async move {
-            if let Ok(pieces) = store.plan(&manifest, range).await {
+            let file = (&manifest, locations.as_deref());
+            if let Ok((pieces, _guesses)) =
+                store.plan_located(file, range, unless_shared(due)).await
+            {
                 store.request(&pieces, Interest::New, due, form);
             }
         });
@@ -291,4 +320,9 @@ impl Reader {
         let waits = (&mut prefetch).now_or_never().is_none();
         waits.then(|| AbortOnDropHandle::new(tokio::spawn(inherit(prefetch))))
     }
+}
+
+/// When chunks are due, unless a crowd wants them. Their keeper then fetches them for all, so nobody guesses.
+fn unless_shared((at, route): (Instant, Route)) -> Option<Instant> {
+    matches!(route, Route::Cached).then_some(at)
 }

@@ -4,7 +4,7 @@
 //! does, whenever the pack is compacted or healed: a reader who finds it gone looks again.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use quick_cache::Weighter;
@@ -16,6 +16,7 @@ use tessera_objects::ObjectKey;
 use tessera_runtime::ErrorKind;
 use tessera_runtime::phase::{Phase, timed};
 
+use super::guess::Guess;
 use crate::{Error, PackRecord, Result, Store};
 
 /// How often an object that its record still names is tried before it is called damaged.
@@ -39,6 +40,8 @@ pub(crate) struct OpenPack {
     pub(crate) table: Table,
     /// Where each chunk starts, and the last ends, if all were decoded and laid end to end.
     plain_offsets: Vec<u32>,
+    /// What was asked of `object` together with the table.
+    guesses: Vec<Weak<Guess>>,
 }
 
 impl OpenPack {
@@ -47,7 +50,19 @@ impl OpenPack {
             *end += entry.plain_bytes;
             Some(*end)
         });
-        Self { plain_offsets: [0].into_iter().chain(ends).collect(), hash, object, table }
+        let plain_offsets = [0].into_iter().chain(ends).collect();
+        Self { plain_offsets, hash, object, table, guesses: Vec::new() }
+    }
+
+    pub(super) fn with_guesses(self, guesses: &[Arc<Guess>]) -> Self {
+        Self { guesses: guesses.iter().map(Arc::downgrade).collect(), ..self }
+    }
+
+    /// The guess that is bringing a chunk, if any still is.
+    pub(super) fn guess_at(&self, number: u32) -> Option<Arc<Guess>> {
+        let entry = &self.table.entries()[number as usize];
+        let mut guesses = self.guesses.iter().filter_map(Weak::upgrade);
+        guesses.find(|guess| entry.is_present() && guess.covers(&entry.stored))
     }
 
     /// Where some chunks lie among the decoded bytes, if the pack has that many.

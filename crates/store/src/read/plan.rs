@@ -49,7 +49,7 @@ impl Store {
 }
 
 /// Drops the runs from the first that would be in one pack too many, and says where that starts.
-fn keep_few_packs(runs: &mut Vec<PlacedRun>) -> Option<u64> {
+pub(super) fn keep_few_packs(runs: &mut Vec<PlacedRun>) -> Option<u64> {
     if runs.len() <= MAX_PACKS {
         return None;
     }

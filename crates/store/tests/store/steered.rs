@@ -123,6 +123,23 @@ async fn a_short_cold_read_of_a_long_manifest_waits_for_its_pages_once_and_then_
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_cold_read_of_megabytes_in_several_packs_waits_once_and_fetches_them_once() {
+    const DELAY: Duration = Duration::from_millis(30);
+    let (bucket, owner, first) = (Arc::new(Hanging::default()), repository("a"), noise(1, 8 * MIB));
+    let objects = Objects::new(Owner::default(), vec![bucket.clone()]);
+    let store = Store::new(Metadata::in_memory(4), objects, Settings::default());
+    write(&store, owner, &first).await;
+    let file = edited(&first, 3 * MIB..4 * MIB + MIB / 2, 2);
+    let (root, node) = (write(&store, owner, &file).await, steered(&store));
+    bucket.delay.set(DELAY).unwrap();
+
+    let began = tokio::time::Instant::now();
+    assert!(read(&node, &root, 2 << 20..5 << 20).await.unwrap() == file[2 * MIB..5 * MIB]);
+    assert_eq!(began.elapsed().as_millis() / DELAY.as_millis(), 1);
+    assert!(counter(&node, "fetches") <= 5, "two tables and three runs");
+}
+
 #[tokio::test]
 async fn locations_of_other_bytes_or_of_a_missing_object_change_no_answer() {
     let (store, file) = (store(), noise(1, 4 * MIB));

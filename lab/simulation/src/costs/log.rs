@@ -58,11 +58,12 @@ pub struct Call {
     /// The keys, or the object.
     pub what: String,
     began: Instant,
+    latency: Duration,
 }
 
 impl Call {
     fn ended(&self) -> Instant {
-        self.began + self.service.latency()
+        self.began + self.latency
     }
 
     /// Whether it reads or writes the metadata.
@@ -102,7 +103,7 @@ impl fmt::Display for Cost {
     /// A call that begins while an earlier one is still under way is marked with `|`.
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut busy_until = None;
-        for call @ Call { request, service, what, began } in &self.0 {
+        for call @ Call { request, service, what, began, .. } in &self.0 {
             let mark = if Some(*began) < busy_until { '|' } else { ' ' };
             let (at, service) = ((*began - self.0[0].began).as_millis(), format!("{service:?}"));
             writeln!(out, "{at:6} ms  {request:10} {mark} {service:6} {what:.110}")?;
@@ -118,6 +119,8 @@ pub(crate) struct CallLog {
     request: Mutex<&'static str>,
     /// How much longer than another request to the legacy hub a download takes.
     download_time: Duration,
+    /// What every call takes, if its kind does not matter.
+    latency: Option<Duration>,
 }
 
 impl CallLog {
@@ -125,13 +128,18 @@ impl CallLog {
         Self { download_time, ..Self::default() }
     }
 
+    pub(super) fn with_every_call_taking(latency: Duration) -> Self {
+        Self { latency: Some(latency), ..Self::default() }
+    }
+
     /// Notes a call that begins now, and returns how long it is to take.
     pub(crate) fn note(&self, kind: Kind<'_>, what: String) -> Duration {
         let (request, service) = (*self.request.lock(), Service::of(kind));
-        self.calls.lock().push(Call { request, service, what, began: Instant::now() });
+        let latency = self.latency.unwrap_or(service.latency());
+        self.calls.lock().push(Call { request, service, what, began: Instant::now(), latency });
         match kind {
-            Kind::Read("download", _) => service.latency() + self.download_time,
-            _ => service.latency(),
+            Kind::Read("download", _) => latency + self.download_time,
+            _ => latency,
         }
     }
 

@@ -9,6 +9,7 @@
 //! repository twice.
 
 mod log;
+mod pull;
 mod push;
 mod workers;
 
@@ -26,6 +27,7 @@ use tokio::time::sleep;
 
 pub(crate) use self::log::CallLog;
 pub use self::log::{Call, Cost, Service};
+pub use self::pull::{Pull, Trips, count_trips};
 pub use self::push::Protocol;
 use self::push::push;
 pub use self::workers::{Throughput, throughput, time_to_full_speed, time_with_the_last_worker};

@@ -19,7 +19,7 @@ pub(crate) struct Estate {
 #[derive(Clone)]
 pub(crate) struct Incarnation {
     id: String,
-    pub(super) private: bool,
+    pub(crate) private: bool,
     pub(super) created: Timestamp,
     pub(super) refs: BTreeMap<RefName, CommitId>,
     /// The refs before each write, which a stale replica may still show.

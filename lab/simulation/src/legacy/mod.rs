@@ -16,7 +16,8 @@ use tessera_catalog::{BlobId, CommitId, Kind as RepositoryKind, RefName, Reposit
 use tessera_chunking::Sha256;
 use tessera_legacy::{
     Absent, Body, Commit, Content, Credential, Cursor, Entry, Error, Folder, Identity, LegacyHub,
-    Listed, Object, OtherRefs, Page, Probe, Repository, Resolved, Result, StoredObject, Write,
+    Listed, Object, OtherRefs, Page, Probe, Repository, Resolved, Result, Role, StoredObject,
+    Write,
 };
 
 pub(crate) use self::estate::Estate;
@@ -24,6 +25,8 @@ use self::estate::{Incarnation, refuse};
 use crate::falsehood::Falsehood;
 use crate::link::{Failure, Kind, Link};
 
+/// That of the hub's one user, `ada`. It may do anything.
+pub(crate) const USER_TOKEN: &str = "hf_ada";
 const PAGE_ITEMS: usize = 3;
 /// Where calls are counted, repositories are listed as a real hub lists them.
 const REAL_PAGE_REPOSITORIES: usize = 1000;
@@ -82,22 +85,21 @@ impl Link {
     }
 }
 
+fn identity_of(user: &str) -> Identity {
+    let (organisations, ids) = Default::default();
+    Identity { user: user.to_owned(), organisations, reads_only: false, is_limited: false, ids }
+}
+
 #[async_trait]
 impl LegacyHub for Link {
-    async fn whoami(&self, _: &str) -> Result<Option<Identity>> {
-        self.ask(Kind::Read("whoami", b"legacy"), |_| Ok(None)).await
+    async fn whoami(&self, token: &str) -> Result<Option<Identity>> {
+        self.ask(Kind::Read("whoami", b"legacy"), |_| Ok(())).await?;
+        Ok((token == USER_TOKEN).then(|| identity_of("ada")))
     }
 
     async fn operator(&self) -> Result<Option<Identity>> {
         self.ask(Kind::Read("whoami", b"legacy"), |_| Ok(())).await?;
-        let user = "operator".to_owned();
-        Ok(Some(Identity {
-            user,
-            organisations: Default::default(),
-            reads_only: false,
-            is_limited: false,
-            ids: Default::default(),
-        }))
+        Ok(Some(identity_of("operator")))
     }
 
     async fn spaces(&self, _: Option<Cursor>) -> Result<Option<Page<String>>> {
@@ -108,12 +110,19 @@ impl LegacyHub for Link {
         Ok(OtherRefs::default())
     }
 
-    async fn allows(&self, _: &Credential, _: &RepositoryName, _: Access) -> Result<bool> {
-        unreachable!("this hub has no users of its own")
+    async fn allows(
+        &self,
+        who: &Credential,
+        name: &RepositoryName,
+        access: Access,
+    ) -> Result<bool> {
+        let is_private = self.read("allows", name, |_, found| Ok(found.private)).await?;
+        Ok(!matches!(who, Credential::Anonymous) || !is_private && access == Access::Read)
     }
 
-    async fn probe(&self, _: &str, _: &str, _: Option<&RepositoryName>) -> Result<Probe> {
-        Ok(Probe::default())
+    async fn probe(&self, token: &str, _: &str, _: Option<&RepositoryName>) -> Result<Probe> {
+        let role = (token == USER_TOKEN).then_some(Role::Everywhere(Access::Write));
+        Ok(Probe { role, ..Probe::default() })
     }
 
     async fn refuses_operator(&self, _: &RepositoryName) -> Result<bool> {

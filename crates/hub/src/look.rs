@@ -1,0 +1,100 @@
+//! The one read of the metadata with which a request for a revision begins.
+//!
+//! It needs no rights, so it can be made while the caller's token is being looked up. It also brings the
+//! records of the file that the path probably names.
+//!
+//! Invariant (fresh): a look begins after its request did, and serves that request alone, once. One that
+//! was made ahead is trusted no longer than any other sighting, and no refusal of a right rests on it.
+
+use std::cell::Cell;
+
+use tessera_accounts::{Access, Caller};
+use tessera_catalog::{Located, RepositoryName};
+use tessera_runtime::ErrorKind;
+use tessera_store::FileId;
+
+use crate::access::admit_by_our_rules;
+use crate::download_cache::{FileRecords, Sighting, file_keys};
+use crate::{Hub, Result, hold};
+
+tokio::task_local! {
+    static AHEAD: Cell<Option<Box<Ahead>>>;
+}
+
+/// What a name and a revision meant at one instant.
+pub(crate) struct Look {
+    pub(crate) sighting: Sighting,
+    pub(crate) located: Option<Located>,
+    /// A guess at the file, with its records at that instant.
+    pub(crate) file: Option<Box<(FileId, FileRecords)>>,
+}
+
+/// A look that was made before the caller was known.
+pub struct Ahead {
+    revision: String,
+    look: Look,
+}
+
+impl Ahead {
+    /// Runs the rest of the request for which it was made, whose first door may use it.
+    pub async fn spare<F: Future>(ahead: Option<Box<Self>>, request: F) -> F::Output {
+        AHEAD.scope(Cell::new(ahead), request).await
+    }
+}
+
+impl Hub {
+    /// Begins a read of `path`, which may be empty. A failure is left for the read itself to meet.
+    pub async fn look_ahead(
+        &self,
+        name: &RepositoryName,
+        revision: &str,
+        path: &str,
+    ) -> Option<Box<Ahead>> {
+        let look = self.look_once(name, revision, path).await.ok()?;
+        Some(Box::new(Ahead { revision: revision.to_owned(), look }))
+    }
+
+    pub(crate) async fn look(
+        &self,
+        (caller, access): (&Caller, Access),
+        (name, revision): (&RepositoryName, &str),
+        path: &str,
+    ) -> Result<Look> {
+        let admits = |Located { repository, .. }: &Located| {
+            repository.name == *name
+                && !repository.deleted
+                // The forwarding rule takes a record of any age.
+                && (!repository.authority.is_switched()
+                    || admit_by_our_rules(caller, name, Some(repository.clone()), access).is_ok())
+        };
+        if let Ok(Some(ahead)) = AHEAD.try_with(Cell::take)
+            && ahead.revision == revision
+            && self.served.is_recent(ahead.look.sighting)
+            && ahead.look.located.as_ref().is_some_and(admits)
+        {
+            return Ok(ahead.look);
+        }
+        hold(|| self.look_once(name, revision, path)).await
+    }
+
+    async fn look_once(&self, name: &RepositoryName, revision: &str, path: &str) -> Result<Look> {
+        let sighting = self.served.now();
+        if let Some(repository) = self.upstream().and_then(|it| it.likely_legacy(name)) {
+            let located = Some(Located { repository, snapshot: None });
+            return Ok(Look { sighting, located, file: None });
+        }
+        let guess = self.catalog.likely_file(name, path);
+        if let Some(file) = guess.filter(|file| !self.served.has_resolved(file)) {
+            match Box::pin(self.catalog.locate_with(name, revision, file_keys(file))).await {
+                // The damaged record may be none of this request's business.
+                Err(error) if error.kind() != ErrorKind::Retry => {}
+                found => {
+                    let (located, records) = found?;
+                    let file = records.map(|records| Box::new((file, records)));
+                    return Ok(Look { sighting, located, file });
+                }
+            }
+        }
+        Ok(Look { sighting, located: self.catalog.locate(name, revision).await?, file: None })
+    }
+}
