@@ -21,7 +21,7 @@ use tokio::time::Instant;
 use crate::marks::{Marker, Marks, SPILLS, Spill};
 use crate::resume::{MarkProgress, WhichMark};
 use crate::run::{Run, RunId};
-use crate::steps::patiently;
+use crate::steps::{each, patiently};
 use crate::{Collector, MarkCost, Options, Result};
 
 /// The most stretches in a mark, and so the most workers that can share it.
@@ -106,10 +106,10 @@ impl Run<'_> {
         let marker = Marker::new(self.id, self.settings.marked_packs);
         let marker = marker.starting_with(Arc::unwrap_or_clone(marks));
         let mut mark = Mark { which, id, left, marker };
-        while began.elapsed() < self.settings.mark_alone_for
-            && let Some(stretch) = mark.left.first().cloned()
-        {
-            self.mark_own_stretch(stretch, &mut mark).await?;
+        tracing::debug!(run = self.id.nonce, "a mark begins");
+        while began.elapsed() < self.settings.mark_alone_for && !mark.left.is_empty() {
+            let next = mark.left.iter().take(self.breadth).cloned().collect();
+            self.mark_own_stretches(next, &mut mark).await?;
         }
         if !mark.left.is_empty() {
             self.mark_with_helpers(&mut mark).await?;
@@ -129,10 +129,10 @@ impl Run<'_> {
         MarkProgress { id: random(), left, marks: Arc::default() }
     }
 
-    async fn mark_own_stretch(&self, stretch: Range<u16>, mark: &mut Mark) -> Result<()> {
+    async fn mark_own_stretches(&self, stretches: Vec<Range<u16>>, mark: &mut Mark) -> Result<()> {
         let Mark { which, id, left, marker } = mark;
-        self.mark_stretch(stretch.clone(), marker).await?;
-        left.retain(|other| *other != stretch);
+        each(stretches.clone(), self.breadth, |it| self.mark_stretch(it, marker)).await?;
+        left.retain(|other| !stretches.contains(other));
         self.save_if_due(|progress| {
             let marks = Arc::new(marker.marks().clone());
             progress.marks.insert(*which, MarkProgress { id: *id, left: left.clone(), marks });
@@ -188,7 +188,7 @@ impl Run<'_> {
                 None if mark.left.is_empty() => break,
                 None => mark.left[0].clone(),
             };
-            self.mark_own_stretch(stretch, mark).await?;
+            self.mark_own_stretches(vec![stretch], mark).await?;
         }
         Ok(())
     }
@@ -225,16 +225,12 @@ impl Run<'_> {
     }
 
     async fn remove_spills(&self, folder: &str, least_age: Duration) -> Result<()> {
-        for cell in self.store.objects().cells() {
-            let remove = || async move {
-                let spills: Vec<_> = self.store.objects().list(cell, folder).try_collect().await?;
-                let spills = spills.into_iter().map(|(object, _)| object);
-                let old =
-                    spills.filter(|it| Spill::date(it).is_some_and(|at| at.age() >= least_age));
-                Ok(self.store.delete(old.map(Garbage::Temporary).collect()).await?)
-            };
-            self.in_cell(cell, remove).await?;
-        }
-        Ok(())
+        let remove = |cell| async move {
+            let spills: Vec<_> = self.store.objects().list(cell, folder).try_collect().await?;
+            let spills = spills.into_iter().map(|(object, _)| object);
+            let old = spills.filter(|it| Spill::date(it).is_some_and(|at| at.age() >= least_age));
+            Ok(self.store.delete(old.map(Garbage::Temporary).collect()).await.map(drop)?)
+        };
+        self.each_cell(remove).await
     }
 }

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tessera_formats::ChunkSet;
-use tessera_metadata::{Metadata, Partition};
+use tessera_metadata::{Key, Metadata, Partition};
 use tessera_objects::{Cell, LOG_AGE};
 use tessera_runtime::{ErrorKind, Reserve, Throttle, Timestamp, random};
 use tessera_store::{PackRecord, Store};
@@ -26,6 +26,9 @@ use crate::{Collector, DeletionCap, Error, Options, Report, Result, Settings};
 pub(crate) const RECORDS_AT_ONCE: usize = 32;
 
 pub(crate) const PARTITIONS_AT_ONCE: usize = 4;
+
+/// A run over nearly empty partitions is all round trips, so it takes up to this many times as many at once.
+const MOST_BREADTH: usize = 8;
 
 /// Each holds a pack in memory twice.
 const COMPACTIONS_AT_ONCE: usize = 4;
@@ -58,6 +61,8 @@ pub(crate) struct Run<'a> {
     pub(crate) allowances: AllowancesLeft,
     /// The only partitions that its steps cover, if it is helping another run.
     pub(crate) stretch: Option<Range<u16>>,
+    /// How many partitions it takes to have [`RECORDS_AT_ONCE`] packs. So many count as one.
+    pub(crate) breadth: usize,
 }
 
 /// Names a run's temporary records and objects, and dates them in case it never removes them.
@@ -108,11 +113,13 @@ impl<'a> Run<'a> {
             spared: Mutex::default(),
             allowances: Allowances { to_delete: 0, to_waste: UNPROFITABLE_BYTES }.into(),
             stretch: None,
+            breadth: 1,
         }
     }
 
     async fn collect(&mut self) -> Result<()> {
         patiently(self.settings, || self.prepare()).await?;
+        self.breadth = patiently(self.settings, || self.find_breadth()).await?;
         if !self.options.dry_run {
             self.resume_or_discard().await?;
         }
@@ -135,14 +142,15 @@ impl<'a> Run<'a> {
             self.forget_missing_files().await?;
             self.step(Step::DropExpired, |partition| self.drop_expired_records(partition)).await?;
             patiently(self.settings, || self.remove_leftover_marks()).await?;
-            for cell in self.store.objects().cells() {
-                let tidy = || self.store.objects().tidy_deletion_log(cell, LOG_AGE);
-                self.in_cell(cell, || tidy().err_into()).await?;
-                self.in_cell(cell, || self.store.tidy_file_log(cell, LOG_AGE).err_into()).await?;
-            }
+            self.each_cell(|cell| self.tidy_logs(cell)).await?;
             self.check_suspects().await?;
         }
         Ok(())
+    }
+
+    async fn tidy_logs(&self, cell: Cell) -> Result<()> {
+        self.store.objects().tidy_deletion_log(cell, LOG_AGE).await?;
+        Ok(self.store.tidy_file_log(cell, LOG_AGE).await?)
     }
 
     pub(crate) async fn clear_repositories(&self) -> Result<()> {
@@ -199,6 +207,17 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
+    /// Packs are spread by hash, so any partition is a fair sample.
+    async fn find_breadth(&self) -> Result<usize> {
+        let most = MOST_BREADTH.min(self.metadata().partitions().len() / (2 * PARTITIONS_AT_ONCE));
+        if most <= 1 {
+            return Ok(1);
+        }
+        let sample = Key::<PackRecord>::new(Partition(0));
+        let packs = self.metadata().scan(&sample, None, RECORDS_AT_ONCE).await?.len();
+        Ok(most.min(RECORDS_AT_ONCE.div_ceil(packs.max(1))))
+    }
+
     pub(crate) fn metadata(&self) -> &Metadata {
         self.store.metadata()
     }
@@ -211,7 +230,7 @@ impl<'a> Run<'a> {
         let work = &work;
         let patient = |partition| patiently(self.settings, move || work(partition));
         let all: Vec<_> = self.metadata().partitions().map(patient).collect();
-        stream::iter(all).buffer_unordered(PARTITIONS_AT_ONCE).try_collect().await
+        stream::iter(all).buffer_unordered(self.breadth * PARTITIONS_AT_ONCE).try_collect().await
     }
 
     pub(crate) async fn each_partition<F>(&self, work: impl Fn(Partition) -> F) -> Result<()>
@@ -228,6 +247,7 @@ impl<'a> Run<'a> {
         F: Future<Output = Result<()>>,
     {
         let all = self.stretch.clone().unwrap_or(0..self.metadata().partitions().len() as u16);
+        tracing::debug!(?step, run = self.id.nonce, "a step of a collection begins");
         if self.has_company().await {
             let until = Instant::now() + self.settings.mark_alone_for;
             self.step_in(all.clone(), Some(until), step, &work).await?;
@@ -256,7 +276,12 @@ impl<'a> Run<'a> {
             }
             Ok(())
         };
-        each(partitions.map(Partition).collect(), PARTITIONS_AT_ONCE, unless_finished).await
+        each(
+            partitions.map(Partition).collect(),
+            self.breadth * PARTITIONS_AT_ONCE,
+            unless_finished,
+        )
+        .await
     }
 
     /// Whether a record has condemned chunks whose grace is over. The grace is only a courtesy.

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
+use futures::future::try_join_all;
 use tessera_formats::ChunkSet;
 use tessera_metadata::{Key, Partition};
 use tessera_objects::Cell;
@@ -13,11 +14,13 @@ use tessera_store::{Garbage, PackRecord, Reason, Trashed};
 
 use crate::marks::Marks;
 use crate::run::Run;
-use crate::steps::{REQUEST_BYTES, patiently};
+use crate::steps::{REQUEST_BYTES, each, patiently};
 use crate::{Error, Result};
 
 /// How many objects are handed to `Store::delete` at a time.
 pub(crate) const BATCH_OBJECTS: usize = 256;
+
+const CELLS_AT_ONCE: usize = 4;
 
 impl Run<'_> {
     /// Deletes what has had its grace, unless `marks` show that a file may still need it.
@@ -67,16 +70,17 @@ impl Run<'_> {
         for (needed, entry) in entries {
             by_cell.entry(entry.object.cell).or_default().push((needed, entry));
         }
-        let mut bytes = 0;
-        for (cell, entries) in by_cell {
+        let delete = |(cell, entries): (Cell, Vec<_>)| async move {
+            let mut bytes = 0;
             for batch in entries.chunks(BATCH_OBJECTS) {
                 let deleted = self.in_cell(cell, || self.delete_batch(batch)).await?;
                 let deleted = deleted.unwrap_or_default();
                 self.count_deleted(cell, deleted);
                 bytes += deleted;
             }
-        }
-        Ok(bytes)
+            Ok::<_, Error>(bytes)
+        };
+        Ok(try_join_all(by_cell.into_iter().map(delete)).await?.iter().sum())
     }
 
     async fn delete_batch(&self, batch: &[(ChunkSet, Trashed)]) -> Result<u64> {
@@ -132,6 +136,16 @@ impl Run<'_> {
                 Ok(None)
             }
         }
+    }
+
+    /// The same in every cell.
+    pub(crate) async fn each_cell<F>(&self, step: impl Fn(Cell) -> F) -> Result<()>
+    where
+        F: Future<Output = Result<()>>,
+    {
+        let step = &step;
+        let in_one = |cell| async move { self.in_cell(cell, move || step(cell)).await.map(drop) };
+        each(self.store.objects().cells().collect(), CELLS_AT_ONCE, in_one).await
     }
 
     /// Reports the cells that were skipped. It is an error only if the settings say that one of

@@ -23,9 +23,11 @@ use std::mem::take;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_runtime::{Timestamp, fault, random};
+use tokio::sync::Semaphore;
 
 use crate::{Bucket, Cell, Error, ObjectKey, Objects, Result};
 
@@ -148,16 +150,23 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
         let (merged, unmerged): (Vec<_>, _) =
             entries.into_iter().partition(|entry| entry.name.ends_with(FINISHED));
         let (mut finished, mut deletions, mut absent) = (Vec::new(), Vec::new(), BTreeSet::new());
-        for entry in unmerged {
-            let Some(listed) = self.read_entry(&entry).await? else {
-                absent.insert(entry);
-                continue;
-            };
-            if self.any_remains(listed.clone()).await? {
-                continue;
+        let turns = &Semaphore::new(2 * REQUESTS_AT_ONCE);
+        let look = |entry: ObjectKey| async move {
+            let listed = self.read_entry(&entry).await?;
+            let remains = self.any_remains(listed.clone().unwrap_or_default(), turns).await?;
+            Ok::<_, Error>((entry, listed, remains))
+        };
+        for some in unmerged.chunks(REQUESTS_AT_ONCE) {
+            for (entry, listed, remains) in try_join_all(some.iter().cloned().map(look)).await? {
+                match listed {
+                    None => _ = absent.insert(entry),
+                    Some(_) if remains => {}
+                    Some(listed) => {
+                        finished.push(entry);
+                        deletions.extend(listed);
+                    }
+                }
             }
-            finished.push(entry);
-            deletions.extend(listed);
             if deletions.len() >= MERGED_DELETIONS {
                 merge(&*bucket, take(&mut finished), take(&mut deletions)).await?;
             }
@@ -192,8 +201,11 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
         Ok(())
     }
 
-    async fn any_remains(&self, deletions: Vec<Deletion>) -> Result<bool> {
-        let look = |deletion: Deletion| async move { self.exists(&deletion.object).await };
+    async fn any_remains(&self, deletions: Vec<Deletion>, turns: &Semaphore) -> Result<bool> {
+        let look = |deletion: Deletion| async move {
+            let _turn = turns.acquire().await;
+            self.exists(&deletion.object).await
+        };
         let looks = stream::iter(deletions).map(look).buffer_unordered(REQUESTS_AT_ONCE);
         looks.boxed().try_any(std::future::ready).await
     }

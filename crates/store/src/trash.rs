@@ -13,6 +13,7 @@
 //! Nothing else can delete an object. The one handle that has a `delete` method is a private field
 //! of [`Deleter`], and [`Store::objects`] gives everyone else a handle that has none.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -22,11 +23,14 @@ use tessera_formats::ChunkSet;
 use tessera_metadata::{Key, Metadata, Record, Transaction, Version};
 use tessera_objects::{Deletion, MayDelete, ObjectKey, Objects};
 use tessera_runtime::{Timestamp, fault};
+use tokio::sync::Semaphore;
 
 use crate::{Error, Intent, PackRecord, Result, Staged, Store};
 
-/// How many objects are judged at once. Judging one may hold a whole pack in memory.
+/// How many objects of a batch are judged at once, and of all batches. Judging one may hold a whole
+/// pack in memory.
 const JUDGED_AT_ONCE: usize = 4;
+const JUDGED_IN_ALL: usize = 16;
 const DELETES_AT_ONCE: usize = 32;
 
 /// An object that waits to be deleted.
@@ -111,11 +115,14 @@ pub enum Garbage {
 
 /// The handle that can delete objects.
 #[derive(Clone)]
-pub(crate) struct Deleter(Objects<MayDelete>);
+pub(crate) struct Deleter {
+    objects: Objects<MayDelete>,
+    judging: Arc<Semaphore>,
+}
 
 impl Deleter {
     pub(crate) fn new(objects: Objects<MayDelete>) -> Self {
-        Self(objects)
+        Self { objects, judging: Semaphore::new(JUDGED_IN_ALL).into() }
     }
 }
 
@@ -161,7 +168,7 @@ impl Store {
         let turn = &turn;
         let deletions = approved.into_iter().map(|Approved { object, entry, .. }| async move {
             turn().await;
-            self.0.deleter.0.delete(&object).await?;
+            self.0.deleter.objects.delete(&object).await?;
             let Some((entry, version)) = entry else { return Ok::<_, Error>(None) };
             // After a conflict, another collector has deleted it too, and counts it.
             let removed = self.metadata().delete_if(&entry.key(self.metadata()), version).await?;
@@ -250,6 +257,7 @@ impl Store {
             }
             Some(_) if fault::planted("BUG_DELETE_UNREAD") => true,
             Some(record) => {
+                let _turn = self.0.deleter.judging.acquire().await;
                 record.present.contains_all(&needed.intersection(&record.all_chunks()))
                     && !record.lacks_a_copy(&self.objects().layout())
                     // A cell that fails now must not keep the rest of the batch from going.
