@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, ready};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tessera_chunking::Hash;
 use tessera_objects::{Cell, ObjectKey};
@@ -19,6 +21,9 @@ use crate::{Error, PackRecord, Result, Store};
 const SUSPICION: Duration = Duration::from_secs(2);
 /// Longer than Ceph takes to route around a frozen node, and well inside a client's 30 s.
 const LONGEST_ANSWER: Duration = Duration::from_secs(8);
+/// With two copies, only the packs of the last few seconds would be stored anew, so little is worth waiting for.
+const LONGEST_ANSWER_OF_TWO: Duration = Duration::from_secs(3);
+const USUAL_ANSWER: Duration = Duration::from_millis(200);
 /// A silent cell is not asked again for this long.
 const REMEMBERED_FOR: Duration = Duration::from_secs(30);
 
@@ -100,24 +105,36 @@ impl Store {
         outcome
     }
 
-    /// Leaves out the packs that lie only in silent cells. Each cell is asked for one of them.
+    /// Leaves out the packs that lie only in silent cells. Each cell is asked for one of them at most,
+    /// and that of a second copy only if the first is slow to answer.
     pub(crate) async fn leave_out_silent(&self, records: &mut BTreeMap<Hash, PackRecord>) {
-        let better = |record: &PackRecord| self.better_first(record.clone()).object;
-        let samples: BTreeMap<_, _> =
-            records.values().map(better).map(|it| (it.cell, it)).collect();
-        let answers = join_all(samples.values().map(|object| self.is_silent(object))).await;
-        let is_silent: BTreeMap<_, _> = samples.into_keys().zip(answers).collect();
-        records
-            .retain(|_, record| record.copies().any(|it| is_silent.get(&it.cell) == Some(&false)));
+        let mut questions = BTreeMap::new();
+        let mut ask = |object: ObjectKey| {
+            let question = questions.entry(object.cell);
+            let answer = async move { !self.is_silent(&object).await };
+            question.or_insert_with(|| answer.boxed().shared()).clone()
+        };
+        let mut answers = Vec::new();
+        for record in records.values() {
+            let PackRecord { object, second, .. } = self.better_first(record.clone());
+            let (first, second) = (ask(object), second.map(&mut ask));
+            answers.push(async move {
+                timeout(USUAL_ANSWER, first.clone()).await == Ok(true)
+                    || FuturesUnordered::from_iter(second.into_iter().chain([first]))
+                        .any(ready)
+                        .await
+            });
+        }
+        let mut answers = join_all(answers).await.into_iter();
+        records.retain(|_, _| answers.next() == Some(true));
     }
 
     /// A cell of a pack, if all of them are silent.
     async fn silent_cell_of(&self, pack: &Hash) -> Option<Cell> {
         let record = self.better_first(self.pack_records([pack]).await.ok()?.pop()??);
-        for copy in record.copies() {
-            self.is_silent(copy).await.then_some(())?;
-        }
-        Some(record.object.cell)
+        let (cell, mut left) = (record.object.cell, BTreeMap::from([(*pack, record)]));
+        self.leave_out_silent(&mut left).await;
+        left.is_empty().then_some(cell)
     }
 
     /// Whether an object's cell does not answer, while new packs could go to another.
@@ -129,7 +146,9 @@ impl Store {
         if self.0.silences.recent().contains(&cell) {
             return true;
         }
-        let has_answered = match timeout(LONGEST_ANSWER, objects.exists(object)).await {
+        let longest =
+            if objects.layout().copies > 1 { LONGEST_ANSWER_OF_TWO } else { LONGEST_ANSWER };
+        let has_answered = match timeout(longest, objects.exists(object)).await {
             Ok(Err(error)) => error.kind() == ErrorKind::Corrupt,
             answer => answer.is_ok(),
         };

@@ -11,7 +11,7 @@ use futures::stream::{self, BoxStream};
 use parking_lot::Mutex;
 use tessera_chunking::Hash;
 use tessera_metadata::Metadata;
-use tessera_objects::{Bucket, Cell, MemoryBucket, Objects, Owner, Payload, Result};
+use tessera_objects::{Bucket, Cell, Layout, MemoryBucket, Objects, Owner, Payload, Result};
 use tessera_runtime::simulation::{self, Simulation};
 use tessera_store::{
     Origin, PackRecord, Pin, Pinned, RepositoryId, Root, Settings, StatedFile, Store, Upload,
@@ -239,6 +239,36 @@ async fn what_lies_in_a_silent_cell_is_stored_anew_without_a_long_wait() {
         };
         let root = timeout(CLIENTS_PATIENCE, written).await.expect("it waits for the cell");
         assert_reads(&node, &root, file).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_two_copies_an_upload_hardly_waits_for_a_cell_that_has_just_died() {
+    let _threads = on_this_thread();
+    let (owner, first) = (repository("a"), noise(1, 2 * MIB));
+    let next = edited(&first, 0..MIB / 2, 2);
+    for (was_copied, longest_s) in [(true, 1), (false, 6)] {
+        let dying = Arc::new(Faulty::default());
+        let both = Objects::new(Owner::default(), vec![dying.clone(), Arc::new(Faulty::default())]);
+        let (metadata, only) = (Metadata::in_memory(4), both.clone().writing_to(vec![Cell(0)]));
+        write(&Store::new(metadata.clone(), only.unwrap(), inspecting()), owner, &first).await;
+        let mut layout = Layout { edition: 1, copies: 2, ..Layout::default() };
+        both.adopt(layout.clone()).unwrap();
+        let store = Store::new(metadata, both, inspecting());
+        for record in records::<PackRecord>(&store).await.iter().filter(|_| was_copied) {
+            store.mend(&tessera_store::Intent::pack_of(&record.object).unwrap()).await.unwrap();
+        }
+        // Its PUTs would still succeed.
+        (layout.edition, layout.of_mut(Cell(0)).weight) = (2, 0);
+        store.objects().adopt(layout).unwrap();
+        *dying.down_until.lock() = Some(Instant::now() + Duration::from_secs(86_400));
+
+        let node = store.reopen(inspecting());
+        let written = timeout(Duration::from_secs(longest_s), write(&node, owner, &next)).await;
+        assert_reads(&node, &written.expect("it waits for the cell"), &next).await;
+        let packs = records::<PackRecord>(&node).await;
+        let stored: u64 = packs.iter().map(|record| record.object_bytes).sum();
+        assert_eq!(stored < 3 * MIB as u64, was_copied, "{stored}");
     }
 }
 
