@@ -10,10 +10,12 @@
 //! | File | Decides |
 //! |---|---|
 //! | `running.rs` | how many downloads compete, and how fast they are |
-//! | `places.rs` | whether that is an overload, and how many may then run |
+//! | `onset.rs` | whether that is an overload |
+//! | `places.rs` | how many may then run |
 //! | `line.rs` | which download begins next |
 
 mod line;
+mod onset;
 mod places;
 mod running;
 

@@ -16,7 +16,7 @@ use crate::{Demand, Part, Ticket};
 /// The part of all bytes that goes to downloads that have waited, however many new ones there are.
 const LEAST_LATE_SHARE: f64 = 0.05;
 /// A download of this length is over so soon that it has twice as many places to find one among.
-const BRIEF_BYTES: f64 = 6e6;
+const BRIEF_BYTES: f64 = 10e6;
 /// So has a holder's, if others have so many times more downloads waiting.
 const FLOOD_TIMES: usize = 16;
 
@@ -107,9 +107,10 @@ impl Line {
     }
 
     pub(crate) fn tick(&mut self) {
-        let (seconds, sample) = self.running.sample();
-        self.judge.observe(seconds, sample, self.held_downloads + self.next_fetches.len() > 0);
-        self.owed_bytes = self.owed_bytes.min(0.0) + LEAST_LATE_SHARE * sample.rate * seconds;
+        let tick = self.running.sample();
+        self.judge.observe(tick, self.held_downloads + self.next_fetches.len());
+        self.owed_bytes =
+            self.owed_bytes.min(0.0) + LEAST_LATE_SHARE * tick.lately.rate * tick.seconds;
         self.call();
     }
 

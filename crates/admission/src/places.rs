@@ -1,31 +1,28 @@
-//! Finds out when a gateway is full, and how many downloads it can then serve on time.
+//! Finds out how many downloads a full gateway can serve on time.
 //!
-//! Nothing here knows what is scarce. Slow downloads alone prove nothing, since their clients may
-//! be slow. A gateway is full if more downloads have made the same ones slower, or have brought no
-//! more bytes from the store. It has too few places if fewer downloads have brought
-//! fewer bytes. Speeds are in bytes a second.
+//! The fewest that keep it busy are best, and how few those are depends on its clients. It has too
+//! few places if fewer downloads have brought fewer bytes. Speeds are in bytes a second.
 
-use crate::running::{SLOWED, Sample};
+use crate::onset::Onset;
+use crate::running::{Sample, Tick};
 
-/// An overload begins with at least this many downloads, and this many times as many as before.
-const LEAST_LOAD: f64 = 12.0;
-const GROWTH: f64 = 1.8;
-/// So many of the older downloads must have slowed.
-const SLOWED_SHARE: f64 = 0.4;
-/// They must get less than this part of the pace on average.
-const LATE: f64 = 0.7;
-/// With less than this part, and twice as many of them, less evidence is needed.
-const JAMMED: f64 = 0.5;
-/// The speeds that are aimed at, in multiples of the pace: for downloads that never waited, and
-/// for all of them when one that has waited begins. The second leaves room for a burst of the first.
+/// New downloads are meant to get this many times the pace, or this part of what each would get alone.
 const PROMPT_SPEED: f64 = 1.3;
-const LATE_SPEED: f64 = 2.7;
+const PART_OF_OWN_SPEED: f64 = 0.65;
+/// One that has waited begins only if all then get this many times more. That leaves room for a burst.
+const LATE_SPEED: f64 = 2.08;
+/// The speed of clients is averaged over about so many bytes.
+const CLIENT_BYTES: f64 = 500e6;
+/// The best of those averages fades in about this long.
+const CLIENT_MEMORY_SECONDS: f64 = 600.0;
+/// With so many waiting for each that runs, the overload is no mere burst.
+const LONG_LINE: f64 = 3.0;
 /// The capacity is the rate of about so many seconds.
 const CAPACITY_SECONDS: f64 = 1.0;
 /// The places are too few if the capacity seems to fall to this part, and the load with it. A real
 /// capacity varies by a third.
 const FALLEN: f64 = 0.6;
-/// So are they, perhaps, if far more downloads run and hardly any has ended for this long.
+/// So are they, perhaps, if far more downloads wait for their clients and hardly any has ended for this long.
 const STUCK_SECONDS: f64 = 3.0;
 /// Each second, clients are taken to be this much faster, until the capacity seems to fall again.
 const OPTIMISM: f64 = 1.15;
@@ -45,24 +42,10 @@ pub(crate) struct Judge {
     pace: f64,
     /// Whether a test has taken every place away.
     is_shut: bool,
+    /// What a download has lately got while there was no overload, and at best.
+    client_speed: (f64, f64),
     onset: Onset,
     overload: Option<Overload>,
-}
-
-/// The evidence that an overload has begun.
-#[derive(Default)]
-struct Onset {
-    highest_rate: f64,
-    /// The sample with the least load since the rate last collapsed.
-    base: Sample,
-    /// The one in which fewest waited for the store, since what they get last changed.
-    level: Sample,
-    /// The one with the least load since the whole rate last changed.
-    flat: Sample,
-    /// For how long each kind of evidence has held.
-    slowed_seconds: f64,
-    starved_seconds: f64,
-    jammed_seconds: f64,
 }
 
 struct Overload {
@@ -71,6 +54,9 @@ struct Overload {
     /// The load, and what each download got, when the capacity was last near that.
     when_full: (f64, f64),
     prompt_rate: f64,
+    /// What new downloads are meant to get, unless their clients prove slower, and the most for that.
+    aim: f64,
+    highest_aim: f64,
     /// What a download would get if it were alone.
     own_speed: f64,
     calm_seconds: f64,
@@ -80,7 +66,8 @@ struct Overload {
 
 impl Judge {
     pub(crate) fn new(pace: f64) -> Self {
-        Self { pace, is_shut: false, onset: Onset::default(), overload: None }
+        let (is_shut, client_speed, onset, overload) = Default::default();
+        Self { pace, is_shut, client_speed, onset, overload }
     }
 
     /// `None` unless the gateway is overloaded.
@@ -91,28 +78,33 @@ impl Judge {
         Some(self.overload.as_ref()?.places(self.pace))
     }
 
-    /// Takes in the last `seconds`.
-    pub(crate) fn observe(&mut self, seconds: f64, now: Sample, is_any_held: bool) {
-        tracing::trace!(?now, places = ?self.places(), "the downloads");
+    /// Takes in a tick, at which so many downloads were waiting.
+    pub(crate) fn observe(&mut self, tick: Tick, waiting: usize) {
+        tracing::trace!(?tick, places = ?self.places(), "the downloads");
+        let Tick { seconds, lately: now, .. } = tick;
         self.is_shut = tessera_runtime::fault::is_closed("admitting-downloads");
         if let Some(overload) = &mut self.overload {
-            overload.observe(seconds, now, is_any_held, self.pace);
+            overload.observe(seconds, now, waiting, self.pace);
             if overload.calm_seconds > CALM_SECONDS {
                 tracing::info!("the overload is over");
-                *self = Self::new(self.pace);
+                (self.onset, self.overload) = Default::default();
             }
             return;
         }
-        if self.onset.is_proven(seconds, now, self.pace) {
-            tracing::warn!(
-                bytes_per_second = now.rate as u64,
-                "overloaded: new downloads may wait"
-            );
+        let (usual, best) = &mut self.client_speed;
+        let part = (tick.rate * seconds / CLIENT_BYTES).min(1.0);
+        *usual += part * (tick.rate / tick.load.max(1e-3) - *usual);
+        *best = usual.max(*best * (-seconds / CLIENT_MEMORY_SECONDS).exp());
+        if let Some(because) = self.onset.find(tick, self.pace) {
+            let bytes_per_second = now.rate as u64;
+            tracing::warn!(bytes_per_second, because, "overloaded: new downloads may wait");
             self.overload = Some(Overload {
                 capacity: now.rate,
                 highest_capacity: now.rate,
                 when_full: (now.load, 0.0),
                 prompt_rate: now.rate,
+                aim: PROMPT_SPEED * self.pace,
+                highest_aim: PART_OF_OWN_SPEED * self.client_speed.1,
                 own_speed: f64::INFINITY,
                 calm_seconds: 0.0,
                 stuck: Some((0.0, now.load)),
@@ -121,65 +113,21 @@ impl Judge {
     }
 }
 
-impl Onset {
-    fn is_proven(&mut self, seconds: f64, now: Sample, pace: f64) -> bool {
-        self.highest_rate = (self.highest_rate * (-seconds / 2.0).exp()).max(now.rate);
-        // Downloads also pile up behind a store that has stalled, and holding others would not help.
-        let has_collapsed = now.rate < self.highest_rate / 2.0;
-        if has_collapsed || now.load < self.base.load {
-            self.base = now;
-        }
-        if now.starved <= self.level.starved
-            || !(0.5..1.3).contains(&(now.starved_rate / self.level.starved_rate))
-        {
-            self.level = now;
-        }
-        let have_slowed = now.rate < LATE * pace * now.load
-            && now.typical_speed() < 1.5 * pace
-            && now.load > LEAST_LOAD.max(GROWTH * self.base.load)
-            && now.count > GROWTH * self.base.count
-            && has_slowed(now)
-            && now.slowed > SLOWED_SHARE * now.older;
-        // Cached files stay fast meanwhile, so only the others are looked at.
-        let are_starved = now.starved_rate < LATE * pace * now.starved
-            && now.starved > LEAST_LOAD.max(GROWTH * self.level.starved);
-        // Once downloads are slow from their start, none is seen to slow. Only a worse state proves it then.
-        if has_collapsed || now.load < self.flat.load || now.rate > 1.3 * self.flat.rate {
-            self.flat = now;
-        }
-        let is_jammed = now.typical_speed() < JAMMED * pace
-            && now.load > (2.0 * LEAST_LOAD).max(1.5 * GROWTH * self.flat.load)
-            && now.count > 1.5 * GROWTH * self.flat.count
-            || now.starved > 2.0 * LEAST_LOAD
-                && now.starved_rate < JAMMED / 2.0 * pace * now.starved;
-        // A stall of this whole process counts for no more than any other tick.
-        let longer = |so_far: f64, holds| if holds { so_far + seconds.min(0.06) } else { 0.0 };
-        self.slowed_seconds = longer(self.slowed_seconds, have_slowed);
-        self.starved_seconds = longer(self.starved_seconds, are_starved);
-        self.jammed_seconds = longer(self.jammed_seconds, is_jammed);
-        // A distant store needs a moment to answer a burst.
-        self.slowed_seconds > 0.07 || self.starved_seconds.max(self.jammed_seconds) > 0.3
-    }
-}
-
-fn has_slowed(now: Sample) -> bool {
-    now.later_rate < SLOWED * now.early_rate
-}
-
 impl Overload {
     fn places(&self, pace: f64) -> Places {
+        let at = |aim: f64| self.capacity / aim.min(PART_OF_OWN_SPEED * self.own_speed);
         // Once new downloads ask for well under the capacity, their bursts pass by themselves.
-        let use_by_prompt = (self.prompt_rate / (0.7 * self.capacity)).min(1.0);
-        let room = 3.0 - 2.0 * use_by_prompt.powi(4);
-        let at =
-            |speed: f64, of_own: f64| self.capacity / (speed * pace).min(of_own * self.own_speed);
+        let fullness = (self.prompt_rate / (0.7 * self.capacity)).min(1.0).powi(4);
         Places {
-            prompt: room * at(PROMPT_SPEED, 0.65).max(2.0),
-            late: at(LATE_SPEED, 0.8).max(1.0),
+            prompt: (fullness * at(self.aim) + (1.0 - fullness) * 2.0 * at(PROMPT_SPEED * pace))
+                .max(2.0),
+            late: (self.capacity / (LATE_SPEED * self.aim).min(0.8 * self.own_speed)).max(1.0),
         }
     }
 
-    fn observe(&mut self, seconds: f64, now: Sample, is_any_held: bool, pace: f64) {
+    fn observe(&mut self, seconds: f64, now: Sample, waiting: usize, pace: f64) {
+        let (is_any_held, is_long) = (waiting > 0, waiting as f64 > LONG_LINE * now.load.max(4.0));
+        self.aim = (PROMPT_SPEED * pace).max(if is_long { self.highest_aim } else { 0.0 });
         self.calm_seconds = if is_any_held { 0.0 } else { self.calm_seconds + seconds };
         let part = (seconds / CAPACITY_SECONDS).min(1.0);
         // With nobody waiting, a lower rate may only be less demand.
@@ -191,7 +139,10 @@ impl Overload {
         let speed = now.rate.max(1.0) / now.load.max(1.0);
         self.own_speed = (self.own_speed * OPTIMISM.powf(seconds)).max(speed);
 
-        let is_shut = is_any_held && now.load > 1.3 * self.places(pace).prompt;
+        let is_shut = is_any_held
+            && now.load > 1.3 * self.places(pace).prompt
+            && speed < pace / 2.0
+            && now.starved < now.older / 3.0;
         self.stuck = self.stuck.map(|(so_far, load)| match is_shut && now.load > 0.9 * load {
             true => (so_far + seconds, load),
             false => (0.0, now.load),
@@ -199,7 +150,7 @@ impl Overload {
         if self.capacity > 0.9 * self.highest_capacity {
             self.when_full = (now.load, speed);
         }
-        if has_slowed(now) {
+        if now.has_slowed() {
             return;
         }
         let is_stuck = self.stuck.take_if(|(so_far, _)| *so_far > STUCK_SECONDS).is_some();
@@ -212,7 +163,11 @@ impl Overload {
         {
             // Clients are slower than was aimed at, so it takes more of them to keep the gateway busy.
             self.highest_capacity = self.capacity.max(0.9 * self.highest_capacity);
-            (self.own_speed, self.capacity) = (speed, self.highest_capacity);
+            // A cache's luck can look the same, so if they wait for the store the places at most double.
+            let aimed_at = self.own_speed.min(self.aim / PART_OF_OWN_SPEED);
+            let least = if now.starved > now.older / 3.0 { aimed_at / 2.0 } else { 0.0 };
+            (self.own_speed, self.capacity) = (speed.max(least), self.highest_capacity);
+            self.highest_aim = 0.0;
         } else if has_fallen {
             self.highest_capacity = self.capacity;
         }

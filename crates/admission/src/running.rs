@@ -20,7 +20,7 @@ const SPEED_SECONDS: f64 = 0.4;
 /// A store that gives a download fewer bytes a second than this is not busy, but has stalled.
 const STALLED_SPEED: f64 = 1e6;
 /// A download has slowed if it gets less than this part of its early speed.
-pub(crate) const SLOWED: f64 = 0.8;
+const SLOWED: f64 = 0.8;
 
 /// How the gateway has lately been doing. Speeds are in bytes a second.
 #[derive(Clone, Copy, Debug, Default)]
@@ -44,10 +44,25 @@ pub(crate) struct Sample {
     logarithms: f64,
 }
 
+/// What has happened since the last tick.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Tick {
+    pub(crate) seconds: f64,
+    /// The rate and the load of those seconds alone.
+    pub(crate) rate: f64,
+    pub(crate) load: f64,
+    pub(crate) lately: Sample,
+}
+
 impl Sample {
     /// The speed of the pull that a typical byte belongs to: a geometric mean.
     pub(crate) fn typical_speed(&self) -> f64 {
         (self.logarithms / self.rate.max(1.0)).exp()
+    }
+
+    /// Whether the older downloads together get less than they did at first.
+    pub(crate) fn has_slowed(&self) -> bool {
+        self.later_rate < SLOWED * self.early_rate
     }
 
     fn figures(&mut self) -> [&mut f64; 11] {
@@ -157,8 +172,8 @@ impl Running {
         self.loads.add(download, -1.0);
     }
 
-    /// Weighs each download anew. Returns the seconds since the last call, and the new sample.
-    pub(crate) fn sample(&mut self) -> (f64, Sample) {
+    /// Weighs each download anew.
+    pub(crate) fn sample(&mut self) -> Tick {
         let now = Instant::now();
         let since = std::mem::replace(&mut self.sampled_at, now);
         let (mut sums, typical_speed) = (Sample::default(), self.sample.typical_speed());
@@ -175,7 +190,7 @@ impl Running {
         for (figure, sum) in self.sample.figures().into_iter().zip(sums.figures()) {
             *figure = kept * *figure + (1.0 - kept) * *sum / seconds;
         }
-        (seconds, self.sample)
+        Tick { seconds, rate: sums.rate / seconds, load: sums.load / seconds, lately: self.sample }
     }
 }
 

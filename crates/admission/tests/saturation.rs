@@ -213,9 +213,7 @@ async fn most_of_the_capacity_is_on_time(unjudged_seconds: u64) {
             assert!(on_time(all.iter().filter(|it| it.pull.by_chunks == by_chunks)) > 0.15);
         }
         let short = all.iter().filter(|it| it.pull.bytes < 4 * MB);
-        // The slowest link is full with two downloads, and is shared equally with a short third.
-        let least = if capacity < 3 * PACE { 0.75 } else { 0.9 };
-        assert!(on_time(short.clone()) > least, "{} of {capacity}", on_time(short));
+        assert!(on_time(short.clone()) > 0.9, "{} of {capacity}", on_time(short));
     }
 }
 
@@ -233,7 +231,7 @@ async fn that_holds_from_the_first_second_of_an_overload() {
 
 #[tokio::test(start_paused = true)]
 async fn below_saturation_no_download_is_held() {
-    for (capacity, load) in [(130 * MB, 0.3), (200 * MB, 0.4), (1000 * MB, 0.7)] {
+    for (capacity, load) in [(130 * MB, 0.3), (200 * MB, 0.4), (1000 * MB, 0.8)] {
         let gateway = Gateway::new(capacity);
         outcomes(gateway.offer(load, 120, ORDINARY).await).await;
         assert_eq!(gateway.holds(), 0, "{capacity}");
