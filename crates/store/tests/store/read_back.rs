@@ -252,7 +252,7 @@ async fn with_two_copies_an_upload_hardly_waits_for_a_cell_that_has_just_died() 
         let both = Objects::new(Owner::default(), vec![dying.clone(), Arc::new(Faulty::default())]);
         let (metadata, only) = (Metadata::in_memory(4), both.clone().writing_to(vec![Cell(0)]));
         write(&Store::new(metadata.clone(), only.unwrap(), inspecting()), owner, &first).await;
-        let mut layout = Layout { edition: 1, copies: 2, ..Layout::default() };
+        let mut layout = Layout { edition: 1, walk: 1, copies: 2, ..Layout::default() };
         both.adopt(layout.clone()).unwrap();
         let store = Store::new(metadata, both, inspecting());
         for record in records::<PackRecord>(&store).await.iter().filter(|_| was_copied) {
@@ -264,8 +264,10 @@ async fn with_two_copies_an_upload_hardly_waits_for_a_cell_that_has_just_died() 
         *dying.down_until.lock() = Some(Instant::now() + Duration::from_secs(86_400));
 
         let node = store.reopen(inspecting());
-        let written = timeout(Duration::from_secs(longest_s), write(&node, owner, &next)).await;
-        assert_reads(&node, &written.expect("it waits for the cell"), &next).await;
+        let began = Instant::now();
+        let root = write(&node, owner, &next).await;
+        assert!(began.elapsed().as_secs() < longest_s, "{:?}, {was_copied}", began.elapsed());
+        assert_reads(&node, &root, &next).await;
         let packs = records::<PackRecord>(&node).await;
         let stored: u64 = packs.iter().map(|record| record.object_bytes).sum();
         assert_eq!(stored < 3 * MIB as u64, was_copied, "{stored}");
