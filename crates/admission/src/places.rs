@@ -40,8 +40,8 @@ pub(crate) struct Places {
 
 pub(crate) struct Judge {
     pace: f64,
-    /// Whether a test has taken every place away.
-    is_shut: bool,
+    /// What is left if a test has taken places away.
+    forced: Option<Places>,
     /// What a download has lately got while there was no overload, and at best.
     client_speed: (f64, f64),
     onset: Onset,
@@ -66,23 +66,22 @@ struct Overload {
 
 impl Judge {
     pub(crate) fn new(pace: f64) -> Self {
-        let (is_shut, client_speed, onset, overload) = Default::default();
-        Self { pace, is_shut, client_speed, onset, overload }
+        let (forced, client_speed, onset, overload) = Default::default();
+        Self { pace, forced, client_speed, onset, overload }
     }
 
     /// `None` unless the gateway is overloaded.
     pub(crate) fn places(&self) -> Option<Places> {
-        if self.is_shut {
-            return Some(Places { prompt: 0.0, late: 0.0 });
-        }
-        Some(self.overload.as_ref()?.places(self.pace))
+        self.forced.or_else(|| Some(self.overload.as_ref()?.places(self.pace)))
     }
 
     /// Takes in a tick, at which so many downloads were waiting.
     pub(crate) fn observe(&mut self, tick: Tick, waiting: usize) {
         tracing::trace!(?tick, places = ?self.places(), "the downloads");
         let Tick { seconds, lately: now, .. } = tick;
-        self.is_shut = tessera_runtime::fault::is_closed("admitting-downloads");
+        let gates = [("admitting-downloads", 0.0), ("admitting-new-downloads", 1.0)];
+        let closed = gates.into_iter().find(|(gate, _)| tessera_runtime::fault::is_closed(gate));
+        self.forced = closed.map(|(_, late)| Places { prompt: 0.0, late });
         if let Some(overload) = &mut self.overload {
             overload.observe(seconds, now, waiting, self.pace);
             if overload.calm_seconds > CALM_SECONDS {

@@ -20,6 +20,7 @@ async fn held_downloads_get_their_bytes_and_the_gateway_says_that_it_is_overload
 
     let gate = node.gates.close("admitting-downloads")?;
     eventually("the gateway is overloaded", async || says(true).await).await?;
+    let overload = node.gates.close("admitting-new-downloads")?;
     let cases = Protocol::BOTH.into_iter().flat_map(|it| [(it, 0..20 * MIB), (it, 77..3 * MIB)]);
     let pulls = cases.map(async |(protocol, range)| {
         let wanted = range.start as u64..range.end as u64;
@@ -38,5 +39,8 @@ async fn held_downloads_get_their_bytes_and_the_gateway_says_that_it_is_overload
         Ok(())
     };
     futures::try_join!(try_join_all(pulls), meanwhile)?;
+    assert!(says(true).await?, "held downloads must finish while the overload lasts");
+
+    overload.open();
     eventually("the overload is over", async || says(false).await).await
 }
