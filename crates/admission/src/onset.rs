@@ -105,3 +105,24 @@ impl Onset {
             && tick.rate.max(tick.lately.rate) < pace * tick.load
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The first tick that proves an overload, at 1 GB/s and with no averages to go by.
+    fn first_proof(seconds: f64, loads: [f64; 6]) -> Option<usize> {
+        let mut onset = Onset::default();
+        let tick = |load| Tick { seconds, rate: 1e9, load, lately: Sample::default() };
+        loads.into_iter().position(|load| onset.find(tick(load), 62.5e6).is_some())
+    }
+
+    #[test]
+    fn late_ticks_prove_an_overload_only_while_late_downloads_keep_piling_up() {
+        let piling_up = [2.0, 2.0, 10.0, 18.0, 26.0, 34.0];
+        assert_eq!(first_proof(0.06, piling_up), Some(4));
+        assert_eq!(first_proof(0.051, piling_up), None);
+        assert_eq!(first_proof(0.06, [2.0, 2.0, 30.0, 64.0, 64.0, 64.0]), None);
+        assert_eq!(first_proof(0.06, [1.0, 1.0, 2.0, 5.0, 10.0, 15.0]), None);
+    }
+}

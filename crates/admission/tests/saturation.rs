@@ -427,3 +427,24 @@ async fn an_overload_is_noticed_even_if_no_download_is_ever_seen_to_slow() {
     gateway.offer(2.0, 5, Pull { slow_start: Duration::from_millis(300), ..ORDINARY }).await;
     assert!(gateway.holds() > 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_that_is_slower_than_earlier_clients_still_keeps_most_of_the_capacity_on_time() {
+    let gateway = Gateway::new(1000 * MB);
+    outcomes(gateway.offer(0.2, 20, Pull { speed: 1000 * MB, ..ORDINARY }).await).await;
+    let crowd = gateway.offer(2.0, 60, Pull { speed: 125 * MB, ..ORDINARY }).await;
+    let share = 2.0 * on_time(&outcomes(crowd).await);
+    assert!(share > 0.7, "{share}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overload_keeps_the_link_nearly_full_although_a_distant_store_slows_each_download() {
+    for milliseconds in [30, 150] {
+        let (gateway, round_trip) = (Gateway::new(1000 * MB), Duration::from_millis(milliseconds));
+        outcomes(gateway.offer(0.2, 20, Pull { speed: 1000 * MB, ..ORDINARY }).await).await;
+        let began = Instant::now();
+        outcomes(gateway.offer(2.0, 60, Pull { round_trip, ..ORDINARY }).await).await;
+        assert!(gateway.holds() > 0);
+        assert!(began.elapsed().as_secs() < 170, "{:?} at {round_trip:?}", began.elapsed());
+    }
+}
