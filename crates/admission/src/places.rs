@@ -26,6 +26,9 @@ const FALLEN: f64 = 0.6;
 const STUCK_SECONDS: f64 = 3.0;
 /// Each second, clients are taken to be this much faster, until the capacity seems to fall again.
 const OPTIMISM: f64 = 1.15;
+/// After a fall, that waits until the capacity has not risen for this long. Otherwise each fall would
+/// start from lower than the last, until the gateway was nearly idle.
+const RECOVERY_SECONDS: f64 = 8.0;
 /// An overload is over once no download has waited for this long.
 const CALM_SECONDS: f64 = 2.0;
 
@@ -59,6 +62,9 @@ struct Overload {
     highest_aim: f64,
     /// What a download would get if it were alone.
     own_speed: f64,
+    /// What is left of [`RECOVERY_SECONDS`].
+    recovery_seconds: f64,
+    has_fallen: bool,
     calm_seconds: f64,
     /// For how long the load has stayed near the second figure, until that has been acted on once.
     stuck: Option<(f64, f64)>,
@@ -105,6 +111,8 @@ impl Judge {
                 aim: PROMPT_SPEED * self.pace,
                 highest_aim: PART_OF_OWN_SPEED * self.client_speed.1,
                 own_speed: f64::INFINITY,
+                recovery_seconds: 0.0,
+                has_fallen: false,
                 calm_seconds: 0.0,
                 stuck: Some((0.0, now.load)),
             });
@@ -134,14 +142,20 @@ impl Overload {
             self.capacity += part * (now.rate - self.capacity);
         }
         self.prompt_rate += (2.0 * part).min(1.0) * (now.prompt_rate - self.prompt_rate);
+        self.recovery_seconds -= seconds;
+        if self.recovery_seconds <= 0.0 {
+            self.own_speed *= OPTIMISM.powf(seconds);
+        } else if self.capacity > self.highest_capacity {
+            self.recovery_seconds = RECOVERY_SECONDS;
+        }
         self.highest_capacity = self.highest_capacity.max(self.capacity);
         let speed = now.rate.max(1.0) / now.load.max(1.0);
-        self.own_speed = (self.own_speed * OPTIMISM.powf(seconds)).max(speed);
+        self.own_speed = self.own_speed.max(speed);
 
         let is_shut = is_any_held
             && now.load > 1.3 * self.places(pace).prompt
             && speed < pace / 2.0
-            && now.starved < now.older / 3.0;
+            && !now.are_many_starved();
         self.stuck = self.stuck.map(|(so_far, load)| match is_shut && now.load > 0.9 * load {
             true => (so_far + seconds, load),
             false => (0.0, now.load),
@@ -155,18 +169,18 @@ impl Overload {
         let is_stuck = self.stuck.take_if(|(so_far, _)| *so_far > STUCK_SECONDS).is_some();
         let has_fallen = self.capacity < FALLEN * self.highest_capacity;
         let (load_then, speed_then) = self.when_full;
-        if is_stuck
-            || has_fallen
-                && now.load < 0.7 * load_then
-                && (0.75..1.5).contains(&(speed / speed_then))
-        {
+        // With hardly any running, a wrong guess costs little, and there may be no further fall.
+        let fell_with_load = (self.has_fallen || now.load < 0.7 * load_then)
+            && (0.75..1.5).contains(&(speed / speed_then))
+            || now.load < 4.0 && speed < LATE_SPEED * PROMPT_SPEED * pace;
+        if is_stuck || has_fallen && fell_with_load {
             // Clients are slower than was aimed at, so it takes more of them to keep the gateway busy.
             self.highest_capacity = self.capacity.max(0.9 * self.highest_capacity);
-            // A cache's luck can look the same, so if they wait for the store the places at most double.
-            let aimed_at = self.own_speed.min(self.aim / PART_OF_OWN_SPEED);
-            let least = if now.starved > now.older / 3.0 { aimed_at / 2.0 } else { 0.0 };
-            (self.own_speed, self.capacity) = (speed.max(least), self.highest_capacity);
-            self.highest_aim = 0.0;
+            (self.capacity, self.highest_aim) = (self.highest_capacity, 0.0);
+            // If they wait for the store, a cache's luck can look the same. So that must happen twice.
+            if std::mem::replace(&mut self.has_fallen, true) || !now.are_many_starved() {
+                (self.own_speed, self.recovery_seconds) = (speed, RECOVERY_SECONDS);
+            }
         } else if has_fallen {
             self.highest_capacity = self.capacity;
         }

@@ -65,6 +65,10 @@ impl Sample {
         self.later_rate < SLOWED * self.early_rate
     }
 
+    pub(crate) fn are_many_starved(&self) -> bool {
+        self.starved > self.older / 3.0
+    }
+
     fn figures(&mut self) -> [&mut f64; 11] {
         let Self {
             rate,

@@ -439,7 +439,7 @@ async fn a_crowd_that_is_slower_than_earlier_clients_still_keeps_most_of_the_cap
 
 #[tokio::test(start_paused = true)]
 async fn an_overload_keeps_the_link_nearly_full_although_a_distant_store_slows_each_download() {
-    for milliseconds in [30, 150] {
+    for milliseconds in [30, 150, 400] {
         let (gateway, round_trip) = (Gateway::new(1000 * MB), Duration::from_millis(milliseconds));
         outcomes(gateway.offer(0.2, 20, Pull { speed: 1000 * MB, ..ORDINARY }).await).await;
         let began = Instant::now();
