@@ -58,13 +58,20 @@ so neither the scenario nor the benchmark, which have one, would notice their lo
 ## What testing found
 
 The simulation at first caught only 6 of 11 planted bugs. Nearly all the rules about notes matter only when a forward lands after its sender has given up, and that was one call in hundreds.
-With a bucket that applies four writes in ten late, and a reader who meets no fault, it catches nine. `BUG_NOTE_UNCONDITIONAL` and `BUG_INDEXED_THOUGH_CLOSED` are caught only in their models.
+With a bucket that applies four writes in ten late, and a reader who meets no fault, it catches nine.
+The other two need a request to sleep through a whole takeover, which random stalls never give. The story `sleepers` halts a writer, a worker and a reader before one call each, and wakes them in any order.
+It catches `BUG_INDEXED_THOUGH_CLOSED` at seed 115, and `BUG_NOTE_UNCONDITIONAL` at 1,592.
+
+At seed 12,883 it found a real fault, which the logs of two torture runs showed too. If a key changed just as a worker imported it from our copy, the copy's root had gone, and that error counted as lasting.
+The repository stayed frozen for ten minutes, or until the next order. Now the job is tried again at once, and 20,000 schedules pass.
 
 With one attempt, the aws command fails against MinIO itself, in the request after an empty PUT, as it [once did against us](s3-bridge.md#a-surprise). So rclone and s5cmd write the old keys in that scenario.
 
 A backup copies each partition at another moment, so the index can name a repository that the backup lacks, and a job can say that a frozen repository has switched. A restore mends both.
 
-In a torture run without faults, on a machine at a load of over 100, 2 of 338 writes got no usable answer. We did not look at why. A forward that outlasts the seal's one second gets a 503 by design.
+In a torture run without faults, on a machine at a load of over 100, 2 of 338 writes got no usable answer. That run kept no reasons. Now they are kept, and without faults each fails the run.
+Four runs with 11,400 writes had none, and nor did two in which MinIO or a node was paused now and then. With one node stopped for 1.5 s of every 1.55, 2 of 396 got the 503 that says "the switch did not wait for the legacy bucket".
+That is the price of a seal that waits only one second for a forward (`--seal-patience`), and most likely what the first run saw.
 
 Two runs of the benchmark's 200,000 keys gave no figures. One was cut off by a time limit at about 80%, and one on MinIO was stopped, because the other had starved it of processor time.
 

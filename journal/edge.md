@@ -22,6 +22,24 @@ Accounts keep their own URLs by default. A stable one cannot say whose share of 
 
 `public_cache_time` is off because it weakens a promise: a cache goes on serving what has been purged. With it, eight downloads of 8 MiB through nginx cost 1 copy, against 8.
 
+## Download URLs that expire
+
+We pulled a private file of 200 MiB through a slow link, so that it took two to four lifetimes of its URL, with and without one cut at 55%. Each cell is one run or two, on a busy machine.
+
+| Client | Before | After |
+|---|---|---|
+| hf_xet with the library's 0.32 to 0.36, aria2, git-lfs, `tessera pull` | They ask for a new URL. | They finish. |
+| hf_transfer | It fails at the first late range. | It finishes. |
+| huggingface_hub 2.10 without Xet | It fails after the cut. | It finishes. |
+| hf_xet with 1.8 and 2.10 | It hangs or fails if the fetch that was cut had an expired URL. | It finishes. |
+| huggingface_hub 0.25 and 0.36 without Xet | They finish without the cut. After it they give up, and send no request. | The same. |
+
+| | |
+|---|---|
+| Accept an expired URL beside the client's own token | No state, but a client drops its token when it is steered to another host. |
+| Accept any expired URL while its token has the rights | No state either, but a URL in an old log would open the file for years. |
+| **Note that it moves, as for uploads, and check the rights at each late use** | Chosen. It costs one write for each half lifetime, and none for a download that ends in the first. The note is made as bytes flow, since the retry may come before the broken request has ended. |
+
 ## CORS
 
 A cut-in must not break the pages that the legacy hub let in. So our first default was `*`, with a warning in the manual. That was a leak: on an intranet "public" means the network, and any

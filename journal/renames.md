@@ -28,3 +28,15 @@ Whoever finds a fence reads which, and ends the old name or lifts the fence. So 
 | A backup may copy partitions at any instants | It could see the new name too early and the old too late, and so lack the repository. It now fails. Mending that in the restore would need the old records, which the collector may have cleared. So constant renames can starve backups. |
 | A restore hides again what was hidden, by its id | A hiding is logged for the earlier ids too. |
 | A legacy token's limit in one repository goes by its name | The record keeps its name on the hub, and tokens are tried and limited under that. |
+
+## Result
+
+These are single runs of a debug build with an embedded store, on a machine at a load of about 80.
+
+| Files | Commits | The rename | The longest that a read waited |
+|---|---|---|---|
+| 10 | 2 | 0.3 s | 0.2 s |
+| 10,000 | 200 | 19.7 s | 2.1 s |
+
+Fifteen renames in a row, under six writers and a collector with no grace, lost none of 348 acknowledged commits. Each failed about three uploads, whose URLs had ended.
+An earlier run of 40 renames, with writers that never rested, was ended by its limit of 280 s and gave no result.
