@@ -10,6 +10,7 @@
 mod ask;
 mod calls;
 mod members;
+mod processors;
 mod serve;
 mod steering;
 
@@ -21,6 +22,7 @@ use tessera_accounts::Signer;
 
 pub use crate::calls::call_route;
 use crate::members::Members;
+pub use crate::processors::promptness_route;
 pub use crate::serve::routes;
 pub use crate::steering::{Choice, Content, Download, Sample, Steering};
 

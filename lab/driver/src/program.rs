@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use rand::seq::IndexedRandom;
 use reqwest::header::ACCEPT;
 use reqwest::{Method, Proxy};
 
@@ -58,17 +57,19 @@ impl Client {
     /// The same caller in a new process of `program`: with its user agent, and an empty jar of
     /// cookies if it keeps any.
     pub fn in_process_of(&self, program: Program) -> Self {
-        self.in_process_behind_fronts(program, &[])
+        self.in_process_behind_fronts(program, || None)
     }
 
-    /// The same, behind a load balancer that gives requests without a user agent to any of `others`.
-    pub fn in_process_behind_fronts(&self, program: Program, others: &[String]) -> Self {
+    /// The same, behind a load balancer that gives requests without a user agent to `other()`, if any.
+    pub fn in_process_behind_fronts(
+        &self,
+        program: Program,
+        other: impl Fn() -> Option<String> + Send + Sync + 'static,
+    ) -> Self {
         let named = || connections().user_agent(program.user_agent());
         let for_chunks = match program {
             Program::Library { xet: Some(xet), .. } if xet < FIRST_XET_TO_NAME_ITSELF => {
-                let others = others.to_vec();
-                let any = move |_: &_| others.choose(&mut rand::rng()).cloned();
-                connections().proxy(Proxy::custom(any))
+                connections().proxy(Proxy::custom(move |_| other()))
             }
             _ => named(),
         };

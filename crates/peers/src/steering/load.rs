@@ -3,21 +3,22 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tessera_admission::Admission;
 
 use super::{CROWD, Content};
+use crate::processors::{Processors, Use};
 
-/// How often the processors' use is read. The kernel counts it in steps of 10 ms.
-pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// A download of at most this much, such as a Xet fetch, is soon over, so it counts as half of one.
 const BRIEF_BYTES: u64 = 17 << 20;
+/// A machine that waits for its host half as long as it works is as unfit as one with a cold cache.
+const SLOWDOWN_WEIGHT: f32 = 2.0;
 
 /// The downloads that this gateway is serving, and its machine's recent use of its processors.
 pub(super) struct Load {
     cores: f32,
+    pub(super) processors: Processors,
     admission: Option<Admission>,
     state: Mutex<State>,
 }
@@ -27,9 +28,6 @@ struct State {
     files: HashMap<u128, File>,
     all_downloads: u32,
     brief_downloads: u32,
-    busy_share: f32,
-    /// When the processors' use was last read, and their busy and total time until then.
-    last_sample: Option<(Instant, u64, u64)>,
 }
 
 /// A file that is being downloaded.
@@ -51,17 +49,26 @@ pub struct Download {
 impl Load {
     pub(super) fn new(admission: Option<Admission>) -> Arc<Self> {
         let cores = std::thread::available_parallelism().map_or(1, std::num::NonZero::get);
-        Arc::new(Self { cores: cores as f32, admission, state: Mutex::default() })
+        Arc::new(Self {
+            cores: cores as f32,
+            processors: Processors::default(),
+            admission,
+            state: Mutex::default(),
+        })
     }
 
     /// The downloads for each core plus the busy share of the processors, and how many of the
     /// downloads are of `content`. The first reacts at once, and the second sees all other work.
+    /// Waiting for a crowded host counts too.
     /// Downloads that are held do not count, since a new one would go before them.
     pub(super) fn now(&self, content: Content) -> (f32, u32) {
+        let Use { busy_share, slowdown } = self.processors.now();
         let state = self.state.lock();
         let held = self.admission.as_ref().map_or(0, Admission::held_downloads);
         let weighted = state.all_downloads as f32 - state.brief_downloads as f32 / 2.0;
-        let load = (weighted - held as f32).max(0.0) / self.cores + state.busy_share;
+        let load = (weighted - held as f32).max(0.0) / self.cores
+            + busy_share
+            + SLOWDOWN_WEIGHT * slowdown;
         let downloads =
             state.files.get(&content.file).and_then(|it| it.downloads.get(&content.stretch));
         (load, downloads.copied().unwrap_or(0))
@@ -82,21 +89,6 @@ impl Load {
         *downloads += 1;
         Download { load: self.clone(), content, is_crowded: file.is_crowded.clone() }
     }
-
-    /// Reads the processors' use, if that is due. Where the system does not say, it stays zero.
-    pub(super) fn sample(&self) {
-        let last = self.state.lock().last_sample;
-        if last.is_some_and(|(at, ..)| at.elapsed() < SAMPLE_INTERVAL) {
-            return;
-        }
-        let Some((busy, total)) = processor_ticks() else { return };
-        let mut state = self.state.lock();
-        if let Some((_, busy_before, total_before)) = last.filter(|last| last.2 < total) {
-            state.busy_share =
-                busy.saturating_sub(busy_before) as f32 / (total - total_before) as f32;
-        }
-        state.last_sample = Some((Instant::now(), busy, total));
-    }
 }
 
 impl Drop for Download {
@@ -114,16 +106,6 @@ impl Drop for Download {
             state.files.remove(&file);
         }
     }
-}
-
-/// The time that the machine's processors have been busy, and their whole time.
-fn processor_ticks() -> Option<(u64, u64)> {
-    let text = std::fs::read_to_string("/proc/stat").ok()?;
-    // The columns are user, nice, system, idle, iowait, irq, softirq and steal.
-    let columns = text.lines().next()?.split_whitespace().skip(1).take(8);
-    let ticks: Vec<u64> = columns.map(|column| column.parse().ok()).collect::<Option<_>>()?;
-    let total: u64 = ticks.iter().sum();
-    Some((total - ticks.get(3)? - ticks.get(4)?, total))
 }
 
 #[cfg(test)]

@@ -16,8 +16,8 @@ use tessera_accounts::Signer;
 use tessera_runtime::{Timestamp, random};
 use tokio::net::UdpSocket;
 
-use super::load::SAMPLE_INTERVAL;
 use super::{Content, Sample, Steering};
+use crate::processors::SAMPLE_INTERVAL;
 use crate::{Direct, SIGNED_FOR};
 
 pub(super) const REQUEST: &str = "probe";
@@ -145,7 +145,7 @@ pub(super) fn answer_for_ever<H: DeserializeOwned>(
     socket.set_read_timeout(Some(SAMPLE_INTERVAL)).expect("the interval is not zero");
     let mut buffer = [0; LARGEST_DATAGRAM_BYTES];
     loop {
-        load.sample();
+        load.processors.now();
         let Ok((length, sender)) = socket.recv_from(&mut buffer) else { continue };
         match verified::<Request<H>>(signer, REQUEST, &buffer[..length]) {
             Some(Request::Probe { round, candidate, content, samples, direct_url })

@@ -76,7 +76,8 @@ impl Assembly {
             .with_legacy_operator(legacy.as_ref().map(|legacy| &*legacy.token));
         let audit_log = tessera_accounts::AuditLog::new(metadata.clone(), &node.name);
         let peers = Peers::new(&node.name, signer.clone())?;
-        let mut for_peers = tessera_peers::routes(store.blocks().clone(), signer.clone());
+        let mut for_peers = tessera_peers::routes(store.blocks().clone(), signer.clone())
+            .merge(tessera_peers::promptness_route());
         let mut hub = Hub::new(
             store.clone(),
             accounts.clone(),

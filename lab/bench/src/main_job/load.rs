@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::estate::{Estate, path};
+use super::preference::Shunned;
 use super::record::{Class, Outcome, Record, Sample};
 use super::retry::Balancer;
 use super::schedule::{Kind, Transfer, schedule};
@@ -84,7 +85,7 @@ pub(crate) async fn play(
     share: Share,
     start: Instant,
 ) -> Result<Record> {
-    play_at_fronts(workload, estate, (gateways, &[]), share, start).await
+    play_at_fronts(workload, estate, (gateways, &[]), (share, &Shunned::default()), start).await
 }
 
 /// The same, if `gateways` are front ones. The `others` get the requests that name no client.
@@ -92,30 +93,33 @@ pub(crate) async fn play_at_fronts(
     workload: Workload,
     estate: &Estate,
     (gateways, others): (&[String], &[String]),
-    share: Share,
+    (share, shunned): (Share, &Shunned),
     start: Instant,
 ) -> Result<Record> {
     let client = Client::new(&gateways[0]);
     let mine = share.of(&workload, estate).into_iter();
     let balancer = share.retries.then(|| Balancer::start(gateways));
-    // Clients know nothing of where data lives, so gateways simply take turns.
+    let others: Arc<[String]> = others.into();
     let job = |(transfer, turn): (Transfer, usize)| {
         let is_xet_pull =
             transfer.program.protocol() == Protocol::Xet && matches!(transfer.kind, Kind::Pull(_));
         let own_client = workload.shape.own_client && is_xet_pull;
-        let mut client = client.at(&gateways[turn % gateways.len()]);
+        let mut client = client.clone();
         if let Some(token) = transfer.credential.token(workload.seed) {
             client = client.token(&token);
         }
         let client = if own_client {
             client.in_new_process()
         } else {
-            client.in_process_behind_fronts(transfer.program, others)
+            let (others, shunned) = (others.clone(), shunned.clone());
+            client.in_process_behind_fronts(transfer.program, move || {
+                let any = || shunned.choose(&others, rand::random::<u32>() as usize);
+                (!others.is_empty()).then(|| others[any()].clone())
+            })
         };
-        let balancer = balancer.clone().map(|balancer| (balancer, turn));
-        Job { balancer, own_client, ..Job::new(transfer, estate, client) }
+        Job { balancer: balancer.clone(), own_client, ..Job::new((transfer, turn), estate, client) }
     };
-    play_jobs(workload, mine.map(job).collect(), start).await
+    play_jobs(workload, mine.map(job).collect(), (gateways, shunned), start).await
 }
 
 /// Plays the schedule's pulls against plain web servers, which all have the one file `reference`.
@@ -123,23 +127,31 @@ pub(crate) async fn play_reference(
     workload: Workload,
     estate: &Estate,
     (servers, reference): (&[String], &Arc<Checkpoint>),
-    share: Share,
+    (share, shunned): (Share, &Shunned),
     start: Instant,
 ) -> Result<Record> {
     let mine = share.of(&workload, estate).into_iter();
     let job = |(transfer, turn): (Transfer, usize)| {
-        let client = Client::new(&servers[turn % servers.len()]);
-        Job { reference: Some(reference.clone()), ..Job::new(transfer, estate, client) }
+        let client = Client::new(&servers[0]);
+        Job { reference: Some(reference.clone()), ..Job::new((transfer, turn), estate, client) }
     };
-    play_jobs(workload, mine.map(job).collect(), start).await
+    play_jobs(workload, mine.map(job).collect(), (servers, shunned), start).await
 }
 
-async fn play_jobs(workload: Workload, jobs: Vec<Job>, start: Instant) -> Result<Record> {
+async fn play_jobs(
+    workload: Workload,
+    jobs: Vec<Job>,
+    (servers, shunned): (&[String], &Shunned),
+    start: Instant,
+) -> Result<Record> {
     sleep_until(start).await;
     let mut running = JoinSet::new();
     let launch = async {
-        for job in jobs {
+        for mut job in jobs {
             sleep_until(start + job.transfer.start).await;
+            // Clients know nothing of where data lives, so servers simply take turns.
+            job.turn = shunned.choose(servers, job.turn);
+            job.repository = job.repository.at(&servers[job.turn]);
             // Only a push is needed again. A pull's connections are closed with it.
             running.spawn(async move {
                 let sample = job.run(start).await;
@@ -165,8 +177,10 @@ async fn play_jobs(workload: Workload, jobs: Vec<Job>, start: Instant) -> Result
 struct Job {
     transfer: Transfer,
     repository: Repository,
-    /// If the transfer is retried: where, and the number of the gateway that is tried first.
-    balancer: Option<(Balancer, usize)>,
+    /// Decides which gateway is tried first.
+    turn: usize,
+    /// Present if the transfer is retried.
+    balancer: Option<Balancer>,
     checkpoint: Arc<Checkpoint>,
     in_backlog: bool,
     is_private: bool,
@@ -177,13 +191,14 @@ struct Job {
 }
 
 impl Job {
-    fn new(transfer: Transfer, estate: &Estate, client: Client) -> Self {
+    fn new((transfer, turn): (Transfer, usize), estate: &Estate, client: Client) -> Self {
         let model = &estate.models[transfer.model];
         let checkpoint = model.versions.get(transfer.version).cloned();
         let new = || Arc::new(model.chain.version(transfer.version as u32).build());
         Self {
             checkpoint: checkpoint.unwrap_or_else(new),
             repository: client.model(&model.id),
+            turn,
             balancer: None,
             in_backlog: model.in_backlog,
             is_private: model.is_private,
@@ -284,10 +299,10 @@ impl Job {
         repository: &Repository,
         transfer: impl Fn(Repository) -> F,
     ) -> lab_driver::Result<Outcome> {
-        let Some((balancer, first)) = &self.balancer else {
+        let Some(balancer) = &self.balancer else {
             return transfer(repository.clone()).await;
         };
-        Ok(balancer.insist(*first, |url| transfer(repository.at(url))).await)
+        Ok(balancer.insist(self.turn, |url| transfer(repository.at(url))).await)
     }
 }
 

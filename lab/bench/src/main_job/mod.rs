@@ -13,6 +13,7 @@ mod lateness;
 pub(crate) mod load;
 mod machines;
 pub(crate) mod operate;
+mod preference;
 mod push_times;
 pub(crate) mod record;
 mod report;

@@ -99,7 +99,8 @@ impl Cluster {
         if cluster.tls().is_some_and(|tls| !tls.ca.exists()) {
             certificates::create(&cluster.run_file(""))?;
         }
-        for cell in 0..cluster.plan.cells {
+        // A machine that runs no daemon need not have Ceph's files.
+        for cell in (0..cluster.plan.cells).filter(|_| cluster.daemons_here().next().is_some()) {
             cluster.cell(cell).write_configuration()?;
         }
         fs::write(cluster.run_file("plan.json"), serde_json::to_vec(&cluster.plan)?)?;

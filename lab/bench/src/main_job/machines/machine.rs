@@ -22,6 +22,7 @@ use crate::build::Build;
 use crate::main_job::estate::Estate;
 use crate::main_job::load::{Share, play_at_fronts, play_reference};
 use crate::main_job::operate::{observe, operate, prepare_without_waiting, verify, watch};
+use crate::main_job::preference::{Shunned, probe_for_ever};
 use crate::main_job::record::Record;
 use crate::main_job::report::Report;
 use crate::main_job::workload::{CHECK_SETTING, CLUSTER_PARTITIONS, Workload};
@@ -262,7 +263,12 @@ impl Machine {
                 join_all(run.faults.iter().map(|it| it.inflict(place, workload, start)));
             inflicted.await.into_iter().collect::<Result<()>>().map(|()| Record::new(workload))
         };
-        let parts = tokio::join!(self.play_users(setting, turn, start), operator, used, faults);
+        let shunned = Shunned::default();
+        let users = self.play_users(setting, (turn, &shunned), start);
+        let parts = tokio::select! {
+            parts = async { tokio::join!(users, operator, used, faults) } => parts,
+            Err(error) = self.balance(setting, &shunned), if !run.is_blind => return Err(error),
+        };
         let note = |error| Record {
             notes: vec![format!("{machine}: {error:#}")],
             ..Record::new(workload)
@@ -270,8 +276,23 @@ impl Machine {
         Ok(<[Result<Record>; 4]>::from(parts).map(|part| part.unwrap_or_else(note)).into())
     }
 
+    /// This machine's part in finding the gateways that are not prompt. nginx avoids theirs too.
+    async fn balance(&self, setting: &Setting, shunned: &Shunned) -> Result<()> {
+        if self.holder.is_none() {
+            return shunned.follow_for_ever(address_of(&self.args.machine)?).await;
+        }
+        let listeners = self.layout.load.iter().chain(&self.layout.pushers);
+        let listeners: Vec<_> = listeners.map(|it| address_of(it)).collect::<Result<_>>()?;
+        probe_for_ever(&setting.gateways, &listeners).await
+    }
+
     /// The load machines that are present share all the transfers.
-    async fn play_users(&self, setting: &Setting, turn: &Turn, start: Instant) -> Result<Record> {
+    async fn play_users(
+        &self,
+        setting: &Setting,
+        (turn, shunned): (&Turn, &Shunned),
+        start: Instant,
+    ) -> Result<Record> {
         let Setting { run, workload, estate, .. } = setting;
         let (machine, layout) = (&self.args.machine, &self.layout);
         let retries = run.has_outside_faults || !run.faults.is_empty();
@@ -292,11 +313,12 @@ impl Machine {
         ensure!(!gateways.is_empty(), "no gateway is present");
         let mut record = if run.kind == Kind::Nginx {
             let reference = Arc::new(servers::reference());
-            play_reference(*workload, estate, (gateways, &reference), share, start).await?
+            play_reference(*workload, estate, (gateways, &reference), (share, shunned), start)
+                .await?
         } else {
             let are_fronts = *gateways != setting.for_pushes;
             let others = if are_fronts { &setting.for_pushes[..] } else { &[] };
-            play_at_fronts(*workload, estate, (gateways, others), share, start).await?
+            play_at_fronts(*workload, estate, (gateways, others), (share, shunned), start).await?
         };
         let named = layout.gateways.iter().map(|it| Ok((address_of(it)?.to_string(), it)));
         let names: BTreeMap<_, _> = named.collect::<Result<_>>()?;

@@ -30,6 +30,8 @@ pub(super) struct Run {
     pub(super) own_client: bool,
     /// Whether every gateway gets pulls and pushes alike, whatever the layout says.
     pub(super) no_fronts: bool,
+    /// Whether the load balancer ignores `/health/prompt`.
+    pub(super) is_blind: bool,
     /// Processes that are killed or frozen meanwhile. Clients then retry.
     pub(super) faults: Vec<Fault>,
     /// Whether someone else causes faults meanwhile. Clients then retry too.
@@ -55,6 +57,7 @@ impl FromStr for Run {
             hot_file: false,
             own_client: false,
             no_fronts: false,
+            is_blind: false,
             faults: Vec::new(),
             has_outside_faults: false,
             verifies: false,
@@ -67,6 +70,7 @@ impl FromStr for Run {
                 ("nginx", _) => run.kind = Kind::Nginx,
                 ("idle", _) => run.kind = Kind::Idle,
                 ("no-fronts", _) => run.no_fronts = true,
+                ("blind", _) => run.is_blind = true,
                 ("own-client", _) => run.own_client = true,
                 ("outside-faults", _) => run.has_outside_faults = true,
                 ("verify", _) => run.verifies = true,
