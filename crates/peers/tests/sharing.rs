@@ -12,7 +12,7 @@ use tessera_accounts::Signer;
 use tessera_cache::{BlockCache, Span};
 use tessera_metadata::Metadata;
 use tessera_objects::{Cell, ObjectKey, Objects};
-use tessera_peers::{Gateway, Peers, routes};
+use tessera_peers::{Content, Direct, Gateway, Peers, Steering, routes};
 use tokio::net::TcpListener;
 
 const OBJECT_BYTES: u64 = 300_000;
@@ -112,4 +112,37 @@ async fn a_keeper_that_sends_only_headers_is_waited_for_once() {
     assert_ne!(ASKED.swap(0, Ordering::Relaxed), 0);
     assert_reads_everything(&caches[0]).await;
     assert_eq!(ASKED.load(Ordering::Relaxed), 0);
+}
+
+#[tokio::test]
+async fn a_download_that_must_stay_uses_keepers_only_once_others_want_the_same_bytes() {
+    let signer = Signer::open(&Metadata::in_memory(1)).await.unwrap();
+    let all = [0, 1, 2, 3].map(|number| {
+        let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let (name, probes) = (format!("http://{number}"), socket.local_addr().unwrap());
+        let peers = Peers::new(&name, signer.clone()).unwrap();
+        let steering = Steering::new(peers.clone(), name.clone(), None, |_| false);
+        steering.answer_probes(socket, || true, |(), _| {}).unwrap();
+        let direct = Some(Direct { url: name.clone(), probes });
+        (Gateway { url: name.clone(), name, direct }, peers, steering)
+    });
+    all[0].1.update(all.iter().map(|it| it.0.clone()));
+    let (here, content) = (&all[0].2, Content { similar: 1, file: 2, stretch: 0, bytes: 16 << 20 });
+    let begin_elsewhere =
+        |content| Vec::from_iter(all[1..].iter().map(|it| it.2.begin(content, false)));
+
+    let _of_another_file = begin_elsewhere(Content { file: 3, ..content });
+    assert!(!here.keep_here(content).await.is_crowded);
+    let _crowd = begin_elsewhere(content);
+    // On a busy machine, answers can be too late for their round.
+    let seen = async {
+        loop {
+            let choice = here.keep_here(content).await;
+            assert_eq!(choice.elsewhere, None);
+            if choice.is_crowded {
+                break;
+            }
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(60), seen).await.unwrap();
 }

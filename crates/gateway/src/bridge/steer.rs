@@ -109,7 +109,7 @@ impl Steerable {
         let choice = match self.uri.query().filter(|_| !steering.is_front()) {
             Some(STEERED) => Choice { elsewhere: None, is_crowded: false },
             Some(STEERED_IN_A_CROWD) => Choice { elsewhere: None, is_crowded: true },
-            _ if self.must_stay => Choice { elsewhere: None, is_crowded: false },
+            _ if self.must_stay => Box::pin(steering.keep_here(content)).await,
             _ => {
                 let (sampler, file, range) = (hub.clone(), ticket.clone(), range.clone());
                 let samples = Box::pin(async move { sampler.sample_chunks(&file, range).await });
@@ -126,10 +126,7 @@ impl Steerable {
             ));
         }
         let download = steering.begin(content, choice.is_crowded);
-        // Such a client is served wherever it arrives, so only keepers can spare its fetches.
-        let shares =
-            if self.must_stay { Arc::new(true.into()) } else { download.is_crowded.clone() };
-        let source = read(Some(shares)).await?;
+        let source = read(Some(download.is_crowded.clone())).await?;
         Ok(Served::Here(source.inspect(move |_| _ = &download).boxed()))
     }
 }

@@ -147,6 +147,14 @@ impl Steering {
         self.room.lock().filter(|(at, _)| at.elapsed() < ROOM_KNOWN_FOR).map(|(_, room)| room)
     }
 
+    /// For a download whose client cannot be redirected. Such clients arrive at every gateway, so
+    /// before a long one the others are asked whether it is part of a crowd.
+    pub async fn keep_here(&self, content: Content) -> Choice {
+        let is_crowded = content.bytes >= FRONT_SHORT_BYTES
+            && self.choose::<()>(content, async { Vec::new() }, || None).await.is_crowded;
+        Choice { elsewhere: None, is_crowded }
+    }
+
     /// Chooses a gateway for a download, of which `samples` gives some chunks. If it is another,
     /// it is sent what `knowledge` then returns, and for how long that may be trusted.
     pub async fn choose<H: Serialize>(

@@ -130,3 +130,16 @@ async fn a_gateway_at_a_dead_ones_address_does_not_answer_for_it() -> Result<()>
     }
     Ok(())
 }
+
+/// Which answer it is depends on this machine's host.
+#[tokio::test]
+async fn a_gateway_tells_anyone_whether_it_is_prompt() -> Result<()> {
+    let node = lab_cluster::Node::options().start().await?;
+    let answer = crate::get(&format!("{}/health/prompt", node.url))?.send().await?;
+    let (status, text) = (answer.status().as_u16(), answer.text().await?);
+    assert!(
+        status == 200 && text == "prompt\n" || status == 503 && text.contains("host"),
+        "{text}"
+    );
+    Ok(())
+}
