@@ -293,6 +293,36 @@ paths:
       responses:
         "200": { description: Done }
         default: { $ref: "#/components/responses/Error" }
+  /api/undelete/{name}:
+    parameters:
+      - { name: name, in: path, required: true, schema: { type: string }, example: models/ada/llama }
+    get:
+      summary: When a repository was deleted, or else its purged files that can be brought back
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  deleted_at: { type: [integer, "null"] }
+                  files:
+                    type: array
+                    items:
+                      type: object
+                      properties: { sha256: { type: string }, size: { type: integer }, path: { type: [string, "null"] }, purged_at: { type: integer } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      summary: Bring back these files, or without `files` the repository
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, properties: { files: { type: array, maxItems: 50, items: { type: string } } } } } }
+      responses:
+        "200":
+          description: Done. A repository's blocked files stay behind
+          content: { application/json: { schema: { type: object, properties: { blocked: { type: array, items: { type: string } } } } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/quotas:
     get:
       summary: List the quotas, each with an estimate of its use

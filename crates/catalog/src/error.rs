@@ -68,6 +68,12 @@ pub enum Error {
 
     #[error("repository {} already exists", .0.owner_and_name())]
     RepositoryExists(RepositoryName),
+    #[error("repository {} exists: it has not been deleted, or its name was used again", .0.owner_and_name())]
+    NameInUse(RepositoryName),
+    #[error("repository {} cannot be brought back: its grace is over, or it was renamed, a bucket, or not yet migrated", .0.owner_and_name())]
+    BeyondRecall(RepositoryName),
+    #[error("a collection has overtaken this undelete, and nothing came back: run it again")]
+    UndeleteOvertaken,
     #[error("{0} already exists")]
     RefExists(RefName),
     #[error("the branch has moved on to {0}: commit again with that as the parent")]
@@ -111,6 +117,8 @@ impl Error {
             | Self::RefExists(_)
             | Self::StaleParent(_)
             | Self::Abandoned => ErrorKind::Conflict,
+            Self::BeyondRecall(_) => ErrorKind::NotFound,
+            Self::NameInUse(_) | Self::UndeleteOvertaken => ErrorKind::Conflict,
             Self::Contended => ErrorKind::Retry,
             Self::BrokenHistory => ErrorKind::Corrupt,
             Self::Metadata(error) => error.kind(),

@@ -150,14 +150,25 @@ impl Catalog {
         to: RepositoryId,
         wanted: impl Fn(&Key<R>) -> bool,
     ) -> Result<()> {
+        self.copy_table_if(&Transaction::new(to.partition()), from, to, wanted).await
+    }
+
+    /// Copies records in batches, of which each has these `conditions`.
+    pub(crate) async fn copy_table_if<R: Record + Send + 'static>(
+        &self,
+        conditions: &Transaction,
+        from: RepositoryId,
+        to: RepositoryId,
+        wanted: impl Fn(&Key<R>) -> bool,
+    ) -> Result<()> {
         let mut records = self.metadata.scan_all(from.key::<R>());
-        let mut batch = Transaction::new(to.partition());
+        let mut batch = conditions.clone();
         while let Some((key, record)) = records.try_next().await? {
             if wanted(&key) {
                 batch.put(&to.key().with(&key.suffix()[from.as_bytes().len()..]), &record.value);
             }
             if is_half_full(&batch) {
-                let full = std::mem::replace(&mut batch, Transaction::new(to.partition()));
+                let full = std::mem::replace(&mut batch, conditions.clone());
                 self.commit_while_alive(to, full).await?;
             }
         }

@@ -42,6 +42,7 @@ mod revision;
 mod squash;
 mod tag_message;
 mod tree;
+mod undelete;
 
 use std::sync::Arc;
 
@@ -79,6 +80,7 @@ pub use retention::{Retention, StandingRule};
 pub use revision::{Conventions, DEFAULT_BRANCH, FewestDigits, TagObject};
 pub use tag_message::TagMessage;
 pub use tree::{Edit, Entry, File, Tree, TreeId};
+pub use undelete::Deleted;
 
 /// How often a read-then-write is tried while others keep getting in between.
 const MAX_ATTEMPTS: u32 = 32;

@@ -20,7 +20,7 @@ const POLL: Duration = Duration::from_millis(50);
 
 /// Written as an heir gets its name. It is never cleared, since it alone says how the rename ended.
 #[derive(Serialize, Deserialize)]
-struct Inherited(RepositoryId);
+pub(crate) struct Inherited(pub(crate) RepositoryId);
 
 impl Record for Inherited {
     const TABLE: &'static str = "renamed-from";
@@ -78,7 +78,7 @@ impl Catalog {
         self.create_with(name, heir, fenced.private, inherit).await.map(drop)
     }
 
-    /// The incarnation whose place this one took in a rename.
+    /// The incarnation whose place this one took in a rename or an undelete.
     pub async fn renamed_from(&self, id: RepositoryId) -> Result<Option<RepositoryId>> {
         Ok(self.metadata.get(&id.key::<Inherited>()).await?.map(|it| it.value.0))
     }

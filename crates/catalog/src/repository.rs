@@ -400,7 +400,10 @@ impl Catalog {
             let seen = seen.ok_or_else(|| repository.not_found())?;
             let mut record = seen.record.clone();
             change(&mut record);
-            let transaction = self.replacing(&seen.name, Some(&seen), &record);
+            let mut transaction = self.replacing(&seen.name, Some(&seen), &record);
+            if record.deleted {
+                self.allow_undelete(&mut transaction, &seen).await?;
+            }
             if self.metadata.commit(transaction).await?.is_committed() {
                 return Ok(());
             }

@@ -7,6 +7,9 @@
 //! be missing, so each also leaves a sign in the metadata: a root that is newer than the purge, or the
 //! epoch from which the log applies. A takeover by an earlier release left neither, so that release's
 //! entries count only if they are later than the records.
+//!
+//! A file's undelete is logged as an upload is. A repository's makes another incarnation, its heir, and a
+//! file then counts as removed only if the heir has lost it too.
 
 use std::collections::HashMap;
 use std::hash::Hash;
@@ -41,6 +44,8 @@ pub(crate) struct Fates {
     revived: HashMap<FileId, Moment>,
     revived_in_root: HashMap<FileId, Moment>,
     replaced: HashMap<FileId, Vec<Root>>,
+    /// Each with the epoch of its undelete. One that was never named has been deleted, or will be.
+    heirs: HashMap<RepositoryId, Vec<(RepositoryId, u64)>>,
     /// The times of the purges that uploads have undone.
     undone: Vec<(FileId, Timestamp)>,
     settled_before: u64,
@@ -70,6 +75,9 @@ impl Fates {
                 self.undone.push((file, at));
                 advance(&mut self.revived_in_root, file, logged.max(Moment { at, ..logged }))
             }
+            FileEvent::Undeleted(deleted, heir) => {
+                self.heirs.entry(deleted).or_default().push((heir, logged.epoch))
+            }
             FileEvent::Replaced(file, root) => {
                 advance(&mut self.revived, file, logged);
                 self.replaced.entry(file).or_default().push(root);
@@ -78,8 +86,16 @@ impl Fates {
     }
 
     /// The roots that uploads have given a file.
-    pub(crate) fn replacements(&self, file: FileId) -> &[Root] {
-        self.replaced.get(&file).map_or(&[], Vec::as_slice)
+    pub(crate) fn replacements(&self, file: FileId) -> Vec<&Root> {
+        let later = self.in_heirs(file, 0).flat_map(|file| self.replacements(file));
+        self.replaced.get(&file).into_iter().flatten().chain(later).collect()
+    }
+
+    fn in_heirs(&self, file: FileId, since_epoch: u64) -> impl Iterator<Item = FileId> {
+        let heirs = self.heirs.get(&file.repository).into_iter().flatten();
+        heirs
+            .filter(move |(_, epoch)| *epoch >= since_epoch)
+            .map(move |&(repository, _)| FileId { repository, ..file })
     }
 
     /// Each purge that was undone, by its time, unless the file is known to have been purged again.
@@ -97,6 +113,7 @@ impl Fates {
                 && removal.at > root.created
                 && (!removal.lacks_epoch || removal.at > self.date_of_records)
                 && self.revived.get(&file).is_none_or(|revival| removal > revival)
+                && self.in_heirs(file, removal.epoch).all(|file| self.was_removed(file, root))
         })
     }
 

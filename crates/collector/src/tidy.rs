@@ -8,8 +8,8 @@ use futures::TryStreamExt;
 use tessera_catalog::Pending;
 use tessera_metadata::{Key, MAX_OPERATIONS, Partition, Record, Transaction, Version, Versioned};
 use tessera_store::{
-    Expected, FileHashAlias, Grant, Importing, PartialImport, Pin, Purged, Purges, Recent,
-    RepositoryId, Retired, Returned, Root, SentPack,
+    Expected, FileHashAlias, Grant, Importing, PartialImport, Pin, Purged, Purges, Recallable,
+    Recent, Remains, RepositoryId, Retired, Returned, Root, SentPack,
 };
 
 use crate::Result;
@@ -34,12 +34,20 @@ impl Run<'_> {
                 self.collector.catalog.find(repository).await?;
                 continue;
             }
+            let mark = match retired.at.age() < self.options.grace {
+                true => self.metadata().get(&repository.key::<Recallable>()).await?,
+                false => None,
+            };
             if self.options.dry_run {
                 self.spared.lock().repositories.insert(repository);
+            } else if let Some(mark) = &mark {
+                // Its chunks' grace begins now, and runs alongside that of its records.
+                self.metadata().delete_all(repository.key::<Pin>()).await?;
+                self.store.turn_into_remains(repository, mark.version).await?;
             } else {
                 self.clear(repository, retired).await?;
             }
-            self.report.lock().cleared_repositories += 1;
+            self.report.lock().cleared_repositories += u64::from(mark.is_none());
         }
         Ok(())
     }
@@ -47,7 +55,10 @@ impl Run<'_> {
     /// An incarnation never comes back, so these deletes may land at any time.
     async fn clear(&self, repository: RepositoryId, retired: Retired) -> Result<()> {
         let metadata = self.metadata();
+        // This goes first, so that no undelete takes what is left for all (`models/undelete.pml`).
+        metadata.delete_all(repository.key::<Recallable>()).await?;
         futures::try_join!(
+            metadata.delete_all(repository.key::<Remains>()),
             metadata.delete_all(repository.key::<Pin>()),
             metadata.delete_all(repository.key::<SentPack>()),
             metadata.delete_all(repository.key::<Root>()),
@@ -117,6 +128,9 @@ impl Run<'_> {
         // An upload that is moving can outlast its timeout many times.
         let lifetime = self.options.upload_timeout.saturating_mul(7);
         self.drop_if(partition, |sent: &SentPack| sent.since.age() >= lifetime).await?;
+        let grace = self.options.grace;
+        self.drop_if(partition, |it: &Remains| it.purged_at.is_some_and(|at| at.age() >= grace))
+            .await?;
         self.forget_logged_drops(partition).await?;
         self.drop_if(partition, PartialImport::is_abandoned).await
     }

@@ -41,6 +41,7 @@ mod rename;
 mod repositories;
 mod revocation_log;
 mod sorted;
+mod undelete;
 mod unimported;
 mod upload;
 mod upload_parts;

@@ -115,6 +115,7 @@ impl Hub {
         );
         let others = files.iter().copied().filter(|it| !searched.objects.contains_key(it));
         let others: Vec<_> = others.collect();
+        self.store.keep_remains(repository.id, files).await?;
         fault::gate("purge-before-tombstones").await;
         let purged = self.purge_unshared(repository.id, searched).await;
         self.explain_by_deletion(&repository, purged).await?;

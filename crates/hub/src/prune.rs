@@ -111,7 +111,8 @@ impl Hub {
         occasion: Occasion,
     ) -> Result<Outdated> {
         // `migrate verify` imports a late commit first, and gives it a branch afterwards.
-        let only_reached = repository.is_from_the_hub() && self.may_still_import().await?;
+        let only_reached =
+            repository.as_on_the_hub().is_from_the_hub() && self.may_still_import().await?;
         let id = repository.id;
         let mut outdated = self.catalog.find_outdated(id, retention, only_reached).await?;
         for batch in Vec::from_iter(outdated.files.keys().copied()).chunks(ROOTS_AT_ONCE) {
@@ -143,6 +144,9 @@ impl Hub {
 
     async fn purge_outdated(&self, prune: Prune, taken: &mut Vec<OutdatedFile>) -> Result<()> {
         let Prune { repository, standing_rule, mut outdated } = prune;
+        self.store
+            .keep_remains(repository.id, &Vec::from_iter(outdated.files.keys().copied()))
+            .await?;
         let (mut last_progress, mut queue) = (Instant::now(), Queue::default());
         while !outdated.files.is_empty() {
             if last_progress.elapsed() >= LONGEST_RACING {

@@ -104,6 +104,7 @@ impl Hub {
             copy_files().await?;
             catalog.copy_history(old, new, &catalog.list_commits(old).await?).await?;
             catalog.copy_remainder(old, new).await?;
+            self.store.put_remains(new, &self.remains_of_purged(old).await?).await?;
             Ok(catalog.seed_copied_refs(new, &catalog.refs_to_copy(old).await?).await?)
         };
         copy.renewing(RENEWAL, Box::pin(repeat(copy_the_rest))).await?;

@@ -25,6 +25,7 @@ impl FormatLevel {
     /// - grants in the record of a repository that was salvaged or recovered
     /// - the prefixes by which a file is hashed while it is pushed, and packs that are sent as frames
     /// - pruning, which needs every commit to rewrite its fences, standing rules for it, and squashes
+    /// - deleted repositories that keep their records for the grace, and the log of their undeletes
     /// - blocked files, and those that a waiver of `missing-file` has given up
     /// - the signal of new orders, the list of nodes, and heartbeats outside the first partition
     /// - stamps on etcd's partitions, and with them reads from two members

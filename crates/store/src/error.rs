@@ -45,6 +45,10 @@ pub enum Error {
     NoRoot { sha256: Sha256 },
     #[error("the file with SHA-256 {sha256} was permanently deleted")]
     Purged { sha256: Sha256 },
+    #[error(
+        "the file with SHA-256 {sha256} cannot be brought back: it was not purged here, or its grace is over, or its chunks are damaged"
+    )]
+    Unrecoverable { sha256: Sha256 },
     #[error("an operator has blocked the file with SHA-256 {sha256}")]
     Blocked { sha256: Sha256 },
     #[error(
@@ -92,7 +96,10 @@ impl Error {
             | Self::NotGranted { .. }
             | Self::TooFragmented(_) => ErrorKind::Invalid,
             Self::Blocked { .. } => ErrorKind::Denied,
-            Self::NoRoot { .. } | Self::Purged { .. } | Self::Retired => ErrorKind::NotFound,
+            Self::NoRoot { .. }
+            | Self::Unrecoverable { .. }
+            | Self::Purged { .. }
+            | Self::Retired => ErrorKind::NotFound,
             Self::Spool(error) if error.kind() == io::ErrorKind::StorageFull => ErrorKind::Full,
             Self::Spool(_)
             | Self::SpoolFull

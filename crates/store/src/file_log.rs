@@ -37,6 +37,8 @@ pub enum FileEvent {
     /// The file was brought back from its purge of this time, in a root that holds its bytes. That
     /// root is not logged, so the purge still excuses the file's earlier chunks.
     RevivedInRoot(FileId, Timestamp),
+    /// The second incarnation was about to take the place of the first, which had been deleted.
+    Undeleted(RepositoryId, RepositoryId),
 }
 
 /// A place in the order of events. Clocks decide only within one epoch.
@@ -123,6 +125,11 @@ impl Store {
             Err(ObjectsError::Full) if tombstone.is_none() => Ok(()),
             written => Ok(written?),
         }
+    }
+
+    /// Logs that `heir` is about to take the place of a deleted incarnation.
+    pub async fn log_undelete(&self, deleted: RepositoryId, heir: RepositoryId) -> Result<()> {
+        Ok(self.log_entry(&[FileEvent::Undeleted(deleted, heir)], LASTING).await?)
     }
 
     /// Gives a file a root from the log. It takes no pin, so only a restore may call it, before any

@@ -24,7 +24,7 @@ impl Record for Purges {
 }
 
 /// The tombstone of a purged file. It keeps migration from importing the file again, and goes when
-/// a user uploads the file anew.
+/// a user uploads the file anew, or the operator undeletes it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Purged {
     /// When the file was purged.

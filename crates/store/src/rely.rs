@@ -69,7 +69,7 @@ pub(crate) struct Secured {
 }
 
 impl Secured {
-    fn unpinned(repository: RepositoryId, draft: &Draft) -> Self {
+    pub(crate) fn unpinned(repository: RepositoryId, draft: &Draft) -> Self {
         let (root, is_a_copy) = (draft.root.clone(), draft.is_a_copy);
         Self { repository, root, pins: Vec::new(), own_pin: None, is_a_copy, has_room: false }
     }

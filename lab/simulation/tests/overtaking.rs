@@ -2,7 +2,7 @@
 
 use lab_simulation::{
     Rival, failures_that_free_a_name, overtake_every_request, versions_kept_for_a_week,
-    wrong_prunes,
+    wrong_prunes, wrong_undeletes,
 };
 
 fn assert_answers_rightly(rival: Rival) {
@@ -76,4 +76,22 @@ fn a_prune_without_its_fences_is_caught() {
 #[test]
 fn a_prune_by_days_keeps_whatever_a_branch_had_in_those_days() {
     assert_eq!(versions_kept_for_a_week(), [vec![0, 1, 2, 3], vec![3], vec![]]);
+}
+
+#[test]
+fn a_file_is_undeleted_whole_or_not_at_all_whatever_races_it() {
+    assert_eq!(wrong_undeletes(None, true), [""; 0]);
+}
+
+#[test]
+fn a_repository_is_undeleted_whole_or_not_at_all_whatever_races_it() {
+    assert_eq!(wrong_undeletes(None, false), [""; 0]);
+}
+
+#[test]
+fn an_undelete_without_one_of_its_rules_is_caught() {
+    assert!(!wrong_undeletes(Some("BUG_UNDELETE_UNPINNED"), true).is_empty());
+    for bug in ["BUG_REMAINS_BEFORE_ROOTS", "BUG_NAMED_THOUGH_CLEARED"] {
+        assert!(!wrong_undeletes(Some(bug), false).is_empty(), "{bug}");
+    }
 }

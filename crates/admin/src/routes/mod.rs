@@ -11,6 +11,7 @@ pub mod quotas;
 pub mod slow;
 pub mod status;
 pub mod tokens;
+pub mod undelete;
 
 mod estate;
 pub mod grants;
@@ -46,6 +47,7 @@ impl Admin {
             .merge(slow::routes())
             .merge(status::routes())
             .merge(tokens::routes())
+            .merge(undelete::routes())
             .merge(grants::routes())
             .route_layer(middleware::from_fn_with_state(self.clone(), guard::operators_only));
 

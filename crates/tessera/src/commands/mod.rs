@@ -27,6 +27,7 @@ mod slow;
 mod status;
 mod take_over;
 mod token;
+mod undelete;
 
 use anyhow::Result;
 use clap::ArgMatches;
@@ -47,6 +48,7 @@ pub(crate) enum Command {
     Slow(slow::Args),
     Migrate(migrate::Args),
     Gc(gc::Args),
+    Undelete(undelete::Args),
     Check(check::Args),
     Scrub(scrub::Args),
     Token(token::Args),
@@ -76,6 +78,7 @@ impl Command {
             Self::Slow(args) => slow::run(args, output).await,
             Self::Migrate(args) => migrate::run(args, output).await,
             Self::Gc(args) => gc::run(args, output).await,
+            Self::Undelete(args) => undelete::run(args, output).await,
             Self::Check(args) => check::run(args, output).await,
             Self::Scrub(args) => scrub::run(args, output).await,
             Self::Token(args) => token::run(args, output).await,

@@ -112,7 +112,7 @@ fn describe(report: &Report) -> String {
     let verb = if report.dry_run { "Would purge" } else { "Purged" };
     let files = format!("{} files of {}", report.files.len(), units::bytes(report.logical_bytes));
     let space = match (report.freed_bytes.map(units::bytes), report.freed_is_upper_bound) {
-        (None, _) => "Collection frees their space after the grace.".to_owned(),
+        (None, _) => "Until the grace is over, an operator can undelete them.".to_owned(),
         (Some(bytes), false) => format!("Collection would then free about {bytes}."),
         (Some(bytes), true) => {
             format!("That would free up to {bytes}, or less if other repositories share chunks.")

@@ -12,6 +12,7 @@ mod runbooks;
 mod sharing;
 mod small_files;
 mod trash;
+mod undeleting;
 
 use std::fs;
 use std::path::{Path, PathBuf};

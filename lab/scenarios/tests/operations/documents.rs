@@ -184,6 +184,7 @@ async fn every_route_needs_the_token_and_answers_as_specified() -> Result<()> {
             "/api/quotas/{account}" => json!({"limit_bytes": 1}),
             "/api/prune/{name}" => json!({"rule": {"keep_last": 1}, "dry_run": true}),
             "/api/prune-rule/{name}" => json!({"keep_last": 1}),
+            "/api/undelete/{name}" => json!({"files": []}),
             "/api/cells" => json!({"order": "weight", "cell": 0, "weight": 50}),
             "/api/tokens" | "/api/keys" => json!({"user": "ada"}),
             "/api/migration/start" => json!({"goal": "switch"}),

@@ -11,6 +11,7 @@ mod restores;
 mod root;
 mod scheduled;
 mod starting;
+mod undeletes;
 
 use std::path::PathBuf;
 use std::process::Stdio;

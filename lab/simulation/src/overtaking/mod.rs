@@ -7,6 +7,7 @@ mod history;
 mod pruning;
 pub(crate) mod requests;
 mod scene;
+mod undeleting;
 mod withdrawals;
 
 use std::fmt;
@@ -22,6 +23,7 @@ pub use self::pruning::{versions_kept_for_a_week, wrong_prunes};
 use self::requests::{Answer, Request};
 pub use self::scene::Rival;
 use self::scene::{Beginning, Scene};
+pub use self::undeleting::wrong_undeletes;
 pub use self::withdrawals::failures_that_free_a_name;
 use crate::node::Node;
 use crate::schedule::enter;

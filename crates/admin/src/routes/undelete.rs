@@ -1,0 +1,99 @@
+//! Bringing back purged files and deleted repositories.
+
+use axum::extract::{Path, State};
+use axum::routing::get;
+use axum::{Json, Router};
+use serde::{Deserialize, Serialize};
+use tessera_chunking::Sha256;
+use tessera_hub::{Error as HubError, hold};
+use tessera_runtime::{ErrorKind, Timestamp};
+
+use crate::{Admin, Error, Result};
+
+/// What can still be brought back under one name.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Recoverable {
+    /// When the repository was deleted, if it was. Its purged files are listed once it is back.
+    pub deleted_at: Option<Timestamp>,
+    /// Its purged files, in the order in which they went.
+    pub files: Vec<PurgedFile>,
+}
+
+/// One of those.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PurgedFile {
+    /// The hash of its bytes.
+    pub sha256: Sha256,
+    /// Its length in bytes.
+    pub size: u64,
+    /// A path that it had, if a ref reaches one.
+    pub path: Option<String>,
+    /// When it went.
+    pub purged_at: Timestamp,
+}
+
+/// What to bring back.
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NewUndelete {
+    /// Purged files. If this is left out, it is the repository.
+    pub files: Option<Vec<Sha256>>,
+}
+
+impl NewUndelete {
+    /// The most files in one request. An entry of the audit log has room for all of them.
+    pub const MAX_FILES: usize = 50;
+}
+
+/// What stayed behind.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Undeleted {
+    /// The repository's blocked files, which now count as purged.
+    pub blocked: Vec<Sha256>,
+}
+
+pub(super) fn routes() -> Router<Admin> {
+    Router::new().route("/api/undelete/{*name}", get(list).post(undelete))
+}
+
+async fn list(State(admin): State<Admin>, Path(name): Path<String>) -> Result<Json<Recoverable>> {
+    let name = name.parse()?;
+    if admin.catalog.lookup(&name).await?.is_some_and(|found| found.deleted) {
+        let deleted_at = Some(admin.catalog.find_deleted(&name).await?.at);
+        return Ok(Json(Recoverable { deleted_at, files: Vec::new() }));
+    }
+    let (repository, mut remains) = admin.hub.purged_files(&name).await?;
+    remains.sort_by_key(|it| it.purged_at);
+    let hashes = Vec::from_iter(remains.iter().map(|it| it.sha256));
+    let mut paths = hold(|| admin.catalog.paths_of(repository.id, &hashes)).await?;
+    let files = remains.into_iter().map(|it| PurgedFile {
+        sha256: it.sha256,
+        size: it.root.size,
+        path: paths.remove(&it.sha256).map(|(_, path)| path),
+        purged_at: it.purged_at.unwrap_or_default(),
+    });
+    Ok(Json(Recoverable { deleted_at: None, files: files.collect() }))
+}
+
+async fn undelete(
+    State(admin): State<Admin>,
+    Path(name): Path<String>,
+    Json(NewUndelete { files }): Json<NewUndelete>,
+) -> Result<Json<Undeleted>> {
+    let (hub, name) = (&admin.hub, name.parse()?);
+    let outcome = match files {
+        None => Box::pin(hub.undelete(&name)).await,
+        Some(files) if files.len() > NewUndelete::MAX_FILES => {
+            let limit = format!("one request brings back at most {} files", NewUndelete::MAX_FILES);
+            return Err(Error::new(ErrorKind::Invalid, limit));
+        }
+        Some(files) => Box::pin(hub.undelete_files(&name, &files)).await.map(|()| Vec::new()),
+    };
+    match outcome {
+        // A block or a quota is in the way. A 401 would blame the operator's token.
+        Err(HubError::Store(error)) if error.kind() == ErrorKind::Denied => {
+            Err(Error::new(ErrorKind::Conflict, error))
+        }
+        outcome => Ok(Json(Undeleted { blocked: outcome? })),
+    }
+}

@@ -1,0 +1,106 @@
+//! Gives the records and the name of a deleted incarnation to a new one (`models/undelete.pml`).
+//!
+//! The deleted one never comes back, since late writers, collectors and old URLs all rely on that.
+//!
+//! Invariant (saved): the copy is named on condition of the name's tombstone, and of the mark that the
+//! collector removes before it clears anything. So the name has not been used since, and the copy is whole.
+
+use tessera_metadata::{Error as MetadataError, FormatLevel, Transaction, Version};
+use tessera_runtime::{Timestamp, fault};
+use tessera_store::{Recallable, RepositoryId, Retired};
+
+use crate::rename::Inherited;
+use crate::{
+    Acknowledged, AppliedAnew, Catalog, DroppedCommit, EarlyPurge, Error, ExpectedReturn,
+    ForwardedCommit, ImportedRef, LateCommit, MissingFile, Pending, PinnedCommit, Ref, RefChange,
+    RefsWritten, Repository, RepositoryName, RepositoryRecord, Result, RevivedRef, Spoiled,
+    TagMessage,
+};
+
+/// A deleted repository that could be brought back when it was read.
+pub struct Deleted {
+    /// Its name's record.
+    pub tombstone: Repository,
+    /// When it was deleted.
+    pub at: Timestamp,
+    mark: Version,
+}
+
+impl Deleted {
+    fn while_whole(&self) -> Transaction {
+        let mut transaction = Transaction::new(self.tombstone.id.partition());
+        if !fault::planted("BUG_NAMED_THOUGH_CLEARED") {
+            transaction.require(&self.tombstone.id.key::<Recallable>(), Some(self.mark));
+        }
+        transaction
+    }
+}
+
+impl Catalog {
+    /// Makes a `deletion` leave the repository's records for the grace. A collector of format level one
+    /// would clear them all the same.
+    pub(crate) async fn allow_undelete(
+        &self,
+        deletion: &mut Transaction,
+        of: &Repository,
+    ) -> Result<()> {
+        if of.authority.is_switched()
+            && self.metadata.has_format(FormatLevel::TWO).await?
+            && !self.has_keys(&of.name, of.id).await?
+        {
+            deletion.put(&of.id.key(), &Recallable);
+        }
+        Ok(())
+    }
+
+    /// The last repository of this name, unless it is alive or beyond recall.
+    pub async fn find_deleted(&self, name: &RepositoryName) -> Result<Deleted> {
+        let found = self.lookup(name).await?;
+        let tombstone = found.ok_or_else(|| Error::RepositoryNotFound(name.clone()))?;
+        if !tombstone.deleted {
+            return Err(Error::NameInUse(tombstone.name));
+        }
+        let keys = (tombstone.id.key::<Retired>(), tombstone.id.key::<Recallable>());
+        let (Some(retired), Some(mark)) = self.metadata.get_together(keys).await? else {
+            return Err(Error::BeyondRecall(tombstone.name));
+        };
+        Ok(Deleted { tombstone, at: retired.value.at, mark: mark.version })
+    }
+
+    /// Gives the pending incarnation `to` all but the files. No lost write of a ref can land once it is named.
+    pub async fn copy_deleted(&self, deleted: &Deleted, to: RepositoryId) -> Result<()> {
+        let (from, conditions) = (deleted.tombstone.id, deleted.while_whole());
+        self.copy_history(from, to, &self.list_commits(from).await?).await?;
+        macro_rules! copy {
+            ($($table:ty),+) => {
+                $(Box::pin(self.copy_table_if::<$table>(&conditions, from, to, |_| true)).await?;)+
+            };
+        }
+        copy!(Ref, TagMessage, Spoiled);
+        // Without these, `migrate verify` would take all that the legacy hub has for late writes.
+        copy!(ImportedRef, RefsWritten, RefChange, RevivedRef, Acknowledged, AppliedAnew);
+        copy!(ForwardedCommit, LateCommit, PinnedCommit, DroppedCommit);
+        copy!(EarlyPurge, ExpectedReturn, MissingFile);
+        Ok(())
+    }
+
+    /// Gives that incarnation the name and the settings of the deleted one. Safe to repeat.
+    pub async fn name_undeleted(&self, deleted: &Deleted, id: RepositoryId) -> Result<()> {
+        let Deleted { tombstone: old @ Repository { name, .. }, .. } = deleted;
+        let record = RepositoryRecord { id, deleted: false, ..old.record.clone() };
+        let mut transaction = self.replacing(name, Some(old), &record);
+        transaction.include(&deleted.while_whole());
+        self.store.require_alive(&mut transaction, id);
+        transaction.delete(&old.id.key::<Recallable>());
+        transaction.delete(&id.key::<Pending>());
+        transaction.put(&id.key(), &Inherited(old.id));
+        let outcome = self.metadata.commit(transaction).await.map_err(MetadataError::repeatable)?;
+        if outcome.is_committed() || self.renamed_from(id).await?.is_some() {
+            return Ok(());
+        }
+        match self.find_deleted(name).await?.tombstone.id == old.id {
+            true => Err(Error::UndeleteOvertaken),
+            false => Err(Error::BeyondRecall(name.clone())),
+        }
+    }
+}

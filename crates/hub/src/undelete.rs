@@ -1,0 +1,130 @@
+//! Brings back purged files and deleted repositories. It checks nobody's rights, so only the operator's API may call it.
+//!
+//! A repository comes back as a duplicate is made: a pending incarnation is filled, and is named last.
+//!
+//! Invariant (saved): the file log leads from the old incarnation to the new one before that is named. So no
+//! restore takes the deletion as an excuse for a file that it cannot read.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use tessera_catalog::{Deleted, Error as CatalogError, Pending, Repository, RepositoryName};
+use tessera_chunking::Sha256;
+use tessera_runtime::{Timestamp, fault};
+use tessera_store::{Blocked, Error as StoreError, Purged, Remains, RepositoryId, Root};
+
+use crate::concurrent_delete::says_retired;
+use crate::pending_copy::{PendingCopy, repeat};
+use crate::{Error, Hub, Result, hold};
+
+const FILES_AT_ONCE: usize = 8;
+
+impl Hub {
+    /// A repository, and the files that were purged from it and are not yet forgotten.
+    pub async fn purged_files(&self, name: &RepositoryName) -> Result<(Repository, Vec<Remains>)> {
+        let found = hold(|| self.catalog.lookup(name)).await?.filter(|it| !it.deleted);
+        let repository = found.ok_or_else(|| CatalogError::RepositoryNotFound(name.clone()))?;
+        if !repository.authority.is_switched() {
+            return Err(Error::NotYetSwitched(repository.name));
+        }
+        if hold(|| self.catalog.has_keys(name, repository.id)).await? {
+            return Err(CatalogError::OnlyKeys.into());
+        }
+        let remains = hold(|| self.remains_of_purged(repository.id)).await?;
+        Ok((repository, remains))
+    }
+
+    pub(crate) async fn remains_of_purged(&self, repository: RepositoryId) -> Result<Vec<Remains>> {
+        let remains = self.store.remains(repository).await?;
+        let files = Vec::from_iter(remains.iter().map(|it| it.sha256));
+        let remains = remains.into_iter().zip(self.store.purged(repository, &files).await?);
+        Ok(remains.filter_map(|(remains, is_purged)| is_purged.then_some(remains)).collect())
+    }
+
+    /// Brings these files back, unless they are there. If one is blocked, forgotten or over the quota, none
+    /// comes back. After any other failure some may have, and it can be repeated.
+    pub async fn undelete_files(&self, name: &RepositoryName, files: &[Sha256]) -> Result<()> {
+        let (repository, remains) = self.purged_files(name).await?;
+        let (id, mut others) = (repository.id, BTreeSet::from_iter(files));
+        let wanted = remains.into_iter().filter(|it| others.remove(&it.sha256));
+        let roots = Vec::from_iter(wanted.map(|it| (it.sha256, it.root)));
+        let undelete = async {
+            if let Some(&sha256) = hold(|| self.blocked_among(id, files)).await?.first() {
+                return Err(StoreError::Blocked { sha256 }.into());
+            }
+            for sha256 in others {
+                let root = hold(|| self.store.root(id, sha256)).await?;
+                root.ok_or(StoreError::Unrecoverable { sha256: *sha256 })?;
+            }
+            self.revive_all(id, &roots).await
+        };
+        self.explain_by_deletion(&repository, undelete.await).await
+    }
+
+    async fn blocked_among(&self, id: RepositoryId, files: &[Sha256]) -> Result<Vec<Sha256>> {
+        let keys = Vec::from_iter(files.iter().map(|file| Blocked::key(id.partition(), file)));
+        let entries = self.store.metadata().get_many(&keys).err_into::<StoreError>().await?;
+        Ok(entries.into_iter().flatten().map(|entry| entry.value.sha256).collect())
+    }
+
+    async fn revive_all(&self, id: RepositoryId, roots: &[(Sha256, Root)]) -> Result<()> {
+        let sizes = Vec::from_iter(roots.iter().map(|(sha256, root)| (root.size, Some(*sha256))));
+        hold(|| self.store.require_room(id, &sizes)).await?;
+        let revive = |place: usize| {
+            let (sha256, root) = &roots[place];
+            Box::pin(hold(move || self.store.revive(id, sha256, root)))
+        };
+        stream::iter(0..roots.len()).map(revive).buffered(FILES_AT_ONCE).boxed().try_collect().await
+    }
+
+    /// Brings back the last repository of this name, whole or not at all. Returns its blocked files, which
+    /// it leaves as if they had been purged.
+    pub async fn undelete(&self, name: &RepositoryName) -> Result<Vec<Sha256>> {
+        let deleted = &hold(|| self.catalog.find_deleted(name)).await?;
+        let (copy, mut blocked) = (PendingCopy::new(self, deleted.tombstone.id, name), Vec::new());
+        let make = async {
+            hold(|| self.catalog.keep_pending(name, copy.id)).await?;
+            let fill = repeat(|| Box::pin(self.fill_from(deleted, copy.id)));
+            blocked = copy.renewing(Pending::RENEWAL, fill).await?;
+            hold(|| self.store.log_undelete(copy.source, copy.id)).await?;
+            fault::gate("undelete-before-naming").await;
+            self.require_unused(name).await?;
+            hold(|| self.catalog.name_undeleted(deleted, copy.id)).await.map(|()| true)
+        };
+        match copy.or_abandon(make).await {
+            Err(error) if says_retired(&error) => Err(CatalogError::UndeleteOvertaken.into()),
+            outcome => outcome.map(|_| blocked),
+        }
+    }
+
+    async fn fill_from(&self, deleted: &Deleted, id: RepositoryId) -> Result<Vec<Sha256>> {
+        let (Self { store, catalog, .. }, old) = (self, deleted.tombstone.id);
+        let (mut roots, mut remains) =
+            (store.last_roots(old).await?, self.remains_of_purged(old).await?);
+        let blocked = self.blocked_among(id, &Vec::from_iter(roots.keys().copied())).await?;
+        let purged_at = Some(Timestamp::now());
+        for (sha256, root) in blocked.iter().filter_map(|file| roots.remove_entry(file)) {
+            remains.push(Remains { sha256, root, purged_at });
+        }
+        let tombstones = store.metadata().scan_all(old.key::<Purged>()).err_into::<StoreError>();
+        let mut purged: Vec<_> =
+            tombstones.map_ok(|(key, _)| Purged::file_in(&key)).try_collect().await?;
+        purged.extend(&blocked);
+
+        let mut roots = Vec::from_iter(roots);
+        self.revive_all(id, &roots).await?;
+        roots.retain(|(_, root)| !root.inline);
+        let dates = catalog.push_dates(old, &roots).await?;
+        catalog
+            .keep_push_dates(id, &Vec::from_iter(roots.iter().map(|it| it.0).zip(dates)))
+            .await?;
+        store.put_remains(id, &remains).await?;
+        store.purge(id, &purged).await?;
+        if let Some(upstream) = self.upstream() {
+            let (theirs, holders) = (deleted.tombstone.as_on_the_hub(), [id]);
+            hold(|| upstream.index_purge(&theirs, &holders, &purged)).await?;
+        }
+        catalog.copy_deleted(deleted, id).await?;
+        Ok(blocked)
+    }
+}

@@ -1,0 +1,167 @@
+//! What is left of purged files and deleted repositories during the grace, and the way back (`models/undelete.pml`).
+//!
+//! Invariant (reachable): remains keep no chunk alive, and are only a claim. A file comes back from them
+//! as any root is made: its chunks are pinned, then checked (`rely.rs`).
+
+use std::collections::BTreeMap;
+
+use futures::TryStreamExt;
+use serde::{Deserialize, Serialize};
+use tessera_chunking::Sha256;
+use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction, Version};
+use tessera_runtime::{ErrorKind, Timestamp, fault};
+
+use crate::checked::Checked;
+use crate::manifest::Draft;
+use crate::rely::{Ending, Secured};
+use crate::{Error, Origin, RepositoryId, Result, Root, Store, UploadId};
+
+/// A full disk still takes a write of this size and one root.
+const BATCH_BYTES: usize = 48 << 10;
+
+/// A root that has gone. The collector does not mark from it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Remains {
+    /// The file.
+    pub sha256: Sha256,
+    /// Where its chunks were.
+    pub root: Root,
+    /// When it was purged. If instead it went with its repository, this lasts until that is cleared.
+    pub purged_at: Option<Timestamp>,
+}
+
+impl Record for Remains {
+    const TABLE: &'static str = "remains";
+    const REPEATABLE: bool = true;
+}
+
+impl Remains {
+    fn put(&self, transaction: &mut Transaction, repository: RepositoryId) {
+        let key: Key<Self> = repository.key().with(self.sha256.as_bytes());
+        transaction.put(&key, self);
+    }
+}
+
+/// Says that a deleted incarnation still has all its records. Whoever clears or undeletes it removes this.
+#[derive(Serialize, Deserialize)]
+pub struct Recallable;
+
+impl Record for Recallable {
+    const TABLE: &'static str = "recallable";
+    const REPEATABLE: bool = true;
+}
+
+fn is_full(batch: &Transaction) -> bool {
+    batch.bytes() >= BATCH_BYTES || batch.operations() >= MAX_OPERATIONS / 2
+}
+
+impl Store {
+    /// Keeps the roots of files that are about to be purged, unless the metadata store is full.
+    pub async fn keep_remains(&self, repository: RepositoryId, files: &[Sha256]) -> Result<()> {
+        for files in files.chunks(MAX_OPERATIONS) {
+            let roots = files.iter().zip(self.patiently(|| self.roots(repository, files)).await?);
+            let (store, purged_at) = (self.clone(), Some(Timestamp::now()));
+            let remains =
+                Vec::from_iter(roots.filter_map(|(&sha256, root)| {
+                    Some(Remains { sha256, root: root?, purged_at })
+                }));
+            // A task of its own may not use the disk's reserve, which the purge itself needs.
+            let write = tokio::spawn(async move { store.put_remains(repository, &remains).await });
+            match write.await.unwrap_or(Err(tessera_metadata::Error::Unsettled.into())) {
+                Err(error) if error.kind() == ErrorKind::Full => {
+                    tracing::warn!(%repository, "there is no room for what would undo this purge");
+                    break;
+                }
+                written => written?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives a repository these remains, unless it has been deleted.
+    pub async fn put_remains(&self, repository: RepositoryId, remains: &[Remains]) -> Result<()> {
+        let mut remains = remains.iter().peekable();
+        while remains.peek().is_some() {
+            let mut batch = Transaction::new(repository.partition());
+            self.require_alive(&mut batch, repository);
+            while let Some(one) = remains.next_if(|_| !is_full(&batch)) {
+                one.put(&mut batch, repository);
+            }
+            if self.patiently(|| self.commit(batch.clone())).await?.is_none() {
+                return self.patiently(|| self.require_deleted(repository)).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Turns a deleted repository's roots into remains, for as long as its [`Recallable`] has this version.
+    pub async fn turn_into_remains(&self, deleted: RepositoryId, mark: Version) -> Result<()> {
+        let mut condition = Transaction::new(deleted.partition());
+        condition.require(&deleted.key::<Recallable>(), Some(mark));
+        let (mut roots, mut batch) = (Box::pin(self.all_roots(deleted)), condition.clone());
+        while let Some((sha256, root)) = roots.try_next().await? {
+            batch.delete(&Root::key(deleted, &sha256));
+            Remains { sha256, root, purged_at: None }.put(&mut batch, deleted);
+            if is_full(&batch) {
+                self.commit_move(std::mem::replace(&mut batch, condition.clone())).await?;
+            }
+        }
+        if batch.bytes() > condition.bytes() { self.commit_move(batch).await } else { Ok(()) }
+    }
+
+    async fn commit_move(&self, batch: Transaction) -> Result<()> {
+        let outcome = self.metadata().commit(batch).await;
+        Ok(outcome.map(drop).map_err(tessera_metadata::Error::repeatable)?)
+    }
+
+    /// A repository's remains. A file among them may have stayed, or have been uploaded again.
+    pub async fn remains(&self, repository: RepositoryId) -> Result<Vec<Remains>> {
+        let records = self.metadata().scan_all(repository.key::<Remains>());
+        Ok(records.map_ok(|(_, found)| found.value).try_collect().await?)
+    }
+
+    /// The files that a repository had when it was deleted, provided that it is still [`Recallable`] afterwards.
+    pub async fn last_roots(&self, deleted: RepositoryId) -> Result<BTreeMap<Sha256, Root>> {
+        let is_planted = fault::planted("BUG_REMAINS_BEFORE_ROOTS");
+        let early = if is_planted { Some(self.remains(deleted).await?) } else { None };
+        // In this order, a root that the collector moves meanwhile is met as one or the other.
+        let mut roots: BTreeMap<_, _> = self.all_roots(deleted).try_collect().await?;
+        let remains = early.unwrap_or(self.remains(deleted).await?).into_iter();
+        roots.extend(remains.filter(|it| it.purged_at.is_none()).map(|it| (it.sha256, it.root)));
+        Ok(roots)
+    }
+
+    /// Gives a file a root again, if all the chunks of its `old` one are still there and read back.
+    pub async fn revive(
+        &self,
+        repository: RepositoryId,
+        sha256: &Sha256,
+        old: &Root,
+    ) -> Result<()> {
+        // A restore takes a root that is newer than a logged purge for a sign that it was undone.
+        let root = Root { created: Timestamp::now(), ..old.clone() };
+        let draft = Draft { is_a_copy: true, ..Draft::of(root) };
+        let secure = async {
+            if fault::planted("BUG_UNDELETE_UNPINNED") {
+                return Ok(Secured::unpinned(repository, &draft));
+            }
+            let upload = (repository, UploadId::random());
+            let secured = self.secure(upload, draft, &Checked::default()).await?;
+            match self.inspect_file(old).await {
+                Ok(true) => Ok(secured),
+                failed => {
+                    self.abandon(secured).await;
+                    failed.and(Err(Error::Unrecoverable { sha256: *sha256 }))
+                }
+            }
+        };
+        match secure.await {
+            Err(Error::Gone { .. } | Error::Damaged { .. }) => {
+                Err(Error::Unrecoverable { sha256: *sha256 })
+            }
+            secured => {
+                self.make_root(secured?, (sha256, Origin::User), Ending::default()).await.map(drop)
+            }
+        }
+    }
+}

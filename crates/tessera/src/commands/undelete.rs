@@ -1,0 +1,78 @@
+//! `tessera undelete`.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde_json::json;
+use tessera_admin::routes::undelete::{NewUndelete, Recoverable, Undeleted};
+use tessera_catalog::RepositoryName;
+use tessera_chunking::Sha256;
+
+use crate::operator::Operator;
+use crate::output::{Output, table};
+use crate::units;
+
+const EXAMPLES: &str = "\
+Examples:
+  tessera undelete ada/llama
+  tessera undelete ada/llama --list
+  tessera undelete ada/llama --purged-within 2h";
+
+/// Bring back a deleted repository, or purged files of one, during the grace
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub(crate) struct Args {
+    /// OWNER/NAME, or datasets/OWNER/NAME
+    repository: RepositoryName,
+    /// Purged files to bring back. With none, it is the repository
+    #[arg(value_name = "SHA256")]
+    files: Vec<Sha256>,
+    /// Bring back every file that was purged or pruned so recently
+    #[arg(long, value_name = "TIME", value_parser = units::parse_duration, conflicts_with = "files")]
+    purged_within: Option<Duration>,
+    /// Only show what can be brought back
+    #[arg(long, conflicts_with_all = ["files", "purged_within"])]
+    list: bool,
+    #[command(flatten)]
+    operator: Operator,
+}
+
+pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
+    let Args { repository, mut files, purged_within, list, operator } = args;
+    let (route, name) = (format!("/api/undelete/{repository}"), repository.owner_and_name());
+    if list {
+        let found: Recoverable = operator.get(&route).await?;
+        output.result(&found, describe(&name, &found));
+        return Ok(());
+    }
+    if let Some(span) = purged_within {
+        let found: Recoverable = operator.get(&route).await?;
+        files
+            .extend(found.files.iter().filter(|it| it.purged_at.age() <= span).map(|it| it.sha256));
+    } else if files.is_empty() {
+        let done: Undeleted = operator.post(&route, &NewUndelete::default()).await?;
+        let blocked = done.blocked.iter().map(|it| format!("\n{it} is blocked, and stays purged."));
+        output.result(&done, format!("{name} is back.{}", String::from_iter(blocked)));
+        return Ok(());
+    }
+    for (number, some) in files.chunks(NewUndelete::MAX_FILES).enumerate() {
+        let request = NewUndelete { files: Some(some.to_vec()) };
+        match operator.post::<Undeleted>(&route, &request).await {
+            outcome if number == 0 => outcome?,
+            outcome => outcome.context("only some of the files are back")?,
+        };
+    }
+    output.result(&json!({ "files": files }), format!("{} files of {name} are back.", files.len()));
+    Ok(())
+}
+
+fn describe(name: &str, found: &Recoverable) -> String {
+    if let Some(at) = found.deleted_at {
+        return format!("{name} was deleted at {}, and can be brought back.", units::date(at));
+    }
+    let rows = found.files.iter().map(|file| {
+        let path = file.path.as_deref().unwrap_or_default().escape_debug().to_string();
+        [units::date(file.purged_at), units::bytes(file.size), file.sha256.to_string(), path]
+    });
+    table(["PURGED", "SIZE", "SHA-256", "PATH"], rows)
+}

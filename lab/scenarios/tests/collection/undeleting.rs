@@ -1,0 +1,176 @@
+//! `tessera undelete`. The simulation has the races in full, and `ownership/` the restores.
+
+use anyhow::Result;
+use lab_driver::{Edit, Protocol};
+use lab_scenarios::files::{MIB, noise};
+use lab_scenarios::{Deployment, Kind, RealClient, ensure_file, overtake};
+use serde_json::json;
+
+use crate::pruning::{checkpoints, ensure_refused, served};
+use crate::{PATH, Site, push_scattered};
+
+impl Site {
+    async fn undelete(&self, more: &[&str]) -> Result<serde_json::Value> {
+        self.node.operator.json(&[&["undelete", "ada/model"], more].concat()).await
+    }
+
+    /// A collection with the usual grace, which must find garbage.
+    async fn condemn(&self) -> Result<()> {
+        assert_ne!(self.node.operator.json(&["gc", "run"]).await?["condemned_packs"], 0);
+        Ok(())
+    }
+}
+
+#[tokio::test]
+async fn purged_and_pruned_files_are_undeleted_until_the_grace_ends() -> Result<()> {
+    let site = Site::start().await?;
+    let model = site.model("model").await?;
+    let pushed = checkpoints(&model, 4).await?;
+    let oldest = &*pushed[0].pointer.sha256;
+    model.purge(oldest).await?;
+    site.node.operator.run(&["prune", "ada/model", "--keep-last", "1"]).await?;
+    site.condemn().await?;
+    let listed = &site.undelete(&["--list"]).await?["files"];
+    assert_eq!([&listed[0]["sha256"], &listed[2]["path"]], [oldest, PATH]);
+
+    ensure_refused(site.undelete(&[oldest, &"1".repeat(64)]).await, "cannot be brought back")?;
+    assert_eq!(served(&model, &pushed).await?, [3]);
+    for _ in 0..2 {
+        site.undelete(&[oldest]).await?;
+        assert_eq!(served(&model, &pushed).await?, [0, 3]);
+    }
+    site.undelete(&["--purged-within", "1d"]).await?;
+    site.collect_after_every_timeout().await?;
+    assert_eq!(served(&model, &pushed).await?, [0, 1, 2, 3]);
+    let audit = site.node.operator.run(&["audit"]).await?;
+    assert!(audit.lines().any(|line| line.contains("/api/undelete/") && line.contains(oldest)));
+
+    model.purge(oldest).await?;
+    site.collect().await?;
+    assert_eq!(site.undelete(&["--list"]).await?["files"], json!([]));
+    ensure_refused(site.undelete(&[oldest]).await, "cannot be brought back")?;
+    site.check().await
+}
+
+#[tokio::test]
+async fn a_repository_is_undeleted_as_it_was_but_for_its_old_urls() -> Result<()> {
+    let site = Site::start().await?;
+    let model = site.client.model("ada/model");
+    model.create(true).await?;
+    let pushed = checkpoints(&model, 3).await?;
+    let url = model.resolve("main", PATH).await?;
+    model.create_tag("v1", &pushed[1].commit).await?;
+    model.purge(&pushed[0].pointer.sha256).await?;
+    model.commit("main", &[Edit::Inline("notes", b"tiny")]).await?;
+    let (_, scattered) = push_scattered(&model, 9).await?;
+    let look = async || tokio::try_join!(model.refs(), model.commits("main"), model.large_files());
+    let before = look().await?;
+
+    for collects in [false, true] {
+        model.delete().await?;
+        if collects {
+            site.condemn().await?;
+            site.check().await?;
+        }
+        assert!(site.undelete(&["--list"]).await?["deleted_at"].is_u64());
+        site.undelete(&[]).await?;
+        assert_eq!(look().await?, before);
+        assert_eq!(served(&model, &pushed).await?, [1, 2]);
+    }
+    assert!(model.read(Protocol::WholeFile, &url, 0..1).await.is_err());
+    assert!(site.client.anonymous().model("ada/model").info("main").await.is_err());
+    site.undelete(&[&pushed[0].pointer.sha256]).await?;
+    site.collect_after_every_timeout().await?;
+    assert_eq!(served(&model, &pushed).await?, [0, 1, 2]);
+    ensure_file(&model, "main", PATH, &scattered).await?;
+    let python = RealClient::new(Kind::NEW, &site.user())?;
+    python.upload("ada/model", &[("next.bin", &noise(7, MIB))]).await?;
+    assert_eq!(python.download("ada/model", "notes").await?, b"tiny");
+    site.check().await?;
+
+    model.delete().await?;
+    site.collect_after_every_timeout().await?;
+    assert_eq!(site.node.objects()?, []);
+    ensure_refused(site.undelete(&[]).await, "cannot be brought back")
+}
+
+#[tokio::test]
+async fn an_undelete_gives_way_to_a_new_repository_of_that_name() -> Result<()> {
+    let site = Site::start().await?;
+    site.model_with("model", &noise(1, MIB)).await?.0.delete().await?;
+    let gate = site.node.gates.close("undelete-before-naming")?;
+    let (undeleted, new) = overtake(gate, site.undelete(&[]), site.model("model")).await?;
+    ensure_refused(undeleted, "exists")?;
+    ensure_refused(site.undelete(&[]).await, "used again")?;
+    assert_eq!(new.large_files().await?.len(), 0);
+    site.collect().await?;
+    assert_eq!(site.node.objects()?, []);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_undelete_brings_back_no_blocked_file_and_obeys_the_quota() -> Result<()> {
+    let site = Site::start().await?;
+    let (model, operator) = (site.model("model").await?, &site.node.operator);
+    let pushed = checkpoints(&model, 2).await?;
+    let blocked = &*pushed[0].pointer.sha256;
+    model.delete().await?;
+    operator.run(&["block", "add", blocked]).await?;
+    assert_eq!(site.undelete(&[]).await?["blocked"], json!([blocked]));
+    ensure_refused(site.undelete(&[blocked]).await, "has blocked")?;
+    operator.run(&["block", "remove", blocked]).await?;
+    operator.run(&["quota", "set", "ada", "1.5MiB"]).await?;
+    ensure_refused(site.undelete(&[blocked]).await, "quota exceeded")?;
+    assert_eq!(served(&model, &pushed).await?, [1]);
+    operator.run(&["quota", "remove", "ada"]).await?;
+    site.undelete(&[blocked]).await?;
+    assert_eq!(served(&model, &pushed).await?, [0, 1]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_file_that_has_rotted_is_not_undeleted() -> Result<()> {
+    let site = Site::start().await?;
+    let (model, pointer) = site.model_with("model", &noise(1, MIB)).await?;
+    model.purge(&pointer.sha256).await?;
+    crate::flip_bit(&site.only_object()?, 50)?;
+    ensure_refused(site.undelete(&[&pointer.sha256]).await, "cannot be brought back")
+}
+
+#[tokio::test]
+async fn a_migration_verifies_with_a_repository_that_was_undeleted() -> Result<()> {
+    let deployment = Deployment::before_migration().await?;
+    let (user, operator) = (deployment.user().await?, &deployment.operator);
+    let early = user.model(&user.create_repository("early").await?);
+    early.delete().await?;
+    ensure_refused(operator.run(&["undelete", early.id()]).await, "cannot be brought back")?;
+
+    let model = user.model(&user.create_repository("model").await?);
+    let pushed = checkpoints(&model, 3).await?;
+    model.create_branch("side", &pushed[1].commit).await?;
+    for step in ["start", "wait"] {
+        operator.run(&["migrate", step]).await?;
+    }
+    model.purge(&pushed[0].pointer.sha256).await?;
+    model.delete_branch("side").await?;
+    let refs = model.refs().await?;
+    model.delete().await?;
+    operator.run(&["undelete", model.id()]).await?;
+    operator.run(&["gc", "run", "--grace", "0s"]).await?;
+    operator.run(&["migrate", "verify"]).await?;
+    assert_eq!((model.refs().await?, served(&model, &pushed).await?), (refs, vec![1, 2]));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_file_is_undeleted_under_its_repositorys_new_name() -> Result<()> {
+    let site = Site::start().await?;
+    let (old, pointer) = site.model_with("old", &noise(1, MIB)).await?;
+    old.purge(&pointer.sha256).await?;
+    let rename = json!({ "fromRepo": "ada/old", "toRepo": "ada/model", "type": "model" });
+    site.client.post("/api/repos/move", &rename).await?;
+    ensure_refused(site.node.operator.run(&["undelete", "ada/old"]).await, "renamed")?;
+    site.condemn().await?;
+    site.undelete(&[&pointer.sha256]).await?;
+    ensure_file(&site.client.model("ada/model"), "main", PATH, &noise(1, MIB)).await
+}

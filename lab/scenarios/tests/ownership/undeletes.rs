@@ -1,0 +1,99 @@
+//! The file log has a purge or a deletion that an undelete has since undone, and an earlier backup is restored.
+
+use anyhow::Result;
+use lab_cluster::Node;
+use lab_s3::S3;
+use lab_scenarios::files::{MIB, noise};
+use reqwest::Method;
+use serde_json::json;
+
+use crate::{COLLECT, Site, ensure_file, model_at, push, refused};
+
+const PATH: &str = "weights.bin";
+
+/// Backs a file up, removes it or its repository, has that logged, and undeletes it. Returns the backup's path too.
+async fn undeleted(site: &Site, is_whole_repository: bool) -> Result<(Node, String)> {
+    let node = site.start().await?;
+    let sha256 = push(&node, PATH, &noise(1, MIB)).await?;
+    let (backup, mut undelete) = (site.back_up().await?, vec!["undelete", "ada/engine"]);
+    if is_whole_repository {
+        model_at(&node).delete().await?;
+    } else {
+        model_at(&node).purge(&sha256).await?;
+        undelete.push(&sha256);
+    }
+    for command in [&["gc", "run"], &undelete[..], COLLECT] {
+        node.operator.run(command).await?;
+    }
+    Ok((node, backup))
+}
+
+#[tokio::test]
+async fn a_restore_reports_the_loss_of_an_undeleted_file_and_keeps_it_once_it_is_found()
+-> Result<()> {
+    for is_whole_repository in [false, true] {
+        let cell = S3::start().await?;
+        let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+        let (_, backup) = undeleted(&old, is_whole_repository).await?;
+        let packs = cell.packs();
+        cell.edit(|objects| objects.retain(|key, _| !packs.contains_key(key)));
+        refused(new.run(&["restore", &backup]).await, PATH)?;
+        cell.edit(|objects| objects.extend(packs));
+        new.run(&["restore", &backup]).await?;
+        ensure_file(&new.start().await?, PATH, &noise(1, MIB)).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_restore_asks_nothing_about_what_was_undeleted_and_deleted_again() -> Result<()> {
+    for is_whole_repository in [false, true] {
+        let cell = S3::start().await?;
+        let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+        let (node, backup) = undeleted(&old, is_whole_repository).await?;
+        model_at(&node).delete().await?;
+        node.operator.run(COLLECT).await?;
+        drop(node);
+        new.run(&["restore", &backup]).await?;
+        assert_eq!(model_at(&new.start().await?).large_files().await?.len(), 0);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_repository_that_was_hidden_after_its_undelete_stays_hidden_in_a_restore() -> Result<()> {
+    let cell = S3::start().await?;
+    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let (node, backup) = undeleted(&old, true).await?;
+    let model = model_at(&node);
+    let hide = model.client().request(Method::PUT, &model.api("settings"));
+    hide.json(&json!({ "private": true })).send().await?.error_for_status()?;
+    drop(node);
+    new.run(&["restore", &backup]).await?;
+    assert_eq!(model_at(&new.start().await?).info("main").await?["private"], true);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_restored_store_undeletes_only_what_has_not_been_swept_since_its_backup() -> Result<()> {
+    for is_swept in [false, true] {
+        let cell = S3::start().await?;
+        let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+        let node = old.start().await?;
+        push(&node, PATH, &noise(1, MIB)).await?;
+        model_at(&node).delete().await?;
+        node.operator.run(&["gc", "run"]).await?;
+        let backup = old.back_up().await?;
+        node.operator.run(if is_swept { COLLECT } else { &["undelete", "ada/engine"] }).await?;
+        drop(node);
+        new.run(&["restore", &backup]).await?;
+        let node = new.start().await?;
+        let undeleted = node.operator.run(&["undelete", "ada/engine"]).await;
+        match is_swept {
+            true => drop(refused(undeleted, "cannot be brought back")?),
+            false => undeleted.and(ensure_file(&node, PATH, &noise(1, MIB)).await)?,
+        }
+        node.operator.run(&["check", "--read-data"]).await?;
+    }
+    Ok(())
+}
