@@ -323,6 +323,34 @@ paths:
           description: Done. A repository's blocked files stay behind
           content: { application/json: { schema: { type: object, properties: { blocked: { type: array, items: { type: string } } } } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/usage:
+    get:
+      summary: Every account that has a repository, largest first. In a large store it is from this node's last count
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Usage" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/usage/{account}:
+    parameters:
+      - { name: account, in: path, required: true, schema: { type: string } }
+    get:
+      summary: Count an account's repositories now, largest first
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  account: { type: string }
+                  limit_bytes: { type: [integer, "null"] }
+                  used_bytes: { type: integer }
+                  repositories:
+                    type: array
+                    items: { type: object, properties: { name: { type: string }, files: { type: integer }, used_bytes: { type: integer } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/quotas:
     get:
       summary: List the quotas, each with an estimate of its use

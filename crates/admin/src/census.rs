@@ -88,7 +88,7 @@ pub(crate) struct AccountCensus {
     pub(crate) name: String,
     repositories: u64,
     switched: u64,
-    logical_bytes: u64,
+    pub(crate) logical_bytes: u64,
 }
 
 /// All that a count finds. Both lists have the largest first.
@@ -142,6 +142,13 @@ impl CensusTaker {
             Some(last) => Ok(last.estate.census.clone()),
             None => self.count().await,
         }
+    }
+
+    /// All of what [`Self::census`] finds. Other nodes save only totals, so this may wait for a first count.
+    pub(crate) async fn estate(self: &Arc<Self>) -> Result<Arc<Estate>> {
+        let has_counted = self.last.lock().is_some();
+        self.census(!has_counted).await?;
+        Ok(self.last.lock().as_ref().expect("it has counted by now").estate.clone())
     }
 
     /// The last count, at once. Another is started if one is due.

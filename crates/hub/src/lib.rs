@@ -47,6 +47,7 @@ mod upload;
 mod upload_parts;
 mod upload_urls;
 pub mod upstream;
+mod usage;
 mod user_errors;
 mod visibility_cache;
 
@@ -79,6 +80,7 @@ pub use tessera_accounts::{Access, Caller, TokenId};
 pub use tessera_catalog::{DEFAULT_BRANCH, Kind, Repository, RepositoryName};
 pub use upload::{Announced, Placement, UploadTicket};
 pub use upload_urls::UploadBatch;
+pub use usage::{RepositoryUsage, Usage};
 pub use visibility_cache::Visibilities;
 
 /// What can be tuned.

@@ -28,6 +28,10 @@ pub(crate) struct Asker {
 }
 
 impl Asker {
+    pub(crate) fn users_token(&self) -> Option<String> {
+        self.token.clone().filter(|token| !token.is_empty())
+    }
+
     /// Calls one of two routes below `/api/`. The request is sent only once.
     pub(crate) async fn call<T: DeserializeOwned>(
         &self,
@@ -35,7 +39,7 @@ impl Asker {
         (users_route, operators_route): (&str, &str),
         body: Option<Value>,
     ) -> Result<T> {
-        let Some(token) = self.token.clone().filter(|token| !token.is_empty()) else {
+        let Some(token) = self.users_token() else {
             let request = self.operator.request(method, &format!("/api/{operators_route}"))?;
             let request = body.iter().fold(request, |request, body| request.json(body));
             return self.operator.json(request).await;

@@ -20,6 +20,7 @@ mod metrics;
 mod pruning;
 mod requests;
 mod sharing;
+mod usage;
 
 use axum::middleware::Next;
 use axum::{Router, middleware};
@@ -47,6 +48,7 @@ impl Admin {
             .merge(slow::routes())
             .merge(status::routes())
             .merge(tokens::routes())
+            .merge(usage::routes())
             .merge(undelete::routes())
             .merge(grants::routes())
             .route_layer(middleware::from_fn_with_state(self.clone(), guard::operators_only));

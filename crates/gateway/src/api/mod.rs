@@ -39,6 +39,8 @@ pub(crate) fn routes() -> Router<Shared> {
         .route("/api/repos/create", post(repositories::create))
         .route("/api/repos/move", post(rename::rename))
         .route("/api/repos/delete", delete(repositories::delete))
+        .route("/api/settings/usage", get(storage::usage))
+        .route("/api/settings/usage/{account}", get(storage::usage))
         .route("/api/settings/repositories", get(storage::list))
         .route("/api/organizations/{account}/settings/repositories", get(storage::list))
         .route("/v2/{owner}/{name}/manifests/{*path}", get(ollama::manifest))

@@ -1,11 +1,12 @@
-//! `hf repos ls`: an account's repositories of both kinds, with the size of their large files.
+//! `hf repos ls` and `tessera usage`: an account's repositories of both kinds, with their sizes.
 
+use axum::Json;
 use axum::extract::{RawPathParams, State};
 use axum::response::Response;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use tessera_catalog::Error as CatalogError;
-use tessera_hub::{Caller, Error as HubError, Filter, Hub, Kind, Page, Summary, hold};
+use tessera_hub::{Caller, Error as HubError, Filter, Hub, Kind, Page, Summary, Usage, hold};
 
 use super::json::date;
 use super::paging::Paging;
@@ -17,6 +18,16 @@ use crate::request::Asking;
 const PAGE_REPOSITORIES: usize = 50;
 const REPOSITORIES_AT_ONCE: usize = 8;
 const PAGE_FILES: usize = 1000;
+
+pub(super) async fn usage(
+    State(gateway): State<Shared>,
+    Asking(caller): Asking,
+    parameters: RawPathParams,
+) -> Result<Json<Usage>> {
+    let caller = &gateway.hub.authenticate(caller.secret()).await?;
+    let account = parameters.iter().next().map_or(caller.name(), |(_, account)| account);
+    Ok(Json(hold(|| gateway.hub.usage(caller, account)).await?))
+}
 
 pub(super) async fn list(
     State(gateway): State<Shared>,

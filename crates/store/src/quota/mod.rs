@@ -164,9 +164,13 @@ impl Store {
 
     /// An account's quota if it has one, and its use, which is counted now.
     pub async fn usage(&self, account: &str) -> Result<(Option<u64>, u64)> {
+        Ok((self.quota_bytes(account).await?, self.count(account).await?.bytes))
+    }
+
+    /// An account's quota, if it has one.
+    pub async fn quota_bytes(&self, account: &str) -> Result<Option<u64>> {
         let quota = self.ledger(&RepositoryId::account_of(account)).read().await?;
-        let quota = quota.filter(|quota| quota.account == account);
-        Ok((quota.map(|quota| quota.limit_bytes), self.count(account).await?.bytes))
+        Ok(quota.filter(|it| it.account == account).map(|it| it.limit_bytes))
     }
 
     /// Every quota, by account. The uses are estimates.

@@ -28,6 +28,7 @@ mod status;
 mod take_over;
 mod token;
 mod undelete;
+mod usage;
 
 use anyhow::Result;
 use clap::ArgMatches;
@@ -42,6 +43,7 @@ pub(crate) enum Command {
     Log(log::Args),
     DefaultBranch(default_branch::Args),
     Prune(prune::Args),
+    Usage(usage::Args),
     Serve(serve::Args),
     Config(config::Args),
     Status(status::Args),
@@ -72,6 +74,7 @@ impl Command {
             Self::Log(args) => log::run(args, output).await,
             Self::DefaultBranch(args) => default_branch::run(args, output).await,
             Self::Prune(args) => prune::run(args, output).await,
+            Self::Usage(args) => usage::run(args, output).await,
             Self::Serve(args) => serve::run(args, output).await,
             Self::Config(args) => config::run(args, output, matches),
             Self::Status(args) => status::run(args, output).await,

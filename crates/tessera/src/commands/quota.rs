@@ -76,7 +76,7 @@ pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result
     Ok(())
 }
 
-fn describe(usages: &[Usage]) -> String {
+pub(super) fn describe(usages: &[Usage]) -> String {
     let rows = usages.iter().map(|usage| {
         let limit = usage.limit_bytes.map_or("none".to_owned(), units::bytes);
         [

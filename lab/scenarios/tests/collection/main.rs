@@ -13,6 +13,7 @@ mod sharing;
 mod small_files;
 mod trash;
 mod undeleting;
+mod usage;
 
 use std::fs;
 use std::path::{Path, PathBuf};
