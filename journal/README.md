@@ -76,6 +76,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | Collecting | [Collection](collection.md) | |
 | | [The trash, repairs and checksums](trash.md) | That a proof about what records name covers every deletion. |
 | | [Pruning and squashing](pruning.md) | That a user may be told how much a prune really frees. |
+| | [Undelete, and showing use](undelete.md) | That what undoes a purge must be written in its transaction. |
 | | [Sharing every step of a collection](shared-collection.md) | |
 | | [Work that takes days](resuming.md) | |
 | | [A full disk](full-disk.md) | That a test on a full disk shows that the product can make room. |

@@ -135,5 +135,6 @@ python_tests! {
         our_own_client_pulls_and_pushes_keys,
         a_pull_names_the_keys_that_are_also_folders,
         a_long_commit_that_moves_keys_loses_none,
+        a_bucket_counts_as_use_and_is_neither_pruned_nor_undeleted,
     }
 }

@@ -149,3 +149,19 @@ def a_pull_names_the_keys_that_are_also_folders():
         assert all(Path("pulled", it).read_text() == it for it in ("f.txt", "f/g/h", "z"))
     tessera("pull", f"ada/{BUCKET}.s3", "f", "--to", "other", **token)
     assert Path("other/f").read_text() == "f"
+
+
+def a_bucket_counts_as_use_and_is_neither_pruned_nor_undeleted():
+    def refusal(verb, *flags):
+        command = [os.environ["TESSERA"], verb, f"ada/{BUCKET}.s3", *flags]
+        return subprocess.run(command, capture_output=True, text=True, check=False).stderr
+
+    put("key", noise(1, MIB))
+    assert tessera("usage", "ada")["used_bytes"] == MIB
+    for flags in ([], ["--standing"]):
+        assert "is a bucket's" in refusal("prune", "--keep-last", "1", *flags)
+    assert get("key") == noise(1, MIB)
+    s3.delete_object(**at("key"))
+    assert "is a bucket's" in refusal("undelete", hashlib.sha256(noise(1, MIB)).hexdigest())
+    s3.delete_bucket(Bucket=BUCKET)
+    assert "cannot be brought back" in refusal("undelete")

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use tessera_collector::Options;
+use tessera_runtime::Throttle;
+
 use super::history::{History, Plan, at_every_call};
 use crate::collection::collect;
 use crate::node::Node;
@@ -26,7 +29,9 @@ struct Race {
 pub fn wrong_undeletes(planted: Option<&'static str>, is_of_a_file: bool) -> Vec<String> {
     use Rival::{CollectionInTheGrace, CollectionWithNoGrace, Creation, Undelete};
     let mut wrong = Vec::new();
-    for rival in [CollectionWithNoGrace, CollectionInTheGrace, Creation, Undelete] {
+    let creation = (!is_of_a_file).then_some(Creation);
+    for rival in [CollectionWithNoGrace, CollectionInTheGrace, Undelete].into_iter().chain(creation)
+    {
         for halts_the_rival in [false, true] {
             let race = Race { is_of_a_file, rival, halts_the_rival };
             wrong.extend(at_every_call(planted, async |plan| race.run(plan).await));
@@ -40,7 +45,7 @@ pub fn wrong_undeletes(planted: Option<&'static str>, is_of_a_file: bool) -> Vec
 
 impl Race {
     async fn run(self, plan: Plan) -> (usize, Option<String>) {
-        let history = &History::make().await;
+        let (history, is_lost) = (&History::make().await, plan.is_some_and(|it| it.1));
         let (owner, name) = (&history.node("owner"), &history.name);
         let purged = &[history.versions[0].1.sha256];
         owner.hub.purge(&owner.caller, name, purged).await.expect("all is calm");
@@ -60,7 +65,9 @@ impl Race {
                 Rival::CollectionWithNoGrace => Duration::ZERO,
                 Rival::CollectionInTheGrace => Duration::from_hours(24),
             };
-            Box::pin(collect(node, grace, Duration::MAX)).await;
+            let (options, collector) = (Options { grace, ..Options::default() }, node.collector());
+            let outcome = Box::pin(collector.collect(&options, &Throttle::default())).await;
+            assert!(outcome.is_ok() || self.halts_the_rival && is_lost, "{outcome:?}");
             false
         };
         let (is_undeleted, rival_won, calls) = if self.halts_the_rival {
@@ -75,7 +82,7 @@ impl Race {
         let is_back = is_undeleted || rival_won && !is_created;
         let (without, with): (&[usize], &[usize]) =
             if self.is_of_a_file { (&[1, 2, 3], &[0, 1, 2, 3]) } else { (&[], &[1, 2, 3]) };
-        let (now, is_lost) = (Vec::from_iter(history.served().await), plan.is_some_and(|it| it.1));
+        let now = Vec::from_iter(history.served().await);
         let may_fail = is_lost || is_created || self.rival == Rival::CollectionWithNoGrace;
         let is_right = match is_back {
             true => now == with && !is_created,
