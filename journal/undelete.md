@@ -33,7 +33,7 @@ The file log tells a restore that a file which it cannot read was deleted on pur
 A file's undelete is logged as any return is. For a repository that is not enough, since the collector may log the deletion after the undelete, and since the file may later be purged under the new id.
 So the log names the heir, and a file counts as removed only if every heir has lost it too.
 
-The new id had two more effects. A repository that is made private is logged by its id, so a restore would have made the old one public again: now each earlier id is logged too.
+The new id had two more effects. A repository that is made private is logged by its id, so a restore would have made the old one public again: each earlier id is logged too, as after a rename.
 And migration's records of what it imported are copied, or `migrate verify` would take a deleted branch for a late write.
 
 ## Showing use

@@ -125,9 +125,12 @@ async fn change(
     let mut most = Vec::from_iter(changes.iter().map(|it| (it.token, grants.of(it.token))));
     most.retain(|(_, access)| *access < Some(Access::Write));
     admin.catalog.set_grants(&repository, grants).await?;
-    if !most.is_empty() {
-        let narrowing = Narrowing::Grants { repository: repository.id, most };
+    // A backup may have it under an id from before a rename or an undelete.
+    let mut next = (!most.is_empty()).then_some(repository.id);
+    while let Some(id) = next {
+        let narrowing = Narrowing::Grants { repository: id, most: most.clone() };
         NarrowingLog(&admin.store).add(&narrowing).await?;
+        next = admin.catalog.renamed_from(id).await?;
     }
     Ok(Json(()))
 }
