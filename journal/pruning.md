@@ -34,6 +34,17 @@ The sum of the files' lengths is wrong by the whole factor of deduplication. In 
 A dry run of the collector would be exact, but marks the whole store. Instead we take the chunks of the files that go, and subtract other roots from them, so memory is bounded by the prune and the search may stop at any time with an upper bound.
 We first meant to give users that figure too. But chunks are shared across accounts, so it would tell anyone whether a stranger stores a guessed file. Users get the bound from their own repository.
 
+## How long it takes
+
+These are single runs of a development build, on an embedded store and a busy machine, so they only show that nothing is out of proportion. Each commit had two new files of 8 kB.
+
+| Commits | Dry run | Prune | Prune, while files of that size are committed without a pause | Undelete of those files | Undelete of the repository |
+|---|---|---|---|---|---|
+| 10 | 0.05 s | 0.17 s | | 0.18 s | 0.32 s |
+| 1,000 | 0.10 s | 0.24 s | 0.48 s, with 9 commits | 4.5 s | 2.1 s |
+
+Files come back 50 to a request, so that the audit log names them all, and each request lists the repository's remains again. That probably explains why they take longer than the repository.
+
 ## Standing rules
 
 A rule lies in its repository's partition, because it must change in one transaction with the fence. Idle workers must not poll, so one record in the first partition says that any rule exists, and is announced by the signal.
