@@ -14,7 +14,7 @@
 //!
 //! Each of Ada's has `model.bin`, `README.md` and `purged.bin` on `main`. Before any switch, it got the
 //! branch `dev` and the tag `v1` with a message through a gateway, and `purged.bin` was purged.
-//! Only [`THIRD`] kept the message.
+//! [`FIRST`] and [`SECOND`] lost the message. [`FOURTH`] cannot purge before a switch, so it still has that file.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -34,6 +34,8 @@ pub const FIRST: &str = "0dca324";
 pub const SECOND: &str = "89b5310";
 /// The last release at format level 1.
 pub const THIRD: &str = "020d30f";
+/// The first release at format level 2.
+pub const FOURTH: &str = "0.2.0";
 
 /// A fresh copy of what one release stored, and its legacy hub, which is running.
 #[derive(Debug)]

@@ -68,3 +68,4 @@ macro_rules! release {
 release!(first_release, fixture::FIRST);
 release!(second_release, fixture::SECOND);
 release!(third_release, fixture::THIRD);
+release!(fourth_release, fixture::FOURTH);
