@@ -28,13 +28,12 @@ use tracing::{error, info};
 use crate::comparison::Standing;
 use crate::membership::{FAR_BEHIND, Membership, move_lead, status, write};
 use crate::{Disk, Result, SEE_THE_RUNBOOK, Trouble};
-use tessera_metadata::etcd_member::Member;
-use tessera_metadata::etcd_member::count_failures;
+use tessera_metadata::etcd_member::{Member, Pace, count_failures, count_failures_at};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 const LOOK_PATIENCE: Duration = Duration::from_secs(1);
 
-/// After reading a database, the guard rests this many times as long, and at least [`LEAST_REST`].
+/// After reading a database, the guard rests this many times as long as that takes at full pace, and at least [`LEAST_REST`].
 const REST_FACTOR: u32 = 10;
 const LEAST_REST: Duration = Duration::from_secs(3);
 
@@ -142,7 +141,7 @@ impl Monitor<'_> {
                 return Ok(Trouble::Broken);
             }
             tokio::select! {
-                () = rest(began) => {}
+                () = self.rest(began) => {}
                 () = until(|| self.is_unproved()), if !was_unproved => {}
             }
         }
@@ -156,7 +155,7 @@ impl Monitor<'_> {
         if sent.is_some() && write(own).await.is_err() {
             return Ok(None);
         }
-        let failures = count_failures(own).await;
+        let failures = count_failures_at(self.pace(), own).await;
         if failures == Some(0) && sent.is_some() && sent == self.disk.foreign_database() {
             self.disk.adopt_database()?;
             info!("the new database has passed its checksums");
@@ -170,12 +169,13 @@ impl Monitor<'_> {
             until(|| third.is_far_behind.get() && self.leader == leader.id).await;
             fault::gate("guard.read_leader").await;
             let began = Instant::now();
-            let is_worse = count_failures(leader.client).await > Some(self.failures.get());
+            let is_worse =
+                count_failures_at(self.pace(), leader.client).await > Some(self.failures.get());
             if let Some(id) = self.id.get().filter(|_| is_worse) {
                 // If it fails, the next reading tries again.
                 let _ = move_lead(leader.client, id).await;
             }
-            rest(began).await;
+            self.rest(began).await;
         }
     }
 
@@ -192,8 +192,18 @@ impl Monitor<'_> {
             {
                 error!("only one member is sound; {SEE_THE_RUNBOOK}");
             }
-            rest(began).await;
+            self.rest(began).await;
         }
+    }
+
+    /// While a member is away, every call waits for both others. So a mere precaution must not slow them.
+    fn pace(&self) -> Pace {
+        if self.is_damaged() || self.is_unproved() { Pace::Full } else { Pace::Gentle }
+    }
+
+    async fn rest(&self, began: Instant) {
+        fault::gate("guard.rest").await;
+        sleep((began.elapsed() * REST_FACTOR / self.pace().slowness()).max(LEAST_REST)).await;
     }
 
     fn is_unproved(&self) -> bool {
@@ -230,9 +240,4 @@ async fn until(condition: impl Fn() -> bool) {
     while !condition() {
         sleep(LOOK_INTERVAL / 10).await;
     }
-}
-
-async fn rest(since_work_began: Instant) {
-    fault::gate("guard.rest").await;
-    sleep(LEAST_REST.max(REST_FACTOR * since_work_began.elapsed())).await;
 }

@@ -56,7 +56,7 @@ pub mod engine;
 /// Direct calls to one member of an etcd group, for its guard.
 pub mod etcd_member {
     pub use crate::etcd::batches::MAX_TXN_OPERATIONS;
-    pub use crate::etcd::checksums::{count_failures, is_damaged};
+    pub use crate::etcd::checksums::{Pace, count_failures, count_failures_at, is_damaged};
     pub use crate::etcd::member::{Failure, Member};
     pub use crate::etcd::quota::mark_full;
     pub use crate::etcd::roster::renew_roster;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::answer::Answer;
 use super::batches::{RECORD_MARK, unpack};
@@ -21,19 +21,52 @@ use super::{runs, watermarks};
 use crate::{Error, Result, bucketed, record};
 
 const PAGE_PATIENCE: Duration = Duration::from_secs(20);
+/// A page that was slow for some other reason must not hold a gentle reading up for long.
+const LONGEST_REST: Duration = Duration::from_millis(50);
+const GENTLE_PAGE_KEYS: usize = 256;
+
+/// How a whole database is read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Pace {
+    /// As fast as the member answers, which takes it more than a core.
+    Full,
+    /// In small pages with rests between them, so that its clients hardly notice.
+    Gentle,
+}
+
+impl Pace {
+    /// About how many times as long a reading takes.
+    pub const fn slowness(self) -> u32 {
+        match self {
+            Self::Full => 1,
+            Self::Gentle => 5,
+        }
+    }
+}
 
 /// How many records in a member's own copy fail their checksums. `None` if it stops answering.
 ///
 /// It reads the whole database, since a record whose key is damaged can be anywhere in it.
 pub async fn count_failures(member: &Member) -> Option<usize> {
+    count_failures_at(Pace::Full, member).await
+}
+
+/// The same at any pace.
+pub async fn count_failures_at(pace: Pace, member: &Member) -> Option<usize> {
     let everything = Bytes::from_static(&[0])..Bytes::from_static(&[u8::MAX; 2]);
     let (mut next, mut failures) = (Some(Cursor::new(everything)), 0);
     while let Some(cursor) = next {
+        let cursor =
+            if pace == Pace::Gentle { cursor.with_at_most(GENTLE_PAGE_KEYS) } else { cursor };
+        let began = Instant::now();
         let success = vec![cursor.read().of_own_copy()];
         let read = member.txn(TxnRequest { success, ..TxnRequest::default() });
         let page = timeout(PAGE_PATIENCE, read).await.ok()?.ok()?.responses.pop()?;
         failures += page.found().iter().filter(|found| is_damaged(found)).count();
         next = cursor.after(page.found());
+        if pace == Pace::Gentle && next.is_some() {
+            sleep((began.elapsed() * (pace.slowness() - 1)).min(LONGEST_REST)).await;
+        }
     }
     Some(failures)
 }

@@ -40,6 +40,10 @@ impl Cursor {
         Self { end: range.end.clone(), rest: range, limit: FIRST_PAGE_KEYS }
     }
 
+    pub(super) fn with_at_most(self, keys: usize) -> Self {
+        Self { limit: self.limit.min(keys), ..self }
+    }
+
     pub(super) fn read(&self) -> RequestOp {
         RequestOp::range(self.rest.start.clone(), self.end.clone(), self.limit as i64)
     }

@@ -4,11 +4,11 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future;
 use lab_cluster::{Cluster, Options, Shape};
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{EtcdEngine, Key, Metadata, Partition, Record};
+use tessera_metadata::{EtcdEngine, Key, Metadata, Partition, Record, Transaction};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::table::Table;
@@ -18,10 +18,11 @@ const PARTITIONS: u16 = 64;
 const SPAN: Duration = Duration::from_secs(5);
 
 /// Who is stopped, for how many milliseconds, and for how many it then runs.
-const CASES: [(Victim, u64, u64); 6] = [
+const CASES: [(Victim, u64, u64); 7] = [
     (Victim::Nobody, 0, 0),
     (Victim::Follower, 40, 60),
     (Victim::Follower, 3000, 2000),
+    (Victim::Follower, 5100, 0),
     (Victim::Leader, 40, 60),
     (Victim::Leader, 200, 300),
     (Victim::Leader, 3000, 2000),
@@ -45,6 +46,9 @@ pub(super) struct Args {
     /// Commits each second.
     #[arg(long, default_value_t = 100.0)]
     commits: f64,
+    /// Thousands of other records, which the guards read once a member is a thousand commits behind.
+    #[arg(long, default_value_t = 0)]
+    thousands: u32,
     /// Runs only the case in which nobody is stopped.
     #[arg(long)]
     healthy: bool,
@@ -72,6 +76,15 @@ pub(super) async fn run(args: Args) -> Result<Table> {
         let node = Metadata::new(EtcdEngine::connect(cluster.etcd_config()).await?, PARTITIONS);
         commit(node.clone()).await?;
         nodes.push(node);
+    }
+    for batch in 0..2 * args.thousands {
+        let mut transaction = Transaction::new(Partition(batch as u16 % PARTITIONS));
+        for _ in 0..500 {
+            let key =
+                Key::new(Partition(batch as u16 % PARTITIONS)).with(rand::random::<[u8; 32]>());
+            transaction.put(&key, &Note(vec![0; 200]));
+        }
+        ensure!(nodes[0].commit(transaction).await?.is_committed(), "it has no conditions");
     }
     let mut table = Table::default();
     for (victim, stopped, running) in
