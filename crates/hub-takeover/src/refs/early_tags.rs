@@ -11,36 +11,28 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 
-use tessera_catalog::{CommitId, RefChange, RefName, Repository, RepositoryName};
+use tessera_catalog::{CommitId, RefChange, RefName, RepositoryName};
 use tessera_legacy::{self as legacy, Absent, Credential, Write};
 
 use super::RefChecks;
+use crate::Result;
 use crate::refs::listing_check::{Heads, revision_for};
-use crate::{OldCopies, Result};
 
 impl RefChecks {
     /// What a listing has wrong about a tag, which gateways saw at these `commits` before the start.
     pub(crate) async fn doubt_early_tag(
         &self,
-        seen: &Repository,
+        name: &RepositoryName,
         heads: &Heads<'_>,
         (tag, commits): (&RefName, &BTreeSet<CommitId>),
         changes: &[RefChange],
     ) -> Result<Option<String>> {
-        let (listed, mut owed) = (heads.get(tag).map(|head| head.commit), commits.clone());
-        owed.retain(|commit| Some(*commit) != listed && is_still_owed(tag, *commit, changes));
-        if !owed.is_empty() {
-            // A rename carries a tag's places over, but its deletions stay with the old copies.
-            let mut changes = changes.to_vec();
-            for old in OldCopies::new(&self.store, &self.catalog).of(seen).await? {
-                changes.extend(self.write_log.ref_changes(old, Some(tag)).await?);
-            }
-            owed.retain(|commit| is_still_owed(tag, *commit, &changes));
+        let mut owed = commits.iter().filter(|commit| is_still_owed(tag, **commit, changes));
+        if let Some(listed) = heads.get(tag) {
+            let left = owed.find(|commit| **commit != listed.commit);
+            return Ok(left.map(|commit| format!("{tag} has moved from commit {commit}")));
         }
-        if listed.is_some() {
-            return Ok(owed.first().map(|commit| format!("{tag} has moved from commit {commit}")));
-        }
-        let exists = self.truly_has_tag(&seen.name, heads, tag).await?.unwrap_or(!owed.is_empty());
+        let exists = self.truly_has_tag(name, heads, tag).await?.unwrap_or(owed.next().is_some());
         Ok(exists.then(|| format!("{tag} is not listed, and nothing shows that it was deleted")))
     }
 

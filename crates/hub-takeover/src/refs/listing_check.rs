@@ -13,7 +13,8 @@
 //! the write was really undone: for a branch by the way in which it refuses a commit
 //! (`branch_head.rs`), and for a tag by the way in which it refuses a branch (`early_tags.rs`).
 //! A record from before a restore is doubted in the same way (`after_restore.rs`). So is an import by
-//! version 0.1, which kept no record of the deletions that it forwarded.
+//! version 0.1, which kept no record of the deletions that it forwarded, and a record that a rename has
+//! carried over, for which the changes under the repository's other names count too.
 //!
 //! Invariant (kept): refs are imported only from a listing that agrees with every record that
 //! still holds, unless the operator waives the difference (`models/switch.pml`).
@@ -34,7 +35,7 @@ use crate::import::{Import, Occasion};
 use crate::refs::early_tags::was_made_again;
 use crate::switch::many_refs::{ImportedRefs, scan_imported};
 use crate::switch::waiver::require_waived;
-use crate::{Error, MAX_ATTEMPTS, Obstacle, Reason, Result};
+use crate::{Error, MAX_ATTEMPTS, Obstacle, OldCopies, Reason, Result};
 
 /// The legacy hub's refs, with what was known of them before they were listed.
 pub(crate) struct Listing {
@@ -73,6 +74,10 @@ pub(crate) fn label(commit: CommitId) -> RefName {
 /// What the operator is told of an acknowledged commit that the hub denies.
 pub(crate) fn lost(commit: CommitId) -> String {
     format!("the legacy hub has lost commit {commit}")
+}
+
+fn listed_again(name: &RefName) -> String {
+    format!("{name} is listed again, although it was deleted")
 }
 
 /// The creations and the deletions of each ref. The flag is true for creations.
@@ -150,12 +155,21 @@ impl RefChecks {
         }
         // A deletion that began during the listing may explain it, so only a first difference
         // makes it worth reading the changes again. A forced push is recorded only after it has landed.
-        if !self.differences(seen, listing, heads, &listing.changes).await?.is_empty() {
+        if !self.differences(seen, listing, heads, &listing.changes, &[]).await?.is_empty() {
             self.pending_writes.await_passed_writes(&seen.name).await?;
             let changes = self.write_log.ref_changes(seen.id, None).await?;
-            details.extend(self.differences(seen, listing, heads, &changes).await?);
+            let renamed = self.changes_under_other_names(seen).await?;
+            details.extend(self.differences(seen, listing, heads, &changes, &renamed).await?);
         }
         self.refuse_going_backwards(&seen.name, details).await
+    }
+
+    async fn changes_under_other_names(&self, seen: &Repository) -> Result<Vec<RefChange>> {
+        let mut changes = Vec::new();
+        for copy in OldCopies::new(&self.store, &self.catalog).of(seen).await? {
+            changes.extend(self.write_log.ref_changes(copy, None).await?);
+        }
+        Ok(changes)
     }
 
     /// Fails unless the default branch reaches the commit that the hub called its head *before* the
@@ -235,14 +249,20 @@ impl RefChecks {
     }
 
     /// Each way in which `heads` contradict a record that still holds, given all these `changes`.
+    ///
+    /// Each copy counts its own changes. So those from before it was `renamed` bear only on the
+    /// records that have no count.
     async fn differences(
         &self,
         seen: &Repository,
         listing: &Listing,
         heads: &[(RefName, Head)],
         changes: &[RefChange],
+        renamed: &[RefChange],
     ) -> Result<Vec<String>> {
         let (repository, begun, heads) = (seen.id, Counts::of(changes), by_name(heads));
+        let all_changes = &[renamed, changes].concat();
+        let ever = Counts::of(all_changes);
         // A deletion since the start ends all that was known of its ref from before.
         let since_start = Counts::of(changes.iter().filter(|it| it.creations_ended.is_some()));
         let imported = listing.imported.values().map(|it| &it.value);
@@ -262,7 +282,7 @@ impl RefChecks {
                 Some(ended) => begun.deletions(name) == ended,
                 // Before the start, a ref may have been deleted or rewritten directly. But a `main`
                 // that has merely fallen behind is far more likely to be a stale answer.
-                None if *name == RefName::main() && begun.deletions(name) == 0 => {
+                None if *name == RefName::main() && ever.deletions(name) == 0 => {
                     self.is_behind(repository, heads.get(name).copied(), commit).await?
                 }
                 None => false,
@@ -283,8 +303,15 @@ impl RefChecks {
         for (name, commits) in early {
             let lacking = self.not_undone(seen, &heads, name, &commits, changes).await?;
             if lacking.is_empty() && matches!(name, RefName::Tag(_)) {
-                let doubt = self.doubt_early_tag(seen, &heads, (name, &commits), changes);
+                let doubt = self.doubt_early_tag(&seen.name, &heads, (name, &commits), all_changes);
                 found.extend(Box::pin(doubt).await?);
+                if heads.contains_key(name)
+                    && renamed.iter().any(|it| it.name == *name && it.ended && !it.creates)
+                    && !was_made_again(name, &heads, all_changes)
+                    && Box::pin(self.truly_has_tag(&seen.name, &heads, name)).await? != Some(true)
+                {
+                    found.insert(listed_again(name));
+                }
             }
             for commit in lacking {
                 owed.entry(name).or_default().insert(commit);
@@ -332,7 +359,7 @@ impl RefChecks {
                 None => self.is_absent_there(seen, &heads, name, changes).await?,
             };
             if is_gone {
-                found.insert(format!("{name} is listed again, although it was deleted"));
+                found.insert(listed_again(name));
             }
         }
         Ok(found.into_iter().collect())

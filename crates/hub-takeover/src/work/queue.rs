@@ -76,6 +76,11 @@ impl Task {
         matches!(self, Self::Strand { .. } | Self::ReadBack { .. })
     }
 
+    /// The repository that it takes to its goal, if that is what it does.
+    pub(super) fn advances(&self) -> Option<&RepositoryName> {
+        if let Self::Repository(name) = self { Some(name) } else { None }
+    }
+
     /// The repository whose files it reads back, if that is what it does.
     pub(super) fn reads_back(&self) -> Option<RepositoryId> {
         if let Self::ReadBack { repository, .. } = self { Some(*repository) } else { None }

@@ -4,6 +4,7 @@
 //! Any other job mostly waits for round trips. Each kind has places of its
 //! own, so that nothing is left uncopied while history is read, and no switch waits for a long copy.
 
+use tessera_catalog::RepositoryName;
 use tessera_store::RepositoryId;
 use tokio::time::Instant;
 
@@ -21,6 +22,9 @@ pub(super) struct Room {
     others: usize,
     /// The repository of each read-back that is running.
     reading_back: Vec<RepositoryId>,
+    /// The repositories that are being taken to their goals. A job that is queued afresh is due at once,
+    /// while its last holder carries on until it next renews its lease.
+    advancing: Vec<RepositoryName>,
     /// Whether the other workers have yet to have their turn at a strand.
     pub(super) is_too_soon: bool,
     /// Whether this worker may be unable to reach the legacy hub.
@@ -35,12 +39,14 @@ impl Room {
         next_strand_at: Instant,
     ) -> Self {
         let reading_back = running.clone().filter_map(Task::reads_back).collect();
+        let advancing = running.clone().filter_map(Task::advances).cloned().collect();
         let (all, strands) = (running.len(), running.filter(|task| task.moves_bytes()).count());
         Self {
             places,
             strands,
             others: all - strands,
             reading_back,
+            advancing,
             is_too_soon: Instant::now() < next_strand_at,
             is_cut_off: false,
         }
@@ -49,7 +55,9 @@ impl Room {
     pub(super) fn fits(&self, job: &Job) -> bool {
         let of_same_repository =
             self.reading_back.iter().filter(|it| job.task.reads_back() == Some(**it));
-        if of_same_repository.count() >= READ_BACKS_PER_REPOSITORY {
+        if of_same_repository.count() >= READ_BACKS_PER_REPOSITORY
+            || job.task.advances().is_some_and(|name| self.advancing.contains(name))
+        {
             return false;
         }
         if self.is_cut_off && job.task.reads_back().is_none() {

@@ -149,6 +149,37 @@ async fn forced_pushes_and_deletions_explain_themselves(setup: Setup<'_>) -> Res
 catching!(forced_pushes_and_deletions_explain_themselves,
     an_unrecorded_rewrite: "BUG_REWRITE_UNRECORDED" => "went-backwards");
 
+#[tokio::test]
+async fn forced_pushes_explain_themselves_across_renames() -> Result<()> {
+    // Each is a list of pushes, with a rename at each bar.
+    for story in [
+        "HEAD~:refs/tags/v HEAD:refs/tags/v :v | HEAD~2:refs/tags/v",
+        "HEAD~:refs/tags/v | HEAD:refs/tags/v |",
+        "HEAD~:refs/tags/v | HEAD:refs/tags/v HEAD~:refs/tags/v |",
+        "HEAD~:main |",
+    ] {
+        let (world, _liar) = world_with_git(Setup::default()).await?;
+        let (checkout, mut name) = (Checkout::of(&world, ID, ADA).await?, ID.to_owned());
+        checkout.push_note("one", "").await?;
+        checkout.push_note("two", "").await?;
+        let url = checkout.run("git remote get-url origin").await?;
+        for (renames, pushes) in story.split('|').enumerate() {
+            if renames > 0 {
+                let old = std::mem::replace(&mut name, format!("ada/name-{renames}"));
+                let names = serde_json::json!({ "fromRepo": old, "toRepo": name });
+                world.model(&old).client().post("/api/repos/move", &names).await?;
+            }
+            for push in pushes.split_whitespace() {
+                checkout.run(&format!("git push -qf {} {push}", url.replace(ID, &name))).await?;
+            }
+        }
+        world.migrate(&["waive", "*", "git"]).await?;
+        world.switch_all().await.map_err(|error| error.context(story))?;
+        ensure!(world.model(&name).refs().await? == world.direct(&name).refs().await?, "{story}");
+    }
+    Ok(())
+}
+
 async fn a_stale_listing_does_not_lose_a_push(setup: Setup<'_>) -> Result<()> {
     let (world, liar) = world_with_git(setup).await?;
     let (direct, checkout) = (world.direct(ID), Checkout::of(&world, ID, ADA).await?);
