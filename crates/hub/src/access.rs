@@ -190,7 +190,7 @@ impl Hub {
         Ok((opened, records))
     }
 
-    async fn open_found(
+    pub(crate) async fn open_found(
         &self,
         caller: &Caller,
         name: &RepositoryName,

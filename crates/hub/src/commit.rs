@@ -11,13 +11,14 @@ use futures::TryStreamExt;
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{
     Change, CommitId, Error as CatalogError, File, Proposal, Rebase, Repository, RepositoryName,
-    check_path,
+    Snapshot, check_path,
 };
 use tessera_chunking::Sha256;
 use tessera_metadata::Error::Unsettled;
 use tessera_runtime::{background, charge};
 use tessera_store::{Error as StoreError, Reservation, Rooting, Shelf, Unrooted};
 use tokio::sync::Mutex;
+use tokio::time::Instant;
 
 use crate::concurrent_delete::leaves_doubt;
 use crate::key_commit::KeyCommit;
@@ -70,6 +71,10 @@ pub struct Draft {
     pub proposal: Proposal,
     /// The changes whose size the client left out. It is 0 until it has been looked up.
     pub copies: Vec<usize>,
+    /// The upstream's head, if the commit has just been found to fit on it.
+    pub fits_on: Option<CommitId>,
+    /// When it was admitted, and where its branch stood then if the repository had switched.
+    pub(crate) opened: (Instant, Option<Snapshot>),
     unstored: BTreeMap<Sha256, Bytes>,
     /// Inline files that are not stored either, and that memory had no room for.
     shelf: Shelf,
@@ -137,7 +142,12 @@ impl Hub {
         branch: &str,
         header: CommitHeader,
     ) -> Result<Draft> {
-        let repository = self.open(caller, name, Access::Write).await?;
+        let full_name =
+            format!("refs/heads/{}", branch.strip_prefix("refs/heads/").unwrap_or(branch));
+        let located = hold(|| self.catalog.locate(name, &full_name)).await?;
+        let (found, snapshot) = located.map(|it| (it.repository, it.snapshot)).unzip();
+        let opened = (Instant::now(), snapshot.flatten());
+        let repository = self.open_found(caller, name, found, Access::Write).await?;
         let CommitHeader { title, message, mut parent, rebase } = header;
         let is_prefix = |digits: &str| {
             (5..=40).contains(&digits.len())
@@ -168,6 +178,8 @@ impl Hub {
             repository,
             proposal,
             copies: Vec::new(),
+            fits_on: None,
+            opened,
             unstored: BTreeMap::new(),
             unstored_bytes: 0,
             charged_bytes: 0,

@@ -23,6 +23,9 @@ const SEARCHED_COMMITS: usize = 200;
 /// Longer than a client's six tries take, even if each of them is held.
 const LONGEST_RETRY: Duration = Duration::from_secs(900);
 
+/// A commit that took longer to arrive is not judged by what was seen when it began.
+const BRIEF: Duration = Duration::from_millis(250);
+
 /// Where an earlier try of a commit may be.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum EarlierTry {
@@ -90,7 +93,48 @@ impl Hub {
     }
 
     /// Compares a commit with its branch, and with those that may be an earlier try of it.
-    pub async fn effect_of(&self, draft: &Draft, earlier: &EarlierTry) -> Result<Effect> {
+    pub async fn effect_of(&self, draft: &mut Draft, earlier: &EarlierTry) -> Result<Effect> {
+        draft.fits_on = Box::pin(self.head_if_plainly_new(draft, earlier)).await?;
+        match draft.fits_on {
+            Some(_) => Ok(Effect::New),
+            None => self.compare(draft, earlier).await,
+        }
+    }
+
+    /// Settles the usual case from what the commit has to read anyway: it changes a file, and cannot
+    /// have been tried before.
+    async fn head_if_plainly_new(
+        &self,
+        draft: &Draft,
+        earlier: &EarlierTry,
+    ) -> Result<Option<CommitId>> {
+        let (outcomes, (opened_at, snapshot)) = (outcomes(draft).unwrap_or_default(), draft.opened);
+        let puts = outcomes.into_iter().filter_map(|(path, file)| Some((path, file?)));
+        let puts = Vec::from_iter(puts.take(PATHS_AT_ONCE));
+        if puts.is_empty() || opened_at.elapsed() > BRIEF {
+            return Ok(None);
+        }
+        let head = match (self.upstream_for(Some(&draft.repository))?, snapshot) {
+            (Some(upstream), _) => {
+                let Some((head, files)) = upstream.fit(draft).await? else { return Ok(None) };
+                let is_new = |(path, file): &(&str, File)| {
+                    files.get(*path).map(|it| it.etag()) != Some(FileInfo::new(*file, None).etag())
+                };
+                puts.iter().any(is_new).then_some(head)
+            }
+            (None, Some(Snapshot { repository, head, .. })) if !head.tree.is_of_keys() => {
+                let (path, file) = puts[0];
+                let found = self.catalog.tree(repository, head.tree).get(path).await;
+                let is_new = found.is_ok_and(|it| it.is_none_or(|it| it.sha256 != file.sha256));
+                is_new.then_some(head.commit)
+            }
+            (None, _) => None,
+        };
+        let Some(head) = head else { return Ok(None) };
+        Ok(self.possible_tries(draft, head, earlier).await?.is_empty().then_some(head))
+    }
+
+    async fn compare(&self, draft: &Draft, earlier: &EarlierTry) -> Result<Effect> {
         let Some(outcomes) = outcomes(draft) else { return Ok(Effect::New) };
         // Only its commit ends an upload's count as a key, and there is no history to find a try in.
         if hold(|| self.catalog.has_keys(&draft.repository.name, draft.repository.id)).await? {

@@ -9,18 +9,20 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::future::{OptionFuture, join};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Caller, SealedToken, TokenId};
 use tessera_catalog::{
     Error as CatalogError, File, Repository, RepositoryName, Snapshot, check_path,
 };
 use tessera_store::{Claim, FileId, Origin, RepositoryId, Root, WriteOptions};
+use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout_at};
 
 use crate::access::Holder;
 use crate::hold::read_anew;
-use crate::upstream::{Reads, Side};
+use crate::upstream::{Reads, Request, Side};
 use crate::{Error, FileInfo, Hub, Object, Result, hold};
 
 /// Larger text is better sent by itself, where it can be retried and need not sit in memory.
@@ -125,8 +127,22 @@ impl Hub {
         let paths = &paths;
         // A commit goes to the branch, but the bare name may mean a tag that hides it.
         let branch = &format!("refs/heads/{revision}");
-        let there =
-            |there, request| Reads::files_on_branch(there, request, (revision, branch), paths);
+        let (expectation, largest) = (&OnceCell::new(), files.iter().map(|file| file.size).max());
+        let read_ahead = |id| {
+            expectation
+                .get_or_init(move || async move {
+                    let read = self.store.expectation(id, largest?);
+                    join(read, self.store.learn_quota(id)).await.0
+                })
+                .map(drop)
+                .boxed()
+        };
+        let there = |there, request| {
+            let Request { seen, .. } = &request;
+            let ahead = OptionFuture::from(seen.as_ref().map(|it| read_ahead(it.id)));
+            join(Reads::files_on_branch(there, request, (revision, branch), paths), ahead)
+                .map(|(files, _)| files)
+        };
         let read_at = async |revision| match self
             .open_at(caller, (name, revision), Access::Write, there)
             .await?
@@ -134,7 +150,9 @@ impl Hub {
             Side::There((repository, current)) => Ok((repository, current, true)),
             Side::Here((repository, snapshot)) => Ok::<_, Error>((
                 repository.id,
-                self.current_files(&repository, &snapshot, files).await?,
+                join(self.current_files(&repository, &snapshot, files), read_ahead(repository.id))
+                    .await
+                    .0?,
                 false,
             )),
         };
@@ -162,7 +180,7 @@ impl Hub {
         let sizes: Vec<_> = files.iter().map(|file| (file.size, None)).collect();
         let (room, ()) = futures::join!(
             self.store.require_room(repository, &sizes),
-            self.store.expect(repository, &expected)
+            self.store.expect_after(expectation.get().cloned().flatten(), repository, &expected)
         );
         room?;
         Ok(placements)

@@ -10,6 +10,7 @@ use std::time::Duration;
 use tessera_chunking::Hash;
 use tessera_formats::ChunkSet;
 use tessera_metadata::{Key, Version};
+use tessera_objects::ObjectKey;
 use tokio::time::Instant;
 
 use crate::Pin;
@@ -27,13 +28,15 @@ pub(crate) struct CheckedPin {
     key: Key<Pin>,
     version: Version,
     chunks: BTreeMap<Hash, ChunkSet>,
+    /// The objects that their records named.
+    pub(crate) objects: Vec<ObjectKey>,
     at: Instant,
 }
 
 impl CheckedPin {
     /// Only `rely.rs` calls this, once it has made the check.
     pub(crate) fn new(key: Key<Pin>, version: Version, chunks: BTreeMap<Hash, ChunkSet>) -> Self {
-        Self { key, version, chunks, at: Instant::now() }
+        Self { key, version, chunks, objects: Vec::new(), at: Instant::now() }
     }
 
     fn has(&self, pack: &Hash, chunks: &ChunkSet) -> bool {
@@ -63,6 +66,11 @@ impl Checked {
     /// Whether these chunks of a pack were checked after the pin with this key.
     pub(crate) fn has(&self, key: &Key<Pin>, pack: &Hash, chunks: &ChunkSet) -> bool {
         self.0.iter().any(|pin| pin.key == *key && pin.has(pack, chunks))
+    }
+
+    /// Whether a pack's record named this object when it was lately checked.
+    pub(crate) fn names(&self, object: &ObjectKey) -> bool {
+        self.0.iter().any(|pin| pin.at.elapsed() < RECENT && pin.objects.contains(object))
     }
 
     /// Removes from `needed` each pack whose chunks have lately been checked. Returns the pins that

@@ -63,8 +63,8 @@ use tessera_objects::{NoDeleting, Objects};
 
 pub use blocklist::{Blocked, Blocklist, BlocklistChanged};
 pub use chunked::{
-    Expected, FileHashAlias, Grant, Grantee, Offer, OfferedPack, Reach, SentChunk, SentPack,
-    StatedFile, Term, Upload, VerifiedPrefix,
+    Expectation, Expected, FileHashAlias, Grant, Grantee, Offer, OfferedPack, Reach, SentChunk,
+    SentPack, StatedFile, Term, Upload, VerifiedPrefix,
 };
 pub use commit_priority::{Claimed, Precedence, Queue};
 pub use copies::{Backlog, ClosedCell, Mended, StoredLayout, Wanted};
@@ -114,6 +114,7 @@ struct Shared {
     verifying: chunked::Turns,
     partial_digests: chunked::PartialDigests,
     checked_uploads: chunked::CheckedUploads,
+    likely_recent: quick_cache::sync::Cache<RepositoryId, Recent>,
     hashing_parts: tessera_runtime::Turns<UploadId>,
     leads: write::Leads,
     ledgers: quota::Ledgers,
@@ -153,6 +154,7 @@ impl Store {
             partial_digests: chunked::PartialDigests::new(1024),
             verifying: chunked::Turns::new(settings.upload_memory_bytes / 2),
             checked_uploads: chunked::CheckedUploads::default(),
+            likely_recent: quick_cache::sync::Cache::new(1024),
             hashing_parts: Default::default(),
             leads: write::Leads::default(),
             ledgers: quota::Ledgers::default(),

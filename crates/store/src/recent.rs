@@ -165,6 +165,11 @@ impl Store {
         self.glance_at_recent(repository.key()).await
     }
 
+    /// A repository's record as it was when a push was last announced to this node.
+    pub(crate) fn likely_recent(&self, repository: RepositoryId) -> Recent {
+        self.0.likely_recent.get(&repository).unwrap_or_default()
+    }
+
     /// The files of a repository's record or, if it has none, its account's.
     pub(crate) async fn or_of_account(&self, repository: RepositoryId, own: Recent) -> Recent {
         match own.files.is_empty() {

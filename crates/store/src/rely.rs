@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tessera_chunking::{Hash, Sha256};
 use tessera_formats::{ChunkSet, Pack};
@@ -25,6 +25,7 @@ use crate::manifest::Draft;
 use crate::provenance::Provenance;
 use crate::publish::Announced;
 use crate::quota::Reservation;
+use crate::read::LocatedPack;
 use crate::unresponsive_cells::Waiting;
 use crate::{
     Count, Counted, Error, FileHashAlias, FileId, Manifest, PackRecord, Pin, Pinned, Published,
@@ -137,7 +138,7 @@ impl Store {
         }
         // The packs of a paged manifest can be listed only once it is stored.
         let mut unchecked = None;
-        if matches!(draft.root.manifest, Manifest::Inline(_)) && !self.0.settings.inspect_reused {
+        if matches!(draft.root.manifest, Manifest::Inline(_)) {
             let needed = unchecked.insert(self.stored_chunks(&draft).await?);
             secured.pins = checked.cover(needed);
         }
@@ -230,22 +231,32 @@ impl Store {
     /// Steps 1 and 2 for packs that a write could do without: those of the first of `pins`. Returns
     /// the record of each that is sound, and whose cell answers. Its condemned chunks are not rescued
     /// and may not be used, so that a mere candidate does not revive garbage. `along` is written with the pins.
+    ///
+    /// Meanwhile it loads the tables of the packs that have been `located`.
     pub(crate) async fn pin_and_check(
         &self,
         pins: &[(&Key<Pin>, &Pin)],
         along: Option<Transaction>,
+        located: &[LocatedPack],
     ) -> Result<(CheckedPin, BTreeMap<Hash, PackRecord>)> {
         let (key, Pin { pinned: Pinned::Packs(packs), .. }) = pins[0] else {
             unreachable!("a manifest is pinned by `secure`")
         };
-        let version = self.pin_in(along.unwrap_or(Transaction::new(key.partition())), pins).await?;
-        let records = packs.iter().zip(self.pack_records(packs).await?);
-        let mut sound: BTreeMap<_, _> = records
+        let check = async {
+            let along = along.unwrap_or(Transaction::new(key.partition()));
+            Ok::<_, Error>((self.pin_in(along, pins).await?, self.pack_records(packs).await?))
+        };
+        let ((version, records), answered) =
+            futures::try_join!(check, self.load_located(located).boxed().map(Ok))?;
+        let (mut sound, mut unasked): (BTreeMap<_, _>, _) = (packs.iter().zip(records))
             .filter_map(|(pack, record)| Some((*pack, record.filter(|record| !record.damaged)?)))
-            .collect();
-        self.leave_out_silent(&mut sound).await;
+            .partition(|(_, record)| answered.contains(&record.object.cell));
+        self.leave_out_silent(&mut unasked).await;
+        sound.extend(unasked);
         let usable = sound.iter().map(|(pack, record)| (*pack, record.usable())).collect();
-        Ok((CheckedPin::new(key.clone(), version, usable), sound))
+        let mut checked = CheckedPin::new(key.clone(), version, usable);
+        checked.objects.extend(sound.values().flat_map(PackRecord::copies).cloned());
+        Ok((checked, sound))
     }
 
     /// Checks that chunks of pinned packs are present, and rescues those that are condemned.
@@ -263,7 +274,8 @@ impl Store {
                     if let Rescue::TooLate(_) = rescue.await? {
                         return Err(Error::Gone { pack: *pack });
                     }
-                    let inspection = self.inspect_pack(pack, chunks, Waiting::ForWritableCells);
+                    let inspection =
+                        self.inspect_pack(pack, chunks, Waiting::ForWritableCells, None);
                     match despite_damage && !Box::pin(inspection).await? {
                         true => Err(Error::damaged(pack, "it does not read back")),
                         false => Ok(()),

@@ -65,10 +65,14 @@ pub(super) async fn preupload(
     let files: Vec<_> = request.files.into_iter().map(announce).collect();
     let (hub, rules) = (&gateway.hub, request.git_ignore.map(Bytes::from));
     let place = || hub.preupload_unless_ignored(&caller, (name, revision), &files, rules.clone());
-    let placements = hold(place).await?;
-    let cookie = match SeenHead::of(&headers, &target) {
+    let seen = SeenHead::of(&headers, &target);
+    let head = async {
+        let Some(_) = seen else { return Ok(None) };
+        Box::pin(hold(|| hub.branch_head(&caller, name, revision))).await
+    };
+    let (placements, head) = futures::try_join!(hold(place), head)?;
+    let cookie = match seen {
         Some(seen) => {
-            let head = hold(|| hub.branch_head(&caller, name, revision)).await?;
             // A proxy may be dropping the cookies, and then the commit will come without any.
             if let Some(head) = head.filter(|_| !headers.contains_key(COOKIE)) {
                 hub.note_upload(&caller, name, revision, head).await;
@@ -113,11 +117,11 @@ pub(super) async fn commit(
     let mut body = Incoming::new(body);
     let draft = take_commit(&gateway, &caller, &target, &query, Lines::new(&mut body)).await;
     body.drain().await;
-    let (hub, draft, seen) = (&gateway.hub, draft?, SeenHead::of(&headers, &target));
+    let (hub, mut draft, seen) = (&gateway.hub, draft?, SeenHead::of(&headers, &target));
     let earlier = seen.as_ref().map_or(EarlierTry::Nowhere, SeenHead::earlier_try);
     let effect =
         match Quirk::SkipsUnchangedCommits.applies(&headers) || query.is_set("unless_unchanged") {
-            true => Box::pin(hub.effect_of(&draft, &earlier)).await?,
+            true => Box::pin(hub.effect_of(&mut draft, &earlier)).await?,
             false => Effect::New,
         };
     let (id, cookie) = match effect {

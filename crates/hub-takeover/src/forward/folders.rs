@@ -3,15 +3,21 @@
 //! Git would not refuse it. It would delete whichever of the two was there before, without a word.
 //! So one answer is not trusted to say that nothing is in the way.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tessera_catalog::{Change, CommitId, Error as CatalogError, RepositoryName};
-use tessera_hub::{Error, Result};
+use tessera_hub::{Error, FileInfo, Result};
 use tessera_legacy::{self as legacy, Absent, Credential, Entry, Folder, Page};
 
 use super::Forwarding;
+use super::reads::describe;
 
 const PATHS_AT_ONCE: usize = 500;
+
+/// The files at the paths that a commit puts.
+type Replaced = BTreeMap<String, FileInfo>;
+/// A head on which a commit fits, and what it would replace there.
+pub(super) type Fit = (CommitId, Replaced);
 
 impl Forwarding {
     /// `head` is the commit that these changes are to follow, which the hub has just shown.
@@ -20,14 +26,15 @@ impl Forwarding {
         name: &RepositoryName,
         head: Option<CommitId>,
         changes: &[Change],
-    ) -> Result<()> {
-        let Some(head) = head else { return require_tree(BTreeSet::new(), changes) };
+    ) -> Result<Option<Fit>> {
+        let Some(head) = head else { return require_tree(BTreeSet::new(), changes).map(|()| None) };
         match self.files_by_two_looks(name, head, changes).await {
             Err(Error::Legacy(error)) if error.absent() == Some(Absent::Revision) => {
                 let reason = "it denied a commit that it had just shown".into();
                 Err(legacy::Error::NotSent { reason }.into())
             }
-            files => require_tree(files?, changes),
+            Err(error) => Err(error),
+            Ok((files, replaced)) => require_tree(files, changes).map(|()| Some((head, replaced))),
         }
     }
 
@@ -57,23 +64,23 @@ impl Forwarding {
         name: &RepositoryName,
         head: CommitId,
         changes: &[Change],
-    ) -> Result<BTreeSet<String>> {
+    ) -> Result<(BTreeSet<String>, Replaced)> {
         if paths_put(changes).next().is_none() {
-            return Ok(BTreeSet::new());
+            return Ok(Default::default());
         }
         let hub = self.migration.legacy();
         let (files, page) = tokio::join!(biased;
             self.files_in_the_way(name, head, changes),
             hub.tree(&Credential::Operator, name, head, Folder::EVERYTHING, None),
         );
-        let mut files = files?;
+        let (mut files, replaced) = files?;
         match page {
             Ok(Page { items, next: None }) => {
                 files.extend(items.into_iter().filter_map(|it| it.file.map(|_| it.path)));
             }
-            Ok(_) | Err(_) => files.extend(self.files_in_the_way(name, head, changes).await?),
+            Ok(_) | Err(_) => files.extend(self.files_in_the_way(name, head, changes).await?.0),
         }
-        Ok(files)
+        Ok((files, replaced))
     }
 
     /// The files that lie above or beneath a path which these changes put.
@@ -82,10 +89,11 @@ impl Forwarding {
         name: &RepositoryName,
         head: CommitId,
         changes: &[Change],
-    ) -> Result<BTreeSet<String>> {
+    ) -> Result<(BTreeSet<String>, Replaced)> {
         let (hub, operator) = (&**self.migration.legacy(), &Credential::Operator);
         let (id, mut files) = (head.to_string(), BTreeSet::new());
-        for Entry { path, file, .. } in self.entries_in_the_way(name, &id, changes).await? {
+        let (in_the_way, replaced) = self.entries_in_the_way(name, &id, changes).await?;
+        for Entry { path, file, .. } in in_the_way {
             if file.is_some() {
                 files.insert(path);
             } else {
@@ -101,7 +109,7 @@ impl Forwarding {
                 files.extend(inside);
             }
         }
-        Ok(files)
+        Ok((files, replaced))
     }
 
     /// The files where these changes need a folder, and the folders where they put a file.
@@ -110,7 +118,7 @@ impl Forwarding {
         name: &RepositoryName,
         revision: &str,
         changes: &[Change],
-    ) -> Result<Vec<Entry>> {
+    ) -> Result<(Vec<Entry>, Replaced)> {
         let put: BTreeSet<_> = paths_put(changes).collect();
         let above: BTreeSet<_> = put.iter().flat_map(|path| folders_of(path)).collect();
         let asked: Vec<_> = put.union(&above).collect();
@@ -119,8 +127,11 @@ impl Forwarding {
             let paths: Vec<_> = paths.iter().map(|path| (**path).to_owned()).collect();
             found.extend(hub.paths(&Credential::Operator, name, revision, &paths).await?);
         }
+        let replaced = found.iter().filter(|it| put.contains(&*it.path));
+        let replaced = replaced.filter_map(|it| Some((it.path.clone(), describe(it.file?, None))));
+        let replaced = replaced.collect();
         found.retain(|it| if it.file.is_some() { &above } else { &put }.contains(&*it.path));
-        Ok(found)
+        Ok((found, replaced))
     }
 }
 

@@ -24,9 +24,11 @@ use tessera_runtime::{ErrorKind, random};
 use tokio::time::{Instant, sleep};
 
 use super::deadline::Patience;
+use super::folders::Fit;
 use super::queue::Turn;
 use super::rebase::check_rebase;
 use super::{Forwarding, conceal};
+use crate::authority::forwarding_rule::Attempt;
 use crate::{Condition, Forwarded};
 
 const SHORTEST_TURN: Duration = Duration::from_secs(10);
@@ -41,12 +43,14 @@ const SWITCH_POLL: Duration = Duration::from_secs(1);
 
 impl Forwarding {
     /// Sends a commit that [fits](Forwarding::fitting_head) on `head`, which is kept up to date.
+    /// An attempt may be `ready`, if there is a head and no commit has just been seen to queue.
     pub(super) async fn race_for_branch(
         &self,
         hub: &Hub,
         draft: &mut Draft,
         write: &mut Write,
         head: &mut Option<CommitId>,
+        mut ready: Option<Attempt>,
     ) -> Result<Forwarded> {
         let (caller, repository) = (&draft.caller.clone(), &draft.repository.clone());
         let proposal = &draft.proposal;
@@ -58,13 +62,13 @@ impl Forwarding {
         let (queues, branch) = (&self.queues, (repository.id, proposal.branch.clone()));
         let (mut turn, mut turn_length) = (None::<Turn>, SHORTEST_TURN);
         // Commits queue only once one has lost a race, so a slow one usually holds nobody up.
-        let mut must_queue = head.is_none() || queues.is_busy(&branch).await;
+        let mut must_queue = head.is_none() || ready.is_none() && queues.is_busy(&branch).await;
         if proposal.parent.is_some() {
             if must_queue {
                 queues.let_turn_pass(&branch).await;
                 hub.require_writer(caller, repository).await?;
             }
-            return self.write(caller, repository, write, Condition::Senders).await;
+            return self.write_after(ready, caller, repository, write, Condition::Senders).await;
         }
         let outcome = loop {
             // The commits up to here have been checked, so each attempt has only the newest left.
@@ -85,7 +89,9 @@ impl Forwarding {
             if let Write::Commit(new) = write {
                 new.parent = head.map(|head| head.to_string());
             }
-            let outcome = self.write(caller, repository, write, Condition::Gateways).await;
+            let outcome = self
+                .write_after(ready.take(), caller, repository, write, Condition::Gateways)
+                .await;
             let has_lost = matches!(&outcome, Err(Error::Legacy(it)) if it.status() == Some(412));
             let Some(overtaken) = head.filter(|_| has_lost) else { break outcome };
             patience.bear_loss()?;
@@ -120,11 +126,21 @@ impl Forwarding {
         draft: &Draft,
         refused: &BTreeSet<CommitId>,
     ) -> Result<Option<CommitId>> {
+        Ok(self.find_fit(draft, refused).await?.map(|(head, _)| head))
+    }
+
+    /// The same, with the files that it would replace.
+    pub(super) async fn find_fit(
+        &self,
+        draft: &Draft,
+        refused: &BTreeSet<CommitId>,
+    ) -> Result<Option<Fit>> {
         let Draft { caller, repository, .. } = draft;
         let look = || async {
-            let checked = self.checked_head(draft, refused).and_then(|head| {
+            let checked = self.checked_head(draft, refused).and_then(|fit| {
+                let head = fit.as_ref().map(|(head, _)| *head);
                 Box::pin(check_rebase(&**self.migration.legacy(), draft, head))
-                    .map_ok(move |()| head)
+                    .map_ok(move |()| fit)
             });
             match checked.await {
                 // The hub's tree no longer counts, and the catalog will judge the commit.
@@ -157,20 +173,20 @@ impl Forwarding {
         &self,
         draft: &Draft,
         refused: &BTreeSet<CommitId>,
-    ) -> Result<Option<CommitId>> {
+    ) -> Result<Option<Fit>> {
         let Draft { caller, repository, proposal, .. } = draft;
         let check = |head| self.refuse_file_and_folder(&repository.name, head, &proposal.changes);
         let head = self.head_there(draft, refused).await?;
         // A commit can land only on the parent that its sender names, wherever the branch seems to be.
         if let Some(parent) = self.parent_other_than(head, draft).await? {
-            return check(Some(parent)).await.map(|()| Some(parent));
+            return check(Some(parent)).await;
         }
         if head.is_some_and(|head| refused.contains(&head))
             && let Some(theirs) = self.head_in_log(draft, refused).await?
         {
             // A hub that is wrong on two routes is not trusted on one to say that it has nothing in the way.
             self.refuse_by_whole_tree(&theirs, &proposal.changes).await?;
-            return check(theirs.commit).await.map(|()| theirs.commit);
+            return check(theirs.commit).await;
         }
         match check(head).await {
             // The list may be stale. Whichever head is taken, the hub will hold the commit to it.
@@ -180,9 +196,9 @@ impl Forwarding {
                 if other.is_none() || other == head {
                     return Err(clash);
                 }
-                check(other).await.map(|()| other)
+                check(other).await
             }
-            outcome => outcome.map(|()| head),
+            outcome => outcome,
         }
     }
 

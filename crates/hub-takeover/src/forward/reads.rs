@@ -479,7 +479,7 @@ impl<'a> There<'a> {
     }
 }
 
-fn describe(file: legacy::File, xet_hash: Option<Hash>) -> FileInfo {
+pub(super) fn describe(file: legacy::File, xet_hash: Option<Hash>) -> FileInfo {
     let legacy::File { blob, size, sha256, pointer_bytes } = file;
     FileInfo { size, blob, lfs: sha256, xet_hash, pointer_bytes }
 }

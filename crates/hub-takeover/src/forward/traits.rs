@@ -18,6 +18,7 @@ use tessera_hub::{
 use tessera_legacy as legacy;
 use tessera_store::{FileId, RepositoryId, StatedFile};
 
+use super::folders::Fit;
 use super::shard::Shard;
 use super::{Forwarding, There, credential_of};
 use crate::{Condition, Forwarded};
@@ -411,6 +412,15 @@ impl Writes for Forwarding {
         let Draft { caller, repository, proposal, .. } = draft;
         self.hold_before_writing(|| hub.branch_head(caller, &repository.name, &proposal.branch))
             .await
+    }
+
+    async fn fit(&self, draft: &Draft) -> Result<Option<Fit>> {
+        tessera_runtime::fault::gate("commit-before-head").await;
+        match self.find_fit(draft, &Default::default()).await {
+            // A commit that changes nothing is not refused. Any other meets this again.
+            Err(error) if error.kind() != tessera_runtime::ErrorKind::Retry => Ok(None),
+            fit => fit,
+        }
     }
 
     async fn truly_stands_at(

@@ -17,6 +17,7 @@ use tessera_runtime::{ErrorKind, charge, fault};
 use tokio::time::{Instant, sleep};
 
 use super::{Forwarding, conceal, not_the_users_fault, not_uploaded};
+use crate::authority::forwarding_rule::Attempt;
 use crate::{Condition, Error as MigrationError, Forwarded};
 
 /// The legacy hub takes a commit as one request, so it has to be in memory as a whole.
@@ -34,11 +35,24 @@ impl Forwarding {
         write: &Write,
         condition: Condition,
     ) -> Result<Forwarded> {
+        self.write_after(None, caller, to, write, condition).await
+    }
+
+    /// The same, beginning with an attempt that may be `ready`.
+    pub(super) async fn write_after(
+        &self,
+        mut ready: Option<Attempt>,
+        caller: &Caller,
+        to: &Repository,
+        write: &Write,
+        condition: Condition,
+    ) -> Result<Forwarded> {
         let (migration, credential) = (&self.migration, credential_of(caller));
         let (began, told) = (Instant::now(), |error| to_user_error(caller, to, error));
-        while let Some(attempt) =
-            migration.rule.prepare_attempt(to, write, began).await.map_err(told)?
-        {
+        while let Some(attempt) = match ready.take() {
+            None => migration.rule.prepare_attempt(to, write, began).await.map_err(told)?,
+            ready => ready,
+        } {
             let sent = migration.rule.send(attempt, &credential, write, condition).await;
             if let Some(outcome) = sent.map_err(told)? {
                 return Ok(outcome);
@@ -161,10 +175,21 @@ impl Forwarding {
 
     pub(crate) async fn commit_there(&self, hub: &Hub, draft: &mut Draft) -> Result<CommitId> {
         let id = draft.repository.id;
-        fault::gate("commit-before-head").await;
-        let head = self.fitting_head(draft, &BTreeSet::new()).await?;
+        let mut head = draft.fits_on;
+        if head.is_none() {
+            fault::gate("commit-before-head").await;
+            head = self.fitting_head(draft, &BTreeSet::new()).await?;
+        }
         let mut write = Write::Commit(spell_commit(hub, draft).await?);
-        if let Some(refusal) = self.refusal_for_purged(draft).await? {
+        let (to, branch) = (&draft.repository, (id, draft.proposal.branch.clone()));
+        // To prepare a commit only reads, so the attempt may go unused.
+        let attempt = self.migration.rule.prepare_attempt(to, &write, Instant::now());
+        let (refusal, is_busy, attempt) = tokio::try_join!(biased;
+            self.refusal_for_purged(draft),
+            async { Ok(self.queues.is_busy(&branch).await) },
+            Box::pin(attempt).map_err(|error| to_user_error(&draft.caller, to, error)),
+        )?;
+        if let Some(refusal) = refusal {
             return match hold(|| self.migration.names.has_switched(&draft.repository)).await? {
                 true => commit_here_after_all(hub, draft).await,
                 false => Err(refusal),
@@ -174,7 +199,8 @@ impl Forwarding {
         let inline = puts(draft).filter(|(_, file)| !file.lfs);
         let sizes = Vec::from_iter(inline.map(|(_, file)| (file.size, Some(file.sha256))));
         hold(|| self.store.require_room(id, &sizes)).await?;
-        let outcome = self.send_commit(hub, draft, &mut write, head).await;
+        let ready = attempt.filter(|_| head.is_some() && !is_busy);
+        let outcome = self.send_commit(hub, draft, &mut write, head, ready).await;
         let missed = match outcome? {
             Forwarded::Done(commit) => {
                 return Ok(commit.expect("a commit that landed has an id"));
@@ -205,9 +231,10 @@ impl Forwarding {
         draft: &mut Draft,
         write: &mut Write,
         mut head: Option<CommitId>,
+        ready: Option<Attempt>,
     ) -> Result<Forwarded> {
         let repository = &draft.repository.clone();
-        let mut outcome = self.race_for_branch(hub, draft, write, &mut head).await;
+        let mut outcome = self.race_for_branch(hub, draft, write, &mut head, ready).await;
         if !is_bad_request(&outcome) {
             return outcome;
         }
@@ -216,7 +243,7 @@ impl Forwarding {
         let large = self.without_inline(repository, large_files(draft)).await?;
         if !large.is_empty() {
             self.mirror(repository.id, &large).await?;
-            outcome = self.race_for_branch(hub, draft, write, &mut head).await;
+            outcome = self.race_for_branch(hub, draft, write, &mut head, None).await;
             // A hub that denied the repository again was sent nothing. The user is not to blame.
             if is_bad_request(&outcome) && !self.lacking(repository, &large).await?.is_empty() {
                 let reason = "the legacy hub did not take a file of the commit".into();

@@ -1,12 +1,14 @@
 //! Changes to repositories and their refs.
 
+use std::collections::BTreeMap;
+
 use async_trait::async_trait;
 use tessera_accounts::Caller;
 use tessera_catalog::{CommitId, RefName, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_store::RepositoryId;
 
-use crate::{Draft, Hub, Result};
+use crate::{Draft, FileInfo, Hub, Result};
 
 /// Before the switch, a write that the upstream can make goes to it.
 #[async_trait]
@@ -34,6 +36,10 @@ pub trait Writes: Send + Sync {
 
     /// The head of a draft's branch. It waits for the upstream only as long as the commit itself would.
     async fn head_before_writing(&self, hub: &Hub, draft: &Draft) -> Result<Option<CommitId>>;
+
+    /// Makes the checks with which [`Self::commit`] begins. Gives the head on which the draft fits, and
+    /// the files there at the paths that it puts. `None` if there is no such head.
+    async fn fit(&self, draft: &Draft) -> Result<Option<(CommitId, BTreeMap<String, FileInfo>)>>;
 
     /// Whether the upstream's primary, and not only a replica, has the branch at `head`.
     async fn truly_stands_at(

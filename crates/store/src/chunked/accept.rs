@@ -9,16 +9,16 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use tessera_chunking::{Hash, Sha256, Sha256Hasher, TreeHasher, verification_hash};
 use tessera_formats::{ChunkSet, MAX_PACK_CHUNKS, ManifestBuilder};
-use tessera_metadata::{Key, Transaction};
+use tessera_metadata::{Key, Transaction, Versioned};
 use tessera_runtime::{background, charge, fault};
 
 use super::excerpt::{Excerpt, Sources};
 use super::inspection::Inspection;
 use super::{FileHashAlias, StoredPin, Upload, VerifiedPrefix};
 use crate::advertise::Novelty;
-use crate::checked::Checked;
 use crate::hint::{Samples, Source};
 use crate::manifest::Draft;
 use crate::rely::{Ending, Outset, PINS_DROPPED_WITH_A_ROOT, Secured};
@@ -85,11 +85,15 @@ struct Verified {
     outset: Option<Outset>,
 }
 
+/// The records under a file's stated SHA-256 and file hash.
+type Stated = (Outset, Option<Versioned<FileHashAlias>>);
+
 /// What all the files of one shard are verified against.
 pub(super) struct Shard<'a> {
     upload: &'a Upload,
     sources: Sources,
-    checked: Checked,
+    /// For a shard of one file, what was read together with the pins.
+    outset: Mutex<Option<Stated>>,
     /// The keys of the upload's pins. Each pack that it has sent has one.
     pins: &'a BTreeSet<Key<Pin>>,
     pub(super) inspection: Inspection<'a>,
@@ -102,12 +106,14 @@ impl<'a> Shard<'a> {
         files: &[StatedFile],
         may_read: impl Fn(RepositoryId) -> F,
     ) -> Result<Self> {
+        let mut inspection = Inspection::new(store, upload, keys);
+        inspection.checked = store.0.checked_uploads.of(upload, pins);
         Ok(Self {
             upload,
             sources: store.sources((upload, pins), files, may_read).await?,
-            checked: store.0.checked_uploads.of(upload, pins),
+            outset: Mutex::default(),
             pins: keys,
-            inspection: Inspection::new(store, upload, keys),
+            inspection,
         })
     }
 
@@ -157,9 +163,14 @@ impl Store {
         const FILES_AT_ONCE: usize = 8;
         let sizes: Vec<_> = files.iter().map(|file| (file.size(), file.sha256)).collect();
         self.require_room(upload.repository, &sizes).await?;
-        let pins = self.pins_of(upload).await?;
+        let outset = async {
+            let [only] = files else { return Ok(None) };
+            self.read_stated(upload.repository, only).await.map(Some)
+        };
+        let (pins, outset) = futures::try_join!(self.pins_of(upload), outset)?;
         let keys = &pins.iter().map(|(key, _)| key.clone()).collect();
         let shard = &Shard::new(self, (upload, &pins, keys), files, may_read).await?;
+        *shard.outset.lock() = outset;
         let (mut spent, keeps_pins) = self.spent_pins(pins, files).await;
         let (mut verified, mut failure, has_failed) = (Vec::new(), None, AtomicBool::new(false));
         // A future takes kilobytes, so each is made only when its turn comes. After a failure no
@@ -237,7 +248,7 @@ impl Store {
         file: &StatedFile,
         preview: &(dyn Fn(Sha256, &Root) + Sync),
     ) -> Result<Verified> {
-        let Shard { upload, checked, .. } = shard;
+        let Shard { upload, inspection: Inspection { checked, .. }, .. } = shard;
         // An empty file waits for nothing, and a shard may list a million of them.
         tokio::task::coop::consume_budget().await;
         let (draft, samples, repeats) = self.check_terms(shard, file).await?;
@@ -256,10 +267,16 @@ impl Store {
         }
     }
 
+    async fn read_stated(&self, repository: RepositoryId, file: &StatedFile) -> Result<Stated> {
+        let stated = FileId { repository, sha256: file.sha256.unwrap_or(Sha256([0; 32])) };
+        let alias = FileHashAlias::key(repository, &file.file_hash);
+        self.patiently(|| self.outset(stated, &alias)).await
+    }
+
     /// Finds a file's SHA-256 and reads back its chunks, as far as that has not been done ahead.
     async fn hash_and_inspect(
         &self,
-        Shard { upload, inspection, .. }: &Shard<'_>,
+        Shard { upload, inspection, outset, .. }: &Shard<'_>,
         (file, root): (&StatedFile, &Root),
         repeats: u64,
     ) -> Result<(Sha256, Outset)> {
@@ -270,9 +287,12 @@ impl Store {
         let (start, unread) = rest.map(|rest| (rest.start, rest.chunks)).unzip();
         let digest = async {
             let repository = upload.repository;
-            let stated = FileId { repository, sha256: file.sha256.unwrap_or(Sha256([0; 32])) };
-            let alias = FileHashAlias::key(repository, &root.file_hash);
-            match self.patiently(|| self.outset(stated, &alias)).await? {
+            let early = outset.lock().take();
+            let stated = match early {
+                Some(stated) => stated,
+                None => self.read_stated(repository, file).await?,
+            };
+            match stated {
                 (Outset { is_deleted: true, .. }, _) => Err(Error::Retired),
                 // This repository has seen the same chunks before.
                 (outset, Some(alias)) => Ok((alias.value.sha256, outset)),
@@ -303,7 +323,7 @@ impl Store {
         shard: &Shard<'_>,
         file: &StatedFile,
     ) -> Result<(Draft, Samples, u64)> {
-        let Shard { upload, sources, checked, .. } = shard;
+        let Shard { upload, sources, inspection: Inspection { checked, .. }, .. } = shard;
         // Grants come first, so that no other error tells a stranger whether a pack exists.
         let mut named = named_chunks(&file.terms)?;
         let stated: usize = file.terms.iter().map(|term| term.chunks.len()).sum();

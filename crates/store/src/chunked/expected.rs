@@ -31,18 +31,47 @@ impl Record for Expected {
     const REPEATABLE: bool = true;
 }
 
+/// What was known of a repository's uploads before an announcement.
+#[derive(Clone)]
+pub struct Expectation {
+    repository: RepositoryId,
+    earlier: Option<Versioned<Expected>>,
+    recent: Recent,
+}
+
 impl Store {
+    /// Reads what [`Self::expect_after`] needs, if a file of this size is worth announcing.
+    pub async fn expectation(&self, repository: RepositoryId, size: u64) -> Option<Expectation> {
+        let keys = (repository.key::<Expected>(), repository.key::<Recent>());
+        let keys = (size >= SMALLEST_FILE_BYTES).then_some(keys)?;
+        let (earlier, own) = self.metadata().glance().get_together(keys).await.ok()?;
+        let own = own.map(|it| it.value).unwrap_or_default();
+        self.0.likely_recent.insert(repository, own.clone());
+        Some(Expectation { repository, earlier, recent: self.or_of_account(repository, own).await })
+    }
+
     /// Notes that files of these sizes are about to be sent, each with what is now at its path.
     pub async fn expect(&self, repository: RepositoryId, files: &[(u64, Option<Sha256>)]) {
+        self.expect_after(None, repository, files).await
+    }
+
+    /// The same, with what may have been `read` while the paths were being looked up.
+    pub async fn expect_after(
+        &self,
+        read: Option<Expectation>,
+        repository: RepositoryId,
+        files: &[(u64, Option<Sha256>)],
+    ) {
         let mut files: Vec<_> =
             files.iter().filter(|(size, _)| *size >= SMALLEST_FILE_BYTES).collect();
         files.sort_by_key(|(size, _)| Reverse(*size));
         let Some(&&(mut largest_bytes, _)) = files.first() else { return };
         let key = repository.key::<Expected>();
-        let keys = (&key, repository.key::<Recent>());
-        let Ok((earlier, own)) = self.metadata().glance().get_together(keys).await else { return };
-        let recent =
-            self.or_of_account(repository, own.map(|it| it.value).unwrap_or_default()).await;
+        let read = match read.filter(|it| it.repository == repository) {
+            None => self.expectation(repository, largest_bytes).await,
+            read => read,
+        };
+        let Some(Expectation { earlier, recent, .. }) = read else { return };
         let assumed = Expected::or_newest(earlier.clone(), &recent);
         let mut recent = recent.files().to_vec();
         let mut predecessors = Vec::new();

@@ -15,6 +15,7 @@ use tessera_runtime::ErrorKind;
 use tokio::time::Instant;
 
 use super::{Grantee, Upload};
+use crate::checked::Checked;
 use crate::read::READ_BACK_BYTES;
 use crate::unresponsive_cells::Waiting;
 use crate::{Error, FileId, Pin, Pinned, RepositoryId, Result, Root, Store, UploadId};
@@ -59,6 +60,7 @@ pub(super) struct Inspection<'a> {
     reader: RepositoryId,
     /// The keys of the pins that the upload had when the attempt began.
     pins: &'a BTreeSet<Key<Pin>>,
+    pub(super) checked: Checked,
     began: Instant,
     marks: Mutex<BTreeSet<Key<Pin>>>,
 }
@@ -66,7 +68,15 @@ pub(super) struct Inspection<'a> {
 impl<'a> Inspection<'a> {
     pub(super) fn new(store: &'a Store, upload: &'a Upload, pins: &'a BTreeSet<Key<Pin>>) -> Self {
         let reader = upload.repository;
-        Self { store, upload, reader, pins, began: Instant::now(), marks: Mutex::default() }
+        Self {
+            store,
+            upload,
+            reader,
+            pins,
+            checked: Checked::default(),
+            began: Instant::now(),
+            marks: Mutex::default(),
+        }
     }
 
     /// The digest may come from caches. If a pack fails, the client's next upload sends its bytes.
@@ -115,7 +125,8 @@ impl<'a> Inspection<'a> {
         // Each chunk may be read with a gap as long as itself.
         let bytes = READ_BACK_BYTES.min((2 * chunks.len() * MAX_CHUNK_BYTES) as u64);
         let memory = store.0.verifying.memory(store.payer(self.reader), bytes).await;
-        if !store.inspect_pack(&pack, &chunks, Waiting::ForWritableCells).await? {
+        let current = store.checked_table(&pack, &self.checked);
+        if !store.inspect_pack(&pack, &chunks, Waiting::ForWritableCells, current).await? {
             return Err(Error::damaged(&pack, "it does not read back"));
         }
         drop(memory);

@@ -32,7 +32,7 @@ use tessera_runtime::random;
 pub(crate) use self::accept::PartialDigests;
 pub use self::accept::{StatedFile, Term};
 pub use self::excerpt::Offer;
-pub use self::expected::Expected;
+pub use self::expected::{Expectation, Expected};
 pub use self::grant::{Grant, Grantee};
 pub use self::offer::{OfferedPack, Reach};
 pub use self::prefix::VerifiedPrefix;

@@ -23,7 +23,8 @@ use crate::manifest::PlacedRun;
 use crate::read::OpenPack;
 use crate::unresponsive_cells::Waiting;
 use crate::{
-    Blocked, FileId, Manifest, PackRecord, Pin, Pinned, RepositoryId, Result, Root, Store,
+    Blocked, FileId, Locations, Manifest, PackRecord, Pin, Pinned, RepositoryId, Result, Root,
+    Store,
 };
 
 /// Each takes 48 bytes of the answer.
@@ -58,6 +59,7 @@ pub enum Reach {
 struct Candidate {
     source: Source,
     manifest: Manifest,
+    locations: Locations,
     range: Range<u64>,
     runs: Vec<PlacedRun>,
 }
@@ -208,7 +210,8 @@ impl Store {
         let root = root.filter(|(found, _)| *found == file);
         let Some((_, root)) = root else { return Ok(None) };
         let runs = self.offerable_runs(&root.manifest, range.clone(), FEW_RUNS).await;
-        Ok(runs.map(|runs| Candidate { source, manifest: root.manifest, range, runs }))
+        let Root { manifest, locations, .. } = root;
+        Ok(runs.map(|runs| Candidate { source, manifest, locations, range, runs }))
     }
 
     async fn offerable_runs(
@@ -240,11 +243,14 @@ impl Store {
         let names = files.keys().map(|&source| Excerpt { source, offset: 0 }.name());
         let label = names.chain(packs.iter().copied()).flat_map(|name| name.0);
         let key = upload.pin_key(Sha256::of(&label.collect::<Vec<_>>()).as_bytes());
+        let located = chosen.iter().flat_map(|it| it.locations.packs());
+        let located = Vec::from_iter(located.filter(|it| packs.contains(&it.pack)));
         let offer = Some(Offer { grantee: upload.grantee, files });
         let pin = Pin { offer, ..Pin::of(Pinned::Packs(Vec::from_iter(packs))) };
         let empty = Pin::of(Pinned::Packs(Vec::new()));
         let pins = [(&key, &pin)].into_iter().chain(instalment.iter().map(|key| (key, &empty)));
-        let (checked, records) = self.pin_and_check(&pins.collect::<Vec<_>>(), None).await?;
+        let (checked, records) =
+            self.pin_and_check(&pins.collect::<Vec<_>>(), None, &located).await?;
         self.0.checked_uploads.add(upload, checked);
         Ok(records)
     }
@@ -264,7 +270,7 @@ impl Store {
         let opened: Vec<_> = stream::iter(opening).buffered(LOADS_AT_ONCE).collect().await;
         let tables: HashMap<_, _> = opened.into_iter().flatten().map(|it| (it.hash, it)).collect();
         let mut listing = Listing::default();
-        for Candidate { source, manifest, range, runs } in chosen {
+        for Candidate { source, manifest, range, runs, .. } in chosen {
             // The manifest is needed to make sense of the client's terms.
             if let Manifest::Paged(pages) = &manifest
                 && tables.get(pages).is_none_or(|it| usable[pages].len() < it.table.entries().len())

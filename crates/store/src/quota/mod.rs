@@ -93,6 +93,11 @@ impl Store {
         Box::pin(patiently(self.0.settings.patience, may_pass, take_after_a_count)).await
     }
 
+    /// Spares a [`Self::reserve`] that follows soon its read of the quota.
+    pub async fn learn_quota(&self, repository: RepositoryId) {
+        self.ledger(repository.account()).refresh().await;
+    }
+
     /// Refuses files that will not fit, before they are sent.
     pub async fn require_room(
         &self,

@@ -24,6 +24,7 @@ use tokio::time::Instant;
 use super::OpenPack;
 use super::due::Due;
 use super::whole::ATTEMPTS;
+use crate::checked::Checked;
 use crate::unresponsive_cells::Waiting;
 use crate::{Error, Result, Root, Store};
 
@@ -44,7 +45,7 @@ impl Store {
     pub(crate) async fn inspect(&self, needed: &BTreeMap<Hash, ChunkSet>) -> Result<bool> {
         let mut is_sound = true;
         for (pack, chunks) in needed.iter().filter(|_| self.0.settings.inspect_reused) {
-            is_sound &= match self.inspect_pack(pack, chunks, Waiting::ForNone).await {
+            is_sound &= match self.inspect_pack(pack, chunks, Waiting::ForNone, None).await {
                 Err(Error::Silent { .. }) => false,
                 outcome => outcome?,
             };
@@ -58,10 +59,15 @@ impl Store {
         pack: &Hash,
         chunks: &ChunkSet,
         waiting: Waiting,
+        current: Option<Arc<OpenPack>>,
     ) -> Result<bool> {
         let read = async {
+            let current = match current {
+                Some(current) => current,
+                None => self.open_current(pack).await?,
+            };
             let read = |pack, _| self.read_back(pack, chunks);
-            self.with_pack(self.open_current(pack).await?, super::Route::Cached, read).await
+            self.with_pack(current, super::Route::Cached, read).await
         };
         match self.unless_silent(Some(pack), waiting, Box::pin(read)).await {
             Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Corrupt) => {
@@ -69,6 +75,11 @@ impl Store {
             }
             read => read.map(|()| true),
         }
+    }
+
+    /// A pack's table, if it is in the cache and of an object that a recent check has found current.
+    pub(crate) fn checked_table(&self, pack: &Hash, checked: &Checked) -> Option<Arc<OpenPack>> {
+        self.0.reading.packs.peek(pack).filter(|open| checked.names(&open.object))
     }
 
     /// Inspects a whole file, and its manifest.
@@ -194,8 +205,8 @@ pub(crate) struct PackReading {
 }
 
 impl PackReading {
-    pub(crate) fn new(pack: Hash) -> Self {
-        Self { pack, open: OnceCell::new(), table_read_back: OnceCell::new() }
+    pub(crate) fn new(pack: Hash, current: Option<Arc<OpenPack>>) -> Self {
+        Self { pack, open: OnceCell::new_with(current), table_read_back: OnceCell::new() }
     }
 
     /// Records no damage to chunks. The second try is for a pack that has moved.

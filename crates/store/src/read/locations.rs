@@ -80,7 +80,7 @@ impl Locations {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Locations {
     /// Each object, with the length of its table.
-    objects: Vec<(ObjectKey, u32)>,
+    pub(super) objects: Vec<(ObjectKey, u32)>,
     /// For each run, its place in `objects` and its stored bytes.
     runs: Vec<Option<(u8, Range<u32>)>>,
 }

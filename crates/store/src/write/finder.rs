@@ -24,7 +24,7 @@ use crate::unresponsive_cells::Waiting;
 use crate::{Error, FileId, Pin, Pinned, Recent, RepositoryId, Result, Root, Store};
 
 pub(super) const MAX_SOURCES: usize = 6;
-const RECENT_SOURCES: usize = 2;
+pub(super) const RECENT_SOURCES: usize = 2;
 /// How far a source is learned on either side of where the new file is thought to be in it.
 const REACH_BYTES: Range<u64> = 4 * WINDOW_BYTES as u64..512 << 20;
 /// Only a file that was cut into far smaller chunks than Xet makes has this many runs within reach.
@@ -50,6 +50,8 @@ pub(super) struct Finder<'a> {
     damaged: Vec<(Sha256, Root)>,
     /// For a part, whose file's size is unknown: see [`Guess::candidates`].
     candidates: Vec<FileId>,
+    /// Roots that were read as the write began, in case they are its first sources.
+    pub(super) roots_at_hand: Vec<(FileId, Root)>,
 }
 
 struct Source {
@@ -80,6 +82,7 @@ impl<'a> Finder<'a> {
             visited: BTreeSet::new(),
             damaged: Vec::new(),
             candidates: Vec::new(),
+            roots_at_hand: Vec::new(),
         }
     }
 
@@ -235,10 +238,13 @@ impl<'a> Finder<'a> {
             source.shift = shift;
         }
         files.retain(|file| self.sources.iter().all(|source| source.file != *file));
-        let keys: Vec<_> =
-            files.iter().map(|file| Root::key(file.repository, &file.sha256)).collect();
-        for (file, root) in files.into_iter().zip(self.store.metadata().get_many(&keys).await?) {
-            root.into_iter().for_each(|root| self.add_source(file, root.value, shift));
+        let at_hand = BTreeMap::from_iter(self.roots_at_hand.drain(..));
+        let unread = files.iter().filter(|file| !at_hand.contains_key(file));
+        let keys = Vec::from_iter(unread.map(|file| Root::key(file.repository, &file.sha256)));
+        let mut read = self.store.metadata().get_many(&keys).await?.into_iter();
+        for file in files {
+            let root = at_hand.get(&file).cloned().or_else(|| Some(read.next()??.value));
+            root.into_iter().for_each(|root| self.add_source(file, root, shift));
         }
         Ok(())
     }
@@ -304,10 +310,12 @@ impl<'a> Finder<'a> {
         if chosen.is_empty() {
             return Ok(Vec::new());
         }
+        let located = self.sources.iter().flat_map(|source| source.root.locations.packs());
+        let located = Vec::from_iter(located.filter(|it| distinct.contains(&it.pack)));
         let (store, pin) = (self.store, Pin::of(Pinned::Packs(Vec::from_iter(distinct))));
         let along = OptionFuture::from(self.rivals.map(Rivals::begin)).await.flatten();
         let (checked, mut records) =
-            store.pin_and_check(&[(&self.pins.next(), &pin)], along).await?;
+            store.pin_and_check(&[(&self.pins.next(), &pin)], along, &located).await?;
         self.pins.checked.lock().add(checked);
 
         let (mut tables, mut unsound) = (Vec::new(), Vec::new());

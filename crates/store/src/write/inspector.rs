@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tessera_chunking::Hash;
 use tessera_formats::ChunkSet;
 use tessera_runtime::phase::inherit;
@@ -14,6 +15,8 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Chunk;
 use super::known::Known;
 use crate::Store;
+use crate::checked::Checked;
+use crate::pin::Pins;
 use crate::read::PackReading;
 
 /// Beyond this many, what was read of a pack is forgotten once a window has no use for it.
@@ -21,6 +24,7 @@ const REMEMBERED_PACKS: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Inspector {
+    checked: Arc<Mutex<Checked>>,
     packs: BTreeMap<Hash, Inspected>,
     /// What did not read back. Nothing may rely on a pack once it is recorded as damaged, and the
     /// write may rely on its sound chunks, so that waits until the write is secured.
@@ -37,6 +41,10 @@ struct Inspected {
 }
 
 impl Inspector {
+    pub(super) fn new(pins: &Pins) -> Self {
+        Self { checked: pins.checked.clone(), ..Self::default() }
+    }
+
     /// Begins to read back those of a window's chunks that are known to lie in earlier packs.
     pub(super) fn begin(&mut self, store: &Store, window: &[Chunk], known: &Known) {
         for (pack, numbers) in reused(window, known) {
@@ -76,7 +84,13 @@ impl Inspector {
     fn begin_pack(&mut self, store: &Store, pack: Hash, numbers: &ChunkSet) {
         let inspected = self.packs.entry(pack).or_insert_with(|| {
             let (begun, sound, under_way) = Default::default();
-            Inspected { reading: Arc::new(PackReading::new(pack)), begun, sound, under_way }
+            let current = store.checked_table(&pack, &self.checked.lock());
+            Inspected {
+                reading: Arc::new(PackReading::new(pack, current)),
+                begun,
+                sound,
+                under_way,
+            }
         });
         let unread = numbers.difference(&inspected.begun);
         if !unread.is_empty() {

@@ -205,7 +205,11 @@ impl Store {
     ) -> Result<(Sha256, Written)> {
         let stored = Stored::default();
         let mut writer = Writer::new(self, pins, &stored, (claim.size, options.origin), rivals);
-        let (outset, like) = self.read_for_a_write(pins.repository, claim, &options.like).await?;
+        let (outset, mut like) =
+            self.read_for_a_write(pins.repository, claim, &options.like).await?;
+        if options.like.is_empty() {
+            writer.finder.roots_at_hand = std::mem::take(&mut like);
+        }
         let recent = outset.recent.clone().map(|recent| recent.value).unwrap_or_default();
         let novelty = Novelty::of(&recent, claim.size);
         let predecessor = like.first().map(|(_, root)| root.clone());
@@ -263,6 +267,7 @@ impl Store {
     }
 
     /// Reads, in one call, what the making of the root will need and the roots of the files `like`.
+    /// If none is given, those are the files that the finder will probably choose.
     async fn read_for_a_write(
         &self,
         repository: RepositoryId,
@@ -271,6 +276,9 @@ impl Store {
     ) -> Result<(Outset, Vec<(FileId, Root)>)> {
         // If no SHA-256 is stated, only the repository's recent files are of use.
         let file = FileId { repository, sha256: claim.sha256.unwrap_or(Sha256([0; 32])) };
+        let likely = self.likely_recent(repository).resembling(claim.size);
+        let likely = Vec::from_iter(likely.take(finder::RECENT_SOURCES).map(|it| it.sha256));
+        let like = if like.is_empty() { &likely } else { like };
         let like = &like[..like.len().min(finder::MAX_SOURCES)];
         let keys: Vec<_> = like.iter().map(|sha256| Root::key(repository, sha256)).collect();
         let (outset, roots) = self.patiently(|| self.outset(file, &keys)).await?;
@@ -359,7 +367,7 @@ impl<'a> Writer<'a> {
         let has_sender = origin != Origin::Import;
         Self {
             store,
-            inspector: store.0.settings.inspect_reused.then(Inspector::default),
+            inspector: store.0.settings.inspect_reused.then(|| Inspector::new(pins)),
             convoy: has_sender.then(|| Convoy::new(&store.0.leads, stored)),
             known: Known::new(
                 has_sender.then(|| store.0.memory.open_known(store.payer(pins.repository))),
@@ -398,6 +406,10 @@ impl<'a> Writer<'a> {
         // Before any search has added to the sources, they depend on no other tenant.
         let mut heritage =
             self.heritage.take().unwrap_or_else(|| Heritage::new(self.finder.own_sources()));
+        // What is known already is read back while the rest is looked for.
+        if let Some(inspector) = &mut self.inspector {
+            inspector.begin(self.store, &window, &self.known);
+        }
         self.finder
             .look_for((&window, self.offset), &mut self.known, &mut self.samples.seen)
             .await?;

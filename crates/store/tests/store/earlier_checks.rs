@@ -19,7 +19,7 @@ use crate::fixture::{
 };
 use crate::lost_replies::LosesAReply;
 
-/// Only an upload that does not read back what it reuses relies on its earlier checks.
+/// A read-back could notice what these tests do to a pack, and hide a fault of the checks.
 fn settings() -> Settings {
     Settings { inspect_reused: false, ..Settings::default() }
 }
