@@ -40,6 +40,8 @@ LEAST = {"names": {"acknowledged rename": 30, "acknowledged purge": 10, "P34 ans
          "crowds": {"P62 pulls that ended well": 160, "P62 amounts judged": 1, "acknowledged purge": 5},
          "parts": {"P63 saved files read": 60, "P63 forbidden requests judged": 5},
          "resumes": {"P64 saved files read": 20, "P64 amounts judged": 9},
+         "prunes": {"P65 saved files read": 200, "P65 amounts judged": 1},
+         "undeletes": {"P66 saved files read": 100, "P20 removed files refused": 20, "P66 amounts judged": 3},
          "space": {"P36 amounts judged": 4, "P36 saved files read": 10}}
 
 
