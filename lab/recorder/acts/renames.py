@@ -1,0 +1,88 @@
+"""Switched repositories are renamed again and again, while their owners use any of the names, under faults and collectors (P67)."""
+
+import functools
+import json
+import time
+from typing import Any
+
+from owner import Owner
+from wire import Answer, now
+
+SECONDS = 40
+
+
+class Tenant(Owner):
+    """She knows her repository by its first name, and sends each request to one of the last few."""
+
+    def begin(self, repo: str) -> None:
+        self.repo, self.all_names, self.signed_at = repo, [repo], 0.0
+        self.renamed_until, self.is_in_doubt = 0.0, False
+
+    def ask(self, entry: dict[str, Any], method: str, url: str, *arguments: Any, follow: Any = None, **more: Any) -> Answer:
+        if not url.startswith("/"):
+            answer = super().ask(entry, method, url, *arguments, follow=follow, **more)
+            if self.renamed_until > self.signed_at:  # a rename ends signed URLs
+                entry["tolerated"] = [403, 404]
+            return answer
+        while True:
+            self.signed_at, named = now(), url.replace(self.repo, self.rng.choice([self.repo, *self.all_names[-3:]]))
+            answer = super().ask(entry, method, named, *arguments, follow=lambda it: "X-Linked-Etag" not in it.headers, **more)
+            if not (follow and answer.status == 302):
+                return answer
+            answer = self.ask(entry, method, answer.headers["Location"], follow=follow)
+            if answer.status not in entry.pop("tolerated", ()) or now() > entry["t0"] + 10:
+                return answer
+
+    def step(self) -> None:
+        for _ in range(10):
+            self.work(self.repo)
+        if self.rng.random() < 0.3 and (files := self.files_of(self.repo)):
+            self.purge(self.repo, self.rng.choice(files).etag)
+
+
+def rename(renamer: Owner, tenant: Tenant) -> None:
+    """After one that got no answer, she asks where the repository is, and that one may still land at any time."""
+    new, tenant.renamed_until = f"ada/{renamer.unique()}-new", float("inf")
+    with renamer.op("attempt", repo=tenant.repo, forbidden=None) as entry:
+        found = renamer.ask(entry, "GET", f"/api/models/{tenant.all_names[-1]}", follow=bool)
+    if found.status == 200 and found.whole:
+        old = json.loads(found.body)["id"]
+        with renamer.op("rename", repo=old, to=new, tolerated=[404] * tenant.is_in_doubt) as entry:
+            if renamer.ask(entry, "POST", "/api/repos/move", {"fromRepo": old, "toRepo": new}).status == 200:
+                tenant.all_names.append(new)
+            else:
+                tenant.is_in_doubt = True
+    if not tenant.is_in_doubt:
+        tenant.renamed_until = now()
+    time.sleep(renamer.rng.uniform(0, 3))
+
+
+def play(stage: Any) -> None:
+    stage.open()
+    tenants = [Tenant(stage.record, f"tenant{number}", stage.estate, "ada", stage.plan.seed, "P67") for number in range(6)]
+    for number, tenant in enumerate(tenants):
+        if number == len(tenants) // 2:
+            stage.migrate()
+        tenant.begin(f"ada/{tenant.name}-first")
+        assert tenant.make(tenant.repo) and tenant.save(tenant.repo, tenant.weights())
+
+    def strike_a_node() -> None:
+        time.sleep(3)
+        stage.strike_a_node()
+
+    renames = [functools.partial(rename, stage.owner(f"renamer{number}", "P67"), tenant) for number, tenant in enumerate(tenants)]
+    with stage.meanwhile(*(tenant.step for tenant in tenants), *renames, stage.sweep, strike_a_node):
+        time.sleep(SECONDS)
+    stage.stop_load()
+    stage.verify()
+    stage.estate.kill("legacy")
+    stage.collect("--grace", "0s", "--upload-timeout", "0s")
+    stage.restart(stage.estate.nodes)
+    stranger = stage.owner("stranger", "P67", "")
+    for tenant in tenants:
+        tenant.renamed_until = 0
+        tenant.read_all(last=True)
+        for name in tenant.all_names:
+            stranger.attempt(name, "GET", f"/api/models/{name}", forbidden="the repository is private")
+    stage.must("P67", "check", "--read-data")
+    stage.read_back_load()
