@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{self, BoxFuture};
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::unsync::Cache;
@@ -16,7 +16,7 @@ use tessera_chunking::{HashedBlock, Prefix};
 use tessera_legacy::{self as legacy, Body};
 use tessera_runtime::Budget;
 use tessera_store::FileId;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::Instant;
 
 use crate::answer::REACH_BYTES;
@@ -64,7 +64,8 @@ struct Known {
     readings: BTreeMap<Key, Arc<Reading>>,
     findings: Cache<Key, Finding, ByMemory>,
     /// Each closes when its import ends.
-    imports: BTreeMap<FileId, watch::Receiver<()>>,
+    /// A `watch` would wake their waiters in an order that no simulation's seed decides.
+    imports: BTreeMap<FileId, future::Shared<oneshot::Receiver<()>>>,
 }
 
 #[derive(Clone)]
@@ -169,7 +170,7 @@ impl Readings {
     pub fn reserve(&self, file: FileId) -> Result<Reserved, BoxFuture<'static, ()>> {
         let mut known = self.0.known.lock();
         match known.imports.get(&file).cloned() {
-            Some(mut import) => Err(Box::pin(async move { _ = import.changed().await })),
+            Some(import) => Err(import.map(drop).boxed()),
             None => Ok(self.reserve_in(&mut known, file)),
         }
     }
@@ -180,8 +181,8 @@ impl Readings {
     }
 
     fn reserve_in(&self, known: &mut Known, file: FileId) -> Reserved {
-        let (end, ended) = watch::channel(());
-        known.imports.insert(file, ended);
+        let (end, ended) = oneshot::channel();
+        known.imports.insert(file, ended.shared());
         Reserved { readings: self.clone(), file, _end: end }
     }
 
@@ -326,7 +327,7 @@ impl Finding {
 pub struct Reserved {
     pub(crate) readings: Readings,
     file: FileId,
-    _end: watch::Sender<()>,
+    _end: oneshot::Sender<()>,
 }
 
 impl Reserved {
