@@ -21,12 +21,16 @@ def play(stage: Any) -> None:
         time.sleep(3)
         stage.strike_a_node()
 
+    def sweep() -> None:
+        time.sleep(stage.rng.uniform(0, 4))
+        stage.sweep()
+
     raced: list[bool] = []
 
     def race(owner: Owner) -> None:
         raced.extend(regret(stage, owner, lambda: time.sleep(owner.rng.choice([0, 0, 0.3, 1, 3]))))
 
-    with stage.meanwhile(*(functools.partial(race, owner) for owner in owners), stage.sweep, stage.sweep, strike_a_node):
+    with stage.meanwhile(*(functools.partial(race, owner) for owner in owners), sweep, sweep, strike_a_node):
         time.sleep(SECONDS)
     stage.measure("P66", "the undeletes that won the race", sum(raced), least=5)
     stage.measure("P66", "the undeletes that lost it", raced.count(False), least=1)
@@ -51,7 +55,7 @@ def regret(stage: Any, owner: Owner, hesitate: Any) -> list[bool]:
         hesitate()
         with owner.op(op, repo=repo, identity=identity, tool="undelete", tolerated=[409], **file) as entry:
             done = stage.command("undelete", repo, *file.values(), limit=40)
-            is_refused = any(f'"kind":"{kind}"' in done["error"] for kind in ("not-found", "conflict", "gone"))
+            is_refused = any(f'"kind":"{kind}"' in done["error"] for kind in ("not_found", "conflict"))
             entry.update(status=409 if is_refused else 0 if done["exit"] else 200, error=done["error"][-300:])
         for saved in own:
             owner.read(saved)
