@@ -59,3 +59,29 @@ All three changes stay. Starting the threads early gains nothing that a quiet ma
 
 [An earlier entry](cold-start.md#smaller-things) had seen the waits for `mprotect`, and let them come back as a small thing. It had not seen the mutex, which turns one thread's wait into everyone's.
 The report's phases said where the time went, and not why. One record of context switches did, after three rounds of guesses.
+
+## The whole benchmark afterwards
+
+`tessera-lab bench --gbps 24 --seconds 10`, with seeds 527101 to 527103, in turn. `020d30f` had no setting for the check, and so ran only unscaled.
+
+| | Pulls on time, by the worse protocol | Pushes | Gb/s for each busy core | Processor seconds that the host took |
+|---|---|---|---|---|
+| `297b363`, scaled | **100, 100, 100** | 86.5, 97.5, 100 | 2.57, 3.41, 3.17 | 56, 2, 5 |
+| `297b363`, unscaled | 37.3, 98.6, 98.95 | 37.8, 92.5, 94.7 | (2.62), 2.53, 3.26 | 416, 54, 11 |
+| `020d30f`, unscaled | 4.0, 97.9, 79.7 | 0, 95.0, 65.8 | (3.90), 1.81, 1.72 | 499, 2, 42 |
+
+The host overwhelmed the first unscaled pair. Two pulls of `297b363` and 39 of `020d30f` failed there, and the figures in brackets count bytes that were not served in the run's time.
+In the scaled runs, the p99 of a pull's time was 0.58, 0.34 and 0.40 of its allowance.
+
+## Unscaled is still missed
+
+Of the 22 late pulls of the other two unscaled runs, 19 lost most in `file_check`. A short range has 100 ms, and SHA-256 takes 108 for one of the backlog's files of 171 MB.
+Only five or so late Xet pulls are allowed in a run, so a few such ranges decide it. They come early because migration has not yet reached their files.
+
+We timed the checks. One of 100 to 183 MB usually waited under 15 ms for the hub, and spent 0.76 to 1.4 ms on each MB's hash, against a floor of 0.63.
+
+| Design | Result |
+|---|---|
+| [Hashing 16 MiB in a turn, not 4](trials/longer-turns-for-a-check.patch), to change threads less often | 5, 5, 4 and 5 late pulls of 653, against 6, 6, 5 and 5, at 12 Gb/s on twelve busy cores. Too little for the memory that it would have to account for. |
+| [Receiving into the arena](trials/received-bytes-in-the-arena.patch), to fault fewer pages | 6 against 6, in one such run. |
+| Sending a short range before its verdict | That is what real files get, and what the scaled run measures. For a small file it would give up a check. |

@@ -34,14 +34,47 @@ migration's cost, and was ruled out because an import could inherit damage.
 |---|---|
 | The gateway hashes packs as they come | It knows neither their order nor the reused chunks between them, and packs reach different gateways. |
 | **The client states each stretch as terms, and carries a sealed state** | Chosen. No gateway remembers anything, and a prefix that does not fit is ignored. |
-| The client sends SHA-256 states, and stretches are checked side by side | Not built. It is the next step. |
+| **The client also sends up to seven states of its SHA-256, and the parts of one stretch are hashed side by side** | Added. A part counts only if the node's own hash arrives at the state that it began from. Otherwise it is hashed again, so a false state costs only time. |
+| Several stretches at once, each from a claimed state | Not built. The shard would have to carry and join hundreds of sealed states. |
 
 Only our own client gains. hf_xet states no term before its shard, so its files are still hashed afterwards.
 
-**The target of 0.7 is missed.** With the store in memory the push reached 0.56 and 0.58, so the disk is a small part. The node's hash is one stream too. It starts a pack
-behind the client's, and stands still between requests, so we expect no more than about 0.65 from this design.
+One stream on the node starts a pack behind the client's, stands still between requests, and so never catches up. With the store in memory it reached only 0.56 and 0.58.
 
-**The far bucket's 0.8 is missed narrowly,** at 0.77. A file's tables, its last window, and its last pack's PUT and read-back follow each other. They cost the same for any size, and the file had only 200 MB.
+## Against `020d30f`
+
+Release builds, three times in turn, on the quiet machine.
+
+| | Target | `020d30f` | One stream on the node (`297b363`) | `0c78e79` |
+|---|---|---|---|---|
+| `tessera push` of 2 GB, over SHA-256: all new | 0.7 | 0.15, 0.23, 0.21 | 0.41, 0.46, 0.44 | **0.52, 0.56, 0.57** |
+| 75% shared | 0.7 | 0.32, 0.32, 0.29 | 0.46, 0.52, 0.51 | **0.69**, 0.71, 0.72 |
+| MB/s with 30 ms to the bucket | | 56, 60, 55 | | 323, 323, 312 |
+| The same, over none | 0.8 | 0.21, 0.19, 0.20 | | **0.71, 0.73, 0.798** |
+| Processor seconds for each migrated GB | half | 4.90, 4.70, 5.14 | | **3.19, 3.23, 3.31** |
+| Legacy bytes for 400 MB that are pulled and migrated | 1.05 | 3.83, 3.83, 3.00 | | 1.00, 1.00, 1.00 |
+| That download, seconds | | 6.2, 5.9, 5.9 | | 1.9, 2.0, 2.0 |
+| That gateway's peak, MiB | | 99, 98, 92 | | 674, 658, 646 |
+
+**A push of new bytes misses 0.7.** It takes 2.3 s, of which the client's own hash is 1.26. With a quarter of the packs to send it takes 1.8, so the rest lies in those: four at a time are each decoded, written, synced and read back in turn.
+Half of the node's time is the kernel's, and 19% is clearing fresh pages, which is more than SHA-256's 14%. More packs at once is untried, and would take more memory on both sides.
+
+**The far bucket misses 0.8.** The delay adds 130 to 180 ms, which is four to six round trips: a file's tables, its first and last windows, and its last pack's PUT and read-back follow each other.
+The target leaves room for four at most. They should cost the same for any size, and the file has only 200 MB.
+
+**Migration gains 1.5 times, not 2,** which would be 2.45 seconds for each GB. The floor is from this machine's `measure codec`, with 31% of the bytes new. The profile is of a busy machine with AVX-512, where the whole cost 2.29.
+
+| | Floor here | Share of the profile |
+|---|---|---|
+| SHA-256 | 0.63 | 28% |
+| BLAKE3; the gear scan of new bytes | 0.31; 0.10 | 10%; 3% |
+| Coding new chunks; decoding those that are read back | 0.26; 0.21 | 6%; 6% |
+| Receiving | 0.12 | 9% |
+| Reading back, and writing | 0.10 | 12% |
+| Copies, SQLite, tasks and waking | 0 | 26% |
+| | **1.73** | |
+
+Nothing in the last row has over 3%. The one large saving that we know of is the remembered read-back, which is ruled out.
 
 ## Frames that are stored as they came
 
@@ -61,7 +94,8 @@ a shuffle for each row. `split` does a block's loads before its stores, and `mer
 | A first version, whose `split` mixed loads and stores | **1.85** | 0.73 |
 
 That first version had gained a third on the newer processor. We suspect that the quiet one lets no load pass a store whose address is unknown.
-**The last version has not been timed there.**
+The last version codes in 0.86 and 0.90 there, and decodes in 0.30 and 0.32. Those two runs were on other instances than the table's, so the gain is only likely.
+`020d30f` had 2.2 and 0.98 just before one of them, but in a disturbed run.
 
 ## What lost
 
