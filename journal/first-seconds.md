@@ -47,6 +47,7 @@ One store was prepared for 24 Gb/s. Each run began from a cold copy of it and pl
 | Only the metadata file was in memory | 5; 48 of a sample of 192, and 52 of 143 |
 
 All three changes stay. Starting the threads early gains nothing that a quiet machine shows. It removes the fourth row of the first table, in which a pool stays locked while it starts a thread.
+An idle node on 32 cores now has 147 threads and 26 MB of its own, against 76 and 24. At first a node of one core started 81 too, so a thousand would have passed the usual limit of 32,768. A pool now starts at most two for each core.
 
 ## Wrong guesses
 

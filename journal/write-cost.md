@@ -74,7 +74,7 @@ The target leaves room for four at most. They should cost the same for any size,
 | Copies, SQLite, tasks and waking | 0 | 26% |
 | | **1.73** | |
 
-Nothing in the last row has over 3%. The one large saving that we know of is the remembered read-back, which is ruled out.
+No function of ours in the last row has over 3%. The one large saving that we know of is the remembered read-back, which is ruled out.
 
 ## Frames that are stored as they came
 

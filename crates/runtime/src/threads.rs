@@ -5,7 +5,7 @@
 //! Lookups in the embedded metadata have threads of their own too, because every request begins with
 //! one, and it must not wait in a queue behind the reading and decoding of whole files.
 //!
-//! A node starts all of them before it serves, and keeps them. A pool is locked while it starts a
+//! A node starts them before it serves, and keeps them. A pool is locked while it starts a
 //! thread, and under load that can take a tenth of a second (`journal/first-seconds.md`).
 
 use std::cell::Cell;
@@ -57,7 +57,8 @@ pub fn serving_runtime() -> Runtime {
     with_pool(Builder::new_multi_thread().enable_all(), COMPUTE_THREADS)
 }
 
-/// Starts the threads of every pool now. Otherwise each starts when it is first needed.
+/// Starts the threads of every pool now, up to two for each core, since a machine may have a thousand
+/// small nodes. Any other starts when it is first needed.
 pub fn start_threads() {
     let pools = [
         (&Handle::current(), COMPUTE_THREADS),
@@ -68,7 +69,7 @@ pub fn start_threads() {
     let starting = Arc::new(RwLock::new(()));
     let _keeps_them_busy = starting.write();
     for (pool, threads) in pools {
-        for starting in std::iter::repeat_n(starting.clone(), threads) {
+        for starting in std::iter::repeat_n(starting.clone(), threads.min(2 * *CORES)) {
             pool.spawn_blocking(move || drop(starting.read()));
         }
     }
