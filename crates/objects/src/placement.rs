@@ -11,6 +11,8 @@ use crate::{Cell, CellState, Objects};
 const OUTRUN_AFTER: Duration = Duration::from_secs(4);
 /// A large write gets longer, because sending it twice would cost more.
 const OUTRUN_BYTES_PER_SECOND: u64 = 2 << 20;
+/// A store with two copies is meant to hide the death of a cell, which is worth sending any write twice.
+const OUTRUN_WITH_TWO_COPIES: Duration = Duration::from_millis(2500);
 
 /// A cell keeps its whole weight until its writes take this many times as long as the quickest's.
 const TOLERATED_SLOWNESS: f64 = 2.0;
@@ -80,8 +82,11 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
         if self.writable_cells() == [cell] {
             return future::pending().await;
         }
-        tokio::time::sleep(OUTRUN_AFTER + Duration::from_secs(bytes / OUTRUN_BYTES_PER_SECOND))
-            .await;
+        let patience = match self.layout().copies {
+            2.. => OUTRUN_WITH_TWO_COPIES,
+            _ => OUTRUN_AFTER + Duration::from_secs(bytes / OUTRUN_BYTES_PER_SECOND),
+        };
+        tokio::time::sleep(patience).await;
         while !self.is_outrun(cell) {
             tokio::time::sleep(OUTRUN_AFTER / 4).await;
         }
