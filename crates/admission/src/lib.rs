@@ -151,6 +151,17 @@ impl Admission {
         !self.is_overloaded() || self.0.line.lock().has_room(holder, u64::MAX)
     }
 
+    /// Whether this download would have to wait for more than the next free place.
+    pub fn would_hold(&self, Demand { holder, bytes, part, .. }: Demand) -> bool {
+        self.is_overloaded()
+            && bytes >= SHORT_BYTES
+            && match part {
+                Part::Whole => !self.0.line.lock().has_room(holder, bytes),
+                Part::OfAdmitted => false,
+                Part::OfHeld(_) => true,
+            }
+    }
+
     /// How many downloads are waiting. They do not delay a new one.
     pub fn held_downloads(&self) -> usize {
         self.0.held.get() as usize

@@ -20,8 +20,6 @@ use crate::Gateway;
 const LONGEST_SILENCE: Duration = Duration::from_secs(8);
 /// This keeps a client waiting for a quarter of an hour.
 const FIRST_READ_BYTES: u64 = 32 << 10;
-/// A shorter download often finds a place where a long one would not.
-const SHORTEST_SPLIT_BYTES: u64 = 8 << 20;
 const ADMITTED: &str = "-admitted";
 const HELD: &str = "-held-";
 
@@ -33,8 +31,12 @@ pub(super) fn admit(
     source: Source,
 ) -> Source {
     let Some(admission) = &gateway.settings.admission else { return source };
+    admission.regulate(demand_of(ticket, bytes, part), source)
+}
+
+fn demand_of(ticket: &ContentTicket, bytes: u64, part: Part) -> Demand {
     let holder = ticket.holder.unwrap_or_default();
-    admission.regulate(Demand { holder, bytes, part, longest_silence: LONGEST_SILENCE }, source)
+    Demand { holder, bytes, part, longest_silence: LONGEST_SILENCE }
 }
 
 /// The same bytes as `frames`, in a way that is cheap to keep waiting if that is likely.
@@ -47,12 +49,8 @@ pub(super) fn fit_to_wait(
     (range, form, shares): (Range<u64>, Form, Option<Arc<AtomicBool>>),
     frames: BoxStream<'static, Result<Frame, HubError>>,
 ) -> BoxStream<'static, Result<Frame, HubError>> {
-    let will_wait = gateway.settings.admission.as_ref().is_some_and(|admission| match part {
-        Part::Whole => !admission.has_room(ticket.holder.unwrap_or_default()),
-        Part::OfHeld(_) => admission.is_overloaded(),
-        Part::OfAdmitted => false,
-    });
-    if !will_wait || range.end - range.start < SHORTEST_SPLIT_BYTES {
+    let demand = demand_of(ticket, range.end - range.start, part);
+    if !gateway.settings.admission.as_ref().is_some_and(|it| it.would_hold(demand)) {
         return frames;
     }
     let (hub, ticket, cut) = (gateway.hub.clone(), ticket.clone(), range.start + FIRST_READ_BYTES);

@@ -145,7 +145,7 @@ impl Store {
         let share_bytes = waiting_room_bytes / Arc::strong_count(streams) as u64;
         let reader = Reader {
             store: self.clone(),
-            _counted: streams.clone(),
+            counted: Some(streams.clone()),
             is_crowded,
             form,
             manifest: root.manifest.clone(),
@@ -224,7 +224,8 @@ impl Store {
 
 struct Reader {
     store: Store,
-    _counted: Arc<()>,
+    /// Until its last batch, after which it reads nothing ahead, however long that takes to send.
+    counted: Option<Arc<()>>,
     is_crowded: Option<Arc<AtomicBool>>,
     form: Form,
     manifest: Manifest,
@@ -286,6 +287,7 @@ impl Reader {
         }
         self.store.0.metrics.read_bytes.inc_by(batch.end - batch.start);
         self.remaining.start = batch.end;
+        self.counted.take_if(|_| self.remaining.is_empty());
         Ok(Some((frames, self)))
     }
 
