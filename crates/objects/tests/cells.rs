@@ -147,3 +147,19 @@ async fn new_objects_are_dealt_by_weight_and_a_slow_cell_gets_fewer() {
     }
     assert!((18..28).contains(&percent_to_first()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn with_two_copies_even_a_large_write_soon_leaves_a_stalled_cell() {
+    for (copies, seconds) in [(1, 36), (2, 2)] {
+        let (flowing, stalling) = (Arc::default(), Arc::<Stalling>::default());
+        let objects = over(&[&flowing, &stalling]);
+        objects.adopt(Layout { edition: 1, copies, ..Layout::default() }).unwrap();
+        let (_stall, stuck) = (stalling.stall.write().await, key(1, "stuck"));
+        let began = tokio::time::Instant::now();
+        tokio::select! {
+            _ = objects.put(&stuck, "bytes".into()) => panic!("it was to hang"),
+            () = objects.until_outrun(Cell(1), 64 << 20) => {}
+        }
+        assert_eq!(began.elapsed().as_secs(), seconds);
+    }
+}
