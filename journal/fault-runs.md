@@ -1732,7 +1732,7 @@ On c077a692 only the acts in the table have run. 820003 had `--git`. `upgrade` a
 | 834000 | 9415651c, debug | 62, of every kind | 30,815 | 51 | Passed |
 
 958010747 was the test `every_promise_is_kept_through_restores_on_the_cluster`, at a load of 100. A sweep needs two whole collections, each took 6 to 17 s, and faults came back to back through all three rounds.
-The signal adds at most a second to a long mark. Without faults, 12 collections ended on a985470a and 8 on 020d30f. So collection has not become slower, and that test can fail in this way again on a busy machine. It is unchanged.
+The signal adds at most a second to a long mark. Without faults, 12 collections ended on a985470a and 8 on 020d30f. So collection has not become slower, and that test can fail in this way again on a busy machine. It is unchanged, but [collection has since been made quicker](small-collections.md).
 
 ### The simulation
 

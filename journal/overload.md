@@ -15,18 +15,64 @@ A download either begins at once and is never slowed, or waits before its first 
 
 | Question | Choice | Why |
 |---|---|---|
-| How many places? | The last second's rate over 1.3 times the pace. | It needs no estimate of the capacity: while downloads are faster than that, places grow. |
+| How many places? | The last second's rate over an aim: 1.3 times the pace, or with a long line up to 2.6, if clients have been that fast. | It needs no estimate of the capacity: while downloads are faster than that, places grow. |
 | Who gets a free one? | A new download. | One that has waited is late already. |
 | When does a held one begin? | While fewer than half of the places are filled, and for 5% of all bytes. | That keeps the gateway busy, and leaves room for a burst. |
 | What counts as a download? | One connection, and less if it is far slower than the typical byte. | Two thousand slow clients, or a frozen disk, must fill no places. |
 | A pull by chunks is many fetches. | It is admitted or held once, and its URLs say which. | One held fetch makes the whole pull late. |
-| What if clients are slower than the aim? | If the rate falls to 0.6, their speed becomes the aim, which then rises by 15% a second. | Otherwise the places shrink to one. |
+| What if clients are slower than the aim? | If the rate falls to 0.6, their speed becomes the aim. Once the rate has stopped recovering, that rises by 15% a second. | Otherwise the places shrink to one. |
 | Is a relayed file held? | No, nor counted. | A full link to the legacy hub would pass for an overload, and that hub would not wait. |
 
 ## Measured
 
-`tessera-lab measure overload --seconds 15` takes the most that twelve busy clients get as the capacity, which is more than can be on time, and offers
-a multiple of it. These are single runs on an idle machine of 32 cores, without LTO, before the last two changes below.
+`tessera-lab measure overload` takes the most that twelve busy clients get as the capacity, which is more than can be on time, and offers a multiple of it for 20 s.
+These are single runs of the shipping build on an idle machine of 32 cores, up to four at once on eight cores each. *Before* is `728f607a`, and *after* has the first three changes below.
+
+| What is full | Capacity, Gb/s | On time at twice | At four times | Pulls on time 5 s after each |
+|---|---|---|---|---|
+| One node's two cores: before | 24.5 | | **0.51** (over 12 s) | 0.998 |
+| after | 25.8 | 0.87 | 0.77 | 0.998; **0.988** |
+| Four nodes' two cores: before | 16-19 | **0.59** (over 15 s) | **0.36** | **0.985; 0.933** |
+| after | 19 | 0.71 | **0.62, 0.66** | **0.977; 0.966, 0.989** |
+| A link of 4 Gb/s: after | 4.0 | | 0.80 | 1.000 |
+| A bucket of 300 GETs a second: after | 4.5 | | **0.65** | **0.74** |
+
+No pull failed.
+
+**Below the capacity,** at 0.8 of it, one node held nothing in two runs, with 99.6 and 99.9% of pulls on time. Four nodes held 23 downloads and had 97.9% on time, against 94.4% with `download_pace = 0`.
+In the model, over five seeds, a load of 0.8 holds nothing (177 downloads before), and at 0.9 holding takes the bytes on time from 0.82 to 0.87.
+A gateway that holds nothing only takes a lock twice for each download, and counts its bytes. So we still take [the two to seven points on separate machines](separate-machines.md), where nothing was held, for chance. That was not run again.
+
+### What was wrong on real nodes
+
+We had guessed that four nodes disturb each other's estimates. A trace of each tick showed other causes.
+
+| Found | Change | Gain by itself, at four times the capacity |
+|---|---|---|
+| Eight downloads ran at 50 MB/s each, where three bring the same rate. Short and held ones came on top of the places, and cold files are slower than the mean. | With a long line, aim at 0.65 of what clients got before the overload. | After the onset, one node went from 0.50 to 0.74-0.84. An aim of 2 times the pace gave 0.55, and one of 4 gave 0.88, but only 0.60 on four nodes. |
+| That same excess passed for downloads that never end, and tripled the places. | Only downloads at half the pace that wait for their clients count as stuck. | Not measured alone. |
+| The overload was noticed after 0.5 to 1 s, with 70 downloads running, and the next 3 to 4 s were lost. The rate was still rising, and the averages lag. | A late tick, while late downloads grow for three ticks in a row, is proof enough. | The seconds lost went from 3 or 4 to 1 or 2. |
+| After 8 s, when held downloads get their first bytes, the share fell by a fifth to a half. Each still counted as a reading stream, so new ones began with next to no read-ahead. | A read stops counting with its last batch, and every held download gets a short first read. | Not measured yet. |
+| **With a distant store, an overload could leave the gateway nearly idle.** Each try at fewer places began before the rate had recovered from the last, until one download ran at a time. | Wait until the rate has not risen for 8 s. | In the model, 120 s of work at 150 ms for each GET took 2,245 s, and takes 133. Of 13 distances from 5 to 800 ms, 12 take under 147 s, and 25 ms takes 200. |
+
+### The misses
+
+- **Four nodes on two cores** have half a core each, and so three or four places. A backlog of 85 s of their capacity takes them 92 to 94, since each held pull has cost its resolve, its connection and its first bytes.
+  A twentieth of the rest goes to held downloads by design, and the onset takes about a tenth of 20 s. That leaves at most 0.78, before any admitted pull is late.
+- **Afterwards,** the backlog keeps the cores full for another minute, and a pull of a few megabytes has only 0.1 s to spare. So one to three in a hundred are late.
+- **A full bucket** is noticed only by averages, which costs 4 s.
+
+### What did not help
+
+- **Slowing downloads that had waited,** while new ones keep the gateway busy ([the patch](trials/overload-giving-way.patch), against `728f607a`). It gave 0.53 against 0.76 on one node, and 0.59 against 0.67 and 0.54 against 0.48 on four.
+  Pulls afterwards went from 0.987-0.997 to 1.000 at four times, but from 0.992 to 0.986 at twice.
+- **Letting long downloads that are ahead pause for short ones,** in the same patch. It took the model's short downloads from 0.84 to 0.88 on time, and gained nothing once a lull doubled the places, where it had tripled them.
+- **The mean speed of earlier downloads** as the aim. Most bytes are sent while the gateway is busy, so it was never above the old aim. The best recent speed is used.
+- **At most doubling the places** when clients seem slow. With a store 400 ms away the capacity fell faster than that.
+
+## The first measurements
+
+These are of 15 s each, without LTO, before the first two changes in the list below.
 
 | What is full | Capacity, Gb/s | On time at twice: never holding | Holding | At four times | Pulls on time 5 s after each |
 |---|---|---|---|---|---|
@@ -137,7 +183,11 @@ On the reference cluster at 16 Gb/s, where the object store is the limit, 13.3 G
 and with gradual enrolment only in the second. With holding, four pulls took over 10 s, and without it none. So holding was **off by default** (`38a9b35`).
 Ten nodes on two cores, which could serve 9 Gb/s, had nothing on time at 18 Gb/s, with it or without.
 
-## Tests that were loosened
+## Tests that were loosened, and restored
 
-Two checks in the model's `saturation.rs` are weaker than those of the design that this replaced. Short downloads on the slowest link must be 0.75 on time, not 0.9.
-And a link of 1,000 MB/s must hold nothing at a load of 0.7, not 0.8; at 0.8 another test now asks only that no more pulls are late than without admission. Both are to be made as strict again, by mending the design.
+Three checks had been made weaker than those of the design that this replaced. All are as strict again.
+
+- **A link of 1,000 MB/s holds nothing at a load of 0.8.** It had held 54 downloads. The typical pull must now get under 0.8 of the pace, where 1.5 had been enough.
+- **Short downloads on the slowest link are 0.9 on time.** They had been 0.79. They now have more places, and a lull opens fewer for long ones. That check rests on few pulls, and its seed is a kind one:
+  judged from the first second, the mean of 30 other seeds is 0.87 at 130 MB/s (0.85 before), 0.93 at 200 and 0.97 at 1,000.
+- **Held downloads finish while the overload lasts.** The scenario had ended the overload first.

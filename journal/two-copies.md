@@ -73,19 +73,26 @@ while a pack has one copy, took 9,577, so a scenario checks that rule.
 
 ## Measured
 
-`tessera-lab measure lost-cell --gbps 2 --estate 3GB` at 39ae6b73, on 16 cores of a quiet machine, with another run on the other 16 and Ceph's disks in memory. There are three nodes, and three cells of four daemons.
-We did not search for the highest load that is on time, so 2 Gb/s is not known to be four fifths of it. Each row is one run, from a second before the fault.
+`tessera-lab measure lost-cell --estate 3GB`, on 16 cores of a quiet machine, with another run on the other 16 and Ceph's disks in memory. There are three nodes, and three cells of four daemons.
+In the seconds before any fault, all pulls were on time at 3, 4 and 5 Gb/s, 76% at 6 and 90% at 8, in one run each. So four fifths of the highest load is 4 Gb/s.
+Each row is one run, from a second before the fault, at `728f607a` unless it names a change.
 
-| Fault | Pulls | On time | Longest wait: stored files; migrating ones | Failed | Files lost | Repaired after |
-|---|---|---|---|---|---|---|
-| A daemon frozen for 12 s | 217 | 99.5% | 0.10 s; 0.12 s | 0 | 0 | |
-| The same | 238 | 100% | 0.09 s; 0.14 s | 0 | 0 | |
-| A cell destroyed | 243 | 98.8% | 0.13 s; **10 s** | **one pull of a migrating file, and one push** | 0 of 152 | 28 s |
-| A cell retired, and then destroyed | 226 | 99.6% | 0.09 s; 0.12 s | 0 | 0 of 149 | 12 s |
+| Fault | Gb/s | Pulls | On time | Longest wait: stored files; migrating ones | Failed | Files lost | Repaired after |
+|---|---|---|---|---|---|---|---|
+| A daemon frozen for 12 s | 3 | 336 | 100% | 0.08 s; 0.12 s | 0 | 0 | |
+| | 4 | 499 | 99.6% | 0.19 s; 0.23 s | 0 | 0 | |
+| with the first change | 5 | 663 | 99.7% | 0.16 s; **3.6 s** | 0 | 0 | |
+| A cell retired, and then destroyed | 4 | 539 | 99.6% | 0.12 s; 0.58 s | 0 | 0 of 270 | 13 s |
+| A cell destroyed | 4 | 505 | 100% | 0.15 s; 0.40 s | **one push** | 0 of 276 | 28 s |
+| with the first change | 4 | 570 | 98.9% | 0.20 s; 0.54 s | 0 | 0 of 272 | 28 s |
+| | 4 | 513 | 99.2% | 0.19 s; **6.6 s** | **one push** | 0 of 274 | 43 s |
 
-The two that failed began seven and nine seconds after the cell died, and the client gave up after ten. We did not trace them. An upload may wait four seconds for a PUT, and eight to learn that a cell
-which it would reuse is silent, until the cell is taken for lost.
-Before any fault, a pull of a migrating file waited up to 0.5 to 1.4 s in each run. So the limit of 0.5 s on those can be missed for reasons that have nothing to do with cells.
+At 2 Gb/s, a destroyed cell had also failed a pull of a migrating file. Each of these was given up after 10 s. We found two waits that are that long by reading the code, and each has a test in virtual time. We have no trace of the failed requests themselves.
+
+1. **An upload asked only one copy's cell** whether it could reuse a pack, and waited 8 s for the answer, although the other copy was there. It now asks the other after 0.2 s, and waits 3 s for a pack that has only one.
+2. **A PUT went elsewhere only after 4 s and one more for each 2 MiB,** which is 36 s for a whole pack. With two copies it now does so after 2.5 s, if its cell has stalled and another has not.
+
+A pull of a migrating file can still miss the limit of 0.5 s. It may wait for its import, or need a pack that has one copy so far. Such pulls also waited up to 1.9 s before any fault.
 
 ## Two coded cells, or one of three replicas
 
@@ -96,12 +103,25 @@ Both take three bytes of disk for each one stored. The study measured Ceph alone
 | One cell, three replicas | 0.62-0.65; 0.93-1.04 | 8, 57-85 ms | 4,676 ms | No |
 | 4+2, hedged over two cells | 1.03; 1.34, for one cell | 12, 86 ms | 166 ms | Yes |
 
-In the main job above, one cell of twelve daemons with one copy kept Ceph's cores 1.55 busy, and missed a target while a daemon was frozen. Two copies in replicated cells took 1.77 and 1.97.
-The run with two coded cells did not start: its pool had more placement groups than Ceph allows. It now has half as many, and that run is still owed.
-So choose two coded cells unless processors are the limit.
+In the main job at 3 Gb/s, with twelve daemons of which one is frozen for 12 s:
+
+| | Busy cores: Ceph; all | On time | Longest wait: stored files; migrating ones |
+|---|---|---|---|
+| One cell, three replicas | 1.7; 3.9 | **97.3%** | **3.4 s; 3.6 s** |
+| Two copies in two coded cells, two runs | 3.1, 3.3; 5.6, 5.9 | 99.8%, 100% | 0.09, 0.08 s; **1.8**, 0.08 s |
+| Two copies in three replicated cells, at twice the space | 2.3; 5.0 | 100% | 0.08 s; 0.12 s |
+
+So two coded cells cost Ceph nearly twice the processors. Choose them unless those are the limit.
 
 ## Torture
 
-One run with `--cells 3 --two-copies --faults cell-outage,cell-drain,lost-cell`, seed 1407304667, on a debug build at a load of 130 to 190, has **no verdict**: we ended it after 400 s, before its audit.
-A cell was destroyed, taken for lost and retired, and another was lost and returned. But no collection ended within the minute that the run allows each, even before the first fault, so it would have failed for want of sweeps.
-We do not know whether that was the load. It has yet to be repeated on a quiet machine.
+All with `--cells 3 --two-copies`, on a busy machine. Every promise was kept in each.
+
+| Seed | Faults that struck | Operations | Collections |
+|---|---|---|---|
+| 1407304667 | a lost cell | 34,221 | 13 |
+| 809970723 | an outage of a cell, and two drains | 10,197 | 27 |
+| 1296179906 | three outages | 11,524 | 6 |
+| 1839436691 | an outage and a drain, among 26 kills and pauses | 28,135 | 86 |
+
+A first run of seed 1407304667, at a load of 130 to 190, was ended before its audit, and no collection in it had finished within a minute. [Collections were needlessly slow](small-collections.md).
