@@ -1559,7 +1559,8 @@ On e44b1059, a store filled by 020d30f gave the same 629 answers after the upgra
 - The simulation's `copies`, seed 2620, went round in circles, as seed 82000781 had. A run that was stalled for days renewed its offer every 3 s, and then looked for a silent helper four times a second, for three times as long.
   Now the offer lapses after an hour without progress, and the pauses grow.
 - `a_hub_that_makes_an_impossible_commit_is_sent_no_other` failed, and then in 12 of 60 runs. Two tasks of one worker each sent such a commit before either had its answer. They now take turns until the hub has refused one.
-  We did not find out why two tasks were at that repository at once.
+  The cause, by reading: a repository that a gateway has seen has a job before the start, and the start's listing queues it afresh. That ends the lease, but its holder notices only at its next renewal, and the same
+  worker took the new job meanwhile. Now a worker waits for its own older task. Two workers can still overlap for a third of a lease, which costs only work.
 
 ## Two-member reads, shared readings, S3, git, takeovers and cells
 
@@ -1575,7 +1576,7 @@ The checker wrote none of this code. The acts from `members` on, and the promise
 | [A token's failed examination was not repeated](first-use-of-a-token.md#what-an-independent-reading-found) | Reading | Fixed. A gateway's death can still forget a token, which is a known issue. |
 | [A deletion that was done was reported as refused](two-member-reads.md#a-wrong-answer-that-pairs-caused), as its group filled | The test suite, on a35e32de; then 4 of 60 runs | Fixed in c077a692. The checker had read that code, and missed it. |
 | For the same reason, a sound group could be taken for one that has lost writes | Reading that fix | A new test failed three times of three on c077a692, and passed three times with `Group::read_expecting`. |
-| A repository was blocked by `went-backwards` after five renames and a tag that was moved, deleted and made again. Every push had been acknowledged, and no gateway killed. | `pushes`, 850008 | Open, and the cause is not known. The act could not waive it, since it names no repository, and was stopped by hand in its last reading. |
+| A repository was blocked by `went-backwards` after five renames and a tag that was moved, deleted and made again. Every push had been acknowledged, and no gateway killed. | `pushes`, 850008 | A rename carried a ref's places over, but not the deletions and forced pushes that had ended them. A scenario reproduces that, and those now count. By reading, the block can still come if the operator has dropped the old copy, or after a rename back to an earlier name. The act could not waive it, since it names no repository, and was stopped by hand in its last reading. |
 
 Reading found no loss or wrong answer in stamps, the quota, folded sightings, shared readings, prefixes, read-backs, SQLite's batches, the signal, key epochs or the log of narrowings.
 

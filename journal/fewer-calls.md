@@ -36,24 +36,42 @@ A read by commit id was noted with a commit by every gateway that served it. Eac
 
 Requests to etcd by its own count, with four groups, one node, files of 14 MB and pushes by huggingface_hub. The machine was busy.
 
-| | Target | 020d30f | Now, two runs |
-|---|---|---|---|
-| A resolve: switched; not | one round trip | 3; 6 | **2; 2**, which is one |
-| A short read by Xet: switched; not | | 6; 12 | 4; 6 |
-| A whole-file push: switched; not | 45 | 111; 121 | 69, 75; 85, 89 |
-| A push by Xet: switched; not | 45 | 109; 124 | 83, 86; 100, 101 |
-| Each further migrated file | 25 | 74 | 57, 60 |
-| Commits for a small repository, besides its files | 8 | 17 | 12, as listed below; `measure many-workers` counts 15 to 16.5, with moved notices and three renewals of a lease |
+The last column is one run of an unoptimised build, and the one before it has two earlier runs and one made beside that.
 
-Nearly all of that gain is from [reading two members](two-member-reads.md) and not three. **The targets for pushes, files and repositories are missed.**
+| | Target | 020d30f | [Two members](two-member-reads.md) read | And [fewer trips](pushes.md#fewer-trips-in-a-row) |
+|---|---|---|---|---|
+| A resolve: switched; not | one round trip | 3; 6 | **2; 2**, which is one | |
+| A short read by Xet: switched; not | | 6; 12 | 4; 6 | |
+| A whole-file push: switched; not | 45 | 111; 121 | 69, 75, 70; 85, 89, 89 | 48; 59 |
+| A push by Xet: switched; not | 45 | 109; 124 | 83, 86, 88; 100, 101, 111 | 69; 79 |
+| Each further migrated file | 25 | 74 | 57, 60, 65 | 46 |
+| Commits for a small repository, besides its files | 8 | 17 | 12; `measure many-workers` counts 15 to 16.5, with moved notices and three renewals of a lease | Not changed |
 
-- A whole-file push is 24 batches of reads and 7 of commits, at two requests each. Ten reads are of the packs that it reuses, and seven of the repository, for its five requests. Five commits follow each other by
-  the collector's rule: two pins, the pack, the root and the commit.
-- A migrated file is 14 batches of reads and 9 of commits. Hints, each in a partition of its own, and packs' records are most of the calls.
-- A small repository's commits are its old name, its owner's index, its record, its notice, taking its job, history, refs, progress, push dates, the seal, the switch, and deleting the job. The index could be
-  written for many at once, and progress with the refs, which would leave ten. Eight needs the job's two to go as well.
+**The targets for pushes, files and repositories are missed.** A read or a commit is two requests, since a second member confirms it, and a glance is one. So 45 allows about 22 calls, and 25 about 12.
+These remain, by `measure metadata-calls --list`.
 
-Files' calls were a sixth of the main job's, and the late pulls were waiting for the object store. So we left them.
+| Calls | Why each is needed |
+|---|---|
+| **Any file** | |
+| One read of its root, its tombstone and its sources' roots | The root's conditions, and what to deduplicate against. |
+| A commit that pins the sources' packs, then a read of their records in each of up to four groups | The collector's rule: pin, then check. |
+| A glance at the hints of each window that has new samples, and a commit to each group that gets one | Other repositories find the chunks by them. They are the largest part that no promise needs, and [fewer would miss short shared parts](short-shared-parts.md). |
+| Four commits: the new pack's pin, its intent, its record and the root | The first two precede the PUT, and each other rests on the one before. |
+| **A push, besides** | |
+| `preupload`: the name with its ref, a node of the tree, the quota and the recent files | What is at each path, and what to offer. A gateway that knows the repository needs only the first and the last. |
+| The batch, and `verify` | "Already there" and "received" each need a fresh read. |
+| The commit: the name with its ref; the ref with the roots; the transaction | The door comes before the body is read, and the body names the roots. |
+| **By Xet, besides** | |
+| The pass: the name, and the token's epoch | They select which memory the client uses. |
+| Each query: a hint, the announcement, the offered roots with the blocklist, and a scan for packs that were sent before | An offer covers up to eight earlier files, so its check reaches every group. |
+| The shard: a scan of the upload's pins | Its queries and packs may have gone to other gateways. |
+| **Before the switch, besides** | |
+| The name, after each answer of the legacy hub and around the upload; purges; the branch's queue and its recorded changes | The forwarding rule: authority is never cached. |
+| **A migrated file, besides** | |
+| Whether a pull has stored it or is reading it; and its hints are written window by window | So that two imports do not store the same bytes. |
+
+A small repository's commits are its old name, its owner's index, its record, its notice, taking its job, history, refs, progress, push dates, the seal, the switch, and deleting the job. The index could be
+written for many at once, and progress with the refs, which would leave ten. Eight needs the job's two to go as well, and then workers would meet at one repository, and nothing would finish a switch whose worker died. None of this was built.
 
 **A trial that lost.** A push's 25 reads made 24 batches, so we guessed that a lane splits a burst by starting its second sender too soon. `trials/bursts-in-one-batch.patch` prevents that. Batches for each read fell from 0.95 to 0.88,
 and requests did not change measurably: most of those reads follow each other.

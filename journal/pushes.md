@@ -45,3 +45,33 @@ reuses, the intent of its new pack, that pack's record, the root, and the branch
 the one before, so to remove another we would have to change a safety rule, for instance by writing an object before its
 intent has landed. We did not try that. With these latencies the smallest pushes have about 45 ms left for their bytes after
 the switch, and none before it.
+
+## Fewer trips in a row
+
+On the reference cluster a round trip takes 20 to 40 ms, and 11 to 31% of pushes were on time. **The simulation had hidden a part of the chain.** It reads no reused chunk back, has one cell, and
+does not ask whether a commit changes anything, as `huggingface_hub` has a gateway do. So we counted with that client, four etcd groups and Ceph, files of 14 MB, and each request to etcd held for 200 ms.
+Each figure is the median of three pushes on a busy machine. The delay also lets memories of a second expire, so they are higher than an undelayed push's.
+
+| Trips to etcd in a row, of which a commit is two | Before | After |
+|---|---|---|
+| A whole file: switched; not | 32; 38 | 22; 27 |
+| Xet: switched; not | 37; 42 | 30; 35 |
+
+In the simulation the four pushes wait 215, 303, 242 and 316 ms, where they waited 233, 329, 260 and 342. [Requests](fewer-calls.md#against-the-targets) fell by a fifth to a third.
+The changes were measured only together. What each takes out of the chain is counted from the code.
+
+| Change | Trips spared |
+|---|---|
+| An upload relies on its earlier pin and check even if it reads reused chunks back. The first row of the table above had held only with `--inspect-reused=false`. Damage that somebody else finds in those ten seconds no longer refuses the upload, whose own chunks have been read back. | A read; for Xet a commit too |
+| A read-back uses the object that this check found, and does not read the record again. | A read |
+| Tables are loaded from the root's locations while the pin is written, which also shows that their cells answer. | A GET, and with several cells a HEAD |
+| Read-backs begin before the window's hints are read. | Up to a read |
+| The likely sources' roots are read with the file's own, by what `preupload` saw. A shard's root is read beside its pins. | A read |
+| `preupload` reads the quota, the recent files and the head beside the paths. | One to three |
+| A commit finds that it is new from the ref that it read with the name, or from the checks that a forwarded one makes anyway. | Two reads; forwarded, two requests to the legacy hub too |
+| A forwarded commit reads purges, the queue and the authority together. | Two reads |
+
+| Not done | Why |
+|---|---|
+| The PUT beside its intent | The object could be taken for a stray first, and that DELETE may land after it is published. Its name would also promise a pin that may never come. |
+| Reading back eight packs of a shard at once, and not four | Tried. Two tests of resumed read-backs then ended in their first attempt, and so failed. We kept four. |
