@@ -33,11 +33,13 @@ pub(super) struct Cursor {
     /// Where the next request's range ends, which may be before the end of the whole range.
     end: Bytes,
     limit: usize,
+    /// Over how many partitions the next range reaches, if this one has less than a page.
+    stride: u32,
 }
 
 impl Cursor {
     pub(super) fn new(range: Range<Bytes>) -> Self {
-        Self { end: range.end.clone(), rest: range, limit: FIRST_PAGE_KEYS }
+        Self { end: range.end.clone(), rest: range, limit: FIRST_PAGE_KEYS, stride: 1 }
     }
 
     pub(super) fn with_at_most(self, keys: usize) -> Self {
@@ -50,9 +52,12 @@ impl Cursor {
 
     /// What is left once [`Self::read`] has given `page`.
     pub(super) fn after(self, page: &[KeyValue]) -> Option<Self> {
-        let Self { rest: Range { end: last_end, .. }, end, limit } = self;
+        let Self { rest: Range { end: last_end, .. }, end, limit, stride } = self;
         let Some(last) = page.get(limit - 1) else {
-            return (end < last_end).then(|| Self { limit, ..Self::new(end..last_end) });
+            let next = partitions_beyond(&end, stride).filter(|next| *next < last_end);
+            let next = next.unwrap_or_else(|| last_end.clone());
+            let rest = Some(end..last_end).filter(|rest| rest.start < rest.end)?;
+            return Some(Self { end: next, rest, limit, stride: stride.saturating_mul(4) });
         };
         let bytes: usize = page.iter().map(|found| found.key.len() + found.value.len()).sum();
         let guess = guess_end(&page[0].key, &last.key).filter(|guess| *guess < last_end);
@@ -60,6 +65,7 @@ impl Cursor {
             end: guess.unwrap_or_else(|| last_end.clone()),
             rest: [&last.key, &[0][..]].concat().into()..last_end,
             limit: (limit * PAGE_BYTES / bytes.max(1)).clamp(1, MOST_PAGE_KEYS.min(4 * limit)),
+            stride: 1,
         })
     }
 }
@@ -86,6 +92,14 @@ pub(super) fn pages(
     pages.boxed()
 }
 
+/// The start of the partition that is `count` after that of `key`, which its first three bytes name.
+fn partitions_beyond(key: &[u8], count: u32) -> Option<Bytes> {
+    let byte = |place| key.get(place).copied().unwrap_or(0);
+    let number = u32::from_be_bytes([0, byte(0), byte(1), byte(2)]).checked_add(count)?;
+    let [0, start @ ..] = number.to_be_bytes() else { return None };
+    Some(start.to_vec().into())
+}
+
 /// A key beyond `last`, and about [`WIDTH_MARGIN`] times as far from it as `first` is. Most keys end
 /// with a hash, so they are evenly spaced. A wrong guess costs one request.
 fn guess_end(first: &[u8], last: &[u8]) -> Option<Bytes> {
@@ -100,7 +114,29 @@ fn guess_end(first: &[u8], last: &[u8]) -> Option<Bytes> {
 
 #[cfg(test)]
 mod tests {
-    use super::guess_end;
+    use super::*;
+
+    #[test]
+    fn small_pages_cover_many_partitions_and_make_etcd_visit_each_key_only_a_few_times() {
+        let records = |partition| {
+            let key = move |it: u64| [&b"node/"[..], &(it << 55).to_be_bytes()].concat();
+            (0..512).map(move |it| stored_key(Partition(partition), &key(it)))
+        };
+        let keys = Vec::from_iter((0..512).flat_map(records));
+        let mut next = Some(Cursor::new(Bytes::from_static(&[0])..Bytes::from_static(&[255; 2])));
+        let (mut read, mut visited) = (Vec::new(), 0);
+        while let Some(cursor) = next.map(|it| it.with_at_most(128)) {
+            let place = |bound: &Bytes| keys.partition_point(|key| key < bound);
+            let range = &keys[place(&cursor.rest.start)..place(&cursor.end)];
+            let page = &range[..range.len().min(cursor.limit)];
+            visited += range.len();
+            read.extend_from_slice(page);
+            let found = |key: &Bytes| KeyValue { key: key.to_vec(), ..KeyValue::default() };
+            next = cursor.after(&Vec::from_iter(page.iter().map(found)));
+        }
+        assert!(read == keys);
+        assert!(visited <= 20 * keys.len(), "{}", visited / keys.len());
+    }
 
     #[test]
     fn a_guess_is_a_few_pages_ahead() {
