@@ -91,6 +91,8 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [A token is used before it is examined](first-use-of-a-token.md) | That a download's URL ends with its token, whether or not that has a record. |
 | | [Asking etcd less, and waiting for it less](metadata-calls.md) | That a frozen leader costs only its election. |
 | | [Who calls the metadata](fewer-calls.md) | That a push's reads were many because a lane splits them. |
+| | [The round trips of a cold pull](round-trips.md) | That making a stream begins its fetch. |
+| | [What a frozen etcd follower costs](frozen-follower.md) | That it caused the run's longest wait, and that small pages are gentle. |
 | | [What a push waits for](pushes.md) | |
 | | [Reading from the quicker two members](two-member-reads.md), [what etcd costs](etcd-cost.md) | That two equal answers are enough, and that syncing often is free. |
 | | [Believing etcd only with proof](metadata-proof.md) | That a read through the log is an answer of the whole group. |
