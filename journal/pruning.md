@@ -56,3 +56,9 @@ Applying rules at the start of each collection would have needed none of that, b
 A squash is one transaction, which makes a commit with no parent and the head's tree. It purges nothing, so that there is one way in which files go.
 Reading the code that walks history turned up a wrong answer that it would have caused: `curl -C -` may resume on a branch only if no ancestor has other bytes at that path, and a squash removes the ancestors. So a squash leaves a mark, and such a history counts as overwritten.
 One limit stays, as for a branch that is made again: a commit that a client sends a second time is not recognised across a squash.
+
+## What a second reader tried
+
+On etcd and Ceph, a squashed repository was duplicated by its owner and by a stranger, renamed, pruned and collected with no grace. Heads and tags read back, the stranger got only what refs reach, and `check --read-data` passed.
+During a rolling upgrade from 020d30f, prunes, rules, squashes and renames were all refused. But users were told that the metadata store was unavailable, and a squash was first held for two minutes. Each now gives the reason at once.
+[A rename](renames.md#what-a-second-reader-found) also let a standing rule take a file that had just come back.

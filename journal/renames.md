@@ -40,3 +40,22 @@ These are single runs of a debug build with an embedded store, on a machine at a
 
 Fifteen renames in a row, under six writers and a collector with no grace, lost none of 348 acknowledged commits. Each failed about three uploads, whose URLs had ended.
 An earlier run of 40 renames, with writers that never rested, was ended by its limit of 280 s and gave no result.
+
+## What a second reader found
+
+Renames were written beside [pruning](pruning.md) and [undelete](undelete.md), so the review looked where they meet. Each of these was found by reading, and has a test that fails without its fix.
+Most are more cases of the table above: code that took `Retired`, or a name's tombstone, for a deletion.
+
+| Fault | Now |
+|---|---|
+| `migrate verify` took a renamed repository for deleted. A commit that had reached the legacy hub late was neither imported nor reported, and the hub was released. | It follows the id through renames and undeletes, and a rename copies migration's records. So it does for a recovered repository. |
+| The file log went by ids. After a purge, a rename and an undelete, a restore purged the file in silence if its pack was missing. And it called a file lost that had been purged under the new name. | The log has the rename, and later events count under the earlier ids. |
+| A restore and `check` passed over the files behind a dead rename's fence. The heir's roots usually hid this. | A fence excuses nothing. |
+| The marks of returned files stayed behind, so a standing rule at once took what had just been undeleted. | They are copied. |
+| A purge that met a fence got a 404 if the rename was then called off. | It gets a 503. |
+
+We first meant to log a rename as an undelete is logged, before the naming. But an abandoned heir would then have made restores ask about files that were rightly purged, and a full cell would have stopped renames.
+So it is logged afterwards, and again by the collector.
+
+On etcd and Ceph, with three gateways, nothing else went wrong. After a move to another owner, the old owner's token, signed URL and Xet token were all refused.
+In one minute, 14 renames beside three writers, 102 squashes, 53 prunes and 14 collections with no grace lost none of 171 acknowledged commits, and `check --read-data` passed. Sixteen uploads failed with an error.

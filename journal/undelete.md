@@ -39,3 +39,15 @@ And migration's records of what it imported are copied, or `migrate verify` woul
 ## Showing use
 
 `tessera quota show` scans every partition, which is too dear to offer to any user. `tessera usage` follows the owner's index, and scans each repository's roots. The ranking is the census that the dashboard already takes. Neither keeps a total that a push would have to write.
+
+## What a second reader found
+
+- `migrate verify` did not compare an undeleted repository at all, since its id had changed. Its test passed for that reason, and a late commit was lost with the legacy hub. The old id now leads to the new one.
+- A purge wrote remains during a rolling upgrade from 020d30f. On a real cluster, an old node's `gc run --grace 0s` then left them, and a tiny file's remains hold its bytes. They now wait for format level 2.
+- [Renames](renames.md#what-a-second-reader-found) lost a returned file's respite, and broke the file log's trail.
+
+On etcd and Ceph, files came back after a prune, a rename and a collection. A private repository came back private after a move to another owner, with its tag's message and without its blocked file.
+That file was refused under a later name too, until its block was lifted. Renamed and reused names were refused, and `tessera usage` followed each move.
+
+The simulation does not race a file's undelete against a creation. The name is in use then, so the creation is refused at its first read and writes nothing.
+A collector may stop there when one of its own answers is lost, but only with an error that asks to try again, as in the other simulations. At first any error passed.

@@ -3,7 +3,7 @@
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Metadata, Record, Transaction};
-use tessera_store::{Claimed, Precedence, RepositoryId, Retired, Tenure};
+use tessera_store::{Claimed, Precedence, RepositoryId, Retired, Returned, Tenure};
 
 use crate::paths::{IndexedFromStart, LastAdded, LastForwarded};
 use crate::pushed::Pushed;
@@ -83,6 +83,7 @@ impl Catalog {
 
     /// Gives `to` what a rename keeps and a duplicate does not.
     pub async fn copy_remainder(&self, from: RepositoryId, to: RepositoryId) -> Result<()> {
+        self.copy_migration_records(&Transaction::new(to.partition()), from, to).await?;
         if let (Some(rule), None) = (self.standing_rule(from).await?, self.standing_rule(to).await?)
         {
             let mut transaction = Transaction::new(to.partition());
@@ -91,6 +92,8 @@ impl Catalog {
             transaction.put(&to.key(), &StandingRule(Some(rule)));
             self.commit_while_alive(to, transaction).await?;
         }
+        // Without these, that rule would at once take the files that have just come back.
+        self.copy_table::<Returned>(from, to, |_| true).await?;
         self.copy_table::<Spoiled>(from, to, |_| true).await?;
         self.copy_table::<MissingFile>(from, to, |_| true).await?;
         let refs = self.versioned_refs(from).await?.into_iter().map(|(name, head, _)| (name, head));

@@ -5,7 +5,8 @@
 //! Invariant (saved): the copy is named on condition of the name's tombstone, and of the mark that the
 //! collector removes before it clears anything. So the name has not been used since, and the copy is whole.
 
-use tessera_metadata::{Error as MetadataError, FormatLevel, Transaction, Version};
+use serde::{Deserialize, Serialize};
+use tessera_metadata::{Error as MetadataError, FormatLevel, Record, Transaction, Version};
 use tessera_runtime::{Timestamp, fault};
 use tessera_store::{Recallable, RepositoryId, Retired};
 
@@ -16,6 +17,14 @@ use crate::{
     RefsWritten, Repository, RepositoryName, RepositoryRecord, Result, RevivedRef, Spoiled,
     TagMessage,
 };
+
+/// Leads from a deleted incarnation to the one as which it came back. It is never cleared.
+#[derive(Serialize, Deserialize)]
+struct UndeletedAs(RepositoryId);
+
+impl Record for UndeletedAs {
+    const TABLE: &'static str = "undeleted-as";
+}
 
 /// A deleted repository that could be brought back when it was read.
 pub struct Deleted {
@@ -67,17 +76,43 @@ impl Catalog {
         Ok(Deleted { tombstone, at: retired.value.at, mark: mark.version })
     }
 
+    /// What an incarnation is now, after any renames and undeletes, unless that has been deleted.
+    pub async fn follow(&self, mut id: RepositoryId) -> Result<Option<Repository>> {
+        loop {
+            if let Some(found) = self.find(id).await? {
+                return Ok(Some(found));
+            }
+            let keys = (id.key::<Retired>(), id.key::<UndeletedAs>());
+            let (retired, undeleted) = self.metadata.get_together(keys).await?;
+            match retired.and_then(|it| it.value.heir).or(undeleted.map(|it| it.value.0)) {
+                Some(next) => id = next,
+                None => return Ok(None),
+            }
+        }
+    }
+
     /// Gives the pending incarnation `to` all but the files. No lost write of a ref can land once it is named.
     pub async fn copy_deleted(&self, deleted: &Deleted, to: RepositoryId) -> Result<()> {
         let (from, conditions) = (deleted.tombstone.id, deleted.while_whole());
         self.copy_history(from, to, &self.list_commits(from).await?).await?;
+        self.copy_table_if::<Ref>(&conditions, from, to, |_| true).await?;
+        self.copy_table_if::<TagMessage>(&conditions, from, to, |_| true).await?;
+        self.copy_table_if::<Spoiled>(&conditions, from, to, |_| true).await?;
+        self.copy_migration_records(&conditions, from, to).await
+    }
+
+    /// Without these, `migrate verify` would take all that the legacy hub has for late writes.
+    pub(crate) async fn copy_migration_records(
+        &self,
+        conditions: &Transaction,
+        from: RepositoryId,
+        to: RepositoryId,
+    ) -> Result<()> {
         macro_rules! copy {
             ($($table:ty),+) => {
-                $(Box::pin(self.copy_table_if::<$table>(&conditions, from, to, |_| true)).await?;)+
+                $(Box::pin(self.copy_table_if::<$table>(conditions, from, to, |_| true)).await?;)+
             };
         }
-        copy!(Ref, TagMessage, Spoiled);
-        // Without these, `migrate verify` would take all that the legacy hub has for late writes.
         copy!(ImportedRef, RefsWritten, RefChange, RevivedRef, Acknowledged, AppliedAnew);
         copy!(ForwardedCommit, LateCommit, PinnedCommit, DroppedCommit);
         copy!(EarlyPurge, ExpectedReturn, MissingFile);
@@ -94,6 +129,7 @@ impl Catalog {
         transaction.delete(&old.id.key::<Recallable>());
         transaction.delete(&id.key::<Pending>());
         transaction.put(&id.key(), &Inherited(old.id));
+        transaction.put(&old.id.key(), &UndeletedAs(id));
         let outcome = self.metadata.commit(transaction).await.map_err(MetadataError::repeatable)?;
         if outcome.is_committed() || self.renamed_from(id).await?.is_some() {
             return Ok(());

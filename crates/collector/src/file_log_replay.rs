@@ -9,7 +9,8 @@
 //! entries count only if they are later than the records.
 //!
 //! A file's undelete is logged as an upload is. A repository's makes another incarnation, its heir, and a
-//! file then counts as removed only if the heir has lost it too.
+//! file then counts as removed only if the heir has lost it too. What happens after a rename counts under the
+//! earlier names as well, since the records may have any of them.
 
 use std::collections::HashMap;
 use std::hash::Hash;
@@ -57,7 +58,16 @@ impl Fates {
         let settled_before = store.metadata().get(&key()).await?.map_or(0, |it| it.value.0);
         let date_of_records = store.metadata().date_of_records().await?.unwrap_or_default();
         let mut fates = Self { settled_before, date_of_records, ..Self::default() };
-        for (logged, event) in store.logged_file_events().await? {
+        let events = store.logged_file_events().await?;
+        let earlier = HashMap::<_, _>::from_iter(events.iter().filter_map(|(_, it)| match it {
+            FileEvent::Renamed(old, new) => Some((*new, *old)),
+            _ => None,
+        }));
+        for (logged, mut event) in events {
+            while let Some(old) = earlier.get(event.subject()) {
+                fates.add(logged, event.clone());
+                *event.subject() = *old;
+            }
             fates.add(logged, event);
         }
         Ok(fates)
@@ -78,6 +88,7 @@ impl Fates {
             FileEvent::Undeleted(deleted, heir) => {
                 self.heirs.entry(deleted).or_default().push((heir, logged.epoch))
             }
+            FileEvent::Renamed(..) => {}
             FileEvent::Replaced(file, root) => {
                 advance(&mut self.revived, file, logged);
                 self.replaced.entry(file).or_default().push(root);

@@ -80,10 +80,11 @@ impl Run<'_> {
         }
         let mut deletions = self.metadata().scan_all(Key::<Retired>::new(partition));
         while let Some((key, retired)) = deletions.try_next().await? {
-            let event = FileEvent::Deleted(repository_of(&key));
+            let Retired { at, heir, is_fence, was_a_copy, .. } = retired.value;
+            let id = repository_of(&key);
+            let event = heir.map_or(FileEvent::Deleted(id), |heir| FileEvent::Renamed(id, heir));
             // A restore would purge a copy's files, and so keep them from being copied again.
-            let lives_on = retired.value.was_a_copy || retired.value.heir.is_some();
-            events.extend((is_new(retired.value.at) && !lives_on).then_some(event));
+            events.extend((is_new(at) && !was_a_copy && !is_fence).then_some(event));
         }
         Ok(events)
     }

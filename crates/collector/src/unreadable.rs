@@ -143,7 +143,12 @@ impl Collector {
             metadata.delete_damaged(key).await?;
         }
         for (repository, files) in &files.removed {
-            store.purge(*repository, files).await?;
+            // This settles a rename that the backup caught, whose fence would refuse the purge.
+            self.catalog.find(*repository).await?;
+            match store.purge(*repository, files).await {
+                Err(tessera_store::Error::Retired) => {}
+                purged => purged?,
+            }
         }
         Fates::settle(store, &files.revived).await?;
         let mark = |pack| async move {
@@ -204,7 +209,8 @@ impl Search<'_> {
 
     /// Whether our own records have the deletion of a file's repository, which then stays deleted.
     async fn is_retired(&self, file: FileId) -> Result<bool> {
-        Ok(self.store.metadata().get(&file.repository.key::<Retired>()).await?.is_some())
+        let retired = self.store.metadata().get(&file.repository.key::<Retired>()).await?;
+        Ok(retired.is_some_and(|it| !it.value.is_fence))
     }
 
     /// Copies the chunks that a manifest lacks out of whichever objects have them.

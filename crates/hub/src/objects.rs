@@ -115,11 +115,14 @@ impl Hub {
         );
         let others = files.iter().copied().filter(|it| !searched.objects.contains_key(it));
         let others: Vec<_> = others.collect();
-        self.store.keep_remains(repository.id, files).await?;
+        fault::gate("purge-before-remains").await;
+        let kept = self.store.keep_remains(repository.id, files).await;
+        self.explain_by_deletion(&repository, kept.map_err(Error::from)).await?;
         fault::gate("purge-before-tombstones").await;
         let purged = self.purge_unshared(repository.id, searched).await;
         self.explain_by_deletion(&repository, purged).await?;
-        self.purge_unsearched(repository.id, &others).await?;
+        let purged = self.purge_unsearched(repository.id, &others).await;
+        self.explain_by_deletion(&repository, purged).await?;
         self.spread_purge(&repository, files).await
     }
 

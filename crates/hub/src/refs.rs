@@ -8,6 +8,7 @@ use tessera_catalog::{
     Commit, CommitId, Error as CatalogError, Head, HistoryCursor, RefName, Repository,
     RepositoryName, Snapshot, TagMessage,
 };
+use tessera_metadata::FormatLevel;
 
 use crate::commit::{MAX_MESSAGE_BYTES, too_large};
 use crate::upstream::{Reads, Side, Write};
@@ -132,6 +133,8 @@ impl Hub {
         if hold(|| self.catalog.has_keys(name, repository.id)).await? {
             return Err(CatalogError::OnlyKeys.into());
         }
+        // Outside `hold`, which would keep the client waiting for the upgrade.
+        self.store.metadata().require_format(FormatLevel::TWO).await.map_err(CatalogError::from)?;
         let new = (branch.strip_prefix("refs/heads/").unwrap_or(branch), CommitId::random());
         hold(|| self.catalog.squash(&repository, new, message, caller.name())).await
     }

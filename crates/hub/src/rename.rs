@@ -11,7 +11,7 @@ use tessera_accounts::Caller;
 use tessera_catalog::{Error as CatalogError, Repository, RepositoryName};
 use tessera_metadata::FormatLevel;
 use tessera_runtime::fault;
-use tessera_store::Error as StoreError;
+use tessera_store::{Error as StoreError, FileEvent};
 
 use crate::access::admit_writer;
 use crate::concurrent_delete::{leaves_doubt, says_retired};
@@ -49,6 +49,8 @@ impl Hub {
                 // If this fails, the repository hides the alias, and its deletion ends it.
                 self.catalog.reuse_old_name(to).await.ok();
                 self.served.forget_everywhere(meant).await;
+                // If this fails, the collector logs it before it sweeps.
+                self.store.log_file_events(&[FileEvent::Renamed(meant, copy.id)]).await.ok();
                 return Ok(());
             }
             match outcome {

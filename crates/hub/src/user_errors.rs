@@ -50,9 +50,10 @@ fn of_store(error: &StoreError) -> Option<String> {
 
 fn of_metadata(error: &MetadataError) -> Option<String> {
     match error {
-        MetadataError::Overloaded | MetadataError::Unsettled | MetadataError::TooLarge { .. } => {
-            None
-        }
+        MetadataError::Overloaded
+        | MetadataError::UpgradeUnfinished
+        | MetadataError::Unsettled
+        | MetadataError::TooLarge { .. } => None,
         _ => Some(failure_of("the metadata store", error.kind())),
     }
 }

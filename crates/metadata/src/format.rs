@@ -26,6 +26,7 @@ impl FormatLevel {
     /// - the prefixes by which a file is hashed while it is pushed, and packs that are sent as frames
     /// - pruning, which needs every commit to rewrite its fences, standing rules for it, and squashes
     /// - deleted repositories that keep their records for the grace, and the log of their undeletes
+    /// - the remains of purged files
     /// - blocked files, and those that a waiver of `missing-file` has given up
     /// - the signal of new orders, the list of nodes, and heartbeats outside the first partition
     /// - stamps on etcd's partitions, and with them reads from two members

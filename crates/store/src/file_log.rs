@@ -39,6 +39,21 @@ pub enum FileEvent {
     RevivedInRoot(FileId, Timestamp),
     /// The second incarnation was about to take the place of the first, which had been deleted.
     Undeleted(RepositoryId, RepositoryId),
+    /// The first incarnation has become the second, by a rename that can no longer be called off.
+    Renamed(RepositoryId, RepositoryId),
+}
+
+impl FileEvent {
+    /// The incarnation to which it happened.
+    pub fn subject(&mut self) -> &mut RepositoryId {
+        match self {
+            Self::Purged(file, _)
+            | Self::Replaced(file, _)
+            | Self::Revived(file, _)
+            | Self::RevivedInRoot(file, _) => &mut file.repository,
+            Self::Deleted(id) | Self::Undeleted(id, _) | Self::Renamed(id, _) => id,
+        }
+    }
 }
 
 /// A place in the order of events. Clocks decide only within one epoch.

@@ -59,7 +59,9 @@ impl Check<'_> {
             self.problem(&sha256, &root.value).await?
         {
             // It may have been purged and swept, or healed, while we were looking.
-            match self.metadata().get_together((&key, &repository.key::<Retired>())).await? {
+            let keys = (&key, repository.key::<Retired>());
+            let (now, retired) = self.metadata().get_together(keys).await?;
+            match (now, retired.filter(|it| !it.value.is_fence)) {
                 (None, _) | (_, Some(_)) => break,
                 (Some(now), None) if now.version != root.version => root = now,
                 (Some(_), None) => match lacking {

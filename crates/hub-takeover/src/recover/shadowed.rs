@@ -96,6 +96,9 @@ impl Rescue {
     ) -> Result<()> {
         let key = self.recovery_key(&theirs.id);
         let seen = self.metadata.get(&key).await?;
+        if seen.as_ref().is_some_and(|seen| seen.value.was_whole) {
+            return Ok(());
+        }
         let seen =
             seen.filter(|seen| seen.value.repository == repository).ok_or(Error::Overtaken)?;
         let record = RecoveredAs { repository, was_whole: true };
@@ -121,7 +124,8 @@ impl Rescue {
             return Ok(Recovery::Unplanned);
         };
         let RecoveredAs { repository, was_whole } = found.value;
-        let Some(ours) = self.catalog.find(repository).await? else {
+        let ours = self.catalog.follow(repository).await?;
+        let Some(ours) = ours.filter(|it| was_whole || it.id == repository) else {
             let is_deleted = was_whole && self.was_deleted(repository).await?;
             return Ok(if is_deleted { Recovery::Deleted } else { Recovery::Unplanned });
         };

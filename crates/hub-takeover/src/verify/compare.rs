@@ -239,7 +239,10 @@ impl Verifier {
             }
             return Ok(None);
         };
-        Ok((!ours.deleted && ours.id == progress.repository).then_some(ours))
+        if !ours.deleted && ours.id == progress.repository {
+            return Ok(Some(ours));
+        }
+        Ok(self.catalog.follow(progress.repository).await?.map(|it| it.as_on_the_hub()))
     }
 
     /// Returns the commits that the refs reach, and their files.

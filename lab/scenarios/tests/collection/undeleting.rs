@@ -1,9 +1,13 @@
 //! `tessera undelete`. The simulation has the races in full, and `ownership/` the restores.
 
+use std::time::Duration;
+
 use anyhow::Result;
+use lab_cluster::Node;
 use lab_driver::{Edit, Protocol};
 use lab_scenarios::files::{MIB, noise};
-use lab_scenarios::{Deployment, Kind, RealClient, ensure_file, overtake};
+use lab_scenarios::{Deployment, Kind, RealClient, ensure_file, eventually, overtake};
+use reqwest::Method;
 use serde_json::json;
 
 use crate::pruning::{checkpoints, ensure_refused, served};
@@ -173,4 +177,59 @@ async fn a_file_is_undeleted_under_its_repositorys_new_name() -> Result<()> {
     site.condemn().await?;
     site.undelete(&[&pointer.sha256]).await?;
     ensure_file(&site.client.model("ada/model"), "main", PATH, &noise(1, MIB)).await
+}
+
+#[tokio::test]
+async fn a_standing_rule_spares_an_undeleted_file_under_a_new_name_too() -> Result<()> {
+    let site = Site::with(Node::options().env("TESSERA_PRUNE_INTERVAL", "200ms")).await?;
+    let (model, operator) = (site.model("model").await?, &site.node.operator);
+    let pushed = checkpoints(&model, 2).await?;
+    operator.run(&["prune", "ada/model", "--keep-last", "1"]).await?;
+    site.undelete(&[&pushed[0].pointer.sha256]).await?;
+    operator.run(&["prune", "ada/model", "--keep-last", "1", "--standing"]).await?;
+    let rename = json!({ "fromRepo": "ada/model", "toRepo": "ada/new" });
+    site.client.post("/api/repos/move", &rename).await?;
+    let new = site.client.model("ada/new");
+    new.push(Protocol::WholeFile, "main", PATH, noise(2, MIB)).await?;
+    eventually("the rule is applied", async || Ok(new.large_files().await?.len() < 3)).await?;
+    assert_eq!(served(&new, &pushed).await?, [0]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_purge_that_meets_a_stalled_rename_does_not_deny_the_repository() -> Result<()> {
+    let site = Site::start().await?;
+    let (model, pointer) = site.model_with("model", &noise(1, MIB)).await?;
+    let purging = site.node.gates.close("purge-before-remains")?;
+    let (fenced, client) = (site.node.gates.close("rename-before-naming")?, site.client.clone());
+    let stall = async {
+        let rename = json!({ "fromRepo": "ada/model", "toRepo": "ada/new" });
+        tokio::spawn(async move { client.post("/api/repos/move", &rename).await.is_ok() });
+        fenced.reached().await
+    };
+    let files = json!({ "deletions": { "sha": [pointer.sha256], "rewriteHistory": false } });
+    let purge = site.client.request(Method::POST, &model.api("lfs-files/batch")).json(&files);
+    assert_eq!(overtake(purging, purge.send(), stall).await?.0?.status(), 503);
+    Ok(())
+}
+
+#[tokio::test]
+async fn during_an_upgrade_a_purge_keeps_nothing_and_the_rest_says_why_it_must_wait() -> Result<()>
+{
+    let site = Site::with(Node::options().plant("FORMAT_LEVEL_STAYS")).await?;
+    let (model, pointer) = site.model_with("model", &noise(1, MIB)).await?;
+    model.purge(&pointer.sha256).await?;
+    assert_eq!(site.undelete(&["--list"]).await?["files"], json!([]));
+    for (path, body) in [
+        (model.api("super-squash/main"), json!({})),
+        (model.api("prune"), json!({ "rule": { "keep_last": 1 } })),
+        ("/api/repos/move".into(), json!({ "fromRepo": "ada/model", "toRepo": "ada/new" })),
+    ] {
+        // A request that is held takes two minutes.
+        let request = site.client.request(Method::POST, &path).timeout(Duration::from_secs(90));
+        let answer = request.json(&body).send().await?;
+        assert_eq!(answer.status(), 503);
+        assert!(answer.text().await?.contains("older release"), "{path}");
+    }
+    Ok(())
 }

@@ -144,3 +144,22 @@ async fn a_recovered_repository_that_a_backup_lacks_is_not_taken_for_deleted() -
     }
     ensure_refused(world.migrate(&["verify"]).await, &[ID, "shadowed: "])
 }
+
+#[tokio::test]
+async fn a_late_commit_reaches_a_recovered_repository_that_has_been_renamed() -> Result<()> {
+    let (mut world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model("lab/other").await?;
+    world.old_model(ID).await?;
+    let (denied, unlisted) = (liar.tell(Lie::no_repository(ID)), liar.tell(Lie::unlisted(ID)));
+    world.switch_all().await?;
+    world.model(ID).create(false).await?;
+    denied.end();
+    unlisted.end();
+    world.migrate(&["recover", ID, RECOVERED, GRANT_ADA]).await?;
+    world.migrate(&["verify"]).await?;
+    let names = serde_json::json!({ "fromRepo": RECOVERED, "toRepo": "ada/new" });
+    world.model(RECOVERED).client().post("/api/repos/move", &names).await?;
+    let late = write_note(&world.direct(ID), "late").await?;
+    world.turn_off().await?;
+    ensure_file(&world.model("ada/new"), &late, NOTE, b"late").await
+}

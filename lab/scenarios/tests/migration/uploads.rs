@@ -279,3 +279,37 @@ async fn copies_of_bytes_that_were_not_sent_end_with_the_accounts_allowance() ->
     }
     ensure_file(&world.direct("ada/model"), "main", WEIGHTS, &file).await
 }
+
+#[tokio::test]
+async fn a_late_commit_follows_its_repository_through_renames_and_undeletes() -> Result<()> {
+    let (mut world, mut strays) = (World::start().await?, Vec::new());
+    let stories: [&[_]; 3] = [&["rename"], &["undelete"], &["rename", "undelete", "rename"]];
+    for number in 0..stories.len() {
+        world.old_model(&format!("ada/{number}")).await?.create_tag("v1", "main").await?;
+    }
+    world.switch_all().await?;
+    for (number, steps) in stories.into_iter().enumerate() {
+        let mut id = format!("ada/{number}");
+        let stray =
+            world.direct(&id).push(Protocol::WholeFile, "main", WEIGHTS, weights(1)).await?;
+        for &step in steps {
+            if step == "rename" {
+                let names = serde_json::json!({ "fromRepo": id, "toRepo": format!("{id}-new") });
+                world.model(&id).client().post("/api/repos/move", &names).await?;
+                id += "-new";
+            } else {
+                world.model(&id).delete().await?;
+                world.gateway.operator.run(&["undelete", &id]).await?;
+            }
+        }
+        strays.push((world.model(&id), format!("legacy-main-{:.12}", stray.commit)));
+    }
+    world.gateway.operator.run(&["gc", "run", "--grace", "0s"]).await?;
+    world.turn_off().await?;
+    for (model, branch) in strays {
+        let branches = texts(&model.refs().await?["branches"], "name");
+        ensure!(branches == [&*branch, "main"], "{} has {branches:?}", model.id());
+        ensure_file(&model, &branch, WEIGHTS, &weights(1)).await?;
+    }
+    Ok(())
+}

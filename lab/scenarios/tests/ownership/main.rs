@@ -6,6 +6,7 @@ mod clones;
 mod guide;
 mod logs;
 mod narrowings;
+mod renames;
 mod replaced;
 mod restores;
 mod root;

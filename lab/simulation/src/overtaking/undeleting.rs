@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tessera_collector::Options;
-use tessera_runtime::Throttle;
+use tessera_runtime::{ErrorKind, Throttle};
 
 use super::history::{History, Plan, at_every_call};
 use crate::collection::collect;
@@ -67,7 +67,10 @@ impl Race {
             };
             let (options, collector) = (Options { grace, ..Options::default() }, node.collector());
             let outcome = Box::pin(collector.collect(&options, &Throttle::default())).await;
-            assert!(outcome.is_ok() || self.halts_the_rival && is_lost, "{outcome:?}");
+            if let Err(error) = outcome {
+                let may_stop = self.halts_the_rival && is_lost;
+                assert!(may_stop && error.kind() == ErrorKind::Retry, "{error:?}");
+            }
             false
         };
         let (is_undeleted, rival_won, calls) = if self.halts_the_rival {
