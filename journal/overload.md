@@ -27,15 +27,19 @@ A download either begins at once and is never slowed, or waits before its first 
 
 `tessera-lab measure overload` takes the most that twelve busy clients get as the capacity, which is more than can be on time, and offers a multiple of it for 20 s.
 These are single runs of the shipping build on an idle machine of 32 cores, up to four at once on eight cores each. *Before* is `728f607a`, and *after* has the first three changes below.
+*Last* has all five. Its machine was less steady, with 60 to 70 s of waits for the host's processors in each round where the others had under 9, so it is not strictly comparable.
 
 | What is full | Capacity, Gb/s | On time at twice | At four times | Pulls on time 5 s after each |
 |---|---|---|---|---|
 | One node's two cores: before | 24.5 | | **0.51** (over 12 s) | 0.998 |
 | after | 25.8 | 0.87 | 0.77 | 0.998; **0.988** |
+| last | 20.5 | 0.97 | 0.85, 0.72 | 0.991; 0.997, 1.000 |
 | Four nodes' two cores: before | 16-19 | **0.59** (over 15 s) | **0.36** | **0.985; 0.933** |
 | after | 19 | 0.71 | **0.62, 0.66** | **0.977; 0.966, 0.989** |
+| last | 14-17 | 0.78 | **0.46, 0.54** | **0.986; 0.923**, 0.996 |
 | A link of 4 Gb/s: after | 4.0 | | 0.80 | 1.000 |
 | A bucket of 300 GETs a second: after | 4.5 | | **0.65** | **0.74** |
+| last | 6.5 | 0.95 | 0.97 | **0.88**; 0.991 |
 
 No pull failed.
 
@@ -52,13 +56,14 @@ We had guessed that four nodes disturb each other's estimates. A trace of each t
 | Eight downloads ran at 50 MB/s each, where three bring the same rate. Short and held ones came on top of the places, and cold files are slower than the mean. | With a long line, aim at 0.65 of what clients got before the overload. | After the onset, one node went from 0.50 to 0.74-0.84. An aim of 2 times the pace gave 0.55, and one of 4 gave 0.88, but only 0.60 on four nodes. |
 | That same excess passed for downloads that never end, and tripled the places. | Only downloads at half the pace that wait for their clients count as stuck. | Not measured alone. |
 | The overload was noticed after 0.5 to 1 s, with 70 downloads running, and the next 3 to 4 s were lost. The rate was still rising, and the averages lag. | A late tick, while late downloads grow for three ticks in a row, is proof enough. | The seconds lost went from 3 or 4 to 1 or 2. |
-| After 8 s, when held downloads get their first bytes, the share fell by a fifth to a half. Each still counted as a reading stream, so new ones began with next to no read-ahead. | A read stops counting with its last batch, and every held download gets a short first read. | Not measured yet. |
+| After 8 s, when held downloads get their first bytes, the share fell by a fifth to a half. Each still counted as a reading stream, so new ones began with next to no read-ahead. | A read stops counting with its last batch, and every held download gets a short first read. | With the next change, the full bucket went from 0.65 to 0.97. **Four nodes did worse,** and still fall after 8 to 12 s. We have not told the machine's part in that from the changes'. |
 | **With a distant store, an overload could leave the gateway nearly idle.** Each try at fewer places began before the rate had recovered from the last, until one download ran at a time. | Wait until the rate has not risen for 8 s. | In the model, 120 s of work at 150 ms for each GET took 2,245 s, and takes 133. Of 13 distances from 5 to 800 ms, 12 take under 147 s, and 25 ms takes 200. |
 
 ### The misses
 
 - **Four nodes on two cores** have half a core each, and so three or four places. A backlog of 85 s of their capacity takes them 92 to 94, since each held pull has cost its resolve, its connection and its first bytes.
   A twentieth of the rest goes to held downloads by design, and the onset takes about a tenth of 20 s. That leaves at most 0.78, before any admitted pull is late.
+  The fall after 8 s is not traced. We suspect the first reads of some 300 held downloads a second, each of which needs a table and a chunk.
 - **Afterwards,** the backlog keeps the cores full for another minute, and a pull of a few megabytes has only 0.1 s to spare. So one to three in a hundred are late.
 - **A full bucket** is noticed only by averages, which costs 4 s.
 

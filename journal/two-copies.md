@@ -86,6 +86,7 @@ Each row is one run, from a second before the fault, at `728f607a` unless it nam
 | A cell destroyed | 4 | 505 | 100% | 0.15 s; 0.40 s | **one push** | 0 of 276 | 28 s |
 | with the first change | 4 | 570 | 98.9% | 0.20 s; 0.54 s | 0 | 0 of 272 | 28 s |
 | | 4 | 513 | 99.2% | 0.19 s; **6.6 s** | **one push** | 0 of 274 | 43 s |
+| with both | 4 | 528 | 99.2% | 0.14 s; 0.25 s | 0 | 0 of 273 | 38 s |
 
 At 2 Gb/s, a destroyed cell had also failed a pull of a migrating file. Each of these was given up after 10 s. We found two waits that are that long by reading the code, and each has a test in virtual time. We have no trace of the failed requests themselves.
 
