@@ -17,3 +17,11 @@ The same seed then had 23 collections and 3 sweeps in its first round, at a load
 With three cells, two copies and dozens of packs to sweep, a run on that machine still took up to 18 s, spread over all its steps.
 
 Torture counts only the sweeps of collections that end, and makes little garbage. So that failure has become unlikely, not impossible.
+
+## With 4,096 partitions
+
+On 264 machines, before this change, a collection of 22,401 packs had not ended after 200 s. That is five packs for each partition, so it was a small store too.
+On one busy machine, with five nodes, collecting an *empty* store of 4,096 partitions took 78 s before the change and 19 s after, in one run each. It makes one mark, where a store with garbage makes two.
+So that run was most likely slow, and not stuck. We have no log of its steps, and did not repeat it with its data or its dead worker.
+
+`tessera gc status` does not show a run's progress. `TESSERA_LOG=info,tessera_collector=debug` logs each step as it begins.
