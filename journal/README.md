@@ -106,6 +106,8 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [A cluster on one machine, and its busy cell](busy-cells.md) | That the disk was the limit, and that a quicker build would do for measuring. |
 | | [What an idle node costs](idle-nodes.md) | |
 | | [The main job on separate machines](separate-machines.md) | That front gateways carry few bytes. |
+| | [Where a busy machine's round trips wait](queues.md) | That a gateway's link was full, and that there was a queue at all. |
+| | [The main job on 264 machines](264-machines.md) | That a low enough load would be on time. |
 | | [How long the checks take](time-of-ci.md) | |
 | Checking | [The simulation](simulation.md) | That long random stories find every planted bug. |
 | | [Checking from outside](faults.md) | That a planted bug which goes unseen has no effect. |

@@ -11,6 +11,8 @@ the load and the legacy hub share them, Ceph's threads queue, and every GET take
 
 ## The answers
 
+**Correction.** The links were not full. [A later entry](queues.md) has the real causes.
+
 1. **The gateways' links, and round trips in a row.** At 12 Gb/s the main job was 55 to 59% on time, where `020d30f` was 4% and nginx 98 to 99%. **The target is missed,** at 8 Gb/s too.
 2. **Yes, five points,** in one pair of runs, which is also about how much two like runs differ. The longest wait was 7.8 s against 2.2, for [another reason](frozen-follower.md).
 3. **Not asked.** With the reference cluster 40 points behind nginx, 264 machines would have been a known miss.
