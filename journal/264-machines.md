@@ -8,7 +8,7 @@ A gateway of [the reference cluster](queues.md) is half busy at 12 Gb/s, and one
 2. Does passing over crowded hosts pay when there are many fronts?
 3. Do the promises hold when several kinds of machine fail together, and does migration scale?
 
-**The first is missed at every load,** by 2 to 3 points at 10 Gb/s and by 5 to 9 at 30. So we did not run 1,000 machines.
+**The first is missed at every load,** by 1 to 3 points at 10 Gb/s and by 5 to 9 at 30. So we did not run 1,000 machines.
 
 ## The visit
 
@@ -48,10 +48,10 @@ Steering by stolen time again shows no gain of its own beyond the noise. It stay
 | Sending, and the network | 32 | 152 |
 | The object store, and tables | 5 | 132 |
 | All else, mostly metadata and tokens | 10 | 95 |
-| nginx's late pulls, in all | 28 | 72 |
+| nginx's late pulls, in all | 28 | 71 |
 
-At 10 Gb/s sending costs us about what it costs nginx. **The distance is migration's.** An Xet pull of an uncopied file gets nothing until the whole file has been read from the legacy hub and has its hash. That mostly ran at 60 to 100 MB/s, and the allowance is 62.5 MB/s
-for reading and sending together. So over 1% of Xet pulls are late at any load on this network. Reading such a file in several ranges at once is the next thing to try.
+At 10 Gb/s sending costs us about what it costs nginx. **Half of the distance is migration's.** An Xet pull of an uncopied file gets nothing until the whole file has been read from the legacy hub and has its hash. For late pulls that mostly ran at 20 to 100 MB/s, and the allowance is 62.5 MB/s
+for reading and sending together. So about 1% of Xet pulls are late at any load on this network. Reading such a file in several ranges at once is the next thing to try.
 After that, hf_xet up to 1.2 should ask fronts for its reconstructions: it names no client, so the balancer gives those to gateways that are sending.
 
 At 60 Gb/s the busiest gateway and etcd member used three quarters of their machines, which [then stop](queues.md#there-is-no-queue-the-machine-stops) for part of each tenth of a second. A resolve's metadata went from 29 to 132 ms at p99.
@@ -78,6 +78,8 @@ Each of the five was sent by its client to a destroyed gateway in the seconds af
 
 Two things make this weaker than a torture run on one machine. The audit ran on warm caches. And **no collection finished:** the load gives one 60 s, and one that we began afterwards, on 143 GB in 22,401 packs, had swept nothing
 when we ended it after 200 s. It reported no error. So this history says nothing of sweeps.
+That build scanned its 4,096 partitions few at a time, so it was probably slow and not stuck. `ef2ce29d` overlaps them, and collected about 30 GB on an idle reference cluster in 18 s. Beside an unlimited migration, it had not finished after 50.
+The benchmark's own `verify` failed too, only because ours replaced it.
 
 ## Migration
 

@@ -36,7 +36,7 @@ There are three causes, and an option of a socket helps only by moving fewer byt
 - **Some hosts are crowded.** In the first visit below, two or three gateways of 20 waited for a processor about as long as they ran, for seconds or minutes, even when nearly idle.
   One of them had 28 of nginx's 30 late pulls. One front had 42 of our 54, at only 3 Gb/s.
 
-The last decides most results. Like builds had 76, 62 and 34% at 12 Gb/s on three sets of machines. **Compare only runs of one set, and even those drift by ten points in minutes.**
+The last decides most results. One build had 75 and 23% at 12 Gb/s on two sets of machines, at the same moment. **Compare only runs of one set, and even those drift by ten points in minutes.**
 
 ## What makes a pull late
 
@@ -93,4 +93,21 @@ Both were [tried again with 20 fronts](264-machines.md).
 In the main job, with (e), we let each node have only one long PUT and 4 MiB of read-backs under way. That gave 90.3 / 80.2 between runs of 88.8 / 74.9 and 84.3 / 73.0, and the object store's p99 was 63 ms against 81 and 153.
 But migration fell under its 22%, and two transfers were given up after 10 s. It lost, [as it had on one machine](busy-cells.md#two-designs-that-lost).
 
+The other main jobs on those sets were worse. The first set had 69.5 / 61.5 with (c), and 76.6 / 65.9 with (d) and fewer read-backs, while nginx had 97.3. The second had 40.8 / 33.6 with (d) and **35.8 / 23.1** with (e),
+and gave up 3 and 41 transfers. One of its storage daemons lost half of its time to its host. No answer was wrong in any run.
+
 Not built: fronts that read no packs, since that is the hop which (a) removes; and a copy of each pack that a second request could really reach, which needs [two cells](../docs/cells.md#two-copies).
+
+## The result
+
+This is `ef2ce29d` on a new reference cluster, with a, b and e, and with the fewer round trips of a pull and of a push. The hosts took 1.5 to 2.8 of the gateways' cores, about as much as in the first table's runs of `728f607a`.
+It had 12 mirrors of the legacy hub and not 20, and warm links. **The two builds did not alternate on one set of machines.**
+
+| | On time | nginx, right after | Pushes, the worse protocol |
+|---|---|---|---|
+| 12 Gb/s | 97.6 / 95.3; 97.8 / 90.2; 96.6 / 91.3 | 98.9; 99.9; 99.4 | 66; 51; 41 |
+| The same, with an etcd follower frozen | 93.8 / 84.1 | | 42 |
+| 6 Gb/s | 99.8 / 97.9 | 99.4 | 62 |
+
+**The target is still missed.** Of the 206 late pulls at 12 Gb/s, 91 began in the first four seconds. The object store made 35 late, sending 31, a resolve's metadata 27, and the check of an uncopied file 26.
+The frozen follower cost nothing for four seconds, and most in the seventh and eighth, when 70% were on time. We did not trace that.
