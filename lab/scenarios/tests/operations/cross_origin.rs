@@ -10,14 +10,14 @@ use crate::browser::Browser;
 
 #[tokio::test]
 async fn a_page_of_another_site_reads_what_is_public_or_its_token_opens() -> Result<()> {
-    let (node, browser) = (Node::start().await?, Browser::start().await?);
+    // Another port is another origin.
+    let (other_site, browser) = (Node::start().await?, Browser::start().await?);
+    let node = Node::options().args(&["--allow-origin", &other_site.url]).start().await?;
     for (id, private) in [("ada/public", false), ("ada/private", true)] {
         let model = Client::new(&node.url).token(ADMIN_TOKEN).model(id);
         model.create(private).await?;
         model.push(Protocol::WholeFile, "main", "model.onnx", noise(1, 100_000)).await?;
     }
-    // Another port is another origin.
-    let other_site = Node::start().await?;
     browser.open(&format!("{}/api/models", other_site.url)).await?;
     let bearer = format!("Bearer {ADMIN_TOKEN}");
     for (id, headers, expected) in [
