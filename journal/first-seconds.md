@@ -46,8 +46,11 @@ One store was prepared for 24 Gb/s. Each run began from a cold copy of it and pl
 | Only the heaps' growth changed | 2, 0; 15 of 151 |
 | Only the metadata file was in memory | 5; 48 of a sample of 192, and 52 of 143 |
 
-All three changes stay. Starting the threads early gains nothing that a quiet machine shows. It removes the fourth row of the first table, in which a pool stays locked while it starts a thread.
-An idle node on 32 cores now has 147 threads and 26 MB of its own, against 76 and 24. At first a node of one core started 81 too, so a thousand would have passed the usual limit of 32,768. A pool now starts at most two for each core.
+The two changes to the allocator stay. Starting the threads early gains nothing that a quiet machine shows. It removes the fourth row of the first table, in which a pool stays locked while it starts a thread.
+With it an idle node on 32 cores had 147 threads and 26 MB of its own, against 76 and 24. At first a node of one core started 81 too, so a thousand would have passed the usual limit of 32,768. So a pool started at most two for each core.
+
+**We then took [that change](trials/early-threads.patch) out again.** The test of an overloaded node's memory failed with peaks of 591, 599 and 596 MiB, where 576 are allowed. Without the early start it had 547 and 464.
+Probably work goes round all the threads that exist, and each keeps freed pages of its own. The runs of `297b363` and `0c78e79` on this page had the change.
 
 ## Wrong guesses
 

@@ -31,7 +31,7 @@ pub use pool::{Pool, Share};
 pub use reserve::Reserve;
 pub use threads::{
     background, background_threads, compute, in_place, in_place_giving_way, look_up,
-    serving_runtime, set_background_niceness, start_threads,
+    set_background_niceness,
 };
 pub use throttle::Throttle;
 pub use turns::Turns;

@@ -4,18 +4,13 @@
 //! uploads, migration and collection has threads of its own, one for each core, at a lower priority.
 //! Lookups in the embedded metadata have threads of their own too, because every request begins with
 //! one, and it must not wait in a queue behind the reading and decoding of whole files.
-//!
-//! A node starts them before it serves, and keeps them. A pool is locked while it starts a
-//! thread, and under load that can take a tenth of a second (`journal/first-seconds.md`).
 
 use std::cell::Cell;
 use std::num::NonZero;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU8, Ordering};
-use std::sync::{Arc, LazyLock};
-use std::time::Duration;
 
 use futures::future::{Either, ready};
-use parking_lot::RwLock;
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 use tokio::task::JoinHandle;
 
@@ -31,49 +26,27 @@ thread_local! {
 static CORES: LazyLock<usize> =
     LazyLock::new(|| std::thread::available_parallelism().map_or(1, NonZero::get));
 
-/// Enough to keep a disk busy. Each keeps memory of its own, so the usual 512 would be dear.
-const COMPUTE_THREADS: usize = 64;
+/// Only its pool of blocking threads is used.
+static BACKGROUND: LazyLock<Runtime> = LazyLock::new(|| {
+    Builder::new_current_thread()
+        .max_blocking_threads(*CORES)
+        .thread_name("background")
+        .on_thread_start(lower_priority)
+        .build()
+        .expect("a runtime with no drivers needs nothing from the system")
+});
+
 /// Each has a connection to the embedded database, with a cache of its own.
 const LOOKUP_THREADS: usize = 16;
 
 /// Only its pool of blocking threads is used.
-static BACKGROUND: LazyLock<Runtime> = LazyLock::new(|| {
-    let mut builder = Builder::new_current_thread();
-    with_pool(builder.thread_name("background").on_thread_start(lower_priority), *CORES)
-});
-
-/// Only its pool of blocking threads is used.
 static LOOKUPS: LazyLock<Runtime> = LazyLock::new(|| {
-    with_pool(Builder::new_current_thread().thread_name("lookup"), LOOKUP_THREADS)
+    Builder::new_current_thread()
+        .max_blocking_threads(LOOKUP_THREADS)
+        .thread_name("lookup")
+        .build()
+        .expect("a runtime with no drivers needs nothing from the system")
 });
-
-fn with_pool(builder: &mut Builder, threads: usize) -> Runtime {
-    let builder = builder.max_blocking_threads(threads).thread_keep_alive(Duration::MAX);
-    builder.build().expect("the system has threads to give")
-}
-
-/// The runtime that serves requests, with the threads of [`compute`].
-pub fn serving_runtime() -> Runtime {
-    with_pool(Builder::new_multi_thread().enable_all(), COMPUTE_THREADS)
-}
-
-/// Starts the threads of every pool now, up to two for each core, since a machine may have a thousand
-/// small nodes. Any other starts when it is first needed.
-pub fn start_threads() {
-    let pools = [
-        (&Handle::current(), COMPUTE_THREADS),
-        (LOOKUPS.handle(), LOOKUP_THREADS),
-        (BACKGROUND.handle(), *CORES),
-    ];
-    // A pool starts a thread only when none is idle.
-    let starting = Arc::new(RwLock::new(()));
-    let _keeps_them_busy = starting.write();
-    for (pool, threads) in pools {
-        for starting in std::iter::repeat_n(starting.clone(), threads.min(2 * *CORES)) {
-            pool.spawn_blocking(move || drop(starting.read()));
-        }
-    }
-}
 
 /// Like [`compute`], for short work that a request is waiting for. It queues only behind its like.
 /// The work starts at once, and goes on if its result is dropped.

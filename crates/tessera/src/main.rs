@@ -24,6 +24,9 @@ use crate::output::Output;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// Enough to keep a disk busy. Each keeps memory of its own, so the usual 512 would be dear.
+const BLOCKING_THREADS: usize = 64;
+
 const EXAMPLES: &str = "\
 Examples:
   tessera serve                  Start a whole store in ./tessera-data
@@ -43,7 +46,9 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    tessera_runtime::serving_runtime().block_on(run())
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    runtime.enable_all().max_blocking_threads(BLOCKING_THREADS);
+    runtime.build().expect("the system has threads to give").block_on(run())
 }
 
 async fn run() -> ExitCode {

@@ -60,7 +60,6 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
     process::make_room_for_files(settings.limits.max_connections);
     process::arrange_memory(&settings.limits);
     tessera_runtime::set_background_niceness(settings.limits.upload_niceness);
-    tessera_runtime::start_threads();
     let (network, data) = (&settings.network, &settings.data);
     Engines::configured(settings)?.check_mounted()?;
     // It may come to hold users' private files, in objects and in the disk cache.
