@@ -1561,6 +1561,8 @@ On e44b1059, a store filled by 020d30f gave the same 629 answers after the upgra
 - `a_hub_that_makes_an_impossible_commit_is_sent_no_other` failed, and then in 12 of 60 runs. Two tasks of one worker each sent such a commit before either had its answer. They now take turns until the hub has refused one.
   The cause, by reading: a repository that a gateway has seen has a job before the start, and the start's listing queues it afresh. That ends the lease, but its holder notices only at its next renewal, and the same
   worker took the new job meanwhile. Now a worker waits for its own older task. Two workers can still overlap for a third of a lease, which costs only work.
+- Later, on `886d68fa`, `every_bug_planted_in_collection_is_caught` failed. With `BUG_KEY_IS_HASH`, seed 40 lost the manifest of an open upload, and the collector stopped at it before any reader met it.
+  The checker called that a lack of progress, which the test does not take for a catch. It now calls it a breach of **reachable**. Without a planted bug, either fails a run.
 
 ## Two-member reads, shared readings, S3, git, takeovers and cells
 

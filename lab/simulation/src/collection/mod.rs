@@ -176,6 +176,9 @@ async fn check(node: &Node) {
 fn excuse(node: &Node, error: &Error) {
     let is_passing = error.kind() == ErrorKind::Retry || matches!(error, Error::MarksLost { .. });
     if !(is_passing || node.world().falsehoods.told() > 0) || node.world().is_calm() {
-        node.world().violate(Promise::Progress, format!("the collector stopped: {error}"));
+        // A root or a pin names that manifest, so its chunks should have been kept.
+        let is_lost = matches!(error, Error::UnreadableManifest { .. });
+        let promise = if is_lost { Promise::Reachable } else { Promise::Progress };
+        node.world().violate(promise, format!("the collector stopped: {error}"));
     }
 }
