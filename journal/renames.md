@@ -43,7 +43,7 @@ An earlier run of 40 renames, with writers that never rested, was ended by its l
 
 ## What a second reader found
 
-Renames were written beside [pruning](pruning.md) and [undelete](undelete.md), so the review looked where they meet. Each of these was found by reading, and has a test that fails without its fix.
+Renames were written beside [pruning](pruning.md) and [undelete](undelete.md), so the review looked where they meet. Each of these was found by reading, and has a test. All but one of those were seen to fail without the fix; that for a purge which meets an abandoned rename needs a new gate.
 Most are more cases of the table above: code that took `Retired`, or a name's tombstone, for a deletion.
 
 | Fault | Now |
