@@ -65,5 +65,5 @@ None of the rejected ones was built.
 A model that had not seen the project sampled `fcfa81a7` for a few minutes, not the hour that we had meant. It found forwarding at once, half of the code for rights, and not where a job is started.
 It listed over 100 names that needed a second reading, 18 words with several meanings, and 14 claims of the README and the architecture that were false, too broad or incomplete. One was that no promise rests on a clock: purges and revocations do.
 
-We renamed 54 modules and a few types, added three paths through the code to the architecture, and corrected the claims. Words with several meanings remain, such as *claim*, *pass* and *sighting*, and so do
+We renamed 59 modules and a few types, added three paths through the code to the architecture, and corrected the claims. Words with several meanings remain, such as *claim*, *pass* and *sighting*, and so do
 `Outset` and most of the laboratory's names. Nobody has read it afresh since.

@@ -9,7 +9,16 @@ and the tests then have the machine to themselves. The scripts of known issues, 
 |---|---|---|---|
 | `a985470` | Shared with eight other builds | 5 min | 22 min, for 1,867 |
 | `a35e32d` | The same, and then nearly quiet | 18 min | 12.5 min, for 1,986, of which 11 runs of torture did not start |
+| `251e10b` | Nearly quiet, with other projects' crates built | 4 min | 13 min, for 1,998 |
+| `728f607` | CI's own, from nothing | | 19.7 min in all |
+| `886d68f` | A load of 90 to 130 | 15 min | 17.5 min, for 2,058, of which three failed |
+| `0b944f8` | The same, at a higher priority | 7 min | 12.7 min, for 2,069 |
 
 Torture mounts a `/dev/shm` of its own, so it cannot run from a target directory there. That is why those 11 did not start.
 
-**The target is not shown to be met.** A fresh build on a quiet machine has not been timed.
+On `251e10b` the tests took 773 s, and so did the 13 that start Ceph, added up. Their group allowed two threads, and each asks for four, so they ran one at a time, where we had meant two.
+From `886d68f` two run at once, and the tests that wait out long timeouts begin early. A run uses 220 to 260 processor minutes, so 32 cores need at least 7 to 8.
+
+The three failures were a real [growth in memory](first-seconds.md), a browser's test that relied on the earlier default for CORS, and a planted loss that the simulation's checker filed under the wrong promise.
+
+**The target is not shown to be met.** No fresh run on a quiet machine has been timed since that change.
