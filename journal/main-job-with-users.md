@@ -86,3 +86,50 @@ The last column counts only a run's three commonest pairs of request and phase, 
 - Private pulls with a new token were 93 to 100% on time, on the cluster too. On `020d30f` they were 32 to 82% on one node, and 5 and 10% on the cluster.
 - On the cluster, etcd took 3.2 and 3.6 cores against 6.9 and 6.2, and the nodes 6.2 and 7.1 against 8.1 and 8.0.
 - [A single earlier run](busy-cells.md#the-release-build) had the cluster on time at 14 Gb/s. Only one of these two repeats that. The host took less processor time during the second round of `829dbbf` than during its first, so it is an unlikely cause.
+
+## Release 0.2 against both older builds
+
+Release builds of `ffbc4bd`, `020d30f` and `28bac16` ran in turn on one machine of 32 cores, for 10 s each, under the benchmark of `28bac16`. Each round had a new seed.
+Neither older build was patched, so both ran unscaled. Pairs of figures are whole files, then Xet. Stolen seconds are the processor time that the host took during a run
+and its preparation. `ffbc4bd` names no phases.
+
+| Case | Seed | Build | Pulls on time, % | Pushes on time, % | Errors | Migration, % | Gb/s for each busy core | Stolen, s | Late pulls; in the first 4 s | Most were late in |
+|---|---|---|---|---|---|---|---|---|---|---|
+| One node at 24 Gb/s, unscaled | 835201 | `ffbc4bd` | 100, 99.9 | 100, 100 | 0 | 25.0 | 2.56 | 0 | 1; 1 | |
+| | 835201 | `020d30f` | 86.4, 82.2 | 87.8, 85.4 | 0 | 24.2 | 1.69 | 10 | 251; 37 | `metadata` 197, `queue` 54 |
+| | 835201 | `28bac16` | 99.9, 99.8 | 100, 100 | 0 | 25.0 | 3.18 | 6 | 2; 2 | `file_check` 2 |
+| | 835202 | `ffbc4bd` | 100, 100 | 100, 100 | 0 | 24.8 | 3.04 | 1 | 0 | |
+| | 835202 | `020d30f` | 92.4, 93.4 | 97.4, 86.8 | 0 | 24.7 | 1.73 | 38 | 112; 66 | `metadata` 72, `queue` 39, `legacy` 1 |
+| | 835202 | `28bac16` | 99.5, 99.7 | 100, 100 | 0 | 25.0 | 3.37 | 0 | 7; 5 | `file_check` 7 |
+| | 835203 | `ffbc4bd` | 99.7, 99.6 | 97.6, 100 | 0 | 24.8 | 2.86 | 5 | 5; 5 | |
+| | 835203 | `020d30f` | 93.2, 92.9 | 92.7, 95.1 | 0 | 25.4 | 1.83 | 0 | 102; 39 | `metadata` 90, `queue` 12 |
+| | 835203 | `28bac16` | 99.9, 99.5 | 100, 100 | 0 | 25.0 | 3.17 | 1 | 4; 3 | `file_check` 4 |
+| One node at 24 Gb/s, scaled | 835201 | `28bac16` | 100, 100 | 100, 100 | 0 | 25.2 | 3.35 | 4 | 0 | |
+| | 835202 | `28bac16` | 100, 100 | 100, 100 | 0 | 25.1 | 3.24 | 7 | 0 | |
+| | 835203 | `28bac16` | 100, 100 | 100, 100 | 0 | 25.3 | 3.35 | 2 | 0 | |
+| etcd and Ceph at 14 Gb/s, unscaled | 835201 | `ffbc4bd` | 89.5, 80.1 | 77.8, 48.1 | 0 | 2.5 | 1.21 | 1 | 127; 45 | |
+| | 835201 | `020d30f` | 50.8, 45.0 | 29.6, 29.6 | 0 | 15.1 | 0.66 | 58 | 436; 138 | `metadata` 324, `queue` 59, `object_store` 44 |
+| | 835201 | `28bac16` | 100, 99.4 | 92.6, 81.5 | 0 | 24.8 | 0.88 | 6 | 2; 2 | `file_check` 1, `metadata` 1 |
+| | 835202 | `ffbc4bd` | 78.9, 62.6 | 66.7, 45.8 | 0 | 1.8 | 1.09 | 8 | 252; 94 | |
+| | 835202 | `020d30f` | 58.9, 48.0 | 25.0, 20.8 | 0 | 15.5 | 0.64 | 3 | 401; 151 | `metadata` 273, `queue` 81, `object_store` 38 |
+| | 835202 | `28bac16` | 98.7, 98.2 | 87.5, 62.5 | 0 | 23.4 | 0.88 | 17 | 13; 11 | `object_store` 7, `file_check` 4, `table` 2 |
+| | 835203 | `ffbc4bd` | 55.6, 40.5 | 23.1, 30.8 | 0 | 0.2 | 1.18 | 81 | 428; 127 | |
+| | 835203 | `020d30f` | 43.4, 38.3 | 11.5, 15.4 | 0 | 13.2 | 0.69 | 347 | 487; 155 | `metadata` 358, `queue` 76, `object_store` 39 |
+| | 835203 | `28bac16` | 95.5, 88.7 | 69.2, 38.5 | 0 | 22.6 | 0.85 | 278 | 58; 15 | `object_store` 38, `file_check` 11, `table` 7 |
+
+- **On one node, the release only draws level with the baseline in pulls on time.** `020d30f` was well behind both. The node took 7.1 to 7.6 cores, against 7.9 to 9.4 for `ffbc4bd` and 13.1 to 14.2 for `020d30f`.
+  Only 38 to 40% of its pulls use Xet, against half, and we did not isolate what that saves.
+- All 13 of its late pulls on one node waited for `file_check`, and none for `metadata`.
+- **The cluster was on time in one run of three, and its pushes in none.** The third round lost much time to the host, in all three builds. The second lost only 17 s, and missed as well.
+- There, etcd took 3.1 to 3.3 cores against 5.4 to 6.3 for `020d30f`, and the nodes 6.4 to 6.8 against 9.0 to 9.6. Ceph took 6.5, and the target of 1.5 Gb/s for each core allows 9.3 in all.
+- The baseline's figure for each core on the cluster is not for the same work: it migrated a tenth as much, or less.
+- The builds' order changed with each round. Three scaled runs of the cluster at 20 Gb/s were to come last, and **were not run**: a deadline set beforehand skipped them.
+
+Four trial runs on the cluster came first, on other machines, unscaled at 14 Gb/s with seed 740900. They were to find how long a run takes, and are not in the published table.
+
+| Build | Pulls on time, % | Pushes on time, % | Migration, % | Gb/s for each busy core | Stolen, s |
+|---|---|---|---|---|---|
+| `ffbc4bd` | no report: our limit of 150 s was too short | | | | 7 |
+| `020d30f` | 56.8, 57.8 | 38.5, 32.0 | 16.9 | 0.64 | 9 |
+| `ef2ce29` | 99.6, 99.3 | 100, 96.0 | 25.7 | 0.87 | 5 |
+| `ffbc4bd` again, in 164 s | 89.6, 75.7 | 65.4, 48.0 | 1.9 | 1.10 | 1 |
