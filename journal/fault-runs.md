@@ -1764,3 +1764,204 @@ On a985470a, in `damaged_member_is_believed`, a group did not serve within 90 s,
 
 `a_worker_keeps_to_the_rate_until_a_pull_takes_its_reading_to_the_end` failed, and then in one of 24 runs. It took the 50 bytes of a small file for the worker's start on the large one, so the pull could begin that reading itself.
 It now also waits for the large file's bytes, and passed 48 of 48. Its checks are unchanged. Nobody else has read that change.
+
+## Release 0.2
+
+The checker wrote none of the features, but did write the first five fixes below, which nobody else has read. The acts `resumes`, `prunes`, `undeletes` and `renames`, and P64 to P67, are new.
+The release candidate was 28bac160. The machine's load was 35 to 150.
+
+### Finds
+
+| Find | By | Outcome |
+|---|---|---|
+| [A node could read its orders before a pair had them](two-member-reads.md#every-other-use-of-one-members-word), and so obey them a minute late | Reading | Fixed. The other uses of one member's word are sound, by reading. |
+| [A tag that was deleted, and made elsewhere after a rename, blocked the switch](passed-routes.md#when-is-a-forced-push-recorded). Seed 850008 had the same message. | Random lives of repositories: 8 of 160 | Fixed. None of the same 160 is blocked on 28bac160. |
+| [`verify` skipped a listed token that had no record](first-use-of-a-token.md#what-an-independent-reading-found) | A new test | Fixed. |
+| A token that was let in was listed only in its turn | Known | Narrowed to one commit. `token_shown_once_is_forgotten` is now a test that is expected to fail. |
+| Seed 43 of `lies` told two stories, six times each in twelve replays | The suite | Fixed. Tokio's `watch` wakes its waiters in an order that no seed decides, and two tasks waited on one for an import. Sixteen replays then agreed. Other uses of `watch` remain. |
+| A requested prune can take an old file between its new upload and that upload's `verify`, which then gets a 404 | `prunes` | Left. The manual says so of the commit that would follow. Only a standing rule spares such a file. |
+
+A script also mixed commits, tags, prunes, squashes, purges, renames, duplicates, deletions and undeletes through two gateways, and compared every answer with a model. Four runs, of about 3,300 steps in all, found nothing.
+Its first run had failed because the model forgot that a migrated repository keeps its squashed files until `verify`.
+`dead_gateway_stale_cache` still fails, and no server can mend it: the library serves its cache without having had a byte.
+
+### Its runs of the recorder
+
+Of 112 runs, with 1,009,963 operations and 965 faults, 2 failed. Every run caught each planted answer. Two more starts ended at once, since their binaries were missing.
+Builds are for release unless marked. `upgrade` and `mixed` began with 020d30f.
+
+| Seed | Commit | Where | Act | Operations | Faults | Result |
+|---|---|---|---|---|---|---|
+| 900001 | 728f607a | embedded | `resumes` | 4,716 | 6 | Passed |
+| 900002 | 94642ccf, debug | embedded | `prunes` | 12,104 | 11 | **Failed** (P12: 2) |
+| 900002 | 4c806501, debug | embedded | `prunes` | 11,652 | 11 | Passed |
+| 901001 | 4c806501, debug | embedded | `renames` | 10,401 | 10 | Passed |
+| 902001 | 4c806501, debug | cluster | `members` | 13,914 | 10 | Passed |
+| 901002 | 4c806501, debug | embedded | `pushes` | 5,547 | 10 | Passed |
+| 902002 | 4c806501, debug | cluster | `renames` | 3,489 | 9 | Passed |
+| 901003 | 4c806501, debug | embedded | `names` | 7,180 | 19 | Passed |
+| 901004 | 4c806501, debug | embedded | `newcomers` | 3,098 | 5 | Passed |
+| 901005 | 4c806501, debug | embedded | `load` | 69,917 | 22 | Passed |
+| 902003 | 4c806501, debug | cluster | `resumes` | 5,951 | 8 | Passed |
+| 903001 | near a06179e0, debug | embedded | `undeletes` | 10,018 | 10 | **Failed** (P10: 7, P66: 1) |
+| 902004 | 4c806501, debug | cluster | `prunes` | 8,753 | 10 | Passed |
+| 905001 | f79cd24b, debug | embedded | `damage` | 3,303 | 9 | Passed |
+| 903001 | near a06179e0, debug | embedded | `undeletes` | 8,150 | 11 | Passed |
+| 905002 | f79cd24b, debug | embedded | `crowds` | 4,635 | 1 | Passed |
+| 904001 | f79cd24b, debug | cluster | `load` | 31,682 | 25 | Passed |
+| 905003 | f79cd24b, debug | embedded | `cells` | 28,128 | 23 | Passed |
+| 904002 | f79cd24b, debug | cluster | `damage` | 14,066 | 20 | Passed |
+| 905004 | f79cd24b, debug | embedded | `readings` | 10,857 | 18 | Passed |
+| 905005 | f79cd24b, debug | embedded | `rights` | 3,965 | 7 | Passed |
+| 904003 | f79cd24b, debug | cluster | `space` | 1,695 | 4 | Passed |
+| 907001 | ef2ce29d | embedded | `upgrade` | 4,241 | 5 | Passed |
+| 907002 | ef2ce29d | embedded | `mixed` | 4,994 | 6 | Passed |
+| 906001 | ef2ce29d | embedded | `memory` | 5,505 | 1 | Passed |
+| 906002 | ef2ce29d | embedded | `attacks` | 2,657 | 1 | Passed |
+| 908001 | ef2ce29d | cluster | `mixed` | 8,446 | 12 | Passed |
+| 908002 | ef2ce29d | cluster | `full` | 9,871 | 10 | Passed |
+| 908003 | ef2ce29d | cluster | `undeletes` | 7,617 | 9 | Passed |
+| 907003 | ef2ce29d | embedded | `resumes` | 4,608 | 6 | Passed |
+| 906003 | ef2ce29d | embedded | `load` | 80,954 | 23 | Passed |
+| 907004 | ef2ce29d | embedded | `damage` | 2,993 | 9 | Passed |
+| 906004 | ef2ce29d | embedded | `refusals` | 2,096 | 1 | Passed |
+| 907005 | ef2ce29d | embedded | `restores` | 3,907 | 9 | Passed |
+| 906005 | ef2ce29d | embedded | `markers` | 1,565 | 1 | Passed |
+| 906006 | ef2ce29d | embedded | `lies` | 3,395 | 3 | Passed |
+| 908004 | ef2ce29d | cluster | `restores` | 4,088 | 8 | Passed |
+| 907006 | ef2ce29d | embedded | `full` | 3,838 | 4 | Passed |
+| 907007 | ef2ce29d | embedded | `space` | 1,206 | 4 | Passed |
+| 906007 | ef2ce29d | embedded | `oddities` | 8,767 | 5 | Passed |
+| 907008 | ef2ce29d | embedded | `clones` | 1,380 | 1 | Passed |
+| 908005 | ef2ce29d | cluster | `rejoins` | 8,500 | 9 | Passed |
+| 907009 | ef2ce29d | embedded | `mistakes` | 951 | 1 | Passed |
+| 906008 | ef2ce29d | embedded | `rescues` | 7,610 | 5 | Passed |
+| 907010 | ef2ce29d | embedded | `undeletes` | 12,020 | 11 | Passed |
+| 906009 | ef2ce29d | embedded | `cuts` | 9,690 | 2 | Passed |
+| 910002 | 28bac160 | embedded | `upgrade` | 2,977 | 5 | Passed |
+| 910003 | 28bac160 | embedded | `mixed` | 4,275 | 6 | Passed |
+| 910004 | 28bac160 | embedded | `undeletes` | 7,611 | 11 | Passed |
+| 910005 | 28bac160 | embedded | `renames` | 9,099 | 10 | Passed |
+| 910006 | 28bac160 | embedded | `prunes` | 9,773 | 11 | Passed |
+| 911002 | 28bac160 | cluster | `damage` | 13,782 | 20 | Passed |
+| 910008 | 28bac160 | embedded | `restores` | 3,480 | 8 | Passed |
+| 910009 | 28bac160 | embedded | `damage` | 2,996 | 9 | Passed |
+| 911003 | 28bac160 | cluster | `members` | 17,013 | 10 | Passed |
+| 911004 | 28bac160 | cluster | `upgrade` | 4,515 | 11 | Passed |
+| 910001 | 28bac160 | embedded | `load` | 61,499 | 23 | Passed |
+| 910011 | 28bac160 | embedded | `pushes` | 4,979 | 7 | Passed |
+| 911005 | 28bac160 | cluster | `mixed` | 8,290 | 12 | Passed |
+| 910012 | 28bac160 | embedded | `names` | 5,776 | 13 | Passed |
+| 911001 | 28bac160 | cluster | `load` | 44,238 | 33 | Passed |
+| 911006 | 28bac160 | cluster | `restores` | 4,109 | 9 | Passed |
+| 910013 | 28bac160 | embedded | `rights` | 3,517 | 7 | Passed |
+| 910014 | 28bac160 | embedded | `newcomers` | 2,829 | 6 | Passed |
+| 910010 | 28bac160 | embedded | `cells` | 20,836 | 24 | Passed |
+| 910007 | 28bac160 | embedded | `resumes` | 4,558 | 7 | Passed |
+| 911008 | 28bac160 | cluster | `rejoins` | 9,448 | 9 | Passed |
+| 911009 | 28bac160 | cluster | `undeletes` | 8,215 | 10 | Passed |
+| 910016 | 28bac160 | embedded | `buckets` | 13,078 | 12 | Passed |
+| 911007 | 28bac160 | cluster | `power` | 8,612 | 8 | Passed |
+| 910017 | 28bac160 | embedded | `takeover` | 3,596 | 17 | Passed |
+| 910019 | 28bac160 | embedded | `members` | 26,602 | 10 | Passed |
+| 910018 | 28bac160 | embedded | `parts` | 8,002 | 11 | Passed |
+| 911011 | 28bac160 | cluster | `prunes` | 9,648 | 10 | Passed |
+| 910015 | 28bac160 | embedded | `readings` | 11,803 | 18 | Passed |
+| 910021 | 28bac160 | embedded | `full` | 3,621 | 4 | Passed |
+| 910020 | 28bac160 | embedded | `power` | 6,309 | 7 | Passed |
+| 910022 | 28bac160 | embedded | `mistakes` | 1,261 | 2 | Passed |
+| 911010 | 28bac160 | cluster | `renames` | 9,173 | 10 | Passed |
+| 911012 | 28bac160 | cluster | `full` | 9,087 | 10 | Passed |
+| 910024 | 28bac160 | embedded | `crowds` | 3,324 | 1 | Passed |
+| 910023 | 28bac160 | embedded | `clones` | 1,691 | 1 | Passed |
+| 911013 | 28bac160 | cluster | `mistakes` | 1,591 | 2 | Passed |
+| 910025 | 28bac160 | embedded | `copies` | 11,240 | 12 | Passed |
+| 911014 | 28bac160 | cluster | `buckets` | 10,956 | 18 | Passed |
+| 910026 | 28bac160 | embedded | `rescues` | 7,530 | 5 | Passed |
+| 910027 | 28bac160 | embedded | `oddities` | 9,845 | 4 | Passed |
+| 910028 | 28bac160 | embedded | `lies` | 3,157 | 4 | Passed |
+| 910030 | 28bac160 | embedded | `space` | 1,539 | 4 | Passed |
+| 910029 | 28bac160 | embedded | `cuts` | 7,953 | 2 | Passed |
+| 910031 | 28bac160 | embedded | `markers` | 1,487 | 1 | Passed |
+| 910032 | 28bac160 | embedded | `refusals` | 1,805 | 1 | Passed |
+| 910034 | 28bac160 | embedded | `attacks` | 2,858 | 1 | Passed |
+| 911017 | 28bac160 | cluster | `takeover` | 2,647 | 18 | Passed |
+| 911016 | 28bac160 | cluster | `cuts` | 10,323 | 8 | Passed |
+| 911015 | 28bac160 | cluster | `readings` | 12,456 | 18 | Passed |
+| 910033 | 28bac160 | embedded | `memory` | 4,821 | 1 | Passed |
+| 911019 | 28bac160 | cluster | `pushes` | 5,026 | 7 | Passed |
+| 911020 | 28bac160 | cluster | `names` | 6,332 | 12 | Passed |
+| 911021 | 28bac160 | cluster | `rights` | 3,289 | 7 | Passed |
+| 911022 | 28bac160 | cluster | `parts` | 5,371 | 9 | Passed |
+| 911023 | 28bac160 | cluster | `newcomers` | 3,320 | 5 | Passed |
+| 911024 | 28bac160 | cluster | `crowds` | 3,452 | 1 | Passed |
+| 911018 | 28bac160 | cluster | `resumes` | 4,399 | 6 | Passed |
+| 911025 | 28bac160 | cluster | `copies` | 12,422 | 12 | Passed |
+| 911026 | 28bac160 | cluster | `rescues` | 7,269 | 5 | Passed |
+| 911027 | 28bac160 | cluster | `oddities` | 8,504 | 5 | Passed |
+| 911028 | 28bac160 | cluster | `lies` | 3,463 | 3 | Passed |
+| 911029 | 28bac160 | cluster | `space` | 1,944 | 4 | Passed |
+| 911031 | 28bac160 | cluster | `refusals` | 2,171 | 1 | Passed |
+| 911033 | 28bac160 | cluster | `attacks` | 2,492 | 1 | Passed |
+| 911032 | 28bac160 | cluster | `memory` | 6,559 | 1 | Passed |
+
+Two new acts were wrong at first. Each was mended and run again with its seed, and nobody else has read those changes.
+
+- **900002** allowed a prune to refuse the commit of a file that nothing held, but not its `verify`. Both 404s overlapped a prune. It now allows both, for just those files.
+- **903001** misspelt the kind `not_found`. Its two collectors also ran without a pause, so only four undeletes won the race, of the five that it needs. They now pause for up to 4 s.
+
+`pushes` waived `went-backwards` for `*`, which does nothing. It now waives it by name, and only where a push got no answer.
+
+On 28bac160 all 34 embedded acts passed, and 32 of the cluster's 33. **The cluster's `markers`, seed 911030, has no verdict.** It takes over eight minutes, and was stopped after five for lack of time.
+The two runs of `load` there had 2 and 9 documented 412s (P10, weakened).
+
+### Its schedules
+
+**None of 2,687,500 failed.** Their seeds are consecutive from 90000000, and each story had about the same processor time, which was 10 ms for each schedule on average.
+Most ran before the last features were merged. Seed 82000781 of `copies` passes on 728f607a and 28bac160.
+
+| Story | 728f607a | f79cd24b, debug | ef2ce29d | 28bac160 |
+|---|---|---|---|---|
+| `collection` | 108,000 | 7,000 | 29,000 | 38,000 |
+| `migration` | 32,500 | 2,000 | 7,500 | 12,000 |
+| `sweep-race` | 212,500 | 26,500 | 57,000 | 74,000 |
+| `switch-race` | 73,000 | 8,000 | 12,000 | 31,000 |
+| `outages` | 75,000 | 8,500 | 13,000 | 24,000 |
+| `damage` | 83,000 | 10,500 | 15,000 | 27,500 |
+| `files-at-switch` | 16,000 | 2,000 | 3,000 | 7,000 |
+| `lies` | 24,000 | 1,500 | 6,000 | 7,500 |
+| `mistakes` | 63,000 | 4,500 | 16,000 | 20,000 |
+| `restore-race` | 201,000 | 16,000 | 52,000 | 55,000 |
+| `healing` | 326,000 | 27,000 | 81,000 | 86,000 |
+| `false-trees` | 17,000 | 1,000 | 5,000 | 6,000 |
+| `keys` | 119,000 | 9,000 | 30,000 | 35,500 |
+| `freeze-race` | 158,500 | 11,500 | 41,000 | 49,000 |
+| `copies` | 52,000 | 3,500 | 15,500 | 16,500 |
+| `sleepers` | 0 | 0 | 51,000 | 65,500 |
+| All | 1,560,500 | 138,500 | 434,000 | 554,500 |
+
+### Its upgrades and reproductions
+
+A store that 020d30f had filled gave the same answers on 4c806501 and 28bac160, embedded and on the cluster, except for the change to `tags` that the changelog has.
+
+Of 208 reproductions, the same 197 held on 4c806501 and on 28bac160.
+
+| Does not hold | Why | A copy that follows today's rules |
+|---|---|---|
+| `one_false_answer_anywhere`, `purged_inline_upload_skipped`, `namesake_inherits_purge`, `purge_in_namesake_destroys_renamed`, `purge_without_audit_entry` | They purge before the switch, which now gets a 409. | Holds. It demands that 409, and that nothing changed. The first and the last then purge after the switch. |
+| `purge_obstacles_overflow_record`, `drop_undoes_purge` | The same. | None. Without that purge, nothing is left of them. |
+| `salvage_gives_repository_to_namesake`, `recover_gives_repository_to_namesake` | They expect rights without `--grant`. | Holds, with it. |
+| `one_bad_transfer_blocks_file` | It spoils only a reply that has the whole file, which now comes in parts. | Holds. It spoils the first part. |
+| `dead_gateway_stale_cache` | It is the client's own. | |
+
+### Second readings
+
+| Change | Verdict |
+|---|---|
+| For two copies: `glances.rs`, `documents.rs`, `gc.pml` and the checker of **reachable** | As strict. With one copy the checker reads the same object, and the model keeps its run with two uploads. |
+| 20bf11fc, which waits for the large file | As strict. |
+| 829dbbf8 and 0e326d49, in `shared_steps.rs` | Sound. They only make helpers take less, and the run does what is left. |
+| 82d51342, in `branch_head.rs` | Sound. Any refusal ends the taking of turns, even one of the parent, so a hub that checks parents and not files could still get two such commits at once. |
+| `a_rename_is_passed_on` and `cross_origin.rs` | They follow changes that were meant, and are as strict. |
+| `saturation.rs`, `operations/overload.rs` and `overtaking/undeleting.rs` | Stricter. |
+| An unreadable manifest breaks **reachable** | As strict. The same runs fail. |
