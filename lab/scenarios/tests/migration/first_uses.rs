@@ -93,7 +93,10 @@ async fn a_first_read_before_the_switch_waits_for_no_record() -> Result<()> {
 async fn a_first_read_opens_no_other_repository_and_allows_no_write() -> Result<()> {
     let (world, liar) = with_three_switched().await?;
     let _closed = liar.tell(Lie::demoted(CAT, "hf_bob").only(|_, path| path.contains("/lab/b")));
+    // Once it is examined, a token that only some of an owner's repositories accept loses them all.
+    let gate = world.gateway.gates.close("token-before-adoption")?;
     ensure_readable(&through(&world, CAT, "lab/a")).await?;
+    gate.open();
     ensure_closed(&through(&world, CAT, "lab/b")).await?;
 
     let (world, liar) = with_three_switched().await?;
