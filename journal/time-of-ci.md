@@ -21,4 +21,7 @@ From `886d68f` two run at once, and the tests that wait out long timeouts begin 
 
 The three failures were a real [growth in memory](first-seconds.md), a browser's test that relied on the earlier default for CORS, and a planted loss that the simulation's checker filed under the wrong promise.
 
+A second run of the same code failed one test of 2,069, which then failed in 1 of 48 runs by itself. It read with a new token that only some of an owner's repositories accept, and raced the examination that
+takes such a token's rights away. It now holds that examination at a gate, and passed 300 of 300.
+
 **The target is not shown to be met.** No fresh run on a quiet machine has been timed since that change.
