@@ -1309,7 +1309,7 @@ components:
         reread_all: { type: boolean, description: Read every file even if the round cannot release the legacy hub. }
         trust_earlier_reads: { type: boolean, description: Release the legacy hub without reading again the files that earlier rounds have read. }
     Basis:
-      description: Why a round believes that it has seen all that the legacy hub holds.
+      description: Why a round concludes that it has seen all that the legacy hub holds.
       type: object
       properties:
         listed: { type: integer }

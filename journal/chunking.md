@@ -37,7 +37,7 @@ alone, on 64 MiB of random bytes, on one core of a busy AMD EPYC (Zen 5) at whic
 **The wrong guess** was that our four lanes beat the library. They did not, here: both look up one
 byte at a time, and that is the cost, whatever holds the hashes.
 
-So `chunking/src/wide.rs` looks up 64 bytes at a time. It splits the table's 256 words into eight
+So `chunking/src/avx512.rs` looks up 64 bytes at a time. It splits the table's 256 words into eight
 planes of 256 bytes. A plane fits in four registers, where two byte shuffles and a blend look it
 up, and 24 more shuffles put the planes together again as words. It only says which 1 KiB holds
 the first boundary; the library finds the place. A boundary that it missed would cost

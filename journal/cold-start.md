@@ -84,7 +84,7 @@ times, so compare only within a group, and trust only large differences. The byt
 
 **Fair queueing was the wrong guess,** though it ran with the kernel's read-ahead off, which may have cost it too.
 It shares a full disk equally, so everyone is late together. But half a file
-is no use to anyone, and a long one has seconds to spare. What is due is its end (`store/src/read/due.rs`).
+is no use to anyone, and a long one has seconds to spare. What is due is its end (`store/src/read/deadlines.rs`).
 
 We also expected the kernel's read-ahead, 8 MiB here, to be waste that jumps our queue. Turning it off saved a
 twentieth of the bytes read and made the requests smaller. It won some runs and lost the worst ones, so it stays.

@@ -54,7 +54,7 @@ One gap remains. When a history of over 300 commits gains a commit after its fir
 compared. A merge that adds no commit, and only changes the order far down, would pass for an ordinary commit. Every commit is still
 imported. `verify` lists each branch whole, and so sees the difference. At first it only reported it, which failed `verify` for ever.
 Listing every history whole at each import would not fit under a seal, and a waiver would have left a wrong answer in place. So
-`verify` halves the chain of parents until it finds the merge, and stores the hub's order for it (`import/order.rs`).
+`verify` halves the chain of parents until it finds the merge, and stores the hub's order for it (`import/merge_repair.rs`).
 
 A page of history used to name the next commit as its cursor. After a merge, that commit's own history leaves out the other
 side. A cursor is now a commit and an offset in its history, and means the same on both sides of the switch.

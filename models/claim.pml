@@ -1,4 +1,4 @@
-/* A commit whose inline files do not all fit in its transaction (crates/catalog/src/precedence.rs).
+/* A commit whose inline files do not all fit in its transaction (crates/catalog/src/commit_priority.rs).
  *
  * It gives the first their roots together with a claim, and the rest on condition of that. A rival, which is
  * another commit, the branch's deletion or a purge, waits for the claim, and may break or overrule it at any moment.

@@ -11,7 +11,7 @@ it leaves are in no tree, and take their room once, as an upload that is never c
 **Cause.** A transaction has room for 62 roots, so a larger commit [makes them first](lost_race_fills_the_quota.md), while nothing can refuse it. It could still lose its gateway or its
 client, stall until someone breaks its claim, or lose a file to a purge that has [waited its turn](claims_starve_a_purge.md). It then gets no answer, or a 503 that says what happened, and never a refusal. The same commit, sent again, takes no more room.
 
-**Fix, in part.** Purged files wait for the transaction that moves the branch, if there are at most 62 of them (`catalog/src/precedence.rs`). And a commit that has made a root goes on
+**Fix, in part.** Purged files wait for the transaction that moves the branch, if there are at most 62 of them (`catalog/src/commit_priority.rs`). And a commit that has made a root goes on
 when its client hangs up, for as long as it holds its claim (`gateway/src/api/detached_commit.rs`). `claim.pml` is unchanged: it has no tombstones, and never stops a commit that holds a claim.
 
 **What remains.** If the gateway dies or the commit is overtaken, new files keep their room, and so do purged ones if there are over 62. We tried making all the roots in the transaction that

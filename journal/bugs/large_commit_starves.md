@@ -7,7 +7,7 @@ commits to its branch.
 
 **Cause.** Each attempt built its whole tree, found that the branch had moved, and began again. Only the commits of one node took turns.
 
-**Fix.** A commit that has lost twice and has tried for a second stores a claim to go next (`catalog/src/precedence.rs`). Others read that
+**Fix.** A commit that has lost twice and has tried for a second stores a claim to go next (`catalog/src/commit_priority.rs`). Others read that
 with the branch, and wait until it is gone, or for three times the lost attempt and a second, and never over 20 s. It goes
 with its commit, or whoever has waited in vain breaks it.
 

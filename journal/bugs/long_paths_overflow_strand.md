@@ -6,7 +6,7 @@
 
 **Cause.** A strand's record holds 512 paths. By reading, 32 paths of 40,000 bytes likewise overflowed a node of a tree.
 
-**Fix.** One module now bounds what a job stores (`migration/src/bounds.rs`). A strand needs its paths only for reports, so it shortens
+**Fix.** One module now bounds what a job stores (`migration/src/record_limits.rs`). A strand needs its paths only for reports, so it shortens
 them. A tree needs them whole, so a path of over 16,000 bytes blocks its repository as `long-path`. A waiver leaves such paths out of its
 commits.
 

@@ -13,7 +13,7 @@ true, which is in a repository that has no card. Beside a card it stays absent: 
 
 A tag's message [is now kept](tag_message_is_dropped.md).
 
-**Test.** `a_field_that_would_not_be_honoured_is_refused` in `gateway/src/api/lines.rs`. `a_tag_is_not_said_to_have_what_it_was_not_given` and
+**Test.** `a_field_that_would_not_be_honoured_is_refused` in `gateway/src/api/ndjson.rs`. `a_tag_is_not_said_to_have_what_it_was_not_given` and
 `a_repository_is_said_to_have_no_tags_only_while_it_has_no_card` in `lab/scenarios/tests/store/api.rs`.
 
 **Cost.** A client that adds fields of its own to a commit gets a 400. No release of huggingface_hub that we test does.

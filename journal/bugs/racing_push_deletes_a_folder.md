@@ -9,7 +9,7 @@ another commit made `runs/a`. Both succeeded, and `runs/a` was gone from the bra
 
 **Fix.** The gateway reads the branch's head, looks at that commit, and names it as the `parentCommit`, which is the hub's only condition.
 After a 412 it looks again, and so refuses a commit that no longer fits. Once a commit has lost a race, those of one gateway queue for the
-branch. A private repository's commits had such a parent already, and the two cases are now one (`hub/src/forwarded/heads.rs`).
+branch. A private repository's commits had such a parent already, and the two cases are now one (`hub/src/forwarded/conditional_commit.rs`).
 The very first commit of a repository that the hub made empty has no head to name, and is [sent without a condition](first_commit_deletes_a_folder.md).
 At first the added parent counted as the sender's own condition, and the overtaking tests showed that a switch and a deletion then brought a 503.
 

@@ -6,7 +6,7 @@
 
 **Cause.** That fix stored what it inferred for any copy without a record, and a copy whose default is `main` has none.
 
-**Fix.** It stores only a default that git names too (`migration/src/import/conventions.rs`). A tester of that showed that a failing git then passed in silence.
+**Fix.** It stores only a default that git names too (`migration/src/import/ref_defaults.rs`). A tester of that showed that a failing git then passed in silence.
 So a refusal is asked again, and an error fails the run.
 
 **Test.** `a_stale_description_does_not_change_a_copys_default_branch`, and for a false refusal `a_default_branch_that_an_earlier_release_did_not_store_outlasts_a_salvage`.

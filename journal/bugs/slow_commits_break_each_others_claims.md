@@ -6,7 +6,7 @@
 
 **Cause.** A commit was made on condition that its [claim](large_commit_starves.md) still stood. The second broke each claim after 20 s, so the first lost and claimed again, just in time to make the second lose.
 
-**Fix.** A commit that has a claim reads it again before its last transaction. If it has been broken, and nobody else has one, the commit goes ahead (`catalog/src/precedence.rs`, `models/claim.pml`).
+**Fix.** A commit that has a claim reads it again before its last transaction. If it has been broken, and nobody else has one, the commit goes ahead (`catalog/src/commit_priority.rs`, `models/claim.pml`).
 
 **Test.** `two_commits_that_outlast_each_others_claims_both_land`.
 

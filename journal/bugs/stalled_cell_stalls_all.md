@@ -7,7 +7,7 @@
 **Cause.** Fetches kept their share of `read_memory` and `read_depth` while they waited for the cell.
 
 **Fix.** Each cell has a lane of its own in front of the shared limit, and a fetch gives its shared turn back after three seconds
-(`store/src/read/lanes.rs`). A stalled cell then holds only its own lane, whether or not its readers leave.
+(`store/src/read/fetch_limits.rs`). A stalled cell then holds only its own lane, whether or not its readers leave.
 
 **Test.** `reads_of_a_frozen_cell_leave_room_for_those_of_another`.
 

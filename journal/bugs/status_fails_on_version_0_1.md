@@ -6,7 +6,7 @@
 
 **Cause.** Stored heartbeats may lack later fields, but their JSON could lack only optional ones.
 
-**Fix.** That field has a default (`admin/src/presence.rs`).
+**Fix.** That field has a default (`admin/src/heartbeat.rs`).
 
 **Test.** `a_node_is_understood_as_version_0_1_describes_it`, in the same file.
 

@@ -4,7 +4,7 @@
 
 **Found by.** A tester of the core.
 
-**Cause.** `fitting_head` (`hub/src/forwarded/heads.rs`) asked whether the repository has switched only after its reads of the hub had failed.
+**Cause.** `fitting_head` (`hub/src/forwarded/conditional_commit.rs`) asked whether the repository has switched only after its reads of the hub had failed.
 
 **Fix.** It also asks once a second while it waits for them, and less often after 16 seconds. Without that, two schedules of the simulation in which one read stalled for days
 went round in circles (`tessera-lab simulate --story false-trees --replay 1302004722` and `1303006015`, on b84a01c). Both now pass. No test of that part is independent of a seed.

@@ -7,7 +7,7 @@ and `tessera status` showed no problem.
 
 **Cause.** A heartbeat said only whether its node was draining.
 
-**Fix.** It carries the node's objection, which is the reason that `/health/ready` gives (`admin/src/presence.rs`). Such a node is listed as
+**Fix.** It carries the node's objection, which is the reason that `/health/ready` gives (`admin/src/heartbeat.rs`). Such a node is listed as
 `unready`, and stands in for no other. A node whose state changes sends a heartbeat at once, so one that has begun to drain no longer counts for
 five seconds more. `/health/cluster` still passes, or it would forbid the restart that mends the node.
 

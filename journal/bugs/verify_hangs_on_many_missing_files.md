@@ -8,9 +8,9 @@ for ever, so `verify` never ended.
 **Cause.** Only the number of a verdict's lines was limited, and not their length. Its list of waived problems had no limit at all, nor had
 a job's problems.
 
-**Fix.** One module now bounds what a job stores (`migration/src/bounds.rs`). A line of over 3,000 bytes loses its middle, and a list ends
+**Fix.** One module now bounds what a job stores (`migration/src/record_limits.rs`). A line of over 3,000 bytes loses its middle, and a list ends
 at 128 KiB with the number of lines that it leaves out.
 
-**Test.** `verify_ends_although_a_repository_lacks_thousands_of_files`, and the tests in `bounds.rs`.
+**Test.** `verify_ends_although_a_repository_lacks_thousands_of_files`, and the tests in `record_limits.rs`.
 
 **Cost.** A report may show only the ends of a long finding.

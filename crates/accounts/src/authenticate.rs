@@ -9,7 +9,7 @@ use tessera_chunking::Sha256;
 use tessera_runtime::{Stopwatch, Timestamp};
 
 use crate::caller::{Member, Who};
-use crate::pending_revocations::Heard;
+use crate::pending_revocations::TokenCheck;
 use crate::{Accounts, Caller, Result, Token, TokenId};
 
 /// For how long a node may go on trusting a token that was revoked through another node.
@@ -30,7 +30,7 @@ pub(crate) struct Recent {
     unended: Cache<TokenId, (Option<Timestamp>, Stopwatch)>,
     /// Counts the changes made through this node, so that a read which overlaps one is not kept.
     pub(crate) changes: AtomicU64,
-    pub(crate) heard: Cache<TokenId, Heard>,
+    pub(crate) heard: Cache<TokenId, TokenCheck>,
 }
 
 impl Default for Recent {

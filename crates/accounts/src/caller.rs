@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tessera_runtime::Timestamp;
 
 use crate::account::check_name;
-use crate::role_overrides::Rulings;
+use crate::role_overrides::RoleOverrides;
 use crate::{Account, Error, Grants, Result, Roles, Token, TokenId};
 
 /// What someone wants to do, or may do. Writing includes reading.
@@ -117,12 +117,12 @@ pub(crate) struct Member {
     pub(crate) local: BTreeSet<String>,
     /// The legacy hub's organisations out of which the operator keeps the token.
     removals: BTreeSet<String>,
-    pub(crate) standing: Standing,
+    pub(crate) standing: TokenStatus,
 }
 
 /// Whether a member's token has a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Standing {
+pub(crate) enum TokenStatus {
     Recorded,
     /// Not yet. The legacy hub has let it into the one repository in its scope.
     Provisional,
@@ -132,7 +132,7 @@ pub(crate) enum Standing {
 
 impl Member {
     /// `account` and `rulings` are those under the name of the token's user.
-    pub(crate) fn new(mut token: Token, account: Option<Account>, rulings: &Rulings) -> Self {
+    pub(crate) fn new(mut token: Token, account: Option<Account>, rulings: &RoleOverrides) -> Self {
         let (limits, mut removals) =
             (rulings.limits(&token.user, account.as_ref()), BTreeSet::new());
         let (mut joined, mut local) = match account {
@@ -154,7 +154,7 @@ impl Member {
                 (joined, local) = Default::default();
             }
         }
-        Self { token, joined, local, removals, standing: Standing::Recorded }
+        Self { token, joined, local, removals, standing: TokenStatus::Recorded }
     }
 
     /// Whether the token's scope covers a repository, which is written `models/OWNER/NAME`.
@@ -206,12 +206,12 @@ impl Caller {
 
     /// Whether their token could not be stored. A refusal by our own rules may then be false.
     pub fn is_unrecorded(&self) -> bool {
-        self.member().is_some_and(|member| member.standing == Standing::NoRoom)
+        self.member().is_some_and(|member| member.standing == TokenStatus::NoRoom)
     }
 
     /// Whether their token has yet to be examined. They have rights in one repository alone.
     pub fn is_provisional(&self) -> bool {
-        self.member().is_some_and(|member| member.standing == Standing::Provisional)
+        self.member().is_some_and(|member| member.standing == TokenStatus::Provisional)
     }
 
     /// Whether they showed no valid token.

@@ -11,6 +11,7 @@ mod adoption;
 mod audit;
 mod authenticate;
 mod caller;
+mod encrypted_token;
 mod error;
 mod grants;
 mod import;
@@ -20,7 +21,6 @@ mod pending_revocations;
 mod provisional;
 mod role_overrides;
 mod roles;
-mod sealed;
 mod signer;
 mod token;
 mod token_limits;
@@ -36,13 +36,13 @@ pub use adoption::{Adoption, Extent, SecondLooks, Vouched};
 pub use audit::{AuditEntry, AuditLog};
 pub use authenticate::REVOCATION_DELAY;
 pub use caller::{Access, Caller, Limit, Origin, Scope};
+pub use encrypted_token::{EncryptedText, EncryptedToken, StoredToken};
 pub use error::{Error, Result};
 pub use grants::{Grant, Grants};
 pub use roles::Roles;
-pub use sealed::{KeptToken, SealedText, SealedToken};
 pub use signer::Signer;
 pub use token::{Token, TokenId};
-pub use unverified_scope::{MOST_UNTRIED, Shown, Trials, Untried};
+pub use unverified_scope::{KnownScopes, MOST_UNTRIED, Trials, Untried};
 
 /// The accounts and their tokens. Clones are cheap, and share one cache.
 #[derive(Clone)]
@@ -67,7 +67,7 @@ impl Accounts {
         Account::TABLE,
         role_overrides::LastName::TABLE,
         // A removal is written before the role leaves the account, and before its user's new name.
-        role_overrides::Rulings::TABLE,
+        role_overrides::RoleOverrides::TABLE,
     ];
 
     /// `operator_tokens` may do anything. They come from a node's settings, and are never stored.

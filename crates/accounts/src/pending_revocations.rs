@@ -9,7 +9,7 @@ use crate::{Accounts, Extent, Result, Token, TokenId, Vouched};
 
 /// One answer of the legacy hub's about a token.
 #[derive(Clone)]
-pub(crate) struct Heard {
+pub(crate) struct TokenCheck {
     /// `None` if the hub does not know the token.
     vouched: Option<Vouched>,
     /// When the token's record was last checked, as it stood then. A later check replaces this answer.
@@ -21,7 +21,8 @@ impl Accounts {
     /// whether that is anything.
     pub fn heed(&self, record: &Token, vouched: Option<&Vouched>) -> bool {
         let Some(adoption) = &record.adoption else { return false };
-        let heard = Heard { vouched: vouched.cloned(), record_checked_at: adoption.checked_at };
+        let heard =
+            TokenCheck { vouched: vouched.cloned(), record_checked_at: adoption.checked_at };
         let takes_away = heard.narrow(record.clone()) != *record;
         if takes_away {
             self.recent.heard.insert(record.id(), heard);
@@ -44,7 +45,7 @@ impl Accounts {
     }
 }
 
-impl Heard {
+impl TokenCheck {
     fn narrow(&self, mut token: Token) -> Token {
         let adoption = token.adoption.as_mut().filter(|it| it.checked_at == self.record_checked_at);
         let Some(adoption) = adoption else { return token };

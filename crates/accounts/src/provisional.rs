@@ -9,8 +9,8 @@ use std::sync::atomic::Ordering;
 use tessera_chunking::Sha256;
 use tessera_runtime::Stopwatch;
 
-use crate::caller::{Member, Standing, Who};
-use crate::role_overrides::Rulings;
+use crate::caller::{Member, TokenStatus, Who};
+use crate::role_overrides::RoleOverrides;
 use crate::{
     Access, Account, Accounts, Caller, MAX_ATTEMPTS, REVOCATION_DELAY, Result, TokenId, Vouched,
 };
@@ -35,7 +35,8 @@ impl Accounts {
         let (id, recent) = (TokenId::of(hash), &self.recent);
         for _ in 0..MAX_ATTEMPTS {
             let changes = recent.changes.load(Ordering::SeqCst);
-            let member = self.member_without_record(hash, &stated, Standing::Provisional).await?;
+            let member =
+                self.member_without_record(hash, &stated, TokenStatus::Provisional).await?;
             let Some(member) = member else { break };
             if member.token.access_under(owner) < Some(access) {
                 break;
@@ -74,7 +75,7 @@ impl Accounts {
     ) -> Result<Option<Caller>> {
         assert!(vouched.is_limited, "it has not been tried");
         let (hash, read_at) = (Sha256::of(secret.as_bytes()), Stopwatch::start());
-        let member = self.member_without_record(hash, vouched, Standing::NoRoom).await?;
+        let member = self.member_without_record(hash, vouched, TokenStatus::NoRoom).await?;
         Ok(member.map(|member| {
             self.recent.members.insert(TokenId::of(hash), (member.clone(), read_at));
             Caller { who: Who::User(member), secret: Some(secret.into()) }
@@ -86,7 +87,7 @@ impl Accounts {
         &self,
         hash: Sha256,
         vouched: &Vouched,
-        standing: Standing,
+        standing: TokenStatus,
     ) -> Result<Option<Arc<Member>>> {
         let id = TokenId::of(hash);
         let own = async {
@@ -100,9 +101,9 @@ impl Accounts {
         rulings.inherit(&inherited, false);
         // What the operator has said of the token, or of its user's roles, is left to an examination.
         let has_operator_spoken = ceiling.is_some()
-            || rulings != Rulings::default()
+            || rulings != RoleOverrides::default()
             || matches!(&account, Some(Account::User { roles, .. }) if roles.iter().next().is_some());
-        if record.is_some() || has_operator_spoken && standing == Standing::Provisional {
+        if record.is_some() || has_operator_spoken && standing == TokenStatus::Provisional {
             return Ok(None);
         }
         let token = vouched.applied_to(hash, None, vouched.names().map(str::to_owned).collect());

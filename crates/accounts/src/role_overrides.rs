@@ -17,36 +17,36 @@ use crate::{Access, Account, Accounts, Error, MAX_ATTEMPTS, Result, Token, Vouch
 
 /// The most that a user's legacy tokens may do in one organisation.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Ruling {
+pub(crate) struct RoleOverride {
     pub(crate) most: Option<Access>,
     said_at: Timestamp,
 }
 
-impl Default for Ruling {
+impl Default for RoleOverride {
     fn default() -> Self {
         Self { most: Some(Access::Write), said_at: Timestamp::default() }
     }
 }
 
 /// For each organisation in which a user may not write, the ruling that says so.
-pub(crate) type Limits = BTreeMap<String, Ruling>;
+pub(crate) type Limits = BTreeMap<String, RoleOverride>;
 
 /// All that stands under one user's name.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Rulings {
+pub(crate) struct RoleOverrides {
     /// The organisations from which the user has ever been removed. A role in the user's account counts
     /// instead while it lasts, so whatever moment a backup has of the account, one of the two holds.
     removals: BTreeSet<String>,
     /// When the operator last spoke of each organisation, and the most that such a role may give. That is
     /// less than the role if a later limit has come from a former name.
-    latest: BTreeMap<String, Ruling>,
+    latest: BTreeMap<String, RoleOverride>,
 }
 
-impl Record for Rulings {
+impl Record for RoleOverrides {
     const TABLE: &'static str = "member-removals";
 }
 
-impl Rulings {
+impl RoleOverrides {
     /// What these rulings and the `account` of that name leave a `user`.
     pub(crate) fn limits(&self, user: &str, account: Option<&Account>) -> Limits {
         let mut roles: BTreeMap<_, _> = self.removals.iter().map(|it| (&**it, None)).collect();
@@ -62,7 +62,7 @@ impl Rulings {
     }
 
     /// Dates a ruling later than the word that it replaces, whatever this node's clock says.
-    fn renew(&mut self, organisation: &str) -> &mut Ruling {
+    fn renew(&mut self, organisation: &str) -> &mut RoleOverride {
         let latest = self.latest.entry(organisation.to_owned()).or_default();
         latest.said_at = Timestamp::now().max(latest.said_at + Duration::from_millis(1));
         latest
@@ -119,7 +119,7 @@ impl Accounts {
     }
 
     /// To be called before a token's record, which was `old`, says what is `vouched`. If its user has been
-    /// renamed, this takes their limits to the new name. For `is_anothers`, see [`Rulings::inherit`].
+    /// renamed, this takes their limits to the new name. For `is_anothers`, see [`RoleOverrides::inherit`].
     pub(crate) async fn follow_rename(
         &self,
         old: Option<&Token>,
@@ -128,7 +128,7 @@ impl Accounts {
     ) -> Result<()> {
         let carry_from = async |former: &str| {
             let limits = self.limits_of(former).await?;
-            let inherit = |rulings: &mut Rulings| rulings.inherit(&limits, is_anothers);
+            let inherit = |rulings: &mut RoleOverrides| rulings.inherit(&limits, is_anothers);
             self.change_ceiling(&self.rulings_key(&vouched.user), inherit).await
         };
         if let Some(old) = old.filter(|old| old.adoption.is_some() && old.user != vouched.user) {
@@ -169,14 +169,14 @@ impl Accounts {
     pub(crate) async fn account_and_rulings(
         &self,
         user: &str,
-    ) -> Result<(Option<Account>, Rulings)> {
+    ) -> Result<(Option<Account>, RoleOverrides)> {
         let keys = (self.account_key(user), self.rulings_key(user));
         let (account, rulings) = self.metadata.get_together(keys).await?;
         Ok((account.map(|it| it.value), rulings.map(|it| it.value).unwrap_or_default()))
     }
 
     /// It is in the partition of the user's account, so that one call reads both.
-    fn rulings_key(&self, user: &str) -> Key<Rulings> {
+    fn rulings_key(&self, user: &str) -> Key<RoleOverrides> {
         Key::new(self.account_key(user).partition()).with(user)
     }
 

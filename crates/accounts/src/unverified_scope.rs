@@ -14,7 +14,7 @@ use crate::{Access, Accounts, Extent, Result, Token, TokenId};
 pub const MOST_UNTRIED: usize = 256;
 
 /// For some places, the most that a token is known to be allowed in each.
-pub type Shown = BTreeMap<String, Option<Access>>;
+pub type KnownScopes = BTreeMap<String, Option<Access>>;
 
 /// The places in which a token's record may allow more than the legacy hub does.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,11 +22,11 @@ pub struct Untried {
     /// How often the token has gained rights. A trial says nothing of a later gain.
     pub gains: u32,
     /// The owners on whose switched repositories it has not been tried since it gained rights there.
-    pub owners: Shown,
+    pub owners: KnownScopes,
     /// The repositories, written `models/OWNER/NAME`, in which no trial has shown all of its rights.
-    pub repositories: Shown,
+    pub repositories: KnownScopes,
     /// For some owners, the most that it may do in what was rescued without grants. Nothing adds to it.
-    pub in_rescued: Shown,
+    pub in_rescued: KnownScopes,
 }
 
 /// What trying a token under one owner has shown.
@@ -34,7 +34,7 @@ pub struct Trials {
     /// The owner.
     pub owner: String,
     /// What it may do in some of their repositories.
-    pub shown: Shown,
+    pub shown: KnownScopes,
     /// Whether every other one that has switched gave it all of its rights.
     pub is_all: bool,
 }

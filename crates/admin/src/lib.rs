@@ -12,14 +12,14 @@ mod dashboard;
 mod error;
 mod estate_gauges;
 mod health;
+mod heartbeat;
+mod heartbeat_store;
 mod history;
 mod legacy_gauges;
 mod membership;
 mod membership_watch;
 mod phases;
-mod presence;
 mod revocation_log;
-mod survey;
 mod traffic;
 mod upgrade;
 
@@ -37,10 +37,10 @@ use tessera_store::Store;
 pub use block_log::BlockLog;
 pub use census::{Census, CensusTaker, Repositories};
 pub use error::{Error, Result};
+pub use heartbeat::{Node, NodeState, Role};
 pub use membership::{Member, Members};
 pub use membership_watch::MemberUpdates;
 pub use phases::SlowRequest;
-pub use presence::{Node, NodeState, Role};
 pub use revocation_log::RevocationLog;
 pub use tessera_accounts::AuditEntry;
 pub use traffic::Sample;
@@ -82,8 +82,8 @@ pub struct Admin(Arc<Shared>);
 
 struct Shared {
     services: Services,
-    presence: presence::Presence,
-    following: membership_watch::Following,
+    presence: heartbeat::Presence,
+    following: membership_watch::MembershipWatch,
     traffic: Arc<traffic::Traffic>,
     history: history::History,
     census: Arc<CensusTaker>,
@@ -107,8 +107,8 @@ impl Admin {
             census: CensusTaker::new(services.store.metadata().clone()),
             estate_gauges: estate_gauges::EstateGauges::new(&mut registry),
             legacy_gauges: legacy_gauges::LegacyGauges::new(&mut registry),
-            presence: presence::Presence::new(node, &mut registry),
-            following: membership_watch::Following::new(&mut registry),
+            presence: heartbeat::Presence::new(node, &mut registry),
+            following: membership_watch::MembershipWatch::new(&mut registry),
             history: history::History::default(),
             metrics_token: metrics_token.map(|token| tessera_chunking::Sha256::of(token.as_ref())),
             ask_node: OnceLock::new(),

@@ -34,7 +34,7 @@ const TIME_TO_MOVE: Duration = Duration::from_secs(20);
 const PAUSE_PER_NODE: Duration = Duration::from_millis(100);
 
 /// What this node knows of the list.
-pub(crate) struct Following {
+pub(crate) struct MembershipWatch {
     published: watch::Sender<Published>,
     /// When the last read of the edition that succeeded began.
     polled_at: Mutex<Option<Instant>>,
@@ -45,7 +45,7 @@ pub(crate) struct Following {
     known_gateways: Gauge,
 }
 
-impl Following {
+impl MembershipWatch {
     pub(crate) fn new(registry: &mut Registry) -> Self {
         let (published, polled_at, incomplete_since, heartbeats, known_gateways) =
             Default::default();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessera_accounts::{SealedText, TokenId};
+use tessera_accounts::{EncryptedText, TokenId};
 use tessera_metadata::{Key, Record};
 use tokio::time::Instant;
 
@@ -18,7 +18,7 @@ const LONGEST_ID_BYTES: usize = 128;
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LegacyKey {
     token: TokenId,
-    secret: SealedText,
+    secret: EncryptedText,
 }
 
 impl Record for LegacyKey {

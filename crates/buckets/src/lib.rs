@@ -36,7 +36,7 @@ use tessera_accounts::{Accounts, Caller, TokenId};
 use tessera_chunking::Sha256;
 use tessera_hub::Hub;
 use tessera_keyspace::MayHaveWritten;
-use tessera_runtime::{ErrorKind, Turns, patiently};
+use tessera_runtime::{ErrorKind, KeyedMutex, patiently};
 use tessera_store::{RepositoryId, Store};
 
 pub use body::{Body, BodyPieces, Claims, Digests};
@@ -62,8 +62,8 @@ struct Shared {
     /// What a name meant when last read. Only ever a guess, checked by the read that uses it.
     likely: Cache<String, BucketRecord>,
     /// A node's writers of one key, or of one file's count, would only conflict.
-    key_turns: Turns<(RepositoryId, String)>,
-    file_turns: Turns<(RepositoryId, Sha256)>,
+    key_turns: KeyedMutex<(RepositoryId, String)>,
+    file_turns: KeyedMutex<(RepositoryId, Sha256)>,
 }
 
 /// One request.

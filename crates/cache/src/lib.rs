@@ -15,10 +15,10 @@
 
 mod blocks;
 mod disk;
-mod flights;
 mod memory;
+mod shared_fetches;
 
 pub use blocks::{BlockCache, Keepers, Source, Span};
 pub use disk::DiskCache;
-pub use flights::{Closed, Flights, Promised};
 pub use memory::MemoryCache;
+pub use shared_fetches::{Closed, Flights, Promised};

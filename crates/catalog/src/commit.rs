@@ -15,10 +15,10 @@ use tessera_chunking::Sha256;
 use tessera_metadata::{Key, MAX_BYTES, Record, Transaction, Version, Versioned};
 use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{Timestamp, fault, random};
-use tessera_store::{Precedence, RepositoryId, Retired, Returning, Root, Unrooted, Witness};
+use tessera_store::{CommitPriority, RepositoryId, Retired, Returning, Root, Unrooted, Witness};
 use tokio::time::Instant;
 
-use crate::precedence::Race;
+use crate::commit_priority::Race;
 use crate::{
     Catalog, Commit, CommitId, Edit, Error, File, Head, MAX_ATTEMPTS, Rebase, RefName, Repository,
     Result, Tree, check_path,
@@ -232,7 +232,7 @@ impl Catalog {
         repository: &Repository,
         proposal: &Proposal,
         files: &[Sha256],
-    ) -> Result<(Standing, Witness, Option<Versioned<Precedence>>)> {
+    ) -> Result<(Standing, Witness, Option<Versioned<CommitPriority>>)> {
         let branch = RefName::Branch(proposal.branch.clone());
         let no_branch = || Error::RevisionNotFound(proposal.branch.clone());
         if !branch.fits_a_key() {
@@ -240,7 +240,7 @@ impl Catalog {
         }
         let id = repository.id;
         let keys = (Commit::key(id, proposal.id), id.key::<Retired>(), branch.key(id));
-        let keys = (keys, Witness::keys(id, files), Precedence::key(id, &proposal.branch));
+        let keys = (keys, Witness::keys(id, files), CommitPriority::key(id, &proposal.branch));
         let (found, roots, claim) = self.metadata.get_together(keys).await?;
         let witness = Witness::read(id, roots);
         let seen = match found {

@@ -10,13 +10,13 @@ use tessera_store::FileId;
 
 /// Says that the legacy hub has at some time sent wrong bytes for a file.
 #[derive(Serialize, Deserialize)]
-pub struct Spoiled;
+pub struct CorruptPartial;
 
-impl Record for Spoiled {
+impl Record for CorruptPartial {
     const TABLE: &'static str = "spoiled";
 }
 
-impl Spoiled {
+impl CorruptPartial {
     /// The key of a file's mark.
     pub fn key(file: FileId) -> Key<Self> {
         file.repository.key().with(file.sha256.as_bytes())

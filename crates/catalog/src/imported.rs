@@ -221,7 +221,7 @@ impl RefChange {
     }
 }
 
-/// A commit that a ref had before a restore, and that the legacy hub was believed to have taken from it.
+/// A commit that a ref had before a restore, and that the legacy hub was thought to have taken from it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DroppedCommit(pub RefName, pub CommitId);
 
@@ -229,7 +229,7 @@ impl Record for DroppedCommit {
     const TABLE: &'static str = "dropped-commit";
 }
 
-/// A ref that was deleted before a restore, and that was believed to have been made again.
+/// A ref that was deleted before a restore, and that was thought to have been made again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RevivedRef(pub RefName);
 

@@ -3,18 +3,18 @@
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Metadata, Record, Transaction};
-use tessera_store::{Claimed, Precedence, RepositoryId, Retired, Returned, Tenure};
+use tessera_store::{Claimed, CommitPriority, RepositoryId, Retired, Returned, Tenure};
 
 use crate::paths::{IndexedFromStart, LastAdded, LastForwarded};
 use crate::pushed::Pushed;
 use crate::squash::Squashed;
 use crate::tree::{Node, is_half_full};
 use crate::{
-    Acknowledged, AppliedAnew, BranchQueue, Catalog, Commit, Conventions, DroppedCommit,
-    EarlyPurge, ExpectedReturn, FewestDigits, FileAdded, ForwardedCommit, ImportedRef, LateCommit,
-    MissingFile, Pending, PinnedCommit, PointerLength, ProbablyDeleted, ReadBack, Ref, RefChange,
-    RefName, RefsWritten, RepositoryName, RepositoryRecord, Result, RevivedRef, Spoiled,
-    StandingRule, TagMessage, TagObject,
+    Acknowledged, AppliedAnew, BranchQueue, Catalog, Commit, Conventions, CorruptPartial,
+    DroppedCommit, EarlyPurge, ExpectedReturn, FewestDigits, FileAdded, ForwardedCommit,
+    ImportedRef, LateCommit, MissingFile, Pending, PinnedCommit, PointerLength, ProbablyDeleted,
+    ReadBack, Ref, RefChange, RefName, RefsWritten, RepositoryName, RepositoryRecord, Result,
+    RevivedRef, StandingRule, TagMessage, TagObject,
 };
 
 /// Leads from an id back to its name, which never changes.
@@ -94,7 +94,7 @@ impl Catalog {
         }
         // Without these, that rule would at once take the files that have just come back.
         self.copy_table::<Returned>(from, to, |_| true).await?;
-        self.copy_table::<Spoiled>(from, to, |_| true).await?;
+        self.copy_table::<CorruptPartial>(from, to, |_| true).await?;
         self.copy_table::<MissingFile>(from, to, |_| true).await?;
         let refs = self.versioned_refs(from).await?.into_iter().map(|(name, head, _)| (name, head));
         let others = refs.filter(|(name, _)| matches!(name, RefName::Other(_)));
@@ -120,7 +120,7 @@ impl Catalog {
         self.metadata.delete_all(id.key::<TagMessage>()).await?;
         self.metadata.delete_all(id.key::<TagObject>()).await?;
         self.metadata.delete_all(id.key::<PointerLength>()).await?;
-        self.metadata.delete_all(id.key::<Spoiled>()).await?;
+        self.metadata.delete_all(id.key::<CorruptPartial>()).await?;
         self.metadata.delete_all(id.key::<Acknowledged>()).await?;
         self.metadata.delete_all(id.key::<ForwardedCommit>()).await?;
         self.metadata.delete_all(id.key::<PinnedCommit>()).await?;
@@ -137,7 +137,7 @@ impl Catalog {
         self.metadata.delete_all(id.key::<IndexedFromStart>()).await?;
         self.metadata.delete_all(id.key::<LastAdded>()).await?;
         self.metadata.delete_all(id.key::<LastForwarded>()).await?;
-        self.metadata.delete_all(id.key::<Precedence>()).await?;
+        self.metadata.delete_all(id.key::<CommitPriority>()).await?;
         self.metadata.delete_all(id.key::<Claimed>()).await?;
         self.metadata.delete_all(id.key::<Pushed>()).await?;
         self.metadata.delete_all(id.key::<Squashed>()).await?;

@@ -11,6 +11,7 @@
 mod alias;
 mod check;
 mod commit;
+mod commit_priority;
 mod copied_refs;
 mod corrupt_partials;
 mod downloaded;
@@ -30,7 +31,6 @@ mod path_conflicts;
 mod paths;
 mod pending;
 mod pointer;
-mod precedence;
 mod pushed;
 mod reach;
 mod rebase;
@@ -49,14 +49,14 @@ use std::sync::Arc;
 use quick_cache::sync::Cache;
 use tessera_chunking::Sha256;
 use tessera_metadata::{Metadata, Transaction, Version};
-use tessera_runtime::Turns;
+use tessera_runtime::KeyedMutex;
 use tessera_store::{RepositoryId, Store};
 
 pub use alias::{Alias, AliasState, Case, StoredAliases};
 pub use check::Flaw;
 pub use commit::{Change, FileAdded, Proposal};
 pub use copied_refs::CopiedRefs;
-pub use corrupt_partials::Spoiled;
+pub use corrupt_partials::CorruptPartial;
 pub use downloaded::Download;
 pub use error::{Error, Result};
 pub use history::{Commit, HistoryCursor, Merge, Run};
@@ -117,7 +117,7 @@ struct Memory {
     /// Memos that the metadata has not taken.
     unshared_memos: Cache<Subject, memos::Memo>,
     memo_writes: memos::Writes,
-    turns: Turns<(RepositoryId, RefName)>,
+    turns: KeyedMutex<(RepositoryId, RefName)>,
 }
 
 impl Catalog {
@@ -137,7 +137,7 @@ impl Catalog {
             downloaded: Cache::new(CACHED_ITEMS),
             unshared_memos: Cache::new(CACHED_ITEMS),
             memo_writes: memos::Writes::default(),
-            turns: Turns::default(),
+            turns: KeyedMutex::default(),
         };
         Self { metadata: store.metadata().clone(), store, memory: Arc::new(memory) }
     }

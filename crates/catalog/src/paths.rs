@@ -54,7 +54,7 @@ impl Record for LastForwarded {
 
 /// Says that a repository's files have been indexed since its first commit, so a file that the
 /// index lacks was never committed. Repositories from version 0.1 do not have it, and it is not
-/// believed in a store that they share, since a node of that version may have committed to any.
+/// trusted in a store that they share, since a node of that version may have committed to any.
 #[derive(Serialize, Deserialize)]
 pub struct IndexedFromStart;
 
@@ -205,7 +205,7 @@ impl Search<'_> {
         Ok(true)
     }
 
-    /// Settles the wanted files for which the index can be believed.
+    /// Settles the wanted files for which the index can be trusted.
     async fn ask_index(&mut self) -> Result<()> {
         let (metadata, repository) = (&self.catalog.metadata, self.repository);
         let is_complete = metadata.get(&repository.key::<IndexedFromStart>()).await?.is_some()

@@ -7,7 +7,7 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record, Transaction, Version};
 use tessera_runtime::Timestamp;
-use tessera_store::{Precedence, RepositoryId, Retired};
+use tessera_store::{CommitPriority, RepositoryId, Retired};
 
 use crate::{
     Catalog, CommitId, Conventions, Error, FileAdded, MAX_ATTEMPTS, RefName, Repository, Result,
@@ -122,7 +122,7 @@ impl Catalog {
     ) -> Result<()> {
         let (key, retired) = (name.key(repository.id), repository.id.key::<Retired>());
         let is_branch = matches!(name, RefName::Branch(_));
-        let claim_key = is_branch.then(|| Precedence::key(repository.id, name.short()));
+        let claim_key = is_branch.then(|| CommitPriority::key(repository.id, name.short()));
         let conventions_key = repository.id.key::<Conventions>();
         let mut conflicts = 0;
         while conflicts < MAX_ATTEMPTS {

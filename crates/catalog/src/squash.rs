@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{FormatLevel, Key, Record, Transaction};
 use tessera_runtime::Timestamp;
-use tessera_store::{Precedence, RepositoryId, Retired};
+use tessera_store::{CommitPriority, RepositoryId, Retired};
 
 use crate::{Catalog, Commit, CommitId, Error, MAX_ATTEMPTS, RefName, Repository, Result};
 
@@ -35,7 +35,7 @@ impl Catalog {
         let (id, name) = (repository.id, RefName::Branch(branch.to_owned()));
         let missing = || Error::RevisionNotFound(branch.to_owned());
         let ref_key = name.fits_a_key().then(|| name.key(id)).ok_or_else(missing)?;
-        let (claim_key, mark) = (Precedence::key(id, branch), key(id, new));
+        let (claim_key, mark) = (CommitPriority::key(id, branch), key(id, new));
         let (title, message) = text.split_once('\n').unwrap_or((text, ""));
         for _ in 0..MAX_ATTEMPTS {
             let keys = (&ref_key, &claim_key, &mark, id.key::<Retired>());

@@ -12,9 +12,9 @@ use tessera_store::{Recallable, RepositoryId, Retired};
 
 use crate::rename::Inherited;
 use crate::{
-    Acknowledged, AppliedAnew, Catalog, DroppedCommit, EarlyPurge, Error, ExpectedReturn,
-    ForwardedCommit, ImportedRef, LateCommit, MissingFile, Pending, PinnedCommit, Ref, RefChange,
-    RefsWritten, Repository, RepositoryName, RepositoryRecord, Result, RevivedRef, Spoiled,
+    Acknowledged, AppliedAnew, Catalog, CorruptPartial, DroppedCommit, EarlyPurge, Error,
+    ExpectedReturn, ForwardedCommit, ImportedRef, LateCommit, MissingFile, Pending, PinnedCommit,
+    Ref, RefChange, RefsWritten, Repository, RepositoryName, RepositoryRecord, Result, RevivedRef,
     TagMessage,
 };
 
@@ -97,7 +97,7 @@ impl Catalog {
         self.copy_history(from, to, &self.list_commits(from).await?).await?;
         self.copy_table_if::<Ref>(&conditions, from, to, |_| true).await?;
         self.copy_table_if::<TagMessage>(&conditions, from, to, |_| true).await?;
-        self.copy_table_if::<Spoiled>(&conditions, from, to, |_| true).await?;
+        self.copy_table_if::<CorruptPartial>(&conditions, from, to, |_| true).await?;
         self.copy_migration_records(&conditions, from, to).await
     }
 

@@ -78,7 +78,7 @@ impl Chunker {
 /// Rolls `hash` over `bytes` up to the first boundary, and says how many bytes that took.
 fn scan(hash: &mut Hasher, bytes: &[u8]) -> Option<usize> {
     #[cfg(target_arch = "x86_64")]
-    if let clear @ WINDOW_BYTES.. = crate::wide::skip(bytes) {
+    if let clear @ WINDOW_BYTES.. = crate::avx512::skip(bytes) {
         return hash.next_match(&bytes[..WINDOW_BYTES], CUT_MASK).or_else(|| {
             hash.update(&bytes[clear - WINDOW_BYTES..clear]);
             Some(clear + hash.next_match(&bytes[clear..], CUT_MASK)?)

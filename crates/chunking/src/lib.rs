@@ -17,6 +17,8 @@
 //! println!("{} chunks, named {}", chunks.len(), tree.file_hash());
 //! ```
 
+#[cfg(target_arch = "x86_64")]
+mod avx512;
 mod chunker;
 mod digest;
 mod hash;
@@ -24,8 +26,6 @@ mod predict;
 mod prefix;
 mod sha256;
 mod tree;
-#[cfg(target_arch = "x86_64")]
-mod wide;
 
 pub use chunker::{Chunker, MAX_CHUNK_BYTES, MIN_CHUNK_BYTES};
 pub use digest::ParseHashError;

@@ -12,7 +12,7 @@ const RECORDS_PER_REQUEST: u64 = 4;
 const BYTES_PER_RECORD: u64 = 16 << 10;
 
 /// What some work has read, in records.
-pub(crate) struct Effort {
+pub(crate) struct ReadCount {
     least_unsaved: u64,
     counts: Mutex<Counts>,
 }
@@ -23,7 +23,7 @@ struct Counts {
     unsaved: u64,
 }
 
-impl Effort {
+impl ReadCount {
     /// Nothing is saved for the sake of fewer than `least_unsaved` records.
     pub(crate) fn new(least_unsaved: u64) -> Self {
         Self { least_unsaved, counts: Mutex::default() }

@@ -1,6 +1,6 @@
 //! What the [file log](FileEvent) says became of each file, as a store that takes the cells over reads it.
 //!
-//! Invariant (saved): a purge or a deletion excuses an unreadable file only if it came after the
+//! Invariant (saved): a purge or a deletion explains an unreadable file only if it came after the
 //! store's records were made, and nothing has undone it since.
 //!
 //! An upload undoes a purge, and so does a takeover that keeps the file. Each is logged. An entry may
@@ -39,7 +39,7 @@ fn key() -> Key<SettledBefore> {
 
 /// The latest event of each kind for each file, and all the roots that uploads gave it.
 #[derive(Default)]
-pub(crate) struct Fates {
+pub(crate) struct FileEvents {
     purged: HashMap<FileId, Moment>,
     deleted: HashMap<RepositoryId, Moment>,
     revived: HashMap<FileId, Moment>,
@@ -53,7 +53,7 @@ pub(crate) struct Fates {
     date_of_records: Timestamp,
 }
 
-impl Fates {
+impl FileEvents {
     pub(crate) async fn read(store: &Store) -> Result<Self> {
         let settled_before = store.metadata().get(&key()).await?.map_or(0, |it| it.value.0);
         let date_of_records = store.metadata().date_of_records().await?.unwrap_or_default();

@@ -35,7 +35,7 @@ pub struct Relinked {
     pub moved: u64,
     /// How many the deletion log shows to have been swept. Their records have been removed.
     pub swept: u64,
-    /// Those that must be read before they are believed. Either no object was found and nothing
+    /// Those that must be read before they are trusted. Either no object was found and nothing
     /// explains that, or it has the wrong length, or there is another that may be its repair.
     pub doubtful: BTreeSet<Hash>,
 }

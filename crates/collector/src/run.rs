@@ -16,7 +16,7 @@ use tessera_store::{PackRecord, Store};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use crate::checkpoint_policy::Effort;
+use crate::checkpoint_policy::ReadCount;
 use crate::forecast::Spared;
 use crate::resume::{Progress, Saving, Step};
 use crate::steps::{each, estimate_size, patiently};
@@ -55,7 +55,7 @@ pub(crate) struct Run<'a> {
     pub(crate) failed_cells: Mutex<BTreeMap<Cell, tessera_objects::Error>>,
     pub(crate) progress: Mutex<Progress>,
     pub(crate) saving: tokio::sync::Mutex<Saving>,
-    pub(crate) effort: Effort,
+    pub(crate) effort: ReadCount,
     pub(crate) has_met_a_pause: AtomicBool,
     pub(crate) spared: Mutex<Spared>,
     pub(crate) allowances: AllowancesLeft,
@@ -108,7 +108,7 @@ impl<'a> Run<'a> {
             failed_cells: Mutex::default(),
             progress: Mutex::default(),
             saving: Saving::Off.into(),
-            effort: Effort::new(collector.settings.unsaved_records),
+            effort: ReadCount::new(collector.settings.unsaved_records),
             has_met_a_pause: AtomicBool::new(false),
             spared: Mutex::default(),
             allowances: Allowances { to_delete: 0, to_waste: UNPROFITABLE_BYTES }.into(),

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Metadata, Partition, Record, Version};
 use tessera_store::Store;
 
-use crate::checkpoint_policy::Effort;
+use crate::checkpoint_policy::ReadCount;
 use crate::{Relinked, Result};
 
 /// How many records are read, at least, between two saves.
@@ -60,7 +60,7 @@ impl ListingPrefix {
 /// The progress of [`relink`](crate::relink) and [`find_unreadable`](crate::Collector::find_unreadable).
 pub struct TakeoverProgress {
     done: Mutex<Done>,
-    pub(crate) effort: Effort,
+    pub(crate) effort: ReadCount,
     /// Where it is saved, if it is, and the version that was last written there.
     saving: tokio::sync::Mutex<Option<(Metadata, Option<Version>)>>,
 }
@@ -72,7 +72,11 @@ fn key() -> Key<Done> {
 impl TakeoverProgress {
     /// Progress that starts from nothing and is never saved.
     pub fn unsaved() -> Self {
-        Self { done: Mutex::default(), effort: Effort::new(UNSAVED_RECORDS), saving: None.into() }
+        Self {
+            done: Mutex::default(),
+            effort: ReadCount::new(UNSAVED_RECORDS),
+            saving: None.into(),
+        }
     }
 
     /// Takes up what the attempt at `interrupted_epoch` saved. Anything else is discarded.

@@ -8,7 +8,7 @@ use futures::TryStreamExt;
 use tessera_catalog::Pending;
 use tessera_metadata::{Key, MAX_OPERATIONS, Partition, Record, Transaction, Version, Versioned};
 use tessera_store::{
-    Expected, FileHashAlias, Grant, Importing, PartialImport, Pin, Purged, Purges, Recallable,
+    Expected, FileHashAlias, Importing, PackGrant, PartialImport, Pin, Purged, Purges, Recallable,
     Recent, Remains, RepositoryId, Retired, Returned, Root, SentPack,
 };
 
@@ -124,7 +124,8 @@ impl Run<'_> {
     }
 
     pub(crate) async fn drop_expired_records(&self, partition: Partition) -> Result<()> {
-        self.drop_if(partition, |grant: &Grant| grant.renewed.age() >= Grant::LIFETIME).await?;
+        self.drop_if(partition, |grant: &PackGrant| grant.renewed.age() >= PackGrant::LIFETIME)
+            .await?;
         // An upload that is moving can outlast its timeout many times.
         let lifetime = self.options.upload_timeout.saturating_mul(7);
         self.drop_if(partition, |sent: &SentPack| sent.since.age() >= lifetime).await?;

@@ -10,11 +10,11 @@
 use tessera_catalog::EarlyPurge;
 use tessera_store::{FileId, Purged};
 
-use crate::file_log_replay::Fates;
+use crate::file_log_replay::FileEvents;
 use crate::{Collector, Result};
 
 impl Collector {
-    pub(crate) async fn doubt_undone_purges(&self, fates: &Fates) -> Result<()> {
+    pub(crate) async fn doubt_undone_purges(&self, fates: &FileEvents) -> Result<()> {
         let metadata = self.store.metadata();
         for (FileId { repository, sha256 }, purged_at) in fates.undone_purges() {
             let tombstone = metadata.get(&Purged::key(repository, &sha256)).await?;

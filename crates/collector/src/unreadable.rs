@@ -3,7 +3,7 @@
 //! Invariant (saved): each root is found to have all its chunks, or is made whole from what the cells
 //! hold, or the file log says that it was purged or deleted. Any other is reported as lost.
 //!
-//! That a pack was swept excuses nothing. It is also swept when its file is healed into other packs,
+//! That a pack was swept explains nothing. It is also swept when its file is healed into other packs,
 //! and when the store that swept it was restored from a backup that did not have the file.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -18,7 +18,7 @@ use tessera_runtime::Throttle;
 use tessera_store::{FileId, Manifest, PackRecord, RepositoryId, Retired, Root, Store};
 use tokio::sync::Mutex;
 
-use crate::file_log_replay::Fates;
+use crate::file_log_replay::FileEvents;
 use crate::manifest::needs_of;
 use crate::run::RECORDS_AT_ONCE;
 use crate::steps::each;
@@ -54,7 +54,7 @@ enum Verdict {
 
 struct Search<'a> {
     store: &'a Store,
-    fates: Fates,
+    fates: FileEvents,
     doubtful: &'a BTreeSet<Hash>,
     /// The chunks that each object could not supply when it was read. The work on a pack is done
     /// under the lock that its hash chooses, so that two files do not rewrite one pack at once.
@@ -70,7 +70,7 @@ impl Collector {
         progress: &TakeoverProgress,
     ) -> Result<Unreadable> {
         let (store, metadata) = (&self.store, self.store.metadata());
-        let fates = Fates::read(store).await?;
+        let fates = FileEvents::read(store).await?;
         self.doubt_undone_purges(&fates).await?;
         let search = &Search { store, fates, doubtful: &doubtful, unread: Default::default() };
         let mut found = Unreadable::default();
@@ -150,7 +150,7 @@ impl Collector {
                 purged => purged?,
             }
         }
-        Fates::settle(store, &files.revived).await?;
+        FileEvents::settle(store, &files.revived).await?;
         let mark = |pack| async move {
             if let Some(record) = metadata.get(&PackRecord::key(metadata, pack)).await? {
                 store.report_damage(pack, &record.value).await?;

@@ -17,7 +17,7 @@ use tessera_metadata::engine::{Change, Engine, Entry, Verdict};
 use tessera_metadata::{MemoryEngine, Metadata, Partition, Result as Answer};
 use tessera_objects::{Cell, Objects};
 use tessera_runtime::Throttle;
-use tessera_store::{Claim, RepositoryId, Store, WriteOptions};
+use tessera_store::{DeclaredFile, RepositoryId, Store, WriteOptions};
 use tokio::task::yield_now;
 
 const PARTITIONS: u16 = 8;
@@ -59,7 +59,7 @@ async fn half_purged() -> Result<Store> {
         for number in 0..FILES_PER_PARTITION {
             let mut bytes = vec![0; 4_096];
             SmallRng::seed_from_u64(u64::from(partition) << 8 | number).fill_bytes(&mut bytes);
-            let claim = Claim { size: bytes.len() as u64, sha256: None };
+            let claim = DeclaredFile { size: bytes.len() as u64, sha256: None };
             let body = stream::iter([Ok::<_, Infallible>(Bytes::from(bytes))]);
             let (sha256, _) = store.write(repository, claim, WriteOptions::default(), body).await?;
             if number % 2 == 0 {

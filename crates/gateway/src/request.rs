@@ -12,13 +12,13 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde::de::DeserializeOwned;
 use tessera_hub::{
-    Access, Ahead, Caller, DEFAULT_BRANCH, Error as HubError, Hub, Intent, Kind, RepositoryName,
-    hold,
+    Access, Ahead, Caller, DEFAULT_BRANCH, Error as HubError, Hub, Kind, RepositoryName,
+    RequestedAccess, hold,
 };
 use tessera_runtime::{Holder, identify};
 
 use crate::Shared;
-use crate::cross_site::refuse_forgery;
+use crate::csrf::refuse_forgery;
 use crate::error::{Error, Result};
 
 /// The longest name in DNS, and a port. Some replies repeat the host thousands of times.
@@ -90,7 +90,11 @@ impl Reader {
     }
 
     /// The caller, who must be used for nothing more than `intent`.
-    pub(crate) async fn identify(self, hub: &Hub, intent: Intent<'_>) -> Result<Caller, HubError> {
+    pub(crate) async fn identify(
+        self,
+        hub: &Hub,
+        intent: RequestedAccess<'_>,
+    ) -> Result<Caller, HubError> {
         match self {
             Self::Known(caller) => Ok(caller),
             Self::New { token } => {

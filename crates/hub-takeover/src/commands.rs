@@ -7,8 +7,8 @@ use tessera_metadata::Record;
 
 use crate::purge::index::PurgedIn;
 use crate::{
-    Left, Migration, Plan, Remaining, RepositoryStatus, Reread, Result, Salvaged, Selection,
-    SetAside, Status, Verification,
+    Migration, Plan, Remaining, RepositoryStatus, Reread, Result, Salvaged, Selection, SetAside,
+    Status, SwitchOutcome, Verification,
 };
 
 impl Migration {
@@ -107,7 +107,7 @@ impl Migration {
     }
 
     /// Takes a repository towards its goal. It needs no lease: any number of workers may be at it.
-    pub async fn advance(&self, name: &RepositoryName) -> Result<Left> {
+    pub async fn advance(&self, name: &RepositoryName) -> Result<SwitchOutcome> {
         self.switcher.advance(name).await
     }
 

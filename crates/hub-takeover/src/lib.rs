@@ -7,14 +7,14 @@
 //! |---|---|---|
 //! | how a client's request is put to the legacy hub | `forward/` | `Forwarding`, which is the hub's upstream |
 //! | when that answer counts, and what is recorded of a write | `authority/` | `ForwardingRule`, `WriteLog`, `PendingWrites`, `MissedCommits` |
-//! | the same for git, and all else that is passed on unread | `passed/` | `Passing`, `Uses` |
+//! | the same for git, and all else that is passed on unread | `passed/` | `ProxyRules`, `Uses` |
 //! | which legacy repository a name stands for, and renames | `names/` | `NameRecords`, `Lookups` |
 //! | why a false list of refs does no harm | `refs/` | `RefChecks` |
 //! | what a legacy token may do, and when that ends | `rights/` | `TokenRights` |
 //! | how files and history are copied | `import/` | `RepositoryImporter`, `FileCopier`, `RefRecords` |
-//! | the switch, and what blocks it | `switch/` | `Switcher`, `ProgressRecords`, `PinnedCommits` |
+//! | the switch, and what blocks it | `switch/` | `Switcher`, `ProgressRecords`, `RequestedCommits` |
 //! | how purged files stay hidden | `purge/` | `Tombstones` |
-//! | what happens when the legacy hub denies a repository | `recover/` | `PreviousIncarnations`, `Rescue` |
+//! | what happens when the legacy hub denies a repository | `recover/` | `PreviousIncarnations`, `Recoverer` |
 //! | which legacy hub a node must have, and whether it is on | `attachment/` | `Attachment`, `Availability` |
 //! | `plan` and `status` | `report/` | `Reporter`, `Backlog` |
 //! | `verify` | `verify/` | `Verifier`, `OperatorToken` |
@@ -68,14 +68,14 @@ use crate::import::{FileCopier, RepositoryImporter};
 use crate::names::NameRecords;
 use crate::names::lookups::Lookups;
 use crate::purge::Tombstones;
-use crate::recover::Rescue;
+use crate::recover::Recoverer;
 use crate::refs::RefChecks;
 use crate::report::Reporter;
 use crate::report::backlog::Backlog;
 use crate::rights::TokenRights;
 use crate::switch::Switcher;
-use crate::switch::pinned_commits::PinnedCommits;
 use crate::switch::progress::ProgressRecords;
+use crate::switch::requested_commits::RequestedCommits;
 use crate::verify::Verifier;
 use crate::verify::operator_token::OperatorToken;
 use crate::work::demand::DemandNotes;
@@ -84,23 +84,24 @@ use crate::work::queue::Queue;
 
 pub use attachment::Attachment;
 pub use attachment::health::LegacyHealth;
-pub use attachment::orphaned_copies::Leftovers;
+pub use attachment::orphaned_copies::OrphanedCopies;
 pub use authority::forwarding_rule::{Attempt, Condition, Forwarded};
 pub use backfill::Backfill;
 pub use error::{Error, Result};
 pub use forward::answer_call;
 pub use import::{Call, OtherNodes};
 pub use names::old_copies::OldCopies;
-pub use passed::{Content, PassedWrite, Passing, RefMove, Renaming};
+pub use passed::{Content, PassedWrite, ProxyRules, RefMove, Renaming};
 pub use recover::after_loss::{mend_after_loss, withdraw_release};
 pub use recover::salvage::Salvaged;
 pub use recover::set_aside::{Cause, SetAside};
 pub use rights::tokens::is_made_here;
-pub use switch::Left;
+pub use switch::SwitchOutcome;
 pub use switch::obstacle::{Obstacle, Reason};
 pub use tessera_migration::{
-    AccountStatus, Basis, Blocked, Finding, Goal, LegacyOnlyUsage, Phase, Plan, PreviouslyVerified,
-    Remaining, RepositoryStatus, Selection, Stage, Status, Tally, Use, Verification,
+    AccountStatus, Blocked, CompletenessEvidence, Finding, Goal, LegacyOnlyUsage, MigrationPhase,
+    Plan, PreviouslyVerified, Remaining, RepositoryStatus, Selection, Stage, Status, Tally, Use,
+    Verification,
 };
 pub use upstream::{StoredRecords, take_over};
 pub use verify::Reread;
@@ -151,7 +152,7 @@ pub struct Shared {
     store: Store,
     catalog: Catalog,
     legacy: Arc<dyn LegacyHub>,
-    sightings: names::seen::Sightings,
+    sightings: names::seen::SeenRepositories,
     settings: Settings,
     metrics: Arc<report::metrics::Metrics>,
     orders: Arc<Orders>,
@@ -177,13 +178,13 @@ pub struct Shared {
     copier: Arc<FileCopier>,
     importer: Arc<RepositoryImporter>,
     ref_checks: Arc<RefChecks>,
-    pinned_commits: Arc<PinnedCommits>,
+    pinned_commits: Arc<RequestedCommits>,
     tombstones: Arc<Tombstones>,
     names: Arc<NameRecords>,
     rule: Arc<ForwardingRule>,
     rights: Arc<TokenRights>,
-    rescue: Arc<Rescue>,
-    passing: Arc<Passing>,
+    rescue: Arc<Recoverer>,
+    passing: Arc<ProxyRules>,
     switcher: Arc<Switcher>,
     reporter: Arc<Reporter>,
     verifier: Arc<Verifier>,
@@ -200,7 +201,7 @@ impl Deref for Migration {
 impl Migration {
     /// The tables in which a token is noted under its owners, before its own record is written.
     pub const TOKEN_NOTES: [&str; 2] =
-        [rights::kept_tokens::Entry::TABLE, rights::unsupported_scopes::Exception::TABLE];
+        [rights::stored_tokens::Entry::TABLE, rights::unsupported_scopes::Exception::TABLE];
 
     /// What the operator has asked for.
     pub fn orders(&self) -> &Orders {
@@ -213,7 +214,7 @@ impl Migration {
     }
 
     /// The rules for requests that are passed on unread.
-    pub fn passing(&self) -> &Arc<Passing> {
+    pub fn passing(&self) -> &Arc<ProxyRules> {
         &self.passing
     }
 

@@ -22,17 +22,17 @@ use crate::import::refs::RefRecords;
 use crate::import::{FileCopier, PULL_IMPORTS, RepositoryImporter};
 use crate::names::NameRecords;
 use crate::names::lookups::Lookups;
-use crate::passed::{Passing, Uses, Withheld};
+use crate::passed::{ProxyRules, Uses, Withheld};
 use crate::purge::Tombstones;
-use crate::recover::Rescue;
+use crate::recover::Recoverer;
 use crate::recover::previous_incarnations::PreviousIncarnations;
 use crate::refs::RefChecks;
 use crate::report::Reporter;
 use crate::report::backlog::Backlog;
 use crate::rights::TokenRights;
 use crate::switch::Switcher;
-use crate::switch::pinned_commits::PinnedCommits;
 use crate::switch::progress::ProgressRecords;
+use crate::switch::requested_commits::RequestedCommits;
 use crate::verify::Verifier;
 use crate::verify::operator_token::OperatorToken;
 use crate::work::demand::DemandNotes;
@@ -51,7 +51,8 @@ impl Migration {
         legacy: Arc<dyn LegacyHub>,
         settings: Settings,
     ) -> Self {
-        let sightings = names::seen::Sightings::new(store.metadata().clone(), catalog.clone());
+        let sightings =
+            names::seen::SeenRepositories::new(store.metadata().clone(), catalog.clone());
         let (metadata, news) = (store.metadata(), Arc::new(Notify::new()));
         let orders = Orders::new(metadata.clone(), news.clone());
         orders.refresh_every(work::SHORTEST_POLL);
@@ -64,8 +65,10 @@ impl Migration {
             store.metadata().clone(),
             legacy.clone(),
         ));
-        let refusals =
-            Arc::new(rights::refusals::Refusals::new(store.metadata().clone(), legacy.clone()));
+        let refusals = Arc::new(rights::suspect_refusals::Refusals::new(
+            store.metadata().clone(),
+            legacy.clone(),
+        ));
         let metrics = Arc::new(report::metrics::Metrics::default());
         let orders: Arc<Orders> = orders.into();
         let seals: Arc<Seals> =
@@ -76,7 +79,7 @@ impl Migration {
             store.metadata().clone(),
             accounts.clone(),
         ));
-        let kept_tokens = Arc::new(rights::kept_tokens::KeptTokens::new(
+        let kept_tokens = Arc::new(rights::stored_tokens::StoredTokens::new(
             store.metadata().clone(),
             accounts.clone(),
         ));
@@ -202,7 +205,7 @@ impl Migration {
             importer: importer.clone(),
             write_log: write_log.clone(),
         });
-        let pinned_commits = Arc::new(PinnedCommits {
+        let pinned_commits = Arc::new(RequestedCommits {
             metadata: metadata.clone(),
             store: store.clone(),
             pins_noted: Cache::new(CACHED_ITEMS),
@@ -268,7 +271,7 @@ impl Migration {
             names: names.clone(),
         });
         let uses = Arc::new(Uses::new(metadata.clone(), catalog.clone()));
-        let passing = Arc::new(Passing {
+        let passing = Arc::new(ProxyRules {
             metadata: metadata.clone(),
             store: store.clone(),
             catalog: catalog.clone(),
@@ -314,7 +317,7 @@ impl Migration {
             names: names.clone(),
             rule: rule.clone(),
         });
-        let rescue = Arc::new(Rescue {
+        let rescue = Arc::new(Recoverer {
             metadata: metadata.clone(),
             store: store.clone(),
             catalog: catalog.clone(),

@@ -9,7 +9,7 @@
 
 use futures::TryFutureExt;
 use futures::future::{Either, select};
-use tessera_accounts::{Access, Caller, Origin, SealedToken, TokenId};
+use tessera_accounts::{Access, Caller, EncryptedToken, Origin, TokenId};
 use tessera_catalog::{
     Error as CatalogError, Located, Repository, RepositoryName, RepositoryRecord, Snapshot,
 };
@@ -18,16 +18,16 @@ use tessera_runtime::ErrorKind;
 use tessera_runtime::phase::{Phase, timed};
 use tessera_store::RepositoryId;
 
-use crate::hold::read_anew;
+use crate::retry::read_anew;
 use crate::upstream::{Permit, Reads, Request, Side};
 use crate::{Error, Hub, Result, Visibilities, hold};
 
 /// The one repository that a request is about, and what it does there.
-pub type Intent<'a> = (&'a RepositoryName, Access);
+pub type RequestedAccess<'a> = (&'a RepositoryName, Access);
 
 /// The token for which a pass or a URL was signed.
 #[derive(Clone, Copy)]
-pub(crate) struct Holder<'a>(pub(crate) TokenId, pub(crate) &'a SealedToken);
+pub(crate) struct Holder<'a>(pub(crate) TokenId, pub(crate) &'a EncryptedToken);
 
 impl Hub {
     /// Who is asking. A token that does not work counts as none, so that a stale one left in a
@@ -49,7 +49,7 @@ impl Hub {
     pub async fn authenticate_for(
         &self,
         secret: Option<&str>,
-        intent: Option<Intent<'_>>,
+        intent: Option<RequestedAccess<'_>>,
     ) -> Result<Caller> {
         let Some(secret) = secret else { return Ok(Caller::anonymous()) };
         let caller = match self.upstream() {
@@ -114,7 +114,7 @@ impl Hub {
     pub async fn as_of_now_for(
         &self,
         caller: &Caller,
-        intent: Option<Intent<'_>>,
+        intent: Option<RequestedAccess<'_>>,
     ) -> Result<Caller> {
         if self.accounts.is_current(caller) {
             return Ok(caller.clone());
@@ -366,7 +366,7 @@ impl Hub {
     pub(crate) async fn recognise(
         &self,
         Holder(id, sealed): Holder<'_>,
-        intent: Option<Intent<'_>>,
+        intent: Option<RequestedAccess<'_>>,
     ) -> Result<Caller> {
         let caller = match self.upstream().zip(self.signer.unseal(id, sealed)) {
             Some((upstream, secret)) => {
@@ -481,7 +481,7 @@ impl Hub {
     /// Whether a token that was shown earlier may read an incarnation now.
     pub(crate) async fn may_read(&self, holder: Holder<'_>, id: RepositoryId) -> Result<bool> {
         let reopening = async {
-            let (found, no_token) = (self.find_signed_for(id).await?, SealedToken::default());
+            let (found, no_token) = (self.find_signed_for(id).await?, EncryptedToken::default());
             // The legacy hub cannot confirm a token in a public repository, so it would be examined.
             let anybody = Holder(TokenId::ANONYMOUS, &no_token);
             if !(found.private || found.gated)

@@ -9,8 +9,8 @@ use tessera_catalog::{
 };
 use tessera_runtime::charge;
 
-use crate::hold::read_anew;
 use crate::repositories::summarise;
+use crate::retry::read_anew;
 use crate::upstream::{Reads, Side};
 use crate::{Error, FileInfo, Hub, Info, Item, Page, Result, TreeEntry};
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use futures::{FutureExt, Stream, TryFutureExt};
 use serde::{Deserialize, Serialize};
-use tessera_accounts::{Access, Caller, SealedText, SealedToken, TokenId};
+use tessera_accounts::{Access, Caller, EncryptedText, EncryptedToken, TokenId};
 use tessera_catalog::{Repository, RepositoryName};
 use tessera_chunking::{Hash, Prefix, Sha256};
 use tessera_metadata::{Key, Record};
@@ -23,7 +23,7 @@ use tessera_store::{
 };
 
 use crate::access::{Holder, origin_of};
-use crate::download_cache::Standing;
+use crate::download_cache::FileLocation;
 use crate::upstream::Receipt;
 use crate::{ContentTicket, Error, Hub, Result, hold};
 
@@ -42,15 +42,15 @@ pub struct Pass {
     pub token: TokenId,
     /// Only a pass to write has one.
     upload: Option<UploadId>,
-    legacy_token: SealedToken,
+    legacy_token: EncryptedToken,
     /// For the file that its holder was about to download from the legacy hub.
     receipt: Option<Receipt>,
     /// A token that its holder showed, and did not need. It counts if the repository is hidden later.
-    spare_token: SealedText,
+    spare_token: EncryptedText,
     /// The repository's name. Like the next, it only spares another gateway a round trip.
     name: Option<RepositoryName>,
     /// The SHA-256 of the file that was last resolved with its token.
-    likely_file: SealedText,
+    likely_file: EncryptedText,
 }
 
 impl Pass {
@@ -139,7 +139,7 @@ impl Hub {
             upload: None,
             legacy_token,
             receipt,
-            spare_token: SealedText::default(),
+            spare_token: EncryptedText::default(),
             name: Some(name.clone()),
             likely_file: likely_file
                 .map(|it| self.signer.seal_text(&it.to_string()))
@@ -204,9 +204,9 @@ impl Hub {
             upload,
             legacy_token,
             receipt: None,
-            spare_token: SealedText::default(),
+            spare_token: EncryptedText::default(),
             name: Some(name.clone()),
-            likely_file: SealedText::default(),
+            likely_file: EncryptedText::default(),
         };
         Ok(self.sign_pass(&pass, memory))
     }
@@ -265,9 +265,9 @@ impl Hub {
         )?;
         let (sha256, standing) = served?;
         let mut size = match standing {
-            Standing::Rooted(root) => Some(root.size),
-            Standing::Deleted => None,
-            Standing::Rootless { .. } => {
+            FileLocation::Rooted(root) => Some(root.size),
+            FileLocation::Deleted => None,
+            FileLocation::Rootless { .. } => {
                 let (file, files) = (FileId { repository, sha256 }, [sha256]);
                 if let Some((size, legacy_url)) = self
                     .upstream()

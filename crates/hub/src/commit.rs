@@ -16,7 +16,7 @@ use tessera_catalog::{
 use tessera_chunking::Sha256;
 use tessera_metadata::Error::Unsettled;
 use tessera_runtime::{background, charge};
-use tessera_store::{Error as StoreError, Reservation, Rooting, Shelf, Unrooted};
+use tessera_store::{Error as StoreError, Reservation, Rooting, StagedFiles, Unrooted};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
@@ -77,7 +77,7 @@ pub struct Draft {
     pub(crate) opened: (Instant, Option<Snapshot>),
     unstored: BTreeMap<Sha256, Bytes>,
     /// Inline files that are not stored either, and that memory had no room for.
-    shelf: Shelf,
+    shelf: StagedFiles,
     unstored_bytes: usize,
     /// The most that the inline files in memory have come to.
     charged_bytes: usize,

@@ -7,11 +7,11 @@ use std::sync::atomic::AtomicBool;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
-use tessera_catalog::Spoiled;
+use tessera_catalog::CorruptPartial;
 use tessera_chunking::Hash;
 use tessera_store::{Error as StoreError, FileId, Form, Frame, Manifest};
 
-use crate::download_cache::Standing;
+use crate::download_cache::FileLocation;
 use crate::upstream::FailedHash;
 use crate::{ContentTicket, Error, Hub, Result, hold};
 
@@ -41,7 +41,7 @@ impl Hub {
     pub async fn was_spoiled(&self, ticket: &ContentTicket) -> Result<bool> {
         let file = FileId { repository: ticket.repository, sha256: ticket.sha256 };
         // Earlier releases wrote only the second mark.
-        let keys = (&Spoiled::key(file), &FailedHash::key(file.repository, file.sha256));
+        let keys = (&CorruptPartial::key(file), &FailedHash::key(file.repository, file.sha256));
         let read = || self.store.metadata().get_together(keys).err_into::<StoreError>();
         let (spoiled, failed) = hold(read).await?;
         Ok(spoiled.is_some() || failed.is_some())
@@ -55,7 +55,7 @@ impl Hub {
         range: Range<u64>,
     ) -> Vec<(Hash, u32)> {
         match self.standing(ticket.repository, ticket.sha256).await {
-            Ok(Standing::Rooted(root)) => {
+            Ok(FileLocation::Rooted(root)) => {
                 self.store.sample_chunks(&root, range).await.unwrap_or_default()
             }
             _ => Vec::new(),
@@ -82,12 +82,12 @@ impl Hub {
             return Box::pin(self.read_frames(&ticket, range, form, is_crowded)).await;
         }
         let root = match self.standing(ticket.repository, ticket.sha256).await? {
-            Standing::Rooted(root) if root.size == ticket.size => root,
-            Standing::Rooted(root) => {
+            FileLocation::Rooted(root) if root.size == ticket.size => root,
+            FileLocation::Rooted(root) => {
                 let (sha256, stored, claimed) = (ticket.sha256, root.size, ticket.size);
                 return Err(Error::WrongObjectSize { sha256, stored, claimed });
             }
-            Standing::Rootless { failed_hash } => {
+            FileLocation::Rootless { failed_hash } => {
                 let bytes = Box::pin(self.read_rootless(ticket, range, failed_hash)).await?;
                 return Ok(Frames { frames: bytes.map_ok(Frame::raw).boxed(), are_relayed: true });
             }

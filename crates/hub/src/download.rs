@@ -4,15 +4,15 @@
 //! committed afterwards can get into the download.
 
 use serde::{Deserialize, Serialize};
-use tessera_accounts::{Access, Caller, REVOCATION_DELAY, SealedText, SealedToken, TokenId};
+use tessera_accounts::{Access, Caller, EncryptedText, EncryptedToken, REVOCATION_DELAY, TokenId};
 use tessera_catalog::{BlobId, CommitId, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_metadata::FormatLevel;
 use tessera_runtime::{Holder, Meter, Timestamp};
 use tessera_store::{FileId, RepositoryId};
 
-use crate::hold::read_anew;
-use crate::look::Look;
+use crate::retry::read_anew;
+use crate::revision_lookup::RevisionLookup;
 use crate::upstream::{Reads, Request, Side};
 use crate::{Error, FileInfo, Hub, Object, Result, access, hold};
 
@@ -36,7 +36,7 @@ pub struct ContentTicket {
     /// The path of an inline file on the legacy hub, which does not give `sha256`. That is then zero.
     pub unhashed_path: Option<String>,
     /// Where the legacy hub serves it, so that the gateway which relays it need not ask.
-    pub legacy_url: SealedText,
+    pub legacy_url: EncryptedText,
     /// Whose share of an overloaded gateway the download takes. Signing the ticket fills this in.
     pub holder: Option<Holder>,
     /// The repository's name and the legacy hub's id for it, if there was no room for its record. Our
@@ -45,7 +45,7 @@ pub struct ContentTicket {
     /// The token by whose rights it was issued, unless anybody could have had it.
     pub token: Option<TokenId>,
     /// If that token had no record, and so nobody would hear of its end: its text, and the time.
-    pub provisional: Option<(SealedToken, Timestamp)>,
+    pub provisional: Option<(EncryptedToken, Timestamp)>,
     /// The repository's name, if the ticket is the same for everybody and never expires. It is then good
     /// only while that repository is public.
     pub while_public: Option<RepositoryName>,
@@ -132,7 +132,7 @@ impl Hub {
         revision: &str,
         path: &str,
     ) -> Result<Resolved> {
-        let Look { sighting, located, file: records } =
+        let RevisionLookup { sighting, located, file: records } =
             self.look((caller, Access::Read), (name, revision), path).await?;
         let expect_pass = |repository: &Repository, commit| {
             self.served.admit(caller.token_id(), repository, sighting);
@@ -167,7 +167,7 @@ impl Hub {
             commit: Some(commit),
             blob: (!file.lfs).then_some(file.blob),
             unhashed_path: None,
-            legacy_url: SealedText::default(),
+            legacy_url: EncryptedText::default(),
             holder: None,
             unrecorded: None,
             token: None,
@@ -295,7 +295,7 @@ impl Hub {
         &self,
         repository: RepositoryId,
         token: Option<TokenId>,
-        provisional: Option<(SealedToken, Timestamp)>,
+        provisional: Option<(EncryptedToken, Timestamp)>,
     ) -> Result<()> {
         let Some(id) = token else { return Ok(()) };
         // The gateway that admitted the token may have died before it was examined.

@@ -34,7 +34,7 @@ const DELETION_DELAY: Duration = Duration::from_secs(1);
 const SERVED_FILES: usize = 50_000;
 
 /// Where a file's bytes are.
-pub enum Standing {
+pub enum FileLocation {
     /// In the store.
     Rooted(Arc<Root>),
     /// On the legacy hub, if anywhere. They may have been seen to fail their hash there.
@@ -46,7 +46,7 @@ pub enum Standing {
     Deleted,
 }
 
-impl Standing {
+impl FileLocation {
     pub(crate) fn root(self) -> Option<Arc<Root>> {
         if let Self::Rooted(root) = self { Some(root) } else { None }
     }
@@ -64,7 +64,7 @@ type FileKeys = (
     Key<Purges>,
 );
 
-/// All that decides a file's [`Standing`].
+/// All that decides a file's [`FileLocation`].
 pub(crate) type FileRecords = <FileKeys as Keys>::Records;
 
 pub(crate) fn file_keys(FileId { repository, sha256 }: FileId) -> FileKeys {
@@ -77,16 +77,16 @@ pub(crate) fn file_keys(FileId { repository, sha256 }: FileId) -> FileKeys {
     (own, repository.key(), Blocked::key(repository.partition(), &sha256), repository.key())
 }
 
-pub(crate) struct Served {
-    roots: Cache<FileId, (Arc<Root>, Sighting)>,
+pub(crate) struct DownloadCache {
+    roots: Cache<FileId, (Arc<Root>, ReadStart)>,
     /// The versions of the purges and the blocklist under which a resolve last read each of those roots.
     resolved: Cache<FileId, [Option<Version>; 2]>,
     /// Files that the legacy hub has just named, and whether each has failed its hash.
-    rootless: Cache<FileId, (bool, Sighting)>,
+    rootless: Cache<FileId, (bool, ReadStart)>,
     /// Repositories that have been seen to be public.
-    public: Cache<RepositoryId, Sighting>,
+    public: Cache<RepositoryId, ReadStart>,
     /// Who has been let into which incarnation.
-    admissions: Cache<(TokenId, RepositoryId), (Repository, Sighting)>,
+    admissions: Cache<(TokenId, RepositoryId), (Repository, ReadStart)>,
     /// The incarnation in which a path was resolved at a commit.
     commits: Cache<CommitId, RepositoryId>,
     /// The file that each token last resolved in each incarnation.
@@ -101,12 +101,12 @@ pub(crate) struct Served {
 
 /// The moment before a read of metadata began.
 #[derive(Clone, Copy)]
-pub struct Sighting {
+pub struct ReadStart {
     at: Stopwatch,
     deletions: u64,
 }
 
-impl Served {
+impl DownloadCache {
     pub(crate) fn new(is_only_gateway: impl Fn() -> bool + Send + Sync + 'static) -> Self {
         Self {
             roots: Cache::new(SERVED_FILES),
@@ -147,8 +147,8 @@ impl Served {
         }
     }
 
-    pub(crate) fn now(&self) -> Sighting {
-        Sighting { at: Stopwatch::start(), deletions: self.deletions.load(Ordering::SeqCst) }
+    pub(crate) fn now(&self) -> ReadStart {
+        ReadStart { at: Stopwatch::start(), deletions: self.deletions.load(Ordering::SeqCst) }
     }
 
     /// Whether a resolve of this file will probably need none of its records.
@@ -156,7 +156,7 @@ impl Served {
         self.resolved.contains_key(file) && self.roots.contains_key(file)
     }
 
-    pub(crate) fn is_recent(&self, sighting: Sighting) -> bool {
+    pub(crate) fn is_recent(&self, sighting: ReadStart) -> bool {
         sighting.at.elapsed() < DELETION_DELAY
             && sighting.deletions == self.deletions.load(Ordering::SeqCst)
     }
@@ -164,7 +164,7 @@ impl Served {
     /// Keeps a root that another gateway began to read no earlier than `at`. Its message may be late
     /// or repeated, so it never replaces a later read, and never undoes a deletion through this node.
     fn accept(&self, file: FileId, root: Arc<Root>, is_public: bool, at: Instant) {
-        let sighting = Sighting { at: Stopwatch::since(at), ..self.now() };
+        let sighting = ReadStart { at: Stopwatch::since(at), ..self.now() };
         if !self.is_recent(sighting) || self.deleted_at.lock().is_some_and(|then| at <= then) {
             return;
         }
@@ -176,15 +176,15 @@ impl Served {
         }
     }
 
-    pub(crate) fn saw_public(&self, repository: RepositoryId, sighting: Sighting) {
+    pub(crate) fn saw_public(&self, repository: RepositoryId, sighting: ReadStart) {
         self.public.insert(repository, sighting);
     }
 
-    fn seen_public(&self, repository: RepositoryId) -> Option<Sighting> {
+    fn seen_public(&self, repository: RepositoryId) -> Option<ReadStart> {
         self.public.get(&repository).filter(|sighting| self.is_recent(*sighting))
     }
 
-    pub(crate) fn admit(&self, token: TokenId, repository: &Repository, sighting: Sighting) {
+    pub(crate) fn admit(&self, token: TokenId, repository: &Repository, sighting: ReadStart) {
         self.admissions.insert((token, repository.id), (repository.clone(), sighting));
     }
 
@@ -260,7 +260,7 @@ impl Hub {
         &self,
         snapshot: &Snapshot,
         (sha256, records): (Sha256, Option<Box<(FileId, FileRecords)>>),
-        sighting: Sighting,
+        sighting: ReadStart,
     ) -> Result<Option<XetFile>> {
         let file = FileId { repository: snapshot.repository, sha256 };
         let cached =
@@ -305,7 +305,7 @@ impl Hub {
         repository: RepositoryId,
         hash: Hash,
         probably: impl FnOnce() -> Option<Sha256>,
-    ) -> Result<(Sha256, Standing)> {
+    ) -> Result<(Sha256, FileLocation)> {
         if let Some(sha256) = self.served.aliases.get(&(repository, hash)) {
             return Ok((sha256, self.standing(repository, sha256).await?));
         }
@@ -328,27 +328,27 @@ impl Hub {
         &self,
         file: FileId,
         size: u64,
-        sighting: Sighting,
+        sighting: ReadStart,
     ) -> Result<(Option<XetFile>, bool)> {
         let (standing, has_purges) = self.check_with_purges(file, None).await?;
         let chunked = match standing {
-            Standing::Rooted(root) => XetFile::of(&root, file.sha256),
-            Standing::Rootless { failed_hash } => {
+            FileLocation::Rooted(root) => XetFile::of(&root, file.sha256),
+            FileLocation::Rootless { failed_hash } => {
                 self.served.rootless.insert(file, (failed_hash, sighting));
                 XetFile { hash: file.sha256.into(), size }
             }
-            Standing::Deleted => return Ok((None, has_purges)),
+            FileLocation::Deleted => return Ok((None, has_purges)),
         };
         self.served.aliases.insert((file.repository, chunked.hash), file.sha256);
         Ok((Some(chunked), has_purges))
     }
 
     /// Where to get a file's bytes. One that the legacy hub has may have got a root in the last second.
-    pub async fn standing(&self, repository: RepositoryId, sha256: Sha256) -> Result<Standing> {
+    pub async fn standing(&self, repository: RepositoryId, sha256: Sha256) -> Result<FileLocation> {
         let file = FileId { repository, sha256 };
         match self.served.rootless.get(&file) {
             Some((failed_hash, sighting)) if self.served.is_recent(sighting) => {
-                Ok(Standing::Rootless { failed_hash })
+                Ok(FileLocation::Rootless { failed_hash })
             }
             _ => self.check_unless_rooted(file).await,
         }
@@ -363,9 +363,11 @@ impl Hub {
         Ok(self.check_unless_rooted(FileId { repository, sha256 }).await?.root())
     }
 
-    async fn check_unless_rooted(&self, file: FileId) -> Result<Standing> {
+    async fn check_unless_rooted(&self, file: FileId) -> Result<FileLocation> {
         match self.served.roots.get(&file) {
-            Some((root, sighting)) if self.served.is_recent(sighting) => Ok(Standing::Rooted(root)),
+            Some((root, sighting)) if self.served.is_recent(sighting) => {
+                Ok(FileLocation::Rooted(root))
+            }
             _ => hold(|| self.check(file)).await,
         }
     }
@@ -390,7 +392,7 @@ impl Hub {
     }
 
     /// A file's standing as it is now. Every download comes by here, so this is where a block holds.
-    pub(crate) async fn check(&self, file: FileId) -> Result<Standing, tessera_catalog::Error> {
+    pub(crate) async fn check(&self, file: FileId) -> Result<FileLocation, tessera_catalog::Error> {
         Ok(self.check_with_purges(file, None).await?.0)
     }
 
@@ -400,7 +402,7 @@ impl Hub {
         &self,
         file: FileId,
         public: Option<&RepositoryName>,
-    ) -> Result<(Standing, bool), tessera_catalog::Error> {
+    ) -> Result<(FileLocation, bool), tessera_catalog::Error> {
         let (repository, sighting) = (file.repository, self.served.now());
         fault::gate("download-before-recheck").await;
         let keys = (file_keys(file), public.map(|name| self.catalog.name_key(name)));
@@ -428,28 +430,28 @@ impl Hub {
         &self,
         file: FileId,
         (records, doubt, blocked, purges): FileRecords,
-        sighting: Sighting,
-    ) -> Result<(Standing, bool), tessera_catalog::Error> {
+        sighting: ReadStart,
+    ) -> Result<(FileLocation, bool), tessera_catalog::Error> {
         let FileId { repository, sha256 } = file;
         let is_withheld = doubt.is_some() && self.catalog.find(repository).await?.is_none();
         let standing = match records {
-            _ if is_withheld => Standing::Deleted,
-            (Some(root), None, _, _) => Standing::Rooted(Arc::new(root.value)),
-            (None, None, None, failed) => Standing::Rootless { failed_hash: failed.is_some() },
+            _ if is_withheld => FileLocation::Deleted,
+            (Some(root), None, _, _) => FileLocation::Rooted(Arc::new(root.value)),
+            (None, None, None, failed) => FileLocation::Rootless { failed_hash: failed.is_some() },
             // In a ticket this stands for any inline file on the legacy hub. It is no file's hash.
             (None, None, Some(_), _) if sha256 == Sha256::default() => {
-                Standing::Rootless { failed_hash: false }
+                FileLocation::Rootless { failed_hash: false }
             }
-            _ => Standing::Deleted,
+            _ => FileLocation::Deleted,
         };
-        if blocked.is_some() && !matches!(standing, Standing::Deleted) {
+        if blocked.is_some() && !matches!(standing, FileLocation::Deleted) {
             return Err(tessera_store::Error::Blocked { sha256 }.into());
         }
         match &standing {
-            Standing::Rooted(root) => self.served.roots.insert(file, (root.clone(), sighting)),
+            FileLocation::Rooted(root) => self.served.roots.insert(file, (root.clone(), sighting)),
             _ => drop(self.served.roots.remove(&file)),
         }
-        if !matches!(standing, Standing::Rootless { .. }) {
+        if !matches!(standing, FileLocation::Rootless { .. }) {
             self.served.rootless.remove(&file);
         }
         Ok((standing, purges.is_some()))

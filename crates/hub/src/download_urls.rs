@@ -5,7 +5,7 @@
 //!
 //! Invariant: past its own time, a URL is good only while its token could ask for a new one.
 
-use tessera_accounts::{Access, Error as AccountsError, SealedToken, TokenId};
+use tessera_accounts::{Access, EncryptedToken, Error as AccountsError, TokenId};
 use tessera_chunking::Sha256;
 use tessera_runtime::Timestamp;
 use tessera_store::UploadId;
@@ -36,7 +36,7 @@ impl Hub {
         if moved.await?.is_none_or(|at| at.age() >= self.settings.url_lifetime) {
             return Err(AccountsError::Expired.into());
         }
-        let holder = Holder(ticket.token.unwrap_or(TokenId::ANONYMOUS), &SealedToken::default());
+        let holder = Holder(ticket.token.unwrap_or(TokenId::ANONYMOUS), &EncryptedToken::default());
         self.reopen(holder, ticket.repository, Access::Read).await.map(drop)
     }
 

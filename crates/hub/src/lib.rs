@@ -12,7 +12,6 @@
 
 mod access;
 mod aliases;
-mod answer;
 mod browse;
 mod chunks;
 mod commit;
@@ -25,11 +24,10 @@ mod download_urls;
 mod duplicate;
 mod error;
 mod fences;
-mod hold;
 mod idempotency;
 mod ignored;
 mod key_commit;
-mod look;
+mod list_by_date;
 mod objects;
 mod overwritten;
 mod owners;
@@ -39,8 +37,10 @@ mod purge_guard;
 mod refs;
 mod rename;
 mod repositories;
+mod responses;
+mod retry;
+mod revision_lookup;
 mod revocation_log;
-mod sorted;
 mod undelete;
 mod unimported;
 mod upload;
@@ -60,22 +60,22 @@ use tessera_store::Store;
 use upstream::{TakeoverRecords, Upstream};
 
 pub use self::content::Frames;
-pub use access::Intent;
-pub use answer::{FileInfo, Info, Item, LfsFile, LogEntry, Object, Page, Summary, TreeEntry};
+pub use access::RequestedAccess;
 pub use chunks::{IssuedPass, Pass};
 pub use commit::{CommitHeader, Draft, MAX_INLINE_BYTES, Operation};
 pub use download::{ContentTicket, Resolved};
 pub use error::{Error, Result};
+pub use responses::{FileInfo, Info, Item, LfsFile, LogEntry, Object, Page, Summary, TreeEntry};
 
 pub use download_cache::RecentRoot;
-pub use hold::hold;
 pub use idempotency::{EarlierTry, Effect};
-pub use look::Ahead;
+pub use list_by_date::{Order, SortBy};
 pub use objects::Purge;
 pub use prune::{Occasion, Prune};
 pub use repositories::Filter;
-pub use revocation_log::{Narrowing, NarrowingLog};
-pub use sorted::{Order, SortBy};
+pub use retry::hold;
+pub use revision_lookup::Ahead;
+pub use revocation_log::{NarrowingLog, Revocation};
 pub use tessera_accounts::{Access, Caller, TokenId};
 pub use tessera_catalog::{DEFAULT_BRANCH, Kind, Repository, RepositoryName};
 pub use upload::{Announced, Placement, UploadTicket};
@@ -118,7 +118,7 @@ pub struct Hub {
     store: Store,
     signer: Signer,
     settings: Settings,
-    served: Arc<download_cache::Served>,
+    served: Arc<download_cache::DownloadCache>,
     overwrites: Arc<overwritten::Overwrites>,
     visibilities: Arc<Visibilities>,
     upstream: Option<Arc<dyn Upstream>>,
@@ -134,7 +134,7 @@ impl Hub {
             store,
             signer,
             settings,
-            served: Arc::new(download_cache::Served::new(|| false)),
+            served: Arc::new(download_cache::DownloadCache::new(|| false)),
             overwrites: Arc::new(overwritten::Overwrites::new()),
             visibilities: Arc::new(Visibilities::new()),
             upstream: None,
@@ -145,7 +145,7 @@ impl Hub {
     /// Lets deletions skip their wait for other gateways, whenever `is_alone` says that none runs.
     #[must_use]
     pub fn alone_when(self, is_alone: impl Fn() -> bool + Send + Sync + 'static) -> Self {
-        Self { served: Arc::new(download_cache::Served::new(is_alone)), ..self }
+        Self { served: Arc::new(download_cache::DownloadCache::new(is_alone)), ..self }
     }
 
     /// Puts this hub in front of another, which answers for repositories that have not switched.

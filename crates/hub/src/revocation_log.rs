@@ -21,7 +21,7 @@ use crate::{Error, Result, hold};
 /// Something that takes rights away. Repeating it gives no right that the operator has not stated.
 #[derive(Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment explains its fields")]
-pub enum Narrowing {
+pub enum Revocation {
     /// An access key was left with this scope.
     Key { id: TokenId, most: Scope },
     /// A user was made a reader in an organisation, or removed from it.
@@ -48,7 +48,7 @@ pub struct NarrowingLog<'a>(pub &'a Store);
 
 impl NarrowingLog<'_> {
     /// Logs a narrowing that has been made, in every cell that takes the entry. One must.
-    pub async fn add(&self, narrowing: &Narrowing) -> Result<()> {
+    pub async fn add(&self, narrowing: &Revocation) -> Result<()> {
         let partition = narrowing.partition(self.0.metadata());
         let text = serde_json::to_string(narrowing).expect("a narrowing serializes");
         let (epoch, now) = (self.0.objects().owner().epoch, Timestamp::now().0);
@@ -99,7 +99,7 @@ fn parse_name(name: &str) -> Option<(Partition, Sha256)> {
 }
 
 /// The first sound copy of an entry, or `None` if the operator has deleted them all.
-async fn read(copies: &[&Markers], name: &str, hash: Sha256) -> Result<Option<Narrowing>> {
+async fn read(copies: &[&Markers], name: &str, hash: Sha256) -> Result<Option<Revocation>> {
     let mut outcome = Ok(None);
     for copy in copies {
         match copy.get(name).await {
@@ -114,7 +114,7 @@ async fn read(copies: &[&Markers], name: &str, hash: Sha256) -> Result<Option<Na
     outcome
 }
 
-impl Narrowing {
+impl Revocation {
     /// The limits among what an import has `stated` of a token, if there are any.
     pub fn of_import(id: TokenId, stated: Vouched) -> Option<Self> {
         let Vouched { access, mut roles, limits, .. } = stated;

@@ -3,7 +3,7 @@
 //! A repository comes back as a duplicate is made: a pending incarnation is filled, and is named last.
 //!
 //! Invariant (saved): the file log leads from the old incarnation to the new one before that is named. So no
-//! restore takes the deletion as an excuse for a file that it cannot read.
+//! restore takes the deletion as the explanation of a file that it cannot read.
 
 use std::collections::BTreeSet;
 

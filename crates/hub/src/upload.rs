@@ -12,16 +12,16 @@ use bytes::Bytes;
 use futures::future::{OptionFuture, join};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tessera_accounts::{Access, Caller, SealedToken, TokenId};
+use tessera_accounts::{Access, Caller, EncryptedToken, TokenId};
 use tessera_catalog::{
     Error as CatalogError, File, Repository, RepositoryName, Snapshot, check_path,
 };
-use tessera_store::{Claim, FileId, Origin, RepositoryId, Root, WriteOptions};
+use tessera_store::{DeclaredFile, FileId, Origin, RepositoryId, Root, WriteOptions};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout_at};
 
 use crate::access::Holder;
-use crate::hold::read_anew;
+use crate::retry::read_anew;
 use crate::upstream::{Reads, Request, Side};
 use crate::{Error, FileInfo, Hub, Object, Result, hold};
 
@@ -102,7 +102,7 @@ pub struct UploadTicket {
     /// The only bytes that will be accepted.
     pub object: Object,
     /// That token's text, if the legacy hub issued it.
-    pub legacy_token: SealedToken,
+    pub legacy_token: EncryptedToken,
     /// The length of each part but the last, if it may come in parts.
     pub part_bytes: Option<u64>,
 }
@@ -349,7 +349,8 @@ impl Hub {
                 upstream.receive(&repository, ticket.object, body).await
             }
             None => {
-                let claim = Claim { size: ticket.object.size, sha256: Some(ticket.object.sha256) };
+                let claim =
+                    DeclaredFile { size: ticket.object.size, sha256: Some(ticket.object.sha256) };
                 let options =
                     WriteOptions { like: Vec::new(), origin: Origin::User, inline: false };
                 let written = self.store.write(repository.id, claim, options, body).await;

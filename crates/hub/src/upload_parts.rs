@@ -9,7 +9,7 @@ use futures::Stream;
 use tessera_catalog::Repository;
 use tessera_chunking::Sha256;
 use tessera_metadata::FormatLevel;
-use tessera_store::{Claim, Error as StoreError, Part, Parts, UploadId};
+use tessera_store::{DeclaredFile, Error as StoreError, Part, Parts, UploadId};
 
 use crate::{Error, Hub, Object, Result, UploadTicket, hold};
 
@@ -97,7 +97,7 @@ impl Hub {
             let hashed = parts.hash(parts.choose(all).await?).await?;
             // Hashing can take long.
             self.reopen_to_store(ticket.holder(), ticket.repository).await?;
-            let made = parts.make_root(hashed, Claim { size, sha256: Some(sha256) }).await;
+            let made = parts.make_root(hashed, DeclaredFile { size, sha256: Some(sha256) }).await;
             if matches!(made, Ok(_) | Err(StoreError::WrongSha256 { .. })) {
                 // The collector removes whatever this leaves.
                 parts.clear().await.ok();

@@ -13,7 +13,7 @@ use crate::calls::Calls;
 use crate::engine::Engine;
 use crate::record::decode;
 use crate::{
-    Glance, Key, Keys, MAX_OPERATIONS, MemoryEngine, Partition, Record, Result, Versioned,
+    Key, Keys, MAX_OPERATIONS, MemoryEngine, Partition, Record, Result, StaleView, Versioned,
 };
 
 /// How many calls one `get_many` keeps in flight.
@@ -157,8 +157,11 @@ impl Metadata {
     }
 
     /// Cheaper reads, which are not linearizable.
-    pub fn glance(&self) -> Glance {
-        Glance { quick: Self { engine: self.glancing.clone(), ..self.clone() }, sure: self.clone() }
+    pub fn glance(&self) -> StaleView {
+        StaleView {
+            quick: Self { engine: self.glancing.clone(), ..self.clone() },
+            sure: self.clone(),
+        }
     }
 
     /// The engine beneath, with all that it has learned of the store's progress.

@@ -1,4 +1,4 @@
-//! Ways to ask whether the metadata can be believed, for the collector, `check` and health probes.
+//! Ways to ask whether the metadata can be trusted, for the collector, `check` and health probes.
 
 use std::sync::Arc;
 

@@ -77,7 +77,7 @@ pub use memory::MemoryEngine;
 pub use position::Position;
 pub use record::{Record, Versioned};
 pub use sqlite::SqliteEngine;
-pub use stale_read::Glance;
+pub use stale_read::StaleView;
 pub use table::Records;
 pub use takeover::{Candidate, TakingOver};
 pub use transaction::Transaction;

@@ -1,7 +1,7 @@
 //! How a record is stored: a format byte, its fields in postcard, and a checksum.
 //!
 //! Invariant (saved): the checksum covers the key too, so neither a flipped bit nor a value filed
-//! under the wrong key is ever believed.
+//! under the wrong key is ever trusted.
 
 use bytes::Bytes;
 use serde::Serialize;

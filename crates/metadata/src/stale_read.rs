@@ -9,13 +9,13 @@ use tessera_runtime::ErrorKind;
 use crate::{Key, Keys, Metadata, Record, Result, Versioned};
 
 /// The store as it was at some time, usually a moment ago. It cannot be written.
-pub struct Glance {
+pub struct StaleView {
     pub(crate) quick: Metadata,
     /// Asked when the quick answer is damaged, since the other members may hold a sound copy.
     pub(crate) sure: Metadata,
 }
 
-impl Glance {
+impl StaleView {
     /// Like [`Metadata::get`].
     pub async fn get<R: Record>(&self, key: &Key<R>) -> Result<Option<Versioned<R>>> {
         self.get_together(key).await

@@ -94,7 +94,7 @@ impl TakingOver {
 }
 
 impl Metadata {
-    /// During a takeover, the date up to which the records are believed to have every write.
+    /// During a takeover, the date up to which the records are assumed to have every write.
     pub async fn date_of_records(&self) -> Result<Option<Timestamp>> {
         Ok(match self.get(&Origin::key()).await?.map(|origin| origin.value.phase) {
             Some(Phase::TakingOver(date)) => Some(date),

@@ -7,35 +7,35 @@
 //! | block a switch by name until the operator agrees | [`Obstacle`], [`Waivers`] |
 //! | keep to the operator's limits | [`Rates`] |
 //! | tell what is to come, how it goes, and what came of it | [`Plan`], [`Status`], [`Verification`] |
-//! | keep a report small enough to store | [`bounds`] |
+//! | keep a report small enough to store | [`record_limits`] |
 //!
 //! Nothing here talks to the legacy store.
 
-pub mod bounds;
 mod error;
-mod figures;
 mod many_goals;
 mod obstacle;
 mod orders;
 mod plan;
 mod priority_sample;
 mod rates;
+pub mod record_limits;
 mod seal;
+mod status;
 mod verification;
 mod waiver;
 
 pub use error::{Error, Result};
-pub use figures::{
-    AccountStatus, Blocked, LegacyOnlyUsage, Phase, Remaining, RepositoryStatus, Stage, Status,
-    Tally, Use,
-};
 pub use obstacle::{Extent, Obstacle, Waivable};
 pub use orders::{Control, Goal, Goals, HOME, Orders, Selection};
 pub use plan::{Plan, Sampled};
 pub use priority_sample::PrioritySample;
 pub use rates::{Haste, Rates};
 pub use seal::{Seal, Seals, is_legacy, is_sealed, is_switched};
-pub use verification::{Basis, Finding, PreviouslyVerified, Verification};
+pub use status::{
+    AccountStatus, Blocked, LegacyOnlyUsage, MigrationPhase, Remaining, RepositoryStatus, Stage,
+    Status, Tally, Use,
+};
+pub use verification::{CompletenessEvidence, Finding, PreviouslyVerified, Verification};
 pub use waiver::{EVERY_REPOSITORY, Judged, Waiver, Waivers, live_legacy_id};
 
 /// How often a read-then-write is tried while others keep getting in between.

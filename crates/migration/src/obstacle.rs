@@ -6,7 +6,7 @@
 
 use std::fmt;
 
-use crate::bounds::{PHRASE_BYTES, fingerprint, shortened};
+use crate::record_limits::{PHRASE_BYTES, fingerprint, shortened};
 
 /// More obstacles of one reason than this are shown, and waived, as one.
 const MANY_OBSTACLES: usize = 32;

@@ -26,7 +26,7 @@ impl PreviouslyVerified {
 
 /// Why a round concludes that it has seen all that the legacy hub holds.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Basis {
+pub struct CompletenessEvidence {
     /// How many of the selected repositories the legacy hub listed.
     pub listed: u64,
     /// Whether it gave the same listing twice in a row.
@@ -41,7 +41,7 @@ pub struct Basis {
     pub inventory: Option<u64>,
 }
 
-impl Basis {
+impl CompletenessEvidence {
     /// Whether there is an inventory, and it is no shorter than the listing that it should confirm.
     pub fn has_whole_inventory(&self) -> bool {
         self.inventory.is_some_and(|names| names >= self.listed)
@@ -101,7 +101,7 @@ pub struct Verification {
     /// Accounts for which no token is known. Once the hub is off, they will need new ones.
     pub owners_without_tokens: Vec<String>,
     /// What the verdict rests on.
-    pub basis: Basis,
+    pub basis: CompletenessEvidence,
     /// What would stop working without the legacy store.
     #[serde(default)]
     pub only_there: crate::LegacyOnlyUsage,

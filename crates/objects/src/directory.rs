@@ -24,7 +24,7 @@ use tessera_runtime::{Buffer, Reserve, Turn, compute, fault, random};
 
 use crate::bucket::check_name;
 use crate::disk::Disk;
-use crate::file_ownership::{Heir, open_to_clear};
+use crate::file_ownership::{FileOwner, open_to_clear};
 use crate::handle::is_reserved;
 use crate::{Bucket, Error, Payload, Result, direct};
 
@@ -44,7 +44,7 @@ struct Directory {
     durable_folders: Mutex<HashSet<PathBuf>>,
     disk: Disk,
     reserve: Reserve,
-    heir: Heir,
+    heir: FileOwner,
 }
 
 /// The folder in which this process writes aside.
@@ -136,7 +136,7 @@ impl Bucket for DirectoryBucket {
 }
 
 impl Staging {
-    fn make(root: &Path, heir: &Heir) -> io::Result<Self> {
+    fn make(root: &Path, heir: &FileOwner) -> io::Result<Self> {
         let all_staging = root.join(STAGING);
         fs::create_dir_all(&all_staging)?;
         let (turn, checked) = open_to_clear(&all_staging)?;
@@ -168,7 +168,7 @@ impl Directory {
     fn open(root: &Path) -> io::Result<Self> {
         let root = std::path::absolute(root)?;
         fs::create_dir_all(root.join(STAGING))?;
-        let (reserve, heir) = (Reserve::of(&root)?, Heir::of(&root)?);
+        let (reserve, heir) = (Reserve::of(&root)?, FileOwner::of(&root)?);
         let (staging, opened_root) = (Mutex::new(Staging::make(&root, &heir)?), File::open(&root)?);
         make_private(&opened_root)?;
         let durable_folders = Mutex::new(HashSet::from([root.clone()]));

@@ -16,9 +16,9 @@ use rustix::fs::{AtFlags, Mode, OFlags, open, statat};
 use rustix::process::geteuid;
 
 /// The user and the group that own the bucket, if we are the superuser and they are not.
-pub(crate) struct Heir(Option<(u32, u32)>);
+pub(crate) struct FileOwner(Option<(u32, u32)>);
 
-impl Heir {
+impl FileOwner {
     pub(crate) fn of(bucket: &Path) -> io::Result<Self> {
         let found = fs::metadata(bucket)?;
         Ok(Self((geteuid().is_root() && found.uid() != 0).then(|| (found.uid(), found.gid()))))

@@ -20,7 +20,7 @@ use crate::hedge::{Budget, Pulse};
 use crate::markers::MARKERS;
 use crate::metrics::Metrics;
 use crate::owner::CLAIMS;
-use crate::ownership_status::Standing;
+use crate::ownership_status::OwnershipStatus;
 use crate::{
     Bucket, BucketId, CellBucket, CellState, Error, Layout, MemoryBucket, Owner, Payload, Result,
     S3Bucket,
@@ -78,7 +78,7 @@ struct Shared {
 
 pub(crate) struct OpenCell {
     pub(crate) bucket: Arc<dyn Bucket>,
-    standing: Standing,
+    standing: OwnershipStatus,
     pub(crate) health: Health,
     pub(crate) pulse: Pulse,
 }
@@ -394,7 +394,7 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
         result
     }
 
-    /// An object whose absence lets the caller go on. A 404 is believed only if a listing agrees.
+    /// An object whose absence lets the caller go on. A 404 is trusted only if a listing agrees.
     pub(crate) async fn get_unless_absent(&self, key: &ObjectKey) -> Result<Option<Bytes>> {
         let bucket = self.owned_bucket(key.cell).await?;
         match bucket.get(&key.name, 0..u64::MAX).await {

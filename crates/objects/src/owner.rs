@@ -91,7 +91,7 @@ impl CellBucket {
     /// Like [`Self::claims`], but it also fails if the bucket has no owner and is not empty.
     pub async fn claims_unless_foreign(&self) -> Result<Claims> {
         let claims = self.claims().await?;
-        // One listing that is falsely empty must not pass a stranger's bucket off as a new one.
+        // One listing that is falsely empty must not pass another store's bucket off as a new one.
         if claims.epoch.is_some() || (self.seems_empty().await? && self.seems_empty().await?) {
             return Ok(claims);
         }

@@ -1,6 +1,6 @@
 //! What a node has learned about whether its store owns each cell.
 //!
-//! Invariant (reachable): a node writes to a cell, lists it, or believes that an object is missing
+//! Invariant (reachable): a node writes to a cell, lists it, or concludes that an object is missing
 //! from it, only after reading in the bucket that its own store and epoch own it. Nothing here
 //! writes a claim, so a node cannot take a bucket by using it.
 
@@ -11,7 +11,7 @@ use crate::{BucketId, CellBucket, Error, Result};
 
 /// One cell's standing.
 #[derive(Default)]
-pub(crate) struct Standing {
+pub(crate) struct OwnershipStatus {
     /// The id that the metadata has for the bucket. It is unset until the metadata lists the cell.
     expected: OnceLock<Option<BucketId>>,
     /// Whether the bucket was ours when it last answered.
@@ -20,7 +20,7 @@ pub(crate) struct Standing {
     taken_over: AtomicBool,
 }
 
-impl Standing {
+impl OwnershipStatus {
     pub(crate) fn expect(&self, id: Option<BucketId>) {
         self.expected.get_or_init(|| id);
     }

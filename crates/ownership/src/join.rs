@@ -16,8 +16,8 @@ use tessera_runtime::ErrorKind;
 use tessera_store::StoredLayout;
 use tokio::time::timeout;
 
-use crate::left_out::check_none_left_out;
 use crate::register::Register;
+use crate::unconfigured_cell::check_none_left_out;
 use crate::{Error, Location, Result};
 
 /// How long the other cells are given once one has confirmed. It only lets a node with a wrong

@@ -6,7 +6,7 @@
 //! | To follow | Start at |
 //! |---|---|
 //! | what a node proves before it serves | `join.rs` |
-//! | when a node may lack a cell | `left_out.rs` |
+//! | when a node may lack a cell | `unconfigured_cell.rs` |
 //! | when an empty bucket may be claimed | `register.rs` |
 //! | how a cell is added while the store runs | `add.rs` |
 //! | how a copied data directory is noticed | `location.rs` |
@@ -19,10 +19,10 @@ mod copy;
 mod error;
 mod join;
 mod layout;
-mod left_out;
 mod location;
 mod register;
 mod takeover;
+mod unconfigured_cell;
 mod watch;
 
 pub use add::claim_next_cell;

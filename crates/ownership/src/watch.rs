@@ -18,8 +18,8 @@ use tokio::time::{
     Instant, MissedTickBehavior, interval_at, sleep, sleep_until, timeout, timeout_at,
 };
 
-use crate::left_out::check_none_left_out;
 use crate::register::Register;
+use crate::unconfigured_cell::check_none_left_out;
 use crate::{Error, Result};
 
 /// A node asks one cell this often, and each in turn. A takeover shows in all of them.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::marks::Marks;
+use crate::hash_checkpoints::HashCheckpoints;
 use crate::parts::BATCH_BYTES;
 use crate::reading::{Check, Pull, Reading, State};
 use crate::{Answer, Ask, File, Passage, Readings, Stop};
@@ -167,7 +167,7 @@ async fn checked(pull: Pull, file: File, range: Range<u64>) -> Result<Answer, St
 async fn from_elsewhere(
     pull: Pull,
     file: &File,
-    marks: Arc<Marks>,
+    marks: Arc<HashCheckpoints>,
     range: Range<u64>,
 ) -> Result<Answer, Stop> {
     if range.end - range.start >= WORTH_WAITING_BYTES {

@@ -11,12 +11,12 @@
 //!
 //! Invariant (exact): a file's last block is given to a pull only if the hash of the very blocks
 //! before it was right. A checked range holds only bytes that a sound reading hashed, or bytes that
-//! take the SHA-256 from one of that reading's states to the next (`marks.rs`).
+//! take the SHA-256 from one of that reading's states to the next (`hash_checkpoints.rs`).
 
 mod answer;
+mod hash_checkpoints;
 mod hashing;
 mod importer;
-mod marks;
 mod parts;
 mod pump;
 mod reading;

@@ -10,8 +10,8 @@ use tessera_chunking::{HashedBlock, Prefix};
 use tessera_runtime::fault;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::hash_checkpoints::HashCheckpoints;
 use crate::hashing::hash;
-use crate::marks::Marks;
 use crate::parts::{BATCH_BYTES, Demand, Parts};
 use crate::reading::{Check, Reading, State};
 use crate::{File, Stop};
@@ -49,8 +49,9 @@ impl Pump {
     pub(crate) async fn read(
         &mut self,
         mut parts: Parts,
-    ) -> (Vec<HashedBlock>, Result<Arc<Marks>, Stop>) {
-        let (mut prefix, mut marks, size) = (Prefix::default(), Marks::new(), self.file.size);
+    ) -> (Vec<HashedBlock>, Result<Arc<HashCheckpoints>, Stop>) {
+        let (mut prefix, mut marks, size) =
+            (Prefix::default(), HashCheckpoints::new(), self.file.size);
         loop {
             let Some(demand) = self.until_wanted().await else {
                 return (Vec::new(), Err(Stop::Missed));

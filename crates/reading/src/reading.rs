@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::Stop;
-use crate::marks::Marks;
+use crate::hash_checkpoints::HashCheckpoints;
 use crate::window::Window;
 
 pub(crate) struct Reading {
@@ -27,7 +27,7 @@ pub(crate) struct Reading {
 pub(crate) struct State {
     pub(crate) window: Window,
     /// It is set together with the last block. A sound file's has the states of its hash.
-    pub(crate) verdict: Option<Result<Arc<Marks>, Stop>>,
+    pub(crate) verdict: Option<Result<Arc<HashCheckpoints>, Stop>>,
     /// How far pulls have asked the reading to go, and how far the import has.
     pub(crate) pulled_until: u64,
     pub(crate) wanted_until: u64,

@@ -20,9 +20,9 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::Instant;
 
 use crate::answer::REACH_BYTES;
+use crate::hash_checkpoints::HashCheckpoints;
 use crate::hashing::read_alone;
 use crate::importer::paced;
-use crate::marks::Marks;
 use crate::parts::Parts;
 use crate::pump::{Pump, judge};
 use crate::reading::{Check, Pull, Reading};
@@ -41,9 +41,9 @@ const FINDINGS_BYTES: u64 = 256 << 20;
 /// A sound file of this size is kept whole, until it has a root.
 const SMALL_FILE_BYTES: u64 = 10 << 20;
 const SLOWNESS_MEMORY: Duration = Duration::from_secs(600);
-/// A failure is believed for this many times as long as it took, so as to spare the hub.
+/// A failure is remembered for this many times as long as it took, so as to spare the hub.
 const FAILURE_MEMORY: u32 = 4;
-/// Longer than a gateway believes that a file has no root.
+/// Longer than a gateway remembers that a file has no root.
 const STORED_MEMORY: Duration = Duration::from_secs(2);
 
 /// A file, and the size that its pointer states.
@@ -70,7 +70,7 @@ struct Known {
 
 #[derive(Clone)]
 enum Finding {
-    Sound(Arc<Marks>),
+    Sound(Arc<HashCheckpoints>),
     Small(Bytes),
     Stopped { stop: Stop, until: Instant },
 }
@@ -199,11 +199,11 @@ impl Readings {
             state.is_checked |= matches!(ask, Ask::Checked { .. } | Ask::Verdict);
             state.is_a_workers
         };
-        let excuse = move |stop| match stop {
+        let to_error = move |stop| match stop {
             Stop::Failed(_) if is_a_workers => Stop::Lost,
             stop => stop,
         };
-        self.follow(Pull::of(reading), file.clone(), ask.clone()).map_err(excuse).boxed()
+        self.follow(Pull::of(reading), file.clone(), ask.clone()).map_err(to_error).boxed()
     }
 
     /// A new reading, and its task. That must be started only once the reading has a follower.

@@ -47,7 +47,7 @@ impl From<Timestamp> for SystemTime {
 }
 
 /// Measures for how long something has been trusted. The steady clock stands still while a machine
-/// is suspended, and the wall clock may be set back, so it believes whichever has run further.
+/// is suspended, and the wall clock may be set back, so it uses whichever has run further.
 #[derive(Clone, Copy, Debug)]
 pub struct Stopwatch {
     steady: Instant,

@@ -6,15 +6,15 @@
 mod budget;
 mod buffer;
 mod clock;
+mod deadline_queue;
 mod error;
-mod gate;
+mod keyed_mutex;
 mod meter;
-mod patience;
 mod pool;
 mod reserve;
+mod retry;
 mod threads;
 mod throttle;
-mod turns;
 
 pub mod fault;
 pub mod phase;
@@ -23,18 +23,18 @@ pub mod simulation;
 pub use budget::{Budget, Charge, Holder, SharedHolder};
 pub use buffer::Buffer;
 pub use clock::{Stopwatch, Timestamp};
+pub use deadline_queue::{Gate, Turn};
 pub use error::ErrorKind;
-pub use gate::{Gate, Turn};
+pub use keyed_mutex::KeyedMutex;
 pub use meter::{Meter, OverBudget, charge, identify, unless_short_of_memory};
-pub use patience::patiently;
 pub use pool::{Pool, Share};
 pub use reserve::Reserve;
+pub use retry::patiently;
 pub use threads::{
     background, background_threads, compute, in_place, in_place_giving_way, look_up,
     set_background_niceness,
 };
 pub use throttle::Throttle;
-pub use turns::Turns;
 
 use rand::Rng;
 use rand::distr::{Distribution, StandardUniform};

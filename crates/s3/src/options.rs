@@ -1,7 +1,7 @@
 //! What a request asks for beside its operation, and the list of all that we do.
 //!
 //! Invariant: an operation, a header of S3's or a parameter that is not listed here is refused. So a
-//! client that asks for encryption, a lock or a version never believes that it got one.
+//! client that asks for encryption, a lock or a version never assumes that it got one.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;

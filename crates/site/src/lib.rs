@@ -3,7 +3,7 @@
 //!
 //! The hub knows nothing of what has happened here. So nothing is passed for a repository that has
 //! switched or has a blocked file, and whatever may change a repository is a forwarded write. Those
-//! rules are in [`Passing`]; this crate finds out which apply to a request.
+//! rules are in [`ProxyRules`]; this crate finds out which apply to a request.
 //!
 //! | File | Its job |
 //! |---|---|
@@ -34,7 +34,7 @@ use tessera_gateway::{Elsewhere, Error};
 use tessera_http::Incoming;
 use tessera_hub::upstream::hidden;
 use tessera_hub::{Access, Caller, Error as HubError, Hub, Repository, hold};
-use tessera_hub_takeover::Passing;
+use tessera_hub_takeover::ProxyRules;
 use tessera_legacy::HttpHub;
 
 use crate::route::{Action, Route};
@@ -45,7 +45,7 @@ type Result<T, E = Error> = std::result::Result<T, E>;
 #[derive(Clone)]
 pub struct Site {
     hub: Hub,
-    passing: Arc<Passing>,
+    passing: Arc<ProxyRules>,
     legacy: Arc<HttpHub>,
 }
 
@@ -61,7 +61,7 @@ struct Visit {
 
 impl Site {
     /// Makes no request.
-    pub fn new(hub: Hub, passing: Arc<Passing>, legacy: Arc<HttpHub>) -> Self {
+    pub fn new(hub: Hub, passing: Arc<ProxyRules>, legacy: Arc<HttpHub>) -> Self {
         Self { hub, passing, legacy }
     }
 }

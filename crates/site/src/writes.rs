@@ -1,6 +1,6 @@
 //! A git push, and any other request that may change its repository.
 //!
-//! Invariant (kept): the client sees nothing of the hub's reply until [`Passing`](tessera_hub_takeover::Passing)
+//! Invariant (kept): the client sees nothing of the hub's reply until [`ProxyRules`](tessera_hub_takeover::ProxyRules)
 //! has let the write be acknowledged. That is found out even if the client hangs up.
 
 use axum::http::StatusCode;

@@ -23,18 +23,18 @@ const FAIR_WAIT: Duration = Duration::from_secs(5);
 
 /// One commit's claim to be a branch's next. The commit removes it as it moves the branch.
 #[derive(Serialize, Deserialize)]
-pub struct Precedence {
+pub struct CommitPriority {
     /// The commit's id.
     pub commit: [u8; 20],
     /// How long to wait for it. Whoever waits counts this for itself, so no clock need be right.
     pub wait: Duration,
 }
 
-impl Record for Precedence {
+impl Record for CommitPriority {
     const TABLE: &'static str = "precedence";
 }
 
-impl Precedence {
+impl CommitPriority {
     /// Where a branch's claim is.
     pub fn key(repository: RepositoryId, branch: &str) -> Key<Self> {
         repository.key().with(branch)
@@ -67,8 +67,8 @@ impl Store {
     /// Waits until a claim has ended or been renewed, or else breaks it.
     pub async fn give_way(
         &self,
-        key: &Key<Precedence>,
-        claim: &Versioned<Precedence>,
+        key: &Key<CommitPriority>,
+        claim: &Versioned<CommitPriority>,
     ) -> Result<()> {
         let until = Instant::now() + claim.value.wait;
         while Instant::now() < until {
@@ -94,7 +94,7 @@ impl Store {
         repository: RepositoryId,
         queue: &Queue,
     ) -> Result<Way> {
-        let scan = self.metadata().scan_all(repository.key::<Precedence>());
+        let scan = self.metadata().scan_all(repository.key::<CommitPriority>());
         let claims: Vec<_> = scan.try_collect().await?;
         if claims.is_empty() {
             return Ok(Way::Clear);

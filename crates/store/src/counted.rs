@@ -226,8 +226,8 @@ impl CountedRoots {
         let (file, key) =
             (FileId { repository: *repository, sha256 }, Root::key(*repository, &sha256));
         let secured = change.pinned.map(|pinned| &pinned.secured);
-        let (outset, pins) = store.outset(file, secured.map(Secured::pin_keys)).await?;
-        if outset.is_deleted {
+        let (snapshot, pins) = store.snapshot(file, secured.map(Secured::pin_keys)).await?;
+        if snapshot.is_deleted {
             return Err(Error::Retired);
         }
         let (mut transaction, room) = match secured.zip(pins) {
@@ -235,17 +235,17 @@ impl CountedRoots {
                 return Err(Error::UploadEnded);
             }
             Some((secured, _)) => {
-                let rooting = store.root_transaction(secured, file, Origin::User, &outset);
+                let rooting = store.root_transaction(secured, file, Origin::User, &snapshot);
                 rooting.boxed().await.map(|(transaction, _, room)| (transaction, room))?
             }
-            None if change.gained > 0 && !outset.has_root() => {
+            None if change.gained > 0 && !snapshot.has_root() => {
                 return Err(Error::NoRoot { sha256 });
             }
             None => (Transaction::new(repository.partition()), Reservation::default()),
         };
-        transaction.require(&key, outset.earlier.as_ref().map(|root| root.version));
+        transaction.require(&key, snapshot.earlier.as_ref().map(|root| root.version));
         let before =
-            Count::require(&mut transaction, file, outset.count.as_ref(), outset.has_root());
+            Count::require(&mut transaction, file, snapshot.count.as_ref(), snapshot.has_root());
         // The keys were read earlier. If they are out of date, the transaction will conflict.
         let count = Count {
             keys: (before.keys + change.gained).saturating_sub(change.lost),
@@ -258,7 +258,7 @@ impl CountedRoots {
             return Ok((transaction, room));
         }
         transaction.delete(&Count::key(file));
-        if let Some(Versioned { value: root, .. }) = outset.earlier {
+        if let Some(Versioned { value: root, .. }) = snapshot.earlier {
             transaction.delete(&key);
             transaction.delete(&FileHashAlias::key(*repository, &root.file_hash));
             if !root.manifest.is_embedded() {

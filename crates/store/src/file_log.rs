@@ -35,7 +35,7 @@ pub enum FileEvent {
     /// The file was brought back from its purge of this time, and from all that earlier epochs logged.
     Revived(FileId, Timestamp),
     /// The file was brought back from its purge of this time, in a root that holds its bytes. That
-    /// root is not logged, so the purge still excuses the file's earlier chunks.
+    /// root is not logged, so the purge still covers the file's earlier chunks.
     RevivedInRoot(FileId, Timestamp),
     /// The second incarnation was about to take the place of the first, which had been deleted.
     Undeleted(RepositoryId, RepositoryId),

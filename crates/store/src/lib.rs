@@ -35,7 +35,6 @@ mod metrics;
 mod owners;
 mod pack;
 mod parts;
-mod patience;
 mod pin;
 mod provenance;
 mod publish;
@@ -47,6 +46,7 @@ mod rely;
 mod remains;
 mod repair;
 mod repository;
+mod retry;
 mod root;
 mod rooting;
 mod settings;
@@ -63,10 +63,10 @@ use tessera_objects::{NoDeleting, Objects};
 
 pub use blocklist::{Blocked, Blocklist, BlocklistChanged};
 pub use chunked::{
-    Expectation, Expected, FileHashAlias, Grant, Grantee, Offer, OfferedPack, Reach, SentChunk,
+    Expectation, Expected, FileHashAlias, Grantee, Offer, OfferedPack, PackGrant, Reach, SentChunk,
     SentPack, StatedFile, Term, Upload, VerifiedPrefix,
 };
-pub use commit_priority::{Claimed, Precedence, Queue};
+pub use commit_priority::{Claimed, CommitPriority, Queue};
 pub use copies::{Backlog, ClosedCell, Mended, StoredLayout, Wanted};
 pub use counted::{Count, Counted, CountedRoots, Dropped, PinnedFile, Recount};
 pub use error::{Error, Result};
@@ -92,7 +92,7 @@ pub use settings::Settings;
 pub use tessera_formats::Frame;
 pub use trash::{Garbage, Reason, Trashed};
 pub use unrooted::Unrooted;
-pub use write::{Claim, Importing, PartialImport, Resumable, Shelf, WriteOptions};
+pub use write::{DeclaredFile, Importing, PartialImport, Resumable, StagedFiles, WriteOptions};
 
 /// Enough for a few streams to read ahead.
 const COLD_CACHE_BYTES: u64 = 64 << 20;
@@ -111,15 +111,15 @@ struct Shared {
     settings: Settings,
     reading: read::Reading,
     memory: write::Memory,
-    verifying: chunked::Turns,
+    verifying: chunked::FairShare,
     partial_digests: chunked::PartialDigests,
     checked_uploads: chunked::CheckedUploads,
     likely_recent: quick_cache::sync::Cache<RepositoryId, Recent>,
-    hashing_parts: tessera_runtime::Turns<UploadId>,
+    hashing_parts: tessera_runtime::KeyedMutex<UploadId>,
     leads: write::Leads,
     ledgers: quota::Ledgers,
     owners: owners::Owners,
-    silences: unresponsive_cells::Silences,
+    silences: unresponsive_cells::UnresponsiveCells,
     is_public: OnceLock<IsPublic>,
     read_tenures: OnceLock<ReadTenures>,
     /// Each whole file that is being cut holds a clone.
@@ -152,14 +152,14 @@ impl Store {
             twins,
             backlog: Backlog::default(),
             partial_digests: chunked::PartialDigests::new(1024),
-            verifying: chunked::Turns::new(settings.upload_memory_bytes / 2),
+            verifying: chunked::FairShare::new(settings.upload_memory_bytes / 2),
             checked_uploads: chunked::CheckedUploads::default(),
             likely_recent: quick_cache::sync::Cache::new(1024),
             hashing_parts: Default::default(),
             leads: write::Leads::default(),
             ledgers: quota::Ledgers::default(),
             owners: owners::Owners::default(),
-            silences: unresponsive_cells::Silences::default(),
+            silences: unresponsive_cells::UnresponsiveCells::default(),
             is_public: OnceLock::new(),
             read_tenures: OnceLock::new(),
             bodies: Arc::default(),

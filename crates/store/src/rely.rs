@@ -94,7 +94,7 @@ impl Secured {
 }
 
 /// The records on which the making of a root depends, as they were at one moment of its request.
-pub(crate) struct Outset {
+pub(crate) struct RootSnapshot {
     pub(crate) earlier: Option<Versioned<Root>>,
     purged: Option<Versioned<Purged>>,
     pub(crate) is_deleted: bool,
@@ -104,7 +104,7 @@ pub(crate) struct Outset {
     at: Instant,
 }
 
-impl Outset {
+impl RootSnapshot {
     pub(crate) fn has_root(&self) -> bool {
         self.earlier.is_some()
     }
@@ -118,7 +118,7 @@ impl Outset {
 #[derive(Default)]
 pub(crate) struct Ending {
     /// What it read when it began.
-    pub(crate) outset: Option<Outset>,
+    pub(crate) snapshot: Option<RootSnapshot>,
     /// Deletions in the repository's partition, which are made together with the root.
     pub(crate) tidying: Option<Transaction>,
 }
@@ -378,11 +378,11 @@ impl Store {
     }
 
     /// Reads what [`Self::make_root`] needs, and with it any `others` of the same partition.
-    pub(crate) async fn outset<K: Keys>(
+    pub(crate) async fn snapshot<K: Keys>(
         &self,
         file: FileId,
         others: K,
-    ) -> Result<(Outset, K::Records)> {
+    ) -> Result<(RootSnapshot, K::Records)> {
         let (FileId { repository, sha256 }, at) = (file, Instant::now());
         let (root, tombstone) = (Root::key(repository, &sha256), Purged::key(repository, &sha256));
         let of_file = (root, tombstone, Count::key(file));
@@ -391,7 +391,7 @@ impl Store {
         let ((earlier, purged, count), (retired, recent, counted), others) =
             self.metadata().get_together((of_file, of_repository, others)).await?;
         let (is_deleted, is_counted) = (retired.is_some(), counted.is_some());
-        Ok((Outset { earlier, purged, is_deleted, recent, is_counted, count, at }, others))
+        Ok((RootSnapshot { earlier, purged, is_deleted, recent, is_counted, count, at }, others))
     }
 
     /// Step 3: makes a root, if the pins still stand. The caller has verified `sha256`.
@@ -460,28 +460,35 @@ impl Store {
     ) -> Result<Root> {
         let pins = secured.pin_keys();
         // Only the usual case is tried on what was read earlier: a new file, which nothing refuses.
-        let mut early = ending.lock().outset.take().filter(|outset| {
-            outset.versions() == (None, None) && !outset.is_deleted && outset.at.elapsed() < RECENT
+        let mut early = ending.lock().snapshot.take().filter(|snapshot| {
+            snapshot.versions() == (None, None)
+                && !snapshot.is_deleted
+                && snapshot.at.elapsed() < RECENT
         });
         for attempt in 1.. {
-            let outset = match early.take() {
-                Some(outset) => outset,
-                None => match self.outset(file, &pins).await? {
-                    (Outset { is_deleted: true, .. }, _) => return Err(Error::Retired),
+            let snapshot = match early.take() {
+                Some(snapshot) => snapshot,
+                None => match self.snapshot(file, &pins).await? {
+                    (RootSnapshot { is_deleted: true, .. }, _) => return Err(Error::Retired),
                     (_, now) if attempt > 1 && !secured.is_pinned_by(&now) => {
                         return Err(Error::UploadEnded);
                     }
-                    (outset, _) => outset,
+                    (snapshot, _) => snapshot,
                 },
             };
             let (mut transaction, root, mut room) =
-                self.root_transaction(secured, file, origin, &outset).await?;
+                self.root_transaction(secured, file, origin, &snapshot).await?;
             ending.lock().tidying.iter().for_each(|tidying| transaction.include(tidying));
-            if outset.is_counted && origin != Origin::Draft {
-                Count::add_upload(&mut transaction, file, outset.count.as_ref(), outset.has_root());
+            if snapshot.is_counted && origin != Origin::Draft {
+                Count::add_upload(
+                    &mut transaction,
+                    file,
+                    snapshot.count.as_ref(),
+                    snapshot.has_root(),
+                );
             }
-            let seen = outset.versions();
-            Recent::note(&mut transaction, outset.recent, (file, root.size), origin, attempt);
+            let seen = snapshot.versions();
+            Recent::note(&mut transaction, snapshot.recent, (file, root.size), origin, attempt);
             room.stake();
             match self.commit(transaction).await {
                 Ok(Some(_)) => {
@@ -493,7 +500,7 @@ impl Store {
                 // Whether or not ours landed, the upload can be ordered just before an upload, a
                 // purge or a deletion that has happened since. Writing again would undo that purge.
                 Err(error) if error.kind() == ErrorKind::OutcomeUnknown => {
-                    let Ok((now, _)) = self.outset(file, None::<Key<Pin>>).await else {
+                    let Ok((now, _)) = self.snapshot(file, None::<Key<Pin>>).await else {
                         return Err(error);
                     };
                     if !now.is_deleted && now.versions() == seen {
@@ -511,18 +518,18 @@ impl Store {
         unreachable!("the attempts never run out")
     }
 
-    /// The transaction that gives a file its root on condition of `outset`, that root, and its room
+    /// The transaction that gives a file its root on condition of `snapshot`, that root, and its room
     /// in the quota.
     pub(crate) async fn root_transaction(
         &self,
         secured: &Secured,
         file: FileId,
         origin: Origin,
-        outset: &Outset,
+        snapshot: &RootSnapshot,
     ) -> Result<(Transaction, Root, Reservation)> {
         let FileId { repository, ref sha256 } = file;
         let (key, tombstone) = (Root::key(repository, sha256), Purged::key(repository, sha256));
-        let (seen, Outset { earlier, purged, .. }) = (outset.versions(), outset);
+        let (seen, RootSnapshot { earlier, purged, .. }) = (snapshot.versions(), snapshot);
         let mut room = Reservation::default();
         if earlier.is_none() && origin != Origin::Import && !secured.has_room {
             room = self.reserve(repository, &[(secured.root.size, Some(*sha256))]).await?;

@@ -33,9 +33,9 @@ const LONGEST_OUTAGE: Duration = Duration::from_secs(60);
 
 /// When each cell was first and last found silent, with no answer in between.
 #[derive(Default)]
-pub(crate) struct Silences(Mutex<BTreeMap<Cell, (Instant, Instant)>>);
+pub(crate) struct UnresponsiveCells(Mutex<BTreeMap<Cell, (Instant, Instant)>>);
 
-impl Silences {
+impl UnresponsiveCells {
     fn recent(&self) -> Vec<Cell> {
         let all = self.0.lock();
         let recent = all.iter().filter(|(_, (_, last))| last.elapsed() < REMEMBERED_FOR);

@@ -20,7 +20,7 @@ mod collection;
 mod content;
 pub mod costs;
 mod dice;
-mod falsehood;
+mod fault_profile;
 mod files;
 mod keys;
 mod legacy;
@@ -36,8 +36,8 @@ mod search;
 mod site;
 mod stores;
 mod trace;
-mod weather;
 mod world;
+mod wrong_answers;
 
 pub use overtaking::{
     Rival, failures_that_free_a_name, overtake_every_request, versions_kept_for_a_week,

@@ -16,9 +16,9 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::dice::chance;
+use crate::fault_profile::{Fate, FaultInjector};
 use crate::overtaking::Halt;
 use crate::site::Site;
-use crate::weather::{Fate, Weather};
 use crate::world::World;
 
 /// What the caller learns when it does not get an answer.
@@ -45,7 +45,7 @@ pub(crate) struct Link {
     pub(crate) site: Site,
     /// Once cancelled, nothing more leaves the node or reaches it.
     pub(crate) life: CancellationToken,
-    pub(crate) weather: Arc<Mutex<Weather>>,
+    pub(crate) weather: Arc<Mutex<FaultInjector>>,
     pub(crate) halt: Arc<Halt>,
     frozen_until: Arc<Mutex<Option<Instant>>>,
     cut_off_until: Arc<Mutex<Option<Instant>>>,

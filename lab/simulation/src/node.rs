@@ -15,10 +15,10 @@ use tessera_store::{Store, StoredLayout};
 
 use crate::content::BLOCK_BYTES;
 use crate::dice::{chance, one_of};
+use crate::fault_profile::{FaultInjector, racing_stall};
 use crate::link::Link;
 use crate::overtaking::Halt;
 use crate::site::Site;
-use crate::weather::{Weather, racing_stall};
 use crate::world::{World, at_once};
 
 pub(crate) const TOKEN: &str = "operator";
@@ -76,7 +76,7 @@ impl Node {
     ) {
         tokio::time::sleep(world.climate.rest()).await;
         let link = Link::new(world, name, site.clone(), Arc::default());
-        *link.weather.lock() = Weather::draw();
+        *link.weather.lock() = FaultInjector::draw();
         let visit = async {
             match Self::join_through(link.clone()).await {
                 Ok(node) => operation(&node).await,
@@ -151,7 +151,7 @@ impl Node {
         if self.link.life.is_cancelled() {
             *self = Self::start(self.world(), &self.link.name);
         }
-        *self.link.weather.lock() = Weather::draw();
+        *self.link.weather.lock() = FaultInjector::draw();
         self.link.life.run_until_cancelled(operation(self)).await
     }
 
@@ -161,7 +161,7 @@ impl Node {
             tokio::time::sleep(racing_stall()).await;
         }
         let node = Self::start(world, name);
-        *node.link.weather.lock() = Weather::of_a_race();
+        *node.link.weather.lock() = FaultInjector::of_a_race();
         node.link.life.run_until_cancelled(operation(&node)).await;
     }
 }

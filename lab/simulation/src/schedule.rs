@@ -11,9 +11,9 @@ use futures::future::LocalBoxFuture;
 use tessera_runtime::simulation::{self, Simulation};
 use tokio::runtime::Runtime;
 
-use crate::falsehood::Falsehood;
 use crate::files::{self, Trouble};
 use crate::world::World;
+use crate::wrong_answers::Falsehood;
 use crate::{Promise, Violation, collection, keys, migration};
 
 /// In virtual time. A story that is still going by then is waiting for something that never comes.

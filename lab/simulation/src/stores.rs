@@ -14,8 +14,8 @@ use tessera_metadata::{self as metadata, Partition};
 use tessera_objects::{self as objects, Bucket};
 
 use crate::dice::{below, chance};
-use crate::falsehood::Falsehood;
 use crate::link::{Failure, Kind, Link};
+use crate::wrong_answers::Falsehood;
 
 #[async_trait]
 impl Engine for Link {

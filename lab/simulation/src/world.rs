@@ -15,14 +15,14 @@ use tokio_util::sync::CancellationToken;
 
 use crate::costs::CallLog;
 use crate::dice::one_of;
-use crate::falsehood::Falsehoods;
+use crate::fault_profile::{Fate, FaultProfile};
 use crate::keys::LegacyBucket;
 use crate::legacy::Estate;
 use crate::promises::doubled::Doubled;
 use crate::promises::reachable::Reachable;
 use crate::rot::Rot;
 use crate::trace::Trace;
-use crate::weather::{Climate, Fate};
+use crate::wrong_answers::Falsehoods;
 use crate::{Promise, Violation};
 
 /// A schedule usually makes a few hundred calls.
@@ -41,7 +41,7 @@ pub(crate) struct World {
     pub(crate) migration: OnceLock<tessera_hub_takeover::Settings>,
     /// The metadata as only a checker can see it: at once, and with no faults.
     pub(crate) truth: Metadata,
-    pub(crate) climate: Climate,
+    pub(crate) climate: FaultProfile,
     pub(crate) falsehoods: Falsehoods,
     pub(crate) rot: Rot,
     pub(crate) trace: Trace,
@@ -77,7 +77,7 @@ impl World {
             legacy: Mutex::default(),
             legacy_bucket: Mutex::default(),
             migration: OnceLock::new(),
-            climate: Climate::draw(),
+            climate: FaultProfile::draw(),
             falsehoods: Falsehoods::default(),
             rot: Rot::default(),
             trace: Trace::new(keep_lines),

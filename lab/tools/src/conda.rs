@@ -5,7 +5,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 
-use crate::shelf::{provide, run};
+use crate::cache::{provide, run};
 
 /// The path of the program in the package of the same `name`, which is installed unless it has been.
 pub fn conda_forge(name: &str, version: &str) -> Result<PathBuf> {

@@ -10,7 +10,7 @@ use std::process::Command;
 
 use anyhow::Result;
 
-use crate::shelf::{directory, lock, provide, run};
+use crate::cache::{directory, lock, provide, run};
 
 /// The C library must match the machine's dynamic loader, so the machine's own copy is used.
 const TAKEN_FROM_THE_MACHINE: [&str; 2] = ["libc6_", "libc-bin_"];

@@ -3,16 +3,16 @@
 //! Each tool is fetched on first use into `target/tools`, or `$TESSERA_TOOLS`. Any number of
 //! processes may ask for the same tool at once: one fetches it while the others wait.
 
+mod cache;
 mod conda;
 mod debian;
-mod shelf;
 
 pub mod python;
 pub mod s3;
 
+pub use cache::{directory, provide, run};
 pub use conda::conda_forge;
 pub use debian::{Debian, debian};
-pub use shelf::{directory, provide, run};
 
 /// Git with its large-file extension.
 pub fn git_lfs() -> anyhow::Result<Debian> {

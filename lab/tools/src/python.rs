@@ -6,8 +6,8 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 
+use crate::cache::{provide, run};
 use crate::debian::{Debian, debian};
-use crate::shelf::{provide, run};
 
 /// A release of `huggingface_hub`, with the library that moves its bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

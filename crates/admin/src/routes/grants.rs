@@ -6,7 +6,7 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Account, Error as AccountsError, Grant, Grants, Origin, Token};
 use tessera_catalog::{Repository, RepositoryName};
-use tessera_hub::{Narrowing, NarrowingLog};
+use tessera_hub::{NarrowingLog, Revocation};
 use tessera_runtime::{ErrorKind, Timestamp};
 
 use crate::{Admin, Error, Result};
@@ -128,7 +128,7 @@ async fn change(
     // A backup may have it under an id from before a rename or an undelete.
     let mut next = (!most.is_empty()).then_some(repository.id);
     while let Some(id) = next {
-        let narrowing = Narrowing::Grants { repository: id, most: most.clone() };
+        let narrowing = Revocation::Grants { repository: id, most: most.clone() };
         NarrowingLog(&admin.store).add(&narrowing).await?;
         next = admin.catalog.renamed_from(id).await?;
     }

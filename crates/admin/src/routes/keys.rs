@@ -8,7 +8,7 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Error as AccountsError, Limit, Scope, Token, TokenId};
 use tessera_catalog::RepositoryName;
-use tessera_hub::{Narrowing, NarrowingLog};
+use tessera_hub::{NarrowingLog, Revocation};
 use tessera_runtime::{ErrorKind, Timestamp};
 
 use super::tokens::is_only_the_hubs;
@@ -132,7 +132,7 @@ async fn limit(
     let key = admin.accounts.token(TokenId::of_access_key(&id)?).await?;
     let key = key.ok_or(AccountsError::KeyNotFound(id))?;
     let key = admin.accounts.limit_access_key(key.id(), &limits.scope(&key.user)?).await?;
-    let narrowing = Narrowing::Key { id: key.id(), most: key.scope.clone() };
+    let narrowing = Revocation::Key { id: key.id(), most: key.scope.clone() };
     NarrowingLog(&admin.store).add(&narrowing).await?;
     Ok(Json(key.into()))
 }

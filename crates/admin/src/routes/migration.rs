@@ -9,7 +9,7 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, TokenId, Vouched};
 use tessera_chunking::Sha256;
-use tessera_hub::{Narrowing, NarrowingLog};
+use tessera_hub::{NarrowingLog, Revocation};
 use tessera_hub_takeover::{
     Goal, Migration, Plan, Reason, Remaining, RepositoryStatus, Reread, Salvaged, Selection,
     SetAside, Status, Verification,
@@ -461,7 +461,7 @@ async fn import_tokens(
             admin.accounts.accept_namesake(TokenId::of(token.sha256), &mut vouched).await?;
         }
         admin.accounts.import(token.sha256, &vouched).await?;
-        if let Some(narrowing) = Narrowing::of_import(TokenId::of(token.sha256), vouched) {
+        if let Some(narrowing) = Revocation::of_import(TokenId::of(token.sha256), vouched) {
             NarrowingLog(&admin.store).add(&narrowing).await?;
         }
     }

@@ -5,7 +5,7 @@
 //! has a note, or that the operator has given up, is imported as deleted.
 
 mod fetch;
-mod likeness;
+mod similar_files;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -23,7 +23,7 @@ use tokio::sync::Semaphore;
 
 use self::fetch::Fetched;
 pub(crate) use self::fetch::with_bytes_of;
-use self::likeness::SMALLEST_SAMPLED_BYTES;
+use self::similar_files::SMALLEST_SAMPLED_BYTES;
 use crate::legacy::Legacy;
 use crate::work::Progress;
 use crate::{Error, Obstacle, Result};

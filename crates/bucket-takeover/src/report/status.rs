@@ -10,8 +10,8 @@ use tessera_buckets::{Layout, Portion, Stage as BucketStage};
 use tessera_catalog::RepositoryName;
 use tessera_keyspace::Custody;
 use tessera_migration::{
-    AccountStatus, Blocked, Control, Goal, Orders, Phase, Remaining, RepositoryStatus, Selection,
-    Stage, Status, Tally,
+    AccountStatus, Blocked, Control, Goal, MigrationPhase, Orders, Remaining, RepositoryStatus,
+    Selection, Stage, Status, Tally,
 };
 use tessera_runtime::Timestamp;
 
@@ -69,17 +69,17 @@ impl Reporter {
         }
         let is_closed = buckets.iter().all(|it| it.stage >= BucketStage::Closed);
         let phase = match remaining(&control, &buckets, &Selection::default()) {
-            Remaining::NotStarted => Phase::NotStarted,
-            Remaining::Work | Remaining::Blocked if control.paused => Phase::Paused,
-            Remaining::Work | Remaining::Blocked => Phase::Running,
-            Remaining::Nothing if total.unswitched() > 0 || !is_closed => Phase::Idle,
+            Remaining::NotStarted => MigrationPhase::NotStarted,
+            Remaining::Work | Remaining::Blocked if control.paused => MigrationPhase::Paused,
+            Remaining::Work | Remaining::Blocked => MigrationPhase::Running,
+            Remaining::Nothing if total.unswitched() > 0 || !is_closed => MigrationPhase::Idle,
             Remaining::Nothing if is_released(&self.jobs.metadata, &self.layouts).await? => {
-                Phase::Verified
+                MigrationPhase::Verified
             }
-            Remaining::Nothing => Phase::Switched,
+            Remaining::Nothing => MigrationPhase::Switched,
         };
         let rate = self.rate(total.copied_bytes());
-        let bytes_per_second = if phase == Phase::Running { rate } else { 0 };
+        let bytes_per_second = if phase == MigrationPhase::Running { rate } else { 0 };
         accounts.retain(|name, _| account.is_none_or(|wanted| wanted == *name));
         let accounts =
             accounts.into_iter().map(|(it, tally)| AccountStatus { account: it.into(), tally });

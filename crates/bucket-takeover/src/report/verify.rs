@@ -9,7 +9,7 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_buckets::{Layout, Stage, hold};
 use tessera_metadata::{Key, Record};
-use tessera_migration::bounds::first_lines;
+use tessera_migration::record_limits::first_lines;
 use tessera_migration::{Finding, HOME, Orders, Selection, Verification, Waivable, Waivers};
 use tessera_store::{ColdReader, Store};
 

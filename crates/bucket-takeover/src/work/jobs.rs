@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tessera_buckets::Layout;
 use tessera_jobs::{Lease, has_passed};
 use tessera_metadata::{Key, Metadata, Record};
-use tessera_migration::bounds::first_lines;
+use tessera_migration::record_limits::first_lines;
 use tessera_runtime::{ErrorKind, Timestamp};
 use tessera_store::RepositoryId;
 

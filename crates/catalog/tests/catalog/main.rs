@@ -16,7 +16,7 @@ use bytes::Bytes;
 use tessera_catalog::{Catalog, Change, CommitId, File, Proposal, Repository, Snapshot};
 use tessera_metadata::Metadata;
 use tessera_objects::Objects;
-use tessera_store::{Claim, Origin, RepositoryId, Settings, Store, WriteOptions};
+use tessera_store::{DeclaredFile, Origin, RepositoryId, Settings, Store, WriteOptions};
 
 use crate::watched::Watched;
 
@@ -60,7 +60,7 @@ impl World {
 async fn upload(store: &Store, repository: RepositoryId, text: &str) -> File {
     let content = Bytes::from(text.to_owned());
     let file = File::inline(&content);
-    let claim = Claim { size: file.size, sha256: Some(file.sha256) };
+    let claim = DeclaredFile { size: file.size, sha256: Some(file.sha256) };
     let options = WriteOptions { like: Vec::new(), origin: Origin::User, inline: true };
     let body = futures::stream::iter([Ok::<_, Infallible>(content)]);
     store.write(repository, claim, options, body).await.unwrap();

@@ -10,7 +10,7 @@ use crate::steps::patiently;
 
 impl Check<'_> {
     /// Damage to the engine or to a record is an error, because nothing read afterwards could be
-    /// believed. What the catalog lacks is reported.
+    /// trusted. What the catalog lacks is reported.
     pub(super) async fn all_metadata(&self) -> Result<CheckReport> {
         let (settings, metadata) = (&self.collector.settings, self.metadata());
         let done = self.progress.lock().sound_metadata.clone();

@@ -5,7 +5,7 @@
 //! compares each root with the records of its packs (`roots.rs`). The scrub makes the same two
 //! passes slowly, a partition at a time (`scrub.rs`).
 //!
-//! Both passes believe the metadata, and neither would notice a root that is missing. So a check
+//! Both passes trust the metadata, and neither would notice a root that is missing. So a check
 //! begins with the metadata itself, and follows every ref to its files (`metadata.rs`).
 //!
 //! Invariant: a check that races with uploads and collection reports no false damage. A record is
@@ -35,7 +35,7 @@ use tokio::sync::Semaphore;
 
 pub use self::lost_writes::LostWrites;
 use self::progress::{Progress, Saving, UNSAVED_RECORDS};
-use crate::checkpoint_policy::Effort;
+use crate::checkpoint_policy::ReadCount;
 use crate::run::RECORDS_AT_ONCE;
 use crate::steps::{pack_of, patiently};
 use crate::{Collector, Result};
@@ -139,7 +139,7 @@ struct Check<'a> {
     progress: Mutex<Progress>,
     /// `None` if the progress is not saved.
     saving: tokio::sync::Mutex<Option<Saving>>,
-    effort: Effort,
+    effort: ReadCount,
 }
 
 impl Collector {
@@ -207,7 +207,7 @@ impl<'a> Check<'a> {
             failed_copies: AtomicU64::new(0),
             progress: Mutex::default(),
             saving: None.into(),
-            effort: Effort::new(UNSAVED_RECORDS),
+            effort: ReadCount::new(UNSAVED_RECORDS),
         }
     }
 

@@ -15,7 +15,7 @@ use tessera_http::{Incoming, try_charge};
 use tessera_hub::{Access, Announced, Caller, Draft, EarlierTry, Effect, hold};
 
 use super::detached_commit::finish_commit;
-use super::lines::{Line, Lines};
+use super::ndjson::{Line, Lines};
 use crate::body::JsonBody;
 use crate::compat::client::is_our_client;
 use crate::compat::commit_retries::SeenHead;

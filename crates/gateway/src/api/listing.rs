@@ -10,7 +10,7 @@ use tessera_runtime::ErrorKind;
 use super::card::{CARD, Card};
 use super::json::RepositoryJson;
 use super::paging::Paging;
-use super::unknown::unsupported;
+use super::unsupported_options::unsupported;
 use crate::Shared;
 use crate::error::{Error, Result};
 use crate::request::{Asking, Query};

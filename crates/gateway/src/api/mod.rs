@@ -6,8 +6,8 @@ mod commit;
 mod detached_commit;
 mod identity;
 mod json;
-mod lines;
 mod listing;
+mod ndjson;
 mod objects;
 mod ollama;
 mod paging;
@@ -18,7 +18,7 @@ mod rename;
 mod repositories;
 mod resolve;
 mod storage;
-mod unknown;
+mod unsupported_options;
 
 use axum::Router;
 use axum::routing::{delete, get, post, put};

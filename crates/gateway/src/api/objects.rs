@@ -12,7 +12,7 @@ use tessera_hub::{Error as HubError, RepositoryName, hold};
 use super::json::known_date;
 use super::paging::Paging;
 use super::repositories::{KindJson, kind_of};
-use super::unknown::Unknown;
+use super::unsupported_options::UnsupportedOptions;
 use crate::Shared;
 use crate::audit::Audit;
 use crate::body::JsonBody;
@@ -46,7 +46,7 @@ pub(super) async fn list(
 pub(super) struct Purge {
     deletions: Deletions,
     #[serde(flatten)]
-    unknown: Unknown,
+    unknown: UnsupportedOptions,
 }
 
 /// `rewriteHistory` is not read: commit ids never change, and the files vanish from them all.

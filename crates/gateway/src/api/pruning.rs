@@ -9,7 +9,7 @@ use tessera_catalog::Retention;
 use tessera_hub::{Access, hold};
 use tessera_pruning::{Error as PruningError, Report};
 
-use super::unknown::Unknown;
+use super::unsupported_options::UnsupportedOptions;
 use crate::Shared;
 use crate::audit::Audit;
 use crate::body::JsonBody;
@@ -69,7 +69,7 @@ async fn change_rule(
 struct Squash {
     message: Option<String>,
     #[serde(flatten)]
-    unknown: Unknown,
+    unknown: UnsupportedOptions,
 }
 
 pub(super) async fn squash(

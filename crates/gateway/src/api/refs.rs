@@ -13,7 +13,7 @@ use tessera_hub::{DEFAULT_BRANCH, hold};
 
 use super::json::date;
 use super::paging::Paging;
-use super::unknown::{Unknown, unsupported};
+use super::unsupported_options::{UnsupportedOptions, unsupported};
 use crate::Shared;
 use crate::body::JsonBody;
 use crate::error::Result;
@@ -101,7 +101,7 @@ pub(super) async fn history(
 pub(super) struct NewBranch {
     starting_point: Option<String>,
     #[serde(flatten)]
-    unknown: Unknown,
+    unknown: UnsupportedOptions,
 }
 
 pub(super) async fn create_branch(
@@ -121,7 +121,7 @@ pub(super) struct NewTag {
     tag: String,
     message: Option<String>,
     #[serde(flatten)]
-    unknown: Unknown,
+    unknown: UnsupportedOptions,
 }
 
 pub(super) async fn create_tag(

@@ -9,7 +9,7 @@ use tessera_catalog::Error as CatalogError;
 use tessera_hub::{Access, Caller, Error as HubError, Kind, RepositoryName};
 use tessera_runtime::ErrorKind;
 
-use super::unknown::Unknown;
+use super::unsupported_options::UnsupportedOptions;
 use crate::Shared;
 use crate::audit::Audit;
 use crate::body::JsonBody;
@@ -39,7 +39,7 @@ pub(super) struct Settings {
     visibility: Option<Visibility>,
     xet_enabled: Option<bool>,
     #[serde(flatten)]
-    unknown: Unknown,
+    unknown: UnsupportedOptions,
 }
 
 #[derive(Clone, Copy, PartialEq, Deserialize)]

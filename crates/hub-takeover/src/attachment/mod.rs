@@ -27,8 +27,8 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::attachment::sample::{holds, sample};
-use crate::rights::kept_tokens::KeptTokens;
-use crate::{Cause, Error, Leftovers, MAX_ATTEMPTS, Result};
+use crate::rights::stored_tokens::StoredTokens;
+use crate::{Cause, Error, MAX_ATTEMPTS, OrphanedCopies, Result};
 
 const POLL: Duration = Duration::from_secs(1);
 /// How long a hub at a new address has to show that it is the store's.
@@ -159,7 +159,7 @@ impl Attachment {
         if attached.as_ref().is_some_and(|it| !it.is_detached) {
             return Ok(false);
         }
-        KeptTokens::destroy(&self.metadata).await.map(|()| true)
+        StoredTokens::destroy(&self.metadata).await.map(|()| true)
     }
 
     /// Runs `work` whenever this node may serve, and drops it whenever it may not.
@@ -256,7 +256,7 @@ impl Attachment {
             if self.own.is_some() {
                 return refuse("restart every node without --legacy first");
             }
-            Leftovers { store: &self.store, catalog: &self.catalog }.set_all_aside().await?;
+            OrphanedCopies { store: &self.store, catalog: &self.catalog }.set_all_aside().await?;
             if seen.version.is_some()
                 && !Attached::change(&self.metadata, seen.version, None).await?
             {
@@ -291,10 +291,10 @@ impl Attachment {
     }
 
     /// What is left of a hub that has been given up. `None` if this node has one, or needs one.
-    pub async fn leftovers(&self) -> Result<Option<Leftovers<'_>>> {
+    pub async fn leftovers(&self) -> Result<Option<OrphanedCopies<'_>>> {
         let has_no_hub = self.own.is_none()
             && Seen::read(&self.metadata).await?.attached.is_none_or(|it| it.is_detached);
-        Ok(has_no_hub.then_some(Leftovers { store: &self.store, catalog: &self.catalog }))
+        Ok(has_no_hub.then_some(OrphanedCopies { store: &self.store, catalog: &self.catalog }))
     }
 
     async fn replace(&self, seen: Option<Version>, attached: Attached) -> Result<()> {
@@ -306,7 +306,7 @@ impl Attachment {
 
     /// The name of a copy that is set aside, and may hold the only bytes of its files.
     async fn find_sole_copy(&self) -> Result<Option<RepositoryName>> {
-        let copies = Leftovers { store: &self.store, catalog: &self.catalog }.list().await?;
+        let copies = OrphanedCopies { store: &self.store, catalog: &self.catalog }.list().await?;
         Ok(copies.into_iter().find(|it| it.cause != Cause::Renamed).map(|it| it.repository))
     }
 

@@ -17,12 +17,12 @@ use crate::recover::set_aside::{Former, drop_former, ended};
 use crate::{Cause, Error, Result, SetAside};
 
 /// The copies that a store without a legacy hub still has of that hub's repositories.
-pub struct Leftovers<'a> {
+pub struct OrphanedCopies<'a> {
     pub(crate) store: &'a Store,
     pub(crate) catalog: &'a Catalog,
 }
 
-impl Leftovers<'_> {
+impl OrphanedCopies<'_> {
     /// Frees the name of every repository that has not switched.
     pub(crate) async fn set_all_aside(&self) -> Result<()> {
         let metadata = self.store.metadata();

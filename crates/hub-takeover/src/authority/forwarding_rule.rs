@@ -30,8 +30,8 @@ use tessera_runtime::{ErrorKind, fault};
 use tessera_store::Store;
 use tokio::time::{Instant, sleep};
 
+use crate::authority::full_metadata::Unrecorded;
 use crate::authority::pending_writes::{Note, PendingWrites};
-use crate::authority::unrecorded::Unrecorded;
 use crate::authority::write_log::{LogEntry, WriteLog};
 use crate::import::Occasion;
 use crate::import::refs::RefRecords;

@@ -1,7 +1,7 @@
 //! Who has authority over a repository, and when a forwarded request may be answered.
 
 pub(crate) mod forwarding_rule;
+pub(crate) mod full_metadata;
 pub(crate) mod missed_commits;
 pub(crate) mod pending_writes;
-pub(crate) mod unrecorded;
 pub(crate) mod write_log;

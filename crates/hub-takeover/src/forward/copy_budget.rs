@@ -24,7 +24,7 @@ const MOST_DAYS_SAVED: u64 = 8;
 /// What a byte costs that only repeats another of the same file. Nobody has had to store those.
 const COST_OF_REPEATED_BYTE: u64 = 16;
 
-pub(super) struct Allowances {
+pub(super) struct CopyBudgets {
     daily_bytes: u64,
     /// Only an account that may write has an entry. Each is what was left, and when.
     balances: Mutex<HashMap<Holder, (u64, Instant)>>,
@@ -32,14 +32,14 @@ pub(super) struct Allowances {
 
 /// What has been set aside for one copy. The part that is not sent goes back when this is dropped.
 pub(super) struct Withdrawal {
-    allowances: Arc<Allowances>,
+    allowances: Arc<CopyBudgets>,
     account: Holder,
     cost: u64,
     size: u64,
     sent: u64,
 }
 
-impl Allowances {
+impl CopyBudgets {
     pub(super) fn new(daily_bytes: u64) -> Arc<Self> {
         Arc::new(Self { daily_bytes, balances: Mutex::default() })
     }
@@ -97,13 +97,13 @@ mod tests {
 
     const GB: u64 = 1_000_000_000;
 
-    fn defaults() -> Arc<Allowances> {
-        Allowances::new(tessera_hub::Settings::default().daily_copy_bytes)
+    fn defaults() -> Arc<CopyBudgets> {
+        CopyBudgets::new(tessera_hub::Settings::default().daily_copy_bytes)
     }
 
     /// Whether an account may copy a file, and if so spends what sending `sent` of it costs.
     fn copy(
-        allowances: &Arc<Allowances>,
+        allowances: &Arc<CopyBudgets>,
         name: &str,
         (size, distinct): (u64, u64),
         sent: u64,
@@ -128,7 +128,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn an_account_that_sends_nothing_gets_one_allowance_a_day_however_it_ends_its_copies() {
-        let allowances = Allowances::new(512 << 30);
+        let allowances = CopyBudgets::new(512 << 30);
         let copies =
             |file, sent| (0..1000).filter(|_| copy(&allowances, "mallory", file, sent)).count();
         assert_eq!(copies((1000 * GB, GB), 1000 * GB), 0);

@@ -11,7 +11,7 @@ use tessera_catalog::Repository;
 use tessera_chunking::Hash;
 use tessera_hub::Result;
 use tessera_runtime::phase::inherit;
-use tessera_runtime::{Budget, Charge, Holder, Turns};
+use tessera_runtime::{Budget, Charge, Holder, KeyedMutex};
 use tessera_store::{RepositoryId, StatedFile};
 use tokio::sync::OwnedMutexGuard;
 
@@ -22,7 +22,7 @@ const FILES_LIKE_A_COPY: usize = 4096;
 
 pub(crate) struct DetachedCopies {
     /// A shard is known by its sender and its first file.
-    shards: Turns<(TokenId, RepositoryId, Option<Hash>)>,
+    shards: KeyedMutex<(TokenId, RepositoryId, Option<Hash>)>,
     budget: Budget,
 }
 
@@ -35,7 +35,7 @@ pub(crate) struct DetachedCopy {
 
 impl DetachedCopies {
     pub(super) fn new() -> Arc<Self> {
-        Arc::new(Self { shards: Turns::default(), budget: Budget::new(MAX_COPIES) })
+        Arc::new(Self { shards: KeyedMutex::default(), budget: Budget::new(MAX_COPIES) })
     }
 
     /// Waits until no earlier attempt is busy with this shard.

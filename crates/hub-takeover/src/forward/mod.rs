@@ -9,17 +9,17 @@
 //! legacy hub checks rights in the same step as it answers, and a repository that was made again
 //! behind our back, now private, stays hidden.
 
+mod announced_files;
+mod batch_download;
 mod bytes;
 mod cached;
+mod conditional_commit;
 mod copy_budget;
 mod deadline;
 mod default_branch;
 mod detached_copy;
-mod downloads;
 mod early_copy;
-mod fetches;
 mod folders;
-mod heads;
 mod inline_purges;
 mod last_part;
 mod list_cursor;
@@ -92,9 +92,9 @@ pub(crate) struct Forwarding {
     returns_seen: Arc<Cache<(RepositoryId, Version), Instant>>,
     /// Files that are being sent from the store to the legacy hub.
     copies: Budget,
-    fetches: Arc<fetches::Fetches>,
+    fetches: Arc<announced_files::Fetches>,
     detached_copies: Arc<detached_copy::DetachedCopies>,
-    allowances: Arc<copy_budget::Allowances>,
+    allowances: Arc<copy_budget::CopyBudgets>,
 }
 
 /// One caller's view of one repository on the legacy hub.
@@ -122,9 +122,9 @@ impl Forwarding {
             signer: hub.signer().clone(),
             settings: hub.settings().clone(),
             copies: Budget::new(COPIES_TO_LEGACY),
-            fetches: fetches::Fetches::new().into(),
+            fetches: announced_files::Fetches::new().into(),
             detached_copies: detached_copy::DetachedCopies::new(),
-            allowances: copy_budget::Allowances::new(hub.settings().daily_copy_bytes),
+            allowances: copy_budget::CopyBudgets::new(hub.settings().daily_copy_bytes),
             inline_hashes: Cache::new(CACHED_FILES).into(),
             returns_seen: Cache::new(CACHED_FILES).into(),
             migration,

@@ -3,14 +3,14 @@
 //! A gateway's commits queue in its memory, and the first of them has a place in the branch's record.
 //! So gateways take turns. A turn ends by itself, since its commit may be stuck or its gateway dead.
 //!
-//! This only spares work. Whoever goes out of turn is still held to a `parentCommit` (`heads.rs`).
+//! This only spares work. Whoever goes out of turn is still held to a `parentCommit` (`conditional_commit.rs`).
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tessera_catalog::{BranchQueue, CommitId, Place};
 use tessera_metadata::{Key, Metadata, Result, Transaction};
-use tessera_runtime::{Turns, random};
+use tessera_runtime::{KeyedMutex, random};
 use tessera_store::{RepositoryId, Retired};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
@@ -22,7 +22,7 @@ type Branch = (RepositoryId, String);
 #[derive(Clone)]
 pub(super) struct Queues {
     metadata: Metadata,
-    own: Arc<Turns<Branch>>,
+    own: Arc<KeyedMutex<Branch>>,
 }
 
 /// A time in which no other commit that knows of the queue is sent. Dropping this ends it.

@@ -13,12 +13,12 @@ use std::sync::Arc;
 
 use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use tessera_accounts::{Caller, SealedText};
+use tessera_accounts::{Caller, EncryptedText};
 use tessera_catalog::{
     BlobId, CommitId, DEFAULT_BRANCH, HistoryCursor, RefName, Repository, XetFile, check_path,
 };
 use tessera_chunking::{Hash, Sha256};
-use tessera_hub::upstream::{LISTED_FILE_BYTES, Sighting, if_unrecorded};
+use tessera_hub::upstream::{LISTED_FILE_BYTES, ReadStart, if_unrecorded};
 use tessera_hub::{
     ContentTicket, Error, FileInfo, Info, Item, LogEntry, Page, Resolved, Result, Summary,
     TreeEntry,
@@ -46,8 +46,8 @@ impl Forwarding {
         named: Result<Named<'_>>,
         caller: &Caller,
         (revision, path): (&str, &str),
-        sighting: Sighting,
-    ) -> Result<(Repository, Resolved, SealedText)> {
+        sighting: ReadStart,
+    ) -> Result<(Repository, Resolved, EncryptedText)> {
         let Named { there, resolved: legacy::Resolved { commit, content } } = named?;
         let repository = there.repository.clone();
         let missing = || Error::EntryNotFound { path: path.chars().take(1024).collect(), commit };

@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use quick_cache::sync::Cache;
-use tessera_accounts::{Caller, SealedText, TokenId};
+use tessera_accounts::{Caller, EncryptedText, TokenId};
 use tessera_catalog::RepositoryName;
 use tessera_hub::upstream::Receipt;
 use tessera_legacy::Object;
@@ -41,7 +41,7 @@ impl Forwarding {
         &self,
         caller: &Caller,
         (file, size): (FileId, Option<u64>),
-        legacy_url: SealedText,
+        legacy_url: EncryptedText,
     ) -> String {
         let Self { migration, receipts, .. } = self;
         let (token, at) = (caller.token_id(), Timestamp::now());
@@ -64,7 +64,7 @@ impl Forwarding {
         token: TokenId,
         shown: Option<&Receipt>,
         file: FileId,
-    ) -> Option<(u64, SealedText)> {
+    ) -> Option<(u64, EncryptedText)> {
         let Self { migration, sizes, receipts, .. } = self;
         let memory = match token {
             TokenId::ANONYMOUS => ANONYMOUS_MEMORY.min(migration.token_lifetime()),
@@ -77,9 +77,9 @@ impl Forwarding {
 
     /// The URL that the legacy hub has just given for a file. It is encrypted, because it would go
     /// on working after the file was purged.
-    pub(crate) fn seal_legacy_url(&self, name: &RepositoryName, object: Object) -> SealedText {
+    pub(crate) fn seal_legacy_url(&self, name: &RepositoryName, object: Object) -> EncryptedText {
         let url = self.migration.legacy().known_url(name, object.sha256);
         url.filter(|url| url.len() <= MAX_URL_BYTES && object.size <= MAX_FILE_BYTES_WITH_URL)
-            .map_or_else(SealedText::default, |url| self.signer.seal_text(&url))
+            .map_or_else(EncryptedText::default, |url| self.signer.seal_text(&url))
     }
 }

@@ -4,16 +4,16 @@ use std::future::ready;
 use std::ops::Range;
 
 use async_trait::async_trait;
-use tessera_accounts::{Access, Caller, SealedText, TokenId};
+use tessera_accounts::{Access, Caller, EncryptedText, TokenId};
 use tessera_catalog::{Alias, BlobId, CommitId, RefName, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_hub::upstream::{
-    Body, Files, Names, Permit, Reads, Receipt, Request, Rights, ShardCopy, Sighting, UploadBody,
+    Body, Files, Names, Permit, ReadStart, Reads, Receipt, Request, Rights, ShardCopy, UploadBody,
     Upstream, Write, Writes,
 };
 use tessera_hub::{
-    ContentTicket, Draft, FileInfo, Filter, Hub, Info, Intent, LfsFile, LogEntry, Object, Page,
-    Resolved, Result, Summary, TreeEntry,
+    ContentTicket, Draft, FileInfo, Filter, Hub, Info, LfsFile, LogEntry, Object, Page,
+    RequestedAccess, Resolved, Result, Summary, TreeEntry,
 };
 use tessera_legacy as legacy;
 use tessera_store::{FileId, RepositoryId, StatedFile};
@@ -30,7 +30,7 @@ impl Rights for Forwarding {
     async fn authenticate(
         &self,
         secret: &str,
-        intent: Option<Intent<'_>>,
+        intent: Option<RequestedAccess<'_>>,
     ) -> Result<Option<Caller>> {
         Ok(self.migration.rights.authenticate(secret, intent).await?)
     }
@@ -155,7 +155,7 @@ impl Reads for Forwarding {
         &self,
         request: Request<'_>,
         place: (&str, &str),
-        sighting: Sighting,
+        sighting: ReadStart,
     ) -> Result<Option<(Repository, Resolved)>> {
         let caller = request.caller;
         let question = |there| There::resolve(there, place.0, place.1);
@@ -315,7 +315,7 @@ impl Files for Forwarding {
         self.rootless_sizes(repository, files).await
     }
 
-    fn seal_url(&self, name: &RepositoryName, object: Object) -> SealedText {
+    fn seal_url(&self, name: &RepositoryName, object: Object) -> EncryptedText {
         self.seal_legacy_url(name, object)
     }
 
@@ -328,7 +328,7 @@ impl Files for Forwarding {
         token: TokenId,
         shown: Option<&Receipt>,
         file: FileId,
-    ) -> Option<(u64, SealedText)> {
+    ) -> Option<(u64, EncryptedText)> {
         self.already_given(token, shown, file)
     }
 

@@ -21,7 +21,7 @@ use tessera_chunking::Sha256;
 use tessera_hub::{Error, Object, Result, hold};
 use tessera_legacy::{self as legacy, Body};
 use tessera_runtime::{Holder, fault};
-use tessera_store::{Claim, RepositoryId, Root, WriteOptions};
+use tessera_store::{DeclaredFile, RepositoryId, Root, WriteOptions};
 
 use super::early_copy::hold_last_piece;
 use super::{Forwarding, not_the_users_fault};
@@ -114,7 +114,7 @@ impl Forwarding {
                 }
                 Some((piece, (body, tee)))
             });
-            let claim = Claim { size, sha256: Some(sha256) };
+            let claim = DeclaredFile { size, sha256: Some(sha256) };
             self.store.write(repository.id, claim, WriteOptions::default(), body).await?;
             self.note_received(repository.id, size);
             fault::gate("upload-between-stores").await;

@@ -51,11 +51,11 @@ pub struct Call {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Claim {
+struct ImportLease {
     url: String,
 }
 
-impl Record for Claim {
+impl Record for ImportLease {
     const TABLE: &'static str = "migration-reading";
 }
 
@@ -114,7 +114,7 @@ impl Claims<'_> {
             self.copier.store.require_alive(&mut transaction, self.file.repository);
             transaction.require(&root_key, root.map(|root| root.version));
             transaction.require(&key, None);
-            transaction.put(&key, &Claim { url });
+            transaction.put(&key, &ImportLease { url });
             if metadata.commit(transaction).await?.is_committed() {
                 return Ok(Owner::Us);
             }
@@ -161,10 +161,10 @@ impl Claims<'_> {
 
     /// Drops the claims that dead nodes have left in a repository which has switched or gone.
     pub(crate) async fn forget_all(copier: &FileCopier, repository: RepositoryId) {
-        copier.metadata.delete_all(repository.key::<Claim>()).await.ok();
+        copier.metadata.delete_all(repository.key::<ImportLease>()).await.ok();
     }
 
-    fn key(&self) -> Key<Claim> {
+    fn key(&self) -> Key<ImportLease> {
         self.file.repository.key().with(self.file.sha256.as_bytes())
     }
 }

@@ -9,7 +9,9 @@ use tessera_chunking::Sha256;
 use tessera_legacy::{self as legacy, Absent, LegacyHub};
 use tessera_reading::Reserved;
 use tessera_runtime::fault;
-use tessera_store::{self as store, Claim, FileId, Origin, RepositoryId, Root, WriteOptions};
+use tessera_store::{
+    self as store, DeclaredFile, FileId, Origin, RepositoryId, Root, WriteOptions,
+};
 
 use super::{
     Cause, Claims, Course, FileCopy, Owner, REQUESTS_AT_ONCE, RepositoryImporter, Strand, Wanted,
@@ -181,7 +183,7 @@ impl RepositoryImporter {
             return Err(bad("the legacy hub's bytes do not have the blob id that it lists"));
         }
         let options = WriteOptions { like: Vec::new(), origin: Origin::Import, inline: true };
-        let claim = Claim { size: file.size, sha256: Some(file.sha256) };
+        let claim = DeclaredFile { size: file.size, sha256: Some(file.sha256) };
         let body = stream::iter([Ok::<_, Error>(content)]);
         match self.store.write(repository.id, claim, options, body).await {
             Ok(_) | Err(store::Error::Purged { .. }) => Ok(file),

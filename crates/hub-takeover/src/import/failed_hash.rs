@@ -1,9 +1,9 @@
 //! Remembers which of the legacy hub's files were seen to have the wrong bytes.
 //!
 //! Gateways relay no unchecked range of a file with this mark. It goes when a reading passes, and
-//! leaves [`Spoiled`] behind.
+//! leaves [`CorruptPartial`] behind.
 
-use tessera_catalog::Spoiled;
+use tessera_catalog::CorruptPartial;
 use tessera_hub::upstream::FailedHash;
 use tessera_metadata::Transaction;
 use tessera_store::{FileId, RepositoryId};
@@ -17,7 +17,7 @@ impl FileCopier {
     pub(crate) async fn note_hash(&self, file: FileId, was_right: bool) -> Result<()> {
         let key = FailedHash::key(file.repository, file.sha256);
         let mut transaction = Transaction::new(key.partition());
-        transaction.put(&Spoiled::key(file), &Spoiled);
+        transaction.put(&CorruptPartial::key(file), &CorruptPartial);
         match was_right {
             true => transaction.delete(&key),
             false => transaction.put(&key, &FailedHash),

@@ -9,15 +9,15 @@
 
 mod ancestry;
 mod claims;
-mod conventions;
 mod copy;
 mod correction;
 pub(crate) mod failed_hash;
 mod file_copy;
 mod history;
 mod linearized_merges;
-mod order;
+mod merge_repair;
 mod oversized;
+mod ref_defaults;
 pub(crate) mod refs;
 mod short_ids;
 mod strand;
@@ -46,12 +46,12 @@ use tessera_store::{Purged, RepositoryId, Root};
 
 pub(crate) use claims::{CLAIMING, Claims, Owner};
 pub use claims::{Call, OtherNodes};
-pub(crate) use conventions::{keep_conventions, keep_missing_conventions};
 pub(crate) use copy::IfRooted;
 pub(crate) use correction::correct_refs;
 pub(crate) use file_copy::{Cause, FileCopier, FileCopy, LegacyFile, PULL_IMPORTS, stores_pulls};
-pub(crate) use order::correct_order;
+pub(crate) use merge_repair::correct_order;
 pub(crate) use oversized::{is_too_long, long_path};
+pub(crate) use ref_defaults::{keep_conventions, keep_missing_conventions};
 pub(crate) use strand::{Course, Strand, StrandId, Wanted};
 
 use crate::work::Task;

@@ -4,7 +4,7 @@
 
 use tessera_catalog::{CommitId, Run};
 use tessera_legacy::{self as legacy, Files};
-use tessera_migration::bounds::{COMMIT_BYTES, PATH_BYTES, PHRASE_BYTES, shortened};
+use tessera_migration::record_limits::{COMMIT_BYTES, PATH_BYTES, PHRASE_BYTES, shortened};
 
 use super::ancestry::Lineage;
 use crate::{Obstacle, Reason};

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tessera_chunking::{Sha256, Sha256Hasher};
 use tessera_legacy::{Object, StoredObject};
 use tessera_metadata::{Key, Record};
-use tessera_migration::bounds::{PHRASE_BYTES, shortened};
+use tessera_migration::record_limits::{PHRASE_BYTES, shortened};
 use tessera_store::RepositoryId;
 
 /// A longer run of versions is cut, so that it too can be shared out. A cut costs at most one

@@ -6,7 +6,7 @@
 //!
 //! Invariant (kept): no request is answered for a legacy repository that has no record, and a
 //! record comes with a job. So the migration cannot end without one that anybody has been told of.
-//! Only a read is, while there is no room for the record (`authority/unrecorded.rs`).
+//! Only a read is, while there is no room for the record (`authority/full_metadata.rs`).
 
 use std::time::Duration;
 

@@ -22,7 +22,7 @@ use tokio::time::{Instant, timeout};
 
 use super::NameRecords;
 use crate::attachment::turned_off::CLAIM_TIMEOUT;
-use crate::names::seen::{Sighting, Sightings};
+use crate::names::seen::{SeenRepositories, SeenRepository};
 use crate::{Error, MAX_ATTEMPTS, Obstacle, Reason, Result};
 
 /// A hub that gave no answer is not asked again for this long, so that a missing name is not slow.
@@ -33,7 +33,7 @@ const CHECKED_AT_ONCE: usize = 8;
 pub(crate) struct Aliases {
     catalog: Catalog,
     legacy: Arc<dyn LegacyHub>,
-    sightings: Sightings,
+    sightings: SeenRepositories,
     /// Only a yes is remembered, because one false "not found" would otherwise cost every later
     /// repository its other spellings.
     hub_ignores_case: AtomicBool,
@@ -41,7 +41,11 @@ pub(crate) struct Aliases {
 }
 
 impl Aliases {
-    pub(crate) fn new(catalog: Catalog, legacy: Arc<dyn LegacyHub>, sightings: Sightings) -> Self {
+    pub(crate) fn new(
+        catalog: Catalog,
+        legacy: Arc<dyn LegacyHub>,
+        sightings: SeenRepositories,
+    ) -> Self {
         Self {
             catalog,
             legacy,
@@ -68,7 +72,7 @@ impl Aliases {
             let seen_since_start = started || seen.latest().is_some_and(|it| it.seen_since_start);
             let theirs = self.legacy.moved_to(name).await?;
             if let Some(theirs) = theirs.as_ref().filter(|_| started) {
-                self.sightings.note(vec![Sighting::of(theirs)]).await?;
+                self.sightings.note(vec![SeenRepository::of(theirs)]).await?;
             }
             let alias = theirs.map(|it| Alias { seen_since_start, ..alias_to(it.name, it.id) });
             let (case, new) = match (&alias, seen.latest()) {

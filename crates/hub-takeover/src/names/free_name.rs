@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use super::NameRecords;
 use crate::names::recent_lists::List;
-use crate::names::seen::Sighting;
+use crate::names::seen::SeenRepository;
 use crate::verify::{is_holders, trial_order};
 use crate::{Cause, Error, Obstacle, Reason, Result};
 
@@ -101,7 +101,7 @@ impl NameRecords {
     ) -> Result<Option<String>> {
         match self.legacy.revision(creator, name, "main").await {
             Ok(theirs) => {
-                self.sightings.note(vec![Sighting::of(&theirs)]).await?;
+                self.sightings.note(vec![SeenRepository::of(&theirs)]).await?;
                 Ok(Some(theirs.id))
             }
             Err(error) if error.absent() == Some(Absent::Revision) => Ok(Some(String::new())),

@@ -14,7 +14,7 @@ use tessera_runtime::ErrorKind;
 
 use crate::Result;
 use crate::names::lookups::Lookups;
-use crate::names::seen::Sighting;
+use crate::names::seen::SeenRepository;
 
 /// A busy hub may never give the same listing twice, so the passes are limited.
 const MAX_PASSES: usize = 4;
@@ -55,7 +55,7 @@ impl WholeListing {
     async fn add_spaces(&mut self, lookups: &Lookups, digest: &mut Digest) -> Result<()> {
         let mut cursor = None;
         while let Some(page) = lookups.legacy.spaces(cursor).await? {
-            let sightings = page.items.iter().cloned().map(Sighting::Unservable);
+            let sightings = page.items.iter().cloned().map(SeenRepository::Unservable);
             lookups.sightings.note(sightings.collect()).await?;
             page.items.iter().for_each(|name| digest.add(name));
             self.spaces.get_or_insert_default().extend(page.items);

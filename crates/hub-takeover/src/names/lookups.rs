@@ -10,13 +10,13 @@ use tessera_legacy::{Absent, Credential, LegacyHub, Listed, all_pages};
 use tessera_migration::Orders;
 
 use crate::attachment::preflight::{names_among, unfit};
-use crate::names::seen::Sightings;
+use crate::names::seen::SeenRepositories;
 use crate::{Error, Result};
 
 /// Asks the legacy hub what it has, and changes no record of a name.
 pub(crate) struct Lookups {
     pub(crate) legacy: Arc<dyn LegacyHub>,
-    pub(crate) sightings: Sightings,
+    pub(crate) sightings: SeenRepositories,
     pub(crate) orders: Arc<Orders>,
 }
 

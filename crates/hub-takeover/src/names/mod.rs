@@ -30,13 +30,13 @@ use crate::import::RepositoryImporter;
 use crate::names::aliases::Aliases;
 use crate::names::lookups::Lookups;
 use crate::names::recent_lists::RecentLists;
-use crate::names::seen::Sightings;
+use crate::names::seen::SeenRepositories;
 use crate::purge::Tombstones;
 use crate::recover::deleted_or_lost::Neighbours;
 use crate::recover::previous_incarnations::PreviousIncarnations;
 use crate::report::metrics::Metrics;
-use crate::switch::pinned_commits::PinnedCommits;
 use crate::switch::progress::ProgressRecords;
+use crate::switch::requested_commits::RequestedCommits;
 use crate::verify::operator_token::OperatorToken;
 use crate::work::queue::Queue;
 
@@ -49,7 +49,7 @@ pub(crate) struct NameRecords {
     pub(crate) aliases: Arc<Aliases>,
     pub(crate) neighbours: Arc<Neighbours>,
     pub(crate) recent_lists: RecentLists,
-    pub(crate) sightings: Sightings,
+    pub(crate) sightings: SeenRepositories,
     pub(crate) settings: Settings,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) orders: Arc<Orders>,
@@ -65,6 +65,6 @@ pub(crate) struct NameRecords {
     pub(crate) operator_token: Arc<OperatorToken>,
     pub(crate) importer: Arc<RepositoryImporter>,
     pub(crate) write_log: Arc<WriteLog>,
-    pub(crate) pinned_commits: Arc<PinnedCommits>,
+    pub(crate) pinned_commits: Arc<RequestedCommits>,
     pub(crate) tombstones: Arc<Tombstones>,
 }

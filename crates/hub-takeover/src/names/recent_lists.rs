@@ -15,7 +15,7 @@ use tessera_legacy::{LegacyHub, Listed, Result};
 use tessera_runtime::phase::{Phase, timed};
 use tokio::time::{Instant, sleep_until};
 
-use crate::names::seen::Sightings;
+use crate::names::seen::SeenRepositories;
 
 const CACHED_LISTS: usize = 256;
 /// A list that held anything is not read again sooner than this.
@@ -36,7 +36,7 @@ pub(crate) struct List {
 
 pub(crate) struct RecentLists {
     legacy: Arc<dyn LegacyHub>,
-    sightings: Sightings,
+    sightings: SeenRepositories,
     lifetime: Duration,
     /// The last reading of each, which may still be in progress.
     readings: Mutex<Cache<Subject, Reading>>,
@@ -45,7 +45,7 @@ pub(crate) struct RecentLists {
 impl RecentLists {
     pub(crate) fn new(
         legacy: Arc<dyn LegacyHub>,
-        sightings: Sightings,
+        sightings: SeenRepositories,
         lifetime: Duration,
     ) -> Self {
         Self { legacy, sightings, lifetime, readings: Mutex::new(Cache::new(CACHED_LISTS)) }
@@ -101,7 +101,7 @@ impl RecentLists {
 
 async fn read(
     legacy: Arc<dyn LegacyHub>,
-    sightings: Sightings,
+    sightings: SeenRepositories,
     (kind, owner): Subject,
     not_before: Option<Instant>,
 ) -> Result<Arc<List>> {

@@ -23,7 +23,7 @@ const NOTED_AT_ONCE: usize = 200;
 
 /// Something that the hub has shown. They all lie in one partition, so that a page needs few writes.
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Sighting {
+pub(crate) enum SeenRepository {
     Repository {
         name: RepositoryName,
         legacy_id: String,
@@ -32,12 +32,12 @@ pub(crate) enum Sighting {
     Unservable(String),
 }
 
-impl Record for Sighting {
+impl Record for SeenRepository {
     const TABLE: &'static str = "migration-sighting";
     const REPEATABLE: bool = true;
 }
 
-impl Sighting {
+impl SeenRepository {
     pub(crate) fn of(theirs: &legacy::Repository) -> Self {
         Self::Repository { name: theirs.name.clone(), legacy_id: theirs.id.clone() }
     }
@@ -48,7 +48,7 @@ impl Sighting {
     }
 }
 
-fn key_of(identity: &str) -> Key<Sighting> {
+fn key_of(identity: &str) -> Key<SeenRepository> {
     Key::new(HOME).with(Sha256::of(identity.as_bytes()).as_bytes())
 }
 
@@ -59,12 +59,12 @@ fn bears_witness(record: &RepositoryRecord, legacy_id: &str) -> bool {
 }
 
 #[derive(Clone)]
-pub(crate) struct Sightings {
+pub(crate) struct SeenRepositories {
     metadata: Metadata,
     catalog: Catalog,
 }
 
-impl Sightings {
+impl SeenRepositories {
     pub(crate) fn new(metadata: Metadata, catalog: Catalog) -> Self {
         Self { metadata, catalog }
     }
@@ -72,14 +72,14 @@ impl Sightings {
     /// Notes a page that the hub was asked for after the start.
     pub(crate) async fn note_listed(&self, page: &[Listed]) -> Result<()> {
         let sightings = page.iter().map(|listed| match listed {
-            Listed::Repository(theirs) => Sighting::of(theirs),
-            Listed::Misnamed(name) => Sighting::Unservable(name.clone()),
+            Listed::Repository(theirs) => SeenRepository::of(theirs),
+            Listed::Misnamed(name) => SeenRepository::Unservable(name.clone()),
         });
         self.note(sightings.collect()).await
     }
 
     /// Notes what the hub has shown in answer to a request from after the start.
-    pub(crate) async fn note(&self, sightings: Vec<Sighting>) -> Result<()> {
+    pub(crate) async fn note(&self, sightings: Vec<SeenRepository>) -> Result<()> {
         for batch in self.news_among(sightings).await?.chunks(NOTED_AT_ONCE) {
             let mut transaction = Transaction::new(HOME);
             batch.iter().for_each(|sighting| transaction.put(&sighting.key(), sighting));
@@ -93,29 +93,29 @@ impl Sightings {
     }
 
     /// Those of which nothing is on record yet.
-    async fn news_among(&self, mut sightings: Vec<Sighting>) -> Result<Vec<Sighting>> {
+    async fn news_among(&self, mut sightings: Vec<SeenRepository>) -> Result<Vec<SeenRepository>> {
         let names = sightings.iter().filter_map(|sighting| match sighting {
-            Sighting::Repository { name, .. } => Some(self.catalog.name_key(name)),
-            Sighting::Unservable(_) => None,
+            SeenRepository::Repository { name, .. } => Some(self.catalog.name_key(name)),
+            SeenRepository::Unservable(_) => None,
         });
         let mut records = self.metadata.get_many(&Vec::from_iter(names)).await?.into_iter();
         sightings.retain(|sighting| match sighting {
-            Sighting::Repository { legacy_id, .. } => {
+            SeenRepository::Repository { legacy_id, .. } => {
                 !records.next().flatten().is_some_and(|it| bears_witness(&it.value, legacy_id))
             }
-            Sighting::Unservable(_) => true,
+            SeenRepository::Unservable(_) => true,
         });
         // A page that was read while the list moved may have one twice.
         sightings.sort_by_cached_key(|sighting| sighting.key().suffix().to_vec());
         sightings.dedup_by_key(|sighting| sighting.key().suffix().to_vec());
-        let keys = Vec::from_iter(sightings.iter().map(Sighting::key));
+        let keys = Vec::from_iter(sightings.iter().map(SeenRepository::key));
         let mut noted = self.metadata.get_many(&keys).await?.into_iter();
         sightings.retain(|_| noted.next().flatten().is_none());
         Ok(sightings)
     }
 
-    pub(crate) async fn all(&self) -> Result<Vec<Sighting>> {
-        let all = self.metadata.scan_all(Key::<Sighting>::new(HOME));
+    pub(crate) async fn all(&self) -> Result<Vec<SeenRepository>> {
+        let all = self.metadata.scan_all(Key::<SeenRepository>::new(HOME));
         Ok(all.map_ok(|(_, found)| found.value).try_collect().await?)
     }
 
@@ -160,7 +160,7 @@ impl Lookups {
         let mut probe = self.legacy.probe(secret, owner, also).await?;
         let listed = std::mem::take(&mut probe.listed);
         if is_started {
-            self.sightings.note(listed.iter().map(Sighting::of).collect()).await?;
+            self.sightings.note(listed.iter().map(SeenRepository::of).collect()).await?;
         }
         Ok(probe)
     }
@@ -168,6 +168,6 @@ impl Lookups {
     /// Whether the hub has a repository under a name that has switched, and so cannot adopt it.
     pub(crate) async fn is_name_taken_there(&self, name: &RepositoryName) -> Result<bool> {
         let Some(theirs) = self.incarnation_there(name).await? else { return Ok(false) };
-        self.sightings.note(vec![Sighting::of(&theirs)]).await.map(|()| true)
+        self.sightings.note(vec![SeenRepository::of(&theirs)]).await.map(|()| true)
     }
 }

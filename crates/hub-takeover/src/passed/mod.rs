@@ -37,7 +37,7 @@ use crate::{Error, Result};
 const MAX_RENAMES: usize = 8;
 
 /// Keeps the promises for passed requests.
-pub struct Passing {
+pub struct ProxyRules {
     pub(crate) metadata: Metadata,
     pub(crate) store: Store,
     pub(crate) catalog: Catalog,
@@ -53,7 +53,7 @@ pub struct Passing {
     pub(crate) withheld: Withheld,
 }
 
-impl Passing {
+impl ProxyRules {
     /// Whether anything may be passed on. Once `verify` has released the hub, nothing would notice a
     /// write to it. And an older worker would switch a repository without asking who uses git.
     pub async fn is_open(&self) -> Result<bool> {

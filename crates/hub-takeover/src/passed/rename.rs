@@ -8,7 +8,7 @@ use tessera_catalog::{Error as CatalogError, Repository, RepositoryName};
 use tessera_migration::is_switched;
 use tessera_runtime::fault;
 
-use super::{PassedWrite, Passing};
+use super::{PassedWrite, ProxyRules};
 use crate::authority::forwarding_rule::patiently;
 use crate::authority::pending_writes::Note;
 use crate::{Cause, Error, Result};
@@ -21,7 +21,7 @@ pub struct Renaming {
     note: Option<Note>,
 }
 
-impl Passing {
+impl ProxyRules {
     /// To be called before a rename is sent. `None` if the repository is no longer the legacy hub's.
     ///
     /// To `reserve` the new name leaves a record of it, so that is only for a sender who is known to

@@ -13,7 +13,7 @@ use tessera_metadata::{Key, Metadata, Record};
 use tessera_migration::{HOME, LegacyOnlyUsage, Use, is_legacy};
 use tessera_runtime::{ErrorKind, Timestamp};
 
-use super::Passing;
+use super::ProxyRules;
 use crate::{CACHED_ITEMS, Obstacle, Reason, Result};
 
 /// A node records each use again after this long, so that the operator sees what has fallen out of use.
@@ -124,7 +124,7 @@ fn git_key(of: &Repository) -> Key<GitUse> {
     Key::new(HOME).with(of.authority.legacy_id().unwrap_or_default())
 }
 
-impl Passing {
+impl ProxyRules {
     /// Notes that the hub has answered git for this repository. Call it before [`Self::still_counts`].
     pub async fn note_git(&self, of: &Repository) -> Result<()> {
         let mark = GitUse { name: of.name.clone(), last: Timestamp::now() };

@@ -18,7 +18,7 @@ use tessera_migration::HOME;
 use tessera_store::{Blocked, Purged, RepositoryId};
 use tokio::time::timeout;
 
-use super::Passing;
+use super::ProxyRules;
 use crate::{CACHED_ITEMS, Error, Result};
 
 /// A longer search is continued by the next request.
@@ -110,7 +110,7 @@ impl Withheld {
     }
 }
 
-impl Passing {
+impl ProxyRules {
     /// Whether the repository has a file that may not be served, in any commit that a ref reaches.
     pub async fn withholds(&self, of: &Repository, content: Content) -> Result<bool> {
         let blocked = self.metadata.scan_all(Key::<Blocked>::new(of.id.partition()));

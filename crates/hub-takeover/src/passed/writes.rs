@@ -5,7 +5,7 @@
 //! switch has yet to list the refs, and will hold that listing against the record (`models/passed.pml`).
 //!
 //! A forced push is recorded as the ref's deletion and creation, and only once it is known to be one. To
-//! record every push so beforehand would excuse a stale listing. If the gateway dies in between, the ref
+//! record every push so beforehand would justify a stale listing. If the gateway dies in between, the ref
 //! has gone backwards unexplained, and the switch waits for the operator.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,7 +17,7 @@ use tessera_migration::{is_legacy, is_switched};
 use tessera_runtime::fault;
 use tessera_store::Purged;
 
-use super::Passing;
+use super::ProxyRules;
 use crate::authority::forwarding_rule::patiently;
 use crate::authority::pending_writes::Note;
 use crate::{Error, Result};
@@ -37,7 +37,7 @@ pub struct RefMove {
 
 type Refs = BTreeMap<RefName, CommitId>;
 
-/// A write that the switch waits for. End it with one of the methods of [`Passing`] that take it.
+/// A write that the switch waits for. End it with one of the methods of [`ProxyRules`] that take it.
 #[must_use]
 pub struct PassedWrite {
     pub(super) to: Repository,
@@ -49,7 +49,7 @@ pub struct PassedWrite {
     refs: Refs,
 }
 
-impl Passing {
+impl ProxyRules {
     /// To be called before a push is sent. `None` if the repository is no longer the legacy hub's.
     pub async fn begin_push(&self, to: &Repository) -> Result<Option<PassedWrite>> {
         loop {
@@ -152,7 +152,7 @@ impl Passing {
         Ok(self.lookups.legacy_refs(&of.name).await?.into_iter().collect())
     }
 
-    /// Leaves out the moves that only a listing shows, since a stale one must not excuse a later one.
+    /// Leaves out the moves that only a listing shows, since a stale one must not justify a later one.
     /// A branch is asked about in a way that no replica answers, and a tag by a second route.
     async fn confirmed(&self, of: &Repository, moves: Vec<RefMove>) -> Result<Vec<RefMove>> {
         let (checks, mut confirmed) = (&self.ref_checks, Vec::new());

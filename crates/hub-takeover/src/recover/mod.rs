@@ -21,19 +21,19 @@ use crate::import::refs::RefRecords;
 use crate::names::NameRecords;
 use crate::names::aliases::Aliases;
 use crate::names::lookups::Lookups;
-use crate::names::seen::Sightings;
+use crate::names::seen::SeenRepositories;
 use crate::recover::previous_incarnations::PreviousIncarnations;
 use crate::rights::TokenRights;
 use crate::switch::progress::ProgressRecords;
 use crate::work::queue::Queue;
 
 /// Makes live repositories of copies that were set aside, or hidden by a new repository.
-pub(crate) struct Rescue {
+pub(crate) struct Recoverer {
     pub(crate) metadata: Metadata,
     pub(crate) store: Store,
     pub(crate) catalog: Catalog,
     pub(crate) aliases: Arc<Aliases>,
-    pub(crate) sightings: Sightings,
+    pub(crate) sightings: SeenRepositories,
     pub(crate) queue: Arc<Queue>,
     pub(crate) progress: Arc<ProgressRecords>,
     pub(crate) ref_records: Arc<RefRecords>,

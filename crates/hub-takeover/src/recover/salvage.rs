@@ -27,7 +27,7 @@ use tessera_metadata::{FormatLevel, Key, Record, Versioned};
 use tessera_runtime::{Timestamp, fault};
 use tessera_store::{RepositoryId, Store};
 
-use super::Rescue;
+use super::Recoverer;
 use crate::import::{Strand, Wanted};
 use crate::purge::index::PurgeIndex;
 use crate::refs::listing_check::label;
@@ -80,7 +80,7 @@ pub(crate) async fn legacy_id_of(store: &Store, repository: &Repository) -> Resu
     Ok(origin.map(|it| it.value.legacy_id))
 }
 
-impl Rescue {
+impl Recoverer {
     /// Gives a copy that is set aside its name, as a repository that the legacy hub has no say over.
     /// Unless `accept_loss` is set, it fails if the copy is, or may be, incomplete.
     pub(crate) async fn salvage(

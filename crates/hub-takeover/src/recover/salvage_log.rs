@@ -5,7 +5,7 @@
 //! recorded one. One of the two always sees the other (`rights/name_conflicts.rs`).
 //!
 //! The token's record says that this second look is owed. If the examination dies, the token's trials
-//! make up for it, and until those have ended it has no rights in what is made here (`rights/late_trials.rs`).
+//! make up for it, and until those have ended it has no rights in what is made here (`rights/late_access_probes.rs`).
 
 use futures::TryStreamExt;
 use futures::future::try_join_all;

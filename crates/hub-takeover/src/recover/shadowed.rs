@@ -19,7 +19,7 @@ use tessera_metadata::{FormatLevel, Key, Record, Transaction};
 use tessera_migration::is_switched;
 use tessera_store::{RepositoryId, Retired};
 
-use super::Rescue;
+use super::Recoverer;
 use crate::keys::epoch;
 use crate::purge::index::{PurgeIndex, by_legacy_id};
 use crate::{Error, Obstacle, Reason, Result};
@@ -55,7 +55,7 @@ pub(crate) fn shadowed(name: &RepositoryName) -> Obstacle {
     Obstacle::new(Reason::Shadowed, detail)
 }
 
-impl Rescue {
+impl Recoverer {
     /// The legacy hub's repository of this name. Fails unless it is shadowed, and can be recovered.
     pub(crate) async fn find_shadowed(&self, name: &RepositoryName) -> Result<legacy::Repository> {
         self.metadata.require_format(FormatLevel::TWO).await?;

@@ -2,7 +2,7 @@
 
 use futures::TryStreamExt;
 use tessera_catalog::{Error as CatalogError, RepositoryName};
-use tessera_migration::{Phase, Remaining, RepositoryStatus, Stage, Status};
+use tessera_migration::{MigrationPhase, Remaining, RepositoryStatus, Stage, Status};
 
 use super::Reporter;
 use super::census::Facts;
@@ -21,18 +21,18 @@ impl Reporter {
         let only_there = self.uses.list(is_wanted).await?;
         let total = census.total;
         let phase = match remaining {
-            Remaining::NotStarted => Phase::NotStarted,
-            Remaining::Work | Remaining::Blocked if control.paused => Phase::Paused,
-            Remaining::Work | Remaining::Blocked => Phase::Running,
-            Remaining::Nothing if total.unswitched() > 0 => Phase::Idle,
-            Remaining::Nothing if control.hub_is_released() => Phase::Verified,
-            Remaining::Nothing => Phase::Switched,
+            Remaining::NotStarted => MigrationPhase::NotStarted,
+            Remaining::Work | Remaining::Blocked if control.paused => MigrationPhase::Paused,
+            Remaining::Work | Remaining::Blocked => MigrationPhase::Running,
+            Remaining::Nothing if total.unswitched() > 0 => MigrationPhase::Idle,
+            Remaining::Nothing if control.hub_is_released() => MigrationPhase::Verified,
+            Remaining::Nothing => MigrationPhase::Switched,
         };
         let (then, copied_then) = census.readings[0];
         let milliseconds = census.counted_at.0.saturating_sub(then.0).max(1);
         let rate =
             total.copied_bytes().saturating_sub(copied_then) as f64 * 1e3 / milliseconds as f64;
-        let bytes_per_second = if phase == Phase::Running { rate as u64 } else { 0 };
+        let bytes_per_second = if phase == MigrationPhase::Running { rate as u64 } else { 0 };
         let accounts =
             census.accounts.iter().filter(|it| account.is_none_or(|name| name == it.account));
         Ok(Status {

@@ -15,7 +15,7 @@ use quick_cache::sync::Cache;
 use tessera_accounts::{Access, Token, TokenId};
 use tessera_catalog::RepositoryName;
 use tessera_chunking::Sha256;
-use tessera_hub::Intent;
+use tessera_hub::RequestedAccess;
 use tessera_legacy::{Credential, Identity, LegacyHub};
 use tessera_runtime::Stopwatch;
 use tokio::time::timeout;
@@ -50,7 +50,7 @@ impl Confirmations {
         &self,
         token: &Token,
         secret: &str,
-        (name, access): Intent<'_>,
+        (name, access): RequestedAccess<'_>,
     ) -> bool {
         let Some(digest) = token.adoption.as_ref().and_then(|it| it.identity) else { return false };
         let (id, legacy) = (token.id(), &self.legacy);

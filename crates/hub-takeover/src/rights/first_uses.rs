@@ -18,7 +18,7 @@ use quick_cache::sync::Cache;
 use tessera_accounts::{Access, Caller, TokenId};
 use tessera_catalog::{DEFAULT_BRANCH, Repository};
 use tessera_chunking::Sha256;
-use tessera_hub::Intent;
+use tessera_hub::RequestedAccess;
 use tessera_hub::upstream::follows_the_hub;
 use tessera_legacy::Credential;
 use tessera_runtime::Stopwatch;
@@ -53,7 +53,7 @@ impl FirstUses {
         &self,
         rights: &TokenRights,
         secret: &str,
-        (name, access): Intent<'_>,
+        (name, access): RequestedAccess<'_>,
     ) -> Result<FirstUse> {
         let id = TokenId::of(Sha256::of(secret.as_bytes()));
         let Ok(lock) = self.0.get_or_insert_with(&id, || Ok::<_, Infallible>(Arc::default()));
@@ -73,7 +73,7 @@ async fn ask(
     rights: &TokenRights,
     secret: &str,
     id: TokenId,
-    (name, access): Intent<'_>,
+    (name, access): RequestedAccess<'_>,
 ) -> Result<FirstUse> {
     let (accounts, legacy, owner) = (&rights.accounts, &rights.legacy, name.owner());
     let (asked_at, began) = (Stopwatch::start(), Instant::now());

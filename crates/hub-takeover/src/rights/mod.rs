@@ -11,18 +11,18 @@
 //! | What may it do after the switch? | `trials`, `late_trials`, `unsupported_scopes` |
 //! | Has it ended? | `revocations`, `revalidation`, `refusals` |
 
+pub(crate) mod access_probes;
 pub(crate) mod confirmations;
 pub(crate) mod first_uses;
-pub(crate) mod kept_tokens;
-pub(crate) mod late_trials;
+pub(crate) mod late_access_probes;
 pub(crate) mod name_conflicts;
 pub(crate) mod new_tokens;
 pub(crate) mod permission_checks;
-pub(crate) mod refusals;
 mod revalidation;
 pub(crate) mod revocations;
+pub(crate) mod stored_tokens;
+pub(crate) mod suspect_refusals;
 pub(crate) mod tokens;
-pub(crate) mod trials;
 pub(crate) mod unsupported_scopes;
 
 use std::sync::Arc;
@@ -43,12 +43,12 @@ use crate::names::lookups::Lookups;
 use crate::recover::previous_incarnations::PreviousIncarnations;
 use crate::rights::confirmations::Confirmations;
 use crate::rights::first_uses::FirstUses;
-use crate::rights::kept_tokens::KeptTokens;
-use crate::rights::late_trials::Rounds;
+use crate::rights::late_access_probes::Rounds;
 use crate::rights::new_tokens::NewTokens;
-use crate::rights::permission_checks::Permits;
-use crate::rights::refusals::Refusals;
+use crate::rights::permission_checks::PermissionChecks;
 use crate::rights::revocations::Questions;
+use crate::rights::stored_tokens::StoredTokens;
+use crate::rights::suspect_refusals::Refusals;
 use crate::rights::unsupported_scopes::Exceptions;
 use crate::verify::operator_token::OperatorToken;
 use crate::work::pace::Pacer;
@@ -71,9 +71,9 @@ pub(crate) struct TokenRights {
     pub(crate) new_tokens: Arc<NewTokens>,
     pub(crate) confirmations: Arc<Confirmations>,
     pub(crate) first_uses: Arc<FirstUses>,
-    pub(crate) permits: Arc<Permits>,
+    pub(crate) permits: Arc<PermissionChecks>,
     pub(crate) exceptions: Arc<Exceptions>,
-    pub(crate) kept_tokens: Arc<KeptTokens>,
+    pub(crate) kept_tokens: Arc<StoredTokens>,
     pub(crate) rounds: Arc<Rounds>,
     /// For requests to the legacy hub that no user is waiting for.
     pub(crate) window: Arc<Window>,

@@ -28,7 +28,7 @@ use crate::{CACHED_ITEMS, Result};
 pub(crate) type Question = (TokenId, RepositoryId, Access);
 
 /// What this node has been told.
-pub(crate) struct Permits {
+pub(crate) struct PermissionChecks {
     granted: Cache<Question, Instant>,
     /// Locked while a request is putting that question to the hub.
     asking: Cache<Question, Arc<Mutex<()>>>,
@@ -36,7 +36,7 @@ pub(crate) struct Permits {
     doubted: Cache<Question, Instant>,
 }
 
-impl Default for Permits {
+impl Default for PermissionChecks {
     fn default() -> Self {
         Self {
             granted: Cache::new(CACHED_ITEMS),
@@ -46,7 +46,7 @@ impl Default for Permits {
     }
 }
 
-impl Permits {
+impl PermissionChecks {
     /// Remembers a yes to a question that was put at this time.
     pub(crate) fn grant(&self, question: Question, asked_at: Instant) {
         self.granted.insert(question, asked_at);

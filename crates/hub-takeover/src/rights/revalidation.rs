@@ -17,8 +17,8 @@ use tokio::time::sleep;
 
 use super::TokenRights;
 use crate::Result;
-use crate::rights::kept_tokens::Entry;
 use crate::rights::revocations::CONFIRMATION_TIMEOUT;
+use crate::rights::stored_tokens::Entry;
 
 /// A lap asks about one token at a time for each worker of the cluster, up to this many.
 const MOST_AT_ONCE: usize = 16;
@@ -27,18 +27,18 @@ const PAUSE: Duration = Duration::from_millis(50);
 
 /// When a lap last began, or was last seen to go on.
 #[derive(Serialize, Deserialize)]
-struct Patrol {
+struct RevalidationLap {
     /// Zero. Format level one divides a lap into shares, and counts them here.
     _next_share: usize,
     taken_at: Timestamp,
 }
 
-impl Record for Patrol {
+impl Record for RevalidationLap {
     const TABLE: &'static str = "migration-patrol";
     const REPEATABLE: bool = true;
 }
 
-impl Dated for Patrol {
+impl Dated for RevalidationLap {
     fn now() -> Self {
         Self { _next_share: 0, taken_at: Timestamp::now() }
     }
@@ -67,7 +67,7 @@ impl TokenRights {
 
 /// Returns false if it made a lap, and could not decrypt some token.
 async fn lap_if_due(rights: &TokenRights) -> Result<bool> {
-    let (key, pause) = (Key::<Patrol>::new(HOME), rights.settings.token_lifetime);
+    let (key, pause) = (Key::<RevalidationLap>::new(HOME), rights.settings.token_lifetime);
     match Lease::take_if_due(&rights.metadata, key, pause).await {
         Ok(Some(lease)) => lease.renew_during(lap(rights)).await,
         Ok(None) => Ok(true),

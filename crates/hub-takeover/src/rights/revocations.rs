@@ -15,13 +15,13 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tessera_accounts::{Access, Caller, Origin, Token, TokenId, Vouched};
 use tessera_catalog::Repository;
-use tessera_hub::Intent;
+use tessera_hub::RequestedAccess;
 use tessera_legacy::{Credential, Identity};
 use tessera_runtime::{ErrorKind, patiently, random};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::TokenRights;
-use crate::rights::kept_tokens::Entry;
+use crate::rights::stored_tokens::Entry;
 use crate::rights::tokens::as_stated;
 use crate::{Attachment, CACHED_ITEMS, Error, Result};
 
@@ -73,7 +73,7 @@ impl TokenRights {
         &self,
         caller: Caller,
         secret: &str,
-        intent: Option<Intent<'_>>,
+        intent: Option<RequestedAccess<'_>>,
         is_doubted: bool,
     ) -> Result<Option<Caller>> {
         let Some(age) = age_of_record(&caller) else { return Ok(Some(caller)) };
@@ -112,7 +112,7 @@ impl TokenRights {
         &self,
         token: &Token,
         secret: &str,
-        intent: Intent<'_>,
+        intent: RequestedAccess<'_>,
     ) -> Result<bool> {
         // A hub that has left an examination unanswered is not waited for again within its lifetime.
         let latest = self.questions.latest.lock().get(&token.id());

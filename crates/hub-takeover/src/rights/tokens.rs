@@ -10,7 +10,7 @@ use futures::{FutureExt, TryFutureExt};
 use tessera_accounts::{Access, Caller, Origin, Token, TokenId, Vouched};
 use tessera_catalog::{Kind, Repository, RepositoryName};
 use tessera_chunking::Sha256;
-use tessera_hub::Intent;
+use tessera_hub::RequestedAccess;
 use tessera_legacy::{Credential, Identity, Listed, Probe, Role};
 use tessera_runtime::{ErrorKind, fault};
 use tokio::time::{Instant, timeout};
@@ -37,7 +37,7 @@ impl TokenRights {
     pub(crate) async fn authenticate(
         &self,
         secret: &str,
-        intent: Option<Intent<'_>>,
+        intent: Option<RequestedAccess<'_>>,
     ) -> Result<Option<Caller>> {
         let (known, is_doubted) = match (self.accounts.authenticate_from_memory(secret), intent) {
             (Some(caller), _) => (Some(caller), false),
@@ -69,7 +69,7 @@ impl TokenRights {
     async fn read_and_confirm(
         &self,
         secret: &str,
-        intent: Intent<'_>,
+        intent: RequestedAccess<'_>,
     ) -> Result<(Option<Caller>, bool)> {
         let Some(token) = self.begin_authenticating(secret).await? else {
             return Ok((None, false));
@@ -108,7 +108,7 @@ impl TokenRights {
     async fn authenticate_new_token(
         &self,
         secret: &str,
-        intent: Option<Intent<'_>>,
+        intent: Option<RequestedAccess<'_>>,
     ) -> Result<Option<Caller>> {
         if is_made_here(secret) {
             return Ok(None);

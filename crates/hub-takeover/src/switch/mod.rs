@@ -7,8 +7,8 @@
 pub(crate) mod many_refs;
 pub(crate) mod missing_files;
 pub(crate) mod obstacle;
-pub(crate) mod pinned_commits;
 pub(crate) mod progress;
+pub(crate) mod requested_commits;
 pub(crate) mod unsupported;
 pub(crate) mod waiver;
 
@@ -30,12 +30,12 @@ use crate::names::aliases::Aliases;
 use crate::names::lookups::Lookups;
 use crate::passed::Uses;
 use crate::purge::Tombstones;
-use crate::recover::Rescue;
+use crate::recover::Recoverer;
 use crate::refs::RefChecks;
 use crate::refs::listing_check::Listing;
 use crate::report::metrics::Metrics;
 use crate::rights::TokenRights;
-use crate::rights::trials::{Look, Tried};
+use crate::rights::access_probes::{Look, Tried};
 use crate::rights::unsupported_scopes::Exceptions;
 use crate::switch::many_refs::{EarlyRefs, MANY_REFS, divide};
 use crate::switch::missing_files::MissingFiles;
@@ -56,7 +56,7 @@ const REQUESTS_UNDER_A_SEAL: usize = 4;
 
 /// Where a worker left a repository.
 #[derive(Debug)]
-pub enum Left {
+pub enum SwitchOutcome {
     /// At its goal, or with none: it is switched, parked, deleted or not selected.
     Finished,
     /// With strands that must be copied first.
@@ -65,7 +65,7 @@ pub enum Left {
 
 /// What one pass over a repository found.
 #[derive(Clone, Copy)]
-struct Pass {
+struct ScanResult {
     /// How many commits were new. One with a large tree counts as several.
     commits: usize,
     refs: usize,
@@ -93,17 +93,17 @@ pub(crate) struct Switcher {
     pub(crate) tombstones: Arc<Tombstones>,
     pub(crate) names: Arc<NameRecords>,
     pub(crate) rights: Arc<TokenRights>,
-    pub(crate) rescue: Arc<Rescue>,
+    pub(crate) rescue: Arc<Recoverer>,
 }
 
 impl Switcher {
     /// Takes a repository towards its goal. It needs no lease: any number of workers may be at it.
-    pub(crate) async fn advance(&self, name: &RepositoryName) -> Result<Left> {
+    pub(crate) async fn advance(&self, name: &RepositoryName) -> Result<SwitchOutcome> {
         // A repository never loses its goal, so only the lack of one needs to be current.
         if self.orders.recent().await?.goals.of(name).is_none()
             && self.orders.current().await?.goals.of(name).is_none()
         {
-            return Ok(Left::Finished);
+            return Ok(SwitchOutcome::Finished);
         }
         // Another worker's seal gets the same patience from us as from anyone.
         self.seals.settled(name).await?;
@@ -114,13 +114,13 @@ impl Switcher {
         };
         if let Some(switched) = seen.as_ref().filter(|it| it.authority.is_switched()) {
             MissingFiles::of(&self.importer, switched.id).bury().await?;
-            return Ok(Left::Finished);
+            return Ok(SwitchOutcome::Finished);
         }
         let Some(seen) = seen.filter(is_legacy) else {
             // The job stays, so that `wait` does not succeed and the hub is asked again.
             let denials = self.names.denials(name, &[Cause::Unexplained]).await?;
             return if denials.is_empty() {
-                Ok(Left::Finished)
+                Ok(SwitchOutcome::Finished)
             } else {
                 Err(Error::Blocked(denials))
             };
@@ -131,7 +131,7 @@ impl Switcher {
         }
         if self.importer.has_strands(seen.id).await? {
             self.queue.resume_strands(&seen).await?;
-            return Ok(Left::Copying);
+            return Ok(SwitchOutcome::Copying);
         }
         // A copy under an old name may know of commits that no ref reaches.
         for old in self.names.settle_old_names(&seen).await? {
@@ -142,7 +142,7 @@ impl Switcher {
         let (progress, last_pass) = self.catch_up(&seen).await?;
         if self.importer.has_strands(seen.id).await? {
             self.rescue.prepare_for_salvage(&seen).await;
-            return Ok(Left::Copying);
+            return Ok(SwitchOutcome::Copying);
         }
 
         fault::gate("worker-before-seal").await;
@@ -156,7 +156,7 @@ impl Switcher {
             }
             self.rescue.prepare_for_salvage(&seen).await;
             self.progress.note_progress(&seen, &Progress { parked: true, ..progress }).await?;
-            return Ok(Left::Finished);
+            return Ok(SwitchOutcome::Finished);
         }
         let started = control.started.ok_or(Error::NotStarted)?;
         let switching = async {
@@ -180,9 +180,9 @@ impl Switcher {
     }
 
     /// Imports while everyone keeps writing, for as long as that leaves less and less to do.
-    async fn catch_up(&self, seen: &Repository) -> Result<(Progress, Pass)> {
+    async fn catch_up(&self, seen: &Repository) -> Result<(Progress, ScanResult)> {
         let known = self.progress.of(&seen.name).await?.filter(|known| known.repository == seen.id);
-        let mut last = Pass { commits: usize::MAX, refs: 0 };
+        let mut last = ScanResult { commits: usize::MAX, refs: 0 };
         let progress = match known.filter(|known| !known.parked) {
             // Whatever has been uploaded since came through a gateway, and has a root already.
             Some(known) => known,
@@ -223,7 +223,7 @@ impl Switcher {
     }
 
     /// Imports all that the legacy refs reach now.
-    async fn pass(&self, import: Import<'_>, seen: &Repository) -> Result<Pass> {
+    async fn pass(&self, import: Import<'_>, seen: &Repository) -> Result<ScanResult> {
         fault::gate("worker-before-listing").await;
         let listing = self.ref_checks.list_refs(seen).await?;
         let imported = import.history(&listing.refs).await?;
@@ -241,12 +241,12 @@ impl Switcher {
         fault::gate("worker-after-refs").await;
         self.ref_checks.forget_acknowledged(&listing).await?;
         let commits = imported.new_commits + imported.listed_files / FILES_LIKE_A_COMMIT;
-        Ok(Pass { commits, refs: listing.refs.len() })
+        Ok(ScanResult { commits, refs: listing.refs.len() })
     }
 
     /// After a break, seals again at once: writers who outrun the import can only be caught up with
     /// while they are held, and each break buys more time.
-    async fn switch(&self, mut seen: Repository, has_many_refs: bool) -> Result<Left> {
+    async fn switch(&self, mut seen: Repository, has_many_refs: bool) -> Result<SwitchOutcome> {
         let mut tried = Tried::new();
         self.require_tried(&seen.name, &mut tried, Look::Thorough).await?;
         for attempt in 0..MAX_PASSES {
@@ -270,7 +270,7 @@ impl Switcher {
             let seal = self.seals.seal(&seen).await?;
             let left = pacing::unpaced(self.switch_under(&seal, early, early_refs, &tried)).await;
             drop(turn);
-            if matches!(left, Ok(Left::Finished)) {
+            if matches!(left, Ok(SwitchOutcome::Finished)) {
                 tracing::info!(repository = %seen.name, "switched");
                 self.metrics.switches.inc();
                 self.importer.copier.forget_failed_hashes(seen.id).await;
@@ -319,7 +319,7 @@ impl Switcher {
         early: Option<Listing>,
         early_refs: Option<EarlyRefs>,
         tried: &Tried,
-    ) -> Result<Left> {
+    ) -> Result<SwitchOutcome> {
         let sealed = seal.repository();
         fault::gate("worker-after-seal").await;
         let noted_writes = async {
@@ -376,7 +376,7 @@ impl Switcher {
         self.ref_checks.check_described_head(sealed, described, &heads).await?;
         // A commit is stored only once each of its files has a root, a tombstone or a strand.
         if self.importer.has_strands(sealed.id).await? {
-            return Ok(Left::Copying);
+            return Ok(SwitchOutcome::Copying);
         }
         keep_conventions(&self.importer, sealed, &there, &heads).await?;
         self.ref_records.write_refs(sealed, &listing, heads).await?;
@@ -385,6 +385,6 @@ impl Switcher {
         }
         fault::gate("worker-before-switch").await;
         self.seals.take_authority(seal, there.private || there.gated).await?;
-        Ok(Left::Finished)
+        Ok(SwitchOutcome::Finished)
     }
 }

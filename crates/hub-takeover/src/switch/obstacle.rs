@@ -142,7 +142,7 @@ impl Reason {
             }
             Self::NotFound => ("not-found", OneRepository, "the repository is taken to be deleted"),
             Self::WentBackwards => {
-                ("went-backwards", AsShown, "the legacy hub's present refs are believed")
+                ("went-backwards", AsShown, "the legacy hub's present refs are accepted")
             }
             Self::PushedAfterPurge => ("pushed-after-purge", AsShown, "the file stays purged"),
             Self::UnknownRights => {

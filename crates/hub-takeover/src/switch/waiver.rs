@@ -2,10 +2,10 @@
 
 use futures::TryStreamExt;
 use tessera_catalog::RepositoryName;
-use tessera_migration::bounds::first_lines;
+use tessera_migration::record_limits::first_lines;
 use tessera_migration::{EVERY_REPOSITORY, Extent, Waivable, Waiver, Waivers, live_legacy_id};
 
-use crate::names::seen::Sighting;
+use crate::names::seen::SeenRepository;
 use crate::switch::missing_files::MissingFiles;
 use crate::{Error, Migration, Obstacle, Reason, Result};
 
@@ -83,7 +83,7 @@ impl Migration {
         ids.extend(aside.iter().map(|copy| copy.legacy_id().to_owned()));
         if ids.is_empty() {
             ids.extend(self.sightings.all().await?.into_iter().filter_map(|it| match it {
-                Sighting::Repository { name: shown, legacy_id } if shown == *name => {
+                SeenRepository::Repository { name: shown, legacy_id } if shown == *name => {
                     Some(legacy_id)
                 }
                 _ => None,

@@ -38,7 +38,7 @@ use tessera_accounts::{Accounts, TokenId};
 use tessera_catalog::{Catalog, RepositoryName};
 use tessera_legacy::{LegacyHub, Probe};
 use tessera_metadata::{Key, Metadata};
-use tessera_migration::{Basis, Finding, Verification};
+use tessera_migration::{CompletenessEvidence, Finding, Verification};
 use tessera_migration::{Orders, Waivers};
 use tessera_runtime::{ErrorKind, Timestamp, fault};
 use tessera_store::{RepositoryId, Store};
@@ -52,10 +52,10 @@ use crate::import::RepositoryImporter;
 use crate::import::refs::RefRecords;
 use crate::names::NameRecords;
 use crate::names::lookups::Lookups;
-use crate::names::seen::Sightings;
+use crate::names::seen::SeenRepositories;
 use crate::passed::Uses;
 use crate::purge::Tombstones;
-use crate::recover::Rescue;
+use crate::recover::Recoverer;
 use crate::recover::deleted_or_lost::{Neighbourhood, Neighbours};
 use crate::recover::previous_incarnations::PreviousIncarnations;
 use crate::recover::set_aside::{UNSEEN, denial};
@@ -64,11 +64,11 @@ use crate::report::Reporter;
 use crate::report::backlog::Backlog;
 use crate::report::metrics::Metrics;
 use crate::rights::TokenRights;
-use crate::rights::kept_tokens::KeptTokens;
-use crate::rights::refusals::Refusals;
+use crate::rights::stored_tokens::StoredTokens;
+use crate::rights::suspect_refusals::Refusals;
 use crate::rights::unsupported_scopes::Exceptions;
-use crate::switch::pinned_commits::PinnedCommits;
 use crate::switch::progress::ProgressRecords;
+use crate::switch::requested_commits::RequestedCommits;
 use crate::verify::operator_token::OperatorToken;
 use crate::work::queue::Queue;
 use crate::work::{Purpose, Task};
@@ -89,14 +89,14 @@ pub(crate) struct Verifier {
     pub(crate) legacy: Arc<dyn LegacyHub>,
     pub(crate) neighbours: Arc<Neighbours>,
     pub(crate) refusals: Arc<Refusals>,
-    pub(crate) sightings: Sightings,
+    pub(crate) sightings: SeenRepositories,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) orders: Arc<Orders>,
     pub(crate) waivers: Arc<Waivers>,
     /// What this node found when it tried a token on an owner's repositories, and when that was.
     pub(crate) tokens_probed: Arc<Cache<(TokenId, String), (Probe, Instant)>>,
     pub(crate) exceptions: Arc<Exceptions>,
-    pub(crate) kept_tokens: Arc<KeptTokens>,
+    pub(crate) kept_tokens: Arc<StoredTokens>,
     pub(crate) standstill: StallWatch,
     pub(crate) queue: Arc<Queue>,
     pub(crate) backlog: Arc<Backlog>,
@@ -109,11 +109,11 @@ pub(crate) struct Verifier {
     pub(crate) operator_token: Arc<OperatorToken>,
     pub(crate) importer: Arc<RepositoryImporter>,
     pub(crate) ref_checks: Arc<RefChecks>,
-    pub(crate) pinned_commits: Arc<PinnedCommits>,
+    pub(crate) pinned_commits: Arc<RequestedCommits>,
     pub(crate) tombstones: Arc<Tombstones>,
     pub(crate) names: Arc<NameRecords>,
     pub(crate) rights: Arc<TokenRights>,
-    pub(crate) rescue: Arc<Rescue>,
+    pub(crate) rescue: Arc<Recoverer>,
     pub(crate) reporter: Arc<Reporter>,
 }
 
@@ -136,7 +136,7 @@ impl Verifier {
         // rather be told.
         self.operator_token.examine_token(&self.lookups.first_names().await?).await?;
 
-        let (mut basis, mut not_found) = (Basis::default(), Vec::new());
+        let (mut basis, mut not_found) = (CompletenessEvidence::default(), Vec::new());
         if let Some(inventory) = inventory {
             let (names, findings) = self.check_inventory(inventory, selection).await?;
             (basis.inventory, not_found) = (Some(names), findings);
@@ -341,7 +341,11 @@ impl Verifier {
 
     /// What can still stand in the way when every repository's own verdict is good. `judged` are
     /// the copies that were set aside when the round was added up.
-    async fn last_objections(&self, basis: &Basis, judged: &[SetAside]) -> Result<Vec<Finding>> {
+    async fn last_objections(
+        &self,
+        basis: &CompletenessEvidence,
+        judged: &[SetAside],
+    ) -> Result<Vec<Finding>> {
         let mut findings = Vec::new();
         if !basis.listing_was_steady {
             let message = "it changed each time that it was read, so it may have skipped a \

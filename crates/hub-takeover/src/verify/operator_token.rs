@@ -20,7 +20,7 @@ use crate::Finding;
 use crate::Result;
 use crate::names::lookups::Lookups;
 use crate::recover::previous_incarnations::PreviousIncarnations;
-use crate::rights::refusals::Refusals;
+use crate::rights::suspect_refusals::Refusals;
 use crate::switch::progress::ProgressRecords;
 
 pub(super) const ADVICE: &str = "so it is not an operator's, and other repositories may be hidden \

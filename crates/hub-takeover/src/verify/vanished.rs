@@ -13,7 +13,7 @@ use super::Verifier;
 use super::scope::unservable;
 use super::verdict::FINDINGS_SHOWN;
 use crate::Finding;
-use crate::names::seen::Sighting;
+use crate::names::seen::SeenRepository;
 use crate::recover::shadowed::shadowed;
 use crate::switch::obstacle::denial_of;
 use crate::work::QUEUED_AT_ONCE;
@@ -25,10 +25,10 @@ impl Verifier {
     pub(super) async fn vanished(&self, selection: &Selection) -> Result<Vec<Finding>> {
         let checks = stream::iter(self.sightings.all().await?).map(|sighting| async move {
             let (name, obstacle) = match sighting {
-                Sighting::Repository { name, legacy_id } if selection.covers(&name) => {
+                SeenRepository::Repository { name, legacy_id } if selection.covers(&name) => {
                     (name.to_string(), self.obstacle_for(&name, &legacy_id).await?)
                 }
-                Sighting::Unservable(name) if selection.covers_text(&name) => {
+                SeenRepository::Unservable(name) if selection.covers_text(&name) => {
                     let obstacle = unservable(&name);
                     (name, Some(obstacle))
                 }

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record};
-use tessera_migration::bounds::first_lines;
-use tessera_migration::{Basis, Finding, HOME, PreviouslyVerified, Verification};
+use tessera_migration::record_limits::first_lines;
+use tessera_migration::{CompletenessEvidence, Finding, HOME, PreviouslyVerified, Verification};
 use tessera_runtime::Timestamp;
 use tessera_store::RepositoryId;
 
@@ -80,7 +80,7 @@ pub(super) struct Round {
     /// The names in the inventory that nothing accounts for.
     pub(super) not_found: Vec<Finding>,
     pub(super) against_token: Option<Finding>,
-    pub(super) basis: Basis,
+    pub(super) basis: CompletenessEvidence,
     pub(super) reread: Reread,
     /// The names in the selection that stand for no repository.
     pub(super) unmatched: Vec<Finding>,

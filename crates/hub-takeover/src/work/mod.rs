@@ -41,14 +41,14 @@ pub(crate) use queue::{Job, Lease, MAX_PASSING_FAILURES, Task};
 pub(crate) use slowdown::RoundTrips;
 pub(crate) use tessera_migration::Haste;
 
-use crate::switch::Left;
+use crate::switch::SwitchOutcome;
 use crate::verify::MAX_FAILURES;
 use crate::{Error, Migration, Result};
 use notices::Notice;
 use queue::LONGEST_DELAY;
 use room::Room;
 use search::Search;
-use tessera_migration::bounds::first_lines;
+use tessera_migration::record_limits::first_lines;
 
 /// How many repositories are queued side by side.
 pub(crate) const QUEUED_AT_ONCE: usize = 64;
@@ -188,8 +188,8 @@ impl Migration {
                     self.queue.retry_strands(name).await?;
                 }
                 Ok(match self.switcher.advance(name).await? {
-                    Left::Finished => Next::Done,
-                    Left::Copying => Next::After(STRAND_POLL),
+                    SwitchOutcome::Finished => Next::Done,
+                    SwitchOutcome::Copying => Next::After(STRAND_POLL),
                 })
             }
         }

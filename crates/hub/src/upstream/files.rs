@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
-use tessera_accounts::{Caller, SealedText, TokenId};
+use tessera_accounts::{Caller, EncryptedText, TokenId};
 use tessera_catalog::{BlobId, CommitId, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_store::{FileId, RepositoryId, Root, StatedFile};
@@ -47,7 +47,7 @@ pub trait Files: Send + Sync {
     async fn sizes(&self, repository: &Repository, files: &[Sha256]) -> Result<Vec<Option<u64>>>;
 
     /// The URL that the upstream has just given for a file, encrypted.
-    fn seal_url(&self, name: &RepositoryName, object: Object) -> SealedText;
+    fn seal_url(&self, name: &RepositoryName, object: Object) -> EncryptedText;
 
     /// Takes a receipt for the upstream's word on its holder's rights. `false` if it is too old.
     fn honour(&self, receipt: &Receipt) -> bool;
@@ -58,7 +58,7 @@ pub trait Files: Send + Sync {
         token: TokenId,
         shown: Option<&Receipt>,
         file: FileId,
-    ) -> Option<(u64, SealedText)>;
+    ) -> Option<(u64, EncryptedText)>;
 
     /// See [`Hub::fetch_from_legacy`].
     async fn fetch(

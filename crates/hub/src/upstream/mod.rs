@@ -31,7 +31,7 @@ pub use crate::access::{follows_the_hub, hidden, origin_of};
 pub use crate::browse::LISTED_FILE_BYTES;
 pub use crate::concurrent_delete::leaves_doubt;
 pub use crate::download::if_unrecorded;
-pub use crate::download_cache::{Sighting, Standing};
+pub use crate::download_cache::{FileLocation, ReadStart};
 pub use crate::upload::resembles_a_pointer;
 
 use crate::{Hub, Result};

@@ -6,7 +6,7 @@ use tessera_catalog::{CommitId, RefName, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_store::RepositoryId;
 
-use super::Sighting;
+use super::ReadStart;
 use crate::{FileInfo, Hub, Info, LfsFile, LogEntry, Object, Page, Resolved, Result, TreeEntry};
 
 /// Who asks about which repository.
@@ -32,7 +32,7 @@ pub trait Reads: Send + Sync {
         &self,
         request: Request<'_>,
         place: (&str, &str),
-        sighting: Sighting,
+        sighting: ReadStart,
     ) -> Result<Option<(Repository, Resolved)>>;
 
     /// The repository and each object's size. `None` also unless the caller may download all of them.

@@ -1,7 +1,7 @@
 //! What the upstream said to the first step of a download, which the client carries to the later ones.
 
 use serde::{Deserialize, Serialize};
-use tessera_accounts::{Caller, SealedText, Signer, TokenId};
+use tessera_accounts::{Caller, EncryptedText, Signer, TokenId};
 use tessera_runtime::Timestamp;
 use tessera_store::FileId;
 
@@ -19,7 +19,7 @@ pub struct Receipt {
     /// The size that the client was told, unless that is known to be wrong.
     pub size: Option<u64>,
     /// Where the legacy hub serves it.
-    pub legacy_url: SealedText,
+    pub legacy_url: EncryptedText,
     /// When the legacy hub answered.
     pub at: Timestamp,
 }

@@ -5,7 +5,7 @@ use tessera_accounts::{Access, Caller, TokenId};
 use tessera_catalog::Repository;
 use tessera_store::RepositoryId;
 
-use crate::{Intent, Result};
+use crate::{RequestedAccess, Result};
 
 /// Until a repository switches, the upstream decides what its own tokens may do there.
 #[async_trait]
@@ -15,7 +15,7 @@ pub trait Rights: Send + Sync {
     async fn authenticate(
         &self,
         secret: &str,
-        intent: Option<Intent<'_>>,
+        intent: Option<RequestedAccess<'_>>,
     ) -> Result<Option<Caller>>;
 
     /// The same, or `None` if that means waiting for the token to be examined, or for its record unless it `may_read` that.

@@ -2,7 +2,7 @@
 //!
 //! Invariant (saved): two members outvote the third at once only if nothing sound would be lost by
 //! that. Otherwise they may share their damage, so the [checksums](super::checksums) of all three
-//! databases decide, and until then nobody is believed or named.
+//! databases decide, and until then nobody is trusted or named.
 
 use std::convert::Infallible;
 use std::sync::Arc;

@@ -64,7 +64,7 @@ pub(super) const CONFIRMATION_PATIENCE: Duration = Duration::from_millis(500);
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Freshness {
     #[default]
-    Glance,
+    Stale,
     Linearizable,
 }
 
@@ -186,7 +186,7 @@ impl Group {
     }
 
     /// Runs `reads` for evidence that one member alone may have given. A pair can lack that, so an
-    /// answer that is not `as_expected` is believed only from the log.
+    /// answer that is not `as_expected` is trusted only from the log.
     pub(super) async fn read_expecting(
         &self,
         reads: Vec<RequestOp>,
@@ -207,7 +207,7 @@ impl Group {
         reads.extend(stamps);
         let answer = match freshness {
             Freshness::Linearizable => self.read_fresh(&reads, grace).await?,
-            Freshness::Glance => self.glance_or_read_fresh(&reads, grace).await?,
+            Freshness::Stale => self.glance_or_read_fresh(&reads, grace).await?,
         };
         let mut answer = complete(answer, reads.len())?;
         answer.results.truncate(count);
@@ -242,7 +242,7 @@ impl Group {
         if is_everyone && !unanimous::is_whole_group(&heard) {
             self.attention.notify_one();
         }
-        // The progress that two members show is believed, since one of them may be damaged.
+        // The progress that two members show is trusted, since one of them may be damaged.
         heard.sort_by_key(|answer| std::cmp::Reverse(answer.state.progress));
         self.joined.raise_floor(heard.get(1).map_or(0, |second| second.state.progress));
         if unanimous::is_agreed(&heard, floor) {

@@ -5,7 +5,7 @@
 //! equal [`stamps`]. If no two agree, a read is [`unanimous`] or goes through the log. Every retry has a
 //! [`backoff`]. All of this is safe only if every start of a member passes its guard (`tessera-etcd-guard`).
 //!
-//! No [`answer`] is believed as it stands. It must be from the group that the node has [`joined`],
+//! No [`answer`] is trusted as it stands. It must be from the group that the node has joined ([`group_identity`]),
 //! and from a member on its [`roster`], and a second member must [`confirm`] what one has read.
 //! The [`receipts`] of two members must agree on what became of a commit.
 //! Where they differ, [`checksums`] decide the [`disputes`] that counting cannot.
@@ -289,7 +289,7 @@ impl Engine for EtcdEngine {
     }
 
     fn glancing(&self) -> Option<Arc<dyn Engine>> {
-        Some(Arc::new(Self { freshness: Freshness::Glance, ..self.clone() }))
+        Some(Arc::new(Self { freshness: Freshness::Stale, ..self.clone() }))
     }
 
     async fn format_level(&self) -> Result<FormatLevel> {

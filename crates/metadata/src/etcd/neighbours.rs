@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 
 use super::group::Group;
 use super::runs::{self, Count};
-use super::watermarks::{self, Reading, Sighting};
+use super::watermarks::{self, Reading, Watermark};
 use crate::{Position, Result};
 
 /// The other groups of a store.
@@ -28,10 +28,10 @@ pub(super) struct Neighbours(OnceLock<Vec<Weak<Group>>>);
 
 /// One sighting for each label and run. Every group has its own of each, which are too many to hold.
 #[derive(Default)]
-struct Furthest(HashMap<(u32, u64), Sighting>);
+struct Furthest(HashMap<(u32, u64), Watermark>);
 
 impl Furthest {
-    fn include(&mut self, sightings: Vec<Sighting>) {
+    fn include(&mut self, sightings: Vec<Watermark>) {
         for new in sightings {
             let kept = self.0.entry((new.label, new.run)).or_insert(new);
             kept.progress = kept.progress.max(new.progress);
@@ -51,7 +51,7 @@ impl Neighbours {
     /// What this process knows of them now, encoded. `None` if there are none.
     pub(super) fn sightings(&self) -> Option<Vec<u8>> {
         let groups = self.0.get().into_iter().flatten().filter_map(Weak::upgrade);
-        let sightings: Vec<_> = groups.map(|group| Sighting::of(&group)).collect();
+        let sightings: Vec<_> = groups.map(|group| Watermark::of(&group)).collect();
         (!sightings.is_empty()).then(|| watermarks::encode(&sightings))
     }
 }
@@ -72,8 +72,8 @@ pub(super) async fn compare(groups: &[Arc<Group>]) -> Result<()> {
 }
 
 /// Checks those `sightings` that are of this group, and returns their summary.
-async fn verify(group: &Group, sightings: &[Sighting]) -> Result<Vec<Sighting>> {
-    let ours = Sighting::of(group);
+async fn verify(group: &Group, sightings: &[Watermark]) -> Result<Vec<Watermark>> {
+    let ours = Watermark::of(group);
     let mut sightings = sightings.to_vec();
     sightings.retain(|it| it.is_about_the_same_group(&ours));
     let progress = sightings.iter().map(|it| it.progress).max().unwrap_or(0);
@@ -81,7 +81,7 @@ async fn verify(group: &Group, sightings: &[Sighting]) -> Result<Vec<Sighting>> 
     group.joined.raise_floor(progress);
     sightings.retain(|it| it.batches > 0);
     // This keeps the progress, and has the group read even if no batch was sighted.
-    sightings.push(Sighting { progress, batches: 0, ..ours });
+    sightings.push(Watermark { progress, batches: 0, ..ours });
     let seen = sightings.iter().map(|it| Position { run: it.run, commits: it.batches });
     let counts = runs::counts_of(group, &Vec::from_iter(seen)).await?;
     if sightings.iter().zip(&counts).any(|(sighting, count)| count.batches < sighting.batches) {
@@ -91,7 +91,7 @@ async fn verify(group: &Group, sightings: &[Sighting]) -> Result<Vec<Sighting>> 
 }
 
 /// Leaves out the runs whose last batches came before the latest batch that was sighted.
-fn summarize(sightings: &[Sighting], counts: &[Count]) -> Vec<Sighting> {
+fn summarize(sightings: &[Watermark], counts: &[Count]) -> Vec<Watermark> {
     let runs = || sightings.iter().zip(counts);
     // A later batch than the sighted one will not do: after a loss, its process may write it anew.
     let sighted_last = runs().filter(|(sighting, count)| sighting.batches == count.batches);
@@ -106,7 +106,7 @@ mod tests {
 
     #[test]
     fn only_the_furthest_that_a_run_was_seen_is_kept() {
-        let seen = |label, progress, batches| Sighting { label, progress, run: 1, batches };
+        let seen = |label, progress, batches| Watermark { label, progress, run: 1, batches };
         let mut furthest = Furthest::default();
         furthest.include(vec![seen(1, 9, 2), seen(1, 7, 3), seen(1, 1, 1), seen(2, 50, 50)]);
         let kept = furthest.0[&(1, 1)];
@@ -115,7 +115,8 @@ mod tests {
 
     #[test]
     fn a_summary_has_the_latest_sighted_batch_and_the_runs_that_have_written_since() {
-        let sightings = [1, 2, 3, 4].map(|run| Sighting { label: 0, progress: 0, run, batches: 5 });
+        let sightings =
+            [1, 2, 3, 4].map(|run| Watermark { label: 0, progress: 0, run, batches: 5 });
         let counts = [(5, 10), (6, 11), (5, 12), (6, 13)];
         let counts = counts.map(|(batches, revision)| Count { batches, revision });
         assert_eq!(summarize(&sightings, &counts), sightings[2..]);

@@ -28,7 +28,7 @@ const DELETES_AT_ONCE: usize = 100;
 
 /// What a process knew of one group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Sighting {
+pub(super) struct Watermark {
     /// The checksum of the group's label, so it no longer counts once a loss has been accepted.
     pub(super) label: u32,
     pub(super) progress: u64,
@@ -36,7 +36,7 @@ pub(super) struct Sighting {
     pub(super) batches: u64,
 }
 
-impl Sighting {
+impl Watermark {
     pub(super) fn of(group: &Group) -> Self {
         let Position { run, commits } = group.joined.run.position();
         let label = crc32c::crc32c(group.joined.label_id().as_bytes());
@@ -48,7 +48,7 @@ impl Sighting {
     }
 }
 
-pub(super) fn encode(sightings: &[Sighting]) -> Vec<u8> {
+pub(super) fn encode(sightings: &[Watermark]) -> Vec<u8> {
     postcard::to_extend(sightings, Vec::new()).expect("numbers serialize")
 }
 
@@ -69,7 +69,7 @@ pub(super) struct Reading<'a> {
 
 impl<'a> Reading<'a> {
     /// Passes all the sightings in `group` to `note`, except for damaged ones.
-    pub(super) async fn of(group: &'a Group, note: impl Fn(Vec<Sighting>)) -> Result<Self> {
+    pub(super) async fn of(group: &'a Group, note: impl Fn(Vec<Watermark>)) -> Result<Self> {
         let note = |bytes: Option<&[u8]>| {
             note(bytes.and_then(|it| postcard::from_bytes(it).ok()).unwrap_or_default());
         };

@@ -26,12 +26,12 @@ const MAX_WAITING_COMMITS: usize = 16;
 /// The number of a commit, and how to acknowledge it.
 type Waiting = (i64, Box<dyn FnOnce() + Send>);
 
-pub(super) struct Tally {
+pub(super) struct CommitCounter {
     file: File,
     waiting: SyncSender<Waiting>,
 }
 
-impl Tally {
+impl CommitCounter {
     pub(super) fn open(path: &Path) -> io::Result<Self> {
         Self::syncing_with(path, File::sync_data)
     }

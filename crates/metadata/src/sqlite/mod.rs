@@ -12,7 +12,7 @@ mod checkpoints;
 mod clones;
 mod commit_counter;
 mod format;
-mod private;
+mod permissions;
 mod readers;
 mod runs;
 mod turns;
@@ -38,7 +38,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
 use self::checkpoints::Checkpoints;
-use self::commit_counter::Tally;
+use self::commit_counter::CommitCounter;
 use self::readers::Readers;
 use self::runs::Run;
 use self::turns::Turns;
@@ -111,11 +111,11 @@ impl SqliteEngine {
         let turn = File::create(path.with_extension("lock")).map_err(io_error)?;
         turn.lock().map_err(io_error)?;
         let tally_path = path.with_extension("sqlite-tally");
-        let tally = Tally::open(&tally_path).map_err(io_error)?;
+        let tally = CommitCounter::open(&tally_path).map_err(io_error)?;
         if !path.exists() {
             tally.clear().map_err(io_error)?;
         }
-        private::make_private(&path).map_err(io_error)?;
+        permissions::make_private(&path).map_err(io_error)?;
         let writer = connect(&path).map_err(sqlite_error)?;
         let lost = prepare(&writer, tally.get()).map_err(sqlite_error)?;
         if lost > 0 {
@@ -127,7 +127,12 @@ impl SqliteEngine {
         Self::start(path, writer, tally, reserve)
     }
 
-    fn start(path: PathBuf, writer: Connection, tally: Tally, reserve: Reserve) -> Result<Self> {
+    fn start(
+        path: PathBuf,
+        writer: Connection,
+        tally: CommitCounter,
+        reserve: Reserve,
+    ) -> Result<Self> {
         let (changes, waiting) = mpsc::channel(MAX_WAITING_CHANGES);
         let thread = std::thread::Builder::new().name("sqlite-writer".into());
         let (committed, latest) = watch::channel(0);
@@ -336,7 +341,7 @@ fn entry(row: &Row<'_>) -> rusqlite::Result<Entry> {
 fn write_until_closed(
     mut connection: Connection,
     run: Run,
-    tally: &Tally,
+    tally: &CommitCounter,
     committed: &watch::Sender<i64>,
     mut waiting: mpsc::Receiver<WaitingChange>,
 ) {
@@ -478,7 +483,7 @@ mod tests {
         let engine = SqliteEngine::start(
             path,
             writer,
-            Tally::open(&folder.path().join("tally")).unwrap(),
+            CommitCounter::open(&folder.path().join("tally")).unwrap(),
             Reserve::of(folder.path()).unwrap(),
         )
         .unwrap();
@@ -529,7 +534,8 @@ mod tests {
         let [path, cached, durable] =
             ["m", "cached", "durable"].map(|name| folder.path().join(name));
         let (from, to) = (cached.clone(), durable.clone());
-        let tally = Tally::syncing_with(&cached, move |_| fs::copy(&from, &to).map(drop)).unwrap();
+        let tally =
+            CommitCounter::syncing_with(&cached, move |_| fs::copy(&from, &to).map(drop)).unwrap();
         let writer = connect(&path).unwrap();
         prepare(&writer, 0).unwrap();
         let engine =
@@ -538,7 +544,7 @@ mod tests {
             let writes = vec![("key".into(), Some("value".into()))];
             let change = Change { version: Version::random(), conditions: vec![], writes };
             engine.commit(Partition(0), change).await.unwrap();
-            assert_eq!(Tally::open(&durable).unwrap().get(), commits);
+            assert_eq!(CommitCounter::open(&durable).unwrap().get(), commits);
         }
     }
 

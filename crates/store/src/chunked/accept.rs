@@ -21,8 +21,8 @@ use super::{FileHashAlias, StoredPin, Upload, VerifiedPrefix};
 use crate::advertise::Novelty;
 use crate::hint::{Samples, Source};
 use crate::manifest::Draft;
-use crate::rely::{Ending, Outset, PINS_DROPPED_WITH_A_ROOT, Secured};
-use crate::{Claim, Error, FileId, Origin, Pin, Recent, RepositoryId, Result, Root, Store};
+use crate::rely::{Ending, PINS_DROPPED_WITH_A_ROOT, RootSnapshot, Secured};
+use crate::{DeclaredFile, Error, FileId, Origin, Pin, Recent, RepositoryId, Result, Root, Store};
 
 const TABLES_AT_ONCE: usize = 32;
 const CHUNKS_BETWEEN_YIELDS: usize = 512;
@@ -82,18 +82,18 @@ struct Verified {
     secured: Secured,
     sha256: Sha256,
     samples: Samples,
-    outset: Option<Outset>,
+    snapshot: Option<RootSnapshot>,
 }
 
 /// The records under a file's stated SHA-256 and file hash.
-type Stated = (Outset, Option<Versioned<FileHashAlias>>);
+type Stated = (RootSnapshot, Option<Versioned<FileHashAlias>>);
 
 /// What all the files of one shard are verified against.
 pub(super) struct Shard<'a> {
     upload: &'a Upload,
     sources: Sources,
     /// For a shard of one file, what was read together with the pins.
-    outset: Mutex<Option<Stated>>,
+    snapshot: Mutex<Option<Stated>>,
     /// The keys of the upload's pins. Each pack that it has sent has one.
     pins: &'a BTreeSet<Key<Pin>>,
     pub(super) inspection: Inspection<'a>,
@@ -111,7 +111,7 @@ impl<'a> Shard<'a> {
         Ok(Self {
             upload,
             sources: store.sources((upload, pins), files, may_read).await?,
-            outset: Mutex::default(),
+            snapshot: Mutex::default(),
             pins: keys,
             inspection,
         })
@@ -163,14 +163,14 @@ impl Store {
         const FILES_AT_ONCE: usize = 8;
         let sizes: Vec<_> = files.iter().map(|file| (file.size(), file.sha256)).collect();
         self.require_room(upload.repository, &sizes).await?;
-        let outset = async {
+        let snapshot = async {
             let [only] = files else { return Ok(None) };
             self.read_stated(upload.repository, only).await.map(Some)
         };
-        let (pins, outset) = futures::try_join!(self.pins_of(upload), outset)?;
+        let (pins, snapshot) = futures::try_join!(self.pins_of(upload), snapshot)?;
         let keys = &pins.iter().map(|(key, _)| key.clone()).collect();
         let shard = &Shard::new(self, (upload, &pins, keys), files, may_read).await?;
-        *shard.outset.lock() = outset;
+        *shard.snapshot.lock() = snapshot;
         let (mut spent, keeps_pins) = self.spent_pins(pins, files).await;
         let (mut verified, mut failure, has_failed) = (Vec::new(), None, AtomicBool::new(false));
         // A future takes kilobytes, so each is made only when its turn comes. After a failure no
@@ -222,14 +222,14 @@ impl Store {
     async fn commit_file(
         &self,
         repository: RepositoryId,
-        Verified { secured, sha256, samples, outset }: Verified,
+        Verified { secured, sha256, samples, snapshot }: Verified,
         tidying: Option<Transaction>,
     ) -> Result<Option<(Sha256, Root)>> {
         let (file, size) = (FileId { repository, sha256 }, secured.root.size);
-        let recent = outset.as_ref().and_then(|outset| outset.recent.as_ref());
+        let recent = snapshot.as_ref().and_then(|snapshot| snapshot.recent.as_ref());
         let novelty = Novelty::of(recent.map_or(&Recent::default(), |recent| &recent.value), size);
         let (root, ()) = futures::join!(
-            self.make_root(secured, (&sha256, Origin::User), Ending { outset, tidying }),
+            self.make_root(secured, (&sha256, Origin::User), Ending { snapshot, tidying }),
             self.advertise((file, size), samples, novelty)
         );
         match root {
@@ -252,13 +252,13 @@ impl Store {
         // An empty file waits for nothing, and a shard may list a million of them.
         tokio::task::coop::consume_budget().await;
         let (draft, samples, repeats) = self.check_terms(shard, file).await?;
-        let claim = Claim { size: draft.root.size, sha256: file.sha256 };
+        let claim = DeclaredFile { size: draft.root.size, sha256: file.sha256 };
         let secured = self.secure((upload.repository, upload.id), draft, checked).await?;
         file.sha256.inspect(|sha256| preview(*sha256, &secured.root));
         let digest = self.hash_and_inspect(shard, (file, &secured.root), repeats).await;
         match digest.and_then(|found| claim.check_sha256(found.0).map(|()| found)) {
-            Ok((sha256, outset)) => {
-                Ok(Verified { secured, sha256, samples, outset: file.sha256.and(Some(outset)) })
+            Ok((sha256, snapshot)) => {
+                Ok(Verified { secured, sha256, samples, snapshot: file.sha256.and(Some(snapshot)) })
             }
             Err(error) => {
                 self.abandon(secured).await;
@@ -270,16 +270,16 @@ impl Store {
     async fn read_stated(&self, repository: RepositoryId, file: &StatedFile) -> Result<Stated> {
         let stated = FileId { repository, sha256: file.sha256.unwrap_or(Sha256([0; 32])) };
         let alias = FileHashAlias::key(repository, &file.file_hash);
-        self.patiently(|| self.outset(stated, &alias)).await
+        self.patiently(|| self.snapshot(stated, &alias)).await
     }
 
     /// Finds a file's SHA-256 and reads back its chunks, as far as that has not been done ahead.
     async fn hash_and_inspect(
         &self,
-        Shard { upload, inspection, outset, .. }: &Shard<'_>,
+        Shard { upload, inspection, snapshot, .. }: &Shard<'_>,
         (file, root): (&StatedFile, &Root),
         repeats: u64,
-    ) -> Result<(Sha256, Outset)> {
+    ) -> Result<(Sha256, RootSnapshot)> {
         let rest = match &file.prefix {
             Some(prefix) => Box::pin(prefix.rest_of(self, upload, root)).await?,
             None => None,
@@ -287,23 +287,23 @@ impl Store {
         let (start, unread) = rest.map(|rest| (rest.start, rest.chunks)).unzip();
         let digest = async {
             let repository = upload.repository;
-            let early = outset.lock().take();
+            let early = snapshot.lock().take();
             let stated = match early {
                 Some(stated) => stated,
                 None => self.read_stated(repository, file).await?,
             };
             match stated {
-                (Outset { is_deleted: true, .. }, _) => Err(Error::Retired),
+                (RootSnapshot { is_deleted: true, .. }, _) => Err(Error::Retired),
                 // This repository has seen the same chunks before.
-                (outset, Some(alias)) => Ok((alias.value.sha256, outset)),
-                (outset, None) => {
+                (snapshot, Some(alias)) => Ok((alias.value.sha256, snapshot)),
+                (snapshot, None) => {
                     let (digests, key) = (&self.0.partial_digests, (repository, root.file_hash));
                     let starts = digests.get(&key).into_iter().chain(start);
                     let start = starts.max_by_key(|(offset, _)| *offset).unwrap_or_default();
                     let note = |so_far| digests.insert(key, so_far);
                     let hasher =
                         self.hash_from(upload, (root, root.size), (start, repeats), note).await?;
-                    Ok((hasher.finish(), outset))
+                    Ok((hasher.finish(), snapshot))
                 }
             }
         };

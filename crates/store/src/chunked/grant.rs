@@ -27,18 +27,18 @@ pub struct Grantee(pub [u8; 16]);
 
 /// Lets one grantee name some chunks of one pack. Losing it only makes a client send them again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Grant {
+pub struct PackGrant {
     pub(super) chunks: ChunkSet,
     /// When it was last given or, give or take a week, used.
     pub renewed: Timestamp,
 }
 
-impl Record for Grant {
+impl Record for PackGrant {
     const TABLE: &'static str = "grant";
     const REPEATABLE: bool = true;
 }
 
-impl Grant {
+impl PackGrant {
     /// How long an unused grant must be kept. Clients trust their caches for 21 days.
     pub const LIFETIME: Duration = Duration::from_secs(35 * 24 * 3600);
 
@@ -59,9 +59,9 @@ impl Grant {
 impl Store {
     /// A write that grants a whole pack. No earlier grant can be of more, so it needs no condition.
     pub(super) fn granting(&self, grantee: Grantee, pack: &Pack) -> Transaction {
-        let key = Grant::key(self.metadata(), &pack.hash, grantee);
+        let key = PackGrant::key(self.metadata(), &pack.hash, grantee);
         let mut transaction = Transaction::new(key.partition());
-        transaction.put(&key, &Grant::new(pack.table.present()));
+        transaction.put(&key, &PackGrant::new(pack.table.present()));
         transaction
     }
 
@@ -99,7 +99,7 @@ impl Store {
         chunks: &BTreeMap<Hash, ChunkSet>,
     ) -> Result<Vec<Held>> {
         let keys: Vec<_> =
-            chunks.keys().map(|pack| Grant::key(self.metadata(), pack, grantee)).collect();
+            chunks.keys().map(|pack| PackGrant::key(self.metadata(), pack, grantee)).collect();
         let grants = self.patiently(|| self.metadata().get_many(&keys)).await?;
         Ok(keys.into_iter().zip(grants).collect())
     }
@@ -122,8 +122,8 @@ impl Store {
 
     async fn extend_grant(
         &self,
-        key: &Key<Grant>,
-        mut held: Option<Versioned<Grant>>,
+        key: &Key<PackGrant>,
+        mut held: Option<Versioned<PackGrant>>,
         wanted: &ChunkSet,
     ) -> Result<()> {
         while !suffices(held.as_ref(), wanted) {
@@ -131,7 +131,7 @@ impl Store {
             transaction.require(key, held.as_ref().map(|held| held.version));
             let chunks =
                 held.map_or_else(|| wanted.clone(), |held| held.value.chunks.union(wanted));
-            transaction.put(key, &Grant { chunks, renewed: Timestamp::now() });
+            transaction.put(key, &PackGrant { chunks, renewed: Timestamp::now() });
             if self.commit(transaction).await?.is_some() {
                 break;
             }
@@ -141,9 +141,9 @@ impl Store {
     }
 }
 
-type Held = (Key<Grant>, Option<Versioned<Grant>>);
+type Held = (Key<PackGrant>, Option<Versioned<PackGrant>>);
 
-fn suffices(held: Option<&Versioned<Grant>>, wanted: &ChunkSet) -> bool {
+fn suffices(held: Option<&Versioned<PackGrant>>, wanted: &ChunkSet) -> bool {
     held.is_some_and(|held| {
         held.value.chunks.contains_all(wanted) && held.value.renewed.age() < RENEW_AFTER
     })

@@ -7,6 +7,7 @@
 mod accept;
 mod excerpt;
 mod expected;
+mod fair_share;
 mod grant;
 mod guess;
 mod inspection;
@@ -14,7 +15,6 @@ mod offer;
 mod prefix;
 mod receive;
 mod resume;
-mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -33,12 +33,12 @@ pub(crate) use self::accept::PartialDigests;
 pub use self::accept::{StatedFile, Term};
 pub use self::excerpt::Offer;
 pub use self::expected::{Expectation, Expected};
-pub use self::grant::{Grant, Grantee};
+pub(crate) use self::fair_share::FairShare;
+pub use self::grant::{Grantee, PackGrant};
 pub use self::offer::{OfferedPack, Reach};
 pub use self::prefix::VerifiedPrefix;
 pub use self::receive::SentChunk;
 pub use self::resume::SentPack;
-pub(crate) use self::turns::Turns;
 use crate::checked::{Checked, CheckedPin};
 use crate::{Pin, Pinned, RepositoryId, Result, Store, UploadId};
 

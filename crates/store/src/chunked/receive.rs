@@ -9,7 +9,7 @@ use tessera_formats::{Encoded, Frame, encode};
 use tessera_runtime::{Buffer, background};
 
 use super::Upload;
-use crate::write::{Chunk, Filling};
+use crate::write::{Chunk, PackBuffer};
 use crate::{Error, Result, Store};
 
 /// Less of a broken pack than this is not worth its records.
@@ -53,7 +53,7 @@ impl Store {
         E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
     {
         let turn = self.0.memory.turn(upload.id).await;
-        let (mut batches, mut filling) = (pin!(batches), Filling::new(self, upload.repository));
+        let (mut batches, mut filling) = (pin!(batches), PackBuffer::new(self, upload.repository));
         if turn.is_none() {
             filling.move_to_disk().await?;
         }
@@ -88,7 +88,7 @@ impl Store {
         broken.map_or(Ok(()), Err)
     }
 
-    async fn add_chunks(&self, filling: &mut Filling, batch: Vec<impl SentChunk>) -> Result<()> {
+    async fn add_chunks(&self, filling: &mut PackBuffer, batch: Vec<impl SentChunk>) -> Result<()> {
         let prepare = || {
             let unpacked = batch.into_iter().map(SentChunk::unpack);
             unpacked.map(|it| it.map(|(plain, encoded)| (encoded, Chunk::new(plain)))).collect()

@@ -16,7 +16,7 @@ use crate::checked::Checked;
 use crate::hint::{Samples, Source};
 use crate::manifest::Draft;
 use crate::rely::Ending;
-use crate::{Claim, Error, FileId, Origin, PinnedFile, Result, Root, UploadId};
+use crate::{DeclaredFile, Error, FileId, Origin, PinnedFile, Result, Root, UploadId};
 
 const PARTS_AT_ONCE: usize = 32;
 /// The most that a part's record takes in memory.
@@ -72,7 +72,7 @@ impl Parts {
     }
 
     /// Makes a root of the file that the parts make, if it is the one that is claimed.
-    pub async fn make_root(&self, hashed: Hashed, claim: Claim) -> Result<Root> {
+    pub async fn make_root(&self, hashed: Hashed, claim: DeclaredFile) -> Result<Root> {
         claim.check_sha256(hashed.sha256)?;
         let PinnedFile { sha256, secured } = self.join(hashed).await?;
         let root =

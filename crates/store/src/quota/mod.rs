@@ -39,7 +39,7 @@ const PARTITIONS_AT_ONCE: usize = 32;
 /// A file's size, and its SHA-256 if that is known yet.
 type Wanted = (u64, Option<Sha256>);
 
-/// An account's quota, and what it is believed to use.
+/// An account's quota, and what it is estimated to use.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Quota {
     /// The account's name.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::readahead_limit::Ceiling;
+use super::readahead_limit::ReadaheadLimit;
 
 const MIB: u64 = 1 << 20;
 const LEAST_WINDOW_BYTES: u64 = 32 << 10;
@@ -27,7 +27,7 @@ pub(super) struct ReadAhead {
     /// What has not been asked for yet.
     unasked: Range<u64>,
     window_bytes: u64,
-    ceiling: Ceiling,
+    ceiling: ReadaheadLimit,
     /// Where the reader was, and when, at the last change of window.
     lap: (u64, Instant),
 }
@@ -35,7 +35,7 @@ pub(super) struct ReadAhead {
 impl ReadAhead {
     /// Nothing is known of a new reader, so it starts with no more than its share of the cache.
     pub(super) fn new(range: Range<u64>, share_bytes: u64, trusted_bytes: u64) -> Self {
-        let ceiling = Ceiling::new(trusted_bytes.max(MIB), range.start);
+        let ceiling = ReadaheadLimit::new(trusted_bytes.max(MIB), range.start);
         let first_window_bytes = FIRST_WINDOW_BYTES.min(ceiling.bytes / 3 * 2);
         Self {
             lap: (range.start, Instant::now()),

@@ -13,9 +13,9 @@ use tessera_chunking::Hash;
 use tessera_runtime::phase::{Phase, inherit, timed};
 use tokio::time::Instant;
 
-use super::due::Due;
+use super::deadlines::Due;
+use super::fetch_limits::FetchLimits;
 use super::guess::Guess;
-use super::lanes::Lanes;
 use super::open::Route;
 use super::plan::Piece;
 use super::{Form, OpenPack, Reading};
@@ -30,15 +30,15 @@ const CHUNKS_PER_TURN: usize = 8;
 pub(super) struct Fetching {
     /// By pack and number, so that one pack's damage fails no reader of another.
     flights: Flights<(Hash, u32), Error, Due>,
-    pub(super) memory: Lanes,
+    pub(super) memory: FetchLimits,
     /// What the object store has been asked for. A turn ends before decoding, which may wait for a core.
-    pub(super) depth: Lanes,
+    pub(super) depth: FetchLimits,
 }
 
 impl Fetching {
     pub(super) fn new(settings: &Settings) -> Self {
         let [memory, depth] =
-            [settings.read_memory_bytes, settings.read_depth_bytes].map(Lanes::new);
+            [settings.read_memory_bytes, settings.read_depth_bytes].map(FetchLimits::new);
         Self { flights: Flights::default(), memory, depth }
     }
 }

@@ -15,7 +15,7 @@ use tessera_runtime::phase::inherit;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::due::Due;
+use super::deadlines::Due;
 use crate::Store;
 
 /// One such fetch. It ends, and its bytes are freed, when nobody holds it.

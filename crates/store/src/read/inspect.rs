@@ -22,7 +22,7 @@ use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 use super::OpenPack;
-use super::due::Due;
+use super::deadlines::Due;
 use super::whole::ATTEMPTS;
 use crate::checked::Checked;
 use crate::unresponsive_cells::Waiting;

@@ -12,12 +12,12 @@
 
 mod ahead;
 mod cold;
-mod due;
+mod deadlines;
 mod fetch;
+mod fetch_limits;
 mod form;
 mod guess;
 mod inspect;
-mod lanes;
 mod located_tables;
 mod locations;
 mod open;
@@ -45,7 +45,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::ahead::ReadAhead;
 pub use self::cold::ColdReader;
-use self::due::Timetable;
+use self::deadlines::Timetable;
 use self::fetch::{Fetching, Interest};
 pub use self::form::Form;
 use self::guess::Guess;

@@ -14,7 +14,7 @@ const CLEARLY_FASTER: f64 = 1.35;
 /// Conditions change, so the search starts again after this many laps.
 const LAPS_PER_SEARCH: u32 = 32;
 
-pub(super) struct Ceiling {
+pub(super) struct ReadaheadLimit {
     pub(super) bytes: u64,
     trusted_bytes: u64,
     /// Where the reader was, and when, as this lap began.
@@ -24,7 +24,7 @@ pub(super) struct Ceiling {
     speed_before: Option<f64>,
 }
 
-impl Ceiling {
+impl ReadaheadLimit {
     /// It is never below `trusted_bytes`.
     pub(super) fn new(trusted_bytes: u64, position: u64) -> Self {
         let lap = (position, Instant::now());
@@ -64,7 +64,7 @@ mod tests {
     const MIB: u64 = 1 << 20;
 
     /// The mean ceiling over 4 GiB, for a reader whose speed in MiB/s depends on it.
-    async fn mean_mib(ceiling: &mut Ceiling, speed: impl Fn(f64) -> f64) -> f64 {
+    async fn mean_mib(ceiling: &mut ReadaheadLimit, speed: impl Fn(f64) -> f64) -> f64 {
         let (start, mut sum) = (ceiling.lap.0, 0.0);
         for mib in 1..=4096 {
             let ceiling_mib = (ceiling.bytes / MIB) as f64;
@@ -79,14 +79,14 @@ mod tests {
     async fn it_rises_only_as_far_as_that_is_faster() {
         for (link, expected) in [(200.0, 6.0..7.0), (400.0, 11.0..13.0), (5000.0, 22.0..24.0)] {
             let speed = |window: f64| (window / 0.03).min(link);
-            let mean = mean_mib(&mut Ceiling::new(6 * MIB, 0), speed).await;
+            let mean = mean_mib(&mut ReadaheadLimit::new(6 * MIB, 0), speed).await;
             assert!(expected.contains(&mean), "{mean} MiB on a link of {link} MiB/s");
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn it_falls_again_when_the_link_becomes_the_limit() {
-        let ceiling = &mut Ceiling::new(6 * MIB, 0);
+        let ceiling = &mut ReadaheadLimit::new(6 * MIB, 0);
         mean_mib(ceiling, |window| window / 0.03).await;
         assert!(mean_mib(ceiling, |_| 200.0).await < 11.0);
     }

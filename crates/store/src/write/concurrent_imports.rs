@@ -51,7 +51,7 @@ impl Importing {
 }
 
 /// One import's dealings with the others.
-pub(super) struct Rivals<'a> {
+pub(super) struct ConcurrentImports<'a> {
     store: &'a Store,
     file: FileId,
     /// Our record, from the first pin or claim on. The lock keeps its writes in order.
@@ -61,7 +61,7 @@ pub(super) struct Rivals<'a> {
 /// The imports that have been seen to be over.
 pub(super) type Ended = BTreeSet<FileId>;
 
-impl<'a> Rivals<'a> {
+impl<'a> ConcurrentImports<'a> {
     pub(super) fn new(store: &'a Store, file: FileId) -> Self {
         Self { store, file, record: Mutex::new(None) }
     }

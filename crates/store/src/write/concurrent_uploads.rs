@@ -37,7 +37,7 @@ pub(super) struct Lead {
 pub(crate) struct Leads(Mutex<HashMap<Hash, Lead>>);
 
 /// One upload's part.
-pub(super) struct Convoy<'a> {
+pub(super) struct ConcurrentUploads<'a> {
     leads: &'a Leads,
     stored: watch::Receiver<BTreeMap<usize, Hash>>,
     claims: VecDeque<Hash>,
@@ -45,7 +45,7 @@ pub(super) struct Convoy<'a> {
     has_given_up: bool,
 }
 
-impl<'a> Convoy<'a> {
+impl<'a> ConcurrentUploads<'a> {
     pub(super) fn new(leads: &'a Leads, stored: &Stored) -> Self {
         let (claims, waited, has_given_up) = Default::default();
         Self { leads, stored: stored.subscribe(), claims, waited, has_given_up }
@@ -92,7 +92,7 @@ impl<'a> Convoy<'a> {
     }
 }
 
-impl Drop for Convoy<'_> {
+impl Drop for ConcurrentUploads<'_> {
     fn drop(&mut self) {
         let mut leads = self.leads.0.lock();
         self.claims.iter().for_each(|chunk| drop(leads.remove(chunk)));

@@ -13,7 +13,7 @@ use futures::{StreamExt, stream};
 use tessera_chunking::{Hash, Sha256};
 use tessera_formats::ChunkSet;
 
-use super::concurrent_imports::{Ended, Rivals};
+use super::concurrent_imports::{ConcurrentImports, Ended};
 use super::known::Known;
 use super::{Chunk, Guess, WINDOW_BYTES};
 use crate::hint::SeenHint;
@@ -42,7 +42,7 @@ pub(super) struct Finder<'a> {
     pins: &'a Pins,
     size: u64,
     /// Present for an import.
-    rivals: Option<&'a Rivals<'a>>,
+    other_imports: Option<&'a ConcurrentImports<'a>>,
     ended: Ended,
     sources: Vec<Source>,
     /// The repositories whose recent files have been tried.
@@ -70,13 +70,13 @@ impl<'a> Finder<'a> {
         store: &'a Store,
         pins: &'a Pins,
         size: u64,
-        rivals: Option<&'a Rivals<'a>>,
+        other_imports: Option<&'a ConcurrentImports<'a>>,
     ) -> Self {
         Self {
             store,
             pins,
             size,
-            rivals,
+            other_imports,
             ended: Ended::new(),
             sources: Vec::new(),
             visited: BTreeSet::new(),
@@ -146,9 +146,9 @@ impl<'a> Finder<'a> {
     ) -> Result<()> {
         for _ in 0..MAX_SEARCHES {
             within_limit(self.search(window, offset, known, seen)).await?;
-            let Some(rivals) = self.rivals else { break };
+            let Some(other_imports) = self.other_imports else { break };
             let unknown = unknown_samples(window, offset..self.size, known);
-            if rivals.claim(&unknown, seen, &mut self.ended).await.unwrap_or(true) {
+            if other_imports.claim(&unknown, seen, &mut self.ended).await.unwrap_or(true) {
                 break;
             }
         }
@@ -313,7 +313,8 @@ impl<'a> Finder<'a> {
         let located = self.sources.iter().flat_map(|source| source.root.locations.packs());
         let located = Vec::from_iter(located.filter(|it| distinct.contains(&it.pack)));
         let (store, pin) = (self.store, Pin::of(Pinned::Packs(Vec::from_iter(distinct))));
-        let along = OptionFuture::from(self.rivals.map(Rivals::begin)).await.flatten();
+        let along =
+            OptionFuture::from(self.other_imports.map(ConcurrentImports::begin)).await.flatten();
         let (checked, mut records) =
             store.pin_and_check(&[(&self.pins.next(), &pin)], along, &located).await?;
         self.pins.checked.lock().add(checked);

@@ -9,12 +9,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tessera_chunking::{HashedBlock, Prefix};
 
-pub(super) struct Trail {
+pub(super) struct ImportDigest {
     /// All that has been passed on, and the blocks of it that may not have been cut yet.
     state: Mutex<(Prefix, VecDeque<HashedBlock>)>,
 }
 
-impl Trail {
+impl ImportDigest {
     pub(super) fn new(start: Prefix) -> Self {
         Self { state: Mutex::new((start, VecDeque::new())) }
     }

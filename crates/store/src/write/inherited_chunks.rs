@@ -20,14 +20,14 @@ const MOST_CHUNKS: usize = 1 << 14;
 /// What is not learned by then only gets hints that it could have done without.
 const TIME_LIMIT: Duration = Duration::from_secs(2);
 
-pub(super) struct Heritage {
+pub(super) struct InheritedChunks {
     predecessors: Vec<Root>,
     /// The starts of their hashes. A collision costs one hint.
     chunks: HashSet<[u8; 8]>,
     next_offset: u64,
 }
 
-impl Heritage {
+impl InheritedChunks {
     pub(super) fn new(predecessors: Vec<Root>) -> Self {
         Self { predecessors, chunks: HashSet::new(), next_offset: 0 }
     }

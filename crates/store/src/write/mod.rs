@@ -40,31 +40,31 @@ use tessera_formats::ChunkSet;
 use tessera_metadata::Transaction;
 use tokio::sync::mpsc;
 
+use self::concurrent_imports::ConcurrentImports;
 pub use self::concurrent_imports::Importing;
-use self::concurrent_imports::Rivals;
 pub(crate) use self::concurrent_uploads::Leads;
-use self::concurrent_uploads::{Convoy, Stored};
+use self::concurrent_uploads::{ConcurrentUploads, Stored};
 pub(crate) use self::cut::Chunk;
 use self::cut::Cut;
 use self::finder::Finder;
-use self::inherited_chunks::Heritage;
+use self::inherited_chunks::InheritedChunks;
 use self::inspector::Inspector;
 use self::known::Known;
 pub(crate) use self::memory::Memory;
-pub(crate) use self::pack_buffer::Filling;
+pub(crate) use self::pack_buffer::PackBuffer;
 use self::packer::Packer;
 pub(crate) use self::part::{Guess, WrittenPart, write_part};
 pub(crate) use self::part_boundaries::Overhang;
-use self::part_boundaries::Seams;
+use self::part_boundaries::PartBoundaries;
 pub use self::resume::{PartialImport, Resumable};
-pub use self::staging::Shelf;
+pub use self::staging::StagedFiles;
 use self::windows::{WINDOW_BYTES, Window, Windows};
 use crate::advertise::Novelty;
 use crate::checked::Checked;
 use crate::hint::{Samples, Source};
 use crate::manifest::Draft;
 use crate::pin::Pins;
-use crate::rely::{Ending, Outset, PINS_DROPPED_WITH_A_ROOT, Secured};
+use crate::rely::{Ending, PINS_DROPPED_WITH_A_ROOT, RootSnapshot, Secured};
 use crate::unrooted::Written;
 use crate::{Error, FileId, Origin, Recent, RepositoryId, Result, Root, Store};
 
@@ -79,14 +79,14 @@ const MAX_LEADERS: usize = 16;
 
 /// What the sender says of a file. Both are checked against the bytes.
 #[derive(Clone, Copy, Debug)]
-pub struct Claim {
+pub struct DeclaredFile {
     /// Its length in bytes.
     pub size: u64,
     /// Its SHA-256, if the sender states one.
     pub sha256: Option<Sha256>,
 }
 
-impl Claim {
+impl DeclaredFile {
     pub(crate) fn check_sha256(&self, actual: Sha256) -> Result<()> {
         match self.sha256 {
             Some(declared) if declared != actual => Err(Error::WrongSha256 { declared, actual }),
@@ -112,7 +112,7 @@ impl Store {
     pub async fn write<E>(
         &self,
         repository: RepositoryId,
-        claim: Claim,
+        claim: DeclaredFile,
         options: WriteOptions,
         body: impl Stream<Item = Result<Bytes, E>> + Send,
     ) -> Result<(Sha256, Root)>
@@ -132,7 +132,7 @@ impl Store {
         sha256: Sha256,
         content: Bytes,
     ) -> Result<Written> {
-        let claim = Claim { size: content.len() as u64, sha256: Some(sha256) };
+        let claim = DeclaredFile { size: content.len() as u64, sha256: Some(sha256) };
         let options = WriteOptions { like: Vec::new(), origin: Origin::Draft, inline: true };
         let body = stream::iter([Ok::<_, Infallible>(content)]);
         Ok(self.write_with(Pins::new(repository), claim, options, None, body).await?.1)
@@ -149,7 +149,7 @@ impl Store {
     where
         E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
     {
-        let (pins, claim) = (Pins::new(repository), Claim { size, sha256: None });
+        let (pins, claim) = (Pins::new(repository), DeclaredFile { size, sha256: None });
         let options = WriteOptions { like, origin: Origin::Draft, inline: false };
         match self.write_with(pins, claim, options, None, body).await? {
             (sha256, Written::Secured(secured)) => Ok((sha256, secured)),
@@ -160,7 +160,7 @@ impl Store {
     async fn write_with<E>(
         &self,
         pins: Pins,
-        claim: Claim,
+        claim: DeclaredFile,
         options: WriteOptions,
         resumable: Option<&mut Resumable>,
         body: impl Stream<Item = Result<Bytes, E>> + Send,
@@ -175,13 +175,13 @@ impl Store {
         } else if let (Origin::Import, Some(sha256), CLAIMING_BYTES..) =
             (options.origin, claim.sha256, claim.size)
         {
-            let rivals = Rivals::new(self, FileId { repository, sha256 });
-            rivals
+            let other_imports = ConcurrentImports::new(self, FileId { repository, sha256 });
+            other_imports
                 .during(Box::pin(self.write_chunked(
                     &pins,
                     claim,
                     options,
-                    Some(&rivals),
+                    Some(&other_imports),
                     resumable,
                     body,
                 )))
@@ -197,20 +197,21 @@ impl Store {
     async fn write_chunked(
         &self,
         pins: &Pins,
-        claim: Claim,
+        claim: DeclaredFile,
         options: WriteOptions,
-        rivals: Option<&Rivals<'_>>,
+        other_imports: Option<&ConcurrentImports<'_>>,
         resumable: Option<&mut Resumable>,
         body: impl Stream<Item = Result<Bytes>>,
     ) -> Result<(Sha256, Written)> {
         let stored = Stored::default();
-        let mut writer = Writer::new(self, pins, &stored, (claim.size, options.origin), rivals);
-        let (outset, mut like) =
+        let mut writer =
+            Writer::new(self, pins, &stored, (claim.size, options.origin), other_imports);
+        let (snapshot, mut like) =
             self.read_for_a_write(pins.repository, claim, &options.like).await?;
         if options.like.is_empty() {
             writer.finder.roots_at_hand = std::mem::take(&mut like);
         }
-        let recent = outset.recent.clone().map(|recent| recent.value).unwrap_or_default();
+        let recent = snapshot.recent.clone().map(|recent| recent.value).unwrap_or_default();
         let novelty = Novelty::of(&recent, claim.size);
         let predecessor = like.first().map(|(_, root)| root.clone());
         // This loads the tables that the cutting is about to ask for.
@@ -242,7 +243,7 @@ impl Store {
         draft.root.is_cut_here = true;
         let file = FileId { repository: pins.repository, sha256 };
         let commit = async {
-            let stops_short = options.origin == Origin::Draft && !outset.has_root();
+            let stops_short = options.origin == Origin::Draft && !snapshot.has_root();
             // The write's other pins end with it, so a file that outlives it needs one of its own.
             let checked =
                 if stops_short { Checked::default() } else { pins.checked.lock().clone() };
@@ -253,8 +254,9 @@ impl Store {
                 self.note_recent(file, claim.size).await;
                 return Ok(Written::Secured(secured));
             }
-            let outset = claim.sha256.and(Some(outset));
-            let root = self.end_write(pins, rivals, secured, (&sha256, options.origin), outset);
+            let snapshot = claim.sha256.and(Some(snapshot));
+            let root =
+                self.end_write(pins, other_imports, secured, (&sha256, options.origin), snapshot);
             root.await.map(Written::Rooted)
         };
         let advertise = self.advertise((file, claim.size), samples, novelty);
@@ -271,9 +273,9 @@ impl Store {
     async fn read_for_a_write(
         &self,
         repository: RepositoryId,
-        claim: Claim,
+        claim: DeclaredFile,
         like: &[Sha256],
-    ) -> Result<(Outset, Vec<(FileId, Root)>)> {
+    ) -> Result<(RootSnapshot, Vec<(FileId, Root)>)> {
         // If no SHA-256 is stated, only the repository's recent files are of use.
         let file = FileId { repository, sha256: claim.sha256.unwrap_or(Sha256([0; 32])) };
         let likely = self.likely_recent(repository).resembling(claim.size);
@@ -281,31 +283,31 @@ impl Store {
         let like = if like.is_empty() { &likely } else { like };
         let like = &like[..like.len().min(finder::MAX_SOURCES)];
         let keys: Vec<_> = like.iter().map(|sha256| Root::key(repository, sha256)).collect();
-        let (outset, roots) = self.patiently(|| self.outset(file, &keys)).await?;
+        let (snapshot, roots) = self.patiently(|| self.snapshot(file, &keys)).await?;
         let found = like.iter().zip(roots);
         let found =
             found.filter_map(|(&sha256, root)| Some((FileId { repository, sha256 }, root?.value)));
-        Ok((outset, found.collect()))
+        Ok((snapshot, found.collect()))
     }
 
     /// Makes the root, and removes the write's other records in the same transaction.
     async fn end_write(
         &self,
         pins: &Pins,
-        rivals: Option<&Rivals<'_>>,
+        other_imports: Option<&ConcurrentImports<'_>>,
         secured: Secured,
         file: (&Sha256, Origin),
-        outset: Option<Outset>,
+        snapshot: Option<RootSnapshot>,
     ) -> Result<Root> {
         let (mut spent, mut tidying) =
             (pins.take_keys(), Transaction::new(pins.repository.partition()));
         spent
             .drain(..spent.len().min(PINS_DROPPED_WITH_A_ROOT))
             .for_each(|pin| tidying.delete(&pin));
-        if let Some(rivals) = rivals {
-            rivals.end_in(&mut tidying).await;
+        if let Some(other_imports) = other_imports {
+            other_imports.end_in(&mut tidying).await;
         }
-        let ending = Ending { outset, tidying: Some(tidying.clone()) };
+        let ending = Ending { snapshot, tidying: Some(tidying.clone()) };
         let made = self.make_root(secured, file, ending).await;
         if made.is_err() && !tidying.is_empty() {
             self.commit(tidying).await.ok();
@@ -317,7 +319,7 @@ impl Store {
     async fn write_embedded(
         &self,
         pins: &Pins,
-        claim: Claim,
+        claim: DeclaredFile,
         options: WriteOptions,
         body: impl Stream<Item = Result<Bytes>>,
     ) -> Result<(Sha256, Written)> {
@@ -342,16 +344,16 @@ impl Store {
 struct Writer<'a> {
     store: &'a Store,
     inspector: Option<Inspector>,
-    convoy: Option<Convoy<'a>>,
+    other_uploads: Option<ConcurrentUploads<'a>>,
     known: Known,
     finder: Finder<'a>,
     packer: Packer<'a>,
     tree: TreeHasher,
     samples: Samples,
     /// From the first window on.
-    heritage: Option<Heritage>,
+    inherited_chunks: Option<InheritedChunks>,
     /// Present for a part.
-    seams: Option<Seams>,
+    seams: Option<PartBoundaries>,
     size: u64,
     offset: u64,
 }
@@ -362,21 +364,21 @@ impl<'a> Writer<'a> {
         pins: &'a Pins,
         stored: &'a Stored,
         (size, origin): (u64, Origin),
-        rivals: Option<&'a Rivals<'a>>,
+        other_imports: Option<&'a ConcurrentImports<'a>>,
     ) -> Self {
         let has_sender = origin != Origin::Import;
         Self {
             store,
             inspector: store.0.settings.inspect_reused.then(|| Inspector::new(pins)),
-            convoy: has_sender.then(|| Convoy::new(&store.0.leads, stored)),
+            other_uploads: has_sender.then(|| ConcurrentUploads::new(&store.0.leads, stored)),
             known: Known::new(
                 has_sender.then(|| store.0.memory.open_known(store.payer(pins.repository))),
             ),
-            finder: Finder::new(store, pins, size, rivals),
+            finder: Finder::new(store, pins, size, other_imports),
             packer: Packer::new(store, pins, stored),
             tree: TreeHasher::new(),
             samples: Samples::of_file(size),
-            heritage: None,
+            inherited_chunks: None,
             seams: None,
             size,
             offset: 0,
@@ -404,8 +406,10 @@ impl<'a> Writer<'a> {
             return Ok(());
         }
         // Before any search has added to the sources, they depend on no other tenant.
-        let mut heritage =
-            self.heritage.take().unwrap_or_else(|| Heritage::new(self.finder.own_sources()));
+        let mut inherited_chunks = self
+            .inherited_chunks
+            .take()
+            .unwrap_or_else(|| InheritedChunks::new(self.finder.own_sources()));
         // What is known already is read back while the rest is looked for.
         if let Some(inspector) = &mut self.inspector {
             inspector.begin(self.store, &window, &self.known);
@@ -425,10 +429,10 @@ impl<'a> Writer<'a> {
             }
             inspector.look_at(self.store, &window, &mut self.known).await;
         }
-        heritage.move_to(self.store, self.offset, self.size).await;
+        inherited_chunks.move_to(self.store, self.offset, self.size).await;
         for chunk in &window {
             let source = match self.known.earlier_place_of(&chunk.hash) {
-                _ if heritage.has(&chunk.hash) => Source::Inherited,
+                _ if inherited_chunks.has(&chunk.hash) => Source::Inherited,
                 Some(_) => Source::Foreign,
                 None => Source::New,
             };
@@ -436,25 +440,26 @@ impl<'a> Writer<'a> {
             self.tree.push(chunk.hash, chunk.plain.len() as u64);
             self.offset += chunk.plain.len() as u64;
         }
-        self.heritage = Some(heritage);
+        self.inherited_chunks = Some(inherited_chunks);
         self.packer.place(window, &mut self.known).await
     }
 
     /// Learns the packs into which other uploads are putting this window's chunks.
     async fn follow_others(&mut self, window: &[Chunk]) -> Result<()> {
-        let convoy = self.convoy.as_mut().filter(|_| self.store.0.memory.is_plentiful());
-        let (Some(convoy), known) = (convoy, &mut self.known) else { return Ok(()) };
+        let other_uploads =
+            self.other_uploads.as_mut().filter(|_| self.store.0.memory.is_plentiful());
+        let (Some(other_uploads), known) = (other_uploads, &mut self.known) else { return Ok(()) };
         for _ in 0..MAX_LEADERS {
             let hashes = window.iter().map(|chunk| chunk.hash);
             let unknown: Vec<_> = hashes.filter(|hash| known.place_of(hash).is_none()).collect();
-            let Some((chunk, mut lead)) = convoy.claim(&unknown, self.packer.flushed) else {
+            let Some((chunk, mut lead)) = other_uploads.claim(&unknown, self.packer.flushed) else {
                 break;
             };
             // Whoever waits has nothing left to store, so no two wait for each other.
             self.packer.flush(known).await?;
             for _ in 0..2 {
                 if known.place_of(&chunk).is_none()
-                    && let Some(pack) = convoy.next_pack(&mut lead, self.offset).await
+                    && let Some(pack) = other_uploads.next_pack(&mut lead, self.offset).await
                 {
                     self.finder.learn(&[[(pack, ChunkSet::new())].into()], known).await.ok();
                 }

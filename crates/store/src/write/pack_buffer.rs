@@ -15,7 +15,7 @@ use super::memory::Reservation;
 use super::spool::Spool;
 use crate::{Error, RepositoryId, Result, Store, UploadId};
 
-pub(crate) struct Filling {
+pub(crate) struct PackBuffer {
     store: Store,
     builder: PackBuilder,
     began: Instant,
@@ -32,7 +32,7 @@ pub(crate) struct Held {
     _loading: Option<Share>,
 }
 
-impl Filling {
+impl PackBuffer {
     pub(crate) fn new(store: &Store, repository: RepositoryId) -> Self {
         Self {
             store: store.clone(),

@@ -12,7 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Chunk;
 use super::concurrent_uploads::Stored;
 use super::known::{Known, Place, Slot};
-use super::pack_buffer::{Filling, Held};
+use super::pack_buffer::{Held, PackBuffer};
 use crate::pin::Pins;
 use crate::{Result, Store};
 
@@ -24,7 +24,7 @@ const MAX_UNLISTED: usize = 512 << 10;
 pub(super) struct Packer<'a> {
     store: &'a Store,
     pins: &'a Pins,
-    open: Option<(Slot, Filling)>,
+    open: Option<(Slot, PackBuffer)>,
     /// Chunks, with their lengths, that wait for the open pack's hash before they can be listed.
     unlisted: Vec<(Place, u32)>,
     runs: ManifestBuilder,
@@ -94,7 +94,7 @@ impl<'a> Packer<'a> {
             self.flush(known).await?;
         }
         let (slot, filling) = self.open.get_or_insert_with(|| {
-            (known.new_slot(), Filling::new(self.store, self.pins.repository))
+            (known.new_slot(), PackBuffer::new(self.store, self.pins.repository))
         });
         let place = Place { pack: *slot, number: filling.push(chunk.hash, encoded) };
         known.put(chunk.hash, place);

@@ -6,7 +6,7 @@ use tessera_chunking::Sha256Hasher;
 use tokio::sync::mpsc;
 
 use super::concurrent_uploads::Stored;
-use super::part_boundaries::{Overhang, Seams};
+use super::part_boundaries::{Overhang, PartBoundaries};
 use super::{Writer, cut};
 use crate::checked::Checked;
 use crate::manifest::Draft;
@@ -44,7 +44,7 @@ pub(crate) async fn write_part(
 ) -> Result<WrittenPart> {
     let stored = Stored::default();
     let mut writer = Writer::new(store, pins, &stored, (guess.reach_bytes, Origin::User), None);
-    (writer.offset, writer.seams) = (guess.offset, Some(Seams::new(size)));
+    (writer.offset, writer.seams) = (guess.offset, Some(PartBoundaries::new(size)));
     writer.finder.begin_at(guess, &mut writer.known).await?;
     let (chunks, cut) = mpsc::channel(cut::MAX_BLOCKS_AHEAD);
     let (hasher, ()) = futures::try_join!(

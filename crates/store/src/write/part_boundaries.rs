@@ -32,7 +32,7 @@ pub(crate) struct Overhang {
     pub(crate) outside_bytes: u64,
 }
 
-pub(super) struct Seams {
+pub(super) struct PartBoundaries {
     /// How much of the part lies beyond the present window.
     left_bytes: u64,
     /// The chunk before that window.
@@ -59,7 +59,7 @@ struct Stretch {
     chunks: Vec<(Hash, Range<u64>)>,
 }
 
-impl Seams {
+impl PartBoundaries {
     pub(super) fn new(part_bytes: u64) -> Self {
         Self {
             left_bytes: part_bytes,

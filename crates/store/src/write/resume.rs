@@ -24,8 +24,8 @@ use tessera_runtime::{Timestamp, fault};
 use tokio::sync::mpsc;
 
 use super::cut::{self, Cut, MAX_BLOCKS_AHEAD};
-use super::import_digest::Trail;
-use super::{Claim, WriteOptions, Writer};
+use super::import_digest::ImportDigest;
+use super::{DeclaredFile, WriteOptions, Writer};
 use crate::checked::Checked;
 use crate::hint::Source;
 use crate::manifest::Draft;
@@ -73,7 +73,7 @@ pub struct Resumable {
     store: Store,
     file: FileId,
     upload: UploadId,
-    trail: Arc<Trail>,
+    trail: Arc<ImportDigest>,
     /// The length of the whole file, and what has been saved of it.
     saved: Option<(u64, Secured)>,
 }
@@ -81,7 +81,7 @@ pub struct Resumable {
 impl Store {
     /// Prepares to import a file, from where an earlier import stopped if there was one.
     pub async fn resume(&self, file: FileId, size: u64) -> Result<Resumable> {
-        let (upload, trail) = (UploadId::random(), Trail::new(Prefix::default()).into());
+        let (upload, trail) = (UploadId::random(), ImportDigest::new(Prefix::default()).into());
         let mut import = Resumable { store: self.clone(), file, upload, trail, saved: None };
         if size <= self.0.settings.resume_bytes {
             return Ok(import);
@@ -95,7 +95,7 @@ impl Store {
             && self.inspect_file(&prefix).await?
         {
             match import.save(size, Draft::of(prefix), &hashed).await {
-                Ok(()) => import.trail = Trail::new(hashed).into(),
+                Ok(()) => import.trail = ImportDigest::new(hashed).into(),
                 Err(Error::Gone { .. } | Error::Damaged { .. }) => {}
                 Err(error) => return Err(error),
             }
@@ -118,7 +118,7 @@ impl Resumable {
         E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
     {
         let (store, pins) = (self.store.clone(), Pins::of(self.file.repository, self.upload));
-        let claim = Claim { size, sha256: Some(self.file.sha256) };
+        let claim = DeclaredFile { size, sha256: Some(self.file.sha256) };
         let options = WriteOptions { like, origin: Origin::Import, inline: false };
         let trail = self.trail.clone();
         let pieces = move |block| stream::iter(trail.pass_on(block)).map(Ok::<_, E>);
@@ -237,7 +237,7 @@ async fn replay(prefix: &Root, writer: &mut Writer<'_>) -> Result<()> {
 
 /// Passes on the chunks from the start of `stretch` until they reach its end, or there are no more.
 async fn pass_on(
-    trail: &Trail,
+    trail: &ImportDigest,
     mut stretch: Range<u64>,
     cut: &mut mpsc::Receiver<Cut>,
     passed: mpsc::Sender<Cut>,

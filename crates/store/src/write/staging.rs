@@ -19,7 +19,7 @@ use super::pack_buffer::failed;
 use crate::{Error, RepositoryId, Result, Store};
 
 /// Files that wait on disk. They take from their account's share of it until this is dropped.
-pub struct Shelf {
+pub struct StagedFiles {
     store: Store,
     file: Option<Arc<File>>,
     places: BTreeMap<Sha256, Place>,
@@ -36,13 +36,13 @@ struct Place {
 
 impl Store {
     /// An empty shelf for files of this repository.
-    pub fn shelf(&self, repository: RepositoryId) -> Shelf {
+    pub fn shelf(&self, repository: RepositoryId) -> StagedFiles {
         let disk = self.0.memory.open_disk(self.payer(repository));
-        Shelf { store: self.clone(), file: None, places: BTreeMap::new(), end: 0, disk }
+        StagedFiles { store: self.clone(), file: None, places: BTreeMap::new(), end: 0, disk }
     }
 }
 
-impl Shelf {
+impl StagedFiles {
     /// Adds all of these files, or none.
     pub async fn put(&mut self, mut files: BTreeMap<Sha256, Bytes>) -> Result<()> {
         files.retain(|sha256, _| !self.places.contains_key(sha256));

@@ -10,7 +10,7 @@ use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Metadata, Partition, Record};
 use tessera_objects::{ObjectKey, Objects};
 use tessera_store::{
-    Claim, Intent, PackRecord, RepositoryId, Result, Root, Settings, Store, WriteOptions,
+    DeclaredFile, Intent, PackRecord, RepositoryId, Result, Root, Settings, Store, WriteOptions,
 };
 
 pub(crate) const MIB: usize = 1 << 20;
@@ -45,7 +45,7 @@ pub(crate) fn edited(file: &[u8], at: Range<usize>, seed: u64) -> Vec<u8> {
 pub(crate) async fn write_as(
     store: &Store,
     repository: RepositoryId,
-    claim: Claim,
+    claim: DeclaredFile,
     options: WriteOptions,
     file: &[u8],
 ) -> Result<Root> {
@@ -62,8 +62,8 @@ pub(crate) async fn write_as(
     write.await.unwrap().map(|(_, root)| root)
 }
 
-pub(crate) fn claim(file: &[u8]) -> Claim {
-    Claim { size: file.len() as u64, sha256: Some(Sha256::of(file)) }
+pub(crate) fn claim(file: &[u8]) -> DeclaredFile {
+    DeclaredFile { size: file.len() as u64, sha256: Some(Sha256::of(file)) }
 }
 
 pub(crate) async fn write(store: &Store, repository: RepositoryId, file: &[u8]) -> Root {

@@ -2,7 +2,7 @@
 
 use tessera_chunking::Sha256;
 use tessera_metadata::Transaction;
-use tessera_store::{Claim, Error, Origin, PackRecord, Pin, Root, WriteOptions};
+use tessera_store::{DeclaredFile, Error, Origin, PackRecord, Pin, Root, WriteOptions};
 
 use crate::fixture::{MIB, claim, noise, records, repository, store, write, write_as};
 
@@ -14,11 +14,12 @@ async fn a_false_claim_leaves_nothing_behind() {
         let attempt = async |claim| {
             write_as(&store, repository("a"), claim, WriteOptions::default(), &file).await
         };
-        let wrong_hash = attempt(Claim { sha256: Some(Sha256::of(b"other")), ..honest }).await;
+        let wrong_hash =
+            attempt(DeclaredFile { sha256: Some(Sha256::of(b"other")), ..honest }).await;
         assert!(matches!(wrong_hash, Err(Error::WrongSha256 { .. })));
         for size in [honest.size - 1, honest.size + 1] {
             assert!(matches!(
-                attempt(Claim { size, ..honest }).await,
+                attempt(DeclaredFile { size, ..honest }).await,
                 Err(Error::WrongSize { .. })
             ));
         }

@@ -28,7 +28,7 @@ enum Verb {
         organisation: String,
         /// It is the same as the legacy hub's account of this name
         // It lets one account have a name's rights on both sides; there is no gain to measure. It
-        // is off because a stranger may have registered that name on the hub. Give it if you know
+        // is off because someone else may have registered that name on the hub. Give it if you know
         // that they are the same (journal/legacy-rights.md).
         #[arg(long)]
         same_accounts: bool,
@@ -46,7 +46,7 @@ enum Verb {
         /// The user is the legacy hub's, unless Tessera has that name already. So is the
         /// organisation, if only the hub has it. For somebody new, first run `token create --new-user`
         // It lets one account have a name's rights on both sides; there is no gain to measure. It
-        // is off because a stranger may have registered that name on the hub. Give it if you know
+        // is off because someone else may have registered that name on the hub. Give it if you know
         // that they are the same (journal/legacy-rights.md).
         #[arg(long)]
         same_accounts: bool,

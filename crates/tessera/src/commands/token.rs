@@ -52,7 +52,7 @@ enum Verb {
         new_user: bool,
         /// The user is the same as the legacy hub's user of this name, even if none has been seen
         // It lets one account have a name's rights on both sides; there is no gain to measure. It
-        // is off because a stranger may have registered that name on the hub. Give it if you know
+        // is off because someone else may have registered that name on the hub. Give it if you know
         // that they are the same (journal/legacy-rights.md).
         #[arg(long)]
         same_accounts: bool,

@@ -10,7 +10,7 @@ use axum::http::header::ORIGIN;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use tessera_admin::Admin;
-use tessera_gateway::Browsers;
+use tessera_gateway::Cors;
 use tessera_ownership::Watch;
 
 use super::own_requests::StoreMark;
@@ -20,7 +20,7 @@ struct Checks {
     admin: Admin,
     watch: Watch,
     mark: Option<StoreMark>,
-    browsers: Option<Browsers>,
+    browsers: Option<Cors>,
 }
 
 /// `routes` as clients meet them: checked, counted, logged, and beside the health probes. Requests
@@ -30,7 +30,7 @@ pub(super) fn for_clients(
     admin: &Admin,
     watch: &Watch,
     mark: Option<StoreMark>,
-    browsers: Option<Browsers>,
+    browsers: Option<Cors>,
 ) -> Router {
     let checks = Arc::new(Checks { admin: admin.clone(), watch: watch.clone(), mark, browsers });
     routes.layer(from_fn_with_state(checks, answer)).merge(admin.probes_for_clients())
@@ -41,7 +41,7 @@ async fn answer(State(checks): State<Arc<Checks>>, request: Request, next: Next)
     if let Some(refusal) = mark.as_ref().and_then(|mark| mark.refusal(request.headers())) {
         return refusal;
     }
-    let browsers = browsers.as_ref().filter(|_| Browsers::concerns(&request));
+    let browsers = browsers.as_ref().filter(|_| Cors::concerns(&request));
     let allowed = match browsers {
         Some(browsers) => browsers.allowed(request.headers().get(ORIGIN)).await,
         None => None,

@@ -15,7 +15,7 @@ use tessera_buckets::Buckets;
 use tessera_cache::DiskCache;
 use tessera_collector::{BackupArchive, Backups, Collector};
 use tessera_copies::Copies;
-use tessera_gateway::Browsers;
+use tessera_gateway::Cors;
 use tessera_hub::Hub;
 use tessera_hub_takeover::{Attachment, Backfill, StoredRecords, take_over};
 use tessera_jobs::SignalReader;
@@ -260,9 +260,9 @@ impl Assembly {
         let for_peers = for_peers.merge(super::slow_requests::share(&admin, peers.clone()));
         let warm_up = WarmUp { admin: admin.clone(), name, peers, is_gateway };
         let browsers = match settings.network.allow_origin.as_deref() {
-            None => site.map(Browsers::as_on),
+            None => site.map(Cors::as_on),
             Some("none") => None,
-            Some(origin) => Some(Browsers::of(origin.parse()?)),
+            Some(origin) => Some(Cors::of(origin.parse()?)),
         };
         let gateway = for_clients(gateway, &admin, &watch, Some(mark), browsers);
         let gateway = refuse_once_replaced(for_peers, &watch).merge(gateway);

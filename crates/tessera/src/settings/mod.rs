@@ -107,7 +107,7 @@ pub(crate) struct Network {
     // (journal/steering.md).
     #[arg(long, env = "TESSERA_DIRECT_URL", value_name = "URL")]
     pub(crate) direct_url: Option<reqwest::Url>,
-    /// The proxies whose X-Forwarded-For is believed, as addresses or networks such as 10.0.0.0/8.
+    /// The proxies whose X-Forwarded-For is trusted, as addresses or networks such as 10.0.0.0/8.
     /// Without it, all anonymous clients behind a proxy share one address's part of the node
     // It gives each anonymous client behind a proxy a part of its own; that gain was not measured.
     // It is off because anyone can forge the header. Set it if clients come through a proxy that

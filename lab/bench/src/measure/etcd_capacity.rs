@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tessera_chunking::Hash;
 use tessera_formats::ChunkSet;
 use tessera_metadata::{Key, Metadata, Partition, Record, Transaction};
-use tessera_store::{Grant, Hint};
+use tessera_store::{Hint, PackGrant};
 
 use super::etcd::EtcdGroup;
 use super::etcd_group::{hint, pack_record};
@@ -51,7 +51,7 @@ pub(super) async fn run(args: Args) -> Result<Table> {
         let with_packs = group.used_bytes().await?;
         load(&metadata, hints, 16, hint_of_two_files).await?;
         let with_hints = group.used_bytes().await?;
-        load(&metadata, grants, 52, || Grant::new(ChunkSet::all(1000))).await?;
+        load(&metadata, grants, 52, || PackGrant::new(ChunkSet::all(1000))).await?;
         let with_grants = group.used_bytes().await?;
 
         let count = |each: u64| (each * u64::from(partitions)) as f64;

@@ -9,7 +9,7 @@ use futures::{TryStreamExt, stream};
 use tessera_catalog::{Catalog, Change, CommitId, File, Proposal, Repository};
 use tessera_metadata::{Metadata, Record, backup};
 use tessera_objects::Objects;
-use tessera_store::{Claim, PackRecord, Store, WriteOptions};
+use tessera_store::{DeclaredFile, PackRecord, Store, WriteOptions};
 use tokio::time::{Instant, sleep};
 
 use super::etcd::EtcdGroup;
@@ -83,7 +83,7 @@ async fn commit(
         let path = format!("data/source-{folder:02}/train-{number:06}.parquet");
         let content = Bytes::from(path.clone());
         let (file, body) = (File::inline(&content), stream::iter([Ok::<_, Infallible>(content)]));
-        let claim = Claim { size: file.size, sha256: Some(file.sha256) };
+        let claim = DeclaredFile { size: file.size, sha256: Some(file.sha256) };
         let options = WriteOptions { inline: true, ..WriteOptions::default() };
         store.write(repository.id, claim, options, body).await?;
         anyhow::Ok(Change::Put(path, file))

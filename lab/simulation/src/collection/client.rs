@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::stream;
 use tessera_metadata::Transaction;
-use tessera_store::{Claim, Error, RepositoryId, Result, WriteOptions};
+use tessera_store::{DeclaredFile, Error, RepositoryId, Result, WriteOptions};
 
 use super::{NEVER, Plot, chunked};
 use crate::Promise;
@@ -68,7 +68,7 @@ impl Plot {
         repository: RepositoryId,
         file: &Content,
     ) -> Result<()> {
-        let claim = Claim { size: file.size(), sha256: Some(file.sha256) };
+        let claim = DeclaredFile { size: file.size(), sha256: Some(file.sha256) };
         let like = self.files.iter().filter(|_| chance(0.6)).map(|other| other.sha256).collect();
         let body = stream::iter([Ok::<_, Infallible>(file.bytes.clone())]);
         let options = WriteOptions { like, ..WriteOptions::default() };

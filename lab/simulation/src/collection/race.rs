@@ -16,9 +16,9 @@ use tokio::time::sleep;
 use super::{NEVER, Plot, collect};
 use crate::content::Content;
 use crate::dice::{below, chance, one_of};
+use crate::fault_profile::racing_stall;
 use crate::node::Node;
 use crate::promises::reachable::all;
-use crate::weather::racing_stall;
 use crate::world::{World, at_once};
 
 pub(crate) async fn tell(world: &Arc<World>) {

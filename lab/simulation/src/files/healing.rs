@@ -11,9 +11,9 @@ use tokio::time::sleep;
 
 use super::history::{History, Place};
 use crate::collection::SETTLING;
-use crate::falsehood::Falsehood;
 use crate::node::Node;
 use crate::world::World;
+use crate::wrong_answers::Falsehood;
 
 pub(crate) async fn tell(world: &Arc<World>) {
     world.falsehoods.allow_some_of(&[Falsehood::ObjectAbsent, Falsehood::ObjectShort]);

@@ -21,12 +21,12 @@ use super::history::{History, Place};
 use crate::Promise;
 use crate::collection::{NEVER, SETTLING, collect};
 use crate::dice::{below, chance};
-use crate::falsehood::Falsehood;
+use crate::fault_profile::FaultInjector;
 use crate::link::Link;
 use crate::node::{Failure, Node};
 use crate::site::Site;
-use crate::weather::Weather;
 use crate::world::World;
+use crate::wrong_answers::Falsehood;
 
 /// How often the operator runs a command that fails, before waiting for the faults to end.
 const TRIES: usize = 4;
@@ -90,7 +90,7 @@ async fn command<T>(
 ) -> Option<T> {
     sleep(world.climate.rest()).await;
     let link = Arc::new(Link::new(world, "operator", site.clone(), Arc::default()));
-    *link.weather.lock() = Weather::draw();
+    *link.weather.lock() = FaultInjector::draw();
     world.trace.note("operator", format_args!("begins {what}"));
     let outcome = link.life.run_until_cancelled(command(link.clone())).await?;
     world.trace.note("operator", format_args!("{what}: {:?}", outcome.as_ref().map(drop)));
@@ -214,7 +214,7 @@ async fn carry_on_regardless(forgotten: &Node, history: &History) {
             // A takeover itself waits some seconds.
             sleep(forgotten.world().climate.outage() + Duration::from_millis(below(2_000) as u64))
                 .await;
-            *forgotten.link.weather.lock() = Weather::draw();
+            *forgotten.link.weather.lock() = FaultInjector::draw();
             if chance(0.5) {
                 let place = Place { name: &history.any_repository(), file: history.any_file() };
                 history.purge(forgotten, place).await;

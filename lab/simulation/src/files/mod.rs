@@ -30,10 +30,10 @@ use crate::Promise;
 use crate::collection::{NEVER, SETTLING, collect};
 use crate::content::Content;
 use crate::dice::{below, chance, one_of};
-use crate::falsehood::Falsehood;
 use crate::node::Node;
 use crate::promises::register::{Ending, Step};
 use crate::world::World;
+use crate::wrong_answers::Falsehood;
 
 /// What a story adds to calls that stall, fail and lose their replies, also for a long time.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -12,9 +12,9 @@ use tokio::time::sleep;
 use super::history::{History, Place};
 use super::mistakes::{collect_if_allowed, restore_in_the_end, take_backup};
 use crate::collection::SETTLING;
+use crate::fault_profile::FaultInjector;
 use crate::node::Node;
 use crate::site::Site;
-use crate::weather::Weather;
 use crate::world::World;
 
 pub(crate) async fn tell(world: &Arc<World>) {
@@ -35,7 +35,7 @@ pub(crate) async fn tell(world: &Arc<World>) {
 
     world.stop_auditing();
     let sweep = async {
-        *forgotten.link.weather.lock() = Weather::draw();
+        *forgotten.link.weather.lock() = FaultInjector::draw();
         forgotten.link.life.run_until_cancelled(collect_if_allowed(&forgotten)).await;
     };
     let restored = async {

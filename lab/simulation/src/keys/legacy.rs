@@ -16,8 +16,8 @@ use tessera_keyspace::{Condition, Headers, Listed, Object, Selection};
 use tessera_runtime::Timestamp;
 
 use crate::dice::{below, chance};
+use crate::fault_profile::racing_stall;
 use crate::link::{Failure, Kind, Link};
-use crate::weather::racing_stall;
 
 const PAGE_ENTRIES: usize = 2;
 

@@ -31,9 +31,9 @@ use crate::Promise;
 use crate::collection::{SETTLING, collect};
 use crate::content::Content;
 use crate::dice::{below, chance, one_of};
+use crate::fault_profile::{FaultInjector, racing_stall};
 use crate::node::{Node, TOKEN};
 use crate::promises::key_history::{KeyHistory, Step};
-use crate::weather::{Weather, racing_stall};
 use crate::world::World;
 
 const BUCKET: &str = "weights";
@@ -122,7 +122,7 @@ pub(crate) async fn tell_race(world: &Arc<World>) {
         sleep(racing_stall() * below(4) as u32).await;
         let requests = async |node: &Node| {
             if chance(0.4) {
-                *node.link.weather.lock() = Weather::default();
+                *node.link.weather.lock() = FaultInjector::default();
             }
             for _ in 0..1 + below(3) {
                 plot.request(&plot.gateway(node)).await;
@@ -134,7 +134,7 @@ pub(crate) async fn tell_race(world: &Arc<World>) {
         let work = async |node: &Node| {
             // Without stalls, it gets to the freeze while the requests are on their way.
             if chance(0.5) {
-                *node.link.weather.lock() = Weather::draw();
+                *node.link.weather.lock() = FaultInjector::draw();
             }
             plot.gateway(node).work(racing_stall() * 8).await
         };

@@ -4,8 +4,8 @@ use tessera_legacy::Result;
 
 use super::{Estate, PAGE_ITEMS};
 use crate::dice::{below, one_of};
-use crate::falsehood::Falsehood;
 use crate::link::Kind;
+use crate::wrong_answers::Falsehood;
 
 /// The lies that a call of this kind can be told.
 pub(super) fn possible_for(kind: Kind<'_>) -> &'static [Falsehood] {

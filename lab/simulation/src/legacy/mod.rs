@@ -22,8 +22,8 @@ use tessera_legacy::{
 
 pub(crate) use self::estate::Estate;
 use self::estate::{Incarnation, refuse};
-use crate::falsehood::Falsehood;
 use crate::link::{Failure, Kind, Link};
+use crate::wrong_answers::Falsehood;
 
 /// That of the hub's one user, `ada`. It may do anything.
 pub(crate) const USER_TOKEN: &str = "hf_ada";

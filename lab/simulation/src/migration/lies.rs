@@ -14,9 +14,9 @@ use super::{FINISHING, Plot, epilogue, operator, verify};
 use crate::Promise;
 use crate::collection::SETTLING;
 use crate::dice::{below, chance};
-use crate::falsehood::Falsehood;
 use crate::node::Node;
 use crate::world::World;
+use crate::wrong_answers::Falsehood;
 
 pub(crate) async fn tell(world: &Arc<World>, falsehoods: &[Falsehood]) {
     world.put_in_front_of_legacy_hub(Settings::default());

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tessera_accounts::{Accounts, Error as AccountsError};
 use tessera_catalog::{CommitId, EarlyPurge, Kind, RefName, RepositoryName};
 use tessera_hub::{Error, Operation, Result};
-use tessera_hub_takeover::{Goal, Left, Selection, Settings};
+use tessera_hub_takeover::{Goal, Selection, Settings, SwitchOutcome};
 use tessera_legacy::Write;
 use tokio::time::timeout;
 
@@ -190,7 +190,7 @@ async fn migrate(node: &Node, name: &RepositoryName, goal: Goal) -> Result<()> {
     migration
         .start(&Selection { repositories: [name.clone()].into(), ..Selection::default() }, goal)
         .await?;
-    while matches!(migration.advance(name).await?, Left::Copying) {
+    while matches!(migration.advance(name).await?, SwitchOutcome::Copying) {
         timeout(Duration::from_millis(300), migration.work()).await.ok();
     }
     Ok(())

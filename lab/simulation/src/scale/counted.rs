@@ -17,7 +17,7 @@ use tessera_metadata::engine::{Change, Engine, Entry, Page, Verdict};
 use tessera_metadata::{Candidate, MemoryEngine, Metadata, Partition, Record, Result};
 use tessera_objects::{Bucket, MemoryBucket, Objects, Payload, Result as ObjectsResult};
 use tessera_ownership::Takeover;
-use tessera_store::{Claim, RepositoryId, Root, Store, WriteOptions};
+use tessera_store::{DeclaredFile, RepositoryId, Root, Store, WriteOptions};
 use tokio::time::sleep;
 
 /// As many as the embedded store has.
@@ -139,7 +139,7 @@ impl Counted {
 }
 
 pub(super) async fn write(store: &Store, repository: RepositoryId, content: Bytes) -> Sha256 {
-    let claim = Claim { size: content.len() as u64, sha256: None };
+    let claim = DeclaredFile { size: content.len() as u64, sha256: None };
     let body = stream::iter([Ok::<_, Infallible>(content)]);
     store.write(repository, claim, WriteOptions::default(), body).await.expect("no faults").0
 }

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use super::excuses::{CLOCK_SLACK_US, Circumstances};
+use super::allowed_failures::{CLOCK_SLACK_US, Circumstances};
 use super::{Promise, Repository, UPLOAD_TIMEOUT, Violation, overlaps};
 use crate::history::{Answer, Call, Fault, Id, Operation, Protocol};
 
@@ -24,7 +24,7 @@ fn judge(
     let span = operation.start_us..operation.end_us;
     let was_switched = repository.was_switched_for(operation);
     let circumstances = Circumstances::of(operation, faults, was_switched);
-    let expired = || circumstances.excuse_an_expiry();
+    let expired = || circumstances.allow_an_expiry();
     // A transfer may be refused, and a download cut short, if its file is being deleted under it.
     let deleted = || match call {
         Call::Fetch { content, .. }
@@ -38,14 +38,14 @@ fn judge(
     let missing = matches!(answer, Answer::NoRepository | Answer::NoRevision | Answer::NoEntry);
     let refused = missing || matches!(answer, Answer::Refused { .. });
     let outstayed = span.end - span.start + CLOCK_SLACK_US >= UPLOAD_TIMEOUT.as_micros() as u64;
-    let failed_unexcused = operation.failed() && !circumstances.excuse_a_failure();
+    let failed_unexcused = operation.failed() && !circumstances.allow_a_failure();
 
     match (call, answer) {
         (Call::Fetch { range: Some(_), .. }, Answer::WrongBytes(_)) => {
             Some((Promise::Exact, "a range differs from the original"))
         }
         (_, Answer::WrongBytes(_)) => Some((Promise::Saved, "a file differs from the original")),
-        (_, &Answer::FellBack { silence }) if !silence || !circumstances.excuse_silence() => {
+        (_, &Answer::FellBack { silence }) if !silence || !circumstances.allow_no_answer() => {
             Some((Promise::Fresh, "a gateway that ran left huggingface_hub to its older file"))
         }
         (Call::Probe { .. }, Answer::Done) => Some((Promise::Private, "an outsider got through")),

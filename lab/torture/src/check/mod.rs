@@ -4,9 +4,9 @@
 //! was lost may have taken effect at any time after it was sent, or never. For the deletion of a
 //! repository, that leaves out the times in which it is known to have stood.
 
+mod allowed_failures;
 mod answers;
 mod commits;
-mod excuses;
 mod linearizable;
 pub(crate) mod register;
 #[cfg(test)]
@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use self::excuses::Circumstances;
+use self::allowed_failures::Circumstances;
 use crate::history::{Answer, Call, History, Id, Operation, Survivals, Switch};
 
 /// The store's `--upload-timeout` in a run. An upload that lasts this long may be ended.
@@ -84,7 +84,7 @@ pub fn check<'a>(history: &'a History) -> Vec<Violation> {
         let was_switched = repositories
             .get(&*operation.repository)
             .is_some_and(|it| it.was_switched_for(operation));
-        match Circumstances::of(operation, &history.faults, was_switched).excuse_as_hearsay() {
+        match Circumstances::of(operation, &history.faults, was_switched).allow_a_relayed_error() {
             // It says nothing of the repository, but a write that was denied still has no effect.
             true => Cow::Owned(Operation { answer: Answer::Unsent, ..operation.clone() }),
             false => Cow::Borrowed(operation),

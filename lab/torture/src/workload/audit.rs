@@ -7,7 +7,7 @@ use futures::{StreamExt, stream};
 
 use super::Load;
 use super::client::Client;
-use super::habits::{SIDE, TAGS, paths};
+use super::operation_mix::{SIDE, TAGS, paths};
 use crate::content::Recipe;
 use crate::history::{Call, Commit, History, Id, MAIN, Protocol, Revision};
 

@@ -5,7 +5,7 @@
 
 mod audit;
 mod client;
-mod habits;
+mod operation_mix;
 mod probe;
 
 use std::collections::VecDeque;

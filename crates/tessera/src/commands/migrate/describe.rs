@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tessera_hub_takeover::{
-    AccountStatus, Basis, Blocked, Cause, LegacyOnlyUsage, Phase, Plan, RepositoryStatus, SetAside,
-    Status, Use, Verification,
+    AccountStatus, Blocked, Cause, CompletenessEvidence, LegacyOnlyUsage, MigrationPhase, Plan,
+    RepositoryStatus, SetAside, Status, Use, Verification,
 };
 
 use crate::output::table;
@@ -73,7 +73,7 @@ pub(super) fn progress(status: &Status) -> String {
     let tally = &status.repositories;
     let (all, copied) = (tally.switched + tally.unswitched(), bytes(tally.copied_bytes()));
     let pace = match (status.phase, status.seconds_left) {
-        (Phase::Paused, _) => ", paused".to_owned(),
+        (MigrationPhase::Paused, _) => ", paused".to_owned(),
         (_, Some(left)) => {
             format!(" at {}/s, about {} left", bytes(status.bytes_per_second), seconds(left))
         }
@@ -107,16 +107,20 @@ pub(super) fn blocked(blocked: &[Blocked]) -> impl Iterator<Item = String> {
 pub(super) fn status(status: &Status) -> String {
     let tally = &status.repositories;
     let phase = match status.phase {
-        Phase::NotStarted if status.is_of_buckets => {
+        MigrationPhase::NotStarted if status.is_of_buckets => {
             "not started: the legacy buckets have authority over everything"
         }
-        Phase::Verified if status.is_of_buckets => "verified: the legacy buckets can be turned off",
-        Phase::NotStarted => "not started: the legacy hub has authority over everything",
-        Phase::Running => "running",
-        Phase::Paused => "paused; go on with `tessera migrate resume`",
-        Phase::Idle => "all that was asked for is done; take the rest with `tessera migrate start`",
-        Phase::Switched => "every repository is switched; run `tessera migrate verify`",
-        Phase::Verified => "verified: the legacy hub can be turned off",
+        MigrationPhase::Verified if status.is_of_buckets => {
+            "verified: the legacy buckets can be turned off"
+        }
+        MigrationPhase::NotStarted => "not started: the legacy hub has authority over everything",
+        MigrationPhase::Running => "running",
+        MigrationPhase::Paused => "paused; go on with `tessera migrate resume`",
+        MigrationPhase::Idle => {
+            "all that was asked for is done; take the rest with `tessera migrate start`"
+        }
+        MigrationPhase::Switched => "every repository is switched; run `tessera migrate verify`",
+        MigrationPhase::Verified => "verified: the legacy hub can be turned off",
     };
     let mut lines = vec![
         format!("Migration     {phase}"),
@@ -265,7 +269,7 @@ fn conclusion(report: &Verification) -> String {
     }
 }
 
-fn basis(basis: &Basis) -> impl Iterator<Item = String> {
+fn basis(basis: &CompletenessEvidence) -> impl Iterator<Item = String> {
     let steady = match basis.listing_was_steady {
         true => "was the same twice in a row",
         false => "kept changing",

@@ -37,7 +37,7 @@ pub(super) struct Terms {
     only: Vec<String>,
     /// Their users and organisations are the same as those of these names that were made in Tessera
     // It lets one account have a name's rights on both sides; there is no gain to measure. It is
-    // off because a stranger may have registered that name on the hub. Give it if you know that
+    // off because someone else may have registered that name on the hub. Give it if you know that
     // they are the same (journal/legacy-rights.md).
     #[arg(long)]
     same_accounts: bool,

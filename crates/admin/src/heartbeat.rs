@@ -18,7 +18,7 @@ use tessera_metadata::{FormatLevel, Key, Record, Version};
 use tessera_runtime::Timestamp;
 use tokio::time::{Instant, MissedTickBehavior, sleep, timeout};
 
-use crate::survey::heartbeat_key;
+use crate::heartbeat_store::heartbeat_key;
 use crate::{Admin, Result, Sample};
 
 const HEARTBEAT: Duration = Duration::from_secs(5);

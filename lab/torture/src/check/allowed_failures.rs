@@ -33,7 +33,7 @@ impl<'a> Circumstances<'a> {
     }
 
     /// Whether the operation may have been left without an answer.
-    pub(super) fn excuse_a_failure(&self) -> bool {
+    pub(super) fn allow_a_failure(&self) -> bool {
         let Operation { call, start_us, end_us, .. } = self.operation;
         let ran_out_of_patience = end_us - start_us >= PATIENCE.as_micros() as u64;
         self.faults.iter().any(|fault| match &*fault.role {
@@ -48,7 +48,7 @@ impl<'a> Circumstances<'a> {
 
     /// Whether the answer may be a lie of the legacy hub that a gateway has passed on, as it must
     /// while that hub has authority. Any later answer must be right again.
-    pub(super) fn excuse_as_hearsay(&self) -> bool {
+    pub(super) fn allow_a_relayed_error(&self) -> bool {
         let Operation { call, answer, .. } = self.operation;
         let is_denial = matches!(
             answer,
@@ -66,7 +66,7 @@ impl<'a> Circumstances<'a> {
     }
 
     /// Whether a wrong clock may have ended a signed URL, a token or an open upload early.
-    pub(super) fn excuse_an_expiry(&self) -> bool {
+    pub(super) fn allow_an_expiry(&self) -> bool {
         self.faults.iter().filter(|fault| is_clock_jump(fault)).any(|fault| match &*fault.role {
             // One node signs a URL, and the node that it steers to reads it.
             "node" => {
@@ -80,7 +80,7 @@ impl<'a> Circumstances<'a> {
     }
 
     /// Whether the gateway may have been unable to send anything. Partitions spare the clients.
-    pub(super) fn excuse_silence(&self) -> bool {
+    pub(super) fn allow_no_answer(&self) -> bool {
         self.faults.iter().any(|fault| {
             (fault.role == "all" || self.was_sent_to_the_victim_of(fault))
                 && !fault.kind.ends_with("partition")

@@ -2,13 +2,13 @@
 //!
 //! A token may never be shown to a gateway again before the hub is off. It is listed under its user
 //! and each of their organisations, until a node has gone without the hub.
-//! `trials.rs` and `revocations.rs` have what the hub is asked.
+//! `access_probes.rs` and `revocations.rs` have what the hub is asked.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tessera_accounts::{Accounts, KeptToken, Token, TokenId};
+use tessera_accounts::{Accounts, StoredToken, Token, TokenId};
 use tessera_metadata::{Key, Metadata, Record};
 
 use crate::{Error, MAX_ATTEMPTS, Result};
@@ -16,7 +16,7 @@ use crate::{Error, MAX_ATTEMPTS, Result};
 /// One token under one owner.
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Entry {
-    pub(crate) token: KeptToken,
+    pub(crate) token: StoredToken,
     /// Whether its record says what it may do in that owner's repositories.
     pub(crate) is_tried: bool,
 }
@@ -27,12 +27,12 @@ impl Record for Entry {
     const REPEATABLE: bool = true;
 }
 
-pub(crate) struct KeptTokens {
+pub(crate) struct StoredTokens {
     metadata: Metadata,
     accounts: Accounts,
 }
 
-impl KeptTokens {
+impl StoredTokens {
     pub(crate) fn new(metadata: Metadata, accounts: Accounts) -> Self {
         Self { metadata, accounts }
     }

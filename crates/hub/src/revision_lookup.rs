@@ -14,7 +14,7 @@ use tessera_runtime::ErrorKind;
 use tessera_store::FileId;
 
 use crate::access::admit_by_our_rules;
-use crate::download_cache::{FileRecords, Sighting, file_keys};
+use crate::download_cache::{FileRecords, ReadStart, file_keys};
 use crate::{Hub, Result, hold};
 
 tokio::task_local! {
@@ -22,8 +22,8 @@ tokio::task_local! {
 }
 
 /// What a name and a revision meant at one instant.
-pub(crate) struct Look {
-    pub(crate) sighting: Sighting,
+pub(crate) struct RevisionLookup {
+    pub(crate) sighting: ReadStart,
     pub(crate) located: Option<Located>,
     /// A guess at the file, with its records at that instant.
     pub(crate) file: Option<Box<(FileId, FileRecords)>>,
@@ -32,7 +32,7 @@ pub(crate) struct Look {
 /// A look that was made before the caller was known.
 pub struct Ahead {
     revision: String,
-    look: Look,
+    look: RevisionLookup,
 }
 
 impl Ahead {
@@ -59,7 +59,7 @@ impl Hub {
         (caller, access): (&Caller, Access),
         (name, revision): (&RepositoryName, &str),
         path: &str,
-    ) -> Result<Look> {
+    ) -> Result<RevisionLookup> {
         let admits = |Located { repository, .. }: &Located| {
             repository.name == *name
                 && !repository.deleted
@@ -77,11 +77,16 @@ impl Hub {
         hold(|| self.look_once(name, revision, path)).await
     }
 
-    async fn look_once(&self, name: &RepositoryName, revision: &str, path: &str) -> Result<Look> {
+    async fn look_once(
+        &self,
+        name: &RepositoryName,
+        revision: &str,
+        path: &str,
+    ) -> Result<RevisionLookup> {
         let sighting = self.served.now();
         if let Some(repository) = self.upstream().and_then(|it| it.likely_legacy(name)) {
             let located = Some(Located { repository, snapshot: None });
-            return Ok(Look { sighting, located, file: None });
+            return Ok(RevisionLookup { sighting, located, file: None });
         }
         let guess = self.catalog.likely_file(name, path);
         if let Some(file) = guess.filter(|file| !self.served.has_resolved(file)) {
@@ -91,10 +96,14 @@ impl Hub {
                 found => {
                     let (located, records) = found?;
                     let file = records.map(|records| Box::new((file, records)));
-                    return Ok(Look { sighting, located, file });
+                    return Ok(RevisionLookup { sighting, located, file });
                 }
             }
         }
-        Ok(Look { sighting, located: self.catalog.locate(name, revision).await?, file: None })
+        Ok(RevisionLookup {
+            sighting,
+            located: self.catalog.locate(name, revision).await?,
+            file: None,
+        })
     }
 }

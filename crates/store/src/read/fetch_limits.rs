@@ -12,18 +12,18 @@ use tessera_objects::Cell;
 use tessera_runtime::Gate;
 use tokio::time::timeout;
 
-use super::due::Due;
+use super::deadlines::Due;
 
 /// A cell that works answers well within this.
 const LONGEST_SHARED_TURN: Duration = Duration::from_secs(3);
 
-pub(super) struct Lanes {
+pub(super) struct FetchLimits {
     capacity: u64,
     shared: Gate,
     own: Mutex<BTreeMap<Cell, Gate>>,
 }
 
-impl Lanes {
+impl FetchLimits {
     pub(super) fn new(capacity: u64) -> Self {
         let capacity = capacity.max(1);
         Self { capacity, shared: Gate::new(capacity), own: Mutex::default() }

@@ -1,6 +1,6 @@
 //! The options of a request that this hub does not have.
 //!
-//! A client that gets a 200 believes that all it asked for was done, so these are refused.
+//! A client that gets a 200 assumes that all it asked for was done, so these are refused.
 
 use std::collections::BTreeMap;
 
@@ -11,9 +11,9 @@ use crate::error::{Error, Result};
 
 /// The fields of a body that its route does not read.
 #[derive(Deserialize)]
-pub(super) struct Unknown(BTreeMap<String, Value>);
+pub(super) struct UnsupportedOptions(BTreeMap<String, Value>);
 
-impl Unknown {
+impl UnsupportedOptions {
     /// Refuses unless they ask for nothing, as clients spell out the options that are off.
     pub(super) fn refuse(&self) -> Result<()> {
         let is_off = |value: &Value| match value {

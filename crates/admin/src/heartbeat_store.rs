@@ -18,13 +18,13 @@ const FORGOTTEN_AFTER: Duration = Duration::from_secs(3600);
 const PATIENCE: Duration = Duration::from_secs(3);
 
 /// The heartbeats of the partitions that answered.
-pub(crate) struct Survey {
+pub(crate) struct Heartbeats {
     /// Each node's latest, in order of name.
     pub(crate) nodes: Vec<Node>,
     unread: Vec<Partition>,
 }
 
-impl Survey {
+impl Heartbeats {
     pub(crate) fn is_complete(&self) -> bool {
         self.unread.is_empty()
     }
@@ -64,7 +64,7 @@ impl Admin {
     }
 
     /// The stored heartbeats, as they were a moment ago.
-    pub(crate) async fn survey(&self) -> Result<Survey> {
+    pub(crate) async fn survey(&self) -> Result<Heartbeats> {
         let glance = self.store.metadata().glance();
         let read = async |partition| glance.scan(&Key::new(partition), None, usize::MAX).await;
         self.survey_with(read).await
@@ -75,7 +75,7 @@ impl Admin {
         Ok(metadata.glance().get(&heartbeat_key(metadata, name).await?).await?)
     }
 
-    async fn survey_with<F>(&self, read: impl Fn(Partition) -> F) -> Result<Survey>
+    async fn survey_with<F>(&self, read: impl Fn(Partition) -> F) -> Result<Heartbeats>
     where
         F: Future<Output = tessera_metadata::Result<Vec<(Key<Node>, Versioned<Node>)>>>,
     {
@@ -103,6 +103,6 @@ impl Admin {
         if unread == control_partitions(metadata) {
             return Err(failure);
         }
-        Ok(Survey { nodes: latest.into_values().map(Node::judged).collect(), unread })
+        Ok(Heartbeats { nodes: latest.into_values().map(Node::judged).collect(), unread })
     }
 }

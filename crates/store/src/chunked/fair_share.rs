@@ -11,14 +11,14 @@ const MOST_REPEATS: u64 = 16;
 /// Several times the largest charge, so that any file can be verified however little is set.
 const LEAST_MEMORY_BYTES: u64 = 128 << 20;
 
-pub(crate) struct Turns {
+pub(crate) struct FairShare {
     memory: Budget,
     all: Pool,
     /// Nobody has had to send or store the bytes of these, so they get one thread in eight.
     repetitive: Pool,
 }
 
-impl Turns {
+impl FairShare {
     pub(crate) fn new(memory_bytes: u64) -> Self {
         let threads = background_threads() as u32;
         Self {

@@ -8,7 +8,7 @@ use crate::Goal;
 /// The state of the migration as a whole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Phase {
+pub enum MigrationPhase {
     /// The legacy hub has authority over everything.
     NotStarted,
     /// Workers have jobs.
@@ -113,7 +113,7 @@ pub struct Blocked {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
     /// Where it stands.
-    pub phase: Phase,
+    pub phase: MigrationPhase,
     /// When the count began.
     pub counted_at: Timestamp,
     /// Whether the count covers all of the legacy hub's repositories.

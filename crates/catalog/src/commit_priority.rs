@@ -1,4 +1,4 @@
-//! When a commit claims to go next. The store's [`Precedence`] says who then waits for it.
+//! When a commit claims to go next. The store's [`CommitPriority`] says who then waits for it.
 //!
 //! A large commit takes longer than the gaps between other nodes' small ones, or between purges, and
 //! would lose for ever. And one whose inline files do not all fit in its transaction must give them
@@ -9,7 +9,7 @@ use std::time::Duration;
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Transaction, Version};
 use tessera_runtime::fault;
-use tessera_store::{Claimed, Precedence, RepositoryId, Returning};
+use tessera_store::{Claimed, CommitPriority, RepositoryId, Returning};
 use tokio::time::Instant;
 
 use crate::{Catalog, Error, Proposal, Result};
@@ -24,7 +24,7 @@ pub(crate) struct Race<'a> {
     catalog: &'a Catalog,
     repository: RepositoryId,
     proposal: &'a Proposal,
-    pub(crate) key: Key<Precedence>,
+    pub(crate) key: Key<CommitPriority>,
     began: Instant,
 }
 
@@ -34,7 +34,7 @@ impl<'a> Race<'a> {
         repository: RepositoryId,
         proposal: &'a Proposal,
     ) -> Self {
-        let key = Precedence::key(repository, &proposal.branch);
+        let key = CommitPriority::key(repository, &proposal.branch);
         Self { catalog, repository, proposal, key, began: Instant::now() }
     }
 
@@ -107,7 +107,7 @@ impl<'a> Race<'a> {
     }
 
     fn claim(&self, transaction: &mut Transaction, wait: Duration) {
-        transaction.put(&self.key, &Precedence { commit: self.proposal.id.0, wait });
+        transaction.put(&self.key, &CommitPriority { commit: self.proposal.id.0, wait });
         transaction.put(&self.repository.key(), &Claimed);
     }
 }

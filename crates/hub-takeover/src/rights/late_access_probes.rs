@@ -14,14 +14,16 @@ use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use tessera_accounts::{Access, Caller, MOST_UNTRIED, Shown, Token, TokenId, Trials, Untried};
+use tessera_accounts::{
+    Access, Caller, KnownScopes, MOST_UNTRIED, Token, TokenId, Trials, Untried,
+};
 use tessera_catalog::{Authority, Repository, RepositoryName};
 use tessera_runtime::ErrorKind;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::TokenRights;
+use crate::rights::access_probes::Trial;
 use crate::rights::revocations::CONFIRMATION_TIMEOUT;
-use crate::rights::trials::Trial;
 use crate::{CACHED_ITEMS, Error, Obstacle, Reason, Result};
 
 const TRIALS_AT_ONCE: usize = 16;
@@ -151,7 +153,8 @@ impl TokenRights {
             (repository, trial)
         });
         let mut trials = trials.buffer_unordered(TRIALS_AT_ONCE).boxed();
-        let (mut shown, mut best, mut refused, mut outcome) = (Shown::new(), None, None, Ok(()));
+        let (mut shown, mut best, mut refused, mut outcome) =
+            (KnownScopes::new(), None, None, Ok(()));
         while let Some((repository, trial)) = trials.next().await {
             let access = trial.and_then(Trial::access);
             match trial {

@@ -19,9 +19,9 @@ const MOST_MARKS: u64 = 16_384;
 
 /// From the start of the file to its end, once it has been read.
 #[derive(Clone)]
-pub(crate) struct Marks(Vec<Prefix>);
+pub(crate) struct HashCheckpoints(Vec<Prefix>);
 
-impl Marks {
+impl HashCheckpoints {
     pub(crate) fn new() -> Self {
         Self(vec![Prefix::default()])
     }

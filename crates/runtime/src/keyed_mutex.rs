@@ -15,15 +15,15 @@ use crate::phase::{Phase, timed};
 type Queue = tokio::sync::Mutex<()>;
 
 /// A queue for each key that somebody wants.
-pub struct Turns<K>(Mutex<HashMap<K, Weak<Queue>>>);
+pub struct KeyedMutex<K>(Mutex<HashMap<K, Weak<Queue>>>);
 
-impl<K> Default for Turns<K> {
+impl<K> Default for KeyedMutex<K> {
     fn default() -> Self {
         Self(Mutex::default())
     }
 }
 
-impl<K: Hash + Eq> Turns<K> {
+impl<K: Hash + Eq> KeyedMutex<K> {
     /// Waits for a turn, which lasts until the result is dropped.
     pub async fn take(&self, key: K) -> OwnedMutexGuard<()> {
         let queue = {

@@ -21,7 +21,7 @@ use crate::recover::previous_incarnations::PreviousIncarnations;
 use crate::{Obstacle, Reason, Result};
 
 /// Notes the commits that were read by id, and finds those that were not imported.
-pub(crate) struct PinnedCommits {
+pub(crate) struct RequestedCommits {
     pub(crate) metadata: Metadata,
     pub(crate) store: Store,
     /// The commits that this node has noted as read by their ids.
@@ -30,7 +30,7 @@ pub(crate) struct PinnedCommits {
     pub(crate) formers: Arc<PreviousIncarnations>,
 }
 
-impl PinnedCommits {
+impl RequestedCommits {
     /// Notes that the legacy hub has served this commit, if `revision` named it by its id.
     ///
     /// No read fails for this, so that a full disk stops none. The next read tries again.

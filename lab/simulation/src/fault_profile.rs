@@ -59,13 +59,13 @@ impl Fate {
 }
 
 /// What holds throughout a schedule.
-pub(crate) struct Climate {
+pub(crate) struct FaultProfile {
     faults: Mutex<Vec<Fate>>,
     /// About how long operations wait and calls stall, so that the two overlap.
     pace: Duration,
 }
 
-impl Climate {
+impl FaultProfile {
     pub(crate) fn draw() -> Self {
         let others =
             [Fate::Refused, Fate::RequestLost, Fate::AnswerLost, Fate::Late, Fate::Crashed];
@@ -107,7 +107,7 @@ impl Climate {
 
 /// The faults that one operation meets.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Weather {
+pub(crate) struct FaultInjector {
     /// The likelihood of a fault in any call.
     background: f64,
     /// Picks the kinds of call that are struck far more often than that.
@@ -116,7 +116,7 @@ pub(crate) struct Weather {
     lag: Option<f64>,
 }
 
-impl Weather {
+impl FaultInjector {
     pub(crate) fn draw() -> Self {
         let background = one_of(&[0.0, 0.0, 0.01, 0.1]);
         Self { background, weakness: chance(0.6).then(random), lag: None }
@@ -127,7 +127,7 @@ impl Weather {
         Self { background: 0.005, weakness: None, lag: Some(one_of(&[0.4, 0.7])) }
     }
 
-    pub(crate) fn stall(&self, climate: &Climate) -> Duration {
+    pub(crate) fn stall(&self, climate: &FaultProfile) -> Duration {
         if self.lag.is_some() { racing_stall() } else { climate.stall() }
     }
 
@@ -141,7 +141,7 @@ impl Weather {
         chance(if is_weak { 0.5 } else { self.background })
     }
 
-    pub(crate) fn fate(&self, climate: &Climate, kind: Kind<'_>) -> Fate {
+    pub(crate) fn fate(&self, climate: &FaultProfile, kind: Kind<'_>) -> Fate {
         match self.strikes(kind) {
             true => one_of(&climate.faults.lock()),
             false if self.lag.is_some_and(|lag| chance(lag * weight(kind))) => Fate::Stalled,

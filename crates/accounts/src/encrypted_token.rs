@@ -16,35 +16,37 @@ const NONCE_BYTES: usize = 16;
 /// A legacy token's text, encrypted with the store's secret. It is empty for any other token.
 /// Nothing here detects a change to it, so it must be part of a signed value.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SealedToken(Vec<u8>);
+pub struct EncryptedToken(Vec<u8>);
 
 /// Any other text that the holder of a signed value must not read. It may be empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SealedText(Vec<u8>);
+pub struct EncryptedText(Vec<u8>);
 
 impl Signer {
     /// Encrypts text. The nonce is a keyed hash of it, so that different texts never share one.
-    pub fn seal_text(&self, text: &str) -> SealedText {
+    pub fn seal_text(&self, text: &str) -> EncryptedText {
         let hash = blake3::keyed_hash(&self.derive_key("nonce of sealed text"), text.as_bytes());
         let nonce = &hash.as_bytes()[..NONCE_BYTES];
-        SealedText([nonce, &self.apply_stream(TEXT_PURPOSE, nonce, text.as_bytes())].concat())
+        EncryptedText([nonce, &self.apply_stream(TEXT_PURPOSE, nonce, text.as_bytes())].concat())
     }
 
     /// The text, unless there is none.
-    pub fn unseal_text(&self, SealedText(bytes): &SealedText) -> Option<String> {
+    pub fn unseal_text(&self, EncryptedText(bytes): &EncryptedText) -> Option<String> {
         let (nonce, text) = bytes.split_at_checked(NONCE_BYTES)?;
         String::from_utf8(self.apply_stream(TEXT_PURPOSE, nonce, text)).ok()
     }
 
     /// The caller's token, if the legacy hub issued it.
-    pub fn seal(&self, caller: &Caller) -> SealedToken {
+    pub fn seal(&self, caller: &Caller) -> EncryptedToken {
         let is_adopted = caller.token().is_some_and(|token| token.adoption.is_some());
         let secret = caller.secret().filter(|_| is_adopted);
-        SealedToken(secret.map_or(Vec::new(), |it| self.cipher(caller.token_id(), it.as_bytes())))
+        EncryptedToken(
+            secret.map_or(Vec::new(), |it| self.cipher(caller.token_id(), it.as_bytes())),
+        )
     }
 
     /// The text of the token with this id, if it was sealed.
-    pub fn unseal(&self, id: TokenId, SealedToken(bytes): &SealedToken) -> Option<String> {
+    pub fn unseal(&self, id: TokenId, EncryptedToken(bytes): &EncryptedToken) -> Option<String> {
         (!bytes.is_empty()).then(|| String::from_utf8(self.cipher(id, bytes)).ok())?
     }
 
@@ -60,7 +62,7 @@ impl Signer {
 /// A legacy token's text, in a form that may be stored. It is encrypted with a key that comes from
 /// the legacy hub's operator token, so only someone who has every right on that hub can read it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KeptToken {
+pub struct StoredToken {
     /// The token's id.
     pub id: TokenId,
     text: Vec<u8>,
@@ -68,13 +70,13 @@ pub struct KeptToken {
 
 impl Accounts {
     /// Encrypts a legacy token for storing. `None` if this node has no operator token of that hub.
-    pub fn keep(&self, secret: &str) -> Option<KeptToken> {
+    pub fn keep(&self, secret: &str) -> Option<StoredToken> {
         let id = TokenId::of(Sha256::of(secret.as_bytes()));
-        Some(KeptToken { id, text: cipher(&self.keeping_key?, &id.0, secret.as_bytes()) })
+        Some(StoredToken { id, text: cipher(&self.keeping_key?, &id.0, secret.as_bytes()) })
     }
 
     /// The token's text. `None` if the hub's operator token has been changed since it was kept.
-    pub fn recall(&self, KeptToken { id, text }: &KeptToken) -> Option<String> {
+    pub fn recall(&self, StoredToken { id, text }: &StoredToken) -> Option<String> {
         let secret = cipher(&self.keeping_key?, &id.0, text);
         (TokenId::of(Sha256::of(&secret)) == *id).then(|| String::from_utf8(secret).ok())?
     }

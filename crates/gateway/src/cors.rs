@@ -25,7 +25,7 @@ const LONGEST_ORIGIN: usize = 300;
 const ASKED_AGAIN_AFTER: Duration = Duration::from_secs(60);
 
 /// Whose pages may read.
-pub struct Browsers(Rule);
+pub struct Cors(Rule);
 
 enum Rule {
     Fixed(HeaderValue),
@@ -33,7 +33,7 @@ enum Rule {
     AsOn(Arc<dyn Elsewhere>, Cache<Vec<u8>, (bool, Instant)>),
 }
 
-impl Browsers {
+impl Cors {
     /// Those of one origin, which may be `*`.
     pub fn of(origin: HeaderValue) -> Self {
         Self(Rule::Fixed(origin))

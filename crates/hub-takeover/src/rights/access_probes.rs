@@ -6,7 +6,7 @@
 //! kept token's record allows, or that record has been corrected or says that the token is untried there.
 //! `verify` tries them all again.
 //!
-//! A token's gain is recorded before the catalog is read for it (`late_trials.rs`), and a worker reads the
+//! A token's gain is recorded before the catalog is read for it (`late_access_probes.rs`), and a worker reads the
 //! records again under its seal. So whenever it comes, one of the two tries the token on that repository.
 
 use std::collections::BTreeMap;
@@ -21,8 +21,8 @@ use tokio::time::{sleep, timeout};
 
 use super::TokenRights;
 use crate::attachment::turned_off::CLAIM_TIMEOUT;
-use crate::rights::kept_tokens::Entry;
 use crate::rights::revocations::TOKENS_AT_ONCE;
+use crate::rights::stored_tokens::Entry;
 use crate::{Error, Obstacle, Reason, Result};
 
 /// Clients wait for a seal. So only this many tokens are tried under one, and for only this long.
