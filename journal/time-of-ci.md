@@ -13,6 +13,9 @@ and the tests then have the machine to themselves. The scripts of known issues, 
 | `728f607` | CI's own, from nothing | | 19.7 min in all |
 | `886d68f` | A load of 90 to 130 | 15 min | 17.5 min, for 2,058, of which three failed |
 | `0b944f8` | The same, at a higher priority | 7 min | 12.7 min, for 2,069 |
+| `bb81bba` | CI's own, from nothing | | 18.8 min in all |
+| `bb81bba` | From nothing, beside some type checks and a runaway model | 5.1 min | 10.6 min; 16.0 in all |
+| The same, with 32 scenarios at once | A load of 90 to 120 | | 10.6 min, with no failure |
 
 Torture mounts a `/dev/shm` of its own, so it cannot run from a target directory there. That is why those 11 did not start.
 
@@ -24,4 +27,6 @@ The three failures were a real [growth in memory](first-seconds.md), a browser's
 A second run of the same code failed one test of 2,069, which then failed in 1 of 48 runs by itself. It read with a new token that only some of an owner's repositories accept, and raced the examination that
 takes such a token's rights away. It now holds that examination at a gate, and passed 300 of 300.
 
-**The target is not shown to be met.** No fresh run on a quiet machine has been timed since that change.
+In the run from nothing, all 32 of nextest's slots were taken throughout, yet the tests use only 138 processor minutes, which is 4.3 minutes of 32 cores. Each scenario counted as two threads,
+and most of them wait. Now only torture and the laboratory's own count as more than one, and three clusters with Ceph run at once.
+The build cannot use more cores: its last three minutes are one chain, from `metadata` through `hub-takeover` (57 s before its dependants can begin) and the simulation to `tessera-lab`.
