@@ -1,5 +1,5 @@
 /* One reading of a file on the legacy hub, shared by pulls on two gateways and by its import
- * (crates/reading, hub-takeover/src/import/sharing.rs). The file has two blocks. Any fetch may bring
+ * (crates/reading, hub-takeover/src/forward/sharing.rs). The file has two blocks. Any fetch may bring
  * wrong bytes, and a reading's hash is right only if both of its blocks were. A block may leave
  * memory at any time. The reading's owner may die at any time, and a second node then reads the file
  * anew: its claim may also be taken while the first still lives, so nothing rests on the claim.
@@ -125,4 +125,29 @@ again:
 failed: skip
 }
 
-init { atomic { run pump(0); run pump(1); run fate(); run import(0); run import(1); run whole(); run range() } }
+/* An early range, which is the first block. Its start is sent as it passes, and its end waits. */
+proctype early_range() {
+  byte r = owner; bool sent, block;
+  atomic { !R.dead && R.read > 0 && !R.gone[0] -> sent = R.wrong[0] };
+  if
+#ifdef BUG_EARLY_RANGE_ENDS_BEFORE_VERDICT
+  :: skip
+#endif
+  :: !R.dead && R.verdict == SOUND
+  :: atomic { !R.dead && R.verdict == DAMAGED -> assert(marked); goto failed }
+  :: atomic { R.dead && (root || reading[1].verdict == SOUND) ->    /* as a checked range */
+       block = (root -> false : reading[1].wrong[0]);
+#ifndef BUG_EARLY_START_NOT_COMPARED
+       if :: block != sent -> goto failed :: else fi
+#endif
+     }
+  fi;
+  assert(!sent);
+failed: skip
+}
+
+init {
+  atomic {
+    run pump(0); run pump(1); run fate(); run import(0); run import(1);
+    if :: run whole(); run range() :: run early_range() fi }
+}

@@ -12,7 +12,7 @@ use tessera_chunking::Hash;
 use tessera_store::{Error as StoreError, FileId, Form, Frame, Manifest};
 
 use crate::download_cache::FileLocation;
-use crate::upstream::FailedHash;
+use crate::upstream::{FailedHash, Sending};
 use crate::{ContentTicket, Error, Hub, Result, hold};
 
 /// Part of a file, on its way to a client.
@@ -33,7 +33,8 @@ impl Hub {
         ticket: &ContentTicket,
         range: Range<u64>,
     ) -> Result<BoxStream<'static, Result<Bytes>>> {
-        let Frames { frames, .. } = self.read_frames(ticket, range, Form::Plain, None).await?;
+        let Frames { frames, .. } =
+            self.read_frames(ticket, range, (Form::Plain, Sending::AfterCheck), None).await?;
         Ok(frames.map_ok(|frame| frame.bytes).boxed())
     }
 
@@ -68,7 +69,7 @@ impl Hub {
         &self,
         ticket: &ContentTicket,
         range: Range<u64>,
-        form: Form,
+        (form, sending): (Form, Sending),
         is_crowded: Option<Arc<AtomicBool>>,
     ) -> Result<Frames> {
         // If its repository has got a record since, that has the file's root or its tombstone.
@@ -79,7 +80,7 @@ impl Hub {
                 return Err(Error::ObjectNotFound(ticket.sha256));
             }
             let ticket = ContentTicket { repository: now.id, unrecorded: None, ..ticket.clone() };
-            return Box::pin(self.read_frames(&ticket, range, form, is_crowded)).await;
+            return Box::pin(self.read_frames(&ticket, range, (form, sending), is_crowded)).await;
         }
         let root = match self.standing(ticket.repository, ticket.sha256).await? {
             FileLocation::Rooted(root) if root.size == ticket.size => root,
@@ -88,7 +89,8 @@ impl Hub {
                 return Err(Error::WrongObjectSize { sha256, stored, claimed });
             }
             FileLocation::Rootless { failed_hash } => {
-                let bytes = Box::pin(self.read_rootless(ticket, range, failed_hash)).await?;
+                let bytes =
+                    Box::pin(self.read_rootless(ticket, (range, sending), failed_hash)).await?;
                 return Ok(Frames { frames: bytes.map_ok(Frame::raw).boxed(), are_relayed: true });
             }
             _ => return Err(Error::ObjectNotFound(ticket.sha256)),

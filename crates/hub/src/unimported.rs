@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{BlobId, CommitId, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 
-use crate::upstream::Body;
+use crate::upstream::{Body, Sending};
 use crate::{ContentTicket, Error, Hub, Result, hold};
 
 impl Hub {
@@ -14,7 +14,7 @@ impl Hub {
     pub(crate) async fn read_rootless(
         &self,
         ticket: &ContentTicket,
-        range: Range<u64>,
+        (range, sending): (Range<u64>, Sending),
         failed_hash: bool,
     ) -> Result<Body> {
         let missing = || Error::ObjectNotFound(ticket.sha256);
@@ -33,7 +33,7 @@ impl Hub {
         }
         self.upstream()
             .ok_or_else(missing)?
-            .read_large(self, ticket, name, range, failed_hash)
+            .read_large(self, ticket, name, (range, sending), failed_hash)
             .await
     }
 

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -30,6 +31,9 @@ const SILENCE: Duration = Duration::from_secs(10);
 const WAIT_FOR_ROOT: Duration = Duration::from_secs(10);
 const WORTH_WAITING_BYTES: u64 = 4 << 20;
 
+/// So much of an [early](Ask::Early) range waits for the verdict.
+pub const HELD_END_BYTES: u64 = 128 << 10;
+
 impl Readings {
     pub(crate) fn follow(&self, pull: Pull, file: File, ask: Ask) -> Answer {
         match ask {
@@ -38,6 +42,10 @@ impl Readings {
             Ask::Checked { range, may_give_up } => {
                 self.begin_check(&pull, may_give_up);
                 checked(pull, file, range).try_flatten_stream().boxed()
+            }
+            Ask::Early { range, may_give_up } => {
+                self.begin_check(&pull, may_give_up);
+                early(pull, file, range)
             }
             Ask::Verdict => {
                 let readings = self.clone();
@@ -138,6 +146,31 @@ async fn give_up_if_slow(reading: &Reading) {
     }
 }
 
+/// Gives the blocks of a range as they come, but keeps its end until the verdict.
+fn early(pull: Pull, file: File, range: Range<u64>) -> Answer {
+    let held_from = range.end.saturating_sub(HELD_END_BYTES).max(range.start);
+    let next = move |state: Option<(Pull, File, Range<u64>, Vec<Bytes>)>| async move {
+        let Some((pull, file, left, mut held)) = state else { return Ok(None) };
+        let block = pull.until(|state| {
+            if left.is_empty() || state.verdict.is_some() || state.check == Check::GivenUp {
+                return Some(None);
+            }
+            state.block_at(left.start).map(Result::ok)
+        });
+        let give = |pieces| stream::iter([Ok(Passage { pieces, after: None })]);
+        let Some(block) = block.await else {
+            let rest = checked(pull, file, left).await?;
+            return Ok(Some((give(held).chain(rest).boxed(), None)));
+        };
+        held.extend(block.pieces_in(&(held_from..left.end)));
+        let given = give(block.pieces_in(&(left.start..held_from))).boxed();
+        let left = block.range().end.min(left.end)..left.end;
+        Ok(Some((given, Some((pull, file, left, held)))))
+    };
+    stream::try_unfold(Some((pull, file, range, Vec::new())), next).try_flatten().boxed()
+}
+
+/// Returns once the file has been found sound.
 async fn checked(pull: Pull, file: File, range: Range<u64>) -> Result<Answer, Stop> {
     let verdict = pull.until(|state| {
         state.verdict.clone().or((state.check == Check::GivenUp).then_some(Err(Stop::TooLong)))

@@ -11,7 +11,8 @@
 //!
 //! Invariant (exact): a file's last block is given to a pull only if the hash of the very blocks
 //! before it was right. A checked range holds only bytes that a sound reading hashed, or bytes that
-//! take the SHA-256 from one of that reading's states to the next (`hash_checkpoints.rs`).
+//! take the SHA-256 from one of that reading's states to the next (`hash_checkpoints.rs`). So does
+//! an early range that ends well.
 
 mod answer;
 mod hash_checkpoints;
@@ -36,7 +37,7 @@ use tessera_legacy::{self as legacy, Body};
 use tessera_runtime::Holder;
 use tessera_store::FileId;
 
-pub use crate::answer::REACH_BYTES;
+pub use crate::answer::{HELD_END_BYTES, REACH_BYTES};
 pub use crate::importer::{Importer, Pace};
 pub use crate::parts::first_part;
 pub use crate::readings::{Readings, Reserved};
@@ -86,6 +87,14 @@ pub enum Ask {
     Passing(Range<u64>),
     /// No bytes. The answer ends once the file has been found sound, however long that takes.
     Verdict,
+    /// Like [`Self::Checked`], but only its end waits for the verdict. The rest comes as it passes.
+    /// If the answer stops with anything but [`Stop::Stored`], what it has given may be wrong.
+    Early {
+        /// It is not empty.
+        range: Range<u64>,
+        /// Whether the answer may be [`Stop::TooLong`].
+        may_give_up: bool,
+    },
 }
 
 /// The next bytes of an answer.

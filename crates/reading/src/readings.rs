@@ -121,7 +121,7 @@ impl Readings {
         let is_worth_it = match ask {
             Ask::Whole => known.readings.len() < SHARED_AT_ONCE,
             Ask::Passing(range) => stores && range.start <= REACH_BYTES,
-            Ask::Checked { .. } | Ask::Verdict => true,
+            Ask::Checked { .. } | Ask::Early { .. } | Ask::Verdict => true,
         };
         if !is_worth_it {
             return (stopped(Stop::Missed), None);
@@ -196,7 +196,8 @@ impl Readings {
                 return stopped(Stop::Missed);
             }
             state.failed_hash |= file.failed_hash;
-            state.is_checked |= matches!(ask, Ask::Checked { .. } | Ask::Verdict);
+            state.is_checked |=
+                matches!(ask, Ask::Checked { .. } | Ask::Early { .. } | Ask::Verdict);
             state.is_a_workers
         };
         let to_error = move |stop| match stop {
@@ -283,7 +284,7 @@ impl Known {
             return match ask {
                 // That has the blocks in memory, or will soon have a root.
                 _ if self.usable(file).is_some_and(|it| it.state().verdict.is_some()) => None,
-                Ask::Checked { range, .. } | Ask::Passing(range) => {
+                Ask::Checked { range, .. } | Ask::Early { range, .. } | Ask::Passing(range) => {
                     finding.range(file, range.clone())
                 }
                 Ask::Verdict => (!file.failed_hash).then(|| stream::empty().boxed()),
@@ -292,12 +293,12 @@ impl Known {
         };
         let still_holds = match (stop, ask) {
             (Stop::Stored, _) => true,
-            (Stop::TooLong, Ask::Checked { may_give_up, .. }) => {
+            (Stop::TooLong, Ask::Checked { may_give_up, .. } | Ask::Early { may_give_up, .. }) => {
                 let check = self.usable(file).map(|it| it.state().check);
                 *may_give_up && !matches!(check, Some(Check::Running { .. }))
             }
             // Without its mark, the file has been found sound since.
-            (Stop::Damaged, Ask::Checked { .. }) => file.failed_hash,
+            (Stop::Damaged, Ask::Checked { .. } | Ask::Early { .. }) => file.failed_hash,
             _ => false,
         };
         (still_holds && Instant::now() < *until).then(|| stopped(stop.clone()))

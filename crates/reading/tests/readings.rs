@@ -11,7 +11,9 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_chunking::{Prefix, Sha256Hasher};
 use tessera_legacy::{Body, Result};
-use tessera_reading::{Answer, Ask, File, Importer, Origin, Pace, Readings, Stop, wire};
+use tessera_reading::{
+    Answer, Ask, File, HELD_END_BYTES, Importer, Origin, Pace, Readings, Stop, wire,
+};
 use tessera_runtime::Holder;
 use tessera_store::{FileId, RepositoryId};
 use tokio::time::{Instant, sleep};
@@ -176,6 +178,27 @@ async fn a_damaged_file_gives_no_range_and_no_end_even_if_it_is_mended_meanwhile
     let alone = take(readings.read_on(&file, given.clone())).await;
     for (bytes, _, stop) in [whole, alone] {
         assert!(given.bytes() + bytes < file.size && matches!(stop, Some(Stop::Damaged)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_early_range_comes_as_it_passes_and_ends_only_if_its_file_is_sound() {
+    for is_rotten in [false, true] {
+        // The range has left memory long before the verdict.
+        let ((hub, file), range) = (file_on(hub(100), 400), 5..3 * MIB + 9);
+        hub.is_rotten.store(is_rotten, Relaxed);
+        let ask = Ask::Early { range: range.clone(), may_give_up: true };
+        let (mut answer, mut given) = (Readings::default().answer(&file, &ask, false).0, 0);
+        while given < range.end - range.start - HELD_END_BYTES {
+            given += answer.try_next().await.unwrap().unwrap().pieces.concat().len() as u64;
+        }
+        assert!(hub.sent.load(Relaxed) < file.size / 4);
+        match take(answer).await {
+            (0, _, Some(Stop::Damaged)) => assert!(is_rotten && hub.is_marked.load(Relaxed)),
+            (HELD_END_BYTES, 0, None) => assert!(!is_rotten),
+            end => panic!("{end:?}"),
+        }
+        assert_eq!(hub.sent.load(Relaxed), file.size);
     }
 }
 

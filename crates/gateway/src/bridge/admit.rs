@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tessera_admission::{Demand, Part};
+use tessera_hub::upstream::Sending;
 use tessera_hub::{ContentTicket, Error as HubError};
 use tessera_runtime::{Meter, Timestamp};
 use tessera_store::{Form, Frame};
@@ -56,7 +57,11 @@ pub(super) fn fit_to_wait(
     let (hub, ticket, cut) = (gateway.hub.clone(), ticket.clone(), range.start + FIRST_READ_BYTES);
     let reads = stream::iter([range.start..cut, cut..range.end]).then(move |range| {
         let (hub, ticket, shares) = (hub.clone(), ticket.clone(), shares.clone());
-        async move { hub.read_frames(&ticket, range, form, shares).await.map(|it| it.frames) }
+        async move {
+            hub.read_frames(&ticket, range, (form, Sending::AfterCheck), shares)
+                .await
+                .map(|it| it.frames)
+        }
     });
     reads.try_flatten().boxed()
 }

@@ -15,6 +15,7 @@ use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
 use tessera_admission::Part;
 use tessera_chunking::Hash;
+use tessera_hub::upstream::Sending;
 use tessera_hub::{ContentTicket, Frames};
 use tessera_peers::{Choice, Content};
 use tessera_runtime::{Holder, SharedHolder};
@@ -42,6 +43,7 @@ pub(crate) struct Steerable {
     /// Whether its client would not survive the loss of the node that it was redirected to.
     must_stay: bool,
     part: Part,
+    sending: Sending,
     /// Who the connection is counted against.
     pub(super) holder: Option<Holder>,
 }
@@ -57,6 +59,7 @@ impl<S: Sync> FromRequestParts<S> for Steerable {
             names_its_client: parts.headers.contains_key(USER_AGENT),
             must_stay,
             part: Part::Whole,
+            sending: Sending::AfterCheck,
             holder: parts.extensions.get::<SharedHolder>().map(SharedHolder::get),
         })
     }
@@ -72,7 +75,12 @@ impl Steerable {
     /// The same request, known to be a Xet fetch. hf_xet up to 1.2 does not name itself in one. It
     /// waits for ever on a silent connection, so it needs a load balancer to leave a frozen node.
     pub(crate) fn for_xet(self, part: Part) -> Self {
-        Self { must_stay: self.must_stay || !self.names_its_client, part, ..self }
+        Self {
+            must_stay: self.must_stay || !self.names_its_client,
+            part,
+            sending: Sending::DuringCheck,
+            ..self
+        }
     }
 
     /// Starts to read `range` of a ticket's file, unless another gateway is to.
@@ -87,7 +95,7 @@ impl Steerable {
         let (start, end) = (range.start, range.end);
         let read = |shares: Option<Arc<AtomicBool>>| async move {
             let Frames { frames, are_relayed } =
-                hub.read_frames(ticket, start..end, form, shares.clone()).await?;
+                hub.read_frames(ticket, start..end, (form, self.sending), shares.clone()).await?;
             let frames = match hub.on_movement(ticket) {
                 Some(mut note) => frames.inspect(move |_| note()).boxed(),
                 None => frames,

@@ -4,7 +4,7 @@
 //! and a download that began before the switch ends after it.
 //!
 //! Invariant (exact): a whole file is checked as it passes. A range has no hash of its own, so its
-//! file is checked first, unless that would outlast the client (`pulls.rs`), and then a download of
+//! file is checked before it ends, unless that would outlast the client (`pulls.rs`), and then a download of
 //! all its parts cannot end before that (`last_part.rs`). No unchecked range is sent of a file whose
 //! last reading failed its hash.
 
@@ -16,6 +16,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tessera_catalog::{BlobId, CommitId, Repository, RepositoryName};
 use tessera_chunking::Sha256;
+use tessera_hub::upstream::Sending;
 use tessera_hub::{ContentTicket, Error, Hub, Result, hold};
 use tessera_legacy::{self as legacy, Object};
 use tessera_store::{FileId, RepositoryId};
@@ -68,7 +69,7 @@ impl Forwarding {
         hub: &Hub,
         ticket: &ContentTicket,
         name: RepositoryName,
-        range: Range<u64>,
+        (range, sending): (Range<u64>, Sending),
         failed_hash: bool,
     ) -> Result<Body> {
         let repository = ticket.repository;
@@ -114,10 +115,13 @@ impl Forwarding {
             }
             error => error,
         };
+        let sending = if is_small { Sending::AfterCheck } else { sending };
         let body = match is_whole {
             _ if range.is_empty() => return Ok(stream::empty().boxed()),
             true => origin.whole(),
-            false => origin.part(self.last_parts.clone(), range).try_flatten_stream().boxed(),
+            false => {
+                origin.part(self.last_parts.clone(), range, sending).try_flatten_stream().boxed()
+            }
         };
         let mut body = body.map_err(explain).fuse();
         // A failure to begin can still be given a status. But a large file's check is part of the

@@ -14,6 +14,7 @@ use futures::future::BoxFuture;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use quick_cache::sync::Cache;
 use tessera_hub::Result;
+use tessera_reading::HELD_END_BYTES;
 use tessera_runtime::phase::{Phase, timed};
 use tessera_store::FileId;
 use tokio::runtime::Handle;
@@ -38,6 +39,7 @@ const HELD_BYTES: u64 = 4 * DOWNLOADED_PART_BYTES;
 const DRIP: Duration = Duration::from_secs(2);
 /// That lasts for a day and a half.
 const DRIPPED_BYTES: u64 = 64 << 10;
+const _: () = assert!(DRIPPED_BYTES < HELD_END_BYTES, "no more may be left of an early range");
 /// A reading ends when no client has waited for it for this long.
 const ABANDONED_AFTER: Duration = Duration::from_secs(120);
 const REMEMBERED_FILES: usize = 1024;

@@ -36,6 +36,7 @@ mod receipts;
 mod relay;
 mod relayed_parts;
 mod repository_pages;
+mod sent_early;
 mod shard;
 mod sharing;
 mod traits;

@@ -1,7 +1,8 @@
 //! What a pull asks of its file's reading, and how it goes on if that reading stops.
 //!
 //! The legacy hub has one hash for each file, but hf_xet and hf_transfer fetch whole files as ranges.
-//! So a range waits for the verdict on its file, unless that would outlast its client.
+//! So a range waits for the verdict on its file, unless that would outlast its client. Of a fetch
+//! by Xet only the end waits, since its client uses nothing of a fetch that breaks off.
 //!
 //! Invariant (exact): a whole file never moves from one reading to another. It goes on from the state
 //! of the hash after the very bytes that it was given, or from a root that their own reading made.
@@ -11,7 +12,9 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use tessera_chunking::Prefix;
+use tessera_hub::upstream::Sending;
 use tessera_hub::{Error, Result};
 use tessera_legacy as legacy;
 use tessera_reading::{Answer, Ask, Stop};
@@ -20,6 +23,7 @@ use tessera_runtime::phase::{Phase, timed};
 use super::last_part::LastParts;
 use super::relay::{Body, Origin};
 use super::relayed_parts::{Parts, Tally};
+use super::sent_early::SentEarly;
 
 /// A file that is not [always checked](Origin::is_always_checked) is checked for a range of this
 /// length, which is a part of a download. Someone who reads a header or a footer does not wait.
@@ -28,6 +32,9 @@ pub(super) const DOWNLOADED_PART_BYTES: u64 = 8 << 20;
 const LARGEST_CHECKED_BYTES: u64 = 32 << 30;
 /// How many lost readings one pull outlasts.
 const MOST_LOSSES: u32 = 4;
+
+/// Gives a range whose check has been given up.
+type Unchecked = Box<dyn FnOnce(Origin, Range<u64>) -> Body + Send>;
 
 /// What an answer had not given when it stopped.
 struct Rest {
@@ -47,7 +54,12 @@ impl Origin {
     }
 
     /// A range that is neither empty nor the whole file.
-    pub(super) async fn part(self, last_parts: Arc<LastParts>, range: Range<u64>) -> Result<Body> {
+    pub(super) async fn part(
+        self,
+        last_parts: Arc<LastParts>,
+        range: Range<u64>,
+        sending: Sending,
+    ) -> Result<Body> {
         let download = last_parts.count(&self, &range);
         if download.is_some() && !self.is_always_checked() {
             Tally(&self).add(Parts::Asked).await?;
@@ -59,7 +71,10 @@ impl Origin {
                 && range.end - range.start >= DOWNLOADED_PART_BYTES;
         let unchecked = move |origin, range| last_parts.relay(download, origin, range);
         if is_checked {
-            return Ok(self.checked(range, may_give_up, 0, Box::new(unchecked)));
+            return Ok(match sending == Sending::DuringCheck && !self.failed_hash {
+                true => self.early(range, may_give_up, Box::new(unchecked)),
+                false => self.checked(range, may_give_up, 0, Box::new(unchecked)),
+            });
         }
         Ok(match self.migration.copier.readings.recall(&self.to_file(false), range.clone()) {
             Some(answer) => self.until_stop(answer, Phase::Legacy, range, |origin, stop, rest| {
@@ -69,12 +84,29 @@ impl Origin {
         })
     }
 
+    fn early(&self, range: Range<u64>, may_give_up: bool, unchecked: Unchecked) -> Body {
+        let sent = Arc::<Mutex<SentEarly>>::default();
+        let answer = self.ask(Ask::Early { range: range.clone(), may_give_up }).inspect_ok({
+            let sent = sent.clone();
+            move |passage| sent.lock().add(passage)
+        });
+        let all = range.clone();
+        let go_on = move |origin: Self, stop, rest: Rest| match stop {
+            Stop::TooLong if may_give_up => unchecked(origin, rest.range),
+            Stop::TooLong | Stop::Lost | Stop::Missed => {
+                sent.lock().rest_of(origin.checked(all, may_give_up, 1, unchecked))
+            }
+            stop => origin.end(stop, rest.range),
+        };
+        self.until_stop(answer.boxed(), Phase::FileCheck, range, go_on)
+    }
+
     fn checked(
         &self,
         range: Range<u64>,
         may_give_up: bool,
         losses: u32,
-        unchecked: Box<dyn FnOnce(Self, Range<u64>) -> Body + Send>,
+        unchecked: Unchecked,
     ) -> Body {
         let answer = self.ask(Ask::Checked { range: range.clone(), may_give_up });
         self.until_stop(answer, Phase::FileCheck, range, move |origin, stop, rest| match stop {

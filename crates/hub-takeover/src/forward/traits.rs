@@ -8,8 +8,8 @@ use tessera_accounts::{Access, Caller, EncryptedText, TokenId};
 use tessera_catalog::{Alias, BlobId, CommitId, RefName, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_hub::upstream::{
-    Body, Files, Names, Permit, ReadStart, Reads, Receipt, Request, Rights, ShardCopy, UploadBody,
-    Upstream, Write, Writes,
+    Body, Files, Names, Permit, ReadStart, Reads, Receipt, Request, Rights, Sending, ShardCopy,
+    UploadBody, Upstream, Write, Writes,
 };
 use tessera_hub::{
     ContentTicket, Draft, FileInfo, Filter, Hub, Info, LfsFile, LogEntry, Object, Page,
@@ -294,7 +294,7 @@ impl Files for Forwarding {
         hub: &Hub,
         ticket: &ContentTicket,
         name: RepositoryName,
-        range: Range<u64>,
+        range: (Range<u64>, Sending),
         failed_hash: bool,
     ) -> Result<Body> {
         self.read_rootless(hub, ticket, name, range, failed_hash).await

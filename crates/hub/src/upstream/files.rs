@@ -20,6 +20,15 @@ pub type Body = BoxStream<'static, Result<Bytes>>;
 /// Bytes from a client.
 pub type UploadBody<'a> = BoxStream<'a, Result<Bytes, Box<dyn std::error::Error + Send + Sync>>>;
 
+/// When a range may begin, if its file must be read from the upstream and checked against its hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sending {
+    /// Once the file has passed, since the client may use each byte as it arrives.
+    AfterCheck,
+    /// At once, since the client discards a response that breaks off. Only its end waits.
+    DuringCheck,
+}
+
 /// Serves files that have no root yet, and gives the upstream a copy of each upload.
 #[async_trait]
 pub trait Files: Send + Sync {
@@ -29,7 +38,7 @@ pub trait Files: Send + Sync {
         hub: &Hub,
         ticket: &ContentTicket,
         name: RepositoryName,
-        range: Range<u64>,
+        range: (Range<u64>, Sending),
         failed_hash: bool,
     ) -> Result<Body>;
 

@@ -19,7 +19,7 @@ use tessera_store::RepositoryId;
 
 pub use error::{Absent, Error, Refusal, bare_message};
 pub use failed_hash::FailedHash;
-pub use files::{Body, Files, ShardCopy, UploadBody};
+pub use files::{Body, Files, Sending, ShardCopy, UploadBody};
 pub use names::Names;
 pub use reads::{Reads, Request};
 pub use receipt::Receipt;

@@ -1,5 +1,6 @@
 //! One reading of a file on the legacy hub serves its pulls on every gateway, and stores it.
 
+use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -9,6 +10,7 @@ use lab_scenarios::files::{MIB, ensure_same, noise};
 use lab_scenarios::{Kind, RealClient, User, eventually};
 use lab_tools::python::XET_1_9;
 use reqwest::Response;
+use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use crate::world::{ADA, Setup, WEIGHTS, World, counted, ensure_file};
@@ -224,6 +226,44 @@ async fn wrong_bytes_from_an_owner_that_then_dies_fail_their_download() -> Resul
     site.pull(&site.other, Protocol::Xet).await?;
     eventually("the file is stored", async || site.is_stored().await).await?;
     ensure!(follower.bytes().await.is_err(), "it ended well on wrong bytes");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_xet_pull_begins_before_the_verdict_and_outlasts_its_owner_only_if_it_began_right()
+-> Result<()> {
+    for is_damaged in [false, true] {
+        let mut site = Site::with(STORING).await?;
+        if is_damaged {
+            site.flip_a_bit()?;
+        }
+        let _verdict = site.world.gateway.gates.close("reading-before-verdict")?;
+        let _first = site.stalled_pull(&site.world.gateway).await?;
+        let (model, got, begun) = (site.at(&site.other), Mutex::new(vec![0; SIZE]), Notify::new());
+        let keep = |offset: u64, bytes: &[u8]| {
+            got.lock().unwrap()[offset as usize..][..bytes.len()].copy_from_slice(bytes);
+            if offset == 0 {
+                begun.notify_one();
+            }
+        };
+        let file = model.resolve("main", WEIGHTS).await?;
+        let kill = async {
+            timeout(Duration::from_secs(60), begun.notified()).await?;
+            // The fault was on the way, and the next reading is sound.
+            if is_damaged {
+                site.flip_a_bit()?;
+            }
+            site.world.gateway.process.kill();
+            anyhow::Ok(())
+        };
+        let (pulled, killed) =
+            tokio::join!(model.stream(Protocol::Xet, &file, 0..file.size, &keep), kill);
+        killed?;
+        ensure!(pulled.is_err() == is_damaged, "the pull ended with {pulled:?}");
+        if !is_damaged {
+            ensure_same(&got.lock().unwrap(), &site.bytes)?;
+        }
+    }
     Ok(())
 }
 
