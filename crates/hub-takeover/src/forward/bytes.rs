@@ -119,9 +119,7 @@ impl Forwarding {
         let body = match is_whole {
             _ if range.is_empty() => return Ok(stream::empty().boxed()),
             true => origin.whole(),
-            false => {
-                origin.part(self.last_parts.clone(), range, sending).try_flatten_stream().boxed()
-            }
+            false => origin.part(self.last_parts.clone(), range, sending),
         };
         let mut body = body.map_err(explain).fuse();
         // A failure to begin can still be given a status. But a large file's check is part of the

@@ -54,34 +54,44 @@ impl Origin {
     }
 
     /// A range that is neither empty nor the whole file.
-    pub(super) async fn part(
+    pub(super) fn part(
         self,
         last_parts: Arc<LastParts>,
         range: Range<u64>,
         sending: Sending,
-    ) -> Result<Body> {
+    ) -> Body {
         let download = last_parts.count(&self, &range);
-        if download.is_some() && !self.is_always_checked() {
-            Tally(&self).add(Parts::Asked).await?;
-        }
+        // Only a part that goes unchecked waits for this commit, for which a download's parts contend.
+        let counted = (download.is_some() && !self.is_always_checked()).then(|| {
+            let origin = self.clone();
+            tokio::spawn(async move { Tally(&origin).add(Parts::Asked).await })
+        });
         // A file that has failed its hash is always checked again: the fault may have been on the way.
         let may_give_up = !self.failed_hash && !self.is_always_checked();
         let is_checked = !may_give_up
             || self.size <= LARGEST_CHECKED_BYTES
                 && range.end - range.start >= DOWNLOADED_PART_BYTES;
-        let unchecked = move |origin, range| last_parts.relay(download, origin, range);
+        let unchecked = move |origin, range| {
+            let body = async move {
+                if let Some(counted) = counted {
+                    timed(Phase::Memo, counted).await.expect("counting does not panic")?;
+                }
+                Ok(last_parts.relay(download, origin, range))
+            };
+            body.try_flatten_stream().boxed()
+        };
         if is_checked {
-            return Ok(match sending == Sending::DuringCheck && !self.failed_hash {
+            return match sending == Sending::DuringCheck && !self.failed_hash {
                 true => self.early(range, may_give_up, Box::new(unchecked)),
                 false => self.checked(range, may_give_up, 0, Box::new(unchecked)),
-            });
+            };
         }
-        Ok(match self.migration.copier.readings.recall(&self.to_file(false), range.clone()) {
+        match self.migration.copier.readings.recall(&self.to_file(false), range.clone()) {
             Some(answer) => self.until_stop(answer, Phase::Legacy, range, |origin, stop, rest| {
                 origin.end(stop, rest.range)
             }),
             None => unchecked(self, range),
-        })
+        }
     }
 
     fn early(&self, range: Range<u64>, may_give_up: bool, unchecked: Unchecked) -> Body {
