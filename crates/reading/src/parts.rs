@@ -3,6 +3,9 @@
 //! A worker copies many files at once, so each gets one connection. A user waits for this one file,
 //! so it gets more for as long as parts come quickly. On a link that is full anyway, more would only
 //! delay the part that is needed first.
+//!
+//! A pull that joins a worker's reading gets the rest of that worker's part on one connection. So a
+//! worker's parts are only as long as it takes about a second to copy.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -29,7 +32,7 @@ pub(crate) const BATCH_BYTES: u64 = BATCH_BLOCKS as u64 * BLOCK_BYTES;
 
 /// A part that is fetched beside others has between one and two times this length.
 const SHORT_PART_BYTES: u64 = 4 << 20;
-/// A part that is fetched by itself. A pull that joins must wait for the rest of it.
+/// A part that is fetched by itself has between that length and this.
 const LONG_PART_BYTES: u64 = 32 << 20;
 const FIRST_WIDTH: usize = 4;
 /// At 100 MB/s each, these are as fast as one core's SHA-256.
@@ -41,7 +44,7 @@ const FREE_BLOCKS: usize = 2;
 
 /// What an import fetches before it begins a reading: see [`Reserved::attach`](crate::Reserved::attach).
 pub fn first_part(file_bytes: u64) -> Range<u64> {
-    0..file_bytes.min(LONG_PART_BYTES)
+    0..file_bytes.min(SHORT_PART_BYTES)
 }
 
 /// Who wants the next blocks.
@@ -62,6 +65,8 @@ pub(crate) struct Parts {
     given: u64,
     /// Zero until the first bytes have come. They show that the size and the URL are right.
     width: usize,
+    /// The length of the next part that no pull has asked for.
+    lone_part_bytes: u64,
     /// How much has arrived, in any order.
     pub(crate) arrived: Arc<AtomicU64>,
 }
@@ -77,7 +82,18 @@ struct Part {
 impl Parts {
     pub(crate) fn new(file: File, from: u64, memory: Option<Budget>) -> Self {
         let (under_way, arrived) = Default::default();
-        Self { file, memory, under_way, asked: from, given: from, width: 0, arrived }
+        // Without memory, nobody can join.
+        let lone_part_bytes = if memory.is_some() { SHORT_PART_BYTES } else { LONG_PART_BYTES };
+        Self {
+            file,
+            memory,
+            under_way,
+            asked: from,
+            given: from,
+            width: 0,
+            lone_part_bytes,
+            arrived,
+        }
     }
 
     /// Takes over a download of the [`first_part`].
@@ -101,14 +117,24 @@ impl Parts {
                 self.width = FIRST_WIDTH;
             }
             if let Some(done) = self.under_way.pop_front_if(|part| part.end == self.given) {
-                self.width = match done.began.elapsed() {
-                    took if took < QUICK => MOST_WIDTH.min(self.width + 1),
-                    took if took > 2 * QUICK => 1.max(self.width - 1),
-                    _ => self.width,
-                };
+                self.adapt_to(done.began.elapsed());
             }
         }
         Ok(batch)
+    }
+
+    /// Takes note of how long a part took, from its request until its last block was passed on.
+    fn adapt_to(&mut self, took: Duration) {
+        if took < QUICK {
+            self.width = MOST_WIDTH.min(self.width + 1);
+        } else if took > 2 * QUICK {
+            self.width = 1.max(self.width - 1);
+        }
+        if took < QUICK / 2 {
+            self.lone_part_bytes = LONG_PART_BYTES.min(self.lone_part_bytes * 2);
+        } else if took > QUICK && self.memory.is_some() {
+            self.lone_part_bytes = SHORT_PART_BYTES.max(self.lone_part_bytes / 2);
+        }
     }
 
     fn ask_for_another(&mut self, Demand { pulled_until, is_imported }: Demand) -> bool {
@@ -116,16 +142,16 @@ impl Parts {
         let is_pulled = self.asked < pulled_until;
         let (length, kept) = match (origin.serves_ranges(), is_pulled) {
             (false, _) => (size, BATCH_BYTES),
-            (true, false) => (LONG_PART_BYTES, BATCH_BYTES),
+            (true, false) => (self.lone_part_bytes, BATCH_BYTES),
             (true, true) => {
                 let length = SHORT_PART_BYTES << u8::from(size > 64 * SHORT_PART_BYTES);
                 (length, length)
             }
         };
-        // A long part is asked for just before the last one ends, which hides the round trip.
+        // A lone part is asked for just before the last one ends, which hides the round trip.
         let follows_at_once = pulled_until <= self.given
             && self.under_way.len() == 1
-            && self.asked - self.given <= BATCH_BYTES;
+            && self.asked - self.given <= self.lone_part_bytes / 8;
         let is_wanted = is_pulled && self.under_way.len() < self.width || follows_at_once;
         let may_overlap = is_wanted && self.width > 0 && origin.serves_ranges();
         if self.asked == size || !self.under_way.is_empty() && !may_overlap {
