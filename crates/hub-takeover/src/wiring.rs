@@ -250,7 +250,9 @@ impl Migration {
             pinned_commits: pinned_commits.clone(),
             tombstones: tombstones.clone(),
         });
+        let uses = Arc::new(Uses::new(metadata.clone(), catalog.clone()));
         let rule = Arc::new(ForwardingRule {
+            uses: uses.clone(),
             metadata: metadata.clone(),
             store: store.clone(),
             catalog: catalog.clone(),
@@ -270,7 +272,6 @@ impl Migration {
             ref_checks: ref_checks.clone(),
             names: names.clone(),
         });
-        let uses = Arc::new(Uses::new(metadata.clone(), catalog.clone()));
         let passing = Arc::new(ProxyRules {
             metadata: metadata.clone(),
             store: store.clone(),

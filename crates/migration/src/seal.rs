@@ -2,7 +2,8 @@
 //!
 //! Invariant (kept): every step is conditional on the version of the repository's record, and a
 //! version is never reused. So a switch happens only if its own seal has stood since before it
-//! listed the legacy refs, and while that seal stood nobody was given an answer from the legacy hub.
+//! listed the legacy refs, and while that seal stood nobody was given an answer from the legacy hub
+//! that this listing could lack.
 //!
 //! A timer decides when a seal is broken, and nothing else.
 
@@ -95,14 +96,20 @@ impl Seals {
     /// Unless the result is switched, there was a moment during this call when the name was not
     /// sealed. It may have been sealed again since, but that seal's listing began after that moment.
     pub async fn settled(&self, name: &RepositoryName) -> Result<Option<Repository>> {
-        let found = self.catalog.lookup(name).await?;
-        let Some(sealed) = found.clone().filter(is_sealed) else { return Ok(found) };
-        let began = Instant::now();
+        match self.catalog.lookup(name).await? {
+            Some(sealed) if is_sealed(&sealed) => self.outcome_of(&sealed).await,
+            found => Ok(found),
+        }
+    }
+
+    /// The same, for a seal that has just been found.
+    pub async fn outcome_of(&self, sealed: &Repository) -> Result<Option<Repository>> {
+        let (name, began) = (&sealed.name, Instant::now());
         loop {
             let waited = began.elapsed();
-            if waited < self.patience_with(&sealed) {
+            if waited < self.patience_with(sealed) {
                 timed(Phase::Seal, sleep((waited / 8).clamp(SHORTEST_POLL, LONGEST_POLL))).await;
-            } else if self.fall_back(&sealed, 1).await? {
+            } else if self.fall_back(sealed, 1).await? {
                 tracing::info!(repository = %name, ?waited, "broke a seal");
                 self.broken.inc();
             }

@@ -9,7 +9,9 @@
 //! - It is a commit whose branch was deleted before the switch, and it has been imported by its id.
 //!
 //! Invariant (fresh): the legacy hub's answer to a read is used only if the repository was unsealed
-//! after it. Authority is never cached, and a write whose outcome is unknown is never sent again.
+//! after it, or was only sealed and the answer is one that the switch must keep
+//! (`models/sealed_reads.pml`). Authority is never cached, and a write whose outcome is unknown is
+//! never sent again.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -37,6 +39,7 @@ use crate::import::Occasion;
 use crate::import::refs::RefRecords;
 use crate::names::NameRecords;
 use crate::names::lookups::Lookups;
+use crate::passed::Uses;
 use crate::recover::previous_incarnations::PreviousIncarnations;
 use crate::refs::RefChecks;
 use crate::report::metrics::Metrics;
@@ -102,6 +105,7 @@ pub(crate) struct ForwardingRule {
     pub(crate) write_log: Arc<WriteLog>,
     pub(crate) ref_checks: Arc<RefChecks>,
     pub(crate) names: Arc<NameRecords>,
+    pub(crate) uses: Arc<Uses>,
 }
 
 impl ForwardingRule {
@@ -121,6 +125,7 @@ impl ForwardingRule {
 
     /// Lets `ask` put a question to the legacy hub, and returns its answer if that may be used.
     /// `complete` adds to the answer while that is being found out, and must not ask again.
+    /// `commit_shown` is the commit that an answer describes, if it was asked for as `main` or by its id.
     ///
     /// `seen` is the name's record, of any age if it is not a tombstone. `None` means that the
     /// catalog has the answer: the name is switched, or stands for nothing on either side.
@@ -130,6 +135,7 @@ impl ForwardingRule {
         mut seen: Option<Repository>,
         ask: impl Fn(Repository) -> F,
         complete: impl Fn(A) -> G,
+        commit_shown: impl Fn(&T) -> Option<CommitId>,
     ) -> Result<Option<T>> {
         if let Some(seen) = seen.clone().filter(|_| fault::planted("BUG_CACHED_AUTHORITY")) {
             return Ok(Some(complete(ask(seen).await).await));
@@ -162,8 +168,17 @@ impl ForwardingRule {
             if fault::planted("BUG_READ_UNCHECKED") {
                 return Ok(Some(complete(answer).await));
             }
-            let (answer, after) = tokio::join!(biased; complete(answer), self.seals.settled(name));
+            let (answer, after) = tokio::join!(biased; complete(answer), self.catalog.lookup(name));
             seen = after?;
+            if let Some(sealed) = seen.take_if(|now| is_sealed(now)) {
+                if let Some(shown) = commit_shown(&answer).filter(|_| sealed.id == asked)
+                    && Box::pin(self.switch_keeps(&sealed, shown)).await?
+                {
+                    self.metrics.forwarded_reads.inc();
+                    return Ok(Some(answer));
+                }
+                seen = self.seals.outcome_of(&sealed).await?;
+            }
             if seen.is_none() && !is_recorded {
                 return Ok(Some(answer));
             }
@@ -176,6 +191,20 @@ impl ForwardingRule {
         Err(Error::Contended)
     }
 
+    /// Whether a read that has shown this commit cannot have seen a write which the switch drops.
+    /// Only a forced push or a deletion could have taken `main` back to its imported head, and either is
+    /// on record before it is sent.
+    async fn switch_keeps(&self, sealed: &Repository, shown: CommitId) -> Result<bool> {
+        let main = RefName::main();
+        let (imported, changes, git) = tokio::try_join!(biased;
+            self.ref_records.imported_ref(sealed.id, &main),
+            self.write_log.ref_changes(sealed.id, Some(&main)),
+            self.uses.obstacle(sealed),
+        )?;
+        let only_advances = git.is_none() && changes.iter().all(|change| change.creates);
+        Ok(only_advances && imported.is_some_and(|head| head.commit == shown))
+    }
+
     /// The records of names that the legacy hub has just listed. As after any read, a seal is waited
     /// for, since the switch may drop a commit that the list shows.
     pub(crate) async fn records_after_listing(
@@ -186,7 +215,7 @@ impl ForwardingRule {
         let found = names.iter().zip(self.metadata.get_many(&keys).await?);
         let records = found.map(|(name, found)| async move {
             let now = match found.map(|found| Repository::read(name, found)) {
-                Some(found) if is_sealed(&found) => self.seals.settled(name).await?,
+                Some(found) if is_sealed(&found) => self.seals.outcome_of(&found).await?,
                 found => found,
             };
             Ok(now.map(|now| now.record))

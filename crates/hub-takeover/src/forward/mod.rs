@@ -50,7 +50,9 @@ use crate::Migration;
 use futures::FutureExt;
 use quick_cache::sync::Cache;
 use tessera_accounts::{Access, Caller, Origin, Signer};
-use tessera_catalog::{BlobId, Catalog, Error as CatalogError, Repository, RepositoryName};
+use tessera_catalog::{
+    BlobId, Catalog, CommitId, Error as CatalogError, RefName, Repository, RepositoryName,
+};
 use tessera_chunking::Sha256;
 use tessera_legacy::{Absent, Credential, LegacyHub};
 use tessera_metadata::Version;
@@ -148,8 +150,18 @@ impl Forwarding {
     /// Puts a question to the legacy hub. `None` means that the catalog has the answer after all.
     pub(crate) async fn ask<'a, A, T, F: Future<Output = A>, G: Future<Output = Result<T>>>(
         &'a self,
+        request: Request<'a>,
+        steps: (impl Fn(There<'a>) -> F, impl Fn(A) -> G),
+    ) -> Result<Option<T>> {
+        self.ask_about_commit(request, steps, |_| None).await
+    }
+
+    /// The same, for a question that may not have to wait for a seal: see [`if_main_or_id`].
+    async fn ask_about_commit<'a, A, T, F: Future<Output = A>, G: Future<Output = Result<T>>>(
+        &'a self,
         Request { hub, caller, name, seen, access }: Request<'a>,
         (question, complete): (impl Fn(There<'a>) -> F, impl Fn(A) -> G),
+        commit_shown: impl Fn(&T) -> Option<CommitId>,
     ) -> Result<Option<T>> {
         let caller = &hub.as_of_now_for(caller, Some((name, access))).await?;
         // The question changes nothing, and the hub checks the right to read as it answers. So only
@@ -184,7 +196,9 @@ impl Forwarding {
             .map(|answer| (private, answer))
         };
         let complete = |(private, answer)| complete(answer).map(|answer| (private, answer));
-        let answer = hold(|| self.migration.rule.read(name, seen.clone(), ask, complete)).await;
+        let shown = |(_, answer): &(_, Result<T>)| commit_shown(answer.as_ref().ok()?);
+        let answer =
+            hold(|| self.migration.rule.read(name, seen.clone(), ask, complete, shown)).await;
         let answer = hub.conceal_lack_of_room(caller, name, answer).await?;
         let Some((private, answer)) = answer else { return Ok(None) };
         // Some errors arise before the hub has checked anybody's rights, such as that for a revision
@@ -208,6 +222,11 @@ impl Forwarding {
         }
         answer.map(Some).map_err(|error| conceal(caller, name, error))
     }
+}
+
+/// The commit that `revision` has meant, if the forwarding rule can vouch for that under a seal.
+fn if_main_or_id(revision: &str, commit: CommitId) -> Option<CommitId> {
+    (revision == RefName::main().short() || revision == commit.to_string()).then_some(commit)
 }
 
 /// To someone who may not read it, a repository looks exactly as if it did not exist.

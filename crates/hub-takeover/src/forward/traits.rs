@@ -20,7 +20,7 @@ use tessera_store::{FileId, RepositoryId, StatedFile};
 
 use super::folders::Fit;
 use super::shard::Shard;
-use super::{Forwarding, There, credential_of};
+use super::{Forwarding, There, credential_of, if_main_or_id};
 use crate::{Condition, Forwarded};
 
 impl Upstream for Forwarding {}
@@ -160,7 +160,8 @@ impl Reads for Forwarding {
         let caller = request.caller;
         let question = |there| There::resolve(there, place.0, place.1);
         let complete = |named| self.complete(named, caller, place, sighting);
-        let answer = self.ask(request, (question, complete)).await?;
+        let shown = |(_, answer, _): &(_, Resolved, _)| if_main_or_id(place.0, answer.commit);
+        let answer = self.ask_about_commit(request, (question, complete), shown).await?;
         Ok(answer.map(|(repository, answer, legacy_url)| {
             // A hub may show a gated repository's README to everyone, so only a large file counts.
             let file = answer.file.lfs.map(|sha256| FileId { repository: repository.id, sha256 });
@@ -184,7 +185,9 @@ impl Reads for Forwarding {
         revision: &str,
         with_files: bool,
     ) -> Result<Option<Info>> {
-        self.ask(request, (|there| There::info(there, revision, with_files), ready)).await
+        let question = |there| There::info(there, revision, with_files);
+        let shown = |answer: &Info| if_main_or_id(revision, answer.summary.commit?);
+        self.ask_about_commit(request, (question, ready), shown).await
     }
 
     async fn tree(

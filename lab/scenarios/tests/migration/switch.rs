@@ -260,6 +260,23 @@ async fn a_read_never_shows_a_commit_that_the_switch_then_drops(world: World) ->
     ensure_head(&model, &read?.commit, "first").await
 }
 
+scenario!(a_pull_of_the_imported_head_goes_on_through_a_seal, NO_TIMERS);
+async fn a_pull_of_the_imported_head_goes_on_through_a_seal(world: World) -> Result<()> {
+    let model = world.old_model(ID).await?;
+    let sealed = world.worker.gates.close("worker-after-seal")?;
+    world.migrate(&["start"]).await?;
+    sealed.reached().await?;
+    let commit = model.commit_of("main").await?;
+    for revision in ["main", &commit] {
+        ensure_file(&model, revision, NOTE, b"first").await?;
+    }
+    ensure!(world.stage(ID).await? == "sealed");
+    ensure!(counted(&world.gateway, "broken_seals").await? == 0);
+    sealed.open();
+    world.wait().await?;
+    ensure_head(&model, &commit, "first").await
+}
+
 #[tokio::test]
 async fn a_listing_never_shows_a_commit_that_the_switch_then_drops() -> Result<()> {
     let world = World::start().await?;

@@ -1,0 +1,81 @@
+/* A read that finds its repository sealed does not wait, if the legacy hub has shown it the head of
+ * `main` that has been imported, and that branch can only have advanced
+ * (hub-takeover/src/authority/forwarding_rule.rs). `switch.pml` has the rest of the switch.
+ *
+ * Only git's forced push or a deletion takes a branch back to an earlier head. Any write may land
+ * at any time after it was sent. The switch drops those that land after its listing.
+ *
+ * Checked: no read has shown the effect of a write that the switch drops. */
+mtype = { Converting, Sealed, Switched };
+
+mtype state = Converting;
+byte rev;
+byte legacy, imported;    /* bit w: write w is on the branch there; a pass has imported it */
+bit marked;               /* git has reached the repository */
+bit deletionBegun;
+
+/* What only the assertion knows. */
+byte listed;
+byte listedUnder;         /* the seal under which that was listed */
+bit shownOther;           /* a read has since been answered with another head */
+
+proctype commit(byte w) {
+  end: state == Converting;
+  legacy = legacy | w
+}
+
+proctype forcedPush() {
+  marked = 1;
+  end: state == Converting;
+  legacy = 0
+}
+
+/* Deletes the branch, and makes it again at its first commit. */
+proctype remake() {
+  end: state == Converting;
+  deletionBegun = 1;
+  legacy = 0
+}
+
+proctype read() {
+  byte got, under; bit isOther;
+  atomic { got = legacy; under = listedUnder; isOther = (under != 0 && got != listed) };
+  if
+  :: state == Converting
+  :: state == Sealed ->
+#ifndef BUG_ANY_HEAD_PASSES
+     end1: got == imported;
+#endif
+#ifndef BUG_GIT_OVERLOOKED
+     end2: !marked;
+#endif
+#ifndef BUG_DELETION_OVERLOOKED
+     end3: !deletionBegun;
+#endif
+     skip
+  :: state == Switched -> isOther = 0               /* it is answered here */
+  fi;
+  atomic { shownOther = shownOther || isOther && under == listedUnder }
+}
+
+/* Lists the branch and imports it, under a seal or not. */
+proctype worker(bit seals) {
+  byte seen, head;
+  end: atomic { state == Converting -> if :: seals -> state = Sealed; rev++ :: else fi; seen = rev };
+  atomic {
+    head = legacy;
+    if :: seals && rev == seen -> listed = head; listedUnder = seen; shownOther = 0 :: else fi };
+  atomic { if :: rev == seen -> imported = head :: else fi };
+  atomic { if :: seals && rev == seen -> state = Switched; rev++ :: else fi }
+}
+
+proctype breakSeal() { end: atomic { state == Sealed -> state = Converting; rev++ } }
+
+active proctype invariant() { end: atomic { state == Switched && shownOther -> assert(false) } }
+
+init {
+  atomic {
+    run commit(1);
+    if :: run commit(2) :: run forcedPush() :: run remake() fi;
+    run read(); run worker(0); run worker(1); run worker(1); run breakSeal() }
+}
