@@ -1,8 +1,7 @@
 //! Fetches a file in order, on one connection or on several.
 //!
 //! A worker copies many files at once, so each gets one connection. A user waits for this one file,
-//! so it gets more for as long as parts come quickly. On a link that is full anyway, more would only
-//! delay the part that is needed first.
+//! so it gets several (`width.rs`).
 //!
 //! A pull that joins a worker's reading gets the rest of that worker's part on one connection. So a
 //! worker's parts are only as long as it takes about a second to copy.
@@ -21,6 +20,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::width::Width;
 use crate::{File, unknown};
 
 const BLOCK_BYTES: u64 = 256 << 10;
@@ -30,15 +30,13 @@ const GATHERING: Duration = Duration::from_millis(500);
 const BATCH_BLOCKS: usize = 16;
 pub(crate) const BATCH_BYTES: u64 = BATCH_BLOCKS as u64 * BLOCK_BYTES;
 
-/// A part that is fetched beside others has between one and two times this length.
+/// A part that is fetched beside others is 1/32 of its file in whole MiB, up to this. Those that
+/// arrive together must be sent one after another, so shorter ones end a pull sooner.
+const LONGEST_PULLED_PART_BYTES: u64 = 8 << 20;
+/// A part that is fetched by itself has between these lengths.
 const SHORT_PART_BYTES: u64 = 4 << 20;
-/// A part that is fetched by itself has between that length and this.
 const LONG_PART_BYTES: u64 = 32 << 20;
-const FIRST_WIDTH: usize = 4;
-/// At 100 MB/s each, these are as fast as one core's SHA-256.
-const MOST_WIDTH: usize = 16;
-/// A part that takes less than this adds a connection, and one that takes twice as long removes one.
-const QUICK: Duration = Duration::from_secs(1);
+const LONE_PART_TIME: Duration = Duration::from_secs(1);
 /// How many blocks of a part may wait for their reader without being charged for.
 const FREE_BLOCKS: usize = 2;
 
@@ -63,8 +61,9 @@ pub(crate) struct Parts {
     /// The end of what has been asked for, and of what has been passed on.
     asked: u64,
     given: u64,
-    /// Zero until the first bytes have come. They show that the size and the URL are right.
-    width: usize,
+    /// Whether the first bytes have come. They show that the size and the URL are right.
+    has_begun: bool,
+    width: Width,
     /// The length of the next part that no pull has asked for.
     lone_part_bytes: u64,
     /// How much has arrived, in any order.
@@ -75,6 +74,7 @@ struct Part {
     end: u64,
     blocks: mpsc::Receiver<Result<Vec<Bytes>>>,
     began: Instant,
+    is_pulled: bool,
     _task: AbortOnDropHandle<()>,
     _memory: Option<Charge>,
 }
@@ -90,7 +90,8 @@ impl Parts {
             under_way,
             asked: from,
             given: from,
-            width: 0,
+            has_begun: false,
+            width: Width::new(),
             lone_part_bytes,
             arrived,
         }
@@ -98,7 +99,7 @@ impl Parts {
 
     /// Takes over a download of the [`first_part`].
     pub(crate) fn begin_with(&mut self, body: Body) {
-        self.begin(first_part(self.file.size).end, body, self.charge(BATCH_BYTES));
+        self.begin(first_part(self.file.size).end, body, self.charge(BATCH_BYTES), false);
     }
 
     /// The next blocks, of which there must be some.
@@ -113,26 +114,24 @@ impl Parts {
             let block = part.blocks.recv().await.ok_or_else(|| unknown("a part ends early"))??;
             self.given += block.iter().map(|piece| piece.len() as u64).sum::<u64>();
             batch.push(block);
-            if self.width == 0 {
-                self.width = FIRST_WIDTH;
-            }
+            self.has_begun = true;
             if let Some(done) = self.under_way.pop_front_if(|part| part.end == self.given) {
-                self.adapt_to(done.began.elapsed());
+                self.adapt_to(&done);
             }
         }
         Ok(batch)
     }
 
     /// Takes note of how long a part took, from its request until its last block was passed on.
-    fn adapt_to(&mut self, took: Duration) {
-        if took < QUICK {
-            self.width = MOST_WIDTH.min(self.width + 1);
-        } else if took > 2 * QUICK {
-            self.width = 1.max(self.width - 1);
+    fn adapt_to(&mut self, done: &Part) {
+        let (took, arrived) = (done.began.elapsed(), self.arrived.load(Ordering::Relaxed));
+        if done.is_pulled {
+            return self.width.adapt(took, arrived, self.file.size - self.given);
         }
-        if took < QUICK / 2 {
+        self.width.begin_round(arrived);
+        if took < LONE_PART_TIME / 2 {
             self.lone_part_bytes = LONG_PART_BYTES.min(self.lone_part_bytes * 2);
-        } else if took > QUICK && self.memory.is_some() {
+        } else if took > LONE_PART_TIME && self.memory.is_some() {
             self.lone_part_bytes = SHORT_PART_BYTES.max(self.lone_part_bytes / 2);
         }
     }
@@ -144,7 +143,7 @@ impl Parts {
             (false, _) => (size, BATCH_BYTES),
             (true, false) => (self.lone_part_bytes, BATCH_BYTES),
             (true, true) => {
-                let length = SHORT_PART_BYTES << u8::from(size > 64 * SHORT_PART_BYTES);
+                let length = LONGEST_PULLED_PART_BYTES.min(size.div_ceil(32 << 20) << 20);
                 (length, length)
             }
         };
@@ -152,8 +151,9 @@ impl Parts {
         let follows_at_once = pulled_until <= self.given
             && self.under_way.len() == 1
             && self.asked - self.given <= self.lone_part_bytes / 8;
-        let is_wanted = is_pulled && self.under_way.len() < self.width || follows_at_once;
-        let may_overlap = is_wanted && self.width > 0 && origin.serves_ranges();
+        let is_wanted =
+            is_pulled && self.under_way.len() < self.width.connections() || follows_at_once;
+        let may_overlap = is_wanted && self.has_begun && origin.serves_ranges();
         if self.asked == size || !self.under_way.is_empty() && !may_overlap {
             return false;
         }
@@ -162,7 +162,7 @@ impl Parts {
             return false;
         }
         let end = size.min(self.asked.saturating_add(length));
-        self.begin(end, origin.download(self.asked..end, is_imported), memory);
+        self.begin(end, origin.download(self.asked..end, is_imported), memory, is_pulled);
         true
     }
 
@@ -172,7 +172,7 @@ impl Parts {
         charge.try_grow(bytes).then_some((charge, bytes.div_ceil(BLOCK_BYTES) as usize))
     }
 
-    fn begin(&mut self, end: u64, body: Body, memory: Option<(Charge, usize)>) {
+    fn begin(&mut self, end: u64, body: Body, memory: Option<(Charge, usize)>, is_pulled: bool) {
         let (memory, blocks) = memory.unzip();
         let (sender, blocks) = mpsc::channel(blocks.unwrap_or(0).max(FREE_BLOCKS));
         let (left, arrived) = (end - self.asked, self.arrived.clone());
@@ -182,7 +182,14 @@ impl Parts {
             }
         }));
         let began = Instant::now();
-        self.under_way.push_back(Part { end, blocks, began, _task: task, _memory: memory });
+        self.under_way.push_back(Part {
+            end,
+            blocks,
+            began,
+            is_pulled,
+            _task: task,
+            _memory: memory,
+        });
         self.asked = end;
     }
 }
