@@ -308,7 +308,7 @@ pub(crate) struct Migration {
     #[arg(value_parser = parse_bytes)]
     pub(crate) legacy_copy_allowance: u64,
     /// A file of up to this size that has not been copied yet is read whole, and checked against its
-    /// hash, before any range of it is sent. A short range of a larger one is relayed unchecked
+    /// hash, before any range of it ends. A short range of a larger one is relayed unchecked
     #[arg(long, env = "TESSERA_LEGACY_CHECK_SIZE", value_name = "SIZE", default_value = "256MiB")]
     #[arg(value_parser = parse_bytes)]
     pub(crate) legacy_check_size: u64,

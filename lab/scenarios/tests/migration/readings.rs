@@ -8,7 +8,7 @@ use lab_cluster::Node;
 use lab_driver::{Protocol, Repository};
 use lab_scenarios::files::{MIB, ensure_same, noise};
 use lab_scenarios::{Kind, RealClient, User, eventually};
-use lab_tools::python::XET_1_9;
+use lab_tools::python::{XET_1_1_3, XET_1_2, XET_1_4, XET_1_9};
 use reqwest::Response;
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -279,6 +279,35 @@ async fn a_flipped_bit_fails_the_library_on_a_following_gateway_and_is_not_store
         Ok(())
     };
     futures::future::try_join_all(LIBRARIES.map(fails)).await.map(drop)
+}
+
+#[tokio::test]
+async fn hf_xet_keeps_nothing_of_the_fetches_that_a_failed_check_breaks_off() -> Result<()> {
+    const HASH: &str = "import hashlib
+commit = api.model_info(arguments[0]).sha
+path = hub.hf_hub_download(*arguments, revision=commit)
+print(hashlib.sha256(open(path, 'rb').read()).hexdigest())";
+    let check = async |release| {
+        let site = Site::with(STORING).await?;
+        let library = library(Kind::Python(release), &site.other)?;
+        let download = || library.python(HASH, serde_json::json!([ID, WEIGHTS]));
+        site.flip_a_bit()?;
+        // The client's own retry finds the file mended.
+        let verdict = site.other.gates.close("reading-before-verdict")?;
+        let mend = async {
+            verdict.reached().await?;
+            site.flip_a_bit().map(|()| verdict.open())
+        };
+        let (first, mended) = tokio::join!(download(), mend);
+        mended?;
+        for output in first.into_iter().chain([download().await?]) {
+            // Old releases print their warnings there too.
+            ensure!(output.lines().any(|it| it == site.sha256), "{release:?} has kept {output}");
+        }
+        Ok(())
+    };
+    let releases = [XET_1_1_3, XET_1_2, XET_1_4, XET_1_9];
+    futures::future::try_join_all(releases.map(check)).await.map(drop)
 }
 
 #[tokio::test]
