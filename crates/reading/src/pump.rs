@@ -18,6 +18,8 @@ use crate::{File, Stop};
 
 /// A running reading keeps so much even when there is no memory to charge it to.
 const FREE_BYTES: u64 = 2 * BATCH_BYTES;
+/// Its blocks leave this much memory, or it could never add a connection.
+const LEFT_FOR_PARTS_BYTES: u64 = 16 << 20;
 /// Any other block goes after this long, so that a stalled reading keeps no memory from others.
 const BLOCK_LIFETIME: Duration = Duration::from_secs(10);
 const TIDYING: Duration = Duration::from_millis(500);
@@ -109,7 +111,7 @@ impl Pump {
                     && state.window.end() >= UNDELAYED_BYTES
                     && !(is_checking && state.held_up >= LONGEST_DELAY_OF_A_CHECK);
                 let needed = state.imported.filter(|at| may_wait && *at >= state.window.start());
-                if state.window.fit(FREE_BYTES, needed.unwrap_or(u64::MAX)) {
+                if state.window.fit(FREE_BYTES, LEFT_FOR_PARTS_BYTES, needed.unwrap_or(u64::MAX)) {
                     state.held_up += began.elapsed();
                     break;
                 }
@@ -127,7 +129,7 @@ impl Pump {
                 let mut state = self.reading.state();
                 tidy(&mut state, 0);
                 if began.elapsed() >= TIDYING {
-                    state.window.fit(0, u64::MAX);
+                    state.window.fit(0, 0, u64::MAX);
                 }
                 let is_empty = state.window.start() == state.window.end();
                 if state.imported.is_none() && (state.pulls == 0 || state.is_stored || is_empty) {

@@ -46,12 +46,14 @@ impl Window {
     }
 
     /// Drops old blocks, but none that reaches beyond `limit`, until all but `free_bytes` of the
-    /// rest are charged for. Returns whether they are.
-    pub(crate) fn fit(&mut self, free_bytes: u64, limit: u64) -> bool {
+    /// rest are charged for, and `spare_bytes` more could be. Returns whether that is so.
+    pub(crate) fn fit(&mut self, free_bytes: u64, spare_bytes: u64, limit: u64) -> bool {
         loop {
-            let owed = (self.end - self.start).saturating_sub(free_bytes + self.charged);
-            if owed == 0 || self.charge.try_grow(owed) {
-                self.charged += owed;
+            let needed = (self.end - self.start).saturating_sub(free_bytes);
+            let more = (needed + spare_bytes).saturating_sub(self.charged);
+            if needed == 0 || more == 0 || self.charge.try_grow(more) {
+                self.charged = needed;
+                self.charge.shrink_to(needed);
                 return true;
             }
             if !self.drop_one(|block, _| block.range().end <= limit) {
