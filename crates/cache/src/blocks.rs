@@ -131,7 +131,7 @@ impl BlockCache {
         let keepers = self.0.keepers.get();
         let is_shared = is_for_a_crowd || !self.are_downloads_steered();
         if !is_shared && self.0.disk.is_none() {
-            // The reader caches the decoded chunks, and nobody else will ask for these blocks.
+            // The reader caches the chunks, and nobody else will ask for these blocks.
             return Ok(vec![self.get_uncached(&span.object, span.range.clone()).await?]);
         }
         let Some(keepers) = keepers.filter(|_| is_shared) else {
@@ -171,6 +171,7 @@ impl BlockCache {
         let mut pieces = Vec::with_capacity(promised.len());
         for (number, block) in span.blocks().zip(promised) {
             let (block, start) = (block.wait().await?, u64::from(number) * BLOCK_BYTES);
+            memory.mark_read(&(object, number));
             let end = block.len().min((span.range.end - start) as usize);
             pieces.push(block.slice(span.range.start.saturating_sub(start) as usize..end));
         }

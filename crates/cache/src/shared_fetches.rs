@@ -48,7 +48,7 @@ impl<F: Eq + Hash, E, N> Flights<F, E, N> {
     /// Joins the flight that brings `key`, which the cache has just been seen to lack.
     ///
     /// If there is none it calls `begin`, and the caller must then [land](Self::land) one.
-    pub fn join<K: Eq + Hash>(
+    pub fn join<K: Copy + Ord + Hash>(
         &self,
         flight: F,
         cache: &MemoryCache<K>,
@@ -70,7 +70,7 @@ impl<F: Eq + Hash, E, N> Flights<F, E, N> {
     }
 
     /// Hands what was fetched to the cache, and then to whoever waits for it.
-    pub fn land<K: Eq + Hash>(
+    pub fn land<K: Copy + Ord + Hash>(
         &self,
         flight: &F,
         cache: &MemoryCache<K>,

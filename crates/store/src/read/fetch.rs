@@ -47,6 +47,8 @@ impl Fetching {
 #[derive(Clone, Copy)]
 pub(super) enum Interest {
     New,
+    /// The pieces follow the reader's last ones, so a chunk that began among those has been counted.
+    Further,
     /// The same reader asked for them earlier, when reading ahead.
     Counted,
 }
@@ -87,7 +89,8 @@ impl Store {
             let hash = &piece.entry().hash;
             let cached = match interest {
                 Interest::New => reading.chunks.get(hash),
-                Interest::Counted => reading.chunks.peek(hash),
+                Interest::Further if piece.within.start == 0 => reading.chunks.get(hash),
+                Interest::Further | Interest::Counted => reading.chunks.peek(hash),
             };
             chunks.push(cached.map(Promised::Here).unwrap_or_else(|| {
                 let Piece { pack, number, .. } = piece;

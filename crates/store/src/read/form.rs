@@ -53,6 +53,7 @@ impl Form {
         cache: &MemoryCache<Hash>,
     ) -> Result<Frame, Error> {
         let (entry, plain_bytes) = (piece.entry(), piece.entry().plain_bytes as usize);
+        cache.mark_read(&entry.hash);
         let may_be_encoded = self == Self::Stored && piece.within.len() == plain_bytes;
         if may_be_encoded && cached.len() == plain_bytes && entry.codec != Codec::Raw {
             // Encoding it again costs less than fetching it again.

@@ -312,12 +312,14 @@ impl Reader {
         let (store, manifest) = (self.store.clone(), self.manifest.clone());
         let (due, form) = ((self.timetable.due_at(range.start), self.route()), self.form);
         let locations = self.locations.clone();
+        let is_first = range.start == self.remaining.start;
+        let interest = if is_first { Interest::New } else { Interest::Further };
         let mut prefetch = Box::pin(async move {
             let file = (&manifest, locations.as_deref());
             if let Ok((pieces, _guesses)) =
                 store.plan_located(file, range, unless_shared(due)).await
             {
-                store.request(&pieces, Interest::New, due, form);
+                store.request(&pieces, interest, due, form);
             }
         });
         // With the tables at hand there is nothing to wait for, and a task would be wasted.

@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use proptest::prelude::{Just, ProptestConfig, Strategy, any};
 use proptest::{collection, prop_assert, prop_oneof, proptest};
-use tessera_store::{Manifest, Settings};
+use tessera_store::{Manifest, Root, Settings};
 
 use crate::fixture::{
     MIB, assert_reads, cold, counter, noise, read, repository, store, store_with, write,
@@ -103,4 +103,19 @@ async fn a_file_larger_than_the_cache_reads_whole() {
     let (store, file) = (store_with(settings), noise(3, 30 * MIB));
     let root = write(&store, repository("a"), &file).await;
     assert!(read(&store, &root, 0..root.size).await.unwrap() == file);
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_that_are_read_once_leave_a_popular_one_in_the_cache() {
+    let store = store_with(Settings { cache_bytes: 32 << 20, ..Settings::default() });
+    let popular = write(&store, repository("a"), &noise(4, 12 * MIB)).await;
+    let read_whole = async |root: &Root| read(&store, root, 0..root.size).await.unwrap();
+    read_whole(&popular).await;
+    read_whole(&popular).await;
+    for seed in 5..8 {
+        read_whole(&write(&store, repository("a"), &noise(seed, 40 * MIB)).await).await;
+    }
+    read_whole(&popular).await;
+    // Nothing was fetched twice, so no read-ahead was evicted either.
+    assert_eq!(counter(&store, "missed_bytes"), (12 + 3 * 40) * MIB);
 }
