@@ -10,13 +10,13 @@
 //! | File | Decides |
 //! |---|---|
 //! | `running.rs` | how many downloads compete, and how fast they are |
-//! | `onset.rs` | whether that is an overload |
-//! | `places.rs` | how many may then run |
-//! | `line.rs` | which download begins next |
+//! | `detector.rs` | whether that is an overload |
+//! | `limiter.rs` | how many may then run |
+//! | `queue.rs` | which download begins next |
 
-mod line;
-mod onset;
-mod places;
+mod detector;
+mod limiter;
+mod queue;
 mod running;
 
 use std::sync::Arc;
@@ -37,13 +37,15 @@ use tessera_runtime::{Holder, Timestamp};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use self::line::Line;
+use self::queue::Queue;
 
 /// A download of less than this costs little more than its request has already, so it never waits.
 const SHORT_BYTES: u64 = 1 << 20;
 const TICK: Duration = Duration::from_millis(50);
 /// With so little each time, one piece keeps a client waiting for many minutes.
 const KEEP_ALIVE_BYTES: usize = 256;
+
+type Source<E> = BoxStream<'static, Result<Bytes, E>>;
 
 /// A download that is about to begin.
 #[derive(Clone, Copy, Debug)]
@@ -76,14 +78,14 @@ pub enum Part {
 pub struct Admission(Arc<Shared>);
 
 struct Shared {
-    line: Mutex<Line>,
-    /// These copy what the line knows, so that a gateway which is not overloaded needs no lock.
+    queue: Mutex<Queue>,
+    /// These copy what the queue knows, so that a gateway which is not overloaded needs no lock.
     overloaded: Gauge,
     held: Gauge,
     holds: Counter,
 }
 
-/// What a download's stream shares with the line.
+/// What a download's stream shares with the queue.
 struct Ticket {
     number: u64,
     demand: Demand,
@@ -104,10 +106,10 @@ impl Admission {
         assert!(pace > 0, "every download would be on time");
         let (overloaded, held, holds) = Default::default();
         let shared =
-            Arc::new(Shared { line: Line::new(pace as f64).into(), overloaded, held, holds });
+            Arc::new(Shared { queue: Queue::new(pace as f64).into(), overloaded, held, holds });
         let weak = Arc::downgrade(&shared);
         tokio::spawn(async move {
-            while weak.upgrade().map(|it| it.change(Line::tick)).is_some() {
+            while weak.upgrade().map(|it| it.change(Queue::tick)).is_some() {
                 sleep(TICK).await;
             }
         });
@@ -123,43 +125,15 @@ impl Admission {
         registry.register("holds", "Downloads that have had to wait", holds.clone());
     }
 
-    /// The same bytes as `source`, which is read once the download may begin.
-    ///
-    /// Invariant (exact): it only delays and cuts them.
-    pub fn regulate<E: Send + 'static>(
-        &self,
-        demand: Demand,
-        source: BoxStream<'static, Result<Bytes, E>>,
-    ) -> BoxStream<'static, Result<Bytes, E>> {
-        if demand.bytes < SHORT_BYTES {
-            return source;
-        }
-        let download = Download(self.0.clone(), self.0.change(|line| line.join(demand)));
-        let ticket = download.1.clone();
-        let mut source = match ticket.may_run.load(Relaxed) {
-            true => source,
-            false => {
-                self.0.holds.inc();
-                hold(ticket, source)
-            }
-        };
-        stream::poll_fn(move |context| download.watch(source.poll_next_unpin(context))).boxed()
+    /// Lets a download begin, or holds it. `None` if it is too short to be counted.
+    pub fn admit(&self, demand: Demand) -> Option<Download> {
+        let join = || Download(self.0.clone(), self.0.change(|queue| queue.join(demand)));
+        (demand.bytes >= SHORT_BYTES).then(join)
     }
 
     /// Whether a new download of this holder's would begin at once.
     pub fn has_room(&self, holder: Holder) -> bool {
-        !self.is_overloaded() || self.0.line.lock().has_room(holder, u64::MAX)
-    }
-
-    /// Whether this download would have to wait for more than the next free place.
-    pub fn would_hold(&self, Demand { holder, bytes, part, .. }: Demand) -> bool {
-        self.is_overloaded()
-            && bytes >= SHORT_BYTES
-            && match part {
-                Part::Whole => !self.0.line.lock().has_room(holder, bytes),
-                Part::OfAdmitted => false,
-                Part::OfHeld(_) => true,
-            }
+        !self.is_overloaded() || self.0.queue.lock().has_room(holder, u64::MAX)
     }
 
     /// How many downloads are waiting. They do not delay a new one.
@@ -174,40 +148,52 @@ impl Admission {
 }
 
 impl Shared {
-    fn change<T>(&self, change: impl FnOnce(&mut Line) -> T) -> T {
-        let mut line = self.line.lock();
-        let outcome = change(&mut line);
-        self.overloaded.set(line.is_overloaded().into());
-        self.held.set(line.held_downloads() as i64);
+    fn change<T>(&self, change: impl FnOnce(&mut Queue) -> T) -> T {
+        let mut queue = self.queue.lock();
+        let outcome = change(&mut queue);
+        self.overloaded.set(queue.is_overloaded().into());
+        self.held.set(queue.held_downloads() as i64);
         outcome
     }
 }
 
 /// Gives a few bytes of `source` after each silence until the ticket is called, and then the rest.
-fn hold<E: Send + 'static>(
-    ticket: Arc<Ticket>,
-    source: BoxStream<'static, Result<Bytes, E>>,
-) -> BoxStream<'static, Result<Bytes, E>> {
-    let next =
-        async |(ticket, mut source, mut unsent): (Arc<Ticket>, BoxStream<'static, _>, Bytes)| {
-            if !ticket.may_run.load(Relaxed) {
-                let call = timeout(ticket.demand.longest_silence, ticket.called.notified());
-                let _either = timed(Phase::Admission, call).await;
-            }
-            while unsent.is_empty() {
-                let Some(piece) = source.next().await else { return Ok(None) };
-                unsent = piece?;
-            }
-            let most = if ticket.may_run.load(Relaxed) { usize::MAX } else { KEEP_ALIVE_BYTES };
-            Ok(Some((unsent.split_to(most.min(unsent.len())), (ticket, source, unsent))))
-        };
+fn hold<E: Send + 'static>(ticket: Arc<Ticket>, source: Source<E>) -> Source<E> {
+    let next = async |(ticket, mut source, mut unsent): (Arc<Ticket>, Source<E>, Bytes)| {
+        if !ticket.may_run.load(Relaxed) {
+            let call = timeout(ticket.demand.longest_silence, ticket.called.notified());
+            let _either = timed(Phase::Admission, call).await;
+        }
+        while unsent.is_empty() {
+            let Some(piece) = source.next().await else { return Ok(None) };
+            unsent = piece?;
+        }
+        let most = if ticket.may_run.load(Relaxed) { usize::MAX } else { KEEP_ALIVE_BYTES };
+        Ok(Some((unsent.split_to(most.min(unsent.len())), (ticket, source, unsent))))
+    };
     stream::try_unfold((ticket, source, Bytes::new()), next).boxed()
 }
 
-/// Keeps a download in the line, or among those that run, until it is dropped.
-struct Download(Arc<Shared>, Arc<Ticket>);
+/// Keeps a download in the queue, or among those that run, until it is dropped.
+pub struct Download(Arc<Shared>, Arc<Ticket>);
 
 impl Download {
+    /// Whether it has to wait for more than the next free slot.
+    pub fn is_held(&self) -> bool {
+        !self.1.may_run.load(Relaxed) && self.1.demand.part != Part::OfAdmitted
+    }
+
+    /// The same bytes as `source`, which is read once the download may begin.
+    ///
+    /// Invariant (exact): it only delays and cuts them.
+    pub fn regulate<E: Send + 'static>(self, mut source: Source<E>) -> Source<E> {
+        if !self.1.may_run.load(Relaxed) {
+            self.0.holds.inc();
+            source = hold(self.1.clone(), source);
+        }
+        stream::poll_fn(move |context| self.watch(source.poll_next_unpin(context))).boxed()
+    }
+
     fn watch<E>(&self, next: Poll<Option<Result<Bytes, E>>>) -> Poll<Option<Result<Bytes, E>>> {
         self.1.is_starved.store(next.is_pending(), Relaxed);
         if let Poll::Ready(Some(Ok(piece))) = &next {
@@ -219,6 +205,6 @@ impl Download {
 
 impl Drop for Download {
     fn drop(&mut self) {
-        self.0.change(|line| line.leave(&self.1));
+        self.0.change(|queue| queue.leave(&self.1));
     }
 }

@@ -1,7 +1,7 @@
 //! The downloads that have begun: how many of them compete, and how fast they are.
 //!
 //! One that is far slower than most bytes travel, because of its client or of a frozen disk, takes
-//! little from the others. So it counts only in part, and any number of those fill few places.
+//! little from the others. So it counts only in part, and any number of those fill few slots.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -70,31 +70,18 @@ impl Sample {
     }
 
     fn figures(&mut self) -> [&mut f64; 11] {
-        let Self {
-            rate,
-            prompt_rate,
-            count,
-            load,
-            later_rate,
-            early_rate,
-            older,
-            slowed,
-            starved,
-            starved_rate,
-            logarithms,
-        } = self;
         [
-            rate,
-            prompt_rate,
-            count,
-            load,
-            later_rate,
-            early_rate,
-            older,
-            slowed,
-            starved,
-            starved_rate,
-            logarithms,
+            &mut self.rate,
+            &mut self.prompt_rate,
+            &mut self.count,
+            &mut self.load,
+            &mut self.later_rate,
+            &mut self.early_rate,
+            &mut self.older,
+            &mut self.slowed,
+            &mut self.starved,
+            &mut self.starved_rate,
+            &mut self.logarithms,
         ]
     }
 }
@@ -119,7 +106,7 @@ impl Speed {
 struct Download {
     ticket: Arc<Ticket>,
     was_held: bool,
-    /// How much of a place it fills.
+    /// How much of a slot it fills.
     weight: f64,
     began: Instant,
     ended: Option<Instant>,
@@ -127,7 +114,7 @@ struct Download {
     recent: Speed,
 }
 
-/// The places that running downloads fill.
+/// The slots that running downloads fill.
 #[derive(Default)]
 pub(crate) struct Loads {
     pub(crate) all: f64,
@@ -169,7 +156,7 @@ impl Running {
         self.downloads.insert(download.ticket.number, download);
     }
 
-    /// Frees its place. Its last bytes are still counted in the next sample.
+    /// Frees its slot. Its last bytes are still counted in the next sample.
     pub(crate) fn end(&mut self, ticket: &Ticket) {
         let download = self.downloads.get_mut(&ticket.number).expect("it has begun");
         download.ended = Some(Instant::now());

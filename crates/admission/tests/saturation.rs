@@ -123,8 +123,8 @@ impl Gateway {
             part,
             longest_silence: Duration::from_secs(8),
         };
-        let mut body = pin!(match &self.admission {
-            Some(admission) => admission.regulate(demand, source.boxed()),
+        let mut body = pin!(match self.admission.as_ref().and_then(|it| it.admit(demand)) {
+            Some(download) => download.regulate(source.boxed()),
             None => source.boxed(),
         });
         let (mut received, mut longest, mut taken_until) = (0, Duration::ZERO, Instant::now());

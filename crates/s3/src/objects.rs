@@ -44,7 +44,9 @@ pub(crate) async fn get(
         let length = headers[CONTENT_LENGTH].to_str().ok().and_then(|it| it.parse().ok());
         let (bytes, part) = (length.expect("it was written from a number"), Part::Whole);
         let demand = Demand { holder, bytes, part, longest_silence: WAIT_FOR_FIRST_BYTES };
-        pieces = admission.regulate(demand, pieces);
+        if let Some(download) = admission.admit(demand) {
+            pieces = download.regulate(pieces);
+        }
     }
     let body = download_body(pieces, WAIT_FOR_FIRST_BYTES).await.map_err(refusal)?;
     let body = Some(s3s::Body::http_body_unsync(body).into());

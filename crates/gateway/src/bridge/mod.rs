@@ -7,6 +7,7 @@ mod admit;
 mod body;
 mod conditions;
 mod frames;
+mod read;
 mod steer;
 
 use std::ops::Range;
@@ -181,7 +182,10 @@ fn several(gateway: &Gateway, ticket: &ContentTicket, ranges: Vec<Range<u64>>) -
         async move { hub.read(&ticket, range).await.map(|bytes| stream::iter([Ok(head.into())]).chain(bytes)) }
     });
     let body = parts.try_flatten().chain(stream::iter([Ok(end)])).boxed();
-    let body = admit::admit(gateway, ticket, (bytes, Part::Whole), body);
+    let body = match admit::admit(gateway, ticket, bytes, Part::Whole) {
+        Some(download) => download.regulate(body),
+        None => body,
+    };
     let mut response = Response::new(Body::from_stream(body));
     *response.status_mut() = StatusCode::PARTIAL_CONTENT;
     response

@@ -4,28 +4,25 @@
 //! that would not come back from a failed gateway are never sent there (`journal/steering.md`).
 
 use std::ops::Range;
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use axum::extract::FromRequestParts;
 use axum::http::header::{LOCATION, USER_AGENT};
 use axum::http::request::Parts;
 use axum::http::{StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
-use futures::StreamExt;
 use tessera_admission::Part;
 use tessera_chunking::Hash;
+use tessera_hub::ContentTicket;
 use tessera_hub::upstream::Sending;
-use tessera_hub::{ContentTicket, Frames};
 use tessera_peers::{Choice, Content};
 use tessera_runtime::{Holder, SharedHolder};
 use tessera_store::Form;
 
-use super::admit::{admit, fit_to_wait};
-use super::{Source, frames};
+use super::Source;
+use super::read::read_here;
 use crate::Gateway;
 use crate::compat::client::Client;
-use crate::error::{Error, Result};
+use crate::error::Result;
 
 /// A repository's files have homes for each part of this size. Successive checkpoints keep a tensor
 /// at about the same offset, so they find each other's chunks.
@@ -92,21 +89,8 @@ impl Steerable {
         form: Form,
     ) -> Result<Served> {
         let (hub, bytes) = (&gateway.hub, range.end - range.start);
-        let (start, end) = (range.start, range.end);
-        let read = |shares: Option<Arc<AtomicBool>>| async move {
-            let Frames { frames, are_relayed } =
-                hub.read_frames(ticket, start..end, (form, self.sending), shares.clone()).await?;
-            let frames = match hub.on_movement(ticket) {
-                Some(mut note) => frames.inspect(move |_| note()).boxed(),
-                None => frames,
-            };
-            // Its speed says nothing of this gateway, and the legacy hub would not wait for it.
-            if are_relayed {
-                return Ok::<_, Error>(frames::on_wire(frames, form));
-            }
-            let frames =
-                fit_to_wait(gateway, (ticket, self.part), (start..end, form, shares), frames);
-            Ok(admit(gateway, ticket, (bytes, self.part), frames::on_wire(frames, form)))
+        let read = |counted| {
+            read_here(gateway, (ticket, self.part), range.clone(), (form, self.sending), counted)
         };
         // hf_transfer asks for one byte first, and sends all its ranges to wherever that came from.
         let Some(steering) = gateway.settings.steering.as_ref().filter(|_| bytes > 1) else {
@@ -133,9 +117,7 @@ impl Steerable {
                 (StatusCode::TEMPORARY_REDIRECT, headers).into_response(),
             ));
         }
-        let download = steering.begin(content, choice.is_crowded);
-        let source = read(Some(download.is_crowded.clone())).await?;
-        Ok(Served::Here(source.inspect(move |_| _ = &download).boxed()))
+        Ok(Served::Here(read(Some((steering.clone(), content, choice.is_crowded))).await?))
     }
 }
 

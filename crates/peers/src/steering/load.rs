@@ -60,15 +60,11 @@ impl Load {
     /// The downloads for each core plus the busy share of the processors, and how many of the
     /// downloads are of `content`. The first reacts at once, and the second sees all other work.
     /// Waiting for a crowded host counts too.
-    /// Downloads that are held do not count, since a new one would go before them.
     pub(super) fn now(&self, content: Content) -> (f32, u32) {
         let Use { busy_share, slowdown } = self.processors.now();
         let state = self.state.lock();
-        let held = self.admission.as_ref().map_or(0, Admission::held_downloads);
         let weighted = state.all_downloads as f32 - state.brief_downloads as f32 / 2.0;
-        let load = (weighted - held as f32).max(0.0) / self.cores
-            + busy_share
-            + SLOWDOWN_WEIGHT * slowdown;
+        let load = weighted / self.cores + busy_share + SLOWDOWN_WEIGHT * slowdown;
         let downloads =
             state.files.get(&content.file).and_then(|it| it.downloads.get(&content.stretch));
         (load, downloads.copied().unwrap_or(0))

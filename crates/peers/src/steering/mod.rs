@@ -138,6 +138,7 @@ impl Steering {
     }
 
     /// Counts a download of `content` towards this gateway's load. `is_crowded` is from its [`Choice`].
+    /// One that is held is counted only once it begins, since a new one would go before it.
     pub fn begin(&self, content: Content, is_crowded: bool) -> Download {
         self.load.begin(content, is_crowded)
     }

@@ -1,9 +1,9 @@
 //! Finds out how many downloads a full gateway can serve on time.
 //!
 //! The fewest that keep it busy are best, and how few those are depends on its clients. It has too
-//! few places if fewer downloads have brought fewer bytes. Speeds are in bytes a second.
+//! few slots if fewer downloads have brought fewer bytes. Speeds are in bytes a second.
 
-use crate::onset::Onset;
+use crate::detector::Detector;
 use crate::running::{Sample, Tick};
 
 /// New downloads are meant to get this many times the pace, or this part of what each would get alone.
@@ -16,10 +16,10 @@ const CLIENT_BYTES: f64 = 500e6;
 /// The best of those averages fades in about this long.
 const CLIENT_MEMORY_SECONDS: f64 = 600.0;
 /// With so many waiting for each that runs, the overload is no mere burst.
-const LONG_LINE: f64 = 3.0;
+const LONG_QUEUE: f64 = 3.0;
 /// The capacity is the rate of about so many seconds.
 const CAPACITY_SECONDS: f64 = 1.0;
-/// The places are too few if the capacity seems to fall to this part, and the load with it. A real
+/// The slots are too few if the capacity seems to fall to this part, and the load with it. A real
 /// capacity varies by a third.
 const FALLEN: f64 = 0.6;
 /// So are they, perhaps, if far more downloads wait for their clients and hardly any has ended for this long.
@@ -34,20 +34,20 @@ const CALM_SECONDS: f64 = 2.0;
 
 /// How many downloads may run.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Places {
+pub(crate) struct Slots {
     /// Of those that never waited. So many are just on time.
     pub(crate) prompt: f64,
     /// In all, for one that has waited to begin. So many just keep the gateway busy.
     pub(crate) late: f64,
 }
 
-pub(crate) struct Judge {
+pub(crate) struct Limiter {
     pace: f64,
-    /// What is left if a test has taken places away.
-    forced: Option<Places>,
+    /// What is left if a test has taken slots away.
+    forced: Option<Slots>,
     /// What a download has lately got while there was no overload, and at best.
     client_speed: (f64, f64),
-    onset: Onset,
+    detector: Detector,
     overload: Option<Overload>,
 }
 
@@ -70,29 +70,29 @@ struct Overload {
     stuck: Option<(f64, f64)>,
 }
 
-impl Judge {
+impl Limiter {
     pub(crate) fn new(pace: f64) -> Self {
-        let (forced, client_speed, onset, overload) = Default::default();
-        Self { pace, forced, client_speed, onset, overload }
+        let (forced, client_speed, detector, overload) = Default::default();
+        Self { pace, forced, client_speed, detector, overload }
     }
 
     /// `None` unless the gateway is overloaded.
-    pub(crate) fn places(&self) -> Option<Places> {
-        self.forced.or_else(|| Some(self.overload.as_ref()?.places(self.pace)))
+    pub(crate) fn slots(&self) -> Option<Slots> {
+        self.forced.or_else(|| Some(self.overload.as_ref()?.slots(self.pace)))
     }
 
     /// Takes in a tick, at which so many downloads were waiting.
     pub(crate) fn observe(&mut self, tick: Tick, waiting: usize) {
-        tracing::trace!(?tick, places = ?self.places(), "the downloads");
+        tracing::trace!(?tick, slots = ?self.slots(), "the downloads");
         let Tick { seconds, lately: now, .. } = tick;
         let gates = [("admitting-downloads", 0.0), ("admitting-new-downloads", 1.0)];
         let closed = gates.into_iter().find(|(gate, _)| tessera_runtime::fault::is_closed(gate));
-        self.forced = closed.map(|(_, late)| Places { prompt: 0.0, late });
+        self.forced = closed.map(|(_, late)| Slots { prompt: 0.0, late });
         if let Some(overload) = &mut self.overload {
             overload.observe(seconds, now, waiting, self.pace);
             if overload.calm_seconds > CALM_SECONDS {
                 tracing::info!("the overload is over");
-                (self.onset, self.overload) = Default::default();
+                (self.detector, self.overload) = Default::default();
             }
             return;
         }
@@ -100,7 +100,7 @@ impl Judge {
         let part = (tick.rate * seconds / CLIENT_BYTES).min(1.0);
         *usual += part * (tick.rate / tick.load.max(1e-3) - *usual);
         *best = usual.max(*best * (-seconds / CLIENT_MEMORY_SECONDS).exp());
-        if let Some(because) = self.onset.find(tick, self.pace) {
+        if let Some(because) = self.detector.find(tick, self.pace) {
             let bytes_per_second = now.rate as u64;
             tracing::warn!(bytes_per_second, because, "overloaded: new downloads may wait");
             self.overload = Some(Overload {
@@ -121,11 +121,11 @@ impl Judge {
 }
 
 impl Overload {
-    fn places(&self, pace: f64) -> Places {
+    fn slots(&self, pace: f64) -> Slots {
         let at = |aim: f64| self.capacity / aim.min(PART_OF_OWN_SPEED * self.own_speed);
         // Once new downloads ask for well under the capacity, their bursts pass by themselves.
         let fullness = (self.prompt_rate / (0.7 * self.capacity)).min(1.0).powi(4);
-        Places {
+        Slots {
             prompt: (fullness * at(self.aim) + (1.0 - fullness) * 2.0 * at(PROMPT_SPEED * pace))
                 .max(2.0),
             late: (self.capacity / (LATE_SPEED * self.aim).min(0.8 * self.own_speed)).max(1.0),
@@ -133,7 +133,7 @@ impl Overload {
     }
 
     fn observe(&mut self, seconds: f64, now: Sample, waiting: usize, pace: f64) {
-        let (is_any_held, is_long) = (waiting > 0, waiting as f64 > LONG_LINE * now.load.max(4.0));
+        let (is_any_held, is_long) = (waiting > 0, waiting as f64 > LONG_QUEUE * now.load.max(4.0));
         self.aim = (PROMPT_SPEED * pace).max(if is_long { self.highest_aim } else { 0.0 });
         self.calm_seconds = if is_any_held { 0.0 } else { self.calm_seconds + seconds };
         let part = (seconds / CAPACITY_SECONDS).min(1.0);
@@ -153,7 +153,7 @@ impl Overload {
         self.own_speed = self.own_speed.max(speed);
 
         let is_shut = is_any_held
-            && now.load > 1.3 * self.places(pace).prompt
+            && now.load > 1.3 * self.slots(pace).prompt
             && speed < pace / 2.0
             && !now.are_many_starved();
         self.stuck = self.stuck.map(|(so_far, load)| match is_shut && now.load > 0.9 * load {

@@ -20,7 +20,7 @@ const LAG_SECONDS: f64 = 0.004;
 
 /// The evidence that an overload has begun.
 #[derive(Default)]
-pub(crate) struct Onset {
+pub(crate) struct Detector {
     highest_rate: f64,
     /// The sample with the least load since the rate last collapsed.
     base: Sample,
@@ -34,7 +34,7 @@ pub(crate) struct Onset {
     seconds: [f64; 4],
 }
 
-impl Onset {
+impl Detector {
     /// What proves an overload, if anything does.
     pub(crate) fn find(&mut self, tick: Tick, pace: f64) -> Option<&'static str> {
         let Tick { seconds, lately: now, .. } = tick;
@@ -112,9 +112,9 @@ mod tests {
 
     /// The first tick that proves an overload, at 1 GB/s and with no averages to go by.
     fn first_proof(seconds: f64, loads: [f64; 6]) -> Option<usize> {
-        let mut onset = Onset::default();
+        let mut detector = Detector::default();
         let tick = |load| Tick { seconds, rate: 1e9, load, lately: Sample::default() };
-        loads.into_iter().position(|load| onset.find(tick(load), 62.5e6).is_some())
+        loads.into_iter().position(|load| detector.find(tick(load), 62.5e6).is_some())
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Decides whether a download begins at once, and which of those that wait begins next.
 //!
-//! One that has waited is late whatever happens. So a free place goes to a new download, and the
+//! One that has waited is late whatever happens. So a free slot goes to a new download, and the
 //! waiting get what those leave unused, and a small share besides so that all of them finish.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
@@ -9,60 +9,69 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tessera_runtime::{Holder, Timestamp};
 
-use crate::places::{Judge, Places};
+use crate::limiter::{Limiter, Slots};
 use crate::running::Running;
 use crate::{Demand, Part, Ticket};
 
 /// The part of all bytes that goes to downloads that have waited, however many new ones there are.
 const LEAST_LATE_SHARE: f64 = 0.05;
-/// A download of this length is over so soon that it has twice as many places to find one among.
+/// A download of this length is over so soon that it has twice as many slots to find one among.
 const BRIEF_BYTES: f64 = 10e6;
 /// So has a holder's, if others have so many times more downloads waiting.
 const FLOOD_TIMES: usize = 16;
 
-pub(crate) struct Line {
-    judge: Judge,
+pub(crate) struct Queue {
+    limiter: Limiter,
     running: Running,
-    /// Fetches of admitted pulls that found no place. They get the next ones.
+    /// Fetches of admitted pulls that found no slot. They get the next ones.
     next_fetches: Vec<Arc<Ticket>>,
     /// Each holder's held downloads, by the age of their pull. Holders take `turns`.
     held: HashMap<Holder, BTreeMap<(Timestamp, u64), Arc<Ticket>>>,
     turns: VecDeque<Holder>,
     held_downloads: usize,
-    /// While this is above zero, a held download begins even though there is no place for it.
+    /// While this is above zero, a held download begins even though there is no slot for it.
     owed_bytes: f64,
     last_number: u64,
 }
 
-impl Line {
+impl Queue {
     pub(crate) fn new(pace: f64) -> Self {
         let (next_fetches, held, turns, held_downloads, owed_bytes, last_number) =
             Default::default();
-        let (judge, running) = (Judge::new(pace), Running::new(pace));
-        Self { judge, running, next_fetches, held, turns, held_downloads, owed_bytes, last_number }
+        let (limiter, running) = (Limiter::new(pace), Running::new(pace));
+        Self {
+            limiter,
+            running,
+            next_fetches,
+            held,
+            turns,
+            held_downloads,
+            owed_bytes,
+            last_number,
+        }
     }
 
     pub(crate) fn is_overloaded(&self) -> bool {
-        self.judge.places().is_some()
+        self.limiter.slots().is_some()
     }
 
     pub(crate) fn held_downloads(&self) -> usize {
         self.held_downloads
     }
 
-    /// Whether there is a place for a new download of this length.
+    /// Whether there is a slot for a new download of this length.
     ///
     /// A holder's own downloads count half as much again against it. So one alone gets two thirds of
-    /// the places, and holders who all want more end up with as many each.
+    /// the slots, and holders who all want more end up with as many each.
     pub(crate) fn has_room(&self, holder: Holder, bytes: u64) -> bool {
-        let Some(Places { prompt, .. }) = self.judge.places() else { return true };
+        let Some(Slots { prompt, .. }) = self.limiter.slots() else { return true };
         let own_held = self.held.get(&holder).map_or(0, BTreeMap::len);
         let is_modest = (own_held + 1) * FLOOD_TIMES * self.turns.len() < self.held_downloads;
-        let places = prompt * (1.0 + BRIEF_BYTES / bytes as f64 + f64::from(is_modest));
+        let slots = prompt * (1.0 + BRIEF_BYTES / bytes as f64 + f64::from(is_modest));
         // What one holder began before the overload shuts nobody else out.
         let loads = &self.running.loads.prompt;
-        let filled: f64 = loads.values().map(|load| load.min(places / 1.5)).sum();
-        filled + loads.get(&holder).unwrap_or(&0.0) / 2.0 < places
+        let filled: f64 = loads.values().map(|load| load.min(slots / 1.5)).sum();
+        filled + loads.get(&holder).unwrap_or(&0.0) / 2.0 < slots
     }
 
     pub(crate) fn join(&mut self, demand: Demand) -> Arc<Ticket> {
@@ -108,13 +117,13 @@ impl Line {
 
     pub(crate) fn tick(&mut self) {
         let tick = self.running.sample();
-        self.judge.observe(tick, self.held_downloads + self.next_fetches.len());
+        self.limiter.observe(tick, self.held_downloads + self.next_fetches.len());
         self.owed_bytes =
             self.owed_bytes.min(0.0) + LEAST_LATE_SHARE * tick.lately.rate * tick.seconds;
         self.call();
     }
 
-    /// Begins the waiting downloads for which there is a place.
+    /// Begins the waiting downloads for which there is a slot.
     fn call(&mut self) {
         for ticket in std::mem::take(&mut self.next_fetches) {
             match self.has_room(ticket.demand.holder, u64::MAX) {
@@ -122,9 +131,9 @@ impl Line {
                 false => self.next_fetches.push(ticket),
             }
         }
-        let places = self.judge.places().map_or(f64::INFINITY, |places| places.late);
+        let slots = self.limiter.slots().map_or(f64::INFINITY, |slots| slots.late);
         while let Some(&holder) = self.turns.front()
-            && (self.running.loads.all < places || self.owed_bytes > 0.0)
+            && (self.running.loads.all < slots || self.owed_bytes > 0.0)
         {
             let own = self.held.get_mut(&holder).expect("whoever has a turn has a queue");
             let (_, ticket) = own.pop_first().expect("no queue is empty");
