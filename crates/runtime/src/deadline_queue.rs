@@ -49,6 +49,13 @@ impl Gate {
         turn.await.expect("nobody is turned away")
     }
 
+    /// A turn at once, if there is room and nobody waits.
+    pub fn try_enter(&self, units: u64) -> Option<Turn> {
+        let state = &mut *self.0.lock();
+        state.free = state.free.checked_sub(units).filter(|_| state.waiting.is_empty())?;
+        Some(Turn { gate: self.clone(), units })
+    }
+
     fn admit(&self, mut freed: u64) {
         while let Some((units, sender)) = self.next(freed) {
             // Its units are taken back here, and not by its drop, which would recurse.

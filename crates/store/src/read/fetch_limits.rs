@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tessera_objects::Cell;
-use tessera_runtime::Gate;
+use tessera_runtime::{Gate, Turn};
 use tokio::time::timeout;
 
 use super::deadlines::Due;
@@ -37,14 +37,35 @@ impl FetchLimits {
         due: &Due,
         fetch: F,
     ) -> F::Output {
-        let own = self.own.lock().entry(cell).or_insert_with(|| Gate::new(self.capacity)).clone();
-        let _own_turn = due.queue(|at| own.enter(bytes, at)).await;
+        let own = self.lane_of(cell);
+        let own_turn = due.queue(|at| own.enter(bytes, at)).await;
         let shared_turn = due.queue(|at| self.shared.enter(bytes, at)).await;
-        let mut fetch = Box::pin(fetch);
-        if let Ok(fetched) = timeout(LONGEST_SHARED_TURN, &mut fetch).await {
-            return fetched;
-        }
-        drop(shared_turn);
-        fetch.await
+        run_in((own_turn, shared_turn), Box::pin(fetch)).await
     }
+
+    /// The same, unless it would have to wait for its turn.
+    pub(super) fn try_run<F: Future>(
+        &self,
+        cell: Cell,
+        bytes: u64,
+        fetch: F,
+    ) -> Option<impl Future<Output = F::Output> + use<F>> {
+        let turns = (self.lane_of(cell).try_enter(bytes)?, self.shared.try_enter(bytes)?);
+        Some(run_in(turns, Box::pin(fetch)))
+    }
+
+    fn lane_of(&self, cell: Cell) -> Gate {
+        self.own.lock().entry(cell).or_insert_with(|| Gate::new(self.capacity)).clone()
+    }
+}
+
+async fn run_in<F: Future + Unpin>(
+    (_own_turn, shared_turn): (Turn, Turn),
+    mut fetch: F,
+) -> F::Output {
+    if let Ok(fetched) = timeout(LONGEST_SHARED_TURN, &mut fetch).await {
+        return fetched;
+    }
+    drop(shared_turn);
+    fetch.await
 }

@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
+use futures::channel::oneshot;
+use futures::future::{Shared, pending};
 use tessera_chunking::MAX_CHUNK_BYTES;
 use tessera_objects::ObjectKey;
 use tessera_runtime::phase::inherit;
@@ -18,33 +19,40 @@ use tokio_util::task::AbortOnDropHandle;
 use super::deadlines::Due;
 use crate::Store;
 
-/// One such fetch. It ends, and its bytes are freed, when nobody holds it.
+/// One such fetch. It ends, and gives back its bytes and their share of `read_memory`, when nobody holds it.
 pub(super) struct Guess {
     pub(super) range: Range<u64>,
     pub(super) due: Due,
-    bytes: Shared<BoxFuture<'static, Option<Bytes>>>,
+    bytes: Shared<oneshot::Receiver<Bytes>>,
+    _task: AbortOnDropHandle<()>,
 }
 
 impl Guess {
+    /// `None` if no memory is free. A guess keeps its memory while it waits for a table, so if it
+    /// queued, the guesses of one read could wait for each other.
     pub(super) fn begin(
         store: &Store,
         object: &ObjectKey,
         range: Range<u64>,
         at: Instant,
-    ) -> Arc<Self> {
-        let due = Due::new(at);
+    ) -> Option<Arc<Self>> {
+        let (due, length, (sender, bytes)) =
+            (Due::new(at), range.end - range.start, oneshot::channel());
         let owned = (store.clone(), object.clone(), range.clone(), due.clone());
-        let fetch = async move {
+        let fetch_and_keep = async move {
             let (store, object, range, due) = owned;
-            let (fetching, length) = (&store.0.reading.fetching, range.end - range.start);
             store.0.metrics.fetches.inc();
             let get = store.blocks().get_uncached(&object, range);
-            let get = fetching.depth.run(object.cell, length, &due, get);
-            fetching.memory.run(object.cell, 2 * length, &due, get).await.ok()
+            let fetched = store.0.reading.fetching.depth.run(object.cell, length, &due, get).await;
+            if let Ok(bytes) = fetched {
+                sender.send(bytes).ok();
+                pending::<()>().await;
+            }
         };
-        let task = AbortOnDropHandle::new(tokio::spawn(inherit(fetch)));
-        let bytes = task.map(|ended| ended.ok().flatten()).boxed().shared();
-        Arc::new(Self { range, due, bytes })
+        let task =
+            store.0.reading.fetching.memory.try_run(object.cell, 2 * length, fetch_and_keep)?;
+        let _task = AbortOnDropHandle::new(tokio::spawn(inherit(task)));
+        Some(Arc::new(Self { range, due, bytes: bytes.shared(), _task }))
     }
 
     pub(super) fn covers(&self, stored: &Range<u64>) -> bool {
@@ -54,7 +62,7 @@ impl Guess {
     /// A part of the object, unless it lies elsewhere or the fetch has failed.
     pub(super) async fn get(&self, stored: Range<u64>) -> Option<Bytes> {
         let within = |offset| (offset - self.range.start) as usize;
-        let bytes = self.bytes.clone().await?;
+        let bytes = self.bytes.clone().await.ok()?;
         self.covers(&stored).then(|| bytes.slice(within(stored.start)..within(stored.end)))
     }
 }

@@ -142,7 +142,10 @@ impl Store {
                 let (object, table_bytes, spans) =
                     self.find((manifest, locations), &runs, range).await?;
                 let begin = |at| {
-                    spans.into_iter().map(|span| Guess::begin(self, &object, span, at)).collect()
+                    spans
+                        .into_iter()
+                        .map_while(|span| Guess::begin(self, &object, span, at))
+                        .collect()
                 };
                 let begun: Vec<_> = due.map(begin).unwrap_or_default();
                 let table = async {

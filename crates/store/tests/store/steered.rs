@@ -140,6 +140,23 @@ async fn a_cold_read_of_megabytes_in_several_packs_waits_once_and_fetches_them_o
     assert!(counter(&node, "fetches") <= 5, "two tables and three runs");
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_cold_read_guesses_only_what_fits_in_the_memory_for_reads() {
+    const DELAY: Duration = Duration::from_millis(30);
+    let (bucket, file) = (Arc::new(Hanging::default()), noise(1, 4 * MIB));
+    let objects = Objects::new(Owner::default(), vec![bucket.clone()]);
+    let store = Store::new(Metadata::in_memory(4), objects, Settings::default());
+    let root = write(&store, repository("a"), &file).await;
+    bucket.delay.set(DELAY).unwrap();
+    for (read_memory_bytes, round_trips) in [(1 << 20, 1), (256 << 10, 2)] {
+        let node = store.reopen(Settings { read_memory_bytes, ..Settings::default() });
+        node.blocks().share_with(SteeredPeers);
+        let began = tokio::time::Instant::now();
+        assert_reads_range(&node, &root, &file).await;
+        assert_eq!(began.elapsed().as_millis() / DELAY.as_millis(), round_trips);
+    }
+}
+
 #[tokio::test]
 async fn locations_of_other_bytes_or_of_a_missing_object_change_no_answer() {
     let (store, file) = (store(), noise(1, 4 * MIB));
