@@ -17,4 +17,5 @@ mod ranges;
 mod read_back;
 mod refusals;
 mod resuming;
+mod second_copies;
 mod steered;
