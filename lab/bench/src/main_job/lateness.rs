@@ -104,7 +104,7 @@ struct LatePull {
     spent_ms: BTreeMap<String, f64>,
 }
 
-pub(super) fn spent_ms(sample: &Sample, phases: &Phases) -> BTreeMap<String, f64> {
+pub(crate) fn spent_ms(sample: &Sample, phases: &Phases) -> BTreeMap<String, f64> {
     let mut spent = BTreeMap::from([("load generator".to_owned(), sample.lag_seconds * 1e3)]);
     for stage in &sample.stages {
         for (phase, seconds) in stage.by_phase(phases) {

@@ -9,7 +9,7 @@
 
 mod delivery;
 pub(crate) mod estate;
-mod lateness;
+pub(crate) mod lateness;
 pub(crate) mod load;
 mod machines;
 pub(crate) mod operate;

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::table::Table;
 use crate::main_job::estate::{Estate, path};
+use crate::main_job::lateness::spent_ms;
 use crate::main_job::load::{Share, play};
 use crate::main_job::operate::{operate, prepare, watch};
 use crate::main_job::record::{Class, Outcome, Sample};
@@ -94,6 +95,14 @@ async fn suffer(fault: Fault, args: &Args, table: &mut Table) -> Result<()> {
     for sample in &played.samples {
         if let Outcome::Wrong(what) = &sample.outcome {
             bail!("a promise was broken: {what}");
+        }
+        if sample.longest_wait_seconds > LONGEST_WAIT_SECONDS
+            && let Some(operations) = &operated.operations
+        {
+            let mut spent = spent_ms(sample, &operations.phases);
+            spent.retain(|_, ms| *ms > 100.0);
+            let Sample { bytes, start_seconds, .. } = sample;
+            eprintln!("A pull of {bytes} bytes at {start_seconds:.1} s spent, in ms: {spent:.0?}");
         }
     }
     played.notes.iter().chain(&operated.notes).for_each(|note| eprintln!("{note}"));

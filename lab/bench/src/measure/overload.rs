@@ -113,7 +113,10 @@ pub(crate) async fn run(args: Args) -> Result<Table> {
         let end = at(SECONDS_BEFORE + args.seconds);
         let after = users.offer(USUAL_LOAD * capacity, SECONDS_AFTER.1, end);
         sleep_until(at(SECONDS_BEFORE)).await;
-        let early_holds = holds().await? - holds_before;
+        let at_start = Metrics::read(&operators).await?;
+        let early_holds = at_start.get("admission_holds") - holds_before;
+        sleep_until(end).await;
+        let sent_bytes = Metrics::read(&operators).await?.since(&at_start).get("store_read_bytes");
         let (before, during) = (ended(before).await?, ended(during).await?);
         let (backlog_seconds, after) = (end.elapsed().as_secs_f64(), ended(after).await?);
 
@@ -130,6 +133,7 @@ pub(crate) async fn run(args: Args) -> Result<Table> {
         table.add(&case, "pulls on time before", on_time(&before, 0, SECONDS_BEFORE / 2).1);
         table.add(&case, "downloads held before", early_holds).at_most(0.0);
         let (of_capacity, of_pulls) = on_time(&during, 0, args.seconds);
+        table.add(&case, "sent / capacity", gigabits(sent_bytes) / args.seconds as f64 / capacity);
         table.add(&case, "on time / capacity", of_capacity).at_least(0.7_f64.min(0.7 * times));
         table.add(&case, "pulls on time", of_pulls);
         table.add(&case, "downloads held", holds().await? - holds_before);
