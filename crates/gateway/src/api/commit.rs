@@ -68,19 +68,16 @@ pub(super) async fn preupload(
     let seen = SeenHead::of(&headers, &target);
     let head = async {
         let Some(_) = seen else { return Ok(None) };
-        Box::pin(hold(|| hub.branch_head(&caller, name, revision))).await
+        let head = Box::pin(hold(|| hub.branch_head(&caller, name, revision))).await?;
+        // A proxy may be dropping the cookies, and then the commit will come without any.
+        if let Some(head) = head.filter(|_| !headers.contains_key(COOKIE) && !caller.is_anonymous())
+        {
+            hub.note_upload(&caller, name, revision, head).await;
+        }
+        Ok(head)
     };
     let (placements, head) = futures::try_join!(hold(place), head)?;
-    let cookie = match seen {
-        Some(seen) => {
-            // A proxy may be dropping the cookies, and then the commit will come without any.
-            if let Some(head) = head.filter(|_| !headers.contains_key(COOKIE)) {
-                hub.note_upload(&caller, name, revision, head).await;
-            }
-            seen.after_list(head, files.len())
-        }
-        None => None,
-    };
+    let cookie = seen.and_then(|seen| seen.after_list(head, files.len()));
     // Such a client then sends every file, and `commit` sees to it that no empty commit is made.
     let drops = Quirk::DropsUnchangedFiles.applies(&headers);
     let skips = Quirk::SkipsUnchangedCommits.applies(&headers);
