@@ -25,7 +25,7 @@ use crate::manifest::Draft;
 use crate::provenance::Provenance;
 use crate::publish::Announced;
 use crate::quota::Reservation;
-use crate::read::LocatedPack;
+use crate::read::{Keep, LocatedPack};
 use crate::unresponsive_cells::Waiting;
 use crate::{
     Count, Counted, Error, FileHashAlias, FileId, Manifest, PackRecord, Pin, Pinned, Published,
@@ -274,8 +274,13 @@ impl Store {
                     if let Rescue::TooLate(_) = rescue.await? {
                         return Err(Error::Gone { pack: *pack });
                     }
-                    let inspection =
-                        self.inspect_pack(pack, chunks, Waiting::ForWritableCells, None);
+                    let inspection = self.inspect_pack(
+                        pack,
+                        chunks,
+                        Waiting::ForWritableCells,
+                        None,
+                        Keep::Nothing,
+                    );
                     match despite_damage && !Box::pin(inspection).await? {
                         true => Err(Error::damaged(pack, "it does not read back")),
                         false => Ok(()),

@@ -21,6 +21,7 @@ use super::{FileHashAlias, StoredPin, Upload, VerifiedPrefix};
 use crate::advertise::Novelty;
 use crate::hint::{Samples, Source};
 use crate::manifest::Draft;
+use crate::read::Keep;
 use crate::rely::{Ending, PINS_DROPPED_WITH_A_ROOT, RootSnapshot, Secured};
 use crate::{DeclaredFile, Error, FileId, Origin, Pin, Recent, RepositoryId, Result, Root, Store};
 
@@ -169,8 +170,9 @@ impl Store {
         };
         let (pins, snapshot) = futures::try_join!(self.pins_of(upload), snapshot)?;
         let keys = &pins.iter().map(|(key, _)| key.clone()).collect();
-        let shard = &Shard::new(self, (upload, &pins, keys), files, may_read).await?;
-        *shard.snapshot.lock() = snapshot;
+        let mut shard = Shard::new(self, (upload, &pins, keys), files, may_read).await?;
+        shard.inspection.keep = self.keep_for_hashing(sizes.iter().map(|(size, _)| size).sum());
+        let shard = &Shard { snapshot: snapshot.into(), ..shard };
         let (mut spent, keeps_pins) = self.spent_pins(pins, files).await;
         let (mut verified, mut failure, has_failed) = (Vec::new(), None, AtomicBool::new(false));
         // A future takes kilobytes, so each is made only when its turn comes. After a failure no
@@ -307,13 +309,17 @@ impl Store {
                 }
             }
         };
-        let inspection = async {
+        let read_back = async {
             match unread {
                 Some(chunks) => inspection.of_chunks(chunks).await,
                 None => inspection.of(root).await,
             }
         };
-        Ok(futures::try_join!(digest, inspection)?.0)
+        if inspection.keep == Keep::InCache {
+            read_back.await?;
+            return digest.await;
+        }
+        Ok(futures::try_join!(digest, read_back)?.0)
     }
 
     /// Checks that a file's terms are true, and are the uploader's to name. With its draft comes how

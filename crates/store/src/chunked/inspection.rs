@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use super::{Grantee, Upload};
 use crate::checked::Checked;
-use crate::read::READ_BACK_BYTES;
+use crate::read::{Keep, READ_BACK_BYTES};
 use crate::unresponsive_cells::Waiting;
 use crate::{Error, FileId, Pin, Pinned, RepositoryId, Result, Root, Store, UploadId};
 
@@ -61,6 +61,7 @@ pub(super) struct Inspection<'a> {
     /// The keys of the pins that the upload had when the attempt began.
     pins: &'a BTreeSet<Key<Pin>>,
     pub(super) checked: Checked,
+    pub(super) keep: Keep,
     began: Instant,
     marks: Mutex<BTreeSet<Key<Pin>>>,
 }
@@ -74,6 +75,7 @@ impl<'a> Inspection<'a> {
             reader,
             pins,
             checked: Checked::default(),
+            keep: Keep::Nothing,
             began: Instant::now(),
             marks: Mutex::default(),
         }
@@ -126,7 +128,10 @@ impl<'a> Inspection<'a> {
         let bytes = READ_BACK_BYTES.min((2 * chunks.len() * MAX_CHUNK_BYTES) as u64);
         let memory = store.0.verifying.memory(store.payer(self.reader), bytes).await;
         let current = store.checked_table(&pack, &self.checked);
-        if !store.inspect_pack(&pack, &chunks, Waiting::ForWritableCells, current).await? {
+        if !store
+            .inspect_pack(&pack, &chunks, Waiting::ForWritableCells, current, self.keep)
+            .await?
+        {
             return Err(Error::damaged(&pack, "it does not read back"));
         }
         drop(memory);

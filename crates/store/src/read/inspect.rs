@@ -21,9 +21,9 @@ use tessera_runtime::{Buffer, ErrorKind, background};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
-use super::OpenPack;
 use super::deadlines::Due;
 use super::whole::ATTEMPTS;
+use super::{Form, OpenPack};
 use crate::checked::Checked;
 use crate::unresponsive_cells::Waiting;
 use crate::{Error, Result, Root, Store};
@@ -40,12 +40,31 @@ const NEW_PACK_READS_AT_ONCE: usize = 12;
 /// How far these reads give way to those of short downloads.
 const DEFERENCE: Duration = Duration::from_millis(400);
 
+/// What becomes of the chunks that have been read back.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Keep {
+    Nothing,
+    /// They go to the cache, since their file is about to be hashed.
+    InCache,
+}
+
 impl Store {
+    /// Whether a file of this size is better hashed from the cache, after it has been read back,
+    /// than fetched a second time meanwhile. A longer one would not stay in the cache.
+    pub(crate) fn keep_for_hashing(&self, size: u64) -> Keep {
+        const LONGEST_BYTES: u64 = 128 << 20;
+        let fits = size <= LONGEST_BYTES.min(self.0.settings.cache_bytes / 8);
+        if fits { Keep::InCache } else { Keep::Nothing }
+    }
+
     /// Inspects chunks, and records any damage that it finds. Returns whether all could be read.
     pub(crate) async fn inspect(&self, needed: &BTreeMap<Hash, ChunkSet>) -> Result<bool> {
         let mut is_sound = true;
         for (pack, chunks) in needed.iter().filter(|_| self.0.settings.inspect_reused) {
-            is_sound &= match self.inspect_pack(pack, chunks, Waiting::ForNone, None).await {
+            is_sound &= match self
+                .inspect_pack(pack, chunks, Waiting::ForNone, None, Keep::Nothing)
+                .await
+            {
                 Err(Error::Silent { .. }) => false,
                 outcome => outcome?,
             };
@@ -60,13 +79,14 @@ impl Store {
         chunks: &ChunkSet,
         waiting: Waiting,
         current: Option<Arc<OpenPack>>,
+        keep: Keep,
     ) -> Result<bool> {
         let read = async {
             let current = match current {
                 Some(current) => current,
                 None => self.open_current(pack).await?,
             };
-            let read = |pack, _| self.read_back(pack, chunks);
+            let read = |pack, _| self.read_back(pack, chunks, keep);
             self.with_pack(current, super::Route::Cached, read).await
         };
         match self.unless_silent(Some(pack), waiting, Box::pin(read)).await {
@@ -144,8 +164,8 @@ impl Store {
         Ok(depth.run(object.cell, span.end - span.start, &due, get).await?)
     }
 
-    async fn read_back(&self, pack: Arc<OpenPack>, chunks: &ChunkSet) -> Result<()> {
-        try_join!(self.read_back_table(&pack), self.read_back_chunks(&pack, chunks)).map(drop)
+    async fn read_back(&self, pack: Arc<OpenPack>, chunks: &ChunkSet, keep: Keep) -> Result<()> {
+        try_join!(self.read_back_table(&pack), self.read_back_chunks(&pack, chunks, keep)).map(drop)
     }
 
     async fn read_back_table(&self, pack: &OpenPack) -> Result<()> {
@@ -155,7 +175,12 @@ impl Store {
         is_same.then_some(()).ok_or_else(|| Error::damaged(&pack.hash, "its table has changed"))
     }
 
-    async fn read_back_chunks(&self, pack: &Arc<OpenPack>, chunks: &ChunkSet) -> Result<()> {
+    async fn read_back_chunks(
+        &self,
+        pack: &Arc<OpenPack>,
+        chunks: &ChunkSet,
+        keep: Keep,
+    ) -> Result<()> {
         let entries = pack.table.entries();
         let mut groups = Vec::<(Range<u64>, Vec<u32>)>::new();
         for number in chunks.iter() {
@@ -172,7 +197,8 @@ impl Store {
                 _ => groups.push((stored, vec![number])),
             }
         }
-        let reads = Vec::from_iter(groups.into_iter().map(|it| self.read_group(pack.clone(), it)));
+        let reads =
+            Vec::from_iter(groups.into_iter().map(|it| self.read_group(pack.clone(), it, keep)));
         stream::iter(reads).buffer_unordered(READS_AT_ONCE).try_collect().await
     }
 
@@ -181,19 +207,32 @@ impl Store {
         &self,
         pack: Arc<OpenPack>,
         (span, numbers): (Range<u64>, Vec<u32>),
+        keep: Keep,
     ) -> Result<()> {
         let get = self.0.twins.get_named(&pack.object, span.clone());
         let stored = self.in_turn(&pack.object, &span, get).await?;
-        background(move || {
-            let (mut plain, start) = (Buffer::new(MAX_CHUNK_BYTES), span.start as usize);
-            numbers.into_iter().try_for_each(|number| {
+        let decode = move || {
+            let (mut scratch, start, mut kept) =
+                (Buffer::new(MAX_CHUNK_BYTES), span.start as usize, Vec::new());
+            for number in numbers {
                 let entry = &pack.table.entries()[number as usize];
                 let stored = &stored[entry.span().start - start..entry.span().end - start];
-                let decoded = entry.decode_into(stored, &mut plain[..entry.plain_bytes as usize]);
-                decoded.map_err(|error| Error::damaged(&pack.hash, error))
-            })
-        })
-        .await
+                let decoded = match keep {
+                    Keep::Nothing => {
+                        entry.decode_into(stored, &mut scratch[..entry.plain_bytes as usize])
+                    }
+                    Keep::InCache => {
+                        Form::Plain.keep(entry, stored).map(|it| kept.push((entry.hash, it)))
+                    }
+                };
+                decoded.map_err(|error| Error::damaged(&pack.hash, error))?;
+            }
+            Result::<_>::Ok(kept)
+        };
+        for (hash, chunk) in background(decode).await? {
+            self.0.reading.chunks.insert(hash, chunk);
+        }
+        Ok(())
     }
 }
 
@@ -214,11 +253,11 @@ impl PackReading {
         let first = async {
             let open = self.open.get_or_try_init(|| store.open_current(&self.pack)).await?;
             let table = self.table_read_back.get_or_try_init(|| store.read_back_table(open));
-            try_join!(table, store.read_back_chunks(open, chunks)).map(drop)
+            try_join!(table, store.read_back_chunks(open, chunks, Keep::Nothing)).map(drop)
         };
         let twice = first.or_else(|_| async {
             store.forget_table(&self.pack);
-            store.read_back(store.open_current(&self.pack).await?, chunks).await
+            store.read_back(store.open_current(&self.pack).await?, chunks, Keep::Nothing).await
         });
         store.unless_silent(Some(&self.pack), Waiting::ForNone, Box::pin(twice)).await.is_ok()
     }

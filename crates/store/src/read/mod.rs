@@ -49,7 +49,7 @@ use self::deadlines::Timetable;
 use self::fetch::{Fetching, Interest};
 pub use self::form::Form;
 use self::guess::Guess;
-pub(crate) use self::inspect::{PackReading, READ_BACK_BYTES};
+pub(crate) use self::inspect::{Keep, PackReading, READ_BACK_BYTES};
 pub(crate) use self::located_tables::LocatedPack;
 pub use self::locations::Locations;
 pub(crate) use self::open::OpenPack;

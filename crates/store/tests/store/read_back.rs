@@ -122,6 +122,20 @@ async fn shard_of_offered(store: &Store, upload: &Upload, file: &[u8]) -> [State
     [stated(offered[0].hash, 1, &chunks[1..])]
 }
 
+#[tokio::test]
+async fn a_shard_that_fits_in_the_cache_is_hashed_from_the_chunks_that_were_read_back() {
+    for (cache_bytes, is_fetched_again) in [(64 << 20, false), (16 << 20, true)] {
+        let (store, owner, file) = (store(), repository("a"), noise(1, 4 * MIB));
+        write(&store, owner, &file).await;
+        let (node, upload) =
+            (store.reopen(Settings { cache_bytes, ..inspecting() }), upload(owner, 1));
+        let shard = shard_of_offered(&node, &upload, &file).await;
+        let (sha256, _) = node.accept(&upload, &shard, async |_| false).await.unwrap().remove(0);
+        assert_eq!(Some(sha256), claim(&file[chunks(&file)[0].len()..]).sha256);
+        assert_eq!(node.missed_bytes() > 0, is_fetched_again);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn reads_of_a_frozen_cell_leave_room_for_those_of_another() {
     let (_thread, owner) = (on_this_thread(), repository("a"));

@@ -1,4 +1,4 @@
-//! A whole-file upload of a chain's last checkpoint, when each request to the bucket first waits.
+//! An upload of a chain's last checkpoint, when each request to the bucket first waits.
 
 use std::time::{Duration, Instant};
 
@@ -23,13 +23,17 @@ pub(crate) struct Args {
     /// How long each request waits.
     #[arg(long, value_name = "MS", default_value_t = 30)]
     delay_ms: u64,
+    /// Uploads chunks, and not whole files.
+    #[arg(long)]
+    xet: bool,
 }
 
 pub(crate) async fn run(args: Args) -> Result<Table> {
     let (chain, mut table) = (Recipe::new(rand::random(), args.size), Table::default());
+    let protocol = if args.xet { Protocol::Xet } else { Protocol::WholeFile };
     let mut speeds = Vec::new();
     for delay_ms in [0, args.delay_ms] {
-        let (speed, gets) = upload_last(chain, args.versions, delay_ms).await?;
+        let (speed, gets) = upload_last(chain, args.versions, protocol, delay_ms).await?;
         let case = format!("{delay_ms} ms to the bucket");
         table.add(&case, "MB/s", speed / 1e6);
         table.add(&case, "GETs", gets as f64);
@@ -40,7 +44,12 @@ pub(crate) async fn run(args: Args) -> Result<Table> {
 }
 
 /// The speed of the last upload, which a node with empty caches takes, and its GETs of packs.
-async fn upload_last(chain: Recipe, versions: u32, delay_ms: u64) -> Result<(f64, usize)> {
+async fn upload_last(
+    chain: Recipe,
+    versions: u32,
+    protocol: Protocol,
+    delay_ms: u64,
+) -> Result<(f64, usize)> {
     let cell = S3::start().await?;
     let config = Config::new("", &[&cell])?;
     let mut node = Node::options().args(&config.arguments()).start().await?;
@@ -57,7 +66,7 @@ async fn upload_last(chain: Recipe, versions: u32, delay_ms: u64) -> Result<(f64
             cell.misbehave(move |_| Some(Fault::Slow(Duration::from_millis(delay_ms))));
         }
         let (began, before) = (Instant::now(), gets());
-        model.upload(Protocol::WholeFile, "main", &pointer, &content).await?;
+        model.upload(protocol, "main", &pointer, &content).await?;
         last = (checkpoint.size() as f64 / began.elapsed().as_secs_f64(), gets() - before);
     }
     Ok(last)
