@@ -156,6 +156,11 @@ impl DownloadCache {
         self.resolved.contains_key(file) && self.roots.contains_key(file)
     }
 
+    /// The root that was last read, however long ago. Nothing may be served on the strength of it.
+    pub(crate) fn last_root(&self, file: &FileId) -> Option<Arc<Root>> {
+        self.roots.peek(file).map(|(root, _)| root)
+    }
+
     pub(crate) fn is_recent(&self, sighting: ReadStart) -> bool {
         sighting.at.elapsed() < DELETION_DELAY
             && sighting.deletions == self.deletions.load(Ordering::SeqCst)

@@ -32,6 +32,7 @@ mod objects;
 mod overwritten;
 mod owners;
 mod pending_copy;
+mod prefetch;
 mod prune;
 mod purge_guard;
 mod refs;
@@ -96,6 +97,9 @@ pub struct Settings {
     pub daily_copy_bytes: u64,
     /// An uncopied file of up to this size is checked against its hash before any range of it is sent.
     pub always_checked_bytes: u64,
+    /// A download of less than this is [prefetched](Hub::prefetch). Only a gateway that is sure to serve
+    /// such downloads itself gains by that.
+    pub prefetched_bytes: u64,
 }
 
 impl Default for Settings {
@@ -106,6 +110,7 @@ impl Default for Settings {
             upload_part_bytes: 64 << 20,
             daily_copy_bytes: 4 << 40,
             always_checked_bytes: 256 << 20,
+            prefetched_bytes: 0,
         }
     }
 }
@@ -119,6 +124,7 @@ pub struct Hub {
     signer: Signer,
     settings: Settings,
     served: Arc<download_cache::DownloadCache>,
+    prefetches: Arc<tokio::sync::Semaphore>,
     overwrites: Arc<overwritten::Overwrites>,
     visibilities: Arc<Visibilities>,
     upstream: Option<Arc<dyn Upstream>>,
@@ -135,6 +141,7 @@ impl Hub {
             signer,
             settings,
             served: Arc::new(download_cache::DownloadCache::new(|| false)),
+            prefetches: tokio::sync::Semaphore::new(prefetch::PREFETCHES_AT_ONCE).into(),
             overwrites: Arc::new(overwritten::Overwrites::new()),
             visibilities: Arc::new(Visibilities::new()),
             upstream: None,

@@ -196,6 +196,11 @@ pub fn inherit<F: Future>(task: F) -> impl Future<Output = F::Output> {
     CURRENT.scope(current(), task)
 }
 
+/// Whether this task is part of a request, and not work in the background.
+pub fn is_in_request() -> bool {
+    CURRENT.try_with(Option::is_some).unwrap_or(false)
+}
+
 fn current() -> Option<Timer> {
     CURRENT.try_with(Clone::clone).ok().flatten()
 }

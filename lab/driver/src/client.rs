@@ -14,6 +14,8 @@ use crate::{Error, Repository, Result, trace};
 pub struct Client {
     pub(crate) http: reqwest::Client,
     chunk_http: reqwest::Client,
+    /// Present if a load balancer sends the long fetches of this client to other gateways.
+    long_fetch_http: Option<reqwest::Client>,
     pub(crate) url: String,
     token: Option<String>,
 }
@@ -22,7 +24,8 @@ impl Client {
     /// An anonymous client of the hub at `url`. It has no timeouts.
     pub fn new(url: &str) -> Self {
         let http = build(own_connections());
-        Self { chunk_http: http.clone(), http, url: url.trim_end_matches('/').into(), token: None }
+        let url = url.trim_end_matches('/').into();
+        Self { chunk_http: http.clone(), long_fetch_http: None, http, url, token: None }
     }
 
     /// The same caller in a new process, which has no connections yet. As in `huggingface_hub`,
@@ -32,12 +35,23 @@ impl Client {
     }
 
     pub(crate) fn over(&self, for_hub: ClientBuilder, for_chunks: ClientBuilder) -> Self {
-        Self { http: build(for_hub), chunk_http: build(for_chunks), ..self.clone() }
+        let (http, chunk_http) = (build(for_hub), build(for_chunks));
+        Self { http, chunk_http, long_fetch_http: None, ..self.clone() }
+    }
+
+    pub(crate) fn with_long_fetches_over(self, connections: ClientBuilder) -> Self {
+        Self { long_fetch_http: Some(build(connections)), ..self }
     }
 
     /// The client of a chunk API at `url`.
     pub(crate) fn for_chunks(&self, url: &str) -> Self {
         Self { http: self.chunk_http.clone(), ..self.at(url) }
+    }
+
+    /// The client that makes a Xet fetch of `url`.
+    pub(crate) fn for_fetch(&self, url: &str) -> Self {
+        let diverted = self.long_fetch_http.as_ref().filter(|_| !url.contains("/short-"));
+        Self { http: diverted.unwrap_or(&self.http).clone(), ..self.clone() }
     }
 
     /// The same client, over the connections that `other` has opened.

@@ -60,20 +60,21 @@ impl Client {
         self.in_process_behind_fronts(program, || None)
     }
 
-    /// The same, behind a load balancer that gives requests without a user agent to `other()`, if any.
+    /// The same, behind a load balancer that gives long fetches without a user agent to `other()`, if any.
     pub fn in_process_behind_fronts(
         &self,
         program: Program,
         other: impl Fn() -> Option<String> + Send + Sync + 'static,
     ) -> Self {
         let named = || connections().user_agent(program.user_agent());
-        let for_chunks = match program {
+        let for_hub = named().cookie_store(program != Program::Curl);
+        match program {
             Program::Library { xet: Some(xet), .. } if xet < FIRST_XET_TO_NAME_ITSELF => {
-                connections().proxy(Proxy::custom(move |_| other()))
+                let diverted = connections().proxy(Proxy::custom(move |_| other()));
+                self.over(for_hub, connections()).with_long_fetches_over(diverted)
             }
-            _ => named(),
-        };
-        self.over(named().cookie_store(program != Program::Curl), for_chunks)
+            _ => self.over(for_hub, named()),
+        }
     }
 }
 

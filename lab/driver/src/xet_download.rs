@@ -77,7 +77,8 @@ impl XetSession {
 
     async fn fetch(&self, mut fetch: Fetch, wanted: &Range<u64>, sink: Sink<'_>) -> Result<()> {
         let bytes = *fetch.range.bytes.start()..fetch.range.bytes.end() + 1;
-        let mut response = self.client.fetch(&fetch.url, Some(&bytes)).await?;
+        let mut response =
+            self.client.for_fetch(&fetch.url).fetch(&fetch.url, Some(&bytes)).await?;
         let (mut parser, mut chunks) = (Parser::new(), Vec::new());
         let mut number = fetch.range.chunks.start;
         while let Some(block) = response.chunk().await? {

@@ -10,7 +10,9 @@ use axum::extract::{MatchedPath, State};
 use axum::http::header::RANGE;
 use axum::http::{HeaderMap, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
+use tessera_http::Wanted;
 use tessera_hub::Resolved;
+use tessera_store::FileId;
 
 use super::raw;
 use crate::Shared;
@@ -67,6 +69,14 @@ pub(super) async fn resolve(
         Verdict::Refuse(refusal) => return Ok(refusal),
     };
     let Resolved { repository, commit, file, ticket, receipt } = resolved;
+    // A HEAD often only checks a client's cache.
+    if let Some(sha256) = file.lfs.filter(|_| method == Method::GET) {
+        match Wanted::of(&headers, file.size) {
+            Wanted::Whole => hub.prefetch(FileId { repository, sha256 }, None),
+            Wanted::One(range) => hub.prefetch(FileId { repository, sha256 }, Some(range)),
+            Wanted::Several(_) | Wanted::Nothing => {}
+        }
+    }
     let always = [
         ("x-repo-commit", commit.to_string()),
         ("x-linked-etag", etag),

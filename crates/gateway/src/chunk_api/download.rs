@@ -9,7 +9,8 @@ use bytes::BufMut;
 use serde::Serialize;
 use tessera_http::{Wanted, content_range, try_charge};
 use tessera_hub::ContentTicket;
-use tessera_store::Form;
+use tessera_peers::FRONT_SHORT_BYTES;
+use tessera_store::{FileId, Form};
 use tessera_xet::reconstruction::{FetchV1, Term, V1, V2};
 
 use super::Named;
@@ -25,6 +26,8 @@ use crate::request::{BaseUrl, Path, Query, count_against};
 const LISTED_BYTES: u64 = 512 << 20;
 /// A reconstruction takes at most 2 KiB of memory for each segment of 16 MiB.
 const FILE_BYTES_PER_ANSWER_BYTE: u64 = 8 << 10;
+/// Tells a load balancer that a front gateway would serve this fetch itself (`docs/steering.md`).
+const SHORT: &str = "short-";
 
 pub(super) async fn reconstruction_v1(
     gateway: State<Shared>,
@@ -61,6 +64,9 @@ async fn reconstruction<Answer: From<V1> + Serialize>(
         Wanted::Several(_) | Wanted::Nothing => return Ok(unsatisfiable(ticket.size)),
     };
     try_charge(((range.end - range.start) / FILE_BYTES_PER_ANSWER_BYTE) as usize).await?;
+    let file = FileId { repository: ticket.repository, sha256: ticket.sha256 };
+    gateway.hub.prefetch(file, Some(range.clone()));
+    let short = if range.end - range.start < FRONT_SHORT_BYTES { SHORT } else { "" };
     let content = base.content(&gateway.hub.sign_content(&ticket));
     let (segments, offset_into_first_range) = Segment::covering(ticket.size, range);
     let mut answer = V1 { offset_into_first_range, ..V1::default() };
@@ -70,7 +76,8 @@ async fn reconstruction<Answer: From<V1> + Serialize>(
         let (pack, plain, wire) =
             (segment.name(&ticket.sha256), segment.in_file(&chunks), segment.on_wire(&chunks));
         // The chunks are named only because old clients merge fetches that have the same URL.
-        let url = format!("{content}/{}/{}-{}{mark}", segment.number, chunks.start, chunks.end);
+        let url =
+            format!("{content}/{}/{short}{}-{}{mark}", segment.number, chunks.start, chunks.end);
         answer.terms.push(Term {
             pack,
             plain_bytes: (plain.end - plain.start) as u32,

@@ -147,6 +147,8 @@ pub struct EtcdEngine {
 struct Lanes {
     group: Arc<Group>,
     gets: Arc<Lane<Gets>>,
+    /// Work in the background reads hundreds of records at once, and no request should wait for those.
+    background_gets: Arc<Lane<Gets>>,
     scans: Arc<Lane<Scans>>,
     commits: Arc<Lane<Commits>>,
 }
@@ -175,6 +177,7 @@ impl EtcdEngine {
             }
             Ok(Lanes {
                 gets: Lane::new(group.clone(), metrics.gets.clone()),
+                background_gets: Lane::new(group.clone(), metrics.gets.clone()),
                 scans: Lane::new(group.clone(), metrics.scans.clone()),
                 commits: Lane::new(group.clone(), metrics.commits.clone()),
                 group,
@@ -230,7 +233,9 @@ impl EtcdEngine {
 #[async_trait]
 impl Engine for EtcdEngine {
     async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
-        let call = self.lanes(partition).gets.call((partition, keys, self.freshness));
+        let Lanes { gets, background_gets, .. } = self.lanes(partition);
+        let lane = if tessera_runtime::phase::is_in_request() { gets } else { background_gets };
+        let call = lane.call((partition, keys, self.freshness));
         timeout(CALL_DEADLINE, call).await.map_err(|_| too_slow())??
     }
 

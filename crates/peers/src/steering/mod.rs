@@ -46,9 +46,10 @@ const SAMPLE_WITHIN: Duration = Duration::from_millis(15);
 const SAMPLING_ENDS_AFTER: Duration = Duration::from_secs(1);
 /// For a shorter download, a redirect takes longer than a warm cache saves.
 const SHORT_BYTES: u64 = 1 << 20;
-/// A front gateway serves downloads of less than this itself, while its load is below
-/// [`FRONT_LOAD`]. They are half of all downloads, and a fortieth of the bytes.
-const FRONT_SHORT_BYTES: u64 = 8_000_000;
+/// A front gateway serves downloads of less than this itself, while it is not busy.
+/// They are half of all downloads, and a fortieth of the bytes.
+pub const FRONT_SHORT_BYTES: u64 = 8_000_000;
+/// The [load](Load::now) from which it is busy.
 const FRONT_LOAD: f32 = 2.0;
 /// How much longer a front gateway waits if nobody has answered. Serving the download itself would
 /// fill its link, so that it missed the answers for the next download too.

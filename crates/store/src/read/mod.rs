@@ -109,7 +109,10 @@ impl Store {
         form: Form,
         is_crowded: Option<Arc<AtomicBool>>,
     ) -> BoxStream<'static, Result<Frame>> {
-        self.read_with(root, range, form, is_crowded, 0)
+        // A keeper gathers a whole fetch before it sends any, so each takes twice as long.
+        let is_shared = is_crowded.as_ref().is_some_and(|it| it.load(Ordering::Relaxed));
+        let ahead_bytes = if is_shared { 2 * self.0.reading.read_ahead_bytes } else { 0 };
+        self.read_with(root, range, form, is_crowded, ahead_bytes)
     }
 
     /// A range of a file, for a hash of it. A hash takes bytes faster than a download's read-ahead

@@ -88,6 +88,11 @@ impl Assembly {
                 public_cache_time: settings.network.public_cache_time,
                 daily_copy_bytes: settings.migration.legacy_copy_allowance,
                 always_checked_bytes: settings.migration.legacy_check_size,
+                prefetched_bytes: if settings.network.front {
+                    tessera_peers::FRONT_SHORT_BYTES
+                } else {
+                    0
+                },
             },
         );
         let is_gateway = settings.roles.contains(&Role::Gateway);

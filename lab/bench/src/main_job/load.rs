@@ -88,7 +88,7 @@ pub(crate) async fn play(
     play_at_fronts(workload, estate, (gateways, &[]), (share, &Shunned::default()), start).await
 }
 
-/// The same, if `gateways` are front ones. The `others` get the requests that name no client.
+/// The same, if `gateways` are front ones. The `others` get the long fetches that name no client.
 pub(crate) async fn play_at_fronts(
     workload: Workload,
     estate: &Estate,

@@ -1,0 +1,37 @@
+//! Begins to read a short download before its client has asked for the bytes.
+//!
+//! A client makes up to three more round trips after it has said what it wants. The object store's
+//! answer can arrive meanwhile (`journal/short-pulls.md`). A prefetch only fills the cache, and the
+//! download itself is authorised and checked as usual.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use tessera_store::FileId;
+use tokio::time::timeout;
+
+use crate::Hub;
+
+/// Clients need not come back, so a gateway does little on their word alone.
+pub(crate) const PREFETCHES_AT_ONCE: usize = 4;
+const PATIENCE: Duration = Duration::from_secs(1);
+
+impl Hub {
+    /// Starts to bring `range` of a file, or all of it, into the cache. It does nothing if that is long,
+    /// if the file's root is not at hand, or if many prefetches are under way.
+    pub fn prefetch(&self, file: FileId, range: Option<Range<u64>>) {
+        let Some(root) = self.served.last_root(&file) else { return };
+        let range = range.unwrap_or(0..root.size);
+        if range.end <= root.size
+            && range.end - range.start < self.settings.prefetched_bytes
+            && let Ok(permit) = self.prefetches.clone().try_acquire_owned()
+        {
+            let mut bytes = self.store.read(&root, range);
+            tokio::spawn(timeout(PATIENCE, async move {
+                let _held = permit;
+                while let Ok(Some(_)) = bytes.try_next().await {}
+            }));
+        }
+    }
+}
