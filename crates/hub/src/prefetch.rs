@@ -5,17 +5,13 @@
 //! download itself is authorised and checked as usual.
 
 use std::ops::Range;
-use std::time::Duration;
 
-use futures::TryStreamExt;
 use tessera_store::FileId;
-use tokio::time::timeout;
 
 use crate::Hub;
 
 /// Clients need not come back, so a gateway does little on their word alone.
 pub(crate) const PREFETCHES_AT_ONCE: usize = 4;
-const PATIENCE: Duration = Duration::from_secs(1);
 
 impl Hub {
     /// Starts to bring `range` of a file, or all of it, into the cache. It does nothing if that is long,
@@ -27,11 +23,12 @@ impl Hub {
             && range.end - range.start < self.settings.prefetched_bytes
             && let Ok(permit) = self.prefetches.clone().try_acquire_owned()
         {
-            let mut bytes = self.store.read(&root, range);
-            tokio::spawn(timeout(PATIENCE, async move {
+            let store = self.store.clone();
+            tokio::spawn(async move {
                 let _held = permit;
-                while let Ok(Some(_)) = bytes.try_next().await {}
-            }));
+                // The download will meet any error again.
+                store.prefetch(&root, range).await.ok();
+            });
         }
     }
 }

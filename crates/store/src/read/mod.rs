@@ -22,6 +22,7 @@ mod located_tables;
 mod locations;
 mod open;
 mod plan;
+mod prefetch;
 mod readahead_limit;
 mod samples;
 pub(crate) mod whole;

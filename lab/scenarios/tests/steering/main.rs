@@ -2,6 +2,7 @@
 
 mod datagrams;
 mod redirects;
+mod short_pulls;
 mod survival;
 mod targets;
 
