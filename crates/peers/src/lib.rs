@@ -24,7 +24,7 @@ pub use crate::calls::call_route;
 use crate::members::Members;
 pub use crate::processors::promptness_route;
 pub use crate::serve::routes;
-pub use crate::steering::{Choice, Content, Download, FRONT_SHORT_BYTES, Sample, Steering};
+pub use crate::steering::{Choice, Content, Download, FRONT_SHORT_BYTES, Sample, Steering, Zone};
 
 /// What a request for blocks is signed for.
 const PURPOSE: &str = "blocks";

@@ -156,16 +156,18 @@ impl Members {
         }
     }
 
-    /// Of the gateways that clients can reach: the first `homes` in the rendezvous order of
+    /// Of the gateways that clients can reach and that are `wanted`: the first `homes` in the rendezvous order of
     /// `content`, and then `others` at random. This node may be among them.
     pub(crate) fn candidates(
         &self,
         content: u128,
         homes: usize,
         others: usize,
+        wanted: impl Fn(&Direct) -> bool,
     ) -> Vec<Arc<Member>> {
         let all = self.all.read();
-        let mut rest: Vec<_> = all.iter().filter(|member| member.direct.is_some()).collect();
+        let mut rest: Vec<_> =
+            all.iter().filter(|member| member.direct.as_ref().is_some_and(&wanted)).collect();
         let chosen = (0..rest.len().min(homes + others)).map(|place| {
             let home = || (0..rest.len()).max_by_key(|index| score(rest[*index].seed, content));
             let index = (place < homes).then(home).flatten();

@@ -15,6 +15,7 @@
 mod fuzz;
 mod load;
 mod probe;
+mod zone;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -31,10 +32,10 @@ use tokio::time::timeout;
 pub use self::load::Download;
 use self::load::Load;
 use self::probe::{Answer, Round};
+pub use self::zone::Zone;
 use crate::Peers;
 
 const HOMES: usize = 6;
-const RANDOM_CANDIDATES: usize = 1;
 /// A gateway whose [load](Load::now) is below this takes a download without delaying any other.
 /// Once one has a [`cost`] below it, the other answers are not waited for.
 const IDLE_LOAD: f32 = 0.6;
@@ -91,6 +92,7 @@ pub struct Steering {
     has_cached: Arc<dyn Fn(&Sample) -> bool + Send + Sync>,
     /// `None` for a front gateway.
     direct_url: Option<Arc<str>>,
+    zone: Zone,
     /// When the latest round of probes ended, and whether at least half of those who answered had room.
     room: Arc<Mutex<Option<(Instant, bool)>>>,
 }
@@ -109,6 +111,7 @@ impl Steering {
             load: Load::new(admission),
             has_cached: Arc::new(has_cached),
             direct_url: Some(direct_url.into()),
+            zone: Zone::default(),
             room: Arc::default(),
         }
     }
@@ -117,6 +120,11 @@ impl Steering {
     pub fn for_front(peers: Peers) -> Self {
         peers.members.set_front();
         Self { direct_url: None, ..Self::new(peers, String::new(), None, |_| false) }
+    }
+
+    /// The same, preferring the gateways in `zone`.
+    pub fn in_zone(self, zone: Zone) -> Self {
+        Self { zone, ..self }
     }
 
     /// Whether this is a front gateway, to which no download is ever steered.
@@ -185,7 +193,7 @@ impl Steering {
             _ => Vec::new(),
         };
         let members = &self.peers.members;
-        let candidates = members.candidates(content.similar, HOMES, RANDOM_CANDIDATES);
+        let candidates = self.zone.candidates(members, content.similar);
         let own_place = candidates.iter().position(|it| members.is_own(it)).unwrap_or(HOMES);
         let own_cost = match is_front {
             true => f32::INFINITY,
@@ -201,7 +209,10 @@ impl Steering {
             return choice;
         };
 
-        let cost_of = |answer: &Answer| cost(answer.load, answer.cached_share, answer.candidate);
+        let cost_of = |answer: &Answer| {
+            cost(answer.load, answer.cached_share, answer.candidate)
+                + self.zone.cost_of(direct(answer.candidate))
+        };
         let mut answers: Vec<Answer> = Vec::new();
         let hear = async {
             while answers.len() < others.len()

@@ -187,6 +187,8 @@ impl Assembly {
             }
             None => settings.network.front.then(|| Steering::for_front(peers.clone())),
         };
+        let zone = tessera_peers::Zone(settings.network.zone_networks.as_slice().into());
+        let steering = steering.map(|steering| steering.in_zone(zone));
         let gateway = if settings.roles.contains(&Role::Gateway) {
             let public_url = settings.network.public_url.as_ref();
             let public_url = public_url.map(|url| url.as_str().trim_end_matches('/').to_owned());

@@ -123,6 +123,13 @@ pub(crate) struct Network {
     #[arg(long, env = "TESSERA_FRONT", value_name = "BOOL", default_value_t = false)]
     #[arg(action = clap::ArgAction::Set)]
     pub(crate) front: bool,
+    /// The networks of the gateways in this node's zone, such as 10.0.1.0/24. Downloads are steered
+    /// to those, unless they are down or much busier than the others
+    // One connection within a zone carried two or three times as much. It is off because a node cannot
+    // tell its zone. Set it if the load balancer keeps clients in their own zones (journal/zones.md).
+    #[arg(long, env = "TESSERA_ZONE_NETWORKS", value_name = "NETWORKS", value_delimiter = ',')]
+    #[arg(value_parser = parse_network)]
+    pub(crate) zone_networks: Vec<IpNet>,
     /// How long a signed URL works. Most clients never renew one, so it must outlast a download
     #[arg(long, env = "TESSERA_URL_LIFETIME", value_name = "TIME", default_value = "24h")]
     #[arg(value_parser = parse_duration)]

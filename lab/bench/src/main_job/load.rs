@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::estate::{Estate, path};
-use super::preference::Shunned;
+use super::preference::Preference;
 use super::record::{Class, Outcome, Record, Sample};
 use super::retry::Balancer;
 use super::schedule::{Kind, Transfer, schedule};
@@ -85,7 +85,7 @@ pub(crate) async fn play(
     share: Share,
     start: Instant,
 ) -> Result<Record> {
-    play_at_fronts(workload, estate, (gateways, &[]), (share, &Shunned::default()), start).await
+    play_at_fronts(workload, estate, (gateways, &[]), (share, &Preference::default()), start).await
 }
 
 /// The same, if `gateways` are front ones. The `others` get the long fetches that name no client.
@@ -93,7 +93,7 @@ pub(crate) async fn play_at_fronts(
     workload: Workload,
     estate: &Estate,
     (gateways, others): (&[String], &[String]),
-    (share, shunned): (Share, &Shunned),
+    (share, preference): (Share, &Preference),
     start: Instant,
 ) -> Result<Record> {
     let client = Client::new(&gateways[0]);
@@ -111,15 +111,15 @@ pub(crate) async fn play_at_fronts(
         let client = if own_client {
             client.in_new_process()
         } else {
-            let (others, shunned) = (others.clone(), shunned.clone());
+            let (others, preference) = (others.clone(), preference.clone());
             client.in_process_behind_fronts(transfer.program, move || {
-                let any = || shunned.choose(&others, rand::random::<u32>() as usize);
+                let any = || preference.choose(&others, rand::random::<u32>() as usize);
                 (!others.is_empty()).then(|| others[any()].clone())
             })
         };
         Job { balancer: balancer.clone(), own_client, ..Job::new((transfer, turn), estate, client) }
     };
-    play_jobs(workload, mine.map(job).collect(), (gateways, shunned), start).await
+    play_jobs(workload, mine.map(job).collect(), (gateways, preference), start).await
 }
 
 /// Plays the schedule's pulls against plain web servers, which all have the one file `reference`.
@@ -127,7 +127,7 @@ pub(crate) async fn play_reference(
     workload: Workload,
     estate: &Estate,
     (servers, reference): (&[String], &Arc<Checkpoint>),
-    (share, shunned): (Share, &Shunned),
+    (share, preference): (Share, &Preference),
     start: Instant,
 ) -> Result<Record> {
     let mine = share.of(&workload, estate).into_iter();
@@ -135,13 +135,13 @@ pub(crate) async fn play_reference(
         let client = Client::new(&servers[0]);
         Job { reference: Some(reference.clone()), ..Job::new((transfer, turn), estate, client) }
     };
-    play_jobs(workload, mine.map(job).collect(), (servers, shunned), start).await
+    play_jobs(workload, mine.map(job).collect(), (servers, preference), start).await
 }
 
 async fn play_jobs(
     workload: Workload,
     jobs: Vec<Job>,
-    (servers, shunned): (&[String], &Shunned),
+    (servers, preference): (&[String], &Preference),
     start: Instant,
 ) -> Result<Record> {
     sleep_until(start).await;
@@ -150,7 +150,7 @@ async fn play_jobs(
         for mut job in jobs {
             sleep_until(start + job.transfer.start).await;
             // Clients know nothing of where data lives, so servers simply take turns.
-            job.turn = shunned.choose(servers, job.turn);
+            job.turn = preference.choose(servers, job.turn);
             job.repository = job.repository.at(&servers[job.turn]);
             // Only a push is needed again. A pull's connections are closed with it.
             running.spawn(async move {

@@ -1,4 +1,4 @@
-//! The load balancer's preference for gateways whose `/health/prompt` does not fail.
+//! The load balancer's preference for gateways in the client's zone, and for those whose `/health/prompt` does not fail.
 //!
 //! Every load machine plays the balancer for its own transfers. So that each gateway is probed only
 //! as often as one balancer would, one machine probes them all, and tells the others by UDP.
@@ -18,17 +18,31 @@ use tokio::time::{interval, timeout};
 const PORT: u16 = 7003;
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 
-/// The machines that are passed over for now. Clones share them.
+/// The machines that are near, and those that are passed over for now. Clones share them.
 #[derive(Clone, Default)]
-pub(crate) struct Shunned(Arc<watch::Sender<Vec<Ipv4Addr>>>);
+pub(crate) struct Preference {
+    near: Arc<[Ipv4Addr]>,
+    shunned: Arc<watch::Sender<Vec<Ipv4Addr>>>,
+}
 
-impl Shunned {
+impl Preference {
+    pub(crate) fn with_near(near: &[Ipv4Addr]) -> Self {
+        Self { near: near.into(), ..Self::default() }
+    }
+
     /// Which of `urls` takes this turn. If most are shunned none is, since the rest would be swamped.
     pub(crate) fn choose(&self, urls: &[String], turn: usize) -> usize {
-        let shunned = self.0.borrow();
+        let shunned = self.shunned.borrow();
         let is_open = |at: &usize| host_of(&urls[*at]).is_none_or(|it| !shunned.contains(&it));
-        let open = Vec::from_iter((0..urls.len()).filter(is_open));
-        if 2 * open.len() < urls.len() { turn % urls.len() } else { open[turn % open.len()] }
+        let is_near = |at: &usize| host_of(&urls[*at]).is_some_and(|it| self.near.contains(&it));
+        let mut open = Vec::from_iter((0..urls.len()).filter(is_open));
+        if 2 * open.len() < urls.len() {
+            open = (0..urls.len()).collect();
+        }
+        if open.iter().any(is_near) {
+            open.retain(is_near);
+        }
+        open[turn % open.len()]
     }
 
     /// Follows what [`probe_for_ever`] tells the machine at `address`.
@@ -37,7 +51,7 @@ impl Shunned {
         loop {
             let length = socket.recv(&mut buffer).await?;
             let hosts = buffer[..length].as_chunks::<4>().0.iter();
-            self.0.send_replace(hosts.map(|&octets| octets.into()).collect());
+            self.shunned.send_replace(hosts.map(|&octets| octets.into()).collect());
         }
     }
 }
@@ -73,12 +87,19 @@ mod tests {
     fn the_others_share_the_turns_of_those_who_are_shunned_unless_most_are() {
         let urls = [1, 2, 3, 4].map(|host| format!("http://192.0.2.{host}:8080"));
         let turns = |hosts: &[u8]| {
-            let shunned = Shunned::default();
-            shunned.0.send_replace(hosts.iter().map(|&host| [192, 0, 2, host].into()).collect());
-            [0, 1, 2, 3].map(|turn| shunned.choose(&urls, turn))
+            let preference = Preference::default();
+            preference
+                .shunned
+                .send_replace(hosts.iter().map(|&host| [192, 0, 2, host].into()).collect());
+            [0, 1, 2, 3].map(|turn| preference.choose(&urls, turn))
         };
         assert_eq!(turns(&[]), [0, 1, 2, 3]);
         assert_eq!(turns(&[1, 3]), [1, 3, 1, 3]);
         assert_eq!(turns(&[1, 2, 3]), [0, 1, 2, 3]);
+
+        let zoned = Preference::with_near(&[[192, 0, 2, 2].into()]);
+        assert_eq!([0, 1].map(|turn| zoned.choose(&urls, turn)), [1, 1]);
+        zoned.shunned.send_replace(zoned.near.to_vec());
+        assert_eq!([0, 1].map(|turn| zoned.choose(&urls, turn)), [0, 2]);
     }
 }

@@ -135,6 +135,14 @@ async fn a_front_gateway_serves_short_downloads_and_long_ones_only_when_it_is_al
     site.ensure_served_in_place().await
 }
 
+#[tokio::test]
+async fn a_download_leaves_a_zone_that_has_no_gateway_for_it() -> Result<()> {
+    let mut site = Site::start().await?;
+    restart_with(&mut site.front, "TESSERA_ZONE_NETWORKS", "192.0.2.0/24,198.51.100.7").await?;
+    assert!(site.steered_url().await?.starts_with(&site.relay.url));
+    Ok(())
+}
+
 /// With one stream, the second range is asked for after the first has come from the other node.
 #[tokio::test]
 async fn our_own_client_has_each_of_its_ranges_steered_afresh() -> Result<()> {

@@ -54,6 +54,9 @@ pub(super) struct Layout {
     pub(super) pushers: Vec<String>,
     /// It plays the operator, holds the barrier and prints the reports.
     pub(super) operator: String,
+    /// The machines of each zone. A client is given a gateway in its own, and is steered within it.
+    #[serde(default)]
+    zones: Vec<String>,
     cells: usize,
     /// A node has an S3 gateway beside it for so many cells at most, and uses its neighbours' for the rest.
     pub(super) s3_gateways_per_node: Option<usize>,
@@ -113,6 +116,17 @@ impl Layout {
 
     pub(super) fn machines(&self) -> BTreeSet<&str> {
         self.roles().into_iter().flat_map(|(_, list)| list).map(String::as_str).collect()
+    }
+
+    /// The addresses of the gateways in a machine's zone. There are none if it is in no zone.
+    pub(super) fn gateways_near(&self, machine: &str) -> Result<Vec<Ipv4Addr>> {
+        let machines = |zone: &String| Vec::from_iter(zone.split_whitespace().flat_map(expand));
+        let zone = self.zones.iter().map(machines).find(|zone| zone.iter().any(|it| it == machine));
+        zone.iter()
+            .flatten()
+            .filter(|it| self.gateways.contains(it))
+            .map(|it| address_of(it))
+            .collect()
     }
 
     pub(super) fn osd_bytes(&self) -> u64 {

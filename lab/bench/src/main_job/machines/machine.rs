@@ -1,6 +1,7 @@
 //! One machine's part in each step of a visit.
 
 use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -22,7 +23,7 @@ use crate::build::Build;
 use crate::main_job::estate::Estate;
 use crate::main_job::load::{Share, play_at_fronts, play_reference};
 use crate::main_job::operate::{observe, operate, prepare_without_waiting, verify, watch};
-use crate::main_job::preference::{Shunned, probe_for_ever};
+use crate::main_job::preference::{Preference, probe_for_ever};
 use crate::main_job::record::Record;
 use crate::main_job::report::Report;
 use crate::main_job::workload::{CHECK_SETTING, CLUSTER_PARTITIONS, Workload};
@@ -58,6 +59,8 @@ struct Setting {
     for_pulls: Vec<String>,
     for_pushes: Vec<String>,
     gateways: Vec<String>,
+    /// The gateways in this machine's zone.
+    near: Vec<Ipv4Addr>,
     /// Workers first. The operator's commands go to one of them, and so delay no pull.
     nodes: Vec<Operator>,
 }
@@ -187,6 +190,12 @@ impl Machine {
             environment.insert("TESSERA_LAB_STEERING".into(), "off".into());
             environment.insert("TESSERA_FRONT".into(), "true".into());
         }
+        let near =
+            if run.no_zones { Vec::new() } else { layout.gateways_near(&self.args.machine)? };
+        if !near.is_empty() {
+            let addresses = Vec::from_iter(near.iter().map(Ipv4Addr::to_string));
+            environment.insert("TESSERA_ZONE_NETWORKS".into(), addresses.join(","));
+        }
         self.cluster.set_environment(environment);
 
         let described = self.cluster.describe();
@@ -203,6 +212,7 @@ impl Machine {
             for_pushes,
             gateways: present(&described.gateways, 0),
             nodes: present(&described.admin_urls, 0).into_iter().rev().map(operator).collect(),
+            near,
             run,
             workload,
             estate,
@@ -263,11 +273,11 @@ impl Machine {
                 join_all(run.faults.iter().map(|it| it.inflict(place, workload, start)));
             inflicted.await.into_iter().collect::<Result<()>>().map(|()| Record::new(workload))
         };
-        let shunned = Shunned::default();
-        let users = self.play_users(setting, (turn, &shunned), start);
+        let preference = Preference::with_near(&setting.near);
+        let users = self.play_users(setting, (turn, &preference), start);
         let parts = tokio::select! {
             parts = async { tokio::join!(users, operator, used, faults) } => parts,
-            Err(error) = self.balance(setting, &shunned), if !run.is_blind => return Err(error),
+            Err(error) = self.balance(setting, &preference), if !run.is_blind => return Err(error),
         };
         let note = |error| Record {
             notes: vec![format!("{machine}: {error:#}")],
@@ -277,9 +287,9 @@ impl Machine {
     }
 
     /// This machine's part in finding the gateways that are not prompt. nginx avoids theirs too.
-    async fn balance(&self, setting: &Setting, shunned: &Shunned) -> Result<()> {
+    async fn balance(&self, setting: &Setting, preference: &Preference) -> Result<()> {
         if self.holder.is_none() {
-            return shunned.follow_for_ever(address_of(&self.args.machine)?).await;
+            return preference.follow_for_ever(address_of(&self.args.machine)?).await;
         }
         let listeners = self.layout.load.iter().chain(&self.layout.pushers);
         let listeners: Vec<_> = listeners.map(|it| address_of(it)).collect::<Result<_>>()?;
@@ -290,7 +300,7 @@ impl Machine {
     async fn play_users(
         &self,
         setting: &Setting,
-        (turn, shunned): (&Turn, &Shunned),
+        (turn, preference): (&Turn, &Preference),
         start: Instant,
     ) -> Result<Record> {
         let Setting { run, workload, estate, .. } = setting;
@@ -313,12 +323,13 @@ impl Machine {
         ensure!(!gateways.is_empty(), "no gateway is present");
         let mut record = if run.kind == Kind::Nginx {
             let reference = Arc::new(servers::reference());
-            play_reference(*workload, estate, (gateways, &reference), (share, shunned), start)
+            play_reference(*workload, estate, (gateways, &reference), (share, preference), start)
                 .await?
         } else {
             let are_fronts = *gateways != setting.for_pushes;
             let others = if are_fronts { &setting.for_pushes[..] } else { &[] };
-            play_at_fronts(*workload, estate, (gateways, others), (share, shunned), start).await?
+            play_at_fronts(*workload, estate, (gateways, others), (share, preference), start)
+                .await?
         };
         let named = layout.gateways.iter().map(|it| Ok((address_of(it)?.to_string(), it)));
         let names: BTreeMap<_, _> = named.collect::<Result<_>>()?;

@@ -44,6 +44,7 @@ A run is a load in Gb/s, and more words after commas:
   12,own-client           with the Xet pulls made as tessera pull makes them
   12,no-fronts            with pulls and pushes at every gateway
   12,blind                with a load balancer that ignores /health/prompt
+  12,no-zones             with a balancer and gateways that ignore the layout's zones
   12,pulls                only the pulls, of the last estate
   16,nginx                the same pulls from nginx's memory: the ceiling
   idle                    one cold pull at a time, beside nginx

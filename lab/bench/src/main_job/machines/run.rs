@@ -32,6 +32,8 @@ pub(super) struct Run {
     pub(super) no_fronts: bool,
     /// Whether the load balancer ignores `/health/prompt`.
     pub(super) is_blind: bool,
+    /// Whether the load balancer and the gateways ignore the layout's zones.
+    pub(super) no_zones: bool,
     /// Processes that are killed or frozen meanwhile. Clients then retry.
     pub(super) faults: Vec<Fault>,
     /// Whether someone else causes faults meanwhile. Clients then retry too.
@@ -58,6 +60,7 @@ impl FromStr for Run {
             own_client: false,
             no_fronts: false,
             is_blind: false,
+            no_zones: false,
             faults: Vec::new(),
             has_outside_faults: false,
             verifies: false,
@@ -70,6 +73,7 @@ impl FromStr for Run {
                 ("nginx", _) => run.kind = Kind::Nginx,
                 ("idle", _) => run.kind = Kind::Idle,
                 ("no-fronts", _) => run.no_fronts = true,
+                ("no-zones", _) => run.no_zones = true,
                 ("blind", _) => run.is_blind = true,
                 ("own-client", _) => run.own_client = true,
                 ("outside-faults", _) => run.has_outside_faults = true,
