@@ -133,9 +133,6 @@ impl Hub {
         };
         let (legacy_token, likely_file) =
             (self.signer.seal(caller), self.served.last_file(token, repository));
-        if let Some(sha256) = likely_file {
-            self.prefetch(FileId { repository, sha256 }, None);
-        }
         let pass = Pass {
             repository,
             token,

@@ -1,6 +1,6 @@
 //! Begins to read a short download before its client has asked for the bytes.
 //!
-//! A client makes up to three more round trips after it has said what it wants. The object store's
+//! A client makes up to four more round trips after it has said what it wants. The object store's
 //! answer can arrive meanwhile (`journal/short-pulls.md`). A prefetch only fills the cache, and the
 //! download itself is authorised and checked as usual.
 

@@ -69,8 +69,8 @@ pub(super) async fn resolve(
         Verdict::Refuse(refusal) => return Ok(refusal),
     };
     let Resolved { repository, commit, file, ticket, receipt } = resolved;
-    // A HEAD often only checks a client's cache.
-    if let Some(sha256) = file.lfs.filter(|_| method == Method::GET) {
+    // A HEAD may only be checking its client's cache. That wastes one short read, of a file that is in use.
+    if let Some(sha256) = file.lfs {
         match Wanted::of(&headers, file.size) {
             Wanted::Whole => hub.prefetch(FileId { repository, sha256 }, None),
             Wanted::One(range) => hub.prefetch(FileId { repository, sha256 }, Some(range)),

@@ -84,7 +84,7 @@ pub(super) struct Group {
     pub(super) receipt_hedging: Hedging,
     pub(super) metrics: Metrics,
     unanimous: UnanimousReads,
-    pairs: Pairs,
+    pub(super) pairs: Pairs,
     /// Where writes go: to the leader, to the member that passed the latest request, or to the next
     /// after one that failed.
     preferred: AtomicUsize,

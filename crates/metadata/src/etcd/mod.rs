@@ -97,6 +97,11 @@ pub struct EtcdSettings {
     // because only the operator has certificates. Set it, and the guards' too, unless that network
     // is private. Its cost was not measured (journal/bugs/plain_peer_ports_pass_for_tls.md).
     pub tls: Option<EtcdTls>,
+    /// Whether a read asks the third member at once, and not only when one of two is late.
+    // It took a quarter off the p90 of a pull's wait for metadata. It costs etcd half as much again for
+    // each read, so only front gateways set it (journal/short-pulls.md).
+    #[serde(skip)]
+    pub asks_all_members: bool,
 }
 
 impl EtcdSettings {
@@ -162,6 +167,9 @@ impl EtcdEngine {
         let join = async |number: usize| {
             let (members, joined) = settings.join(number).await?;
             let group = Arc::new(Group::new(members, joined, DEADLINE, metrics.clone()));
+            if settings.asks_all_members {
+                group.pairs.ask_all_at_once();
+            }
             let mut problems = inspection::renew_and_inspect(&group).await.into_iter();
             group.read(Vec::new(), Freshness::Linearizable, Duration::ZERO).await?;
             let is_bearable = |problem: &Error| {

@@ -13,7 +13,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
@@ -36,6 +36,9 @@ use crate::{Error, Result};
 const READS_PER_AUDIT: usize = 16;
 const AUDIT_PATIENCE: Duration = Duration::from_secs(1);
 
+/// A batch of more reads than this is bulk work, which never [asks all three](Pairs::ask_all_at_once).
+const SHORT_BATCH_READS: usize = 24;
+
 /// How long the third member is awaited when two have answered, and neither is behind the other.
 const THIRD_PATIENCE: Duration = Duration::from_millis(250);
 
@@ -47,6 +50,7 @@ pub(super) struct Pairs {
     /// The place of the member that was not in the last pair.
     spare: AtomicUsize,
     reads: AtomicUsize,
+    asks_all_at_once: AtomicBool,
     /// One audit at a time, so that requests do not pile up at a frozen member.
     audit: Arc<Semaphore>,
 }
@@ -54,11 +58,17 @@ pub(super) struct Pairs {
 impl Default for Pairs {
     fn default() -> Self {
         let spare = AtomicUsize::new(usize::from(random::<u16>()) % GROUP_SIZE);
-        Self { spare, reads: AtomicUsize::new(0), audit: Arc::new(Semaphore::new(1)) }
+        let (reads, asks_all_at_once) = Default::default();
+        Self { spare, reads, asks_all_at_once, audit: Arc::new(Semaphore::new(1)) }
     }
 }
 
 impl Pairs {
+    /// From now on a short read waits only for the quickest two members, and costs the group half as much again.
+    pub(super) fn ask_all_at_once(&self) {
+        self.asks_all_at_once.store(true, Relaxed);
+    }
+
     /// What two members agree on, as of the earlier of their revisions. `None` if members answer and
     /// cannot agree, which is for the log to explain. Members that are only late never cause that.
     pub(super) async fn read(&self, group: &Group, reads: &[RequestOp]) -> Result<Option<Answer>> {
@@ -69,9 +79,11 @@ impl Pairs {
             ask(group.members[place].clone(), place, request, revision)
         };
         let audit = self.begin_audit();
-        let places = (0..GROUP_SIZE).filter(|place| *place != spare || audit.is_some());
+        let asks_all = audit.is_some()
+            || reads.len() < SHORT_BATCH_READS && self.asks_all_at_once.load(Relaxed);
+        let places = (0..GROUP_SIZE).filter(|place| *place != spare || asks_all);
         let mut calls: FuturesUnordered<_> = places.map(|place| call(place, None)).collect();
-        let (mut hedge, mut has_asked_all) = (pin!(group.hedging.wait().fuse()), audit.is_some());
+        let (mut hedge, mut has_asked_all) = (pin!(group.hedging.wait().fuse()), asks_all);
         let (mut heard, mut first_answers) = (Vec::<Answer>::new(), Vec::<(usize, i64)>::new());
         let (mut catching_up, mut give_up_at) = (0, None);
         while !(has_asked_all && calls.is_empty()) {

@@ -1,7 +1,7 @@
 //! Chooses the gateway that serves a download, so that its bytes reach the client in one hop.
 //!
 //! Each piece of content has a few *homes*, by rendezvous hashing. The gateway that receives a
-//! download probes them and one other. Each answers with its load, and with how many of a sample of
+//! download probes them and a few others. Each answers with its load, and with how many of a sample of
 //! the download's chunks it has cached. The one with the lowest [`cost`] serves it. So a download
 //! goes to its chunks unless their gateway is busy, and popular content spreads.
 //!

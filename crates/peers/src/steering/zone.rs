@@ -11,6 +11,7 @@ use super::HOMES;
 use crate::Direct;
 use crate::members::{Member, Members};
 
+const RANDOM_CANDIDATES: usize = 3;
 /// Leaving the zone costs as much as two more downloads for each core, which no cache outweighs.
 const COST_OF_LEAVING: f32 = 2.0;
 
@@ -23,10 +24,10 @@ impl Zone {
         self.0.is_empty() || self.0.iter().any(|network| network.contains(&gateway.probes.ip()))
     }
 
-    /// The gateways to probe: the homes of `content` in this zone, and one more there at random. Other
+    /// The gateways to probe: the homes of `content` in this zone, and a few more there at random. Other
     /// zones fill the places that are left, and always get one, in case this zone is down or overloaded.
     pub(super) fn candidates(&self, members: &Members, content: u128) -> Vec<Arc<Member>> {
-        let mut all = members.candidates(content, HOMES, 1, |it| self.holds(it));
+        let mut all = members.candidates(content, HOMES, RANDOM_CANDIDATES, |it| self.holds(it));
         let homes_left = HOMES.saturating_sub(all.len());
         all.extend(members.candidates(content, homes_left, 1, |it| !self.holds(it)));
         all
@@ -56,8 +57,8 @@ mod tests {
             let candidates = zone.candidates(&members, 7);
             candidates.iter().map(|it| if is_near(it) { 'n' } else { 'F' }).collect()
         };
-        assert_eq!(asked(&[]), "nnnnnnn");
-        assert_eq!(asked(&["192.0.2.0/28"]), "nnnnnnnF");
+        assert_eq!(asked(&[]), "nnnnnnnnn");
+        assert_eq!(asked(&["192.0.2.0/28"]), "nnnnnnnnnF");
         assert_eq!(asked(&["192.0.2.0/31", "192.0.2.9/32"]), "nnnFFFF");
         assert_eq!(asked(&["198.51.100.0/24"]), "FFFFFFF");
         assert!(cost(0.5, 0.0, HOMES) < cost(0.0, 1.0, 0) + COST_OF_LEAVING);

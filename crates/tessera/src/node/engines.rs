@@ -49,6 +49,7 @@ impl Engines {
     pub(crate) fn configured(settings: &Settings) -> Result<Self> {
         become_owner_of(&settings.data)?;
         let etcd: Option<EtcdSettings> = file::section(settings.config.as_deref(), "etcd")?;
+        let etcd = etcd.map(|it| EtcdSettings { asks_all_members: settings.network.front, ..it });
         let cells: Vec<_> = file::section(settings.config.as_deref(), "cells")?.unwrap_or_default();
         if etcd.is_some() && cells.is_empty() {
             let fix = "nodes that share etcd must share their objects too; add [[cells]]";

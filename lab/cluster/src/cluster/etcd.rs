@@ -26,6 +26,7 @@ impl Cluster {
             bucketed_tables,
             groups: self.plan.etcd_groups().map(urls).collect(),
             tls: self.tls(),
+            ..EtcdSettings::default()
         }
     }
 
