@@ -110,10 +110,10 @@ impl Admin {
     }
 
     /// Follows the list of nodes and the signal, until it is dropped.
-    pub async fn follow(self, signals: SignalReader, upgrade: Upgrade) {
+    pub async fn follow(self, signals: SignalReader, mut upgrade: Upgrade) {
         let keep_list = async {
-            self.list_until_upgraded(upgrade).await;
-            Ownership::new(&self).keep().await
+            self.list_at_first_level(&mut upgrade).await;
+            tokio::join!(Ownership::new(&self).keep(), self.finish_upgrade(upgrade))
         };
         tokio::join!(self.keep_polling(signals), keep_list, self.keep_probing_silent_groups());
     }
@@ -145,9 +145,9 @@ impl Admin {
         }
     }
 
-    /// Older nodes neither publish the list nor read it, and their heartbeats say when they have gone.
-    async fn list_until_upgraded(&self, mut upgrade: Upgrade) {
-        while !self.store.metadata().has_format(FormatLevel::NEWEST).await.unwrap_or(false) {
+    /// Nodes of level 1 neither publish the list nor read it, and their heartbeats say when they have gone.
+    async fn list_at_first_level(&self, upgrade: &mut Upgrade) {
+        while !self.store.metadata().has_format(FormatLevel::TWO).await.unwrap_or(false) {
             match self.nodes().await {
                 Ok(nodes) => {
                     if let Err(error) = upgrade.observe(&nodes).await {
@@ -157,6 +157,21 @@ impl Admin {
                     self.0.following.adopt(Published { members, ..Published::default() });
                 }
                 Err(_) => upgrade.restart_wait(),
+            }
+            sleep(POLL + PAUSE_PER_NODE * self.members().all.len() as u32).await;
+        }
+    }
+
+    /// From level 2 a heartbeat may lie in any control partition, so all of them must answer.
+    async fn finish_upgrade(&self, mut upgrade: Upgrade) {
+        while !self.store.metadata().has_format(FormatLevel::NEWEST).await.unwrap_or(false) {
+            match self.survey().await {
+                Ok(survey) if survey.is_complete() => {
+                    if let Err(error) = upgrade.observe(&survey.nodes).await {
+                        tracing::warn!(%error, "the format level has not risen yet");
+                    }
+                }
+                _ => upgrade.restart_wait(),
             }
             sleep(POLL + PAUSE_PER_NODE * self.members().all.len() as u32).await;
         }

@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use futures::{TryStreamExt, future};
-use tessera_metadata::{FormatLevel, Key, Metadata, Partition};
+use tessera_jobs::control_partitions;
+use tessera_metadata::{FormatLevel, Key, Metadata};
 use tessera_objects::Objects;
 use tessera_runtime::{Timestamp, fault};
 use tokio::time::Instant;
@@ -34,11 +35,10 @@ impl Upgrade {
         let mut upgrade = Self { metadata: metadata.clone(), heartbeats, unchanged_since };
         let mut others = Vec::new();
         if !metadata.has_format(FormatLevel::NEWEST).await? {
-            others = metadata
-                .scan_all(Key::new(Partition(0)))
-                .map_ok(|(_, it)| it.value)
-                .try_collect()
-                .await?;
+            for partition in control_partitions(metadata) {
+                let nodes = metadata.scan_all(Key::new(partition)).map_ok(|(_, it)| it.value);
+                others.extend(nodes.try_collect::<Vec<Node>>().await?);
+            }
             others.retain(|node: &Node| node.name != name);
         }
         upgrade.observe(&others).await?;

@@ -7,6 +7,7 @@
 //! To add a format, add a level, and ask for it before writing the format. Read every format for ever.
 
 use std::fmt;
+use std::sync::atomic::Ordering::Relaxed;
 
 use serde::{Deserialize, Serialize};
 
@@ -41,8 +42,12 @@ impl FormatLevel {
     /// - notes of the packs that unfinished uploads have sent, and the Hub API's uploads in parts
     pub const TWO: Self = Self(2);
 
+    /// It adds:
+    /// - etcd groups that were added or retired, and partitions that have moved between groups
+    pub const THREE: Self = Self(3);
+
     /// The highest level that this release knows.
-    pub const NEWEST: Self = Self::TWO;
+    pub const NEWEST: Self = Self::THREE;
 
     /// Fails if this release does not know the level.
     pub(crate) fn known(self) -> Result<Self> {
@@ -65,12 +70,14 @@ impl fmt::Display for FormatLevel {
 impl Metadata {
     /// The store's level. It costs a read only until the newest has been seen.
     pub async fn format_level(&self) -> Result<FormatLevel> {
-        self.engine().format_level().await
+        let level = self.engine().format_level().await?;
+        self.seen_level.fetch_max(level.0, Relaxed);
+        Ok(level)
     }
 
-    /// Whether the formats of `level` may be written.
+    /// Whether the formats of `level` may be written. It costs a read only until they may.
     pub async fn has_format(&self, level: FormatLevel) -> Result<bool> {
-        Ok(self.format_level().await? >= level)
+        Ok(self.seen_level.load(Relaxed) >= level.0 || self.format_level().await? >= level)
     }
 
     /// Fails, with an error that asks to try again, unless the formats of `level` may be written.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU8;
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
@@ -29,6 +30,8 @@ pub struct Metadata {
     glancing: Arc<dyn Engine>,
     partitions: u16,
     pub(crate) calls: Arc<Calls>,
+    /// The highest format level that the engine has reported.
+    pub(crate) seen_level: Arc<AtomicU8>,
 }
 
 impl Metadata {
@@ -40,6 +43,7 @@ impl Metadata {
             engine,
             partitions,
             calls: Arc::default(),
+            seen_level: Arc::default(),
         }
     }
 

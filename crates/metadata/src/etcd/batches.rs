@@ -17,7 +17,7 @@ use super::group::{Freshness, Group};
 use super::wire::{Compare, KeyValue, Relation, RequestOp, ResponseOp, TxnRequest};
 use super::{stamps, watermarks};
 use crate::engine::{Change, Entry, Verdict};
-use crate::{Error, MAX_BYTES, Partition, Result, Version};
+use crate::{Error, FormatLevel, MAX_BYTES, Partition, Result, Version};
 
 /// What etcd's `--max-txn-ops` must allow.
 pub const MAX_TXN_OPERATIONS: usize = 1024;
@@ -167,14 +167,15 @@ impl Batch for Commits {
         let Some(_turn) = fence.turn(round).await else { return Ok(vec![None; count]) };
         let receipt = group.joined.run.receipts.next(count);
         let partitions = self.written.iter().map(|(partition, _)| *partition).collect();
-        let (mut of_newest_level, mut of_first_level) = (stamps::put(&partitions), Vec::new());
+        let (mut of_later_levels, mut of_first_level) = (stamps::put(&partitions), Vec::new());
         if let Some(known) = group.neighbours.sightings().filter(|_| self.has_puts) {
-            of_newest_level.push(watermarks::put(group.joined.run.position().run, &known));
-            of_first_level = if group.joined.is_newest() { Vec::new() } else { known };
+            of_later_levels.push(watermarks::put(group.joined.run.position().run, &known));
+            of_first_level =
+                if group.joined.has_level(FormatLevel::TWO) { Vec::new() } else { known };
         }
         let mut operations = vec![
             fence.around(round, receipt.around(self.transactions)),
-            group.joined.if_newest(of_newest_level),
+            group.joined.if_at_level(FormatLevel::TWO, of_later_levels),
         ];
         if self.has_puts {
             // The first put counts the group's progress. They also make etcd 3.4 enforce its own
@@ -209,7 +210,9 @@ impl Batch for Commits {
             group.quota.note(&answer, uses_overdraft);
         }
         fence.note(round, &answer.results[0]);
-        group.joined.note_level(answer.results[1].txn.as_ref().is_some_and(|it| it.succeeded));
+        if answer.results[1].txn.as_ref().is_some_and(|it| it.succeeded) {
+            group.joined.note_level(FormatLevel::TWO);
+        }
         let verdicts = receipt.confirm(group, &answer).await;
         if self.has_puts {
             group.joined.raise_floor(floor + 1);

@@ -229,7 +229,7 @@ impl Group {
 
     async fn read_fresh(&self, reads: &[RequestOp], grace: Duration) -> Result<Answer> {
         let trusts_pairs = self.members.len() == GROUP_SIZE
-            && self.joined.is_newest()
+            && self.joined.has_level(FormatLevel::TWO)
             && self.disputes.all().is_empty()
             && !fault::planted("BUG_ONE_MEMBER_IS_BELIEVED");
         if trusts_pairs && let Some(answer) = self.pairs.read(self, reads).await? {
@@ -334,14 +334,14 @@ impl Group {
 
     /// The format level in the group's label.
     pub(super) async fn format_level(&self) -> Result<FormatLevel> {
-        if self.joined.is_newest() {
+        if self.joined.has_level(FormatLevel::NEWEST) {
             return Ok(FormatLevel::NEWEST);
         }
         let label = vec![RequestOp::get(LABEL_KEY)];
         let answer = self.read(label, Freshness::Linearizable, Duration::ZERO).await?;
         let malformed = || Error::DamagedStore { cause: "etcd returned a malformed label".into() };
         let level = self.joined.level_in(&answer).ok_or_else(malformed)?;
-        self.joined.note_level(level == FormatLevel::NEWEST);
+        self.joined.note_level(level);
         Ok(level)
     }
 

@@ -7,7 +7,7 @@
 //! applies no write, and gives errors and never "no such record".
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -35,8 +35,8 @@ pub(super) struct Joined {
     pub(super) cluster_id: u64,
     label: Label,
     pub(super) has_label: Vec<Compare>,
-    /// Whether the group is known to have the newest format level.
-    is_newest: AtomicBool,
+    /// The highest format level that the group is known to have.
+    level: AtomicU8,
     /// The most progress that the group is known to have made.
     floor: AtomicU64,
     pub(super) run: Run,
@@ -68,9 +68,8 @@ impl Joined {
             return Err(Error::Misconfigured { cause });
         };
         label.level.known()?;
-        let (has_label, is_newest) =
-            (label.conditions(), (label.level == FormatLevel::NEWEST).into());
-        Ok(Self { number, cluster_id, label, has_label, is_newest, floor: AtomicU64::new(0), run })
+        let (has_label, level) = (label.conditions(), label.level.0.into());
+        Ok(Self { number, cluster_id, label, has_label, level, floor: AtomicU64::new(0), run })
     }
 
     /// The random part of the group's label.
@@ -78,18 +77,19 @@ impl Joined {
         &self.label.id
     }
 
-    /// Whether the group is known to have the newest format level.
-    pub(super) fn is_newest(&self) -> bool {
-        self.is_newest.load(Relaxed)
+    /// Whether the group is known to have reached this format level.
+    pub(super) fn has_level(&self, level: FormatLevel) -> bool {
+        self.level.load(Relaxed) >= level.0
     }
 
-    pub(super) fn note_level(&self, is_newest: bool) {
-        self.is_newest.fetch_or(is_newest, Relaxed);
+    pub(super) fn note_level(&self, level: FormatLevel) {
+        self.level.fetch_max(level.0, Relaxed);
     }
 
-    /// Runs `puts` if the group has the newest format level. The result says whether it has.
-    pub(super) fn if_newest(&self, puts: Vec<RequestOp>) -> RequestOp {
-        let compare = Vec::from_iter((!self.is_newest()).then(|| self.label.is_newest()));
+    /// Runs `puts` if the group has reached this format level. The result says whether it has.
+    pub(super) fn if_at_level(&self, level: FormatLevel, puts: Vec<RequestOp>) -> RequestOp {
+        let compare =
+            Vec::from_iter((!self.has_level(level)).then(|| self.label.is_at_least(level)));
         RequestOp::txn(TxnRequest { compare, success: puts, failure: Vec::new() })
     }
 

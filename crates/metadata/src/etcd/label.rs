@@ -52,23 +52,23 @@ impl Label {
 
     /// The conditions that the group bears this label, at any level that this release knows.
     pub(super) fn conditions(&self) -> Vec<Compare> {
-        if self.level == FormatLevel::NEWEST {
-            return vec![self.is_newest()];
-        }
         let newest = self.text_at(FormatLevel::NEWEST);
-        // The texts sort by level, and etcd has only strict comparisons.
-        let first = self.text_at(FormatLevel::ONE);
-        let (last_byte, start) = first.split_last().expect("a label is not empty");
-        let below = [start, &[last_byte.saturating_sub(1), u8::MAX]].concat();
+        if self.level == FormatLevel::NEWEST {
+            return vec![Compare::value(LABEL_KEY, Relation::Equal, newest)];
+        }
         vec![
-            Compare::value(LABEL_KEY, Relation::Greater, below.into()),
+            self.is_at_least(self.level),
             Compare::value(LABEL_KEY, Relation::Less, [&newest[..], &[0]].concat().into()),
         ]
     }
 
-    /// The condition that the group bears this label at the newest level.
-    pub(super) fn is_newest(&self) -> Compare {
-        Compare::value(LABEL_KEY, Relation::Equal, self.text_at(FormatLevel::NEWEST))
+    /// The condition that a group which bears this label has reached `level`.
+    pub(super) fn is_at_least(&self, level: FormatLevel) -> Compare {
+        // The texts sort by level, and etcd has only strict comparisons.
+        let text = self.text_at(level);
+        let (last_byte, start) = text.split_last().expect("a label is not empty");
+        let below = [start, &[last_byte.saturating_sub(1), u8::MAX]].concat();
+        Compare::value(LABEL_KEY, Relation::Greater, below.into())
     }
 
     fn text_at(&self, level: FormatLevel) -> Bytes {

@@ -17,7 +17,7 @@ use super::group::{Freshness, Group};
 use super::pages::Cursor;
 use super::runs;
 use super::wire::{Compare, KeyValue, Relation, RequestOp, TxnRequest};
-use crate::{MAX_BYTES, Position, Result};
+use crate::{FormatLevel, MAX_BYTES, Position, Result};
 
 const SUMMARY_KEY: Bytes = Bytes::from_static(b"neighbours");
 const KEYS: Range<Bytes> = Bytes::from_static(b"neighbours/")..Bytes::from_static(b"neighbours0");
@@ -73,7 +73,8 @@ impl<'a> Reading<'a> {
         let note = |bytes: Option<&[u8]>| {
             note(bytes.and_then(|it| postcard::from_bytes(it).ok()).unwrap_or_default());
         };
-        let (may_fold, mut keys, mut keys_of_runs) = (group.joined.is_newest(), Vec::new(), 0);
+        let (may_fold, mut keys, mut keys_of_runs) =
+            (group.joined.has_level(FormatLevel::TWO), Vec::new(), 0);
         let summary = visit(group, KEYS, |found| keys.push(found.clone())).await?;
         keys.iter().chain(&summary).for_each(|found| note(verified(found)));
         if summary.is_none() {
