@@ -107,7 +107,9 @@ async fn a_file_larger_than_the_cache_reads_whole() {
 
 #[tokio::test(start_paused = true)]
 async fn files_that_are_read_once_leave_a_popular_one_in_the_cache() {
-    let store = store_with(Settings { cache_bytes: 32 << 20, ..Settings::default() });
+    // A node's usual read-ahead. Only as much as fits in half of the cache is kept.
+    let (cache_bytes, read_ahead_bytes) = (32 << 20, 6 << 20);
+    let store = store_with(Settings { cache_bytes, read_ahead_bytes, ..Settings::default() });
     let popular = write(&store, repository("a"), &noise(4, 12 * MIB)).await;
     let read_whole = async |root: &Root| read(&store, root, 0..root.size).await.unwrap();
     read_whole(&popular).await;
