@@ -58,7 +58,8 @@ None of the rejected ones was built.
 - `Migration` keeps the worker's methods, and `Forwarding` reaches the other parts through it.
 - Copying is not shared. A strand names its files by SHA-256, which a bucket does not state.
 - Implementing `Upstream` made some of the hub's own steps public, such as `commit_here`, which checks no rights.
-- Migration's queue, rates, pausing and status are not in `jobs`. [A patch](trials/queue-in-jobs.patch) moves the queue. It builds and passed eleven tests, but came too late for the scenarios, so 0.2.0 lacks it.
+- `jobs` has the queue, its leases and retries, and the shared rate. Three things stay apart, because joining them would change stored records. A bucket's jobs use `Lease` and not the queue.
+  Migration's pause is a field of its orders, where the other jobs have a `Pace`. And each job's status is its own type, since they have hardly a figure in common.
 
 ## A newcomer's check
 

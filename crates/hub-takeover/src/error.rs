@@ -1,6 +1,7 @@
 //! What can go wrong in forwarding and migrating.
 
 use tessera_catalog::RepositoryName;
+use tessera_jobs::queue::AmendError;
 use tessera_legacy::Absent;
 use tessera_runtime::ErrorKind;
 
@@ -101,6 +102,16 @@ pub enum Error {
     Store(#[from] tessera_store::Error),
     #[error(transparent)]
     Metadata(#[from] tessera_metadata::Error),
+}
+
+impl From<AmendError> for Error {
+    fn from(error: AmendError) -> Self {
+        match error {
+            AmendError::Metadata(error) => error.into(),
+            AmendError::LeaseLost => Self::LeaseLost,
+            AmendError::Contended => Self::Contended,
+        }
+    }
 }
 
 impl Error {

@@ -35,6 +35,6 @@ impl Migration {
         queueing.buffered(QUEUED_AT_ONCE).boxed().try_collect::<()>().await?;
         let partitions =
             selection.repositories.iter().map(|name| partition_of(&self.catalog, name));
-        self.queue.announce(partitions.collect()).await
+        Ok(self.queue.announce(partitions.collect()).await?)
     }
 }

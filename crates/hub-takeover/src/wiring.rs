@@ -1,7 +1,7 @@
 //! Puts the takeover together. Each part holds only parts that are made before it, so none calls back.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
@@ -55,7 +55,7 @@ impl Migration {
             names::seen::SeenRepositories::new(store.metadata().clone(), catalog.clone());
         let (metadata, news) = (store.metadata(), Arc::new(Notify::new()));
         let orders = Orders::new(metadata.clone(), news.clone());
-        orders.refresh_every(work::SHORTEST_POLL);
+        orders.refresh_every(tessera_jobs::queue::SHORTEST_POLL);
         let aliases = Arc::new(names::aliases::Aliases::new(
             catalog.clone(),
             legacy.clone(),
@@ -88,11 +88,9 @@ impl Migration {
         let queue = Arc::new(Queue {
             metadata: metadata.clone(),
             catalog: catalog.clone(),
-            settings: settings.clone(),
             orders: orders.clone(),
-            workers: AtomicU32::new(1),
             window: window.clone(),
-            news: news.clone(),
+            jobs: tessera_jobs::queue::Queue::new(metadata.clone(), settings.lease, news.clone()),
         });
         let pacer = Arc::new(Pacer {
             rates: Arc::new(tessera_migration::Rates::new(metadata.clone(), orders.clone())),

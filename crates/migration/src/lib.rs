@@ -29,12 +29,13 @@ pub use obstacle::{Extent, Obstacle, Waivable};
 pub use orders::{Control, Goal, Goals, HOME, Orders, Selection};
 pub use plan::{Plan, Sampled};
 pub use priority_sample::PrioritySample;
-pub use rates::{Haste, Rates};
+pub use rates::Rates;
 pub use seal::{Seal, Seals, is_legacy, is_sealed, is_switched};
 pub use status::{
     AccountStatus, Blocked, LegacyOnlyUsage, MigrationPhase, Remaining, RepositoryStatus, Stage,
     Status, Tally, Use,
 };
+pub use tessera_jobs::Haste;
 pub use verification::{CompletenessEvidence, Finding, PreviouslyVerified, Verification};
 pub use waiver::{EVERY_REPOSITORY, Judged, Waiver, Waivers, live_legacy_id};
 

@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_buckets::Layout;
-use tessera_jobs::{Lease, has_passed};
+use tessera_jobs::{Lease, backoff, has_passed};
 use tessera_metadata::{Key, Metadata, Record};
 use tessera_migration::record_limits::first_lines;
 use tessera_runtime::{ErrorKind, Timestamp};
@@ -118,9 +118,7 @@ impl Jobs {
         match job.state {
             State::Running => has_passed(job.at, self.lease),
             _ if job.number < number => true,
-            State::Failed => {
-                has_passed(job.at, LONGEST_RETRY.min(FIRST_RETRY * (1 << job.failures.min(8))))
-            }
+            State::Failed => has_passed(job.at, backoff(FIRST_RETRY, job.failures, LONGEST_RETRY)),
             State::Blocked => has_passed(job.at, BLOCKED_RETRY),
             State::Done => false,
         }

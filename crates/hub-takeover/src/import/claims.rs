@@ -6,7 +6,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -84,9 +83,10 @@ impl Claims<'_> {
     /// Whether a file of this size is claimed by whoever imports it.
     pub(crate) async fn are_used(&self, size: u64) -> Result<bool> {
         let copier = self.copier;
-        let has_company = copier.other_nodes.get().is_some_and(|others| {
-            others.has_other_roles() || copier.queue.workers.load(Ordering::Relaxed) > 1
-        });
+        let has_company = copier
+            .other_nodes
+            .get()
+            .is_some_and(|others| others.has_other_roles() || copier.queue.worker_count() > 1);
         let is_worth_it = has_company && size > CLAIMED_BYTES;
         Ok(is_worth_it && copier.metadata.has_format(FormatLevel::TWO).await?)
     }

@@ -230,6 +230,6 @@ impl RepositoryImporter {
         if !self.metadata.commit(transaction).await?.is_committed() {
             return Err(Error::Overtaken);
         }
-        self.queue.announce([repository.partition()].into()).await
+        Ok(self.queue.announce([repository.partition()].into()).await?)
     }
 }

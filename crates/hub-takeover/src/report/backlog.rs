@@ -9,7 +9,7 @@ use tessera_catalog::Catalog;
 use tessera_metadata::{Key, Metadata, Versioned};
 use tessera_migration::{Orders, Remaining};
 
-use crate::work::queue::Queue;
+use crate::work::queue::{Queue, awaits_strands};
 use crate::work::{Job, Task};
 use crate::{Result, Selection};
 
@@ -37,7 +37,7 @@ impl Backlog {
         if needs_listing && control.listings_done < control.listings_asked {
             return Ok(Remaining::Work);
         }
-        let is_moving = |job: &Job| is_work(job) && !job.is_blocked() && !job.awaits_strands();
+        let is_moving = |job: &Job| is_work(job) && !job.is_blocked() && !awaits_strands(job);
         Ok(if !self.any_job(selection, is_work).await? {
             if let Some(error) = self.unmatched(selection, |_| false).await?.pop() {
                 return Err(error);

@@ -155,7 +155,7 @@ impl Verifier {
             }
             let _unconditional = self.metadata.commit(transaction).await?;
         }
-        self.queue.announce([partition].into()).await
+        Ok(self.queue.announce([partition].into()).await?)
     }
 
     async fn await_read_backs(&self, ours: &Repository, round: &Round) -> Result<()> {

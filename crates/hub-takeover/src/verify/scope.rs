@@ -71,7 +71,7 @@ impl Verifier {
         let queueing =
             stream::iter(names).map(|name| self.queue.submit_once(Task::Verify { name, round }));
         queueing.buffered(QUEUED_AT_ONCE).boxed().try_collect::<()>().await?;
-        self.queue.announce(partitions).await
+        Ok(self.queue.announce(partitions).await?)
     }
 
     /// Fails each repository of a partition that came from the legacy hub and is not in its listing.

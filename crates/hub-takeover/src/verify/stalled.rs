@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use parking_lot::Mutex;
+use tessera_jobs::queue::MAX_PASSING_FAILURES;
 use tessera_metadata::Key;
 use tokio::time::Instant;
 
 use super::verdict::FINDINGS_SHOWN;
 use super::{THE_LISTING, Verifier};
 use crate::Finding;
-use crate::work::{Job, MAX_PASSING_FAILURES};
+use crate::work::Job;
 use crate::{Result, Selection};
 
 /// A look may read every queue.

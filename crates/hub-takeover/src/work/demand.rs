@@ -10,42 +10,26 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use quick_cache::sync::Cache;
-use serde::{Deserialize, Serialize};
 use tessera_catalog::{Catalog, RepositoryName};
 use tessera_chunking::Sha256;
+use tessera_jobs::queue::{Demand, Notice};
 use tessera_legacy::{Body, LegacyHub, Object};
 use tessera_metadata::{Metadata, Transaction};
 use tessera_migration::Orders;
 use tessera_runtime::Timestamp;
 use tokio::time::{Instant, sleep};
 
-use super::notices::Notice;
-use super::{Job, Lease, Task};
+use super::{HeldJob, Job, Task};
 use crate::Result;
 use crate::keys::partition_of;
 use crate::report::metrics::Metrics;
 use crate::work::queue::Queue;
 
-const LIFETIME: Duration = Duration::from_secs(3);
 /// A job's mark is renewed at most this often, however many gateways there are.
 const RENEWAL: Duration = Duration::from_secs(1);
 /// A gateway looks at a repository's jobs at most this often, however many pull from it.
 const LOOKING: Duration = Duration::from_millis(500);
 pub(super) const MAX_JOBS_MARKED: usize = 32;
-
-/// A pull that had to be relayed.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Demand {
-    file: Sha256,
-    at: Timestamp,
-}
-
-impl Demand {
-    /// The file, unless that was long ago.
-    pub(super) fn file(self) -> Option<Sha256> {
-        (self.at.age() < LIFETIME).then_some(self.file)
-    }
-}
 
 /// Notes which files users are pulling, so that their jobs go first.
 #[derive(Clone)]
@@ -98,7 +82,7 @@ impl DemandNotes {
                 Task::Enrol { .. } | Task::Verify { .. } | Task::ReadBack { .. } => false,
             };
             if can_hurry && job.demand.is_none_or(|demand| demand.at.age() >= RENEWAL) {
-                let job = Job { demand: Some(Demand { file, at: Timestamp::now() }), ..job };
+                let job = Job { demand: Some(Demand { part: file, at: Timestamp::now() }), ..job };
                 transaction.require(&key, Some(seen.version));
                 transaction.put(&key, &job);
                 marked.push(job);
@@ -115,7 +99,7 @@ impl DemandNotes {
 
     /// Keeps a lease abreast of its job's mark: closely at first, and later only when it is renewed.
     /// With no rate limit, the mark matters only between files, when the job is read anyway.
-    pub(super) async fn watch_demand(&self, lease: &Lease) -> ! {
+    pub(super) async fn watch_demand(&self, lease: &HeldJob) -> ! {
         let is_limited = self.orders.recent().await.is_ok_and(|it| it.bytes_per_second.is_some());
         let mut pause = LOOKING / 2;
         while is_limited && pause < RENEWAL * 3 {

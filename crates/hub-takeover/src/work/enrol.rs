@@ -10,7 +10,7 @@ use tessera_migration::is_legacy;
 use tessera_runtime::fault;
 
 use super::ramp::Ramp;
-use super::{Job, Lease, Next, Task};
+use super::{Ending, HeldJob, Job, Task};
 use crate::keys::partition_of;
 use crate::names::listing::others_than;
 use crate::{Error, MAX_ATTEMPTS, Migration, Result, Selection};
@@ -25,11 +25,11 @@ pub(crate) enum Purpose {
 impl Migration {
     pub(super) async fn enrol(
         &self,
-        lease: &Lease,
+        lease: &HeldJob,
         purpose: &Purpose,
         kind: Kind,
         cursor: Option<Cursor>,
-    ) -> Result<Next> {
+    ) -> Result<Ending> {
         // The orders that asked for this listing decide what it queues.
         self.orders.current().await?;
         let mut is_empty = false;
@@ -64,13 +64,13 @@ impl Migration {
                 }
             })
             .await?;
-        Ok(Next::Done)
+        Ok(Ending::Done)
     }
 
     /// Enrols each page as it comes, so that workers begin at once, and notes how far it has come.
     async fn enrol_pages(
         &self,
-        lease: &Lease,
+        lease: &HeldJob,
         purpose: &Purpose,
         mut kind: Kind,
         mut cursor: Option<Cursor>,

@@ -3,24 +3,21 @@
 //! Any number of nodes may run one, and any may vanish at any moment. Nothing that a job has
 //! stored is done again by whoever takes it next.
 //!
-//! `queue` holds the jobs, `notices` say where, and `search` picks one for which there is `room`.
+//! `queue` has the tasks, and the search of `tessera_jobs` picks one for which there is `room`.
 //! `demand` puts first what users are pulling. `pace` keeps to the operator's limits. Below them,
 //! `slowdown` makes requests to the legacy hub give way to users.
-//! `reach` makes a worker stand back while the legacy hub does not answer it.
+//! `connectivity` makes a worker stand back while the legacy hub does not answer it.
 
 mod connectivity;
 pub(crate) mod demand;
 mod enrol;
 mod expedite_switch;
-mod lease_contention;
-mod notices;
 mod overload;
 pub(crate) mod pace;
 pub(crate) mod queue;
 mod ramp;
 mod rate_debt;
 mod room;
-mod search;
 mod slowdown;
 mod strands;
 
@@ -29,42 +26,31 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tessera_jobs::Signal;
-use tessera_runtime::{ErrorKind, Timestamp, random, simulation};
+use tessera_jobs::queue::{Capacity, Ending, Search, Task as _};
+use tessera_runtime::{ErrorKind, random, simulation};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 pub(crate) use self::overload::OverloadLimit;
 pub(crate) use connectivity::Reach;
 pub(crate) use enrol::Purpose;
-pub(crate) use notices::SHORTEST_POLL;
-pub(crate) use queue::{Job, Lease, MAX_PASSING_FAILURES, Task};
+pub(crate) use queue::{HeldJob, Job, Task};
 pub(crate) use slowdown::RoundTrips;
 pub(crate) use tessera_migration::Haste;
 
 use crate::switch::SwitchOutcome;
 use crate::verify::MAX_FAILURES;
 use crate::{Error, Migration, Result};
-use notices::Notice;
-use queue::LONGEST_DELAY;
 use room::Room;
-use search::Search;
 use tessera_migration::record_limits::first_lines;
 
 /// How many repositories are queued side by side.
 pub(crate) const QUEUED_AT_ONCE: usize = 64;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(5);
-/// A failed job is put off for this long, doubled with each failure in a row.
-const FIRST_DELAY: Duration = Duration::from_millis(250);
 /// How many failures in a row make a passing fault worth an operator's attention.
 const FAILURES_WORTH_TELLING: u32 = 2;
 /// A repository's last strand wakes it. This is only in case, since a whole estate may be waiting.
 const STRAND_POLL: Duration = Duration::from_secs(300);
-
-/// What is to become of a job after a turn that did not fail.
-enum Next {
-    Done,
-    After(Duration),
-}
 
 impl Migration {
     /// Runs this node's worker until the future is dropped.
@@ -74,19 +60,20 @@ impl Migration {
 
     /// The same, for a worker that `signal` wakes when it is idle.
     pub async fn work_on(&self, signal: Signal) {
+        let has_begun = || async { Some(self.orders.recent().await.ok()?.started.is_some()) };
         tokio::select! {
             biased;
             _ = self.follow_slowdowns() => {}
             _ = self.dispatch(signal) => {}
             _ = self.queue.patrol() => {}
-            _ = self.queue.clear_unused_boards() => {}
+            _ = self.queue.clear_unused_boards(has_begun) => {}
             _ = self.settle_doubts() => {}
             _ = self.watch_link() => {}
         }
     }
 
     async fn dispatch(&self, mut signal: Signal) -> ! {
-        let mut search = Search::new(self);
+        let mut search = Search::new(&self.queue);
         let mut jobs = JoinSet::new();
         let mut tasks = BTreeMap::<tokio::task::Id, Task>::new();
         // Strands are long and use a core, so a worker adds one only when the others have had time to.
@@ -96,7 +83,8 @@ impl Migration {
             room.is_cut_off = self.reach.is_doubted();
             let running =
                 |account: &str| tasks.values().filter(|it| it.account() == account).count();
-            if let Some((key, seen)) = search.next(&room, running).await {
+            let is_working = async { self.orders.recent().await.is_ok_and(|it| it.is_working()) };
+            if let Some((key, seen)) = search.next(&room, running, is_working).await {
                 let (migration, task) = (self.clone(), seen.value.task.clone());
                 let job = jobs.spawn(async move {
                     if let Ok(Some(lease)) = migration.queue.take(key, seen).await {
@@ -131,37 +119,23 @@ impl Migration {
         }
     }
 
-    async fn run(&self, lease: Lease) {
+    async fn run(&self, lease: HeldJob) {
         // Only once, so that a hub which is merely very slow still gets its time.
         let may_hand_back = lease.job.task.decides_a_round() && lease.job.failures == 0;
         let outcome = tokio::select! {
             biased;
             outcome = Box::pin(self.perform(&lease)) => outcome,
             error = self.reach.found_silent(), if may_hand_back => Err(error),
-            () = self.renew(&lease) => return,
+            () = self.queue.keep_renewing(&lease) => return,
         };
-        let (failures, delay, problems) = match outcome {
-            Ok(Next::Done) => (0, None, Vec::new()),
-            Ok(Next::After(delay)) => (0, Some(delay), Vec::new()),
-            Err(Error::Paused | Error::LeaseLost) => (0, Some(Duration::ZERO), Vec::new()),
-            Err(error) => {
-                let (failures, delay, problems) = self.judge(&lease, error);
-                (failures, Some(delay), problems)
-            }
-        };
-        let due = delay.map(|delay| Timestamp::now() + delay);
-        let put_back = |job| {
-            Some(Job { due: due?, holder: None, failures, problems: problems.clone(), ..job })
-        };
-        if let Err(error) = self.queue.amend(&lease, put_back).await {
-            tracing::debug!(%error, "a job was left as it is");
-        } else if let Some(due) = due.filter(|_| delay < Some(self.settings.lease)) {
-            // Its queue's notice may have been put off until the end of the lease.
-            self.queue.post(&[Notice::at(due, lease.key.partition())]).await.ok();
-        }
+        let ending = outcome.unwrap_or_else(|error| match error {
+            Error::Paused | Error::LeaseLost => Ending::After(Duration::ZERO),
+            error => self.record_failure(&lease, error),
+        });
+        self.queue.release(&lease, ending).await;
     }
 
-    async fn perform(&self, lease: &Lease) -> Result<Next> {
+    async fn perform(&self, lease: &HeldJob) -> Result<Ending> {
         match &lease.job.task {
             Task::Enrol { purpose, kind, cursor } => {
                 self.enrol(lease, purpose, *kind, cursor.clone()).await
@@ -177,40 +151,28 @@ impl Migration {
                 .verifier
                 .verify_repository(name, *round, lease.job.failures)
                 .await
-                .map(|()| Next::Done),
+                .map(|()| Ending::Done),
             // The job that queued this one reads what it leaves, and reports what is wrong.
-            Task::ReadBack { .. } if lease.job.failures >= MAX_FAILURES => Ok(Next::Done),
+            Task::ReadBack { .. } if lease.job.failures >= MAX_FAILURES => Ok(Ending::Done),
             Task::ReadBack { repository, files, .. } => {
-                self.verifier.read_batch_back(*repository, files).await.map(|()| Next::Done)
+                self.verifier.read_batch_back(*repository, files).await.map(|()| Ending::Done)
             }
             Task::Repository(name) => {
                 if lease.job.turns == 1 {
                     self.queue.retry_strands(name).await?;
                 }
                 Ok(match self.switcher.advance(name).await? {
-                    SwitchOutcome::Finished => Next::Done,
-                    SwitchOutcome::Copying => Next::After(STRAND_POLL),
+                    SwitchOutcome::Finished => Ending::Done,
+                    SwitchOutcome::Copying => Ending::After(STRAND_POLL),
                 })
             }
         }
     }
 
-    /// Returns once the job is someone else's.
-    async fn renew(&self, lease: &Lease) {
-        loop {
-            sleep(self.settings.lease / 3).await;
-            let extend = |job| Some(Job { due: Timestamp::now() + self.settings.lease, ..job });
-            if let Err(Error::LeaseLost) = self.queue.amend(lease, extend).await {
-                return;
-            }
-        }
-    }
-
-    /// A failed job's count of failures, how long to put it off, and what to tell the operator.
-    fn judge(&self, lease: &Lease, error: Error) -> (u32, Duration, Vec<String>) {
+    /// Logs and counts a job's failure, and chooses what to tell the operator.
+    fn record_failure(&self, lease: &HeldJob, error: Error) -> Ending {
         let passing = error.is_overtaken() || error.kind() == ErrorKind::Retry;
-        let most = if passing { MAX_PASSING_FAILURES } else { u32::MAX };
-        let failures = lease.job.failures.saturating_add(1).min(most);
+        let failures = lease.failures_after_another(passing);
         if !error.is_overtaken() {
             let repository = lease.job.task.name().map(ToString::to_string);
             tracing::warn!(%error, repository, failures, "a migration job failed, and will be retried");
@@ -219,7 +181,6 @@ impl Migration {
         if error.is_unanswered() {
             self.reach.doubt();
         }
-        let delay = (FIRST_DELAY * (1 << (failures - 1).min(16))).min(LONGEST_DELAY);
         let problems = match error {
             Error::BadFiles(named) => named,
             Error::Blocked(obstacles) => obstacles.iter().map(ToString::to_string).collect(),
@@ -229,8 +190,7 @@ impl Migration {
             _ if passing && failures < FAILURES_WORTH_TELLING => Vec::new(),
             error => vec![error.to_string()],
         };
-        // The random part keeps two workers who broke each other's seals from meeting again.
-        (failures, delay.mul_f64(0.5 + random::<f64>() / 2.0), first_lines(&problems))
+        Ending::Failed { failures, problems: first_lines(&problems) }
     }
 }
 

@@ -5,6 +5,7 @@
 //! own, so that nothing is left uncopied while history is read, and no switch waits for a long copy.
 
 use tessera_catalog::RepositoryName;
+use tessera_jobs::queue::Capacity;
 use tessera_store::RepositoryId;
 use tokio::time::Instant;
 
@@ -51,8 +52,10 @@ impl Room {
             is_cut_off: false,
         }
     }
+}
 
-    pub(super) fn fits(&self, job: &Job) -> bool {
+impl Capacity<Task> for Room {
+    fn fits(&self, job: &Job) -> bool {
         let of_same_repository =
             self.reading_back.iter().filter(|it| job.task.reads_back() == Some(**it));
         if of_same_repository.count() >= READ_BACKS_PER_REPOSITORY
@@ -72,9 +75,9 @@ impl Room {
         }
     }
 
-    /// Whether a search should stop at this job. The jobs in hand may be waiting for read-backs, so
+    /// The jobs in hand may be waiting for read-backs, so
     /// those must be found behind any number of others that have no place.
-    pub(super) fn is_worth_keeping(&self, job: &Job) -> bool {
+    fn is_worth_keeping(&self, job: &Job) -> bool {
         let is_only_for_strands = self.others >= self.places && self.strands < self.places;
         match self.is_cut_off {
             true => job.task.reads_back().is_some() || self.fits(job),
@@ -82,12 +85,11 @@ impl Room {
         }
     }
 
-    /// Whether there is a place for any job.
-    pub(super) fn is_ample(&self) -> bool {
+    fn is_ample(&self) -> bool {
         self.strands.max(self.others) < self.places && !self.is_cut_off
     }
 
-    pub(super) fn is_only_for_demand(&self) -> bool {
+    fn is_only_for_demand(&self) -> bool {
         self.strands.min(self.others) >= self.places
     }
 }

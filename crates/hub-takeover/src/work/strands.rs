@@ -8,7 +8,7 @@ use tessera_metadata::Transaction;
 use tessera_store::{RepositoryId, Retired};
 use tokio::time::Instant;
 
-use super::{Haste, Lease, Next, Task};
+use super::{Ending, Haste, HeldJob, Task};
 use crate::import::{Course, IfRooted, Strand, StrandId, Wanted};
 use crate::{Error, Migration, Result};
 
@@ -22,17 +22,17 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 impl Migration {
     pub(super) async fn copy_strand(
         &self,
-        lease: &Lease,
+        lease: &HeldJob,
         name: &RepositoryName,
         repository: RepositoryId,
         id: StrandId,
-    ) -> Result<Next> {
+    ) -> Result<Ending> {
         let key = Strand::key(repository, id);
         let strand = self.metadata.get(&key).await?;
         let is_alive = self.catalog.find(repository).await?.is_some();
         if let Some(strand) = strand.filter(|_| is_alive) {
             match self.copy_for_a_while(lease, name, repository, strand.value).await {
-                Ok(Next::Done) => {}
+                Ok(Ending::Done) => {}
                 Err(error) if error.is_overtaken() => {
                     // If the legacy repository has gone, this sets ours aside, and so ends the job.
                     self.names.reconcile(name).await?;
@@ -43,7 +43,7 @@ impl Migration {
         }
         // A repository that is set aside needs its strands again if it returns.
         if !is_alive && self.metadata.get(&repository.key::<Retired>()).await?.is_none() {
-            return Ok(Next::Done);
+            return Ok(Ending::Done);
         }
         let mut transaction = Transaction::new(key.partition());
         transaction.delete(&key);
@@ -51,16 +51,16 @@ impl Migration {
         if is_alive && !self.importer.has_strands(repository).await? {
             self.queue.look_again(name).await?;
         }
-        Ok(Next::Done)
+        Ok(Ending::Done)
     }
 
     async fn copy_for_a_while(
         &self,
-        lease: &Lease,
+        lease: &HeldJob,
         name: &RepositoryName,
         repository: RepositoryId,
         strand: Strand,
-    ) -> Result<Next> {
+    ) -> Result<Ending> {
         let began = Instant::now();
         let lacking = self.importer.lacking(repository, strand.files.clone()).await?;
         let (small, rest) = lacking.into_iter().partition(Wanted::is_small);
@@ -85,13 +85,13 @@ impl Migration {
                         .await?;
                 }
                 self.metrics.divided_strands.inc();
-                return Ok(Next::Done);
+                return Ok(Ending::Done);
             }
             let preferred = lease.demand().or(course.middle().filter(|_| should_divide));
             let Some(file) = course.next(preferred) else { break };
             // A turn that has met a bad file goes on, or it would meet only that one every time.
             if began.elapsed() > QUANTUM && bad.is_empty() {
-                return Ok(Next::After(Duration::ZERO));
+                return Ok(Ending::After(Duration::ZERO));
             }
             // A pull may last far longer than its mark, so haste lasts to the end of the file.
             let is_urgent = AtomicBool::new(false);
@@ -116,6 +116,6 @@ impl Migration {
                 })
                 .await?;
         }
-        if bad.is_empty() { Ok(Next::Done) } else { Err(Error::BadFiles(bad)) }
+        if bad.is_empty() { Ok(Ending::Done) } else { Err(Error::BadFiles(bad)) }
     }
 }

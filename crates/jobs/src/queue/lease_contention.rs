@@ -11,27 +11,27 @@ use tessera_metadata::Key;
 use tessera_runtime::Timestamp;
 use tokio::time::Instant;
 
-use super::Job;
+use super::{Job, Task};
 
 /// Until a job has been taken this often, its date is trusted.
 const UNCONTESTED_TURNS: u32 = 3;
 /// What was seen is forgotten after this many leases.
 const LEASES_REMEMBERED: u32 = 10;
 
-pub(super) struct Contested {
+pub(super) struct Contested<T: Task> {
     lease: Duration,
     /// The end of each such job's lease, and when that was first seen. The job's version would not do,
     /// since gateways change it every second while users pull from its repository.
-    watched: BTreeMap<Key<Job>, (Timestamp, Instant)>,
+    watched: BTreeMap<Key<Job<T>>, (Timestamp, Instant)>,
 }
 
-impl Contested {
+impl<T: Task> Contested<T> {
     pub(super) fn new(lease: Duration) -> Self {
         Self { lease, watched: BTreeMap::new() }
     }
 
     /// Whether a job that is due by its date may be taken.
-    pub(super) fn may_take(&mut self, key: &Key<Job>, job: &Job) -> bool {
+    pub(super) fn may_take(&mut self, key: &Key<Job<T>>, job: &Job<T>) -> bool {
         if job.holder.is_none() || job.turns < UNCONTESTED_TURNS {
             return true;
         }

@@ -16,52 +16,49 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::RepositoryName;
 use tessera_metadata::{
-    FormatLevel, Key, MAX_OPERATIONS, Partition, Record, Transaction, Versioned,
+    FormatLevel, Key, MAX_OPERATIONS, Partition, Record, Result, Transaction, Versioned,
 };
-use tessera_migration::HOME;
 use tessera_runtime::{Timestamp, random};
 use tokio::time::sleep;
 
-use super::Job;
-use crate::Result;
-use crate::work::queue::Queue;
+use super::{Job, Queue, Task};
 
+const FIRST_BOARD: Partition = Partition(0);
 const WORKERS_PER_BOARD: u32 = 12;
 const MOST_BOARDS: u16 = 128;
 const CLEARING_INTERVAL: Duration = Duration::from_secs(5);
-/// All workers together read whether the legacy hub is slow about this often, and each at least once a second.
-const SLOWDOWN_SPACING: Duration = Duration::from_millis(4);
-const LONGEST_WINDOW_ROUND: Duration = Duration::from_secs(1);
 /// All workers together look at one board at most this often.
 const POLL_SPACING: Duration = Duration::from_millis(20);
-pub(crate) const SHORTEST_POLL: Duration = Duration::from_millis(250);
+/// No worker polls more often.
+pub const SHORTEST_POLL: Duration = Duration::from_millis(250);
 const POLLS_PER_PATROL: u32 = 8;
 pub(super) const PAGE_NOTICES: usize = 16;
+/// Before any real time, and after any demand.
+pub(super) const AT_ONCE: Timestamp = Timestamp(1);
 
 /// Says that a queue has a job. Notices sort by when it is due.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Notice {
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub struct Notice<T: Task> {
     pub(super) due: Timestamp,
     pub(super) partition: u16,
-    /// The repository that users are waiting for, if that is why it was posted.
-    pub(super) in_demand: Option<RepositoryName>,
+    /// What users are waiting for, if that is why it was posted.
+    pub(super) in_demand: Option<T::Subject>,
 }
 
-impl Record for Notice {
-    const TABLE: &'static str = "migration-notice";
+impl<T: Task> Record for Notice<T> {
+    const TABLE: &'static str = T::NOTICE_TABLE;
 }
 
-impl Notice {
-    /// Before any real time, and after any demand.
-    pub(super) const AT_ONCE: Timestamp = Timestamp(1);
-
-    pub(super) fn at(due: Timestamp, partition: Partition) -> Self {
+impl<T: Task> Notice<T> {
+    /// A job of this partition is due then.
+    pub fn at(due: Timestamp, partition: Partition) -> Self {
         Self { due, partition: partition.0, in_demand: None }
     }
 
-    pub(super) fn of_demand(partition: Partition, name: RepositoryName) -> Self {
+    /// Users are waiting for the jobs of this subject.
+    pub fn of_demand(partition: Partition, name: T::Subject) -> Self {
         Self { due: Timestamp(0), partition: partition.0, in_demand: Some(name) }
     }
 
@@ -75,22 +72,20 @@ impl Notice {
     }
 }
 
-impl Queue {
+impl<T: Task> Queue<T> {
     /// Tells this node how many workers there are, itself included, so that it can do its share of
     /// the polling and leave others their share of the work.
-    pub(crate) fn set_workers(&self, count: usize) {
+    pub fn share_with(&self, count: usize) {
         self.workers.store(count.max(1) as u32, Ordering::Relaxed);
-        let news_of_the_hub = SLOWDOWN_SPACING * self.worker_count();
-        self.window.share_with(count, news_of_the_hub.clamp(SHORTEST_POLL, LONGEST_WINDOW_ROUND));
-        self.orders.refresh_every(self.slow_poll());
     }
 
-    pub(crate) fn worker_count(&self) -> u32 {
+    /// How many there are.
+    pub fn worker_count(&self) -> u32 {
         self.workers.load(Ordering::Relaxed)
     }
 
     /// How many boards this many workers need.
-    pub(super) fn wanted_boards(&self) -> u16 {
+    pub fn wanted_boards(&self) -> u16 {
         let wanted = self.worker_count().div_ceil(WORKERS_PER_BOARD).next_power_of_two();
         wanted.min(self.most_boards().into()) as u16
     }
@@ -110,7 +105,7 @@ impl Queue {
     }
 
     /// How long it takes for each board to have been read once for each of its workers.
-    pub(super) fn round(&self) -> Duration {
+    pub fn round(&self) -> Duration {
         POLL_SPACING * self.workers_per_board()
     }
 
@@ -120,22 +115,28 @@ impl Queue {
     }
 
     /// How often a worker that wants a job looks for one.
-    pub(crate) fn poll_interval(&self) -> Duration {
+    pub fn poll_interval(&self) -> Duration {
         self.round().max(SHORTEST_POLL)
     }
 
     /// How often each does what all of them together should do only a few dozen times a second.
-    pub(super) fn slow_poll(&self) -> Duration {
+    pub fn slow_poll(&self) -> Duration {
         (POLL_SPACING * self.worker_count()).max(SHORTEST_POLL)
     }
 
     /// Says that jobs have just been queued in these partitions.
-    pub(crate) async fn announce(&self, partitions: BTreeSet<Partition>) -> Result<()> {
-        let notices = partitions.into_iter().map(|each| Notice::at(Notice::AT_ONCE, each));
+    pub async fn announce(&self, partitions: BTreeSet<Partition>) -> Result<()> {
+        let notices = partitions.into_iter().map(|each| Notice::at(AT_ONCE, each));
         self.post(&notices.collect::<Vec<_>>()).await
     }
 
-    pub(super) async fn post(&self, notices: &[Notice]) -> Result<()> {
+    /// The same within a transaction of the first partition, for the jobs that it queues.
+    pub fn announce_in(&self, transaction: &mut Transaction) {
+        Notice::<T>::at(AT_ONCE, FIRST_BOARD).post_in(transaction);
+    }
+
+    /// Puts notices on their boards.
+    pub async fn post(&self, notices: &[Notice<T>]) -> Result<()> {
         let (boards, mut by_board) = (self.boards().await?, BTreeMap::<_, Vec<_>>::new());
         for notice in notices {
             by_board.entry(notice.partition % boards).or_default().push(notice);
@@ -151,12 +152,13 @@ impl Queue {
         // One group that is down must not keep the notices from the other boards.
         let outcomes = join_all(commits).await;
         self.news.notify_one();
-        Ok(outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))?)
+        outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))
     }
 
     /// The partitions of the first few notices on the first board.
-    pub(crate) async fn noticed_partitions(&self) -> Result<BTreeSet<Partition>> {
-        let page = self.metadata.scan(&Key::<Notice>::new(HOME), None, PAGE_NOTICES).await?;
+    pub async fn noticed_partitions(&self) -> Result<BTreeSet<Partition>> {
+        let page =
+            self.metadata.scan(&Key::<Notice<T>>::new(FIRST_BOARD), None, PAGE_NOTICES).await?;
         Ok(page.into_iter().map(|(_, notice)| Partition(notice.value.partition)).collect())
     }
 
@@ -164,7 +166,7 @@ impl Queue {
     pub(super) async fn refile(
         &self,
         board: Partition,
-        seen: &Versioned<Notice>,
+        seen: &Versioned<Notice<T>>,
         due: Option<Timestamp>,
     ) -> bool {
         let (key, mut transaction) = (seen.value.key(board), Transaction::new(board));
@@ -177,13 +179,13 @@ impl Queue {
     }
 
     /// Visits each queue in turn, slowly, and announces any that has a job.
-    pub(super) async fn patrol(&self) -> ! {
+    pub async fn patrol(&self) -> ! {
         let count = self.metadata.partitions().len() as u16;
         let mut partition = Partition(random::<u16>() % count);
         loop {
             sleep(self.slow_poll() * POLLS_PER_PATROL).await;
             partition.0 = (partition.0 + 1) % count;
-            let first = self.metadata.glance().scan(&Key::<Job>::new(partition), None, 1).await;
+            let first = self.metadata.glance().scan(&Key::<Job<T>>::new(partition), None, 1).await;
             if first.is_ok_and(|first| !first.is_empty()) {
                 self.announce([partition].into()).await.ok();
             }
@@ -192,23 +194,30 @@ impl Queue {
 
     /// Moves the notices from boards that have gone out of use, because there are fewer workers than
     /// there were. That may have happened before this one started.
-    pub(super) async fn clear_unused_boards(&self) -> ! {
+    ///
+    /// `has_begun` says whether workers have ever been told to work, if that can be found out.
+    pub async fn clear_unused_boards<F: Future<Output = Option<bool>>>(
+        &self,
+        has_begun: impl Fn() -> F,
+    ) -> ! {
         let mut perhaps_used = self.most_boards();
         loop {
             sleep(CLEARING_INTERVAL).await;
             let used = self.wanted_boards();
-            if used >= perhaps_used || self.clear_boards(used..perhaps_used).await.is_ok() {
+            let is_clear = used >= perhaps_used
+                || match has_begun().await {
+                    Some(true) => self.clear_boards(used..perhaps_used).await.is_ok(),
+                    known => known.is_some(),
+                };
+            if is_clear {
                 perhaps_used = used;
             }
         }
     }
 
     async fn clear_boards(&self, boards: Range<u16>) -> Result<()> {
-        if self.orders.recent().await?.started.is_none() {
-            return Ok(());
-        }
         let clear = async |board| {
-            let all = Key::<Notice>::new(Partition(board));
+            let all = Key::<Notice<T>>::new(Partition(board));
             let found: Vec<_> =
                 self.metadata.scan_all(all).map_ok(|(_, it)| it).try_collect().await?;
             if !found.is_empty() {

@@ -3,7 +3,7 @@
 //! A survey takes a few notices from one board, in rotation, and reads one page of each one's queue.
 //! It keeps a few jobs of every account that it meets and leaps over the rest, so an account with
 //! one job is found as soon as one with a million. Of what it kept, a job in demand goes first, and
-//! then the account with the fewest jobs running here, and then the longest strand.
+//! then the account with the fewest jobs running here, and then the longest job.
 //!
 //! The more workers there are, the fewer notices each follows. If all followed a whole page, they
 //! would race for the same jobs and to move the same notices, and keep the metadata store busy.
@@ -13,16 +13,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tessera_catalog::RepositoryName;
-use tessera_metadata::{Key, Partition, Version, Versioned};
+use tessera_metadata::{Key, Partition, Result, Version, Versioned};
 use tessera_runtime::{Timestamp, random};
 use tokio::time::Instant;
 
-use super::Job;
 use super::lease_contention::Contested;
-use super::notices::{Notice, PAGE_NOTICES};
-use super::room::Room;
-use crate::{Migration, Result};
+use super::notices::{AT_ONCE, Notice, PAGE_NOTICES};
+use super::{Job, Queue, Task};
 
 const PAGE_JOBS: usize = 64;
 /// How many of one account's jobs are kept from one page.
@@ -33,44 +30,58 @@ const SURVEY_LIFETIME: Duration = Duration::from_secs(1);
 const IDLE_AFTER: Duration = Duration::from_secs(5);
 const IDLE_POLL: Duration = Duration::from_secs(2);
 
-type Found = (Key<Job>, Versioned<Job>);
-/// A partition's jobs, or those of one repository in it.
-type Queue = (Partition, Option<RepositoryName>);
+type Found<T> = (Key<Job<T>>, Versioned<Job<T>>);
+/// A partition's jobs, or those of one subject in it.
+type Scope<T> = (Partition, Option<<T as Task>::Subject>);
 
-pub(super) struct Search<'a> {
-    migration: &'a Migration,
+/// What a worker could take on now.
+pub trait Capacity<T: Task> {
+    /// Whether it has a place for this job.
+    fn fits(&self, job: &Job<T>) -> bool;
+    /// Whether a search should stop at this job, and not look behind it for others of its account.
+    fn is_worth_keeping(&self, job: &Job<T>) -> bool;
+    /// Whether it has a place for any job.
+    fn is_ample(&self) -> bool;
+    /// Whether it has a place only for jobs that users are waiting for.
+    fn is_only_for_demand(&self) -> bool;
+}
+
+/// One worker's search.
+pub struct Search<'a, T: Task> {
+    handle: &'a Queue<T>,
     /// The notice after which the next page starts, when more are due than fit in one.
-    notice_cursor: Option<Notice>,
+    notice_cursor: Option<Notice<T>>,
     /// Counts on from a random number, and so gives the next board to read.
     turn: u16,
     /// For each queue that is longer than a page, the key after which its next page starts.
-    cursors: BTreeMap<Queue, Key<Job>>,
-    candidates: Vec<Found>,
+    cursors: BTreeMap<Scope<T>, Key<Job<T>>>,
+    candidates: Vec<Found<T>>,
     /// The jobs that were lately handed out, as they were then. Taking one needs a commit, and a
     /// survey that comes before that has landed still finds the job due.
-    handed_out: Vec<(Key<Job>, Version, Instant)>,
-    contested: Contested,
+    handed_out: Vec<(Key<Job<T>>, Version, Instant)>,
+    contested: Contested<T>,
     surveyed_at: Instant,
     /// When there was last a sign of work.
     expected_at: Instant,
     /// Whether the last survey cleared notices away, behind which there may be others.
-    pub(super) is_making_way: bool,
+    pub is_making_way: bool,
     /// Whether the last board had less than a page of notices that were due.
     has_few_notices: bool,
 }
 
-impl<'a> Search<'a> {
-    pub(super) fn new(migration: &'a Migration) -> Self {
+impl<'a, T: Task> Search<'a, T> {
+    /// One that has yet to look.
+    pub fn new(handle: &'a Queue<T>) -> Self {
         // Nodes start in different places, so that they seldom reach for the same job.
-        let start = Partition(random::<u16>() % migration.metadata.partitions().len() as u16);
+        let start = Partition(random::<u16>() % handle.metadata.partitions().len() as u16);
         Self {
-            migration,
-            notice_cursor: Some(Notice::at(Notice::AT_ONCE, start)),
+            handle,
+            notice_cursor: Some(Notice::at(AT_ONCE, start)),
             turn: start.0,
             cursors: BTreeMap::new(),
             candidates: Vec::new(),
             handed_out: Vec::new(),
-            contested: Contested::new(migration.settings.lease),
+            contested: Contested::new(handle.lease),
             surveyed_at: Instant::now(),
             expected_at: Instant::now(),
             is_making_way: false,
@@ -79,12 +90,15 @@ impl<'a> Search<'a> {
     }
 
     /// A job that was due a moment ago. `None` means only that this survey met none.
-    pub(super) async fn next(
+    ///
+    /// `running` counts an account's jobs on this worker, and `is_working` is false during a pause.
+    pub async fn next(
         &mut self,
-        room: &Room,
+        room: &impl Capacity<T>,
         running: impl Fn(&str) -> usize,
-    ) -> Option<Found> {
-        let fits = |job: &Job| room.fits(job);
+        is_working: impl Future<Output = bool>,
+    ) -> Option<Found<T>> {
+        let fits = |job: &Job<T>| room.fits(job);
         let age = self.surveyed_at.elapsed();
         // A worker that would turn some jobs down looks no more often than an idle one.
         let is_spent = match room.is_ample() {
@@ -93,7 +107,7 @@ impl<'a> Search<'a> {
         };
         self.is_making_way = false;
         if is_spent || age > SURVEY_LIFETIME.max(self.interval(room)) {
-            if let Err(error) = self.survey(room).await {
+            if let Err(error) = self.survey(room, is_working).await {
                 tracing::debug!(%error, "cannot read the board");
             }
             self.surveyed_at = Instant::now();
@@ -111,14 +125,14 @@ impl<'a> Search<'a> {
     }
 
     /// How long to wait before looking again.
-    pub(super) fn pause(&self, room: &Room) -> Duration {
+    pub fn pause(&self, room: &impl Capacity<T>) -> Duration {
         let is_idle = self.expected_at.elapsed() >= IDLE_AFTER;
         self.interval(room).max(if is_idle { IDLE_POLL } else { Duration::ZERO })
     }
 
     /// A full worker looks only for jobs in demand, which any other can take too.
-    fn interval(&self, room: &Room) -> Duration {
-        let queue = &self.migration.queue;
+    fn interval(&self, room: &impl Capacity<T>) -> Duration {
+        let queue = self.handle;
         if room.is_only_for_demand() {
             queue.slow_poll().min(IDLE_POLL)
         } else {
@@ -126,36 +140,40 @@ impl<'a> Search<'a> {
         }
     }
 
-    pub(super) fn expect_work(&mut self) {
+    /// Makes it look often again, since there has been a sign of work.
+    pub fn expect_work(&mut self) {
         self.expected_at = Instant::now();
     }
 
     /// Whether there seem to be more workers than jobs.
-    pub(super) fn is_work_scarce(&self) -> bool {
+    pub fn is_work_scarce(&self) -> bool {
         self.has_few_notices && self.candidates.is_empty()
     }
 
-    async fn survey(&mut self, room: &Room) -> Result<()> {
+    async fn survey(
+        &mut self,
+        room: &impl Capacity<T>,
+        is_working: impl Future<Output = bool>,
+    ) -> Result<()> {
         self.candidates.clear();
         self.handed_out.retain(|(.., at)| at.elapsed() < SURVEY_LIFETIME);
-        let migration = self.migration;
+        let handle = self.handle;
         self.turn = self.turn.wrapping_add(1);
-        let board = Partition(self.turn % migration.queue.boards().await?);
+        let board = Partition(self.turn % handle.boards().await?);
         let notices = self.next_notices(board, room).await?;
-        if notices.is_empty() || !migration.orders.recent().await?.is_working() {
+        if notices.is_empty() || !is_working.await {
             return Ok(());
         }
         self.expect_work();
-        let mut queues = BTreeMap::<Queue, Vec<_>>::new();
+        let mut queues = BTreeMap::<Scope<T>, Vec<_>>::new();
         for notice in notices {
             let queue = (Partition(notice.value.partition), notice.value.in_demand.clone());
             queues.entry(queue).or_default().push(notice);
         }
         let cursors = &self.cursors;
         let pages = join_all(queues.keys().map(|queue| async move {
-            let prefix =
-                queue.1.as_ref().map_or(Key::new(queue.0), |it| migration.queue.jobs_of(it));
-            migration.metadata.scan(&prefix, cursors.get(queue), PAGE_JOBS).await
+            let prefix = queue.1.as_ref().map_or(Key::new(queue.0), |it| T::jobs_of(queue.0, it));
+            handle.metadata.scan(&prefix, cursors.get(queue), PAGE_JOBS).await
         }))
         .await;
 
@@ -171,9 +189,9 @@ impl<'a> Search<'a> {
                 }
                 Some(_) => None,
                 None if is_whole => {
-                    jobs.map(|job| if job.is_due() { Notice::AT_ONCE } else { job.due }).min()
+                    jobs.map(|job| if job.is_due() { AT_ONCE } else { job.due }).min()
                 }
-                None => Some(Notice::AT_ONCE),
+                None => Some(AT_ONCE),
             };
             moves.extend(
                 notices.into_iter().filter(|it| Some(it.value.due) != due).map(|it| (it, due)),
@@ -183,8 +201,7 @@ impl<'a> Search<'a> {
             }
         }
         let moved =
-            join_all(moves.iter().map(|(notice, due)| migration.queue.refile(board, notice, *due)))
-                .await;
+            join_all(moves.iter().map(|(notice, due)| handle.refile(board, notice, *due))).await;
         self.is_making_way = moved.contains(&true);
         Ok(())
     }
@@ -193,9 +210,9 @@ impl<'a> Search<'a> {
     async fn next_notices(
         &mut self,
         board: Partition,
-        room: &Room,
-    ) -> Result<Vec<Versioned<Notice>>> {
-        let is_of_demand = |notice: &Versioned<Notice>| notice.value.in_demand.is_some();
+        room: &impl Capacity<T>,
+    ) -> Result<Vec<Versioned<Notice<T>>>> {
+        let is_of_demand = |notice: &Versioned<Notice<T>>| notice.value.in_demand.is_some();
         let mut notices = self.due_notices(board, None).await?;
         self.has_few_notices = notices.len() < PAGE_NOTICES;
         if room.is_only_for_demand() {
@@ -212,23 +229,23 @@ impl<'a> Search<'a> {
             self.notice_cursor = notices.last().map(|last| last.value.clone());
         }
         notices.sort_by_cached_key(|notice| (!is_of_demand(notice), random::<u32>()));
-        notices.truncate(self.migration.queue.notices_to_follow());
+        notices.truncate(self.handle.notices_to_follow());
         Ok(notices)
     }
 
     async fn due_notices(
         &self,
         board: Partition,
-        after: Option<&Key<Notice>>,
-    ) -> Result<Vec<Versioned<Notice>>> {
+        after: Option<&Key<Notice<T>>>,
+    ) -> Result<Vec<Versioned<Notice<T>>>> {
         let page =
-            self.migration.metadata.glance().scan(&Key::new(board), after, PAGE_NOTICES).await?;
+            self.handle.metadata.glance().scan(&Key::new(board), after, PAGE_NOTICES).await?;
         let now = Timestamp::now();
         Ok(page.into_iter().map(|(_, notice)| notice).filter(|it| it.value.due <= now).collect())
     }
 
     /// Returns where the next page should start.
-    fn keep_from(&mut self, page: Vec<Found>, room: &Room) -> Option<Key<Job>> {
+    fn keep_from(&mut self, page: Vec<Found<T>>, room: &impl Capacity<T>) -> Option<Key<Job<T>>> {
         let mut cursor = None;
         for jobs in page.chunk_by(|(_, left), (_, right)| {
             left.value.task.account() == right.value.task.account()
