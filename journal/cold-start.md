@@ -89,7 +89,7 @@ is no use to anyone, and a long one has seconds to spare. What is due is its end
 We also expected the kernel's read-ahead, 8 MiB here, to be waste that jumps our queue. Turning it off saved a
 twentieth of the bytes read and made the requests smaller. It won some runs and lost the worst ones, so it stays.
 
-Giving strands places of their own (`migration/src/work/room.rs`) had copying begin within half a second. That made
+Giving strands places of their own (`hub-takeover/src/work/slots.rs`) had copying begin within half a second. That made
 pulls *later* at first, because packs were now written in the very seconds when the disk was full. Hence
 `objects/src/disk.rs`. In those trials a write gave way for up to 100 ms; it is now 30, so that pushes go on under
 any amount of reading.

@@ -9,7 +9,7 @@
 its next look. A worker that had lost its lease could not strike the job off, so no job that outlasted one look ever ended.
 
 **Fix.** Once a job has been taken three times, a worker takes it from a holder only after it has itself seen the same end of the lease for
-half a lease, by its own monotonic clock (`migration/src/work/lease_contention.rs`). Leases still only spare work.
+half a lease, by its own monotonic clock (`jobs/src/queue/lease_contention.rs`). Leases still only spare work.
 
 **Test.** `workers_whose_clocks_are_hours_apart_let_each_other_finish`.
 

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessera_jobs::{Dated, Lease};
+use tessera_jobs::{Lease, Timestamped};
 use tessera_metadata::{Key, Partition, Record};
 use tessera_runtime::{Throttle, Timestamp};
 
@@ -19,7 +19,7 @@ impl Record for Turn {
     const TABLE: &'static str = "collection-turn";
 }
 
-impl Dated for Turn {
+impl Timestamped for Turn {
     fn now() -> Self {
         Self(Timestamp::now())
     }

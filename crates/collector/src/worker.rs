@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessera_jobs::{Duty, Pace, Signal};
+use tessera_jobs::{Pace, RecurringJob, Signal};
 use tessera_runtime::Throttle;
 use tokio::time::sleep;
 
@@ -45,11 +45,11 @@ impl Collector {
             report.iter().for_each(|report| tracing::info!(?report, "a collection has ended"));
             Ok::<_, Error>(report.is_some())
         };
-        let duty = self.duty(Job::Collection);
+        let job = self.recurring(Job::Collection);
         tokio::join!(
-            duty.obey(signal.clone(), || rhythm.bytes_per_second, throttle),
-            duty.repeat(rhythm.interval, collect),
-            duty.repeat_on(signal, || self.help(throttle)),
+            job.obey(signal.clone(), || rhythm.bytes_per_second, throttle),
+            job.repeat(rhythm.interval, collect),
+            job.repeat_on(signal, || self.help(throttle)),
         );
     }
 
@@ -63,10 +63,10 @@ impl Collector {
     ) {
         let rate = || bytes_per_second.unwrap_or(self.scrub_load.bytes_per_second(interval));
         let throttle = &Throttle::new(Some(rate()));
-        let duty = self.duty(Job::Scrub);
+        let job = self.recurring(Job::Scrub);
         tokio::join!(
-            duty.obey(signal, rate, throttle),
-            duty.repeat(interval, || self.scrub_if_due(interval, throttle)),
+            job.obey(signal, rate, throttle),
+            job.repeat(interval, || self.scrub_if_due(interval, throttle)),
         );
     }
 
@@ -77,22 +77,22 @@ impl Collector {
 
     /// The operator's last word on a job.
     pub async fn pace(&self, job: Job) -> Result<Pace> {
-        Ok(self.duty(job).pace().await?)
+        Ok(self.recurring(job).pace().await?)
     }
 
     /// Changes a job's pace on every worker within seconds, in the middle of a round too. A pause
     /// stops a collection's sweeps and deletions at once, but for those that are on their way.
     pub async fn set_pace(&self, job: Job, change: impl Fn(&mut Pace)) -> Result<Pace> {
-        Ok(self.duty(job).set_pace(change).await?)
+        Ok(self.recurring(job).set_pace(change).await?)
     }
 
-    /// A job as a duty, whose pace other work may follow too.
-    pub fn duty(&self, job: Job) -> Duty<'_> {
+    /// A job's handle, whose pace other work may follow too.
+    pub fn recurring(&self, job: Job) -> RecurringJob<'_> {
         let (name, number) = match job {
             Job::Collection => ("collection", 0),
             Job::Scrub => ("scrub", 1),
         };
-        Duty { metadata: self.store.metadata(), name, number }
+        RecurringJob { metadata: self.store.metadata(), name, number }
     }
 }
 

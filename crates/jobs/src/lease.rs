@@ -74,14 +74,14 @@ impl<'a, R: Record> Lease<'a, R> {
 }
 
 /// A record that only says when it was written.
-pub trait Dated: Record {
+pub trait Timestamped: Record {
     /// One of this moment.
     fn now() -> Self;
     /// Its moment.
     fn date(&self) -> Timestamp;
 }
 
-impl<'a, R: Dated> Lease<'a, R> {
+impl<'a, R: Timestamped> Lease<'a, R> {
     /// Takes the next turn at some work, if nobody has written its record within `interval`.
     pub async fn take_if_due(
         metadata: &'a Metadata,

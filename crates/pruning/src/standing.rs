@@ -10,7 +10,7 @@ use tessera_accounts::Caller;
 use tessera_catalog::{RepositoryName, Retention, StandingRule};
 use tessera_collector::Job;
 use tessera_hub::{Error as HubError, Occasion, hold};
-use tessera_jobs::{Dated, Duty, Lease, Signal};
+use tessera_jobs::{Lease, RecurringJob, Signal, Timestamped};
 use tessera_metadata::{Key, Metadata, Partition, Record, Transaction};
 use tessera_runtime::Timestamp;
 use tessera_store::RepositoryId;
@@ -38,7 +38,7 @@ impl Record for Round {
     const REPEATABLE: bool = true;
 }
 
-impl Dated for Round {
+impl Timestamped for Round {
     fn now() -> Self {
         Self(Timestamp::now())
     }
@@ -75,8 +75,8 @@ impl Pruner {
             }
         }
         // An operator who pauses collection wants nothing to go.
-        let duty = Duty { name: "pruning", ..self.collector.duty(Job::Collection) };
-        duty.repeat(interval, || self.apply_rules_if_due(interval)).await;
+        let job = RecurringJob { name: "pruning", ..self.collector.recurring(Job::Collection) };
+        job.repeat(interval, || self.apply_rules_if_due(interval)).await;
         std::future::pending().await
     }
 

@@ -64,7 +64,7 @@ impl Facts {
         match job.task {
             Task::Verify { .. } | Task::ReadBack { .. } => return,
             Task::Strand { bytes_left, .. } => self.left_bytes += bytes_left,
-            Task::Enrol { .. } | Task::Repository(_) => {}
+            Task::Discover { .. } | Task::Repository(_) => {}
         }
         self.running |= job.is_running();
         self.problems.extend(job.problems);

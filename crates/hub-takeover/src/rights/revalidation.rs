@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::Token;
-use tessera_jobs::{Dated, Lease};
+use tessera_jobs::{Lease, Timestamped};
 use tessera_metadata::{Key, Record};
 use tessera_migration::HOME;
 use tessera_runtime::{ErrorKind, Timestamp};
@@ -38,7 +38,7 @@ impl Record for RevalidationLap {
     const REPEATABLE: bool = true;
 }
 
-impl Dated for RevalidationLap {
+impl Timestamped for RevalidationLap {
     fn now() -> Self {
         Self { _next_share: 0, taken_at: Timestamp::now() }
     }

@@ -79,7 +79,7 @@ impl DemandNotes {
             let can_hurry = match job.task {
                 Task::Strand { .. } => job.is_due() || job.is_running(),
                 Task::Repository(_) => job.is_due(),
-                Task::Enrol { .. } | Task::Verify { .. } | Task::ReadBack { .. } => false,
+                Task::Discover { .. } | Task::Verify { .. } | Task::ReadBack { .. } => false,
             };
             if can_hurry && job.demand.is_none_or(|demand| demand.at.age() >= RENEWAL) {
                 let job = Job { demand: Some(Demand { part: file, at: Timestamp::now() }), ..job };

@@ -3,21 +3,21 @@
 //! Any number of nodes may run one, and any may vanish at any moment. Nothing that a job has
 //! stored is done again by whoever takes it next.
 //!
-//! `queue` has the tasks, and the search of `tessera_jobs` picks one for which there is `room`.
+//! `queue` has the tasks, and the scheduler of `tessera_jobs` picks one that fits the free `slots`.
 //! `demand` puts first what users are pulling. `pace` keeps to the operator's limits. Below them,
 //! `slowdown` makes requests to the legacy hub give way to users.
 //! `connectivity` makes a worker stand back while the legacy hub does not answer it.
 
 mod connectivity;
 pub(crate) mod demand;
-mod enrol;
+mod discovery;
 mod expedite_switch;
 mod overload;
 pub(crate) mod pace;
 pub(crate) mod queue;
 mod ramp;
 mod rate_debt;
-mod room;
+mod slots;
 mod slowdown;
 mod strands;
 
@@ -26,14 +26,14 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tessera_jobs::Signal;
-use tessera_jobs::queue::{Capacity, Ending, Search, Task as _};
+use tessera_jobs::queue::{Capacity, Ending, Scheduler, Task as _};
 use tessera_runtime::{ErrorKind, random, simulation};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 pub(crate) use self::overload::OverloadLimit;
 pub(crate) use connectivity::Reach;
-pub(crate) use enrol::Purpose;
+pub(crate) use discovery::Purpose;
 pub(crate) use queue::{HeldJob, Job, Task};
 pub(crate) use slowdown::RoundTrips;
 pub(crate) use tessera_migration::Haste;
@@ -41,7 +41,7 @@ pub(crate) use tessera_migration::Haste;
 use crate::switch::SwitchOutcome;
 use crate::verify::MAX_FAILURES;
 use crate::{Error, Migration, Result};
-use room::Room;
+use slots::Slots;
 use tessera_migration::record_limits::first_lines;
 
 /// How many repositories are queued side by side.
@@ -73,18 +73,18 @@ impl Migration {
     }
 
     async fn dispatch(&self, mut signal: Signal) -> ! {
-        let mut search = Search::new(&self.queue);
+        let mut scheduler = Scheduler::new(&self.queue);
         let mut jobs = JoinSet::new();
         let mut tasks = BTreeMap::<tokio::task::Id, Task>::new();
         // Strands are long and use a core, so a worker adds one only when the others have had time to.
         let mut next_strand_at = Instant::now();
         loop {
-            let mut room = Room::beside(tasks.values(), self.settings.jobs, next_strand_at);
-            room.is_cut_off = self.reach.is_doubted();
+            let mut slots = Slots::beside(tasks.values(), self.settings.jobs, next_strand_at);
+            slots.is_cut_off = self.reach.is_doubted();
             let running =
                 |account: &str| tasks.values().filter(|it| it.account() == account).count();
             let is_working = async { self.orders.recent().await.is_ok_and(|it| it.is_working()) };
-            if let Some((key, seen)) = search.next(&room, running, is_working).await {
+            if let Some((key, seen)) = scheduler.next(&slots, running, is_working).await {
                 let (migration, task) = (self.clone(), seen.value.task.clone());
                 let job = jobs.spawn(async move {
                     if let Ok(Some(lease)) = migration.queue.take(key, seen).await {
@@ -98,10 +98,11 @@ impl Migration {
                 self.wants_work.store(false, Ordering::Relaxed);
                 continue;
             }
-            self.wants_work.store(room.is_ample() && search.is_work_scarce(), Ordering::Relaxed);
-            let pause = match search.is_making_way && room.is_ample() {
+            self.wants_work
+                .store(slots.is_ample() && scheduler.is_work_scarce(), Ordering::Relaxed);
+            let pause = match scheduler.is_making_way && slots.is_ample() {
                 true => SHORTEST_PAUSE,
-                false => search.pause(&room).mul_f64(0.75 + random::<f64>() / 2.0),
+                false => scheduler.pause(&slots).mul_f64(0.75 + random::<f64>() / 2.0),
             };
             tokio::select! {
                 biased;
@@ -112,8 +113,8 @@ impl Migration {
                     }
                 }
                 () = self.news.notified() => {}
-                () = signal.raised() => search.expect_work(),
-                () = sleep_until(next_strand_at), if room.is_too_soon => {}
+                () = signal.raised() => scheduler.expect_work(),
+                () = sleep_until(next_strand_at), if slots.is_too_soon => {}
                 () = sleep(pause) => {}
             }
         }
@@ -137,8 +138,8 @@ impl Migration {
 
     async fn perform(&self, lease: &HeldJob) -> Result<Ending> {
         match &lease.job.task {
-            Task::Enrol { purpose, kind, cursor } => {
-                self.enrol(lease, purpose, *kind, cursor.clone()).await
+            Task::Discover { purpose, kind, cursor } => {
+                self.discover(lease, purpose, *kind, cursor.clone()).await
             }
             Task::Strand { name, repository, strand, .. } => {
                 tokio::select! {

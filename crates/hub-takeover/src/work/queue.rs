@@ -30,7 +30,7 @@ const LONGEST_WINDOW_ROUND: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Task {
     /// List the legacy hub from this place on, and queue its repositories.
-    Enrol { purpose: Purpose, kind: Kind, cursor: Option<Cursor> },
+    Discover { purpose: Purpose, kind: Kind, cursor: Option<Cursor> },
     /// Take a repository to its goal.
     Repository(RepositoryName),
     /// Copy one strand of a repository's files.
@@ -43,12 +43,12 @@ pub(crate) enum Task {
 
 impl Task {
     pub(crate) fn first_page(purpose: Purpose) -> Self {
-        Self::Enrol { purpose, kind: Kind::ALL[0], cursor: None }
+        Self::Discover { purpose, kind: Kind::ALL[0], cursor: None }
     }
 
     pub(crate) fn name(&self) -> Option<&RepositoryName> {
         match self {
-            Self::Enrol { .. } => None,
+            Self::Discover { .. } => None,
             Self::Repository(name)
             | Self::Strand { name, .. }
             | Self::Verify { name, .. }
@@ -58,7 +58,7 @@ impl Task {
 
     /// Whether a round of `verify` has no result until this is done.
     pub(crate) fn decides_a_round(&self) -> bool {
-        matches!(self, Self::Verify { .. } | Self::Enrol { purpose: Purpose::Verify { .. }, .. })
+        matches!(self, Self::Verify { .. } | Self::Discover { purpose: Purpose::Verify { .. }, .. })
     }
 
     pub(super) fn moves_bytes(&self) -> bool {
@@ -142,10 +142,12 @@ impl Queue {
 
     fn key_of_job(&self, task: &Task) -> Key<Job> {
         match task {
-            Task::Enrol { purpose: Purpose::Migrate { .. }, .. } => {
+            Task::Discover { purpose: Purpose::Migrate { .. }, .. } => {
                 Key::new(HOME).with("\0migrate")
             }
-            Task::Enrol { purpose: Purpose::Verify { .. }, .. } => Key::new(HOME).with("\0verify"),
+            Task::Discover { purpose: Purpose::Verify { .. }, .. } => {
+                Key::new(HOME).with("\0verify")
+            }
             // A round that has stalled must not take the place of the next one's job.
             Task::Verify { name, round } => {
                 self.jobs_of(name).with("verify").with(round.to_be_bytes())

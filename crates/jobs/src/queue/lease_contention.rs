@@ -18,14 +18,14 @@ const UNCONTESTED_TURNS: u32 = 3;
 /// What was seen is forgotten after this many leases.
 const LEASES_REMEMBERED: u32 = 10;
 
-pub(super) struct Contested<T: Task> {
+pub(super) struct ContestedLeases<T: Task> {
     lease: Duration,
     /// The end of each such job's lease, and when that was first seen. The job's version would not do,
     /// since gateways change it every second while users pull from its repository.
     watched: BTreeMap<Key<Job<T>>, (Timestamp, Instant)>,
 }
 
-impl<T: Task> Contested<T> {
+impl<T: Task> ContestedLeases<T> {
     pub(super) fn new(lease: Duration) -> Self {
         Self { lease, watched: BTreeMap::new() }
     }

@@ -1,16 +1,16 @@
 //! A queue for any number of jobs and workers.
 //!
 //! A job lies in the partition of what it is about, and is deleted when done: the queue holds only what
-//! is left. `notices` say which partitions have jobs, and a [`Search`] picks the next. A worker
+//! is left. Notices on the `job_board` say which partitions have jobs, and a [`Scheduler`] picks the next. A worker
 //! then [takes](Queue::take) it, [renews](Queue::keep_renewing) its lease, and [releases](Queue::release) it.
 //!
 //! A lease only spares work, so two workers on one job must never be wrong.
 
 mod held_job;
 mod job;
+mod job_board;
 mod lease_contention;
-mod notices;
-mod search;
+mod scheduler;
 
 use std::fmt::{Debug, Display};
 use std::marker::PhantomData;
@@ -25,8 +25,8 @@ use tokio::sync::Notify;
 
 pub use self::held_job::{AmendError, Ending, HeldJob};
 pub use self::job::{Demand, Job, MAX_PASSING_FAILURES};
-pub use self::notices::{Notice, SHORTEST_POLL};
-pub use self::search::{Capacity, Search};
+pub use self::job_board::{Notice, SHORTEST_POLL};
+pub use self::scheduler::{Capacity, Scheduler};
 
 /// Something for a worker to do.
 pub trait Task: Clone + Debug + Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -40,7 +40,7 @@ pub trait Task: Clone + Debug + Serialize + DeserializeOwned + Send + Sync + 'st
     type Part: Copy + Debug + Serialize + DeserializeOwned + Send + Sync;
 
     /// How the keys of a subject's jobs start. It must begin with their account and a zero byte, so
-    /// that a search can leap over an account's jobs.
+    /// that the scheduler can leap over an account's jobs.
     fn jobs_of(partition: Partition, subject: &Self::Subject) -> Key<Job<Self>>;
 
     /// Among whom work is shared fairly.

@@ -1,7 +1,7 @@
 //! What a worker could take on now.
 //!
 //! A strand moves bytes, and so does a read-back, which counts as a strand here.
-//! Any other job mostly waits for round trips. Each kind has places of its
+//! Any other job mostly waits for round trips. Each kind has slots of its
 //! own, so that nothing is left uncopied while history is read, and no switch waits for a long copy.
 
 use tessera_catalog::RepositoryName;
@@ -11,14 +11,14 @@ use tokio::time::Instant;
 
 use super::{Job, Task};
 
-/// For so many places, there is one more for a job that is in demand.
-const PLACES_PER_SPARE: usize = 4;
+/// For so many slots, there is one more for a job that is in demand.
+const SLOTS_PER_SPARE: usize = 4;
 /// The most read-backs of one repository that a worker runs. So a worker that finds them first leaves
 /// the rest to others, and a crash interrupts few reads.
 const READ_BACKS_PER_REPOSITORY: usize = 4;
 
-pub(super) struct Room {
-    places: usize,
+pub(super) struct Slots {
+    slots: usize,
     strands: usize,
     others: usize,
     /// The repository of each read-back that is running.
@@ -32,18 +32,18 @@ pub(super) struct Room {
     pub(super) is_cut_off: bool,
 }
 
-impl Room {
-    /// With these tasks running, and so many `places` for each kind.
+impl Slots {
+    /// With these tasks running, and so many `slots` for each kind.
     pub(super) fn beside<'a>(
         running: impl ExactSizeIterator<Item = &'a Task> + Clone,
-        places: usize,
+        slots: usize,
         next_strand_at: Instant,
     ) -> Self {
         let reading_back = running.clone().filter_map(Task::reads_back).collect();
         let advancing = running.clone().filter_map(Task::advances).cloned().collect();
         let (all, strands) = (running.len(), running.filter(|task| task.moves_bytes()).count());
         Self {
-            places,
+            slots,
             strands,
             others: all - strands,
             reading_back,
@@ -54,7 +54,7 @@ impl Room {
     }
 }
 
-impl Capacity<Task> for Room {
+impl Capacity<Task> for Slots {
     fn fits(&self, job: &Job) -> bool {
         let of_same_repository =
             self.reading_back.iter().filter(|it| job.task.reads_back() == Some(**it));
@@ -68,17 +68,17 @@ impl Capacity<Task> for Room {
             let is_idle = self.strands + self.others == self.reading_back.len();
             return is_idle && !job.task.decides_a_round();
         }
-        let spare = job.demand().map_or(0, |_| self.places.div_ceil(PLACES_PER_SPARE));
+        let spare = job.demand().map_or(0, |_| self.slots.div_ceil(SLOTS_PER_SPARE));
         match job.task.moves_bytes() {
-            true => self.strands < self.places + spare && !self.is_too_soon,
-            false => self.others < self.places + spare,
+            true => self.strands < self.slots + spare && !self.is_too_soon,
+            false => self.others < self.slots + spare,
         }
     }
 
     /// The jobs in hand may be waiting for read-backs, so
-    /// those must be found behind any number of others that have no place.
+    /// those must be found behind any number of others that have no slot.
     fn is_worth_keeping(&self, job: &Job) -> bool {
-        let is_only_for_strands = self.others >= self.places && self.strands < self.places;
+        let is_only_for_strands = self.others >= self.slots && self.strands < self.slots;
         match self.is_cut_off {
             true => job.task.reads_back().is_some() || self.fits(job),
             false => !is_only_for_strands || job.task.moves_bytes() || self.fits(job),
@@ -86,10 +86,10 @@ impl Capacity<Task> for Room {
     }
 
     fn is_ample(&self) -> bool {
-        self.strands.max(self.others) < self.places && !self.is_cut_off
+        self.strands.max(self.others) < self.slots && !self.is_cut_off
     }
 
     fn is_only_for_demand(&self) -> bool {
-        self.strands.min(self.others) >= self.places
+        self.strands.min(self.others) >= self.slots
     }
 }

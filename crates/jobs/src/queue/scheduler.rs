@@ -17,8 +17,8 @@ use tessera_metadata::{Key, Partition, Result, Version, Versioned};
 use tessera_runtime::{Timestamp, random};
 use tokio::time::Instant;
 
-use super::lease_contention::Contested;
-use super::notices::{AT_ONCE, Notice, PAGE_NOTICES};
+use super::job_board::{AT_ONCE, Notice, PAGE_NOTICES};
+use super::lease_contention::ContestedLeases;
 use super::{Job, Queue, Task};
 
 const PAGE_JOBS: usize = 64;
@@ -36,18 +36,18 @@ type Scope<T> = (Partition, Option<<T as Task>::Subject>);
 
 /// What a worker could take on now.
 pub trait Capacity<T: Task> {
-    /// Whether it has a place for this job.
+    /// Whether it has a slot for this job.
     fn fits(&self, job: &Job<T>) -> bool;
-    /// Whether a search should stop at this job, and not look behind it for others of its account.
+    /// Whether the scheduler should stop at this job, and not look behind it for others of its account.
     fn is_worth_keeping(&self, job: &Job<T>) -> bool;
-    /// Whether it has a place for any job.
+    /// Whether it has a slot for any job.
     fn is_ample(&self) -> bool;
-    /// Whether it has a place only for jobs that users are waiting for.
+    /// Whether it has a slot only for jobs that users are waiting for.
     fn is_only_for_demand(&self) -> bool;
 }
 
-/// One worker's search.
-pub struct Search<'a, T: Task> {
+/// One worker's way to its next job.
+pub struct Scheduler<'a, T: Task> {
     handle: &'a Queue<T>,
     /// The notice after which the next page starts, when more are due than fit in one.
     notice_cursor: Option<Notice<T>>,
@@ -59,7 +59,7 @@ pub struct Search<'a, T: Task> {
     /// The jobs that were lately handed out, as they were then. Taking one needs a commit, and a
     /// survey that comes before that has landed still finds the job due.
     handed_out: Vec<(Key<Job<T>>, Version, Instant)>,
-    contested: Contested<T>,
+    contested: ContestedLeases<T>,
     surveyed_at: Instant,
     /// When there was last a sign of work.
     expected_at: Instant,
@@ -69,7 +69,7 @@ pub struct Search<'a, T: Task> {
     has_few_notices: bool,
 }
 
-impl<'a, T: Task> Search<'a, T> {
+impl<'a, T: Task> Scheduler<'a, T> {
     /// One that has yet to look.
     pub fn new(handle: &'a Queue<T>) -> Self {
         // Nodes start in different places, so that they seldom reach for the same job.
@@ -81,7 +81,7 @@ impl<'a, T: Task> Search<'a, T> {
             cursors: BTreeMap::new(),
             candidates: Vec::new(),
             handed_out: Vec::new(),
-            contested: Contested::new(handle.lease),
+            contested: ContestedLeases::new(handle.lease),
             surveyed_at: Instant::now(),
             expected_at: Instant::now(),
             is_making_way: false,
@@ -94,20 +94,20 @@ impl<'a, T: Task> Search<'a, T> {
     /// `running` counts an account's jobs on this worker, and `is_working` is false during a pause.
     pub async fn next(
         &mut self,
-        room: &impl Capacity<T>,
+        capacity: &impl Capacity<T>,
         running: impl Fn(&str) -> usize,
         is_working: impl Future<Output = bool>,
     ) -> Option<Found<T>> {
-        let fits = |job: &Job<T>| room.fits(job);
+        let fits = |job: &Job<T>| capacity.fits(job);
         let age = self.surveyed_at.elapsed();
         // A worker that would turn some jobs down looks no more often than an idle one.
-        let is_spent = match room.is_ample() {
+        let is_spent = match capacity.is_ample() {
             true => !self.candidates.iter().any(|(_, job)| fits(&job.value)),
-            false => age >= self.interval(room),
+            false => age >= self.interval(capacity),
         };
         self.is_making_way = false;
-        if is_spent || age > SURVEY_LIFETIME.max(self.interval(room)) {
-            if let Err(error) = self.survey(room, is_working).await {
+        if is_spent || age > SURVEY_LIFETIME.max(self.interval(capacity)) {
+            if let Err(error) = self.survey(capacity, is_working).await {
                 tracing::debug!(%error, "cannot read the board");
             }
             self.surveyed_at = Instant::now();
@@ -125,15 +125,15 @@ impl<'a, T: Task> Search<'a, T> {
     }
 
     /// How long to wait before looking again.
-    pub fn pause(&self, room: &impl Capacity<T>) -> Duration {
+    pub fn pause(&self, capacity: &impl Capacity<T>) -> Duration {
         let is_idle = self.expected_at.elapsed() >= IDLE_AFTER;
-        self.interval(room).max(if is_idle { IDLE_POLL } else { Duration::ZERO })
+        self.interval(capacity).max(if is_idle { IDLE_POLL } else { Duration::ZERO })
     }
 
     /// A full worker looks only for jobs in demand, which any other can take too.
-    fn interval(&self, room: &impl Capacity<T>) -> Duration {
+    fn interval(&self, capacity: &impl Capacity<T>) -> Duration {
         let queue = self.handle;
-        if room.is_only_for_demand() {
+        if capacity.is_only_for_demand() {
             queue.slow_poll().min(IDLE_POLL)
         } else {
             queue.poll_interval()
@@ -152,7 +152,7 @@ impl<'a, T: Task> Search<'a, T> {
 
     async fn survey(
         &mut self,
-        room: &impl Capacity<T>,
+        capacity: &impl Capacity<T>,
         is_working: impl Future<Output = bool>,
     ) -> Result<()> {
         self.candidates.clear();
@@ -160,7 +160,7 @@ impl<'a, T: Task> Search<'a, T> {
         let handle = self.handle;
         self.turn = self.turn.wrapping_add(1);
         let board = Partition(self.turn % handle.boards().await?);
-        let notices = self.next_notices(board, room).await?;
+        let notices = self.next_notices(board, capacity).await?;
         if notices.is_empty() || !is_working.await {
             return Ok(());
         }
@@ -196,7 +196,7 @@ impl<'a, T: Task> Search<'a, T> {
             moves.extend(
                 notices.into_iter().filter(|it| Some(it.value.due) != due).map(|it| (it, due)),
             );
-            if let Some(cursor) = self.keep_from(page, room).filter(|_| queue.1.is_none()) {
+            if let Some(cursor) = self.keep_from(page, capacity).filter(|_| queue.1.is_none()) {
                 self.cursors.insert(queue, cursor);
             }
         }
@@ -210,12 +210,12 @@ impl<'a, T: Task> Search<'a, T> {
     async fn next_notices(
         &mut self,
         board: Partition,
-        room: &impl Capacity<T>,
+        capacity: &impl Capacity<T>,
     ) -> Result<Vec<Versioned<Notice<T>>>> {
         let is_of_demand = |notice: &Versioned<Notice<T>>| notice.value.in_demand.is_some();
         let mut notices = self.due_notices(board, None).await?;
         self.has_few_notices = notices.len() < PAGE_NOTICES;
-        if room.is_only_for_demand() {
+        if capacity.is_only_for_demand() {
             notices.retain(is_of_demand);
         } else if !self.has_few_notices {
             let next = match self.notice_cursor.take() {
@@ -245,7 +245,11 @@ impl<'a, T: Task> Search<'a, T> {
     }
 
     /// Returns where the next page should start.
-    fn keep_from(&mut self, page: Vec<Found<T>>, room: &impl Capacity<T>) -> Option<Key<Job<T>>> {
+    fn keep_from(
+        &mut self,
+        page: Vec<Found<T>>,
+        capacity: &impl Capacity<T>,
+    ) -> Option<Key<Job<T>>> {
         let mut cursor = None;
         for jobs in page.chunk_by(|(_, left), (_, right)| {
             left.value.task.account() == right.value.task.account()
@@ -256,7 +260,7 @@ impl<'a, T: Task> Search<'a, T> {
                 let is_handed_out =
                     |(other, version, _): &(_, _, _)| (other, *version) == (key, job.version);
                 job.value.is_due()
-                    && room.is_worth_keeping(&job.value)
+                    && capacity.is_worth_keeping(&job.value)
                     && !self.handed_out.iter().any(is_handed_out)
                     && self.contested.may_take(key, &job.value)
             });

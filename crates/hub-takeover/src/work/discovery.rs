@@ -23,7 +23,7 @@ pub(crate) enum Purpose {
 }
 
 impl Migration {
-    pub(super) async fn enrol(
+    pub(super) async fn discover(
         &self,
         lease: &HeldJob,
         purpose: &Purpose,
@@ -35,13 +35,13 @@ impl Migration {
         let mut is_empty = false;
         match purpose {
             Purpose::Migrate { .. } => {
-                let mut enrolled = self.enrol_pages(lease, purpose, kind, cursor).await?;
+                let mut registered = self.register_pages(lease, purpose, kind, cursor).await?;
                 // Some may have fallen between two pages, if the listing moved meanwhile.
-                let others = others_than(&self.lookups, &enrolled).await?;
-                is_empty = enrolled.is_empty() && others.is_empty();
-                self.enrol_all(&others, &mut Ramp::new(self.queue.wanted_boards())).await?;
-                enrolled.extend(others.into_iter().map(|theirs| theirs.name));
-                self.enrol_unlisted(&enrolled).await?;
+                let others = others_than(&self.lookups, &registered).await?;
+                is_empty = registered.is_empty() && others.is_empty();
+                self.register_all(&others, &mut Ramp::new(self.queue.wanted_boards())).await?;
+                registered.extend(others.into_iter().map(|theirs| theirs.name));
+                self.register_unlisted(&registered).await?;
                 // This only lets `verify` doubt a later denial, so it must not hold up the listing.
                 self.names.learn_old_names_again().await.ok();
             }
@@ -67,15 +67,15 @@ impl Migration {
         Ok(Ending::Done)
     }
 
-    /// Enrols each page as it comes, so that workers begin at once, and notes how far it has come.
-    async fn enrol_pages(
+    /// Registers each page as it comes, so that workers begin at once, and notes how far it has come.
+    async fn register_pages(
         &self,
         lease: &HeldJob,
         purpose: &Purpose,
         mut kind: Kind,
         mut cursor: Option<Cursor>,
     ) -> Result<BTreeSet<RepositoryName>> {
-        let (mut enrolled, mut ramp) = (BTreeSet::new(), Ramp::new(self.queue.wanted_boards()));
+        let (mut registered, mut ramp) = (BTreeSet::new(), Ramp::new(self.queue.wanted_boards()));
         loop {
             let page = self.legacy.repositories(kind, None, cursor).await?;
             fault::gate("worker-before-enrolling").await;
@@ -88,28 +88,28 @@ impl Migration {
                     }
                 }
             }
-            enrolled.extend(repositories.iter().map(|theirs| theirs.name.clone()));
-            self.enrol_all(&repositories, &mut ramp).await?;
+            registered.extend(repositories.iter().map(|theirs| theirs.name.clone()));
+            self.register_all(&repositories, &mut ramp).await?;
             // This comes last, since it then has to write only of the few that got no record.
             self.sightings.note_listed(&page.items).await?;
             cursor = page.next;
             if cursor.is_none() {
                 match Kind::ALL.into_iter().find(|next| *next > kind) {
                     Some(next) => kind = next,
-                    None => return Ok(enrolled),
+                    None => return Ok(registered),
                 }
             }
-            let task = Task::Enrol { purpose: purpose.clone(), kind, cursor: cursor.clone() };
+            let task = Task::Discover { purpose: purpose.clone(), kind, cursor: cursor.clone() };
             self.queue.amend(lease, |job| Some(Job { task: task.clone(), ..job })).await?;
         }
     }
 
-    async fn enrol_all(&self, mut repositories: &[Repository], ramp: &mut Ramp) -> Result<()> {
+    async fn register_all(&self, mut repositories: &[Repository], ramp: &mut Ramp) -> Result<()> {
         while !repositories.is_empty() {
             let step;
             (step, repositories) = repositories.split_at(ramp.admit(repositories.len()).await);
-            let enrolments = stream::iter(step.to_vec()).map(|it| self.enrol_to_migrate(it));
-            enrolments.buffered(ramp.at_once()).boxed().try_collect::<()>().await?;
+            let registrations = stream::iter(step.to_vec()).map(|it| self.register_to_migrate(it));
+            registrations.buffered(ramp.at_once()).boxed().try_collect::<()>().await?;
             self.queue
                 .announce(step.iter().map(|it| partition_of(&self.catalog, &it.name)).collect())
                 .await?;
@@ -119,7 +119,7 @@ impl Migration {
 
     /// Queues the repositories that a gateway has seen and the listing lacks. The job that each got
     /// then has ended if an earlier start gave it no goal, and nothing else would set it aside.
-    async fn enrol_unlisted(&self, listed: &BTreeSet<RepositoryName>) -> Result<()> {
+    async fn register_unlisted(&self, listed: &BTreeSet<RepositoryName>) -> Result<()> {
         let control = self.orders.current().await?;
         let partitions =
             stream::iter(self.metadata.partitions()).map(|it| self.verifier.records_in(it));
@@ -139,7 +139,7 @@ impl Migration {
 
     /// The listing may be out of date, so it never takes a name from an incarnation. It does give
     /// a free name to the one that it shows, whose job then asks the hub before anything else.
-    async fn enrol_to_migrate(&self, theirs: Repository) -> Result<()> {
+    async fn register_to_migrate(&self, theirs: Repository) -> Result<()> {
         let name = &theirs.name;
         for _ in 0..MAX_ATTEMPTS {
             let ours = match self.catalog.lookup(name).await? {

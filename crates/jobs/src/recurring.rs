@@ -17,7 +17,7 @@ const POLL: Duration = Duration::from_secs(5);
 /// The longest wait before a worker looks again whether a round is due.
 const LONGEST_WAIT: Duration = Duration::from_secs(600);
 
-/// An operator's word on how fast a duty goes. Every worker obeys it, restarts included.
+/// An operator's word on how fast a job goes. Every worker obeys it, restarts included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pace {
     /// Whether it stands still.
@@ -31,16 +31,16 @@ impl Record for Pace {
 }
 
 /// One kind of repeated work.
-pub struct Duty<'a> {
+pub struct RecurringJob<'a> {
     /// The store that it works on.
     pub metadata: &'a Metadata,
     /// What logs call it.
     pub name: &'static str,
-    /// The key of its pace. Duties that have the same are paused together.
+    /// The key of its pace. Jobs that have the same are paused together.
     pub number: u8,
 }
 
-impl Duty<'_> {
+impl RecurringJob<'_> {
     /// The operator's last word on it.
     pub async fn pace(&self) -> Result<Pace> {
         Ok(self.metadata.get(&self.key()).await?.map(|pace| pace.value).unwrap_or_default())
@@ -109,7 +109,7 @@ impl Duty<'_> {
         }
     }
 
-    /// Runs `round` unless the duty is paused. Returns whether it did any work.
+    /// Runs `round` unless the job is paused. Returns whether it did any work.
     async fn attempt<E: Display>(&self, round: impl Future<Output = Result<bool, E>>) -> bool {
         let outcome = match self.pace().await {
             Ok(Pace { paused: true, .. }) => Ok(false),
