@@ -1089,7 +1089,23 @@ components:
       type: object
       properties:
         pace: { $ref: "#/components/schemas/Pace" }
+        running: { type: array, items: { $ref: "#/components/schemas/RunningCollection" } }
         last_run: { oneOf: [{ $ref: "#/components/schemas/LastRun" }, { type: "null" }] }
+    RunningCollection:
+      description: A collection that is under way on any node, as of a second ago. Dry runs are left out.
+      type: object
+      properties:
+        began_at: { type: integer }
+        phase: { type: string, description: What it is doing. The words may change between releases. }
+        phase_began_at: { type: integer }
+        progress: { oneOf: [{ $ref: "#/components/schemas/PhaseProgress" }, { type: "null" }] }
+    PhaseProgress:
+      description: How much of a phase all workers together have finished.
+      type: object
+      properties:
+        unit: { type: string }
+        done: { type: integer }
+        total: { type: [integer, "null"] }
     LastRun:
       description: The latest collection to have ended, and what stopped it if it did not finish.
       type: object

@@ -10,14 +10,21 @@ const controls = (job) => paceControls(job,
 const showCollectionPace = controls("collection");
 const showScrubPace = controls("scrub");
 
+function describeRunning({ began_at, phase, progress }) {
+  const total = progress?.total ? ` of ${count(progress.total)}` : "";
+  return note(`Running for ${since(began_at)}: ${phase}${progress ? `, ${count(progress.done)}${total} ${progress.unit}` : ""}.`);
+}
+
 // Each refresh returns what is wrong, for the top of the page.
 
 export async function refreshCollection() {
-  const { pace, last_run: last } = await call("collection");
+  const { pace, running, last_run: last } = await call("collection");
   showCollectionPace(pace.paused, pace.bytes_per_second, "default rate");
-  if (!last) return show("collection", note("No collection has run yet."));
+  const underWay = running.map(describeRunning);
+  if (!last) return show("collection", ...underWay, running.length === 0 && note("No collection has run yet."));
   const { report } = last;
   show("collection",
+    ...underWay,
     figures([bytes(report.freed_bytes), "freed"], [bytes(report.condemned_bytes), "condemned"], [count(report.compacted_packs), "packs compacted"]),
     note(`The last run ended ${since(last.ended_at)} ago, and took ${duration(report.seconds)}.`),
     report.held_back_bytes > 0 && note(`Its cap held back ${bytes(report.held_back_bytes)}.`));

@@ -30,12 +30,12 @@ impl Spared {
 impl Run<'_> {
     pub(crate) async fn forecast(&self) -> Result<Marks> {
         let marker = Marker::new(self.id, self.settings.marked_packs);
-        self.mark_stretch(0..self.metadata().partitions().len() as u16, &marker).await?;
+        self.mark_stretch(self.own_partitions(), &marker).await?;
         let finished = marker.finish();
         let marks = &finished;
         self.report.lock().mark = marks.cost;
 
-        self.each_partition(|partition| async move {
+        self.each_partition(self.own_partitions(), |partition| async move {
             let marked = marks.load(self.store.objects(), partition).await?;
             let mut records = self.metadata().scan_all(Key::<PackRecord>::new(partition));
             while let Some((key, record)) = records.try_next().await? {

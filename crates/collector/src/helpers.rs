@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tessera_jobs::Signal;
 use tessera_metadata::{Key, Outcome, Partition, Record, Transaction, Version, Versioned};
@@ -18,14 +18,11 @@ use tessera_runtime::{Throttle, random};
 use tessera_store::Garbage;
 use tokio::time::Instant;
 
-use crate::marks::{Marker, Marks, SPILLS, Spill};
+use crate::marks::{Marker, Marks, SPILLS, SPILLS_AT_ONCE, Spill};
 use crate::resume::{MarkProgress, WhichMark};
 use crate::run::{Run, RunId};
-use crate::steps::{each, patiently};
+use crate::steps::each;
 use crate::{Collector, MarkCost, Options, Result};
-
-/// The most stretches in a mark, and so the most workers that can share it.
-pub(crate) const STRETCHES: usize = 256;
 
 /// Offers and spills of a run this old are removed. If it is still going, it stops.
 pub(crate) const LEFTOVER_AGE: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -67,25 +64,22 @@ impl Collector {
 
     async fn help_with_a_mark(&self, throttle: &Throttle) -> Result<bool> {
         let options = Options::default();
-        let run = Run::new(self, &options, throttle);
+        let mut run = Run::new(self, &options, throttle);
         let offers = run.metadata().scan_all(Key::<Offer>::new(OFFERS));
         let open = offers.try_filter(|(_, offer)| std::future::ready(offer.value.is_open()));
         let mut open: Vec<_> = open.try_collect().await?;
         if open.is_empty() {
             return Ok(false);
         }
-        let (key, Versioned { value: offer, version }) =
-            open.swap_remove(random::<u32>() as usize % open.len());
-        if let Outcome::Committed(taken) = run.advance(&key, version, &offer, State::Taken).await? {
-            let marker = Marker::new(offer.run, self.settings.marked_packs);
-            run.mark_stretch(offer.partitions.clone(), &marker).await?;
-            let mut marks = marker.finish();
-            marks.spill(&self.store, offer.run).await?;
-            let marked = State::Marked(marks.spills, marks.cost);
-            if !run.advance(&key, taken, &offer, marked).await?.is_committed() {
-                // The run has ended without us, and will not clean up again.
-                run.remove_spills(&Spill::folder(offer.run), Duration::ZERO).await?;
-            }
+        run.choose_width().await?;
+        while !open.is_empty() {
+            let (key, offer) = open.swap_remove(random::<u32>() as usize % open.len());
+            run.mark_offered_stretch(&key, offer).await?;
+            // A finished offer is large, so only those that were open are read again.
+            let keys = Vec::from_iter(open.into_iter().map(|(key, _)| key));
+            let offers = run.metadata().get_many(&keys).await?;
+            open = keys.into_iter().zip(offers).filter_map(|(key, it)| Some((key, it?))).collect();
+            open.retain(|(_, offer)| offer.value.is_open());
         }
         Ok(true)
     }
@@ -98,6 +92,23 @@ impl Offer {
 }
 
 impl Run<'_> {
+    /// The helper's side. It does nothing if another has taken the stretch.
+    async fn mark_offered_stretch(&self, key: &Key<Offer>, seen: Versioned<Offer>) -> Result<()> {
+        let Versioned { value: offer, version } = seen;
+        if let Outcome::Committed(taken) = self.advance(key, version, &offer, State::Taken).await? {
+            let marker = Marker::new(offer.run, self.settings.marked_packs);
+            self.mark_stretch(offer.partitions.clone(), &marker).await?;
+            let mut marks = marker.finish();
+            marks.spill(self.store, offer.run).await?;
+            let marked = State::Marked(marks.spills, marks.cost);
+            if !self.advance(key, taken, &offer, marked).await?.is_committed() {
+                // The run has ended without us, and will not clean up again.
+                self.remove_spills(&Spill::folder(offer.run), Duration::ZERO).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Marks every partition, each at some time after this mark was first begun.
     pub(crate) async fn mark_everything(&self, which: WhichMark) -> Result<Arc<Marks>> {
         let began = Instant::now();
@@ -106,10 +117,10 @@ impl Run<'_> {
         let marker = Marker::new(self.id, self.settings.marked_packs);
         let marker = marker.starting_with(Arc::unwrap_or_clone(marks));
         let mut mark = Mark { which, id, left, marker };
-        tracing::debug!(run = self.id.nonce, "a mark begins");
-        while began.elapsed() < self.settings.mark_alone_for && !mark.left.is_empty() {
-            let next = mark.left.iter().take(self.breadth).cloned().collect();
-            self.mark_own_stretches(next, &mut mark).await?;
+        self.tracker.begin("marking");
+        let until = self.time_to_share();
+        while Instant::now() < until && !mark.left.is_empty() {
+            self.mark_own_stretch(mark.left[0].clone(), &mut mark).await?;
         }
         if !mark.left.is_empty() {
             self.mark_with_helpers(&mut mark).await?;
@@ -122,17 +133,15 @@ impl Run<'_> {
     }
 
     fn new_mark(&self) -> MarkProgress {
-        let count = self.metadata().partitions().len();
-        let length = count.div_ceil(STRETCHES);
-        let stretch = |first: usize| first as u16..count.min(first + length) as u16;
-        let left = (0..count).step_by(length).map(stretch).collect();
-        MarkProgress { id: random(), left, marks: Arc::default() }
+        MarkProgress { id: random(), left: self.stretches(), marks: Arc::default() }
     }
 
-    async fn mark_own_stretches(&self, stretches: Vec<Range<u16>>, mark: &mut Mark) -> Result<()> {
+    async fn mark_own_stretch(&self, stretch: Range<u16>, mark: &mut Mark) -> Result<()> {
         let Mark { which, id, left, marker } = mark;
-        each(stretches.clone(), self.breadth, |it| self.mark_stretch(it, marker)).await?;
-        left.retain(|other| !stretches.contains(other));
+        let unmarked: usize = left.iter().map(Range::len).sum();
+        self.show_partitions_done(self.metadata().partitions().len() - unmarked);
+        self.mark_stretch(stretch.clone(), marker).await?;
+        left.retain(|other| *other != stretch);
         self.save_if_due(|progress| {
             let marks = Arc::new(marker.marks().clone());
             progress.marks.insert(*which, MarkProgress { id: *id, left: left.clone(), marks });
@@ -147,10 +156,7 @@ impl Run<'_> {
     }
 
     pub(crate) async fn mark_stretch(&self, stretch: Range<u16>, marker: &Marker) -> Result<()> {
-        for partition in stretch.map(Partition) {
-            patiently(self.settings, || self.mark_partition(partition, marker)).await?;
-        }
-        Ok(())
+        self.each_partition(stretch, |partition| self.mark_partition(partition, marker)).await
     }
 
     async fn mark_with_helpers(&self, mark: &mut Mark) -> Result<()> {
@@ -168,18 +174,20 @@ impl Run<'_> {
 
         while !mark.left.is_empty() {
             let keys: Vec<_> = mark.left.iter().map(key).collect();
-            let mut open = None;
+            let (mut open, mut marked) = (None, Vec::new());
             for offer in self.metadata().get_many(&keys).await.into_iter().flatten().flatten() {
                 match offer.value.state {
                     State::Marked(spills, cost) => {
                         self.count_effort(cost);
-                        mark.marker.adopt(spills, cost);
+                        marked.push((spills, cost));
                         mark.left.retain(|stretch| *stretch != offer.value.partitions);
                     }
                     State::Open => open = open.or(Some(offer)),
                     State::Taken => {}
                 }
             }
+            let adopt = |(spills, cost)| mark.marker.adopt(self.store, spills, cost).map(Ok);
+            each(marked, SPILLS_AT_ONCE, adopt).await?;
             let stretch = match open {
                 Some(Versioned { value: offer, version }) => {
                     self.advance(&key(&offer.partitions), version, &offer, State::Taken).await.ok();
@@ -188,7 +196,7 @@ impl Run<'_> {
                 None if mark.left.is_empty() => break,
                 None => mark.left[0].clone(),
             };
-            self.mark_own_stretches(vec![stretch], mark).await?;
+            self.mark_own_stretch(stretch, mark).await?;
         }
         Ok(())
     }
@@ -221,6 +229,7 @@ impl Run<'_> {
             }
         }
         self.remove_leftover_offers().await?;
+        self.remove_expired_reports().await?;
         self.remove_spills(SPILLS, LEFTOVER_AGE).await
     }
 

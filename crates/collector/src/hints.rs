@@ -11,7 +11,7 @@ use tessera_store::{FileId, Hint, Recent, RepositoryId, Root};
 
 use crate::resume::Step;
 use crate::run::Run;
-use crate::steps::{REQUEST_BYTES, each, patiently};
+use crate::steps::{REQUEST_BYTES, patiently};
 use crate::{Collector, Result};
 
 /// A large file has thousands of hints, spread over every partition.
@@ -29,14 +29,14 @@ impl Run<'_> {
             return Ok(());
         }
         self.trim_all_hints(report.mark.references as usize).await?;
-        let affected = Vec::from_iter(self.progress.lock().lost_hints.clone());
-        let pass_on = |repository| async move {
-            self.pass_hints_on(repository).await?;
-            self.progress.lock().lost_hints.remove(&repository);
-            self.save_if_due(|_| {}).await;
-            Ok(())
-        };
-        each(affected, REPOSITORIES_AT_ONCE, pass_on).await
+        let affected = self.progress.lock().lost_hints.clone();
+        self.pass_all_hints_on(&affected).await
+    }
+
+    pub(crate) async fn pass_all_hints_on(&self, affected: &BTreeSet<RepositoryId>) -> Result<()> {
+        let affected = affected.iter().map(|it| (it.partition(), *it)).collect();
+        let pass_on = |repository| self.pass_hints_on(repository);
+        self.step_over(Step::PassHintsOn, affected, REPOSITORIES_AT_ONCE, pass_on).await
     }
 
     /// It remembers that about so many `files` have roots.

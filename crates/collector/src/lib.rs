@@ -4,6 +4,8 @@
 //! |---|---|
 //! | why nothing reachable is ever swept | `protocol.rs`, with `rely.rs` in the store |
 //! | all that one collection does, in order | `run.rs` |
+//! | how many partitions it takes at once | `partitions.rs` |
+//! | what `tessera gc status` shows of it | `running.rs` |
 //! | how a mark outgrows one machine | `marks.rs` and `helpers.rs` |
 //! | how its other steps do | `shared_steps.rs` |
 //! | how a run that was killed is resumed | `resume.rs` |
@@ -25,6 +27,7 @@ mod hints;
 mod manifest;
 mod marks;
 mod metrics;
+mod partitions;
 mod protocol;
 mod references;
 mod relink;
@@ -32,6 +35,7 @@ mod removals;
 mod report;
 mod resume;
 mod run;
+mod running;
 mod savings;
 mod schedule;
 mod settings;
@@ -55,6 +59,7 @@ pub use check::{CheckReport, Damage, DamagedFile, Depth, LostWrites};
 pub use error::{Error, Result};
 pub use relink::{Relinked, relink};
 pub use report::{MarkCost, Report};
+pub use running::{PhaseProgress, Running};
 pub use savings::Unshared;
 pub use schedule::LastRun;
 pub use settings::{DeletionCap, Options, Settings, Start};
@@ -71,11 +76,19 @@ pub struct Collector {
     settings: Settings,
     metrics: Arc<metrics::Metrics>,
     scrub_load: Arc<check::rate::ScrubLoad>,
+    local_runs: running::LocalRuns,
 }
 
 impl Collector {
     /// The collector of this store, and of its catalog.
     pub fn new(store: Store, catalog: Catalog, settings: Settings) -> Self {
-        Self { store, catalog, settings, metrics: Arc::default(), scrub_load: Arc::default() }
+        Self {
+            store,
+            catalog,
+            settings,
+            metrics: Arc::default(),
+            scrub_load: Arc::default(),
+            local_runs: Default::default(),
+        }
     }
 }

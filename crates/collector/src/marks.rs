@@ -2,11 +2,13 @@
 //!
 //! Marks arrive by repository and are wanted by pack. When too many have gathered they are spilled
 //! to the object store, sorted by their packs' partitions, so that each partition's marks can be
-//! had later with one small read of each spill.
+//! had later with one small read of each spill. A helper always hands its marks over as spills. The run
+//! reads the small ones into memory, since each would cost a nearly empty read for every partition.
 //!
 //! Invariant (reachable): marks are never dropped. A spill that is missing or damaged stops the run.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -25,7 +27,10 @@ use crate::{Error, MarkCost, Result};
 /// The folder of all spills.
 pub(crate) const SPILLS: &str = "marks/";
 
-const SPILLS_AT_ONCE: usize = 16;
+pub(crate) const SPILLS_AT_ONCE: usize = 16;
+
+/// A spill is small if its sections are shorter than this on average, which is about 25 packs.
+const SMALL_SECTION_BYTES: u64 = 1024;
 
 /// The marks on the packs of one partition.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -80,16 +85,35 @@ impl Spill {
         partition: Partition,
     ) -> Result<MarkedPacks> {
         let lost = || Error::MarksLost { object: self.object.to_string() };
-        let place = usize::from(partition.0);
-        let start = place.checked_sub(1).map_or(0, |before| self.sections[before].0);
-        let (end, expected) = self.sections[place];
-        let section = objects.get(&self.object, start..end).await.map_err(|error| {
+        let section = objects.get(&self.object, self.span(partition)).await.map_err(|error| {
             if error.kind() == ErrorKind::Retry { error.into() } else { lost() }
         })?;
-        if checksum(&section) != expected {
-            return Err(lost());
+        self.parse(partition, &section).ok_or_else(lost)
+    }
+
+    /// All of its marks, if it is small and every section can be read.
+    async fn load_if_small(&self, objects: &Objects<NoDeleting>) -> Option<Vec<(Hash, ChunkSet)>> {
+        let (&(length, _), count) = (self.sections.last()?, self.sections.len());
+        if length >= SMALL_SECTION_BYTES * count as u64 {
+            return None;
         }
-        postcard::from_bytes(&section).map_err(|_| lost())
+        let (whole, mut all) = (objects.get(&self.object, 0..length).await.ok()?, Vec::new());
+        for partition in (0..count as u16).map(Partition) {
+            let Range { start, end } = self.span(partition);
+            all.extend(self.parse(partition, whole.get(start as usize..end as usize)?)?.0);
+        }
+        Some(all)
+    }
+
+    fn span(&self, partition: Partition) -> Range<u64> {
+        let place = usize::from(partition.0);
+        place.checked_sub(1).map_or(0, |before| self.sections[before].0)..self.sections[place].0
+    }
+
+    /// `None` if the section is damaged.
+    fn parse(&self, partition: Partition, section: &[u8]) -> Option<MarkedPacks> {
+        let (_, expected) = self.sections[usize::from(partition.0)];
+        (checksum(section) == expected).then(|| postcard::from_bytes(section).ok())?
     }
 }
 
@@ -119,6 +143,14 @@ impl Marks {
             }
         }
         Ok(all)
+    }
+
+    fn add(&mut self, store: &Store, marked: impl IntoIterator<Item = (Hash, ChunkSet)>) {
+        for (pack, chunks) in marked {
+            let partition = store.metadata().partition_of(pack.as_bytes());
+            let is_new = self.in_memory.entry(partition).or_default().add(pack, chunks);
+            self.packs_in_memory += usize::from(is_new);
+        }
     }
 
     /// Moves the marks that are in memory to the object store. If that fails, they stay.
@@ -176,22 +208,27 @@ impl Marker {
     pub(crate) async fn add(&self, store: &Store, needs: Needs) -> Result<()> {
         let mut marks = self.marks.lock().await;
         marks.cost += needs.cost;
-        for (pack, chunks) in needs.chunks {
-            let partition = store.metadata().partition_of(pack.as_bytes());
-            let is_new = marks.in_memory.entry(partition).or_default().add(pack, chunks);
-            marks.packs_in_memory += usize::from(is_new);
-        }
+        marks.add(store, needs.chunks);
         if marks.packs_in_memory >= self.capacity_packs {
             marks.spill(store, self.run).await?;
         }
         Ok(())
     }
 
-    /// Takes in what another worker marked.
-    pub(crate) fn adopt(&mut self, spills: Vec<Spill>, cost: MarkCost) {
-        let marks = self.marks.get_mut();
-        marks.spills.extend(spills);
-        marks.cost += MarkCost { helped_stretches: 1, ..cost };
+    /// Takes in what another worker marked. A spill that is not read now is kept, to be read later.
+    pub(crate) async fn adopt(&self, store: &Store, spills: Vec<Spill>, cost: MarkCost) {
+        for spill in spills {
+            let loaded = spill.load_if_small(store.objects()).await;
+            let mut marks = self.marks.lock().await;
+            match loaded {
+                Some(loaded) => marks.add(store, loaded),
+                None => marks.spills.push(spill),
+            }
+            if marks.packs_in_memory >= self.capacity_packs {
+                let _or_else_they_stay = marks.spill(store, self.run).await;
+            }
+        }
+        self.marks.lock().await.cost += MarkCost { helped_stretches: 1, ..cost };
     }
 
     pub(crate) fn finish(self) -> Marks {

@@ -25,8 +25,9 @@ use tessera_store::{PackRecord, Pin, Root, Trashed};
 
 use crate::Result;
 use crate::marks::{Marker, Marks};
+use crate::partitions::RECORDS_AT_ONCE;
 use crate::resume::{Progress, Step, WhichMark};
-use crate::run::{RECORDS_AT_ONCE, Run, share_of};
+use crate::run::{Run, share_of};
 use crate::steps::{pack_of, patiently};
 use crate::trash::BATCH_OBJECTS;
 
@@ -93,6 +94,8 @@ impl Run<'_> {
             }
             (Step::TrimHints, ..) => self.trim_all_hints(0).await,
             (Step::DropExpired, ..) => self.step(step, |it| self.drop_expired_records(it)).await,
+            (Step::PassHintsOn, ..) => self.pass_all_hints_on(&given.lost_hints).await,
+            (Step::CheckSuspects, ..) => self.read_suspects(&given.suspects).await,
             // The stretch stays unfinished.
             (Step::CondemnBeforeNote | Step::Condemn | Step::Sweep | Step::EmptyTrash, ..) => {
                 Ok(())
@@ -132,6 +135,7 @@ impl Run<'_> {
         if record.condemned == earlier {
             return Ok(());
         }
+        let _turn = self.turn_for_a_record().await;
         if self.metadata().put_if(&key, Some(version), &record).await?.is_committed() {
             self.count_condemned(&record, &record.condemned.difference(&earlier));
         }
@@ -176,6 +180,7 @@ impl Run<'_> {
 
     /// A key that is damaged in two replicas hides a root from the mark, or makes a pack look stray.
     async fn check_replicas(&self) -> Result<()> {
+        self.tracker.begin("checking the metadata's replicas");
         patiently(self.settings, || async { Ok(self.metadata().check_replicas().await?) }).await
     }
 
@@ -196,6 +201,7 @@ impl Run<'_> {
             let Some(noted) = noted.0.get(&partition) else { return Ok(()) };
             let marked = &marks.load(self.store.objects(), partition).await?;
             let sweep_pack = |(pack, version): (Hash, Version)| async move {
+                let _turn = self.turn_for_a_record().await;
                 let key = PackRecord::key(self.metadata(), &pack);
                 let Some(record) = self.metadata().get(&key).await? else { return Ok(Vec::new()) };
                 if record.version != version && !fault::planted("BUG_SWEEP_ON_FLAG") {

@@ -11,7 +11,8 @@ use tessera_store::{Manifest, Pin, Pinned, RepositoryId, Retired, Root, UploadId
 
 use crate::manifest::{Lacking, Needs, needs_of};
 use crate::marks::Marker;
-use crate::run::{RECORDS_AT_ONCE, Run};
+use crate::partitions::RECORDS_AT_ONCE;
+use crate::run::Run;
 use crate::{Error, Result};
 
 /// A record that keeps chunks alive. Its key starts with its repository.
@@ -79,6 +80,7 @@ impl Run<'_> {
             if self.spared.lock().includes(&key) {
                 return Ok(());
             }
+            let _turn = self.turn_for_a_record().await;
             let mut needs = self.follow(&key, reference).await?;
             needs.cost.references = 1;
             self.count_effort(needs.cost);

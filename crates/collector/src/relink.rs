@@ -23,7 +23,7 @@ use tessera_objects::{Error as ObjectsError, ObjectKey};
 use tessera_runtime::{fault, random};
 use tessera_store::{Intent, PackRecord, Store, Trashed};
 
-use crate::run::RECORDS_AT_ONCE;
+use crate::partitions::RECORDS_AT_ONCE;
 use crate::steps::pack_of;
 use crate::takeover_progress::{Done, ListingPrefix, TakeoverProgress};
 use crate::{Error, Result};

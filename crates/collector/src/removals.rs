@@ -35,11 +35,12 @@ impl Record for LoggedUntil {
 impl Run<'_> {
     /// If no cell takes the entry, the run goes on, because a full store needs its sweep.
     pub(crate) async fn log_removals(&self) -> Result<()> {
+        self.tracker.begin("logging purges");
         let (key, began) = (Key::<LoggedUntil>::new(Partition(0)), Timestamp::now());
         let logged = patiently(self.settings, || async { Ok(self.metadata().get(&key).await?) });
         let until = logged.await?.map(|logged| logged.value.0);
-        let events = self.map_partitions(|partition| self.removals_in(partition, until)).await?;
-        for entry in events.concat().chunks(EVENTS_PER_ENTRY) {
+        let events = patiently(self.settings, || self.removals_since(until)).await?;
+        for entry in events.chunks(EVENTS_PER_ENTRY) {
             if let Err(error) = self.store.log_file_events(entry).await {
                 tracing::warn!(%error, "purges and deletions are left for the next run to log");
                 return Ok(());
@@ -60,25 +61,22 @@ impl Run<'_> {
         self.drop_if(partition, |dropped: &Dropped| dropped.at + SLACK < until).await
     }
 
-    async fn removals_in(
-        &self,
-        partition: Partition,
-        until: Option<Timestamp>,
-    ) -> Result<Vec<FileEvent>> {
+    /// These tables are thin, so a call reads hundreds of partitions, and there is nothing to share.
+    async fn removals_since(&self, until: Option<Timestamp>) -> Result<Vec<FileEvent>> {
         let is_new = |at: Timestamp| until.is_none_or(|until| at.age() <= until.age() + SLACK);
         let mut events = Vec::new();
-        let mut purges = self.metadata().scan_all(Key::<Purged>::new(partition));
+        let mut purges = self.metadata().scan_table::<Purged>();
         while let Some((key, purged)) = purges.try_next().await? {
             let file = FileId { repository: repository_of(&key), sha256: Purged::file_in(&key) };
             let at = purged.value.at;
             events.extend(is_new(at).then_some(FileEvent::Purged(file, at)));
         }
-        let mut drops = self.metadata().scan_all(Key::<Dropped>::new(partition));
+        let mut drops = self.metadata().scan_table::<Dropped>();
         while let Some((_, dropped)) = drops.try_next().await? {
             let Dropped { file, at } = dropped.value;
             events.extend(is_new(at).then_some(FileEvent::Purged(file, at)));
         }
-        let mut deletions = self.metadata().scan_all(Key::<Retired>::new(partition));
+        let mut deletions = self.metadata().scan_table::<Retired>();
         while let Some((key, retired)) = deletions.try_next().await? {
             let Retired { at, heir, is_fence, was_a_copy, .. } = retired.value;
             let id = repository_of(&key);

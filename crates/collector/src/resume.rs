@@ -15,7 +15,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Hash;
 use tessera_formats::checksum;
-use tessera_metadata::{Key, Partition, Record, Version, Versioned};
+use tessera_metadata::{FormatLevel, Key, Partition, Record, Version, Versioned};
 use tessera_objects::{Cell, ObjectKey};
 use tessera_runtime::{Timestamp, random};
 use tessera_store::{Garbage, RepositoryId};
@@ -47,6 +47,36 @@ pub(crate) enum Step {
     TrimHints,
     DropExpired,
     TrashStrays,
+    PassHintsOn,
+    CheckSuspects,
+}
+
+impl Step {
+    /// What `tessera gc status` calls it.
+    pub(crate) fn phase(self) -> &'static str {
+        match self {
+            Self::ClearRepositories => "clearing deleted repositories",
+            Self::EndUploads => "ending idle uploads",
+            Self::CondemnBeforeNote | Self::Condemn => "condemning",
+            Self::Note => "finding condemned packs",
+            Self::Sweep => "sweeping",
+            Self::CancelIntents => "cancelling abandoned writes",
+            Self::EmptyTrash => "emptying the trash",
+            Self::TrimHints => "dropping hints",
+            Self::DropExpired => "dropping expired records",
+            Self::TrashStrays => "finding stray objects",
+            Self::PassHintsOn => "rewriting hints",
+            Self::CheckSuspects => "checking damaged packs",
+        }
+    }
+
+    /// Below this level, some node would take an offer of this step for a damaged record.
+    pub(crate) fn shared_from(self) -> FormatLevel {
+        match self {
+            Self::PassHintsOn | Self::CheckSuspects => FormatLevel::THREE,
+            _ => FormatLevel::TWO,
+        }
+    }
 }
 
 /// Which of a run's two marks. Only a run with no grace makes the first.
@@ -89,6 +119,10 @@ impl Progress {
         self.finished.extend(helped.finished);
         self.lost_hints.extend(helped.lost_hints);
         self.suspects.extend(helped.suspects);
+    }
+
+    pub(crate) fn partitions_done(&self, step: Step) -> usize {
+        self.finished.range((step, Partition(0))..=(step, Partition(u16::MAX))).count()
     }
 
     /// The result of a mark, if that has ended.

@@ -6,10 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tessera_formats::ChunkSet;
-use tessera_metadata::{Key, Metadata, Partition};
+use tessera_metadata::{Metadata, Partition};
 use tessera_objects::{Cell, LOG_AGE};
 use tessera_runtime::{ErrorKind, Reserve, Throttle, Timestamp, random};
 use tessera_store::{PackRecord, Store};
@@ -18,17 +17,11 @@ use tokio::time::Instant;
 
 use crate::checkpoint_policy::ReadCount;
 use crate::forecast::Spared;
+use crate::partitions::{LEAST_WIDTH, RECORDS_IN_ALL};
 use crate::resume::{Progress, Saving, Step};
-use crate::steps::{each, estimate_size, patiently};
+use crate::running::Tracker;
+use crate::steps::{estimate_size, patiently};
 use crate::{Collector, DeletionCap, Error, Options, Report, Result, Settings};
-
-/// How many records of one partition are worked on at once.
-pub(crate) const RECORDS_AT_ONCE: usize = 32;
-
-pub(crate) const PARTITIONS_AT_ONCE: usize = 4;
-
-/// A run over nearly empty partitions is all round trips, so it takes up to this many times as many at once.
-const MOST_BREADTH: usize = 8;
 
 /// Each holds a pack in memory twice.
 const COMPACTIONS_AT_ONCE: usize = 4;
@@ -61,8 +54,10 @@ pub(crate) struct Run<'a> {
     pub(crate) allowances: AllowancesLeft,
     /// The only partitions that its steps cover, if it is helping another run.
     pub(crate) stretch: Option<Range<u16>>,
-    /// How many partitions it takes to have [`RECORDS_AT_ONCE`] packs. So many count as one.
-    pub(crate) breadth: usize,
+    /// How many partitions it works on at once.
+    pub(crate) width: usize,
+    pub(crate) record_turns: Semaphore,
+    pub(crate) tracker: Tracker,
 }
 
 /// Names a run's temporary records and objects, and dates them in case it never removes them.
@@ -113,13 +108,19 @@ impl<'a> Run<'a> {
             spared: Mutex::default(),
             allowances: Allowances { to_delete: 0, to_waste: UNPROFITABLE_BYTES }.into(),
             stretch: None,
-            breadth: 1,
+            width: LEAST_WIDTH,
+            record_turns: Semaphore::new(RECORDS_IN_ALL),
+            tracker: Tracker::default(),
         }
     }
 
     async fn collect(&mut self) -> Result<()> {
+        if !self.options.dry_run {
+            self.tracker = Tracker::new(self.collector.local_runs.clone(), self.id.nonce);
+        }
+        self.tracker.begin("starting");
         patiently(self.settings, || self.prepare()).await?;
-        self.breadth = patiently(self.settings, || self.find_breadth()).await?;
+        self.choose_width().await?;
         if !self.options.dry_run {
             self.resume_or_discard().await?;
         }
@@ -141,6 +142,7 @@ impl<'a> Run<'a> {
         if !self.options.dry_run {
             self.forget_missing_files().await?;
             self.step(Step::DropExpired, |partition| self.drop_expired_records(partition)).await?;
+            self.tracker.begin("tidying the logs");
             patiently(self.settings, || self.remove_leftover_marks()).await?;
             self.each_cell(|cell| self.tidy_logs(cell)).await?;
             self.check_suspects().await?;
@@ -207,81 +209,8 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    /// Packs are spread by hash, so any partition is a fair sample.
-    async fn find_breadth(&self) -> Result<usize> {
-        let most = MOST_BREADTH.min(self.metadata().partitions().len() / (2 * PARTITIONS_AT_ONCE));
-        if most <= 1 {
-            return Ok(1);
-        }
-        let sample = Key::<PackRecord>::new(Partition(0));
-        let packs = self.metadata().scan(&sample, None, RECORDS_AT_ONCE).await?.len();
-        Ok(most.min(RECORDS_AT_ONCE.div_ceil(packs.max(1))))
-    }
-
     pub(crate) fn metadata(&self) -> &Metadata {
         self.store.metadata()
-    }
-
-    /// Does `work`, which must be safe to repeat, in every partition.
-    pub(crate) async fn map_partitions<T, F>(&self, work: impl Fn(Partition) -> F) -> Result<Vec<T>>
-    where
-        F: Future<Output = Result<T>>,
-    {
-        let work = &work;
-        let patient = |partition| patiently(self.settings, move || work(partition));
-        let all: Vec<_> = self.metadata().partitions().map(patient).collect();
-        stream::iter(all).buffer_unordered(self.breadth * PARTITIONS_AT_ONCE).try_collect().await
-    }
-
-    pub(crate) async fn each_partition<F>(&self, work: impl Fn(Partition) -> F) -> Result<()>
-    where
-        F: Future<Output = Result<()>>,
-    {
-        self.map_partitions(work).await.map(drop)
-    }
-
-    /// The same, but it leaves out the partitions in which this step is finished, and shares a long
-    /// one with other workers.
-    pub(crate) async fn step<F>(&self, step: Step, work: impl Fn(Partition) -> F) -> Result<()>
-    where
-        F: Future<Output = Result<()>>,
-    {
-        let all = self.stretch.clone().unwrap_or(0..self.metadata().partitions().len() as u16);
-        tracing::debug!(?step, run = self.id.nonce, "a step of a collection begins");
-        if self.has_company().await {
-            let until = Instant::now() + self.settings.mark_alone_for;
-            self.step_in(all.clone(), Some(until), step, &work).await?;
-            Box::pin(self.share(step, |stretch| self.step_in(stretch, None, step, &work))).await?;
-        }
-        self.step_in(all, None, step, &work).await
-    }
-
-    /// It begins no partition later than `until`.
-    async fn step_in<F>(
-        &self,
-        partitions: Range<u16>,
-        until: Option<Instant>,
-        step: Step,
-        work: &impl Fn(Partition) -> F,
-    ) -> Result<()>
-    where
-        F: Future<Output = Result<()>>,
-    {
-        let unless_finished = |partition| async move {
-            let is_late = until.is_some_and(|until| until <= Instant::now());
-            if !is_late && !self.progress.lock().finished.contains(&(step, partition)) {
-                patiently(self.settings, || work(partition)).await?;
-                self.progress.lock().finished.insert((step, partition));
-                self.save_if_due(|_| {}).await;
-            }
-            Ok(())
-        };
-        each(
-            partitions.map(Partition).collect(),
-            self.breadth * PARTITIONS_AT_ONCE,
-            unless_finished,
-        )
-        .await
     }
 
     /// Whether a record has condemned chunks whose grace is over. The grace is only a courtesy.

@@ -16,7 +16,8 @@ use tessera_store::{PackRecord, RepositoryId, Retired, Root};
 use tokio::time::timeout;
 
 use crate::manifest::needs_of;
-use crate::run::{RECORDS_AT_ONCE, share_of};
+use crate::partitions::RECORDS_AT_ONCE;
+use crate::run::share_of;
 use crate::{Collector, Result};
 
 /// The search of other repositories is given up after so long.

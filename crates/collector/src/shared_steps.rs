@@ -16,16 +16,17 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tessera_formats::checksum;
 use tessera_jobs::Signal;
-use tessera_metadata::{FormatLevel, Key, Partition, Record, Transaction};
+use tessera_metadata::{Key, Partition, Record, Transaction};
 use tessera_objects::ObjectKey;
 use tessera_runtime::{Reserve, Throttle, Timestamp, random};
 use tessera_store::Garbage;
 use tokio::time::{Instant, sleep};
 
-use crate::helpers::{LEFTOVER_AGE, OFFERS, STRETCHES};
+use crate::helpers::{LEFTOVER_AGE, OFFERS};
 use crate::marks::Spill;
+use crate::partitions::MOST_STRETCHES;
 use crate::resume::{PROGRESS_FORMAT, Progress, Step};
-use crate::run::{Allowances, PARTITIONS_AT_ONCE, Run, RunId};
+use crate::run::{Allowances, Run, RunId};
 use crate::steps::patiently;
 use crate::{Collector, Options, Report, Result};
 
@@ -119,6 +120,7 @@ impl Run<'_> {
         while let Some((offer, stretch)) = self.open_stretch(key).await? {
             if given.is_none() {
                 patiently(self.settings, || self.confirm_may_collect()).await?;
+                self.choose_width().await?;
                 given = self.fetch::<Progress>(&offer.progress).await;
             }
             let Some(given) = &given else { break };
@@ -157,7 +159,7 @@ impl Run<'_> {
             offer.filter(|it| (it.format, it.epoch) == fits && it.renewed.age() < OFFER_LIFETIME);
         let Some(offer) = offer else { return Ok(None) };
         let all = Key::<Taken>::new(OFFERS).with(key.suffix());
-        let taken = self.metadata().glance().scan(&all, None, STRETCHES).await?;
+        let taken = self.metadata().glance().scan(&all, None, MOST_STRETCHES).await?;
         let mut open = offer.stretches.clone();
         open.retain(|stretch| {
             taken.binary_search_by_key(&&key_of(key, stretch), |(key, _)| key).is_err()
@@ -195,13 +197,13 @@ impl Run<'_> {
 
 /// The run's side.
 impl Run<'_> {
-    /// Whether other workers could take a part of this run's work.
-    pub(crate) async fn has_company(&self) -> bool {
+    /// Whether other workers could take a part of this step.
+    pub(crate) async fn may_share(&self, step: Step) -> bool {
         let has_others = self.collector.scrub_load.workers.load(Ordering::Relaxed) > 1;
         has_others
             && self.stretch.is_none()
             && !self.options.dry_run
-            && self.metadata().has_format(FormatLevel::TWO).await.unwrap_or(false)
+            && self.metadata().has_format(step.shared_from()).await.unwrap_or(false)
     }
 
     /// Finishes a step with whoever helps. `work` does it in one stretch, and leaves out what is finished.
@@ -240,10 +242,7 @@ impl Run<'_> {
     }
 
     fn stretches_left(&self, step: Step) -> Vec<Range<u16>> {
-        let count = self.metadata().partitions().len();
-        let length = count.div_ceil(STRETCHES).max(PARTITIONS_AT_ONCE.min(count / 16));
-        let stretch = |first: usize| first as u16..count.min(first + length) as u16;
-        (0..count).step_by(length).map(stretch).filter(|it| !self.has_finished(step, it)).collect()
+        self.stretches().into_iter().filter(|it| !self.has_finished(step, it)).collect()
     }
 
     fn has_finished(&self, step: Step, stretch: &Range<u16>) -> bool {
@@ -304,6 +303,7 @@ impl Run<'_> {
                     Some(None) => {}
                     Some(Some(outcome)) => {
                         self.adopt(&outcome).await;
+                        self.show_partitions_done(self.progress.lock().partitions_done(offer.step));
                         heard_at = Instant::now();
                         ours.push(stretch.clone());
                     }

@@ -14,8 +14,9 @@ use tessera_store::{Intent, PackRecord, Trashed};
 use tokio::time::Instant;
 
 use crate::Result;
+use crate::partitions::RECORDS_AT_ONCE;
 use crate::resume::Step;
-use crate::run::{RECORDS_AT_ONCE, Run};
+use crate::run::Run;
 use crate::steps::each;
 
 /// Each pack lies in the one that its first byte names.
@@ -40,7 +41,11 @@ impl Run<'_> {
 
     /// Lists each cell whole. If that takes long and others can help, it begins again a folder at a time.
     pub(crate) async fn trash_all_strays(&self) -> Result<()> {
-        let until = self.has_company().await.then(|| Instant::now() + self.settings.mark_alone_for);
+        self.tracker.begin(Step::TrashStrays.phase());
+        self.tracker.count("objects", 0, None);
+        // To begin again costs much, so the listing gets the longest time alone.
+        let until = Instant::now() + self.settings.mark_alone_for;
+        let until = self.may_share(Step::TrashStrays).await.then_some(until);
         for cell in self.store.objects().cells() {
             if self.in_cell(cell, || self.trash_strays(cell, until)).await? == Some(false) {
                 return self.trash_strays_by_folder().await;
@@ -95,6 +100,7 @@ impl Run<'_> {
                 return Ok(false);
             }
             done += page.len();
+            self.tracker.advance(page.len());
             self.trash_strays_among(page).await?;
             self.save_if_due(|progress| _ = progress.listed.insert(cell, done)).await;
         }

@@ -13,8 +13,9 @@ use tessera_store::{
 };
 
 use crate::Result;
+use crate::partitions::RECORDS_AT_ONCE;
 use crate::references::{Reference, repository_of};
-use crate::run::{RECORDS_AT_ONCE, Run};
+use crate::run::Run;
 
 impl Run<'_> {
     /// The deleted repositories of a partition that still have records.
@@ -145,6 +146,7 @@ impl Run<'_> {
         let drop_if_expired = |(key, record): (_, Versioned<R>)| async move {
             self.effort.add_records(1);
             if is_expired(&record.value) {
+                let _turn = self.turn_for_a_record().await;
                 self.delete_unchanged(&[(key, record.version)]).await?;
             }
             Ok(())

@@ -20,7 +20,7 @@ use tokio::sync::Mutex;
 
 use crate::file_log_replay::FileEvents;
 use crate::manifest::needs_of;
-use crate::run::RECORDS_AT_ONCE;
+use crate::partitions::RECORDS_AT_ONCE;
 use crate::steps::each;
 use crate::{Collector, DamagedFile, Result, TakeoverProgress};
 

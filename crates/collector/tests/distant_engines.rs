@@ -24,7 +24,6 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 const PARTITIONS: u16 = 4096;
-const GROUPS: usize = 4;
 const REPOSITORIES: u64 = 1400;
 /// Each is a pack of its own. The first of each repository is purged.
 const FILES_PER_REPOSITORY: u64 = 16;
@@ -35,7 +34,7 @@ const SCANS_IN_FLIGHT: usize = 32;
 /// One node's link to the metadata.
 struct DistantEngine {
     engine: Arc<MemoryEngine>,
-    scans: [Semaphore; GROUPS],
+    scans: Vec<Semaphore>,
 }
 
 #[async_trait]
@@ -46,7 +45,7 @@ impl Engine for DistantEngine {
     }
 
     async fn scan(&self, partition: Partition, range: Range<Bytes>, limit: usize) -> Answer<Page> {
-        let _turn = self.scans[usize::from(partition.0) % GROUPS].acquire().await;
+        let _turn = self.scans[usize::from(partition.0) % self.scans.len()].acquire().await;
         sleep(ROUND_TRIP).await;
         self.engine.scan(partition, range, limit).await
     }
@@ -67,7 +66,7 @@ impl Engine for DistantEngine {
     }
 
     fn group_silences(&self) -> Vec<Duration> {
-        vec![Duration::ZERO; GROUPS]
+        vec![Duration::ZERO; self.scans.len()]
     }
 }
 
@@ -112,14 +111,15 @@ impl Bucket for DistantBucket {
 
 #[derive(Default)]
 struct Cluster {
+    groups: usize,
     engine: Arc<MemoryEngine>,
     bucket: Arc<DistantBucket>,
     background: JoinSet<()>,
 }
 
 impl Cluster {
-    async fn with_garbage() -> Result<Self> {
-        let cluster = Self::default();
+    async fn with_garbage(groups: usize) -> Result<Self> {
+        let cluster = Self { groups, ..Self::default() };
         let store = &cluster.connect();
         let fill = async |_| {
             let repository = RepositoryId::new(Partition(random::<u16>() % PARTITIONS), "ada");
@@ -140,7 +140,7 @@ impl Cluster {
     }
 
     fn connect(&self) -> Store {
-        let scans = std::array::from_fn(|_| Semaphore::new(SCANS_IN_FLIGHT));
+        let scans = (0..self.groups).map(|_| Semaphore::new(SCANS_IN_FLIGHT)).collect();
         let engine = Arc::new(DistantEngine { engine: self.engine.clone(), scans });
         let objects = Objects::new(Owner::default(), vec![self.bucket.clone()]);
         Store::new(Metadata::new(engine, PARTITIONS), objects, Default::default())
@@ -181,23 +181,24 @@ async fn collect_and_check(collector: &Collector) -> Result<Report> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn workers_collect_it_within_a_minute_and_read_each_others_marks_once() -> Result<()> {
+async fn one_worker_keeps_all_groups_busy() -> Result<()> {
     let _simulation = simulation::enter(1, None);
-    let mut cluster = Cluster::with_garbage().await?;
-    let report = collect_and_check(&cluster.start(16)).await?;
-    let reads = cluster.bucket.reads_of_marks.load(Relaxed);
-    println!("{reads} reads of marks, {report:?}");
-    assert!(report.helped_stretches > 0 && report.seconds < 60.0 && reads < 1000);
+    let mut cluster = Cluster::with_garbage(4).await?;
+    let (worker, options) = (cluster.start(1), Options { dry_run: true, ..no_grace() });
+    let forecast = worker.collect(&options, &Throttle::default()).await?;
+    assert!(forecast.swept_packs == REPOSITORIES && forecast.seconds < 15.0, "{forecast:?}");
+    let report = collect_and_check(&worker).await?;
+    assert!(report.seconds < 50.0, "{report:?}");
     Ok(())
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_dry_run_takes_many_partitions_at_once() -> Result<()> {
-    let _simulation = simulation::enter(2, None);
-    let mut cluster = Cluster::with_garbage().await?;
-    let options = Options { dry_run: true, ..no_grace() };
-    let report = cluster.start(1).collect(&options, &Throttle::default()).await?;
-    println!("{report:?}");
-    assert!(report.swept_packs == REPOSITORIES && report.seconds < 20.0);
+async fn the_marks_of_helpers_are_not_read_again_for_each_partition() -> Result<()> {
+    let _simulation = simulation::enter(1, None);
+    let mut cluster = Cluster::with_garbage(1).await?;
+    let report = collect_and_check(&cluster.start(4)).await?;
+    let reads = cluster.bucket.reads_of_marks.load(Relaxed);
+    assert!(report.mark.helped_stretches > 0 && report.helped_stretches > 0, "{report:?}");
+    assert!(reads < PARTITIONS.into(), "{reads}");
     Ok(())
 }

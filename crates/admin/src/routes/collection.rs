@@ -7,7 +7,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tessera_collector::{
-    CheckReport, Damage, DeletionCap, Depth, Job, LastRun, Options, Pace, Report, Start,
+    CheckReport, Damage, DeletionCap, Depth, Job, LastRun, Options, Pace, Report, Running, Start,
 };
 use tessera_runtime::Throttle;
 
@@ -60,6 +60,9 @@ pub struct NewPace {
 pub struct CollectionStatus {
     /// The pace of scheduled collections.
     pub pace: Pace,
+    /// The collections that are under way. An earlier release does not say.
+    #[serde(default)]
+    pub running: Vec<Running>,
     /// The latest collection to have ended.
     pub last_run: Option<LastRun>,
 }
@@ -108,8 +111,12 @@ async fn collect(
 
 async fn collection_status(State(admin): State<Admin>) -> Result<Json<CollectionStatus>> {
     let collector = &admin.collector;
-    let (pace, last_run) = tokio::try_join!(collector.pace(Job::Collection), collector.last_run())?;
-    Ok(Json(CollectionStatus { pace, last_run }))
+    let (pace, running, last_run) = tokio::try_join!(
+        collector.pace(Job::Collection),
+        collector.running(),
+        collector.last_run()
+    )?;
+    Ok(Json(CollectionStatus { pace, running, last_run }))
 }
 
 async fn check(State(admin): State<Admin>, Json(new): Json<NewCheck>) -> Result<Json<CheckReport>> {

@@ -11,7 +11,7 @@ use tessera_store::{Intent, PackRecord, Store, Trashed};
 
 use super::NAMED_FILES;
 use crate::Result;
-use crate::run::RECORDS_AT_ONCE;
+use crate::partitions::RECORDS_AT_ONCE;
 
 /// A loss of acknowledged writes that the operator has not yet given up by releasing the hold.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

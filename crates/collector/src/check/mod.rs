@@ -36,7 +36,7 @@ use tokio::sync::Semaphore;
 pub use self::lost_writes::LostWrites;
 use self::progress::{Progress, Saving, UNSAVED_RECORDS};
 use crate::checkpoint_policy::ReadCount;
-use crate::run::RECORDS_AT_ONCE;
+use crate::partitions::RECORDS_AT_ONCE;
 use crate::steps::{pack_of, patiently};
 use crate::{Collector, Result};
 

@@ -11,7 +11,7 @@ use tessera_store::{Manifest, PackRecord, RepositoryId, Retired, Root};
 use super::{Check, Damage, DamagedFile};
 use crate::Result;
 use crate::manifest::{Needs, needs_of};
-use crate::run::RECORDS_AT_ONCE;
+use crate::partitions::RECORDS_AT_ONCE;
 
 /// The most damaged files that are named in one partition. Their record must fit a transaction.
 const NAMED_PER_PARTITION: usize = 200;

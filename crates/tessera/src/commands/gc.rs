@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tessera_admin::routes::collection::{CollectionStatus, NewCollection, RebuiltHints};
-use tessera_collector::{DeletionCap, LastRun, Report};
+use tessera_collector::{DeletionCap, LastRun, PhaseProgress, Report, Running};
 
 use super::pace;
 use crate::confirm::{Confirmation, ask};
@@ -37,7 +37,7 @@ enum Verb {
     /// Run one whole collection now: sweep what has had its grace, and condemn new garbage
     #[command(after_help = EXAMPLES)]
     Run(Run),
-    /// Show what the last collection did
+    /// Show how far a running collection has come, and what the last one did
     #[command(after_help = "Examples:\n  tessera gc status --json | jq .last_run.error")]
     Status,
     /// Write all hints for deduplication anew, from the files that are stored
@@ -98,7 +98,8 @@ pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result
         Verb::Status => {
             let status: CollectionStatus = operator.get("/api/collection").await?;
             let last = status.last_run.as_ref().map_or("Last run      never".into(), describe_last);
-            output.result(&status, format!("{}\n{last}", pace::describe(status.pace)));
+            let running = String::from_iter(status.running.iter().map(describe_running));
+            output.result(&status, format!("{}\n{running}{last}", pace::describe(status.pace)));
         }
         Verb::RebuildHints => {
             let rebuilt: RebuiltHints = operator.post("/api/hints/rebuild", &()).await?;
@@ -107,6 +108,18 @@ pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result
         Verb::Pace(verb) => pace::run(verb, "collection", &operator, output).await?,
     }
     Ok(())
+}
+
+fn describe_running(Running { began_at, phase, phase_began_at, progress }: &Running) -> String {
+    let count = match progress {
+        Some(PhaseProgress { unit, done, total: Some(total) }) => {
+            format!(": {done} of {total} {unit}")
+        }
+        Some(PhaseProgress { unit, done, total: None }) => format!(": {done} {unit}"),
+        None => String::new(),
+    };
+    let [age, phase_age] = [began_at, phase_began_at].map(|at| units::duration(at.age()));
+    format!("Running       for {age}\nPhase         {phase}, for {phase_age}{count}\n")
 }
 
 fn describe_last(LastRun { ended_at, report, error }: &LastRun) -> String {

@@ -131,6 +131,7 @@ impl Assembly {
         let (checked, signal) = (attachment.clone(), signals.signal());
         workers.spawn(async move { checked.keep_checking(signal).await });
         workers.spawn(copies.clone().run(settings.roles.contains(&Role::Worker), signals.signal()));
+        workers.spawn(collector.clone().keep_reporting());
         if let Some(config) = settings.config.clone() {
             workers.spawn(super::cell_keys::keep_reloading(config, engines.opened_buckets()));
         }

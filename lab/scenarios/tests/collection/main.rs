@@ -11,6 +11,7 @@ mod reclaiming;
 mod runbooks;
 mod sharing;
 mod small_files;
+mod status;
 mod trash;
 mod undeleting;
 mod usage;
