@@ -6,20 +6,15 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tessera_client::{Client, Settings};
 
+use crate::client::HubAddress;
 use crate::exit::failure;
 use crate::operator::Operator;
 
 /// A user if they have given a token, and only otherwise the operator.
 #[derive(clap::Args)]
 pub(crate) struct Asker {
-    /// The hub's address
-    #[arg(
-        long,
-        env = "TESSERA_URL",
-        default_value = "http://127.0.0.1:8080",
-        help_heading = "Hub"
-    )]
-    url: String,
+    #[command(flatten)]
+    hub: HubAddress,
     /// Your token. Without one, this is an operator's command
     #[arg(long, env = "TESSERA_TOKEN", hide_env_values = true, help_heading = "Hub")]
     token: Option<String>,
@@ -45,7 +40,8 @@ impl Asker {
             return self.operator.json(request).await;
         };
         let call = async {
-            let client = Client::new(Settings { token: Some(token), ..Settings::new(&self.url) })?;
+            let client =
+                Client::new(Settings { token: Some(token), ..Settings::new(&self.hub.url) })?;
             client.call(method, users_route, body.as_ref()).await
         };
         call.await.map_err(|error| failure(error.kind(), error.to_string()))

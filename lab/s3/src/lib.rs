@@ -89,6 +89,11 @@ impl S3 {
         objects
     }
 
+    /// Removes all [packs](Self::packs), and returns them.
+    pub fn lose_packs(&self) -> BTreeMap<String, Bytes> {
+        self.edit(|objects| objects.extract_if(.., |key, _| is_pack(key)).collect())
+    }
+
     /// Reads or changes the objects directly, as a failing disk or a careless operator would.
     pub fn edit<T>(&self, edit: impl FnOnce(&mut BTreeMap<String, Bytes>) -> T) -> T {
         edit(&mut self.state.objects.lock())

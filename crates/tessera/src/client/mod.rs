@@ -13,11 +13,8 @@ pub(crate) use self::meter::{Direction, Meter};
 use crate::exit::failure;
 use crate::units::parse_duration;
 
-/// A repository, and how to reach it.
 #[derive(clap::Args)]
-pub(crate) struct Remote {
-    /// OWNER/NAME, or datasets/OWNER/NAME
-    pub(crate) repository: Repository,
+pub(crate) struct HubAddress {
     /// The hub's address
     #[arg(
         long,
@@ -25,7 +22,16 @@ pub(crate) struct Remote {
         default_value = "http://127.0.0.1:8080",
         help_heading = "Hub"
     )]
-    url: String,
+    pub(crate) url: String,
+}
+
+/// A repository, and how to reach it.
+#[derive(clap::Args)]
+pub(crate) struct Remote {
+    /// OWNER/NAME, or datasets/OWNER/NAME
+    pub(crate) repository: Repository,
+    #[command(flatten)]
+    hub: HubAddress,
     /// Your token. Public repositories can be read without one
     #[arg(long, env = "TESSERA_TOKEN", hide_env_values = true, help_heading = "Hub")]
     token: Option<String>,
@@ -50,7 +56,7 @@ impl Remote {
             attempts: self.attempts,
             streams: self.streams,
             on_retry: Arc::new(move |retry| meter.announce(retry)),
-            ..Settings::new(&self.url)
+            ..Settings::new(&self.hub.url)
         };
         Client::new(settings).map_err(|error| self.explain(error))
     }
@@ -65,7 +71,7 @@ impl Remote {
             }
             (_, ErrorKind::Retry) => format!(
                 "\nCheck that the hub is at {} (--url), then run this again: a transfer resumes.",
-                self.url
+                self.hub.url
             ),
             _ => String::new(),
         };

@@ -77,8 +77,7 @@ async fn a_token_that_is_first_seen_during_a_backup_is_still_tried_before_a_swit
     let terms =
         [format!("--user={user}:hf_robot"), format!("--narrow-tokens=hf_robot:{user}/site")];
     let legacy = LegacyHub::start_with(&[&terms[0], &terms[1]]).await?;
-    let cell = S3::start().await?;
-    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let (_cell, old, new) = Site::two_on_one_cell().await?;
     let start = |site: &Site| {
         let options = Node::options().data(site.data.clone()).args(&site.config.arguments());
         options.legacy(&legacy.url).start()
@@ -117,8 +116,7 @@ async fn a_reader_who_is_removed_during_a_backup_does_not_write_after_its_restor
     let user = names.find(|name| is_first(name.as_bytes())).context("no name")?;
     let tokens = ["hf_first", "hf_second"].map(|token| format!("--user={user}:{token}:lab"));
     let legacy = LegacyHub::start_with(&[&tokens[0], &tokens[1]]).await?;
-    let cell = S3::start().await?;
-    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let (_cell, old, new) = Site::two_on_one_cell().await?;
     let start = |site: &Site| {
         let options = Node::options().data(site.data.clone()).args(&site.config.arguments());
         options.legacy(&legacy.url).start()

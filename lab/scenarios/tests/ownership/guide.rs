@@ -63,8 +63,7 @@ pub(crate) fn code_in(refusal: &str) -> &str {
 
 #[tokio::test]
 async fn restoring_a_scheduled_backup_with_nothing_but_the_cells() -> Result<()> {
-    let cell = S3::start().await?;
-    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let (cell, old, new) = Site::two_on_one_cell().await?;
     let (backup, bytes) = (new.path("backup").display().to_string(), noise(1, MIB));
     old.configure(OFTEN, &[&cell])?;
     let node = old.start().await?;
@@ -85,8 +84,7 @@ async fn restoring_a_scheduled_backup_with_nothing_but_the_cells() -> Result<()>
 
 #[tokio::test]
 async fn making_a_backup_and_restoring_it() -> Result<()> {
-    let cell = S3::start().await?;
-    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let (_cell, old, new) = Site::two_on_one_cell().await?;
     let (backup, bytes) = (old.path("backup").display().to_string(), noise(1, MIB));
     let node = old.start().await?;
     push(&node, "kept.bin", &bytes).await?;
@@ -105,8 +103,7 @@ async fn making_a_backup_and_restoring_it() -> Result<()> {
 
 #[tokio::test]
 async fn giving_up_missing_packs_spares_an_object_that_turns_up_later() -> Result<()> {
-    let cell = S3::start().await?;
-    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let (cell, old, new) = Site::two_on_one_cell().await?;
     let (lost, kept) = (noise(1, MIB), noise(2, MIB));
     let node = old.start().await?;
     push(&node, "lost.bin", &lost).await?;
@@ -159,8 +156,7 @@ async fn replacing_a_lost_cell() -> Result<()> {
 
 #[tokio::test]
 async fn going_back_to_the_old_store_after_the_restored_one_has_collected() -> Result<()> {
-    let cell = S3::start().await?;
-    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let (cell, old, new) = Site::two_on_one_cell().await?;
     let (first, second) = overlapping_files();
     let node = old.start().await?;
     let purged = push(&node, "first.bin", &first).await?;

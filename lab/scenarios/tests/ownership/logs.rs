@@ -88,8 +88,7 @@ async fn a_damaged_entry_stops_no_collection_and_a_restore_says_how_to_get_past_
 
 #[tokio::test]
 async fn an_entry_that_is_merged_while_a_restore_reads_the_log_is_not_missed() -> Result<()> {
-    let cell = S3::start().await?;
-    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let (cell, old, new) = Site::two_on_one_cell().await?;
     push(&old.start().await?, "file.bin", &noise(1, MIB)).await?;
     let (backup, (doomed, _)) = (old.back_up().await?, cell.packs().pop_first().context("none")?);
     let (entry, deletion) = ("deletions/1-0", format!("0:{doomed} none\n"));
@@ -116,8 +115,7 @@ async fn an_entry_that_is_merged_while_a_restore_reads_the_log_is_not_missed() -
 
 #[tokio::test]
 async fn a_pack_that_is_listed_but_gone_does_not_pass_a_restore() -> Result<()> {
-    let cell = S3::start().await?;
-    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let (cell, old, new) = Site::two_on_one_cell().await?;
     push(&old.start().await?, "file.bin", &noise(1, MIB)).await?;
     let backup = old.back_up().await?;
     cell.misbehave(|it| it.is_for_pack(Verb::Get).then_some(Fault::NotFound));

@@ -41,6 +41,13 @@ impl Site {
         site.configure("", cells).map(|()| site)
     }
 
+    /// An empty cell, a site to fill it, and one to take it over.
+    async fn two_on_one_cell() -> Result<(S3, Self, Self)> {
+        let cell = S3::start().await?;
+        let (old, new) = (Self::new(&[&cell])?, Self::new(&[&cell])?);
+        Ok((cell, old, new))
+    }
+
     fn configure(&self, settings: &str, cells: &[&S3]) -> Result<()> {
         self.config.rewrite(&format!("data = {:?}\n{settings}", self.data.path()), cells)
     }

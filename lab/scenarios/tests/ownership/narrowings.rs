@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use lab_driver::Client;
-use lab_s3::{Fault, S3};
+use lab_s3::Fault;
 use reqwest::Method;
 use serde_json::json;
 
@@ -10,8 +10,7 @@ use crate::{Site, model_at, refused};
 
 #[tokio::test]
 async fn a_restore_repeats_the_narrowings_that_its_backup_lacks_and_no_others() -> Result<()> {
-    let cell = S3::start().await?;
-    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let (cell, old, new) = Site::two_on_one_cell().await?;
     let node = old.start().await?;
     let run = async |line: &str| node.operator.run(&Vec::from_iter(line.split(' '))).await;
     let mut tokens = Vec::new();

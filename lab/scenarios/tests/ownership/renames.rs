@@ -36,8 +36,7 @@ async fn die_in_a_rename(node: &mut Node) -> Result<String> {
 
 #[tokio::test]
 async fn a_restore_reports_the_loss_of_a_file_that_was_undeleted_under_a_new_name() -> Result<()> {
-    let cell = S3::start().await?;
-    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let (cell, old, new) = Site::two_on_one_cell().await?;
     let node = old.start().await?;
     let sha256 = push(&node, PATH, &noise(1, MIB)).await?;
     let backup = old.back_up().await?;
@@ -46,15 +45,13 @@ async fn a_restore_reports_the_loss_of_a_file_that_was_undeleted_under_a_new_nam
     rename(model_at(&node), "ada/motor").await?;
     node.operator.run(&["undelete", "ada/motor", &sha256]).await?;
     drop(node);
-    let packs = cell.packs();
-    cell.edit(|objects| objects.retain(|key, _| !packs.contains_key(key)));
+    cell.lose_packs();
     refused(new.run(&["restore", &backup]).await, PATH).map(drop)
 }
 
 #[tokio::test]
 async fn a_restore_asks_nothing_about_what_was_purged_under_a_new_name() -> Result<()> {
-    let cell = S3::start().await?;
-    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let (_cell, old, new) = Site::two_on_one_cell().await?;
     let node = old.start().await?;
     let sha256 = push(&node, PATH, &noise(1, MIB)).await?;
     let backup = old.back_up().await?;
@@ -70,8 +67,7 @@ async fn a_restore_asks_nothing_about_what_was_purged_under_a_new_name() -> Resu
 #[tokio::test]
 async fn the_fence_of_a_dead_rename_hides_no_loss_from_a_restore() -> Result<()> {
     for is_purged in [false, true] {
-        let cell = S3::start().await?;
-        let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+        let (cell, old, new) = Site::two_on_one_cell().await?;
         let mut node = old.start().await?;
         let sha256 = die_in_a_rename(&mut node).await?;
         let backup = old.back_up().await?;
@@ -80,8 +76,7 @@ async fn the_fence_of_a_dead_rename_hides_no_loss_from_a_restore() -> Result<()>
             node.operator.run(COLLECT).await?;
         }
         drop(node);
-        let packs = cell.packs();
-        cell.edit(|objects| objects.retain(|key, _| !packs.contains_key(key)));
+        cell.lose_packs();
         let restored = new.run(&["restore", &backup]).await;
         if is_purged {
             restored?;
@@ -99,8 +94,7 @@ async fn the_fence_of_a_dead_rename_hides_no_loss_from_a_check() -> Result<()> {
     let site = Site::new(&[&cell])?;
     let mut node = site.start().await?;
     let sha256 = die_in_a_rename(&mut node).await?;
-    let packs = cell.packs();
-    cell.edit(|objects| objects.retain(|key, _| !packs.contains_key(key)));
+    cell.lose_packs();
     let check = node.operator.command(&["check", "--read-data", "--json"])?.output().await?;
     assert!(String::from_utf8_lossy(&check.stdout).contains(&sha256), "{check:?}");
     Ok(())

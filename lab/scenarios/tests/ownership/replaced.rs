@@ -47,8 +47,7 @@ async fn a_delete_that_arrives_after_a_restore_takes_nothing_from_it() -> Result
 
 #[tokio::test]
 async fn a_restore_does_not_go_on_without_an_entry_of_the_deletion_log() -> Result<()> {
-    let cell = S3::start().await?;
-    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let (cell, old, new) = Site::two_on_one_cell().await?;
     let node = old.start().await?;
     let purged = push(&node, "file.bin", &noise(1, MIB)).await?;
     let backup = old.back_up().await?;
@@ -68,8 +67,7 @@ async fn a_restore_does_not_go_on_without_an_entry_of_the_deletion_log() -> Resu
 
 #[tokio::test]
 async fn a_restore_removes_the_old_claim_although_one_listing_leaves_it_out() -> Result<()> {
-    let cell = S3::start().await?;
-    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let (cell, old, new) = Site::two_on_one_cell().await?;
     push(&old.start().await?, "file.bin", &noise(1, MIB)).await?;
     let (backup, mut was_claimed) = (old.back_up().await?, false);
     cell.misbehave(move |it| {
@@ -84,8 +82,7 @@ async fn a_restore_removes_the_old_claim_although_one_listing_leaves_it_out() ->
 
 #[tokio::test]
 async fn a_collector_frozen_through_a_restore_deletes_nothing_and_its_node_stops() -> Result<()> {
-    let cell = S3::start().await?;
-    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let (cell, old, new) = Site::two_on_one_cell().await?;
     let (earlier, later) = (noise(1, MIB), noise(2, MIB));
     let mut old_node = old.start().await?;
     let purged = push(&old_node, "earlier.bin", &earlier).await?;
@@ -114,8 +111,7 @@ async fn a_collector_frozen_through_a_restore_deletes_nothing_and_its_node_stops
 
 #[tokio::test]
 async fn a_streamed_answer_does_not_acknowledge_an_upload_that_a_restore_overtook() -> Result<()> {
-    let cell = S3::start().await?;
-    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let (_cell, old, new) = Site::two_on_one_cell().await?;
     let node = old.start().await?;
     push(&node, "earlier.bin", &noise(1, MIB)).await?;
     let (backup, content) = (old.back_up().await?, Content::from(noise(2, MIB)));

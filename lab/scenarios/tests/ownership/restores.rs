@@ -47,8 +47,7 @@ async fn a_pack_that_moved_into_a_newer_cell_is_found_even_if_that_cell_lists_la
 
 #[tokio::test]
 async fn an_upload_after_a_restore_does_not_reuse_packs_that_were_swept_since() -> Result<()> {
-    let cell = S3::start().await?;
-    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let (cell, old, new) = Site::two_on_one_cell().await?;
     let (first, second) = (noise(1, MIB), noise(2, MIB));
     let node = old.start().await?;
     push(&node, "first.bin", &first).await?;
@@ -97,8 +96,7 @@ async fn a_repository_and_a_user_made_during_a_backup_are_restored_whole() -> Re
         |name: &str| Metadata::in_memory(16).partition_of(name.as_bytes()) == Partition(0);
     let owner = (0..).map(|number| format!("user{number}")).find(|name| is_first(name));
     let owner = owner.context("no name")?;
-    let cell = S3::start().await?;
-    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let (_cell, old, new) = Site::two_on_one_cell().await?;
     let (node, backup) = (old.start().await?, old.path("backup").display().to_string());
 
     let gates = Gates::new(old.path("gates"))?;
@@ -197,8 +195,7 @@ async fn a_collection_removes_the_entries_of_the_file_log_that_are_ninety_days_o
 
 #[tokio::test]
 async fn going_back_names_the_files_that_the_restored_store_has_collected() -> Result<()> {
-    let cell = S3::start().await?;
-    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let (_cell, old, new) = Site::two_on_one_cell().await?;
     let (first, second) = overlapping_files();
     let node = old.start().await?;
     let purged = push(&node, "first.bin", &first).await?;
@@ -225,8 +222,7 @@ async fn going_back_names_the_files_that_the_restored_store_has_collected() -> R
 
 #[tokio::test]
 async fn a_file_that_was_purged_and_swept_after_the_backup_is_purged_again() -> Result<()> {
-    let cell = S3::start().await?;
-    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let (_cell, old, new) = Site::two_on_one_cell().await?;
     let (first, second) = overlapping_files();
     let node = old.start().await?;
     let purged = push(&node, "first.bin", &first).await?;
@@ -244,8 +240,7 @@ async fn a_file_that_was_purged_and_swept_after_the_backup_is_purged_again() -> 
 
 #[tokio::test]
 async fn a_restore_names_a_file_whose_object_was_cut_short() -> Result<()> {
-    let cell = S3::start().await?;
-    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let (cell, old, new) = Site::two_on_one_cell().await?;
     push(&old.start().await?, "short.bin", &noise(1, MIB)).await?;
     let (key, object) = cell.packs().pop_first().context("no pack")?;
     cell.edit(|objects| objects.insert(key, object.slice(..object.len() / 2)));

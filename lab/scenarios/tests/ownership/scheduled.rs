@@ -88,8 +88,7 @@ async fn a_worker_that_slept_through_its_lease_removes_no_backup() -> Result<()>
 
 #[tokio::test]
 async fn a_restored_store_keeps_the_earlier_stores_backups_until_it_is_released() -> Result<()> {
-    let cell = S3::start().await?;
-    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let (cell, old, new) = Site::two_on_one_cell().await?;
     old.configure(OFTEN, &[&cell])?;
     new.configure(OFTEN, &[&cell])?;
     next_backup(&old.start().await?).await?;

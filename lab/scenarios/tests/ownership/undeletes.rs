@@ -2,7 +2,6 @@
 
 use anyhow::Result;
 use lab_cluster::Node;
-use lab_s3::S3;
 use lab_scenarios::files::{MIB, noise};
 use reqwest::Method;
 use serde_json::json;
@@ -32,11 +31,9 @@ async fn undeleted(site: &Site, is_whole_repository: bool) -> Result<(Node, Stri
 async fn a_restore_reports_the_loss_of_an_undeleted_file_and_keeps_it_once_it_is_found()
 -> Result<()> {
     for is_whole_repository in [false, true] {
-        let cell = S3::start().await?;
-        let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+        let (cell, old, new) = Site::two_on_one_cell().await?;
         let (_, backup) = undeleted(&old, is_whole_repository).await?;
-        let packs = cell.packs();
-        cell.edit(|objects| objects.retain(|key, _| !packs.contains_key(key)));
+        let packs = cell.lose_packs();
         refused(new.run(&["restore", &backup]).await, PATH)?;
         cell.edit(|objects| objects.extend(packs));
         new.run(&["restore", &backup]).await?;
@@ -48,8 +45,7 @@ async fn a_restore_reports_the_loss_of_an_undeleted_file_and_keeps_it_once_it_is
 #[tokio::test]
 async fn a_restore_asks_nothing_about_what_was_undeleted_and_deleted_again() -> Result<()> {
     for is_whole_repository in [false, true] {
-        let cell = S3::start().await?;
-        let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+        let (_cell, old, new) = Site::two_on_one_cell().await?;
         let (node, backup) = undeleted(&old, is_whole_repository).await?;
         model_at(&node).delete().await?;
         node.operator.run(COLLECT).await?;
@@ -62,8 +58,7 @@ async fn a_restore_asks_nothing_about_what_was_undeleted_and_deleted_again() -> 
 
 #[tokio::test]
 async fn a_repository_that_was_hidden_after_its_undelete_stays_hidden_in_a_restore() -> Result<()> {
-    let cell = S3::start().await?;
-    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let (_cell, old, new) = Site::two_on_one_cell().await?;
     let (node, backup) = undeleted(&old, true).await?;
     let model = model_at(&node);
     let hide = model.client().request(Method::PUT, &model.api("settings"));
@@ -77,8 +72,7 @@ async fn a_repository_that_was_hidden_after_its_undelete_stays_hidden_in_a_resto
 #[tokio::test]
 async fn a_restored_store_undeletes_only_what_has_not_been_swept_since_its_backup() -> Result<()> {
     for is_swept in [false, true] {
-        let cell = S3::start().await?;
-        let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+        let (_cell, old, new) = Site::two_on_one_cell().await?;
         let node = old.start().await?;
         push(&node, PATH, &noise(1, MIB)).await?;
         model_at(&node).delete().await?;
