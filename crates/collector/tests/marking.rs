@@ -169,7 +169,7 @@ async fn other_workers_take_stretches_of_every_step() -> Result<()> {
     let report = collect_with_helpers(&store, &no_grace(), usize::MAX).await?;
     assert_eq!(
         (report.helped_stretches, report.strays),
-        (11 * u64::from(PARTITIONS), 1),
+        (12 * u64::from(PARTITIONS), 1),
         "{report:?}"
     );
     assert_swept_exactly_the_garbage(&store, &report).await
