@@ -8,7 +8,7 @@ mtype = { alive, fenced, moved, pending, named, abandoned };
 mtype old = alive, copy = pending;
 byte inOld, inCopy, acknowledged;
 bool taken;               /* another repository has the new name */
-byte moves;               /* the version of the record that a backup looks at */
+bool noted;               /* the rename has been noted since the backup last set out to copy both */
 
 inline lookUp() {
   do
@@ -20,7 +20,7 @@ inline lookUp() {
      if
      :: copy == named ->
 #ifndef BUG_BACKUP_NOT_TOLD
-        moves++;
+        noted = true;
 #endif
         atomic { if :: old == fenced -> old = moved :: else fi }
      :: else -> atomic { if :: old == fenced -> old = alive :: else fi }
@@ -33,6 +33,9 @@ proctype rename() {
   inCopy = inOld; old = fenced;
 #else
   old = fenced; inCopy = inOld;
+#endif
+#ifndef BUG_BACKUP_NOT_TOLD_OF_THE_NAMING
+  noted = true;
 #endif
   atomic { if :: copy == pending && !taken -> copy = named :: else fi };
   lookUp();
@@ -79,15 +82,26 @@ proctype collect() {
 
 proctype create() { atomic { copy != named -> taken = true } }
 
-/* In a restored store, a fence is lifted unless that store has the named copy. */
+/* In a restored store, a fence is lifted unless that store has the named copy. Other renames may have
+ * either partition copied again by itself. */
 proctype backUp() {
-  byte began; bool hasOld, hasCopy;
-  began = moves;
+  mtype oldThen; bool hasCopy;
+both:
+  noted = false;
   if
-  :: hasOld = (old != moved); hasCopy = (copy == named)
-  :: hasCopy = (copy == named); hasOld = (old != moved)
+  :: oldThen = old; hasCopy = (copy == named)
+  :: hasCopy = (copy == named); oldThen = old
   fi;
-  moves == began -> assert(hasOld || hasCopy)
+look:
+  if :: noted -> goto both :: else fi;
+  if
+  :: assert((oldThen == fenced) || (oldThen == moved) == hasCopy)
+  :: if :: oldThen = old :: hasCopy = (copy == named) fi;
+#ifdef BUG_EARLIER_NOTES_FORGOTTEN
+     noted = false;
+#endif
+     goto look
+  fi
 }
 
 init { atomic { run rename(); run write(); run write(); run read(); run collect(); run create(); run backUp() } }

@@ -75,6 +75,7 @@ impl Catalog {
             transaction.delete(&heir.key::<Pending>());
             transaction.put(&heir.key(), &Inherited(fenced.id));
         };
+        backup::note_rename(&self.metadata, fenced.id.partition(), heir.partition()).await?;
         self.create_with(name, heir, fenced.private, inherit).await.map(drop)
     }
 
@@ -114,7 +115,7 @@ impl Catalog {
             RepositoryRecord { fenced_for: None, deleted: is_renamed, ..seen.record.clone() };
         let mut transaction = self.replacing(&seen.name, Some(seen), &record);
         if is_renamed {
-            backup::note_move(&self.metadata).await?;
+            backup::note_rename(&self.metadata, seen.id.partition(), heir.partition()).await?;
             transaction.put(&seen.id.key(), &Retired { heir: Some(heir), ..Retired::now() });
         } else {
             transaction.delete(&seen.id.key::<Retired>());

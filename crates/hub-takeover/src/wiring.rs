@@ -197,7 +197,7 @@ impl Migration {
             legacy: legacy.clone(),
             waivers: waivers.clone(),
             makes_any_write: AtomicBool::new(false),
-            has_refused: false.into(),
+            checks_files: false.into(),
             ref_records: ref_records.clone(),
             lookups: lookups.clone(),
             importer: importer.clone(),

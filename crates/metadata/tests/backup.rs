@@ -7,6 +7,8 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::TryStreamExt;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 use tessera_metadata::engine::{Change, Engine, Entry, Page, Verdict};
 use tessera_metadata::{
@@ -83,7 +85,9 @@ async fn backup_of(records: u32) -> Vec<u8> {
 }
 
 async fn restore(engine: Arc<dyn Engine>, file: &[u8]) {
-    let candidate = backup::restore(engine, file).await.unwrap();
+    let candidate = backup::restore(engine, file, backup::contents(file).await.unwrap().superseded)
+        .await
+        .unwrap();
     candidate.enter_epoch(1).await.unwrap().finish().await.unwrap();
 }
 
@@ -107,14 +111,21 @@ async fn a_backup_under_writes_has_the_target_of_every_reference() {
 #[tokio::test]
 async fn an_interrupted_restore_keeps_nodes_out_until_it_is_done_again() {
     let (file, engine) = (backup_of(1200).await, Arc::new(MemoryEngine::default()));
-    assert!(backup::restore(engine.clone(), &file[..file.len() / 2]).await.is_err());
+    assert!(
+        backup::restore(engine.clone(), &file[..file.len() / 2], Default::default()).await.is_err()
+    );
     assert!(Metadata::open(engine.clone(), PARTITIONS).await.is_err());
-    assert!(backup::restore(engine.clone(), &backup_of(1).await[..]).await.is_err());
+    assert!(
+        backup::restore(engine.clone(), &backup_of(1).await[..], Default::default()).await.is_err()
+    );
 
     restore(engine.clone(), &file).await;
     let (restored, _) = Metadata::open(engine.clone(), PARTITIONS).await.unwrap();
     assert_eq!(count::<Reference>(&restored, 1).await, 1200);
-    assert!(backup::restore(engine, &file[..]).await.is_err(), "it overwrote a store in use");
+    assert!(
+        backup::restore(engine, &file[..], Default::default()).await.is_err(),
+        "it overwrote a store in use"
+    );
 }
 
 #[tokio::test]
@@ -217,9 +228,97 @@ async fn a_takeover_that_is_run_again_refuses_a_group_of_the_restored_store() {
 async fn a_restore_that_is_run_again_refuses_a_group_of_the_old_store() {
     let (old, file, new) = old_and_new_groups().await;
     for epoch in [1, 2] {
-        let candidate = backup::restore(groups(&new[0], &new[1]), &file[..]).await.unwrap();
-        assert!(backup::restore(groups(&new[0], &old[1]), &file[..]).await.is_err());
+        let candidate =
+            backup::restore(groups(&new[0], &new[1]), &file[..], Default::default()).await.unwrap();
+        assert!(
+            backup::restore(groups(&new[0], &old[1]), &file[..], Default::default()).await.is_err()
+        );
         assert!(Candidate::existing(groups(&old[0], &new[1])).await.is_err());
         let _interrupted = candidate.enter_epoch(epoch).await.unwrap();
     }
+}
+
+/// Before scans, records are renamed from one partition to another, a step at a time.
+struct Renaming {
+    store: Arc<MemoryEngine>,
+    /// Where each record is, and where it is going if it is in both places.
+    places: tokio::sync::Mutex<(StdRng, [(u16, Option<u16>); 3])>,
+    steps_left: AtomicU32,
+}
+
+/// Says whether it is fenced.
+#[derive(Serialize, Deserialize)]
+struct Renamed(bool);
+
+impl Record for Renamed {
+    const TABLE: &'static str = "renamed";
+    const REPEATABLE: bool = true;
+}
+
+impl Renaming {
+    const PARTITIONS: u16 = 12;
+
+    async fn step(&self) -> Result<()> {
+        let metadata = Metadata::new(self.store.clone(), Self::PARTITIONS);
+        let (rng, places) = &mut *self.places.lock().await;
+        let record = rng.random_range(0..places.len());
+        let key = |partition| Key::<Renamed>::new(Partition(partition)).with([record as u8]);
+        let (from, heir) = places[record];
+        let to = heir.unwrap_or((from + rng.random_range(1..Self::PARTITIONS)) % Self::PARTITIONS);
+        metadata.put(&key(from), &Renamed(true)).await?;
+        backup::note_rename(&metadata, Partition(from), Partition(to)).await?;
+        places[record] = if heir.is_some() { (to, None) } else { (from, Some(to)) };
+        match heir {
+            None => metadata.put(&key(to), &Renamed(false)).await,
+            Some(_) => {
+                let mut transaction = Transaction::new(Partition(from));
+                transaction.delete(&key(from));
+                metadata.commit(transaction).await.map(drop)
+            }
+        }
+    }
+}
+
+#[async_trait]
+impl Engine for Renaming {
+    async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
+        self.store.get_many(partition, keys).await
+    }
+
+    async fn scan(&self, partition: Partition, range: Range<Bytes>, limit: usize) -> Result<Page> {
+        if self.steps_left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok() {
+            self.step().await?;
+        }
+        self.store.scan(partition, range, limit).await
+    }
+
+    async fn commit(&self, partition: Partition, change: Change) -> Result<Verdict> {
+        self.store.commit(partition, change).await
+    }
+}
+
+#[tokio::test]
+async fn a_backup_under_renames_has_each_record_under_one_name() -> Result<()> {
+    for seed in 0..300 {
+        let places = (StdRng::seed_from_u64(seed), [(1, None); 3]).into();
+        let engine = Arc::new(Renaming { store: Arc::default(), places, steps_left: 0.into() });
+        let (metadata, _) = Metadata::open(engine.clone(), Renaming::PARTITIONS).await?;
+        for record in 0..3 {
+            metadata.put(&Key::new(Partition(1)).with([record]), &Renamed(false)).await?;
+        }
+        engine.steps_left.store(seed as u32 % 40, Relaxed);
+        let (mut file, new) = (Vec::new(), Arc::new(MemoryEngine::default()));
+        let contents = backup::create(engine, &[], &mut file).await?;
+        assert_eq!(backup::verify(&file[..]).await?, contents);
+        restore(new.clone(), &file).await;
+        let restored = Metadata::new(new, Renaming::PARTITIONS);
+        for record in 0..3 {
+            let keys = restored.partitions().map(|it| Key::<Renamed>::new(it).with([record]));
+            let found = restored.get_many(&Vec::from_iter(keys)).await?;
+            let fenced = Vec::from_iter(found.into_iter().flatten().map(|it| it.value.0));
+            let is_single = matches!(fenced[..], [_] | [true, false] | [false, true]);
+            assert!(is_single, "seed {seed}: {fenced:?}");
+        }
+    }
+    Ok(())
 }

@@ -30,8 +30,9 @@ def play(stage: Any) -> None:
     def race(owner: Owner) -> None:
         raced.extend(regret(stage, owner, lambda: time.sleep(owner.rng.choice([0, 0, 0.3, 1, 3]))))
 
-    with stage.meanwhile(*(functools.partial(race, owner) for owner in owners), sweep, sweep, strike_a_node):
-        time.sleep(SECONDS)
+    for collector in stage.sweep, sweep:  # few undeletes beat collectors that never rest
+        with stage.meanwhile(*(functools.partial(race, owner) for owner in owners), collector, collector, strike_a_node):
+            time.sleep(SECONDS)
     stage.measure("P66", "the undeletes that won the race", sum(raced), least=5)
     stage.measure("P66", "the undeletes that lost it", raced.count(False), least=1)
     stage.stop_load()

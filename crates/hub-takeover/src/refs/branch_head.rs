@@ -59,7 +59,7 @@ impl RefChecks {
         branch: &str,
         parent: CommitId,
     ) -> Result<Objection> {
-        let mut turn = Some(self.has_refused.lock().await).filter(|has_refused| !**has_refused);
+        let turn = Some(self.checks_files.lock().await).filter(|is_known| !**is_known);
         if self.makes_any_write.load(Ordering::Relaxed) {
             return Ok(Objection::Other);
         }
@@ -74,16 +74,17 @@ impl RefChecks {
                 Change::Large { path: format!("{sha256}.bin"), sha256, size: Some(1) },
             ],
         });
-        let answer = self.legacy.write(&Credential::Operator, name, &impossible).await;
-        if let Some(has_refused) = &mut turn {
-            **has_refused = matches!(answer, Err(legacy::Error::Refused(_)));
-        }
-        match answer {
+        match self.legacy.write(&Credential::Operator, name, &impossible).await {
             Err(legacy::Error::Refused(refusal)) => match (refusal.status, refusal.absent) {
                 (_, Some(Absent::Repository)) => Err(legacy::Error::Refused(refusal).into()),
                 (_, Some(Absent::Revision)) => Ok(Objection::Branch),
                 (412, _) => Ok(Objection::Parent),
-                (400 | 404 | 422, _) => Ok(Objection::Files),
+                (400 | 404 | 422, _) => {
+                    if let Some(mut is_known) = turn {
+                        *is_known = true;
+                    }
+                    Ok(Objection::Files)
+                }
                 _ => Ok(Objection::Other),
             },
             Err(error) => Err(error.into()),

@@ -30,8 +30,8 @@ pub(crate) struct RefChecks {
     pub(crate) waivers: Arc<Waivers>,
     /// Whether the legacy hub has made a write that was meant to be refused (`refs/branch_head.rs`).
     pub(crate) makes_any_write: AtomicBool,
-    /// Whether the hub has refused an impossible commit. Until it has, it is sent one at a time.
-    pub(crate) has_refused: tokio::sync::Mutex<bool>,
+    /// Whether the hub has refused an impossible commit for its files. Until it has, it is sent one at a time.
+    pub(crate) checks_files: tokio::sync::Mutex<bool>,
     pub(crate) ref_records: Arc<RefRecords>,
     pub(crate) lookups: Arc<Lookups>,
     pub(crate) importer: Arc<RepositoryImporter>,

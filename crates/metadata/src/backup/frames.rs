@@ -3,13 +3,15 @@
 //! Each checksum covers all frames so far and the last frame says that it is the last, so a file
 //! with a frame changed, moved or missing is refused.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::io::{
     AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter,
 };
 
-use super::Label;
+use super::{Contents, Label};
 use crate::{Error, FormatLevel, MAX_BYTES, Partition, Result};
 
 const MAGIC: &str = "tessera metadata backup ";
@@ -22,41 +24,87 @@ pub(super) enum Frame {
     Label(Label),
     Entries(Partition, Vec<(Bytes, Bytes)>),
     End,
+    /// The partition's entries so far do not count. A newer copy follows. It needs format level three.
+    Superseded(Partition),
+}
+
+/// How many copies of each partition come before its last in a backup.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Superseded(BTreeMap<Partition, u32>);
+
+/// What the frames so far hold.
+#[derive(Default)]
+pub(super) struct Tally {
+    records: BTreeMap<Partition, u64>,
+    superseded: Superseded,
+}
+
+impl Tally {
+    fn add(&mut self, frame: &Frame) {
+        match frame {
+            Frame::Entries(partition, entries) => {
+                *self.records.entry(*partition).or_default() += entries.len() as u64;
+            }
+            Frame::Superseded(partition) => {
+                self.records.remove(partition);
+                *self.superseded.0.entry(*partition).or_default() += 1;
+            }
+            Frame::Label(_) | Frame::End => {}
+        }
+    }
+
+    pub(super) fn contents(self, label: Label) -> Contents {
+        Contents { label, records: self.records.values().sum(), superseded: self.superseded }
+    }
 }
 
 pub(super) struct FrameWriter<W> {
     file: BufWriter<W>,
+    tally: Tally,
     checksum: u32,
 }
 
 impl<W: AsyncWrite + Unpin> FrameWriter<W> {
     pub(super) async fn new(file: W, label: Label, level: FormatLevel) -> Result<Self> {
-        let mut writer = Self { file: BufWriter::with_capacity(BUFFER_BYTES, file), checksum: 0 };
+        let mut writer = Self {
+            file: BufWriter::with_capacity(BUFFER_BYTES, file),
+            tally: Tally::default(),
+            checksum: 0,
+        };
         writer.file.write_all(format!("{MAGIC}{level}\n").as_bytes()).await.map_err(unusable)?;
         writer.write(&Frame::Label(label)).await.map(|()| writer)
     }
 
     pub(super) async fn write(&mut self, frame: &Frame) -> Result<()> {
+        self.tally.add(frame);
         let body = postcard::to_stdvec(frame).expect("frames serialize");
         self.checksum = crc32c::crc32c_append(self.checksum, &body);
         let frame = [&(body.len() as u32).to_le_bytes(), &body[..], &self.checksum.to_le_bytes()];
         self.file.write_all(&frame.concat()).await.map_err(unusable)
     }
 
-    pub(super) async fn finish(mut self) -> Result<()> {
+    pub(super) async fn finish(mut self) -> Result<Tally> {
         self.write(&Frame::End).await?;
-        self.file.flush().await.map_err(unusable)
+        self.file.flush().await.map_err(unusable)?;
+        Ok(self.tally)
     }
 }
 
 pub(super) struct FrameReader<R> {
     file: BufReader<R>,
+    pub(super) tally: Tally,
+    skipped: Option<Superseded>,
     checksum: u32,
 }
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
     pub(super) async fn new(file: R) -> Result<(Self, Label)> {
-        let mut reader = Self { file: BufReader::with_capacity(BUFFER_BYTES, file), checksum: 0 };
+        let mut reader = Self {
+            file: BufReader::with_capacity(BUFFER_BYTES, file),
+            tally: Tally::default(),
+            skipped: None,
+            checksum: 0,
+        };
         let mut line = Vec::new();
         (&mut reader.file)
             .take(MAX_LINE_BYTES)
@@ -73,14 +121,29 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         }
     }
 
+    /// Makes it give only the last copy of each partition.
+    pub(super) fn skipping(self, superseded: Superseded) -> Self {
+        Self { skipped: Some(superseded), ..self }
+    }
+
     /// `None` at the proper end of the file.
     pub(super) async fn next_entries(
         &mut self,
     ) -> Result<Option<(Partition, Vec<(Bytes, Bytes)>)>> {
-        match self.read().await? {
-            Frame::Entries(partition, entries) => Ok(Some((partition, entries))),
-            Frame::End => Ok(None),
-            Frame::Label(_) => Err(unusable("it has two labels")),
+        loop {
+            let frame = self.read().await?;
+            self.tally.add(&frame);
+            let passed = &self.tally.superseded;
+            let skipped = self.skipped.as_ref().unwrap_or(passed);
+            match frame {
+                Frame::Entries(of, entries) if passed.0.get(&of) == skipped.0.get(&of) => {
+                    return Ok(Some((of, entries)));
+                }
+                Frame::Entries(..) | Frame::Superseded(_) => {}
+                Frame::End if passed == skipped => return Ok(None),
+                Frame::End => return Err(unusable("it changed while it was being read")),
+                Frame::Label(_) => return Err(unusable("it has two labels")),
+            }
         }
     }
 

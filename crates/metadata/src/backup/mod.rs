@@ -7,7 +7,9 @@
 //! taken the cells over at a new epoch.
 
 mod frames;
+mod renames;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -17,7 +19,10 @@ use serde::{Deserialize, Serialize};
 use tessera_runtime::{Timestamp, fault, random};
 use tokio::io::{AsyncRead, AsyncWrite};
 
+pub use self::frames::Superseded;
 use self::frames::{Frame, FrameReader, FrameWriter};
+use self::renames::Renames;
+pub use self::renames::note_rename;
 use crate::engine::{Change, Engine, Verdict};
 use crate::identity::{Origin, Phase, Stamp};
 use crate::{
@@ -28,6 +33,8 @@ use crate::{
 const PARTITIONS_AT_ONCE: usize = 4;
 const WRITES_AT_ONCE: usize = 32;
 const MAX_WRITE_ATTEMPTS: usize = 8;
+/// Each round copies the partitions that renames touched during the one before, so rounds get shorter.
+const MAX_ROUNDS: usize = 16;
 
 /// What a backup is of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,27 +46,14 @@ pub struct Label {
 }
 
 /// What a whole backup holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Contents {
     /// What it is of.
     pub label: Label,
     /// How many records it holds.
     pub records: u64,
-}
-
-/// Its version changes whenever records move between partitions.
-#[derive(Serialize, Deserialize)]
-struct Moves;
-
-impl Record for Moves {
-    const TABLE: &'static str = "record-moves";
-    const REPEATABLE: bool = true;
-}
-
-/// To be called once records have been copied to another partition, and before the originals are given
-/// up. A backup that is running might miss both, and so it fails (`models/rename.pml`).
-pub async fn note_move(metadata: &Metadata) -> Result<()> {
-    metadata.put(&Key::new(Partition(0)), &Moves).await
+    /// What a restore must skip.
+    pub superseded: Superseded,
 }
 
 /// Writes a backup of the store in `engine`, which may be in use. It is for the caller to prove that
@@ -93,46 +87,65 @@ pub async fn create_without(
     let label = Label { identity, date: Timestamp::now() };
     engine.check_structure().await?;
     let level = engine.format_level().await?;
-    let (first, key) = (Metadata::new(engine.clone(), 1), Key::<Moves>::new(Partition(0)));
-    let moves = first.get(&key).await?.map(|it| it.version);
+    let mut renames = Renames::read(Metadata::new(engine.clone(), 1)).await?;
     let mut writer = FrameWriter::new(file, label, level).await?;
-    let mut records = 0;
     let everything = Bytes::new()..Bytes::from_static(&[u8::MAX]);
     let set_apart = [&[Origin::TABLE, Stamp::TABLE], targets, omitted].concat();
-    let mut passes = vec![
-        (0..1, everything.clone(), &set_apart[..]),
-        (1..identity.partitions, everything, &set_apart),
-    ];
-    passes.extend(targets.iter().map(|table| (0..identity.partitions, range_of(table), &[][..])));
-    for (partitions, range, left_out) in passes {
-        let scan = |partition| {
-            engine.scan_pages(partition, range.clone()).map_ok(move |page| (partition, page))
-        };
-        let scans = stream::iter(partitions.map(Partition));
-        let mut pages = scans.flat_map_unordered(PARTITIONS_AT_ONCE, scan);
-        while let Some((partition, mut entries)) = pages.try_next().await? {
-            for (key, entry) in &entries {
-                record::verified(partition, key, &entry.value)?;
-            }
-            entries.retain(|(key, _)| !left_out.iter().any(|table| is_in(table, key)));
-            records += entries.len() as u64;
-            for entries in batches(entries.into_iter().map(|(key, entry)| (key, entry.value))) {
-                writer.write(&Frame::Entries(partition, entries)).await?;
-            }
+    let all = BTreeSet::from_iter(0..identity.partitions);
+    let mut due = all.clone();
+    for round in 0.. {
+        if round == MAX_ROUNDS {
+            let cause = "repositories were renamed without a pause during the backup".into();
+            return Err(Error::Unavailable { cause });
         }
-        fault::gate("backup-after-pass").await;
+        if due.contains(&0) {
+            due.clone_from(&all);
+        }
+        for partition in due.iter().filter(|_| round > 0) {
+            writer.write(&Frame::Superseded(Partition(*partition))).await?;
+        }
+        for pass in [due.range(..1), due.range(1..)] {
+            copy(&*engine, pass.copied().collect(), &everything, &set_apart, &mut writer).await?;
+        }
+        due = renames.to_copy_after(&due, level).await?;
+        if due.is_empty() {
+            break;
+        }
+    }
+    for table in targets {
+        copy(&*engine, all.clone(), &range_of(table), &[], &mut writer).await?;
     }
     // An older release must not be able to restore records that it does not know.
     if engine.format_level().await? != level {
         return Err(Error::Unavailable { cause: "its format level rose during the backup".into() });
     }
-    if first.get(&key).await?.map(|it| it.version) != moves {
-        return Err(Error::Unavailable {
-            cause: "a repository was renamed during the backup".into(),
-        });
+    Ok(writer.finish().await?.contents(label))
+}
+
+/// One pass over a `range` of these partitions, without the tables that are `left_out`.
+async fn copy(
+    engine: &dyn Engine,
+    partitions: BTreeSet<u16>,
+    range: &Range<Bytes>,
+    left_out: &[&str],
+    writer: &mut FrameWriter<impl AsyncWrite + Unpin>,
+) -> Result<()> {
+    let scan = |partition| {
+        engine.scan_pages(partition, range.clone()).map_ok(move |page| (partition, page))
+    };
+    let scans = stream::iter(partitions.into_iter().map(Partition));
+    let mut pages = scans.flat_map_unordered(PARTITIONS_AT_ONCE, scan);
+    while let Some((partition, mut entries)) = pages.try_next().await? {
+        for (key, entry) in &entries {
+            record::verified(partition, key, &entry.value)?;
+        }
+        entries.retain(|(key, _)| !left_out.iter().any(|table| is_in(table, key)));
+        for entries in batches(entries.into_iter().map(|(key, entry)| (key, entry.value))) {
+            writer.write(&Frame::Entries(partition, entries)).await?;
+        }
     }
-    writer.finish().await?;
-    Ok(Contents { label, records })
+    fault::gate("backup-after-pass").await;
+    Ok(())
 }
 
 /// What a backup is of. It reads only the start of the file.
@@ -157,17 +170,21 @@ async fn read(
     check: impl Fn(Partition, &[u8], &[u8]) -> Result<()>,
 ) -> Result<Contents> {
     let (mut reader, label) = FrameReader::new(file).await?;
-    let mut records = 0;
     while let Some((partition, entries)) = reader.next_entries().await? {
         entries.iter().try_for_each(|(key, value)| check(partition, key, value))?;
-        records += entries.len() as u64;
     }
-    Ok(Contents { label, records })
+    Ok(reader.tally.contents(label))
 }
 
 /// Loads a backup into an empty engine. If it is interrupted, do the same again.
-pub async fn restore(engine: Arc<dyn Engine>, file: impl AsyncRead + Unpin) -> Result<Candidate> {
+/// [`contents`] gives the copies in it that are `superseded`.
+pub async fn restore(
+    engine: Arc<dyn Engine>,
+    file: impl AsyncRead + Unpin,
+    superseded: Superseded,
+) -> Result<Candidate> {
     let (reader, label) = FrameReader::new(file).await?;
+    let reader = reader.skipping(superseded);
     let metadata = Metadata::new(engine.clone(), label.identity.partitions);
     let origin = begin(&metadata, label).await?;
     // Once the takeover has begun, the records are all there and some may have been corrected.

@@ -145,7 +145,7 @@ pub(super) struct StoreSettings {
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     let mut value = json!({});
-    let (done, Contents { label, records }) = match args.verb {
+    let (done, Contents { label, records, .. }) = match args.verb {
         Verb::Create { file, store } => {
             ("Saved", create(&file, Engines::configured(&store.settings)?, output).await?)
         }
@@ -286,7 +286,8 @@ async fn load(path: &Path, engines: &Engines) -> Result<(Contents, Candidate)> {
             format!("the backup has {partitions} partitions; set `partitions = {partitions}`");
         return Err(failure(ErrorKind::Invalid, fix));
     }
-    let candidate = backup::restore(engines.metadata_engine().await?, open(path)?).await;
+    let (engine, superseded) = (engines.metadata_engine().await?, contents.superseded.clone());
+    let candidate = backup::restore(engine, open(path)?, superseded).await;
     Ok((contents, candidate.map_err(AdminError::from)?))
 }
 

@@ -105,7 +105,12 @@ pub(super) async fn run(Args { records, bucketed, seconds, etcd_flags }: Args) -
     drop(cluster);
     let (empty, began) = (Cluster::temporary(shape, options).await?, Instant::now());
     let engine = EtcdEngine::connect(empty.etcd_config()).await?;
-    backup::restore(engine, File::open(&file).await?).await?.enter_epoch(1).await?.finish().await?;
+    backup::restore(engine, File::open(&file).await?, Default::default())
+        .await?
+        .enter_epoch(1)
+        .await?
+        .finish()
+        .await?;
     table.add("backup", "seconds to restore", began.elapsed().as_secs_f64());
     Ok(table)
 }

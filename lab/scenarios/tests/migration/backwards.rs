@@ -303,6 +303,23 @@ async fn a_hub_that_makes_an_impossible_commit_is_sent_no_other() -> Result<()> 
 }
 
 #[tokio::test]
+async fn a_hub_that_checks_only_parents_is_sent_one_impossible_commit_at_a_time() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    for branch in ["a", "b", "c", "d", "e", "f"] {
+        model.create_branch(branch, "main").await?;
+        direct.delete_branch(branch).await?;
+    }
+    let _refusal = liar.tell(Lie::refuse(|_, path| path.contains("/commit/"), 412, "").once());
+    let made = Lie::answer("", json!({ "commitOid": "1".repeat(40) }));
+    let made = liar.tell(made.only(|_, path| path.contains("/commit/")));
+    world.migrate(&["start"]).await?;
+    world.blocked_by("went-backwards").await?;
+    assert_eq!(made.times(), 1);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_rename_does_not_let_a_stale_listing_undo_an_early_commit() -> Result<()> {
     const NEW: &str = "ada/new";
     let (world, liar) = World::with_liar(Setup { legacy: &["--git"], ..Setup::default() }).await?;

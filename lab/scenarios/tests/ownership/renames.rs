@@ -1,13 +1,14 @@
 //! A backup is restored that was made before a rename, or in the middle of one.
 
 use anyhow::Result;
-use lab_cluster::Node;
-use lab_driver::Repository;
+use lab_cluster::{Gates, Node};
+use lab_driver::{Protocol, Repository};
 use lab_s3::S3;
 use lab_scenarios::files::{MIB, noise};
+use lab_scenarios::overtake;
 use serde_json::json;
 
-use crate::{COLLECT, Site, model_at, push, refused};
+use crate::{COLLECT, Site, model_at, push, refused, succeed};
 
 const PATH: &str = "weights.bin";
 
@@ -97,5 +98,42 @@ async fn the_fence_of_a_dead_rename_hides_no_loss_from_a_check() -> Result<()> {
     cell.lose_packs();
     let check = node.operator.command(&["check", "--read-data", "--json"])?.output().await?;
     assert!(String::from_utf8_lossy(&check.stdout).contains(&sha256), "{check:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_backup_that_renames_overtake_has_each_repository_under_its_new_name() -> Result<()> {
+    // So many that some leave the first partition, which is copied before the gate, and some enter it.
+    const COUNT: u64 = 40;
+    let cell = S3::start().await?;
+    let (old, new) = (Site::new(&[&cell])?, Site::new(&[&cell])?);
+    let (node, backup) = (old.start().await?, old.path("backup").display().to_string());
+    let client = model_at(&node).client().clone();
+    for number in 0..COUNT {
+        let model = client.model(&format!("ada/old-{number}"));
+        model.create(false).await?;
+        model.push(Protocol::WholeFile, "main", PATH, noise(number, 10_000)).await?;
+    }
+    let gates = Gates::new(old.path("gates"))?;
+    let mut create = old.command(&["create", &backup])?;
+    let renames = async {
+        for number in 0..COUNT {
+            rename(client.model(&format!("ada/old-{number}")), &format!("ada/new-{number}"))
+                .await?;
+        }
+        node.operator.run(COLLECT).await
+    };
+    let gate = gates.close("backup-after-pass")?;
+    overtake(gate, succeed(create.env("TESSERA_GATES", gates.folder())), renames).await?.0?;
+    drop(node);
+
+    new.run(&["restore", &backup]).await?;
+    let node = new.start().await?;
+    let client = model_at(&node).client().clone();
+    assert_eq!(client.list("/api/models").await?.len() as u64, COUNT);
+    for number in 0..COUNT {
+        let model = client.model(&format!("ada/new-{number}"));
+        lab_scenarios::ensure_file(&model, "main", PATH, &noise(number, 10_000)).await?;
+    }
     Ok(())
 }

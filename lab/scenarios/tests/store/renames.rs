@@ -159,17 +159,3 @@ async fn a_rename_that_stands_still_is_called_off_by_a_writer_and_begins_again()
     assert_eq!(overtake(gate, rename(&scene.ada, OLD, NEW), write).await?.0?, 200);
     ensure_file(&new, "main", "note", b"kept").await
 }
-
-#[tokio::test]
-async fn a_backup_that_a_rename_overtakes_fails() -> Result<()> {
-    let (scene, _) = start().await?;
-    let (folder, data) = (tempfile::tempdir()?, scene.node.data());
-    let mut create = scene.node.operator.command(&["backup", "create"])?;
-    create.arg(folder.path().join("backup")).arg("--data").arg(data);
-    create.env("TESSERA_GATES", scene.node.gates.folder());
-    let gate = scene.node.gates.close("backup-after-pass")?;
-    let ended = overtake(gate, create.output(), rename(&scene.ada, OLD, NEW)).await?.0?;
-    assert!(String::from_utf8_lossy(&ended.stderr).contains("renamed"), "{ended:?}");
-    assert!(!ended.status.success() && create.output().await?.status.success());
-    Ok(())
-}

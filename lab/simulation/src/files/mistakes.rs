@@ -127,7 +127,7 @@ async fn restore(world: &Arc<World>, site: &Site, file: &[u8]) -> bool {
     let partitions = world.truth.partitions().len() as u16;
     let restore = async |link: Arc<Link>| {
         // An earlier run may have finished without saying so, and this one is then refused.
-        if let Ok(candidate) = backup::restore(link.clone(), file).await {
+        if let Ok(candidate) = backup::restore(link.clone(), file, Default::default()).await {
             let (buckets, location) = (vec![link.clone() as _], Some(site.location()));
             let takeover = Takeover {
                 buckets,
