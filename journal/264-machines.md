@@ -75,6 +75,8 @@ With one copy, half of all packs were out of reach during the cut, so those wait
 
 The first check of the history reported five requests that had failed with no fault to excuse them. Our list of faults had ended the loss of the gateways at the load's nominal end, although they never came back.
 Each of the five was sent by its client to a destroyed gateway in the seconds after that. We corrected the list, and checked the same history again.
+A second reader later checked the kept history with both lists. They differ in that one time, by 11 s, and it excuses only those five. Each waited 3 s for a connection to a destroyed gateway that no redirect had named:
+three began there, and two were uploads whose client had chosen it for their second half.
 
 Two things make this weaker than a torture run on one machine. The audit ran on warm caches. And **no collection finished:** the load gives one 60 s, and one that we began afterwards, on 143 GB in 22,401 packs, had swept nothing
 when we ended it after 200 s. It reported no error. So this history says nothing of sweeps.

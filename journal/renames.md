@@ -25,9 +25,26 @@ Whoever finds a fence reads which, and ends the old name or lifts the fence. So 
 | Assumed | Now |
 |---|---|
 | A purge, a deletion, a copy or a shard that meets `Retired` may be acknowledged, since nobody can tell | `Store::require_deleted` fails after a rename, and the client is redirected. |
-| A backup may copy partitions at any instants | It could see the new name too early and the old too late, and so lack the repository. It now fails. Mending that in the restore would need the old records, which the collector may have cleared. So constant renames can starve backups. |
+| A backup may copy partitions at any instants | It could see the new name too early and the old too late, and so lack the repository. It [copies both partitions again](#backups). |
 | A restore hides again what was hidden, by its id | A hiding is logged for the earlier ids too. |
 | A legacy token's limit in one repository goes by its name | The record keeps its name on the hub, and tokens are tried and limited under that. |
+
+## Backups
+
+At first any rename failed a running backup. A backup at full size takes twelve minutes, so a rename every few minutes, by any user, would have left the store with none.
+
+| Option | Verdict |
+|---|---|
+| Refuse renames during a backup | Users would get 503s for twelve minutes a day, and a dead backup would need a lease. |
+| Mend it in the restore | That needs the old records, which the collector may have cleared. |
+| Begin the whole backup again | It never ends where it matters. |
+| **Copy the two partitions again** | Built. A rename notes its pair of partitions, and a frame in the file says that a partition's earlier copy does not count. |
+
+Renames go on during the second round too. But one between two partitions that are not being copied came after both copies, and waits until either is due. So each round is shorter than the last.
+The first partition must be copied before all others, so a rename that touches it costs a whole round: one rename in 2,048 at full size, and one in eight in an embedded store.
+
+The model, once it demanded *exactly* one name, showed a gap in the first design. If the old partition was copied before the fence, and the renamer died just after the naming, nothing was noted, and the backup had the repository under both names.
+A rename is therefore also noted between those two steps. The frame needs format level 3; below it, a rename still fails the backup.
 
 ## Result
 

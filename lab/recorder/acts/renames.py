@@ -1,10 +1,11 @@
-"""Switched repositories are renamed again and again, while their owners use any of the names, under faults and collectors (P67)."""
+"""Switched repositories are renamed again and again, while their owners use any of the names, under faults, collectors and backups (P39, P67)."""
 
 import functools
 import json
 import time
 from typing import Any
 
+from disks import restore
 from owner import Owner
 from wire import Answer, now
 
@@ -72,7 +73,9 @@ def play(stage: Any) -> None:
 
     renames = [functools.partial(rename, stage.owner(f"renamer{number}", "P67"), tenant) for number, tenant in enumerate(tenants)]
     with stage.meanwhile(*(tenant.step for tenant in tenants), *renames, stage.sweep, strike_a_node):
-        time.sleep(SECONDS)
+        for _ in range(SECONDS // 4):
+            time.sleep(4)
+            stage.must("P39", "backup", "create", f"{stage.estate.folder}/backup", *stage.estate.store)
     stage.stop_load()
     stage.verify()
     stage.estate.kill("legacy")
@@ -86,3 +89,17 @@ def play(stage: Any) -> None:
             stranger.attempt(name, "GET", f"/api/models/{name}", forbidden="the repository is private")
     stage.must("P67", "check", "--read-data")
     stage.read_back_load()
+    stage.estate.start("legacy")
+    if restore(stage, f"{stage.estate.folder}/backup"):
+        read_restored(stage, tenants)
+
+
+def read_restored(stage: Any, tenants: list[Tenant]) -> None:
+    """The first name leads to whichever one the backup has."""
+    for tenant in tenants:
+        names, tenant.all_names = tenant.all_names, [tenant.repo]
+        listed = json.loads(tenant.attempt(tenant.repo, "GET", "/api/models?author=ada&limit=1000").body)
+        own = [it for it in listed if it["id"] in names or tenant.name.replace("tenant", "renamer") in it["id"]]
+        stage.measure("P67", "the number of names under which a repository was restored", len(own), least=1, most=1)
+        tenant.read_all(last=True)
+    stage.must("P39", "check", "--read-data")
