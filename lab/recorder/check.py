@@ -16,14 +16,15 @@ import programs
 import stage
 import verdict
 from acts import (attacks, buckets, cells, clones, copies, crowds, cuts, damage, full, lies, load, markers, members, memory, mistakes, mixed, names, newcomers,
-                  oddities, parts, power, prunes, pushes, readings, refusals, rejoins, renames, rescues, restores, resumes, rights, space, takeover, undeletes, upgrade)
+                  oddities, parts, power, prunes, pushes, readings, refusals, regroups, rejoins, renames, rescues, restores, resumes, rights, space, takeover, undeletes, upgrade)
 
 SHORT_ACTS = {act.__name__.removeprefix("acts."): act.play
               for act in (names, oddities, lies, rescues, rights, damage, cuts, power, restores, mistakes, clones, full, attacks, memory, upgrade,
                           mixed, markers, copies, rejoins, refusals, space, members, readings, newcomers, buckets, pushes, takeover, cells, crowds, parts,
-                          resumes, prunes, undeletes, renames)}
+                          resumes, prunes, undeletes, renames, regroups)}
 ACTS = ["load", *SHORT_ACTS]
 LEFT_OUT = {("clones", "cluster"): "only the embedded store has one disk to clone", ("rejoins", "embedded"): "only the cluster has etcd members",
+            ("regroups", "embedded"): "only the cluster has etcd groups",
             ("cells", "cluster"): "its cells are MinIO servers, and torture has two cells of Ceph"}
 
 
