@@ -5,10 +5,12 @@ Workers are all but stopped, so it is the pulls that store the files.
 
 import functools
 import random
+import tempfile
 import time
 from typing import Any
 
 import content
+import programs
 from acts.lies import PROXY_PORT, Liar
 from owner import Owner, Saved
 from wire import File
@@ -16,6 +18,7 @@ from wire import File
 SIZES = [300_000, 3_000_000, 12_000_000, 25_000_000, 45_000_000]
 # How often the hub spoils one byte of a file, and what befalls the nodes meanwhile.
 ROUNDS = [(share, struck) for share in (0, 0.5, 1) for struck in (False, True)]
+XET_LIBRARIES = ["0.32.4", "0.36.0", "1.8.0", "1.23.0", "2.9.0"]
 REPO = "ada/pulled"
 
 
@@ -25,14 +28,17 @@ class Spoiler(Liar):
     def __init__(self, stage: Any):
         super().__init__(stage)
         self.marks: dict[bytes, float] = {}
+        self.only_once = False
 
     def falsify(self, path: str, body: bytes) -> None:
         return None
 
     def spoil(self, body: bytes) -> bytes:
-        for mark, share in list(self.marks.items()):
+        marks = self.marks
+        for mark, share in list(marks.items()):
             if mark in body and random.random() < share:
                 self.stage.record.add(op="spoilt")
+                marks[mark] = 0 if self.only_once else share
                 body = body.replace(mark, bytes([mark[0] ^ 1]) + mark[1:])
         return body
 
@@ -58,6 +64,7 @@ def play(stage: Any) -> None:
         pulls = [functools.partial(join_crowd, puller, saved, bool(share)) for puller in crowd]
         stage.together(lambda task: task(), pulls + [functools.partial(strike, stage, size)] * struck)
         stored = max(stored, *(estate.metric(node, "tessera_migration_copied_bytes_total") for node in estate.nodes))
+    pull_by_xet(stage, spoiler, owner)
     spoiler.marks = {}
     stage.measure("P55", "the most that one node has stored of pulls", stored, least=SIZES[-2])
 
@@ -70,6 +77,26 @@ def play(stage: Any) -> None:
     owner.read_all(last=True)
     stage.must("P55", "check", "--read-data")
     stage.read_back_load()
+
+
+def pull_by_xet(stage: Any, spoiler: Spoiler, owner: Owner) -> None:
+    """hf_xet checks no hash. Its first answer may begin with wrong bytes and break off, and its retry then meets a sound file."""
+    with owner.at_hub():
+        assert all([owner.save(REPO, owner.weights(SIZES[-2])) for _ in XET_LIBRARIES])
+    files = dict(zip(XET_LIBRARIES, owner.saved[-len(XET_LIBRARIES) :], strict=True))
+    spoiler.marks, spoiler.only_once = {saved.file.data[5000:5040]: 1 for saved in files.values()}, True
+
+    def download(release: str) -> None:
+        saved, puller = files[release], stage.owner(f"xet-{release}", "P55")
+        asked = {"repo": REPO, "etag": saved.file.etag, "first": 0, "asked": len(saved.file.data), "is_spoilt": True}
+        with tempfile.TemporaryDirectory(dir=stage.estate.folder) as folder, puller.op("pull", tool=release, whole=False, **asked) as entry:
+            if done := programs.library(entry, folder, release, True, puller.gateway(), "download", REPO, saved.path, saved.commit):
+                with open(done["file"], "rb") as file:
+                    entry.update(whole=True, digest=content.digest(file.read()), length=file.tell())
+                stage.measure("P55", "the use of Xet", done["by_xet"], least=1)
+
+    stage.together(download, XET_LIBRARIES)
+    stage.measure("P55", "the files that hf_xet pulled unspoilt", sum(spoiler.marks.values()), most=0)
 
 
 def strike(stage: Any, size: int) -> None:
