@@ -15,16 +15,17 @@ import tempfile
 import programs
 import stage
 import verdict
-from acts import (attacks, buckets, cells, clones, copies, crowds, cuts, damage, full, lies, load, markers, members, memory, mistakes, mixed, names, newcomers,
-                  oddities, parts, power, prunes, pushes, readings, refusals, regroups, rejoins, renames, rescues, restores, resumes, rights, space, takeover, undeletes, upgrade)
+from acts import (addresses, attacks, buckets, cells, clones, copies, crowds, cuts, damage, full, lies, load, markers, members, memory, mistakes, mixed, names, newcomers,
+                  oddities, parts, power, prunes, pushes, readings, refusals, regroups, rejoins, renames, rescues, restores, resumes, rights, space, splits, takeover,
+                  undeletes, upgrade)
 
 SHORT_ACTS = {act.__name__.removeprefix("acts."): act.play
               for act in (names, oddities, lies, rescues, rights, damage, cuts, power, restores, mistakes, clones, full, attacks, memory, upgrade,
                           mixed, markers, copies, rejoins, refusals, space, members, readings, newcomers, buckets, pushes, takeover, cells, crowds, parts,
-                          resumes, prunes, undeletes, renames, regroups)}
+                          resumes, prunes, undeletes, renames, regroups, addresses, splits)}
 ACTS = ["load", *SHORT_ACTS]
 LEFT_OUT = {("clones", "cluster"): "only the embedded store has one disk to clone", ("rejoins", "embedded"): "only the cluster has etcd members",
-            ("regroups", "embedded"): "only the cluster has etcd groups",
+            ("regroups", "embedded"): "only the cluster has etcd groups", ("addresses", "embedded"): "only the cluster has etcd members",
             ("cells", "cluster"): "its cells are MinIO servers, and torture has two cells of Ceph"}
 
 
@@ -34,7 +35,7 @@ def parse_options():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--embedded", action="store_true", help="three nodes on SQLite and a directory, and not on etcd and Ceph")
     parser.add_argument("--acts", nargs="+", choices=ACTS, default=ACTS, metavar="NAME", help=f"some of: {', '.join(ACTS)} [default: all]")
-    parser.add_argument("--older", type=os.path.abspath, help="the binaries that `upgrade` and `mixed` begin with [default: the same]")
+    parser.add_argument("--older", type=os.path.abspath, help="the binaries that `upgrade`, `mixed` and `regroups` begin with [default: the same]")
     parser.add_argument("--out", type=os.path.abspath, help="where to keep the records and the logs [default: a new temporary folder]")
     parser.add_argument("--inside", help=argparse.SUPPRESS)
     long_act = parser.add_argument_group("for the act `load`")

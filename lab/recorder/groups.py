@@ -2,7 +2,6 @@
 
 import contextlib
 import glob
-import subprocess
 from typing import Any
 
 from programs import TOOLS
@@ -15,7 +14,7 @@ class Group:
         self.stage, self.estate, self.number = stage, stage.estate, number
         self.ports = {f"member-{number}{letter}": FIRST_PORT + 20 * number + 2 * place for place, letter in enumerate("abc")}
         for name in self.ports:
-            subprocess.run([self.estate.tessera, "etcd", "create", "--data", f"{self.estate.cluster}/{name}"], check=True, capture_output=True)
+            stage.must("P68", "etcd", "create", "--data", f"{self.estate.cluster}/{name}")
             self.configure(name)
         stage.together(self.estate.start, self.ports)
 

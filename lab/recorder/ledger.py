@@ -43,7 +43,9 @@ LEAST = {"names": {"acknowledged rename": 30, "acknowledged purge": 10, "P34 ans
          "prunes": {"P65 saved files read": 200, "P65 amounts judged": 1},
          "undeletes": {"P66 saved files read": 100, "P20 removed files refused": 20, "P66 amounts judged": 3},
          "renames": {"acknowledged rename": 20, "P67 saved files read": 200, "P67 forbidden requests judged": 20},
-         "regroups": {"P68 saved files read": 2000, "P20 removed files refused": 50, "P68 runs of etcd judged": 13, "P39 restores": 1},
+         "regroups": {"P68 saved files read": 2000, "P20 removed files refused": 50, "P68 amounts judged": 1, "P39 restores": 1},
+         "addresses": {"P69 saved files read": 1000, "P20 removed files refused": 20},
+         "splits": {"P70 saved files read": 300, "P70 forbidden requests judged": 20, "P39 restores": 2},
          "space": {"P36 amounts judged": 4, "P36 saved files read": 10}}
 
 

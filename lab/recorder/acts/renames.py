@@ -1,4 +1,4 @@
-"""Switched repositories are renamed again and again, while their owners use any of the names, under faults, collectors and backups (P39, P67)."""
+"""Switched repositories are renamed again and again, while owners use any name, under faults, collectors and backups (P39, P67)."""
 
 import functools
 import json
