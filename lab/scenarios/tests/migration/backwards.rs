@@ -1,5 +1,7 @@
 //! A legacy hub whose refs go backwards, and commits that no ref reaches any more.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use lab_cluster::{Liar, Lie, Lying};
 use lab_driver::{Content, Edit, Protocol};
@@ -303,17 +305,19 @@ async fn a_hub_that_makes_an_impossible_commit_is_sent_no_other() -> Result<()> 
 }
 
 #[tokio::test]
-async fn a_hub_that_checks_only_parents_is_sent_one_impossible_commit_at_a_time() -> Result<()> {
+async fn a_hub_that_checks_all_but_files_is_sent_one_impossible_commit_at_a_time() -> Result<()> {
     let (world, liar) = World::with_liar(Setup::default()).await?;
-    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
-    for branch in ["a", "b", "c", "d", "e", "f"] {
-        model.create_branch(branch, "main").await?;
-        direct.delete_branch(branch).await?;
+    for id in ["ada/a", "ada/b", "ada/c", "ada/d"] {
+        world.old_model(id).await?.create_branch("side", "main").await?;
+        world.direct(id).delete_branch("side").await?;
     }
-    let _refusal = liar.tell(Lie::refuse(|_, path| path.contains("/commit/"), 412, "").once());
+    // The others gather behind the first, which the hub refuses for its branch.
+    let slow = Lie::late(Duration::from_secs(1)).only(|_, path| path.contains("/commit/"));
+    let _slow = liar.tell(slow.once());
     let made = Lie::answer("", json!({ "commitOid": "1".repeat(40) }));
     let made = liar.tell(made.only(|_, path| path.contains("/commit/")));
     world.migrate(&["start"]).await?;
+    made.told(1).await?;
     world.blocked_by("went-backwards").await?;
     assert_eq!(made.times(), 1);
     Ok(())
