@@ -18,7 +18,7 @@ None but the last was built, so they have no figures.
 The fence is the `Retired` record that every write already requires to be absent, so no write gained a condition or a call. The naming of the pending copy decides: it is named or abandoned, never both.
 Whoever finds a fence reads which, and ends the old name or lifts the fence. So recovery copies nothing, and needs no worker. Roots are the slow part, since each is pinned and checked, and they are copied before the fence.
 
-`models/rename.pml` has 3.7 million states and 7 planted bugs.
+`models/rename.pml` has 6.8 million states and 9 planted bugs.
 
 ## What was true of a deletion, and is false of a rename
 

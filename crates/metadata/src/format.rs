@@ -43,6 +43,7 @@ impl FormatLevel {
     pub const TWO: Self = Self(2);
 
     /// It adds:
+    /// - backups that hold several copies of a partition, and whose checksums cover their level
     /// - etcd groups that were added or retired, and partitions that have moved between groups
     pub const THREE: Self = Self(3);
 

@@ -238,11 +238,13 @@ async fn a_restore_that_is_run_again_refuses_a_group_of_the_old_store() {
     }
 }
 
+/// A record's partition, and the one that it is going to if it is in both.
+type Place = (u16, Option<u16>);
+
 /// Before scans, records are renamed from one partition to another, a step at a time.
 struct Renaming {
     store: Arc<MemoryEngine>,
-    /// Where each record is, and where it is going if it is in both places.
-    places: tokio::sync::Mutex<(StdRng, [(u16, Option<u16>); 3])>,
+    places: tokio::sync::Mutex<(StdRng, [Place; 3])>,
     steps_left: AtomicU32,
 }
 

@@ -69,7 +69,7 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
         let mut writer = Self {
             file: BufWriter::with_capacity(BUFFER_BYTES, file),
             tally: Tally::default(),
-            checksum: 0,
+            checksum: initial_checksum(level),
         };
         writer.file.write_all(format!("{MAGIC}{level}\n").as_bytes()).await.map_err(unusable)?;
         writer.write(&Frame::Label(label)).await.map(|()| writer)
@@ -111,10 +111,12 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             .read_until(b'\n', &mut line)
             .await
             .map_err(unusable)?;
-        if !(1..=FormatLevel::NEWEST.0).any(|level| line == format!("{MAGIC}{level}\n").as_bytes())
-        {
+        let mut levels = (1..=FormatLevel::NEWEST.0).map(FormatLevel);
+        let Some(level) = levels.find(|level| line == format!("{MAGIC}{level}\n").as_bytes())
+        else {
             return Err(unusable("it is not a backup that this release can read"));
-        }
+        };
+        reader.checksum = initial_checksum(level);
         match reader.read().await? {
             Frame::Label(label) if label.identity.partitions > 0 => Ok((reader, label)),
             _ => Err(unusable("it has no label")),
@@ -160,6 +162,11 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         }
         postcard::from_bytes(&body).map_err(unusable)
     }
+}
+
+/// From level three on, the checksums also cover the level, since one flipped bit turns a 3 into a 2.
+fn initial_checksum(level: FormatLevel) -> u32 {
+    if level < FormatLevel::THREE { 0 } else { level.0.into() }
 }
 
 fn unusable(cause: impl ToString) -> Error {

@@ -107,7 +107,7 @@ pub async fn create_without(
         for pass in [due.range(..1), due.range(1..)] {
             copy(&*engine, pass.copied().collect(), &everything, &set_apart, &mut writer).await?;
         }
-        due = renames.to_copy_after(&due, level).await?;
+        due = renames.due_after(&due, level).await?;
         if due.is_empty() {
             break;
         }

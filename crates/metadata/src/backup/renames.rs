@@ -59,7 +59,7 @@ impl Renames {
 
     /// The partitions to copy next, now that these have been `copied`. A rename between two others
     /// came after the copies of both, and matters only once either is copied again.
-    pub(super) async fn to_copy_after(
+    pub(super) async fn due_after(
         &mut self,
         copied: &BTreeSet<u16>,
         level: FormatLevel,
