@@ -49,6 +49,13 @@ pub struct Call {
     pub(crate) ask: Option<Ask>,
 }
 
+impl Call {
+    /// Whether its caller only waits for the import to end, which takes as long as the rate limit says.
+    pub fn awaits_import(&self) -> bool {
+        self.ask.is_none()
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 struct ImportLease {
     url: String,

@@ -107,8 +107,9 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
     let serving = tokio::spawn(clients.serve(routers, limits, stop.clone()));
 
     // A node must start on a full disk too, so that it can serve reads and be collected.
+    let assembly = Assembly::new(settings, (node, own_url), &admin_token, probes, stop.clone());
     let Assembly { gateway, s3, admin, mut workers, presence, warm_up, watch } =
-        Reserve::open_to(Assembly::new(settings, (node, own_url), &admin_token, probes)).await?;
+        Reserve::open_to(assembly).await?;
 
     let for_operators = refuse_once_replaced(admin.router(), &watch);
 

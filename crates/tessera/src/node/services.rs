@@ -24,6 +24,7 @@ use tessera_peers::{Peers, Steering};
 use tessera_site::Site;
 use tessera_store::Store;
 use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
 
 use super::Engines;
 use super::availability::is_available;
@@ -59,6 +60,7 @@ impl Assembly {
         (node, own_url): (Node, String),
         admin_token: &str,
         probes: Option<UdpSocket>,
+        draining: CancellationToken,
     ) -> Result<Self> {
         let metrics_token =
             secret("TESSERA_METRICS_TOKEN", settings.network.metrics_token_file.as_deref())?;
@@ -156,8 +158,13 @@ impl Assembly {
         }
         if let Some(migration) = migration.clone() {
             migration.register_metrics(&mut registry);
-            let readings =
-                super::readings::share((&hub, &migration), &peers, own_url, &settings.roles);
+            let readings = super::readings::share(
+                (&hub, &migration),
+                &peers,
+                own_url,
+                &settings.roles,
+                draining,
+            );
             for_peers = for_peers.merge(readings);
             let backfill = Backfill::new(migration.clone(), attachment.clone());
             if !backfill.run().await {

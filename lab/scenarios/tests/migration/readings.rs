@@ -213,6 +213,20 @@ async fn pulls_and_workers_go_on_without_an_owner_that_has_frozen() -> Result<()
 }
 
 #[tokio::test]
+async fn a_worker_that_waits_for_a_gateways_import_does_not_keep_it_from_stopping() -> Result<()> {
+    let mut site = Site::with(STORING).await?;
+    let _stalled = site.other.gates.close("pull-mid-copy")?;
+    site.pull(&site.other, Protocol::WholeFile).await?;
+    let called = site.other.gates.close("reading-called")?;
+    site.world.migrate(&["start"]).await?;
+    called.reached().await?;
+    called.open();
+    ensure!(site.other.process.terminate().await?.success());
+    ensure!(!site.other.process.log().contains("outlasted drain_timeout"));
+    site.world.wait().await
+}
+
+#[tokio::test]
 async fn wrong_bytes_from_an_owner_that_then_dies_fail_their_download() -> Result<()> {
     let mut site = Site::with(STORING).await?;
     site.flip_a_bit()?;
