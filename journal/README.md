@@ -69,6 +69,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [Meeting the rate](migration-rate.md) | That migration fell short by giving way to pulls. |
 | | [Pulls before the switch](unswitched-reads.md) | That history's order is the order to copy in. |
 | | [A pull is the file's migration](one-reading.md) | That ranges must follow the reading for a first download to be quick. |
+| | [What a pull waits for during a migration](migration-waits.md) | That more connections are faster, and that every read must wait for a seal. |
 | | [Not overloading the legacy hub](legacy-load.md) | That a benchmark on one machine could show whether gradual enrolment helps. |
 | | [Resuming the copy of a long file](resumed-copies.md) | |
 | | [A purge waits for the switch](purge-after-the-switch.md), [one note for each tag](one-note-for-each-tag.md) | That a late answer must be acknowledged. |

@@ -41,12 +41,12 @@ Those without figures were weighed, and not built.
 | Question | Passed over | Chosen |
 |---|---|---|
 | Where do the bytes wait? | A spool on disk: a write and a read of every byte, and no room for 200 GB. The packs stored so far: they have no manifest yet, and do not exist before the start. | A window in memory, then the root, then a second fetch that is compared. |
-| Do ranges follow before the verdict? | It saved the prototype 1.4 s. But if the owner dies after sending a wrong part, the next reading is sound, and the download ends well. The old code stopped that. | Only where ranges were unchecked before: over 32 GiB, or a hub that needs over a minute. |
+| Do ranges follow before the verdict? | It saved the prototype 1.4 s. But if the owner dies after sending a wrong part, the next reading is sound, and the download ends well. The old code stopped that. | Only where ranges were unchecked before: over 32 GiB, or a hub that needs over a minute. [Later](migration-waits.md), Xet's fetches too. |
 | Who owns a file? | Rendezvous hashing needs no commit. But workers are no gateways, and would send all of the migration through one. | A claim, for files over 10 MiB, and never on a lone node. |
 | How is a dead owner found? | Heartbeats cost a commit every few seconds for each copy. | Whoever finds a claim calls its node, which says twice a second that it is waiting. |
 | Is a reading shared that stores nothing? | No root would ever relieve its node of all the others' pulls, and a read would write before the start. | No. Before the start each gateway checks for itself, as it did, unless storing is allowed. |
 | Does the follower's gateway hash a whole file again? | 0.63 processor seconds for each GB. | A CRC on each frame, at 0.02. |
-| How many connections? | Always 16: on a link that is full, the first part comes 16 times later, and clients time out. A hub that ignores ranges would send each file hundreds of times. | One for a worker. For a pull 4, and one more for each part that takes under a second. |
+| How many connections? | Always 16: on a link that is full, the first part comes 16 times later, and clients time out. A hub that ignores ranges would send each file hundreds of times. | One for a worker. For a pull 4, and one more for each part that takes under a second. That [lost packets](migration-waits.md). |
 | Do stored pulls count against the rate? | If not, the migration's total has no limit. If they wait for it, the import falls behind and fetches again. | They are booked afterwards, for up to two seconds. |
 
 Migration already took each strand's newest file first (`Course`), so that needed no change.
