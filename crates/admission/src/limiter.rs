@@ -19,6 +19,8 @@ const CLIENT_MEMORY_SECONDS: f64 = 600.0;
 const LONG_QUEUE: f64 = 3.0;
 /// The capacity is the rate of about so many seconds.
 const CAPACITY_SECONDS: f64 = 1.0;
+/// What new downloads take is averaged over this long, so that one large pull does not pass for a crowd.
+const DEMAND_SECONDS: f64 = 2.0;
 /// The slots are too few if the capacity seems to fall to this part, and the load with it. A real
 /// capacity varies by a third.
 const FALLEN: f64 = 0.6;
@@ -126,7 +128,7 @@ impl Overload {
         // Once new downloads ask for well under the capacity, their bursts pass by themselves.
         let fullness = (self.prompt_rate / (0.7 * self.capacity)).min(1.0).powi(4);
         Slots {
-            prompt: (fullness * at(self.aim) + (1.0 - fullness) * 2.0 * at(PROMPT_SPEED * pace))
+            prompt: (fullness * at(self.aim) + (1.0 - fullness) * 1.5 * at(PROMPT_SPEED * pace))
                 .max(2.0),
             late: (self.capacity / (LATE_SPEED * self.aim).min(0.8 * self.own_speed)).max(1.0),
         }
@@ -141,7 +143,8 @@ impl Overload {
         if is_any_held || now.rate > self.capacity {
             self.capacity += part * (now.rate - self.capacity);
         }
-        self.prompt_rate += (2.0 * part).min(1.0) * (now.prompt_rate - self.prompt_rate);
+        self.prompt_rate +=
+            (seconds / DEMAND_SECONDS).min(1.0) * (now.prompt_rate - self.prompt_rate);
         self.recovery_seconds -= seconds;
         if self.recovery_seconds <= 0.0 {
             self.own_speed *= OPTIMISM.powf(seconds);

@@ -17,7 +17,7 @@ use crate::{Demand, Part, Ticket};
 const LEAST_LATE_SHARE: f64 = 0.05;
 /// A download of this length is over so soon that it has twice as many slots to find one among.
 const BRIEF_BYTES: f64 = 10e6;
-/// So has a holder's, if others have so many times more downloads waiting.
+/// A holder's have four times as many, if others have so many times more downloads waiting.
 const FLOOD_TIMES: usize = 16;
 
 pub(crate) struct Queue {
@@ -67,7 +67,7 @@ impl Queue {
         let Some(Slots { prompt, .. }) = self.limiter.slots() else { return true };
         let own_held = self.held.get(&holder).map_or(0, BTreeMap::len);
         let is_modest = (own_held + 1) * FLOOD_TIMES * self.turns.len() < self.held_downloads;
-        let slots = prompt * (1.0 + BRIEF_BYTES / bytes as f64 + f64::from(is_modest));
+        let slots = prompt * (1.0 + BRIEF_BYTES / bytes as f64 + 3.0 * f64::from(is_modest));
         // What one holder began before the overload shuts nobody else out.
         let loads = &self.running.loads.prompt;
         let filled: f64 = loads.values().map(|load| load.min(slots / 1.5)).sum();
