@@ -413,6 +413,40 @@ paths:
           description: Done
           content: { application/json: { schema: { $ref: "#/components/schemas/Cells" } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/etcd/groups:
+    get:
+      summary: The etcd groups, and how many partitions are still to move. An embedded store has none
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { $ref: "#/components/schemas/EtcdGroups" } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      summary: Add a newly founded group. A worker moves its share there afterwards
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [urls]
+              properties:
+                urls: { type: array, items: { type: string }, description: The client URLs of its three members. }
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { $ref: "#/components/schemas/EtcdGroups" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/etcd/groups/{number}:
+    parameters:
+      - { name: number, in: path, required: true, schema: { type: integer } }
+    delete:
+      summary: Retire a group. A worker empties it afterwards
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { $ref: "#/components/schemas/EtcdGroups" } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/collection:
     get:
       summary: How collection is going
@@ -928,6 +962,21 @@ components:
         limit_bytes: { type: [integer, "null"] }
         used_bytes: { type: integer }
         counted_at: { type: integer }
+    EtcdGroups:
+      type: object
+      properties:
+        groups:
+          type: array
+          items:
+            type: object
+            properties:
+              number: { type: integer }
+              urls: { type: array, items: { type: string } }
+              state: { type: string, enum: [active, joining, retiring, retired] }
+              partitions: { type: integer }
+        partitions_to_move: { type: integer }
+        done: { type: boolean }
+        problem: { type: [string, "null"] }
     Cells:
       type: object
       properties:

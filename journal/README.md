@@ -97,6 +97,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [What a frozen etcd follower costs](frozen-follower.md) | That it caused the run's longest wait, and that small pages are gentle. |
 | | [What a push waits for](pushes.md) | |
 | | [Reading from the quicker two members](two-member-reads.md), [what etcd costs](etcd-cost.md) | That two equal answers are enough, and that syncing often is free. |
+| | [Moving partitions between etcd groups](regrouping.md) | That a position in its name protects an object wherever its pin is. |
 | | [Believing etcd only with proof](metadata-proof.md) | That a read through the log is an answer of the whole group. |
 | | [The last second before a checkpoint](last-second.md) | That a loss is acceptable once it is listed. |
 | | [A flipped bit in the embedded store](embedded-damage.md) | That a checksum on every record protects one that is not found. |

@@ -1,5 +1,6 @@
 //! Probes for load balancers and for whoever restarts nodes. Each answers 200 or 503, in text.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use axum::Router;
@@ -170,12 +171,16 @@ impl Admin {
     async fn health_of_engines(&self) -> Health {
         let (metadata, objects) = (self.store.metadata(), self.store.objects());
         // The partitions of a group fail together.
-        let (count, partitions) = (metadata.groups(), metadata.partitions());
+        let mut held = BTreeMap::new();
+        for partition in metadata.partitions() {
+            held.entry(metadata.group_of(partition)).or_insert((partition, 0)).1 += 1;
+        }
         let groups =
-            future::join_all(partitions.clone().take(count).map(async |first| GroupHealth {
-                answer:
-                    Answer::to(format!("etcd group {}", first.0 + 1), self.read_from(first)).await,
-                partitions: (partitions.len() - usize::from(first.0)).div_ceil(count),
+            future::join_all(held.into_iter().map(async |(number, (first, partitions))| {
+                GroupHealth {
+                    answer: Answer::to(format!("etcd group {number}"), self.read_from(first)).await,
+                    partitions,
+                }
             }));
         let cells = future::join_all(objects.cells().map(async |cell| {
             let name = format!("cell {}", cell.0);
@@ -201,7 +206,8 @@ impl Admin {
         if let Some(first) = groups.iter().find_map(|it| it.answer.problem.as_ref()) {
             let failing = groups.iter().filter(|it| it.answer.problem.is_some());
             let failing: usize = failing.map(|it| it.partitions).sum();
-            problems.push(format!("{failing} of {} partitions: {first}", partitions.len()));
+            problems
+                .push(format!("{failing} of {} partitions: {first}", metadata.partitions().len()));
         }
         problems.extend(cells.iter().filter_map(|it| it.answer.problem.clone()));
         Health { groups, cells, problems }

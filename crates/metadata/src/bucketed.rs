@@ -20,8 +20,8 @@ use prometheus_client::registry::Registry;
 
 use crate::engine::{Change, Engine, Entry, Page, Verdict};
 use crate::{
-    Error, FormatLevel, MAX_OPERATIONS, Partition, Position, ProgressWitness, Result, Version,
-    record,
+    Error, EtcdEngine, FormatLevel, MAX_OPERATIONS, Partition, Position, ProgressWitness, Result,
+    Version, record,
 };
 
 /// Of a hash's second byte. With 4,096 partitions, 100 million records then lie twelve to a bucket.
@@ -198,6 +198,14 @@ impl Engine for BucketedEngine {
 
     fn group_silences(&self) -> Vec<Duration> {
         self.inner.group_silences()
+    }
+
+    fn group_of(&self, partition: Partition) -> usize {
+        self.inner.group_of(partition)
+    }
+
+    fn as_etcd(&self) -> Option<&EtcdEngine> {
+        self.inner.as_etcd()
     }
 
     async fn commit(&self, partition: Partition, change: Change) -> Result<Verdict> {

@@ -17,7 +17,7 @@ use futures::{StreamExt, future};
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 
-use crate::{FormatLevel, Position, ProgressWitness, Result};
+use crate::{EtcdEngine, FormatLevel, Position, ProgressWitness, Result};
 
 /// The most keys in one read; and the most conditions, and the most writes, in one transaction.
 pub const MAX_OPERATIONS: usize = 500;
@@ -124,9 +124,20 @@ pub trait Engine: Send + Sync + 'static {
         future::try_join_all(partitions.iter().map(|it| self.scan(*it, range.clone(), limit))).await
     }
 
-    /// For each group of partitions that fail together, how long it has been called without answering.
+    /// For as many of the first partitions as there are groups that fail apart, how long that partition's
+    /// group has been called without answering.
     fn group_silences(&self) -> Vec<Duration> {
         vec![Duration::ZERO]
+    }
+
+    /// The number, counted from 1, of the group in which this process last saw a partition.
+    fn group_of(&self, partition: Partition) -> usize {
+        usize::from(partition.0) % self.group_silences().len() + 1
+    }
+
+    /// The etcd engine that this is, or is built on.
+    fn as_etcd(&self) -> Option<&EtcdEngine> {
+        None
     }
 
     /// Applies all of `change` or none of it. An error means that it was not applied and never

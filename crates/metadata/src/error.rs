@@ -71,6 +71,8 @@ pub enum Error {
     MemberDown { group: usize, url: String },
     #[error("etcd group {group} has reached its quota and refuses writes; raise the quota")]
     OverQuota { group: usize },
+    #[error("the etcd groups were not changed: {cause}")]
+    RegroupingRefused { cause: String },
     #[error("the backup file cannot be used: {cause}")]
     UnusableBackup { cause: String },
     #[error("the metadata record {key} has format {found}, not {known}; upgrade this node")]
@@ -103,7 +105,7 @@ impl Error {
             | Self::UpgradeUnfinished => ErrorKind::Retry,
             Self::Unsettled => ErrorKind::OutcomeUnknown,
             Self::Full | Self::OverQuota { .. } => ErrorKind::Full,
-            Self::TooLarge { .. } => ErrorKind::Invalid,
+            Self::TooLarge { .. } | Self::RegroupingRefused { .. } => ErrorKind::Invalid,
             Self::DamagedRecord { .. }
             | Self::DamagedStore { .. }
             | Self::DamagedMembers { .. }

@@ -10,9 +10,15 @@ use crate::{Metadata, Partition};
 const SILENT_AFTER: Duration = Duration::from_millis(1500);
 
 impl Metadata {
-    /// How many groups hold a partition. Each holds the partition of its own number, counted from 0.
+    /// How many groups have held a partition. Each that is active holds the partition of its own place,
+    /// counted from 0.
     pub fn groups(&self) -> usize {
         self.engine().group_silences().len().min(self.partitions().len())
+    }
+
+    /// The number, counted from 1, of the group in which this process last saw a partition.
+    pub fn group_of(&self, partition: Partition) -> usize {
+        self.engine().group_of(partition)
     }
 
     /// The first partition of each group that is silent. It makes no request, so a group stays

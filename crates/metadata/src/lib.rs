@@ -67,7 +67,9 @@ pub use bucketed::BucketedEngine;
 pub use commit::Outcome;
 pub use engine::{MAX_BYTES, MAX_OPERATIONS, Partition, Version};
 pub use error::{Error, Result};
-pub use etcd::{EtcdEngine, EtcdSettings, EtcdTls};
+pub use etcd::{
+    EtcdEngine, EtcdGroups, EtcdSettings, EtcdTls, GroupState, GroupStatus, Regrouping,
+};
 pub use format::FormatLevel;
 pub use handle::Metadata;
 pub use identity::Identity;

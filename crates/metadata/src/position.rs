@@ -24,6 +24,11 @@ impl Position {
     pub fn next(self) -> Self {
         Self { commits: self.commits + 1, ..self }
     }
+
+    /// Whether both count the same commits. A partition's do not, before and after it has moved.
+    pub fn is_of_same_run(self, other: Self) -> bool {
+        self.run == other.run
+    }
 }
 
 impl Metadata {

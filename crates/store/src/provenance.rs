@@ -12,15 +12,15 @@
 //! holds collection until the operator releases it.
 
 use tessera_chunking::Sha256;
-use tessera_metadata::{Error as MetadataError, Position};
+use tessera_metadata::{Error as MetadataError, Partition, Position};
 use tessera_objects::ObjectKey;
 use tessera_runtime::{fault, random};
 
 use crate::{RepositoryId, Result, Store};
 
-/// A position that the metadata has reached by the time that an object is written.
+/// A position that the metadata has reached by the time that an object is written, and its pin's partition.
 #[derive(Clone, Copy)]
-pub(crate) struct Provenance(Option<Position>);
+pub(crate) struct Provenance(Option<(Partition, Position)>);
 
 impl Provenance {
     /// For an object that no pin protects, such as the result of a compaction.
@@ -31,7 +31,17 @@ impl Store {
     /// For objects that are written only once a pin of `repository` has been. Call it before the pin
     /// is sent, or else it would promise a commit that may never come.
     pub(crate) fn provenance_before_pin(&self, repository: RepositoryId) -> Provenance {
-        Provenance(self.metadata().position(repository.partition()).map(Position::next))
+        let partition = repository.partition();
+        Provenance(self.metadata().position(partition).map(|now| (partition, now.next())))
+    }
+
+    /// Call it once the pin is written. If its partition has moved to another etcd group meanwhile, the
+    /// promised commit may never come. Objects must then be named anew, with what this returns.
+    pub(crate) fn provenance_if_moved(&self, before_pin: Provenance) -> Option<Provenance> {
+        let (partition, promised) = before_pin.0?;
+        let now =
+            self.metadata().position(partition).filter(|now| !now.is_of_same_run(promised))?;
+        Some(Provenance(Some((partition, now))))
     }
 
     /// The end of a new object's name, which no other object of the same pack has.
@@ -40,7 +50,7 @@ impl Store {
             _ if fault::planted("BUG_KEY_IS_HASH") => format!("{:032x}", 0),
             None => format!("{:032x}", random::<u128>()),
             // The random part need only tell apart what one process names between two commits.
-            Some(position) => {
+            Some((_, position)) => {
                 let (nonce, epoch) = (random::<u64>() >> 16, self.objects().owner().epoch);
                 let text = format!("{nonce:012x}.{epoch:x}.{position}");
                 format!("{text}.{}", checksum(&text))

@@ -339,6 +339,10 @@ impl Store {
         announced: Option<Announced>,
         provenance: Provenance,
     ) -> Result<()> {
+        let (announced, provenance) = match self.provenance_if_moved(provenance) {
+            Some(renewed) => (None, renewed),
+            None => (announced, provenance),
+        };
         let (all, announced) = (pack.table.present(), Mutex::new(announced));
         self.patiently(|| async {
             let mut staged = None;

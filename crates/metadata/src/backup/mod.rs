@@ -90,7 +90,8 @@ pub async fn create_without(
     let mut renames = Renames::read(Metadata::new(engine.clone(), 1)).await?;
     let mut writer = FrameWriter::new(file, label, level).await?;
     let everything = Bytes::new()..Bytes::from_static(&[u8::MAX]);
-    let set_apart = [&[Origin::TABLE, Stamp::TABLE], targets, omitted].concat();
+    let set_apart =
+        [&[Origin::TABLE, Stamp::TABLE], crate::etcd::OWN_TABLES, targets, omitted].concat();
     let all = BTreeSet::from_iter(0..identity.partitions);
     let mut due = all.clone();
     for round in 0.. {

@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::answer::PROGRESS_KEY;
+use super::answer::{Answer, PROGRESS_KEY};
+use super::assignments::{self, Assignment, Phase};
 use super::batcher::Batch;
 use super::group::{Freshness, Group};
 use super::wire::{Compare, KeyValue, Relation, RequestOp, ResponseOp, TxnRequest};
@@ -34,6 +35,9 @@ pub(super) const SCAN_GRACE: Duration = Duration::from_millis(750);
 /// The first byte of every record's key.
 pub(super) const RECORD_MARK: &[u8] = b"p";
 
+pub(super) const RECORD_KEYS: Range<Bytes> =
+    Bytes::from_static(RECORD_MARK)..Bytes::from_static(b"q");
+
 const KEY_PREFIX_BYTES: usize = 3;
 const VALUE_PREFIX_BYTES: usize = 17;
 
@@ -43,18 +47,18 @@ pub(super) struct Gets {
     places: HashMap<(Partition, Bytes), usize>,
     reads: Vec<RequestOp>,
     partitions: BTreeSet<Partition>,
-    places_by_call: Vec<Vec<usize>>,
+    places_by_call: Vec<(Partition, Vec<usize>)>,
     freshness: Freshness,
     bytes: usize,
 }
 
 impl Batch for Gets {
     type Call = (Partition, Vec<Bytes>, Freshness);
-    type Answer = Result<Vec<Option<Entry>>>;
+    type Answer = Result<(Assignment, Vec<Option<Entry>>)>;
 
     fn try_add(&mut self, (partition, keys, freshness): &Self::Call) -> bool {
         let bytes = self.bytes + keys.iter().map(Bytes::len).sum::<usize>();
-        let operations = self.reads.len() + self.partitions.len() + keys.len();
+        let operations = self.reads.len() + 2 * self.partitions.len() + keys.len();
         let fits = operations < MAX_BATCH_OPERATIONS && bytes <= MAX_BYTES;
         if !fits && !self.places_by_call.is_empty() {
             return false;
@@ -65,19 +69,28 @@ impl Batch for Gets {
                 self.reads.len() - 1
             })
         };
-        self.places_by_call.push(keys.iter().map(place_of).collect());
+        self.places_by_call.push((*partition, keys.iter().map(place_of).collect()));
         self.partitions.insert(*partition);
         (self.bytes, self.freshness) = (bytes, self.freshness.max(*freshness));
         true
     }
 
     async fn send(self, group: &Group) -> Result<Vec<Self::Answer>> {
-        let read = group.read_records(self.reads, self.partitions, self.freshness, Duration::ZERO);
-        let responses = read.await?.results.into_iter();
+        let read = read_with_assignments(
+            group,
+            self.reads,
+            &self.partitions,
+            self.freshness,
+            Duration::ZERO,
+        );
+        let (assignments, answer) = read.await?;
+        let responses = answer.results.into_iter();
         let entry = |response| Ok(entries(response)?.pop().map(|(_, entry)| entry));
         let found: Vec<Result<_>> = responses.map(entry).collect();
-        let answer =
-            |places: &Vec<usize>| places.iter().map(|&place| found[place].clone()).collect();
+        let answer = |(partition, places): &(Partition, Vec<usize>)| {
+            let entries = places.iter().map(|&place| found[place].clone());
+            Ok((assignments[partition], entries.collect::<Result<_>>()?))
+        };
         Ok(self.places_by_call.iter().map(answer).collect())
     }
 }
@@ -85,13 +98,13 @@ impl Batch for Gets {
 #[derive(Default)]
 pub(super) struct Scans {
     reads: Vec<RequestOp>,
-    partitions: BTreeSet<Partition>,
+    partitions: Vec<Partition>,
     freshness: Freshness,
 }
 
 impl Batch for Scans {
     type Call = (Partition, Range<Bytes>, usize, Freshness);
-    type Answer = Result<Vec<(Bytes, Entry)>>;
+    type Answer = Result<(Assignment, Vec<(Bytes, Entry)>)>;
 
     fn try_add(&mut self, (partition, range, limit, freshness): &Self::Call) -> bool {
         if self.reads.len() == MAX_SCANS {
@@ -101,14 +114,114 @@ impl Batch for Scans {
             (stored_key(*partition, &range.start), stored_key(*partition, &range.end));
         // etcd adds one to the limit.
         self.reads.push(RequestOp::range(start, end, (*limit).min(i32::MAX as usize) as i64));
-        self.partitions.insert(*partition);
+        self.partitions.push(*partition);
         self.freshness = self.freshness.max(*freshness);
         true
     }
 
     async fn send(self, group: &Group) -> Result<Vec<Self::Answer>> {
-        let read = group.read_records(self.reads, self.partitions, self.freshness, SCAN_GRACE);
-        Ok(read.await?.results.into_iter().map(entries).collect())
+        let partitions = self.partitions.iter().copied().collect();
+        let (assignments, answer) =
+            read_with_assignments(group, self.reads, &partitions, self.freshness, SCAN_GRACE)
+                .await?;
+        let results = self.partitions.iter().zip(answer.results);
+        Ok(results
+            .map(|(partition, result)| Ok((assignments[partition], entries(result)?)))
+            .collect())
+    }
+}
+
+/// Runs `reads` of records in these `partitions`, and at the same instant reads the group's assignments for them.
+pub(super) async fn read_with_assignments(
+    group: &Group,
+    mut reads: Vec<RequestOp>,
+    partitions: &BTreeSet<Partition>,
+    freshness: Freshness,
+    grace: Duration,
+) -> Result<(HashMap<Partition, Assignment>, Answer)> {
+    let count = reads.len();
+    reads.extend(partitions.iter().map(|partition| RequestOp::get(assignments::key(*partition))));
+    let mut answer = group.read_records(reads, partitions.clone(), freshness, grace).await?;
+    let assignments = partitions.iter().zip(answer.results.split_off(count));
+    let assignments =
+        assignments.map(|(it, result)| Ok((*it, Assignment::among(result.found(), group, *it)?)));
+    Ok((assignments.collect::<Result<_>>()?, answer))
+}
+
+/// Distinct stored keys and their stored values; `None` deletes.
+pub(super) type Writes = Vec<(Bytes, Option<Bytes>)>;
+
+/// A transaction in one partition, which runs only if the group's assignment for that is unchanged.
+pub(super) struct Commit {
+    partition: Partition,
+    assignment: Assignment,
+    changes_assignment: bool,
+    transaction: TxnRequest,
+    required: Vec<Bytes>,
+    written: Vec<Bytes>,
+    has_puts: bool,
+    bytes: usize,
+}
+
+impl Commit {
+    pub(super) fn of_change(partition: Partition, assignment: Assignment, change: &Change) -> Self {
+        let stored = |(key, value): &(Bytes, Option<Bytes>)| {
+            let value = value.as_ref().map(|it| [&change.version.0, &[1][..], it].concat().into());
+            (stored_key(partition, key), value)
+        };
+        let mut writes: Writes = change.writes.iter().map(stored).collect();
+        if matches!(assignment.state, Phase::Leaving { .. }) && !writes.is_empty() {
+            let (key, list) =
+                assignments::dirty_list(partition, &Vec::from_iter(writes.iter().map(|it| &it.0)));
+            writes.push((key, Some(list)));
+        }
+        let mut commit = Self::of_mover(partition, [assignment; 2], writes);
+        // A full group takes deletes, with their dirty lists.
+        commit.has_puts = change.writes.iter().any(|(_, value)| value.is_some());
+        for (key, required) in &change.conditions {
+            let key = stored_key(partition, key);
+            commit.bytes += key.len();
+            commit.required.push(key.clone());
+            match required {
+                None => commit.transaction.compare.push(Compare::absent(key)),
+                Some(Version(version)) => commit.transaction.compare.extend([
+                    Compare::value(key.clone(), Relation::Greater, version.to_vec().into()),
+                    Compare::value(key, Relation::Less, [version, &[2][..]].concat().into()),
+                ]),
+            }
+        }
+        commit
+    }
+
+    /// Applies `writes`, and replaces the `assignment` if the `next` is another.
+    pub(super) fn of_mover(
+        partition: Partition,
+        [assignment, next]: [Assignment; 2],
+        writes: Writes,
+    ) -> Self {
+        let changes_assignment = assignment != next;
+        let mut success = if changes_assignment { next.put(partition) } else { Vec::new() };
+        let (mut written, mut has_puts, mut bytes) = (Vec::new(), changes_assignment, 0);
+        for (key, value) in writes {
+            bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
+            has_puts |= value.is_some();
+            written.push(key.clone());
+            success.push(match value {
+                Some(value) => RequestOp::put(key, value),
+                None => RequestOp::delete(key),
+            });
+        }
+        let (transaction, required) = (TxnRequest { success, ..TxnRequest::default() }, Vec::new());
+        Self {
+            partition,
+            assignment,
+            changes_assignment,
+            transaction,
+            required,
+            written,
+            has_puts,
+            bytes,
+        }
     }
 }
 
@@ -125,8 +238,11 @@ pub(super) struct Terms {
 /// as running them in turn, provided that none touches a key that an earlier one writes.
 #[derive(Default)]
 pub(super) struct Commits {
-    transactions: Vec<TxnRequest>,
-    written: HashSet<(Partition, Bytes)>,
+    /// Each with the condition that its assignment is unchanged.
+    transactions: Vec<(Compare, TxnRequest)>,
+    written: HashSet<Bytes>,
+    /// Whether each partition's assignment is changed. If so, that is the partition's only commit here.
+    partitions: HashMap<Partition, bool>,
     has_puts: bool,
     terms: Terms,
     operations: usize,
@@ -134,25 +250,30 @@ pub(super) struct Commits {
 }
 
 impl Batch for Commits {
-    type Call = (Partition, Arc<Change>, Terms);
-    /// `None` if its round was over, so that nothing was sent.
+    type Call = (Arc<Commit>, Terms);
+    /// `None` if nothing was written, because its round was over or its assignment had changed.
     type Answer = Option<Verdict>;
 
-    fn try_add(&mut self, (partition, change, terms): &Self::Call) -> bool {
-        let operations = self.operations + 1 + change.writes.len().max(2 * change.conditions.len());
-        let bytes = self.bytes + change.bytes();
-        let writes = || change.writes.iter().map(|(key, _)| (*partition, key.clone()));
-        let conditions = change.conditions.iter().map(|(key, _)| (*partition, key.clone()));
+    fn try_add(&mut self, (commit, terms): &Self::Call) -> bool {
+        let Commit { partition, transaction, required, written, .. } = &**commit;
+        let operations =
+            self.operations + 1 + transaction.success.len().max(transaction.compare.len());
+        let bytes = self.bytes + commit.bytes;
         let fits = operations < MAX_BATCH_OPERATIONS
             && bytes <= MAX_BYTES
             && *terms == self.terms
-            && !writes().chain(conditions).any(|key| self.written.contains(&key));
+            && self
+                .partitions
+                .get(partition)
+                .is_none_or(|changed| !changed && !commit.changes_assignment)
+            && !written.iter().chain(required).any(|key| self.written.contains(key));
         if !fits && !self.transactions.is_empty() {
             return false;
         }
-        self.written.extend(writes());
-        self.has_puts |= change.writes.iter().any(|(_, value)| value.is_some());
-        self.transactions.push(transaction(*partition, change));
+        self.written.extend(written.iter().cloned());
+        self.partitions.insert(*partition, commit.changes_assignment);
+        self.has_puts |= commit.has_puts;
+        self.transactions.push((commit.assignment.is_unchanged(*partition), transaction.clone()));
         (self.operations, self.bytes, self.terms) = (operations, bytes, *terms);
         true
     }
@@ -166,7 +287,7 @@ impl Batch for Commits {
         }
         let Some(_turn) = fence.turn(round).await else { return Ok(vec![None; count]) };
         let receipt = group.joined.run.receipts.next(count);
-        let partitions = self.written.iter().map(|(partition, _)| *partition).collect();
+        let partitions = self.partitions.keys().copied().collect();
         let (mut of_later_levels, mut of_first_level) = (stamps::put(&partitions), Vec::new());
         if let Some(known) = group.neighbours.sightings().filter(|_| self.has_puts) {
             of_later_levels.push(watermarks::put(group.joined.run.position().run, &known));
@@ -218,32 +339,13 @@ impl Batch for Commits {
             group.joined.raise_floor(floor + 1);
             group.note_written(&answer);
         }
-        Ok(verdicts.into_iter().map(Some).collect())
+        Ok(verdicts)
     }
 }
 
-fn transaction(partition: Partition, change: &Change) -> TxnRequest {
-    let mut request = TxnRequest::default();
-    for (key, required) in &change.conditions {
-        let key = stored_key(partition, key);
-        match required {
-            None => request.compare.push(Compare::absent(key)),
-            Some(Version(version)) => request.compare.extend([
-                Compare::value(key.clone(), Relation::Greater, version.to_vec().into()),
-                Compare::value(key, Relation::Less, [version, &[2][..]].concat().into()),
-            ]),
-        }
-    }
-    for (key, value) in &change.writes {
-        let key = stored_key(partition, key);
-        request.success.push(match value {
-            Some(value) => {
-                RequestOp::put(key, [&change.version.0, &[1][..], value].concat().into())
-            }
-            None => RequestOp::delete(key),
-        });
-    }
-    request
+/// Where all the records of a partition lie.
+pub(super) fn stored_keys(partition: Partition) -> Range<Bytes> {
+    stored_key(partition, &[])..stored_key(Partition(partition.0 + 1), &[])
 }
 
 pub(super) fn stored_key(partition: Partition, key: &[u8]) -> Bytes {

@@ -89,8 +89,14 @@ impl Checkpoints {
         self.verify(self.witnessed().await?).await
     }
 
-    /// Fails unless the group has the last writes that were made from this node's disk.
-    pub(super) async fn compare_with_own_disk(&self) -> Result<()> {
+    /// Returns once the witness has all of the group's progress that this process has seen.
+    pub(super) async fn publish_now(&self) -> Result<()> {
+        self.check_and_publish(Checkpoint { progress: self.group.joined.floor(), token: 0 }).await
+    }
+
+    /// Like [`Self::compare`], but the group must also have the last writes that were made from this node's disk.
+    pub(super) async fn compare_at_start(&self) -> Result<()> {
+        self.compare().await?;
         if self.run_file().is_in_group().await? { Ok(()) } else { self.group.stop().await }
     }
 

@@ -17,7 +17,7 @@ use super::group::Group;
 use super::member::Member;
 use super::pages::Cursor;
 use super::wire::{KeyValue, ResponseOp, TxnRequest};
-use super::{runs, watermarks};
+use super::{assignments, runs, watermarks};
 use crate::{Error, Result, bucketed, record};
 
 const PAGE_PATIENCE: Duration = Duration::from_secs(20);
@@ -113,7 +113,10 @@ pub(super) fn holds_more(one: &Answer, other: &Answer) -> bool {
 pub fn is_damaged(found: &KeyValue) -> bool {
     let has_mark = found.key.starts_with(RECORD_MARK);
     (passes_checksum(found) != has_mark && !is_foreign(found))
-        || (!has_mark && (runs::is_damaged(found) || watermarks::is_damaged(found)))
+        || (!has_mark
+            && (runs::is_damaged(found)
+                || watermarks::is_damaged(found)
+                || assignments::is_damaged(found)))
 }
 
 /// Another program's key, such as a probe's `ping`, may start with the mark. It is told from a damaged

@@ -32,6 +32,8 @@ const LEAST_PAUSE: Duration = Duration::from_millis(50);
 pub(super) struct Joined {
     /// The group's place in the list of groups, from 1.
     pub(super) number: usize,
+    /// How many groups the store began with.
+    pub(super) founders: usize,
     pub(super) cluster_id: u64,
     label: Label,
     pub(super) has_label: Vec<Compare>,
@@ -43,33 +45,26 @@ pub(super) struct Joined {
 }
 
 impl Joined {
-    /// Learns which cluster the members belong to. Then labels a new group with its `place` in the
-    /// list of groups, or checks an old one's.
-    pub(super) async fn join(
-        members: &[Member],
+    /// Takes what [`identify_within`] has returned, and checks that the group has this `place`.
+    pub(super) fn new(
+        (cluster_id, label): (u64, String),
         number: usize,
         place: &str,
-        run: Run,
-        deadline: Duration,
+        founders: usize,
     ) -> Result<Self> {
-        let (began, mut patience) = (Instant::now(), FIRST_PATIENCE);
-        let (cluster_id, label) = loop {
-            match identify(members, place, patience).await {
-                Ok(identity) => break identity,
-                Err(Error::Unavailable { .. }) if began.elapsed() < deadline => {
-                    sleep(pause(began, LEAST_PAUSE)).await
-                }
-                Err(error) => return Err(error),
-            }
-            patience = (2 * patience).min(deadline / 4);
-        };
         let Some(label) = Label::parse(label.as_bytes(), place) else {
             let cause = format!("{place} calls itself \"{label}\"; restore the first settings");
             return Err(Error::Misconfigured { cause });
         };
         label.level.known()?;
         let (has_label, level) = (label.conditions(), label.level.0.into());
-        Ok(Self { number, cluster_id, label, has_label, level, floor: AtomicU64::new(0), run })
+        let (floor, run) = (AtomicU64::new(0), Run::new(number));
+        Ok(Self { number, founders, cluster_id, label, has_label, level, floor, run })
+    }
+
+    /// Whether `label` is this group's, at any format level.
+    pub(super) fn bears(&self, label: &str) -> bool {
+        self.label.level_in(label.as_bytes()).is_some()
     }
 
     /// The random part of the group's label.
@@ -192,6 +187,24 @@ pub(super) fn unjudged(has_label: &[Compare], operations: Vec<RequestOp>) -> Txn
         compare: has_label.to_vec(),
         success: Answer::with_state(operations),
         failure: Answer::with_state(vec![RequestOp::delete(NEVER_KEY)]),
+    }
+}
+
+/// The members' cluster id and label. A new group is first labelled with its `place` in the list of groups.
+pub(super) async fn identify_within(
+    members: &[Member],
+    place: &str,
+    deadline: Duration,
+) -> Result<(u64, String)> {
+    let (began, mut patience) = (Instant::now(), FIRST_PATIENCE);
+    loop {
+        match identify(members, place, patience).await {
+            Err(Error::Unavailable { .. }) if began.elapsed() < deadline => {
+                sleep(pause(began, LEAST_PAUSE)).await
+            }
+            identity => return identity,
+        }
+        patience = (2 * patience).min(deadline / 4);
     }
 }
 

@@ -37,6 +37,12 @@ impl Metrics {
         self.used_bytes.get_or_create(&[("group", group.to_string())]).set(bytes);
     }
 
+    /// A retired group must not keep an alert firing.
+    pub(super) fn forget(&self, group: usize) {
+        self.problems.remove(&[("group", group.to_string())]);
+        self.used_bytes.remove(&[("group", group.to_string())]);
+    }
+
     pub(super) fn register(&self, registry: &mut Registry) {
         let help = "Problems of an etcd group that need an operator; /health/cluster names them";
         registry.register("problems", help, self.problems.clone());

@@ -12,7 +12,7 @@
 //! log, since a group cannot lose the first without the second. `models/summary.pml` checks this.
 
 use std::collections::HashMap;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 
 use futures::future;
 use parking_lot::Mutex;
@@ -24,7 +24,7 @@ use crate::{Position, Result};
 
 /// The other groups of a store.
 #[derive(Default)]
-pub(super) struct Neighbours(OnceLock<Vec<Weak<Group>>>);
+pub(super) struct Neighbours(Mutex<Vec<Weak<Group>>>);
 
 /// One sighting for each label and run. Every group has its own of each, which are too many to hold.
 #[derive(Default)]
@@ -44,13 +44,14 @@ impl Neighbours {
     pub(super) fn introduce(groups: &[Arc<Group>]) {
         for group in groups {
             let others = groups.iter().filter(|other| other.number() != group.number());
-            group.neighbours.0.get_or_init(|| others.map(Arc::downgrade).collect());
+            *group.neighbours.0.lock() = others.map(Arc::downgrade).collect();
         }
     }
 
     /// What this process knows of them now, encoded. `None` if there are none.
     pub(super) fn sightings(&self) -> Option<Vec<u8>> {
-        let groups = self.0.get().into_iter().flatten().filter_map(Weak::upgrade);
+        let groups = self.0.lock();
+        let groups = groups.iter().filter_map(Weak::upgrade);
         let sightings: Vec<_> = groups.map(|group| Watermark::of(&group)).collect();
         (!sightings.is_empty()).then(|| watermarks::encode(&sightings))
     }

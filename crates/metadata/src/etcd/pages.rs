@@ -8,16 +8,21 @@
 //! So a request's range ends a few pages ahead, or a long partition would cost the square of its length.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 
-use super::batches::{SCAN_GRACE, entries, stored_key};
+use super::answer::Answer;
+use super::assignments::Assignment;
+use super::batches::{SCAN_GRACE, entries, read_with_assignments, stored_key};
 use super::group::{Freshness, Group};
+use super::lanes::Lanes;
+use super::router::Router;
 use super::wire::{KeyValue, RequestOp};
 use crate::engine::Page;
-use crate::{Partition, Result};
+use crate::{Error, Partition, Result};
 
 /// etcd limits a page by its keys, so each limit is chosen from the sizes in the page before.
 const PAGE_BYTES: usize = 2 << 20;
@@ -70,24 +75,74 @@ impl Cursor {
     }
 }
 
+/// The group that has the partition at the first page has the other pages too, even if it then moves.
 pub(super) fn pages(
-    group: &Group,
+    router: &Router,
     partition: Partition,
     range: Range<Bytes>,
 ) -> BoxStream<'_, Result<Page>> {
     let first = Cursor::new(stored_key(partition, &range.start)..stored_key(partition, &range.end));
-    // The revision is zero until the first page has been read, which to etcd means the latest.
-    let pages = stream::try_unfold((Some(first), 0), move |(cursor, revision)| async move {
+    let start = (Some(first), None::<(Arc<Lanes>, i64)>);
+    let pages = stream::try_unfold(start, move |(cursor, source)| async move {
         let Some(cursor) = cursor else { return Ok(None) };
-        let read = cursor.read().at_revision(revision);
-        // A page of an earlier revision cannot change, so it needs no stamp.
-        let stamped = (revision == 0).then_some(partition);
-        let read = group.read_records(vec![read], stamped, Freshness::Linearizable, SCAN_GRACE);
-        let mut answer = read.await?;
-        let result = answer.results.pop().expect("each read has a result");
-        let revision = if revision == 0 { answer.revision } else { revision };
+        let (mut answer, source) = match source {
+            None => {
+                let read = |lanes, _| first_page(lanes, partition, cursor.read());
+                router.read(partition, Freshness::Linearizable, read).await?
+            }
+            Some((lanes, revision)) => {
+                // A page of an earlier revision cannot change, so it needs no stamp.
+                let read = vec![cursor.read().at_revision(revision)];
+                let answer = lanes
+                    .group
+                    .read_records(read, None, Freshness::Linearizable, SCAN_GRACE)
+                    .await?;
+                (answer, (lanes, revision))
+            }
+        };
+        let result = answer.results.swap_remove(0);
         let next = cursor.after(result.found());
-        Ok(Some((entries(result)?, (next, revision))))
+        Ok(Some((entries(result)?, (next, Some(source)))))
+    });
+    pages.boxed()
+}
+
+/// The answer comes with its group and revision.
+async fn first_page(
+    lanes: Arc<Lanes>,
+    partition: Partition,
+    read: RequestOp,
+) -> Result<(Assignment, (Answer, (Arc<Lanes>, i64)))> {
+    let (assignments, answer) = read_with_assignments(
+        &lanes.group,
+        vec![read],
+        &[partition].into(),
+        Freshness::Linearizable,
+        SCAN_GRACE,
+    )
+    .await?;
+    let revision = answer.revision;
+    Ok((assignments[&partition], (answer, (lanes, revision))))
+}
+
+/// A range of stored keys, with each page as of when it is read. Name the `partition` if only its commits
+/// write to the range, so that other commits do not delay the reads.
+pub(super) fn latest(
+    group: &Group,
+    partition: Option<Partition>,
+    range: Range<Bytes>,
+) -> BoxStream<'_, Result<Vec<KeyValue>>> {
+    let pages = stream::try_unfold(Some(Cursor::new(range)), move |cursor| async move {
+        let Some(cursor) = cursor else { return Ok(None) };
+        let (read, fresh) = (vec![cursor.read()], Freshness::Linearizable);
+        let mut answer = match partition {
+            Some(_) => group.read_records(read, partition, fresh, SCAN_GRACE).await?,
+            None => group.read(read, fresh, SCAN_GRACE).await?,
+        };
+        let malformed = || Error::DamagedStore { cause: "etcd returned a malformed page".into() };
+        let page = answer.results.swap_remove(0).range.ok_or_else(malformed)?.kvs;
+        let next = cursor.after(&page);
+        Ok(Some((page, next)))
     });
     pages.boxed()
 }

@@ -21,7 +21,7 @@ use super::answer::Answer;
 use super::backoff::{POLL_PAUSE, RETRY_PAUSE, pause};
 use super::batcher::MAX_BATCHES_IN_FLIGHT;
 use super::group::{CONFIRMATION_PATIENCE, Group};
-use super::wire::{RequestOp, TxnRequest};
+use super::wire::{Compare, RequestOp, TxnRequest};
 use crate::engine::Verdict;
 
 /// The keys of one process's receipts in one group. Each batch in flight has a slot to itself, and
@@ -56,14 +56,22 @@ impl Receipts {
 }
 
 impl Receipt<'_> {
-    /// Operations that run `commits` and write the receipt.
-    pub(super) fn around(&self, commits: Vec<TxnRequest>) -> Vec<RequestOp> {
-        let put = |key: String| RequestOp::put(key.into(), self.number());
-        let noting_conflict = |(place, commit)| {
-            RequestOp::txn(TxnRequest { failure: vec![put(self.conflict_key(place))], ..commit })
+    /// Operations that run `commits`, each on condition of its [assignment](super::assignments), and write the receipt.
+    pub(super) fn around(&self, commits: Vec<(Compare, TxnRequest)>) -> Vec<RequestOp> {
+        let noting_failure = |(place, (has_assignment, commit))| {
+            let key = Bytes::from(self.conflict_key(place));
+            let note = |value| vec![RequestOp::put(key.clone(), value)];
+            RequestOp::txn(TxnRequest {
+                compare: vec![has_assignment],
+                success: vec![RequestOp::txn(TxnRequest {
+                    failure: note(self.number()),
+                    ..commit
+                })],
+                failure: note(self.note_of_changed_assignment()),
+            })
         };
-        let commits = commits.into_iter().enumerate().map(noting_conflict);
-        commits.chain([put(self.slot.key.clone())]).collect()
+        let commits = commits.into_iter().enumerate().map(noting_failure);
+        commits.chain([RequestOp::put(self.slot.key.clone().into(), self.number())]).collect()
     }
 
     pub(super) fn read(&self) -> RequestOp {
@@ -76,9 +84,9 @@ impl Receipt<'_> {
     }
 
     /// The verdicts in `first`, as far as another member has the same. The rest are unknown.
-    /// The last result of `first` must be that of [`Self::read`].
-    pub(super) async fn confirm(&self, group: &Group, first: &Answer) -> Vec<Verdict> {
-        let mut confirmed = vec![Verdict::Unknown; self.commits];
+    /// `None` is for a commit whose assignment had changed. The last result of `first` must be that of [`Self::read`].
+    pub(super) async fn confirm(&self, group: &Group, first: &Answer) -> Vec<Option<Verdict>> {
+        let mut confirmed = vec![Some(Verdict::Unknown); self.commits];
         let Some(verdicts) = self.verdicts(first) else { return confirmed };
         let count = group.members.len();
         if count == 1 {
@@ -95,7 +103,7 @@ impl Receipt<'_> {
         let mut calls: FuturesUnordered<_> =
             others.filter(|place| *place != first.place).zip(0..).map(ask).collect();
         let mut deadline = began + super::DEADLINE;
-        while confirmed.contains(&Verdict::Unknown)
+        while confirmed.contains(&Some(Verdict::Unknown))
             && let Ok(Some(shown)) = timeout_at(deadline, calls.next()).await
         {
             let Some((second, theirs)) = shown else { continue };
@@ -119,7 +127,7 @@ impl Receipt<'_> {
     }
 
     /// A member's verdicts, once it has applied the batch. `None` if it is not of our group.
-    async fn ask(&self, group: &Group, place: usize) -> Option<(Answer, Vec<Verdict>)> {
+    async fn ask(&self, group: &Group, place: usize) -> Option<(Answer, Vec<Option<Verdict>>)> {
         let (began, request) = (Instant::now(), group.joined.of_own_copy([self.read()]));
         loop {
             let Ok(response) = group.members[place].read(request.clone()).await else {
@@ -135,17 +143,23 @@ impl Receipt<'_> {
     }
 
     /// `None` if that member has not run the batch.
-    fn verdicts(&self, answer: &Answer) -> Option<Vec<Verdict>> {
+    fn verdicts(&self, answer: &Answer) -> Option<Vec<Option<Verdict>>> {
         let (found, number) = (answer.results.last()?.found(), self.number());
-        let is_noted = |key: &str| {
+        let noted = |key: &str| {
             let place = found.binary_search_by(|it| it.key[..].cmp(key.as_bytes()));
-            place.is_ok_and(|place| found[place].value == number)
+            place.map_or(&[][..], |place| &found[place].value)
         };
-        let verdict = |place| match is_noted(&self.conflict_key(place)) {
-            true => Verdict::Conflict,
-            false => Verdict::Committed,
+        let changed_assignment = self.note_of_changed_assignment();
+        let verdict = |place| match noted(&self.conflict_key(place)) {
+            note if note == changed_assignment => None,
+            note if note == number => Some(Verdict::Conflict),
+            _ => Some(Verdict::Committed),
         };
-        is_noted(&self.slot.key).then(|| (0..self.commits).map(verdict).collect())
+        (noted(&self.slot.key) == number).then(|| (0..self.commits).map(verdict).collect())
+    }
+
+    fn note_of_changed_assignment(&self) -> Bytes {
+        [&self.number()[..], b"assignment"].concat().into()
     }
 
     fn number(&self) -> Bytes {

@@ -165,6 +165,15 @@ pub(super) fn key(run: u64) -> Bytes {
     format!("batches/{run:0ID_DIGITS$x}").into()
 }
 
+/// The run whose key this is, and how far it has come.
+pub(super) fn position_in(found: &KeyValue) -> Option<Position> {
+    let digits = str::from_utf8(found.key.strip_prefix(&KEYS.start[..])?).ok()?;
+    Some(Position {
+        run: u64::from_str_radix(digits, 16).ok()?,
+        commits: found.version.unsigned_abs(),
+    })
+}
+
 /// The value ends with a checksum that covers the run's id too, since a flip in either reads as a loss.
 pub(super) fn seal(run: u64, sightings: &[u8]) -> Bytes {
     [sightings, &checksum(&key(run)[KEYS.start.len()..], sightings)].concat().into()

@@ -4,6 +4,8 @@
 
 #![allow(missing_docs, reason = "etcd documents these messages")]
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use prost::{Message, Oneof};
 
@@ -189,6 +191,16 @@ impl RequestOp {
 
     pub(crate) fn delete(key: Bytes) -> Self {
         Self { request: Some(Request::Delete(RangeRequest { key, ..RangeRequest::default() })) }
+    }
+
+    pub(crate) fn delete_range(Range { start: key, end: range_end }: Range<Bytes>) -> Self {
+        Self {
+            request: Some(Request::Delete(RangeRequest {
+                key,
+                range_end,
+                ..RangeRequest::default()
+            })),
+        }
     }
 
     pub(crate) fn txn(txn: TxnRequest) -> Self {

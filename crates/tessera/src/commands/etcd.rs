@@ -24,7 +24,7 @@ Examples:
       --member b=http://10.0.0.2:2379,http://10.0.0.2:2380 \\
       --member c=http://10.0.0.3:2379,http://10.0.0.3:2380";
 
-/// Run an etcd member so that an old or empty disk cannot lose what was acknowledged
+/// Run etcd members so that an old or empty disk loses nothing, and add or retire groups
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Args {
@@ -68,6 +68,8 @@ enum Verb {
         #[command(flatten)]
         store: StoreSettings,
     },
+    #[command(flatten)]
+    Groups(super::etcd_groups::Verb),
 }
 
 #[derive(clap::Args)]
@@ -140,6 +142,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
                 "The group answers again. Run `tessera backup take-over` before any node starts.";
             output.result(&json!({ "accepted": group }), text);
         }
+        Verb::Groups(verb) => super::etcd_groups::run(verb, output).await?,
         Verb::Run(run) => {
             let Run { data, group, name, members, etcd, pid_file, flags, logging, .. } = *run;
             start_logging(&logging)?;

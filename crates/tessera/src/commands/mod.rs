@@ -9,6 +9,7 @@ mod completions;
 mod config;
 mod default_branch;
 mod etcd;
+mod etcd_groups;
 mod gc;
 mod key;
 mod log;

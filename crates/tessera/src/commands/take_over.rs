@@ -97,7 +97,7 @@ pub(super) async fn run(
     collector.give_up(&files).await?;
     // A store with one group has gone back as a whole.
     let is_out_of_step =
-        engines.groups_in_use() > 1 && store.metadata().noted_loss().await?.is_some();
+        store.metadata().groups() > 1 && store.metadata().noted_loss().await?.is_some();
     if is_out_of_step && mend_after_loss(&store, &catalog).await? {
         output
             .note("The legacy hub may be needed again. Run `tessera migrate start` and `verify`, or `detach --unverified` if it is gone.");

@@ -17,8 +17,9 @@ pub(super) fn is_available(admin: &Admin, name: &str) -> bool {
 /// The cells and etcd groups that have left this node's last calls unanswered.
 pub(super) fn unreached(admin: &Admin) -> Vec<String> {
     let cells = admin.watch.silent_cells().map(|cell| format!("cell {}", cell.0));
-    let groups = admin.store.metadata().silent_groups().into_iter();
-    cells.chain(groups.map(|first| format!("etcd group {}", first.0 + 1))).collect()
+    let metadata = admin.store.metadata();
+    let groups = metadata.silent_groups().into_iter();
+    cells.chain(groups.map(|first| format!("etcd group {}", metadata.group_of(first)))).collect()
 }
 
 /// A cell that no gateway reaches must not put an end to steering.

@@ -104,11 +104,6 @@ impl Engines {
         self.etcd.as_ref()
     }
 
-    /// How many etcd groups hold a partition. An embedded store counts as one.
-    pub(crate) fn groups_in_use(&self) -> usize {
-        self.etcd.as_ref().map_or(1, |etcd| etcd.groups.len()).min(self.partitions.into())
-    }
-
     /// The metadata engine, whatever it holds.
     pub(crate) async fn metadata_engine(&self) -> Result<Arc<dyn Engine>, AdminError> {
         Ok(match &self.etcd {

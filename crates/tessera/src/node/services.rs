@@ -134,6 +134,12 @@ impl Assembly {
         workers.spawn(async move { checked.keep_checking(signal).await });
         workers.spawn(copies.clone().run(settings.roles.contains(&Role::Worker), signals.signal()));
         workers.spawn(collector.clone().keep_reporting());
+        let is_worker = settings.roles.contains(&Role::Worker);
+        workers.spawn(tessera_admin::keep_regrouping(
+            metadata.clone(),
+            is_worker,
+            signals.signal(),
+        ));
         if let Some(config) = settings.config.clone() {
             workers.spawn(super::cell_keys::keep_reloading(config, engines.opened_buckets()));
         }

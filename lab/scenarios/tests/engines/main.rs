@@ -13,6 +13,7 @@ mod nodes;
 mod outage;
 mod overload;
 mod pairs;
+mod regroup;
 mod rollback;
 
 use std::path::Path;

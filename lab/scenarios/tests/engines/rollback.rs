@@ -23,14 +23,23 @@ use crate::{
     Note, Notebook, ONE_ETCD_GROUP, ask, copy_disk, etcdctl, node_on, node_with, until_health_says,
 };
 
-const PATH: &str = "weights.bin";
-const REPOSITORIES: u64 = 8;
-const COLLECT: &[&str] = &["gc", "run", "--grace", "0s"];
+pub(crate) const PATH: &str = "weights.bin";
+pub(crate) const REPOSITORIES: u64 = 8;
+pub(crate) const COLLECT: &[&str] = &["gc", "run", "--grace", "0s"];
 
 /// Stops the last group, copies its disks, gives it `others` if there are any, and starts it.
 async fn exchange_disks(cluster: &Cluster, others: Option<&TempDir>) -> Result<TempDir> {
-    let (groups, copies) = (cluster.etcd_config().groups.len(), TempDir::new()?);
-    let members: Vec<_> = (3 * groups - 3..3 * groups).map(|it| format!("etcd-{it}")).collect();
+    exchange_disks_of(cluster, cluster.etcd_config().groups.len(), others).await
+}
+
+/// The same for the group with this `number`.
+pub(crate) async fn exchange_disks_of(
+    cluster: &Cluster,
+    number: usize,
+    others: Option<&TempDir>,
+) -> Result<TempDir> {
+    let copies = TempDir::new()?;
+    let members: Vec<_> = (3 * number - 3..3 * number).map(|it| format!("etcd-{it}")).collect();
     future::try_join_all(members.iter().map(|member| cluster.kill(member))).await?;
     for member in &members {
         copy_disk(&cluster.data(member), &copies.path().join(member))?;
@@ -42,11 +51,11 @@ async fn exchange_disks(cluster: &Cluster, others: Option<&TempDir>) -> Result<T
     cluster.up().await.map(|()| copies)
 }
 
-fn content(repository: u64, version: u64) -> Vec<u8> {
+pub(crate) fn content(repository: u64, version: u64) -> Vec<u8> {
     noise(version << 8 | repository, 200_000)
 }
 
-async fn create(node: &Node) -> Result<Vec<Repository>> {
+pub(crate) async fn create(node: &Node) -> Result<Vec<Repository>> {
     let client = Client::new(&node.url).token(&node.operator.token);
     let models: Vec<_> = (0..REPOSITORIES).map(|it| client.model(&format!("ada/r{it}"))).collect();
     for model in &models {
@@ -55,7 +64,7 @@ async fn create(node: &Node) -> Result<Vec<Repository>> {
     push(&models, 0).await.map(|()| models)
 }
 
-async fn push(models: &[Repository], version: u64) -> Result<()> {
+pub(crate) async fn push(models: &[Repository], version: u64) -> Result<()> {
     for (number, model) in (0..).zip(models) {
         model.push(Protocol::WholeFile, "main", PATH, content(number, version)).await?;
     }
@@ -215,7 +224,7 @@ async fn start_without_memory(cluster: &Cluster) -> Result<Metadata, Error> {
     Ok(Metadata::new(engine, 2))
 }
 
-struct Forgetful;
+pub(crate) struct Forgetful;
 
 #[async_trait::async_trait]
 impl ProgressWitness for Forgetful {

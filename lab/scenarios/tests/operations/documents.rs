@@ -174,6 +174,7 @@ async fn every_route_needs_the_token_and_answers_as_specified() -> Result<()> {
             ("{account}", "ada"),
             ("{job}", "scrub"),
             ("{round}", "1"),
+            ("{number}", "2"),
             ("{sha256}", &"1".repeat(64)),
             ("{id}", id),
             ("{key}", key["access_key_id"].as_str().context("no key")?),
@@ -186,6 +187,7 @@ async fn every_route_needs_the_token_and_answers_as_specified() -> Result<()> {
             "/api/prune-rule/{name}" => json!({"keep_last": 1}),
             "/api/undelete/{name}" => json!({"files": []}),
             "/api/cells" => json!({"order": "weight", "cell": 0, "weight": 50}),
+            "/api/etcd/groups" => json!({"urls": []}),
             "/api/tokens" | "/api/keys" => json!({"user": "ada"}),
             "/api/migration/start" => json!({"goal": "switch"}),
             "/api/migration/tokens" => json!({"tokens": []}),
@@ -216,6 +218,10 @@ async fn every_route_needs_the_token_and_answers_as_specified() -> Result<()> {
                     | "/api/migration/grants/{name}"
             ) {
                 assert_eq!(response.status(), 404, "nothing is set aside or shadowed");
+                continue;
+            }
+            if path.starts_with("/api/etcd/") && method != reqwest::Method::GET {
+                assert_eq!(response.status(), 400, "an embedded store has no groups");
                 continue;
             }
             let answer: Value = response.error_for_status()?.json().await?;

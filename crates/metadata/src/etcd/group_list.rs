@@ -1,0 +1,70 @@
+//! The store's own list of its etcd groups, which exists once one has been added or retired.
+//!
+//! It lies in the first partition, which never leaves the first group. So a node that knows only that
+//! group finds all the others. These records describe the engine, and are left out of backups.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Key, Partition, Record};
+
+/// What is happening to an etcd group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum GroupState {
+    /// It has its share of the partitions.
+    Active,
+    /// It is being given its share.
+    Joining,
+    /// It is being emptied, for good.
+    Retiring,
+    /// Nothing needs it any more.
+    Retired,
+}
+
+/// Every group that the store has ever had, in the order of their numbers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct GroupList(pub(super) Vec<Listed>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Listed {
+    pub(super) urls: Vec<String>,
+    /// How its [label](super::label) begins.
+    pub(super) place: String,
+    pub(super) state: GroupState,
+}
+
+impl Record for GroupList {
+    const TABLE: &'static str = "etcd-groups";
+    const REPEATABLE: bool = true;
+}
+
+impl GroupList {
+    pub(super) fn key() -> Key<Self> {
+        Key::new(Partition(0))
+    }
+
+    /// The numbers of the groups that are in any of these states.
+    pub(super) fn numbers(&self, states: &[GroupState]) -> Vec<usize> {
+        let groups = (1..).zip(&self.0).filter(|(_, group)| states.contains(&group.state));
+        groups.map(|(number, _)| number).collect()
+    }
+
+    pub(super) fn is_changing(&self) -> bool {
+        !self.numbers(&[GroupState::Joining, GroupState::Retiring]).is_empty()
+    }
+}
+
+/// How many batches of one [run](super::runs) a retired group had. Objects' names refer to that for ever.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RetiredRun(pub(super) u64);
+
+impl Record for RetiredRun {
+    const TABLE: &'static str = "etcd-retired-run";
+    const REPEATABLE: bool = true;
+}
+
+impl RetiredRun {
+    pub(super) fn key(run: u64) -> Key<Self> {
+        Key::new(Partition(0)).with(run.to_be_bytes())
+    }
+}

@@ -1,0 +1,112 @@
+//! Where a node's settings say that the etcd groups are, and how it joins one.
+
+use std::collections::HashSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::DEADLINE;
+use super::group_identity::{Joined, identify_within};
+use super::group_list::{GroupList, GroupState, Listed};
+use super::member::{EtcdTls, Member};
+use crate::{Error, Result, Versioned};
+
+/// Where the etcd groups are.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EtcdSettings {
+    /// The client URLs of each group's members, in the order of the groups' numbers. Groups that
+    /// were added later may be left out.
+    pub groups: Vec<Vec<String>>,
+    /// Tables to keep [several records to a key](BucketedEngine). The list never changes.
+    // At 6.25 million records, a member took 2.8 GiB in place of 5.5, and restarted in 14 s in
+    // place of 102. It is off because a small store gains nothing, and it costs a quarter of the
+    // swaps and a third more disk. Name `pack` and `hint` when creating a store whose groups will
+    // assignment millions of records (journal/metadata-size.md).
+    #[serde(default)]
+    pub bucketed_tables: Vec<String>,
+    /// Needed for `https://` URLs.
+    // It keeps whoever reaches etcd's ports from reading and changing the metadata. It is off
+    // because only the operator has certificates. Set it, and the guards' too, unless that network
+    // is private. Its cost was not measured (journal/bugs/plain_peer_ports_pass_for_tls.md).
+    pub tls: Option<EtcdTls>,
+    /// Whether a read asks the third member at once, and not only when one of two is late.
+    // It took a quarter off the p90 of a pull's wait for metadata. It costs etcd half as much again for
+    // each read, so only front gateways set it (journal/short-pulls.md).
+    #[serde(skip)]
+    pub asks_all_members: bool,
+}
+
+impl EtcdSettings {
+    /// Fails if a group is empty, a URL is repeated, or a URL or a TLS file cannot be used. It sends nothing.
+    pub fn check(&self) -> Result<()> {
+        if self.groups.is_empty() || self.groups.iter().any(Vec::is_empty) {
+            let cause = "name at least one etcd group, and a member of each".into();
+            return Err(Error::Misconfigured { cause });
+        }
+        let mut seen = HashSet::new();
+        if let Some(url) = self.groups.iter().flatten().find(|url| !seen.insert(*url)) {
+            let cause = format!("the etcd groups name {url} more than once; name each member once");
+            return Err(Error::Misconfigured { cause });
+        }
+        let mut urls = self.groups.iter().flatten();
+        urls.try_for_each(|url| Member::new(url, self.tls.as_ref()).map(drop))
+    }
+
+    /// The groups of a store that began with so many: those that it has `stored`, or else ours.
+    pub(super) fn group_list(
+        &self,
+        stored: Option<Versioned<GroupList>>,
+        founders: usize,
+    ) -> Result<GroupList> {
+        let (named, count) =
+            (self.groups.len(), stored.as_ref().map_or(founders, |it| it.value.0.len()));
+        if named > count || (named < count && stored.is_none()) {
+            let cause = format!(
+                "the settings name {named} etcd group(s), and the store has {count}; restore the first \
+                 settings, and use `tessera etcd add-group` or `retire-group`"
+            );
+            return Err(Error::Misconfigured { cause });
+        }
+        let founder = |(number, urls): (usize, &Vec<String>)| Listed {
+            urls: urls.clone(),
+            place: self.place(number, founders),
+            state: GroupState::Active,
+        };
+        Ok(stored.map_or_else(
+            || GroupList((1..).zip(&self.groups).map(founder).collect()),
+            |it| it.value,
+        ))
+    }
+
+    /// The first group's label says how many groups the store began with.
+    pub(super) async fn join_first(&self) -> Result<(Vec<Member>, Joined)> {
+        let (members, named) = (self.members(&self.groups[0]).await?, self.groups.len());
+        let identity = identify_within(&members, &self.place(1, named), DEADLINE).await?;
+        let stated = identity.1.strip_prefix("etcd group 1 of ");
+        let stated = stated.and_then(|rest| rest.split([' ', ',']).next()?.parse().ok());
+        let founders = stated.filter(|count| *count > 0).unwrap_or(named);
+        Ok((members, Joined::new(identity, 1, &self.place(1, founders), founders)?))
+    }
+
+    /// The settings' URLs for a group, if they have any, go before those that are `listed`.
+    pub(super) async fn join(
+        &self,
+        number: usize,
+        listed: &Listed,
+        founders: usize,
+    ) -> Result<(Vec<Member>, Joined)> {
+        let members = self.members(self.groups.get(number - 1).unwrap_or(&listed.urls)).await?;
+        let identity = identify_within(&members, &listed.place, DEADLINE).await?;
+        Ok((members, Joined::new(identity, number, &listed.place, founders)?))
+    }
+
+    pub(super) async fn members(&self, urls: &[String]) -> Result<Vec<Member>> {
+        urls.iter().map(|url| Member::new(url, self.tls.as_ref())).collect()
+    }
+
+    fn place(&self, number: usize, founders: usize) -> String {
+        let bucketing: String =
+            self.bucketed_tables.iter().map(|table| format!(" bucketing {table}")).collect();
+        format!("etcd group {number} of {founders}{bucketing}")
+    }
+}

@@ -1,0 +1,46 @@
+# Moving partitions between etcd groups while they serve
+
+## The problem
+
+Partition `p` lay in group `p` modulo the number of groups, for ever. The only way to more groups was to stop the store and restore a backup.
+A group that reaches its quota refuses writes, and every large upload writes to every group. So the capacity plan had to tell an operator to begin
+with all the 64 groups that the store would ever need.
+
+The targets: reads never stop, a commit waits under a second, and any process may die at any step. What moves is the only copy of the metadata.
+
+## Where the design began
+
+An earlier study, with a model and no code, proposed a key for each group and partition that every read fetches and every commit compares.
+Its steps were to copy, freeze, copy the difference, compare digests, and hand over with one conditional write. That frame stands.
+Its model had no rollbacks, witnesses or positions. [The manual](../docs/internals/moves.md) has the protocol as built.
+
+The options below were weighed by reasoning and in the models. Only the chosen ones were built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| What does a request check? | One count for the whole group, which every answer could carry for nothing. But each step of each move would turn away every call to that group, from every node. | One key for each partition. It is absent until the partition first moves, so nothing has to be converted. |
+| How are late writes stopped? | The study's three conditions: a state, a move's id and a count of batches. | One condition, the key's exact value, with a random version in each value. |
+| How is the difference found? | Reading the whole partition again under the freeze. The freeze then grows with the partition, and since any waiting commit may break it, a large and busy partition would never move. etcd's filter by revision still visits every key, and misses deletes. A watch is one member's word. | While it is copied, each commit also stores the list of its keys. It knows to, because it is conditional on the key that says so. |
+| Are digests compared? | That also reads everything under the freeze. | No. The copy is read from two members and written with two receipts, like any record, and each group proves two members sound first. |
+| How does the mover write? | By requests of its own. | Through the lane of ordinary commits. So it has receipts, fences, stamps for two-member reads, and progress for the witness, with no new code. |
+| Where are the groups listed? | In every group, merged. Any group could then be retired, but the copies could disagree after a rollback. | In one record of the first partition, which never moves. The price is that group 1 cannot be retired. |
+| What if a pin moves after its object was named? | The study's answer, to make the promised commit at the source anyway. The source may be retired and gone. | The object is named again. The first name was never written, so nothing refers to its position. |
+| When does the old copy go? | After the next backup. A full group would then get its room hours later, or never without scheduled backups. | Once the witness has heard of both groups. |
+
+## What rollbacks added
+
+**Positions no longer protected an object.** Suppose that the source goes back to before the handover, and the witness has not heard yet. A collector with
+an old route marks from the source, and misses a pin that was written to the target. The position in that object's name is the *target's*, which has lost nothing, so
+the object is deleted. Each move therefore raises a generation, and the groups' keys are compared before any deletion. `BUG_GENERATIONS_ARE_NOT_COMPARED` shows the loss.
+
+**"Whoever reads that it has gone may open the target" would open half a copy,** if the target had gone back to the middle of its filling. So the handover names the version
+that the last batch wrote.
+
+**A paused mover could fill a retired group,** between its retirement and its erasure. No lease can stop that. So every key of that group is first set to `Closed`.
+
+| Model | States | Planted bugs, all caught |
+|---|---|---|
+| `move.pml`: two movers, a cleaner, a late batch, broken freezes | 1,285,399 | 12 |
+| `move_rollback.pml`: there and back, a retirement, one rollback of either group | 5,412 | 4 |
+
+With three movers the first did not end within a minute, and was not pursued.
