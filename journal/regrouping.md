@@ -44,3 +44,33 @@ that the last batch wrote.
 | `move_rollback.pml`: there and back, a retirement, one rollback of either group | 5,412 | 4 |
 
 With three movers the first did not end within a minute, and was not pursued.
+
+## What a call waits
+
+The engine alone, in an unoptimised build, on 12 cores of a busy machine, with one run each. A second client made about 350 commits and 480 reads a second,
+half of them to the first four partitions. No call failed.
+
+| Store | Step | Took | Commits in ms: p50, p99, longest | Reads in ms: p50, p99, longest |
+|---|---|---|---|---|
+| 4,096 partitions of 10 records | no move | | 6, 16, 23 | 2, 6, 8 |
+| | one group to two | 12.4 s | 10, 41, 111 | 4, 24, 79 |
+| | and back | 11.8 s | 8, 37, 83 | 3, 24, 65 |
+| 4 partitions of 100,000 records | no move | | 7, 19, 31 | 2, 9, 13 |
+| | one group to two | 26.4 s | 8, 47, 575 | 3, 24, 273 |
+| | and back | 25.1 s | 9, 47, 358 | 3, 20, 332 |
+
+That is about 165 small partitions, or 7,600 records, a second, with the deletion of the old copies. One batch of 256 keys is under way at a time,
+because users' commits wait behind it. No larger batch was tried. The longest waits with large partitions were not explained. Reads had them too, so the freeze
+is not their only cause. A likely one is that a partition's first page makes etcd visit all of its keys.
+
+An earlier run of the first store, with no cores of its own at a load of 65 to 240, had not finished adding its group when it was stopped at 200 s.
+
+Stores that real nodes of 020d30f and of bb81bbad had founded were regrouped too. The order was refused while the older node ran. Once that node had been paused and
+the level had risen, a group was added and a founding one retired. Every file was read back, and the older node answered with an error when it woke.
+
+## Wrong guesses
+
+- That a node could start after a group had forgotten receiving a partition, and would only fail its reads. The first test expected that. But the mover's writes
+  carry each group's progress to the others like any commit, so the node stops that group.
+- That a new format level is one constant. Stamps and two-member reads were tied to the *newest* level, and the wait for older nodes read only the first
+  partition's heartbeats. One flipped bit also turned a backup's level 3 into 2, which an existing test caught.

@@ -10,6 +10,7 @@ mod fixture;
 mod glances;
 mod late_answers;
 mod lost_replies;
+mod moved_pins;
 mod parts;
 mod prefixes;
 mod quotas;

@@ -12,7 +12,8 @@ use lab_scenarios::{ensure_file, eventually};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tessera_metadata::{
-    Error, EtcdEngine, EtcdSettings, Key, Metadata, Partition, Record, Regrouping, Transaction,
+    Error, EtcdEngine, EtcdSettings, Key, Metadata, Partition, Position, Record, Regrouping,
+    Transaction,
 };
 
 use crate::rollback::{
@@ -65,6 +66,19 @@ fn count_keys(cluster: &Cluster, number: usize, prefix: &str) -> Result<u64> {
         &["get", "--prefix", prefix, "--keys-only", "--write-out=json"],
     )?;
     Ok(serde_json::from_str::<Value>(&found)?["count"].as_u64().unwrap_or(0))
+}
+
+/// How far a group has the run that was `seen` at some position.
+fn last_position(cluster: &Cluster, number: usize, seen: Option<Position>) -> Result<Position> {
+    let seen = seen.context("etcd has positions")?.to_string();
+    let run = seen.split_once('_').context("no run")?.0;
+    let key = format!("batches/{run:0>16}");
+    let found = etcdctl(&urls(cluster, number), &["get", &key, "--write-out=json"])?;
+    let count = serde_json::from_str::<Value>(&found)?["kvs"][0]["version"].as_u64();
+    format!("{run}_{:x}", count.context("it never wrote there")?)
+        .parse()
+        .ok()
+        .context("no position")
 }
 
 /// Each partition has exactly one, under its number. A step deletes it and puts the next.
@@ -151,7 +165,7 @@ async fn reads_and_commits_are_right_from_one_group_to_three_and_back_to_two() -
     ensure!(shares == [4, 0, 4], "{shares:?}");
     ensure!(count_keys(&cluster, 2, "p")? == 0 && count_keys(&cluster, 3, "p")? == 4 * 769);
     ensure!((1..=3).all(|number| count_keys(&cluster, number, "dirty/").is_ok_and(|it| it == 0)));
-    let position = asleep.position(Partition(1)).context("etcd has positions")?;
+    let position = last_position(&cluster, 2, asleep.position(Partition(1)))?;
     shut_down(&cluster, 2).await?;
     for client in [asleep, connect(&cluster).await?.0] {
         check(&client).await?;
