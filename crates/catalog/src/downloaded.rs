@@ -58,7 +58,9 @@ impl Catalog {
             Some(Downloaded::One(known)) if known == content && !resumes => return Ok(false),
             _ => {}
         }
-        let key = Key::<Downloaded>::new(self.name_key(name).partition()).with(place.as_bytes());
+        let partition = self.metadata.partition_after_split(place.as_bytes());
+        let partition = partition.unwrap_or_else(|| self.name_key(name).partition());
+        let key = Key::<Downloaded>::new(partition).with(place.as_bytes());
         for _ in 0..MAX_ATTEMPTS {
             let seen = self.metadata.get(&key).await?;
             let (before, version) = seen.map(|seen| (seen.value, seen.version)).unzip();

@@ -71,7 +71,9 @@ impl NarrowingLog<'_> {
         }
         for (name, copies) in entries {
             let Some((partition, hash)) = parse_name(&name) else { continue };
-            let key = Key::<Made>::new(partition).with(&name);
+            // The entry may be from after a split, and the backup from before it.
+            let count = self.0.metadata().partitions().len() as u16;
+            let key = Key::<Made>::new(Partition(partition.0 % count)).with(&name);
             if self.0.metadata().get(&key).await.map_err(StoreError::from)?.is_none()
                 && let Some(narrowing) = read(&copies, &name, hash).await?
             {

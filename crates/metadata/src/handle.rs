@@ -12,7 +12,9 @@ use tessera_runtime::phase::{Phase, timed};
 
 use crate::calls::Calls;
 use crate::engine::Engine;
+use crate::partitioning::Partitioning;
 use crate::record::decode;
+use crate::unmoved_names::UnmovedNames;
 use crate::{
     Key, Keys, MAX_OPERATIONS, MemoryEngine, Partition, Record, Result, StaleView, Versioned,
 };
@@ -28,7 +30,7 @@ const PAGE_RECORDS: usize = 500;
 pub struct Metadata {
     engine: Arc<dyn Engine>,
     glancing: Arc<dyn Engine>,
-    partitions: u16,
+    partitioning: Partitioning,
     pub(crate) calls: Arc<Calls>,
     /// The highest format level that the engine has reported.
     pub(crate) seen_level: Arc<AtomicU8>,
@@ -41,7 +43,7 @@ impl Metadata {
         Self {
             glancing: engine.glancing().unwrap_or_else(|| engine.clone()),
             engine,
-            partitions,
+            partitioning: Partitioning { count: partitions, unmoved: None },
             calls: Arc::default(),
             seen_level: Arc::default(),
         }
@@ -54,14 +56,30 @@ impl Metadata {
 
     /// Every partition, in order.
     pub fn partitions(&self) -> impl ExactSizeIterator<Item = Partition> + Clone + use<> {
-        (0..self.partitions).map(Partition)
+        (0..self.partition_count()).map(Partition)
     }
 
     /// The partition for a name or a hash. This mapping is part of the stored format.
     pub fn partition_of(&self, bytes: &[u8]) -> Partition {
-        // A checksum is linear, so similar names need the multiplication to part them.
-        let mixed = crc32fast::hash(bytes).wrapping_mul(0x9e37_79b1);
-        Partition(((u64::from(mixed) * u64::from(self.partitions)) >> 32) as u16)
+        self.partitioning.of(bytes)
+    }
+
+    /// In a store that has been [split](crate::backup::split), the partition of a `key`. It is for tables
+    /// that are otherwise placed by something which their keys lack, and which a split cannot know.
+    pub fn partition_after_split(&self, key: &[u8]) -> Option<Partition> {
+        self.partitioning.unmoved.is_some().then(|| self.partition_of(key))
+    }
+
+    /// Whether the store has this partition. One that has gone back to before a split may find others
+    /// named in the cells' logs, and in URLs that it signed. They read as empty.
+    fn has(&self, partition: Partition) -> bool {
+        partition.0 < self.partition_count()
+    }
+
+    /// Learns which names a split has left in their partitions.
+    pub(crate) async fn with_unmoved_names(mut self) -> Result<Self> {
+        self.partitioning.unmoved = UnmovedNames::read(&self).await?.map(Arc::new);
+        Ok(self)
     }
 
     /// One record.
@@ -77,9 +95,12 @@ impl Metadata {
         let partition = encoded[0].0;
         assert!(encoded.iter().all(|(other, _)| *other == partition), "no read spans partitions");
         assert!(encoded.len() <= MAX_OPERATIONS, "too many keys for one instant");
+        if !self.has(partition) {
+            return keys.decode(&mut vec![None; encoded.len()].iter());
+        }
         self.calls.count("get", &encoded[0].1);
         let encoded = encoded.into_iter().map(|(_, key)| key).collect();
-        let read = self.engine.get_many(self.checked(partition), encoded);
+        let read = self.engine.get_many(partition, encoded);
         keys.decode(&mut timed(Phase::Metadata, read).await?.iter())
     }
 
@@ -87,8 +108,8 @@ impl Metadata {
     /// [`MAX_OPERATIONS`] in one partition are read as of one instant.
     pub async fn get_many<R: Record>(&self, keys: &[Key<R>]) -> Result<Vec<Option<Versioned<R>>>> {
         let mut places_by_partition = BTreeMap::<_, Vec<_>>::new();
-        for (place, key) in keys.iter().enumerate() {
-            places_by_partition.entry(self.checked(key.partition())).or_default().push(place);
+        for (place, key) in keys.iter().enumerate().filter(|(_, key)| self.has(key.partition())) {
+            places_by_partition.entry(key.partition()).or_default().push(place);
         }
         let mut calls = Vec::new();
         for (&partition, places) in &places_by_partition {
@@ -120,8 +141,8 @@ impl Metadata {
         after: Option<&Key<R>>,
         limit: usize,
     ) -> Result<Vec<(Key<R>, Versioned<R>)>> {
-        let (partition, range) = (self.checked(prefix.partition()), prefix.range(after));
-        if limit == 0 || range.is_empty() {
+        let (partition, range) = (prefix.partition(), prefix.range(after));
+        if limit == 0 || range.is_empty() || !self.has(partition) {
             return Ok(Vec::new());
         }
         self.calls.count("scan", prefix.as_bytes());
@@ -185,17 +206,17 @@ impl Metadata {
     }
 
     pub(crate) fn partition_count(&self) -> u16 {
-        self.partitions
+        self.partitioning.count
     }
 
     pub(crate) fn checked(&self, partition: Partition) -> Partition {
-        assert!(partition.0 < self.partitions, "{partition:?} is outside the store");
+        assert!(self.has(partition), "{partition:?} is outside the store");
         partition
     }
 }
 
 impl fmt::Debug for Metadata {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Metadata({} partitions)", self.partitions)
+        write!(formatter, "Metadata({} partitions)", self.partition_count())
     }
 }

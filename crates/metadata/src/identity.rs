@@ -32,7 +32,7 @@ pub struct Identity {
     /// Zero at creation. Each takeover of the cells, such as a restore, chooses one that is
     /// greater than any that the cells record.
     pub epoch: u64,
-    /// Fixed at creation.
+    /// Only a [split](crate::backup::split) changes it.
     pub partitions: u16,
 }
 
@@ -138,7 +138,7 @@ impl Metadata {
                         }
                         Phase::Open | Phase::Held(_) => {
                             metadata.check_stamps(Some(origin.value)).await?;
-                            return Ok((metadata, identity));
+                            return Ok((metadata.with_unmoved_names().await?, identity));
                         }
                     }
                 }

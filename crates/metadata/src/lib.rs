@@ -38,6 +38,7 @@ mod key;
 mod keys;
 mod loss;
 mod memory;
+mod partitioning;
 mod position;
 mod record;
 mod single;
@@ -47,6 +48,7 @@ mod table;
 mod takeover;
 mod transaction;
 mod turns;
+mod unmoved_names;
 mod witness;
 
 pub mod backup;

@@ -45,9 +45,14 @@ pub struct Versioned<R> {
 }
 
 pub(crate) fn encode<R: Record>(key: &Key<R>, record: &R) -> Bytes {
-    let mut bytes = postcard::to_extend(record, vec![R::FORMAT]).expect("records serialize");
-    bytes.extend(checksum(key.partition(), key.as_bytes(), &bytes));
-    bytes.into()
+    let body = postcard::to_extend(record, vec![R::FORMAT]).expect("records serialize");
+    with_checksum(key.partition(), key.as_bytes(), body)
+}
+
+/// The inverse of [`verified`].
+pub(crate) fn with_checksum(partition: Partition, key: &[u8], mut body: Vec<u8>) -> Bytes {
+    body.extend(checksum(partition, key, &body));
+    body.into()
 }
 
 pub(crate) fn decode<R: Record>(key: &Key<R>, entry: &Entry) -> Result<Versioned<R>> {

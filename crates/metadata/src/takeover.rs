@@ -45,7 +45,7 @@ impl Candidate {
             Phase::Open | Phase::Held(_) | Phase::TakingOver(_) => {}
         }
         metadata.check_stamps(Some(origin.value)).await?;
-        Ok(Self { metadata, origin })
+        Ok(Self { metadata: metadata.with_unmoved_names().await?, origin })
     }
 
     /// Its identity before the takeover.

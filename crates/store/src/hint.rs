@@ -54,7 +54,9 @@ impl Record for Hint {
 impl Hint {
     /// The key of a chunk's hint. A collision only makes a hint useless, so half a hash is plenty.
     pub fn key(metadata: &Metadata, chunk: &Hash) -> Key<Self> {
-        Key::new(metadata.partition_of(chunk.as_bytes())).with(&chunk.as_bytes()[..16])
+        let (whole, half) = (chunk.as_bytes(), &chunk.as_bytes()[..16]);
+        let partition = metadata.partition_after_split(half);
+        Key::new(partition.unwrap_or_else(|| metadata.partition_of(whole))).with(half)
     }
 
     fn leads_to(&self, repository: RepositoryId) -> bool {

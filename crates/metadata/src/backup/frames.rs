@@ -6,12 +6,13 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use futures::{Stream, stream};
 use serde::{Deserialize, Serialize};
 use tokio::io::{
     AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter,
 };
 
-use super::{Contents, Label};
+use super::{Contents, Entries, Label};
 use crate::{Error, FormatLevel, MAX_BYTES, Partition, Result};
 
 const MAGIC: &str = "tessera metadata backup ";
@@ -149,6 +150,12 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         }
     }
 
+    pub(super) fn into_stream(self) -> impl Stream<Item = Result<(Partition, Entries)>> {
+        stream::try_unfold(self, |mut reader| async {
+            Ok(reader.next_entries().await?.map(|entries| (entries, reader)))
+        })
+    }
+
     async fn read(&mut self) -> Result<Frame> {
         let length = self.file.read_u32_le().await.map_err(unusable)? as usize;
         if length > MAX_FRAME_BYTES {
@@ -169,6 +176,6 @@ fn initial_checksum(level: FormatLevel) -> u32 {
     if level < FormatLevel::THREE { 0 } else { level.0.into() }
 }
 
-fn unusable(cause: impl ToString) -> Error {
+pub(super) fn unusable(cause: impl ToString) -> Error {
     Error::UnusableBackup { cause: cause.to_string() }
 }

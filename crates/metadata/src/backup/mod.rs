@@ -7,22 +7,26 @@
 //! taken the cells over at a new epoch.
 
 mod frames;
+mod placement;
 mod renames;
+mod splitting;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_runtime::{Timestamp, fault, random};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use self::frames::Superseded;
 use self::frames::{Frame, FrameReader, FrameWriter};
+pub use self::placement::can_split;
 use self::renames::Renames;
 pub use self::renames::note_rename;
+pub use self::splitting::split;
 use crate::engine::{Change, Engine, Verdict};
 use crate::identity::{Origin, Phase, Stamp};
 use crate::{
@@ -35,6 +39,9 @@ const WRITES_AT_ONCE: usize = 32;
 const MAX_WRITE_ATTEMPTS: usize = 8;
 /// Each round copies the partitions that renames touched during the one before, so rounds get shorter.
 const MAX_ROUNDS: usize = 16;
+
+/// Keys with their stored values.
+type Entries = Vec<(Bytes, Bytes)>;
 
 /// What a backup is of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -185,21 +192,26 @@ pub async fn restore(
     superseded: Superseded,
 ) -> Result<Candidate> {
     let (reader, label) = FrameReader::new(file).await?;
-    let reader = reader.skipping(superseded);
+    load(engine, label, reader.skipping(superseded).into_stream()).await
+}
+
+async fn load(
+    engine: Arc<dyn Engine>,
+    label: Label,
+    frames: impl Stream<Item = Result<(Partition, Entries)>>,
+) -> Result<Candidate> {
     let metadata = Metadata::new(engine.clone(), label.identity.partitions);
     let origin = begin(&metadata, label).await?;
     // Once the takeover has begun, the records are all there and some may have been corrected.
     if let Phase::Restoring(_) = origin.value.phase {
         metadata.stamp_partitions(origin.value.stamp_of_restore()).await?;
         let stamps = &stamp_versions(&metadata, origin.value.stamp_of_restore()).await?;
-        let frames = stream::try_unfold(reader, |mut reader| async {
-            Ok(reader.next_entries().await?.map(|entries| (entries, reader)))
-        });
         // Version 0.1 made its batches one entry larger.
         let engine = &*engine;
         let write = |(partition, entries): (_, Vec<_>)| async move {
             for batch in batches(entries.into_iter()) {
                 put_all(engine, stamps, partition, batch).await?;
+                fault::gate("restore-after-batch").await;
             }
             Ok(())
         };
@@ -207,7 +219,7 @@ pub async fn restore(
     } else {
         metadata.check_stamps(Some(origin.value)).await?;
     }
-    Ok(Candidate { metadata, origin })
+    Ok(Candidate { metadata: metadata.with_unmoved_names().await?, origin })
 }
 
 async fn begin(metadata: &Metadata, Label { identity, date }: Label) -> Result<Versioned<Origin>> {
@@ -222,7 +234,13 @@ async fn begin(metadata: &Metadata, Label { identity, date }: Label) -> Result<V
             && origin.value.identity.store == identity.store
     };
     let occupied = Error::Misconfigured { cause: "it is not empty; restore into a new one".into() };
-    metadata.get(&Origin::key()).await?.filter(is_of_this_backup).ok_or(occupied)
+    let origin = metadata.get(&Origin::key()).await?.filter(is_of_this_backup).ok_or(occupied)?;
+    let (stored, configured) = (origin.value.identity.partitions, identity.partitions);
+    if stored == configured {
+        Ok(origin)
+    } else {
+        Err(Error::PartitionCount { stored, configured })
+    }
 }
 
 /// The version of each partition's stamp, which still has the epoch of the backup.

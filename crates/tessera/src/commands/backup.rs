@@ -49,6 +49,7 @@ Examples:
   tessera backup list --config /etc/tessera.toml
   tessera backup fetch newest.backup --config /etc/tessera.toml
   tessera backup restore monday.backup --config /etc/tessera.toml
+  tessera backup restore monday.backup --config /etc/tessera.toml --split
   tessera backup take-over --config /etc/tessera.toml
   tessera backup release --config /etc/tessera.toml";
 
@@ -106,6 +107,12 @@ enum Verb {
     Restore {
         /// The backup
         file: PathBuf,
+        /// Give the store as many partitions as the settings say, although the backup has fewer
+        // It lets a store that began with 16 partitions use more than 16 etcd groups. It is off
+        // because a forgotten `partitions` setting would otherwise change the store for good. Give
+        // it when you move an embedded store to etcd (journal/splitting.md).
+        #[arg(long)]
+        split: bool,
         #[command(flatten)]
         options: take_over::Options,
         #[command(flatten)]
@@ -157,9 +164,9 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
             ("Fetched", scheduled_backups::fetch(&engines, id, &file).await?)
         }
         Verb::Verify { file } => ("It holds", verify(&file).await?),
-        Verb::Restore { file, options, store } => {
+        Verb::Restore { file, split, options, store } => {
             let engines = Engines::configured(&store.settings)?;
-            let (contents, candidate) = load(&file, &engines).await?;
+            let (contents, candidate) = load(&file, &engines, split).await?;
             output.note("The records are back.");
             value = take_over::run(candidate, &engines, options, output).await?;
             ("Restored", contents)
@@ -278,16 +285,22 @@ async fn verify(path: &Path) -> Result<Contents> {
     Ok(backup::verify(open(path)?).await.map_err(AdminError::from)?)
 }
 
-async fn load(path: &Path, engines: &Engines) -> Result<(Contents, Candidate)> {
+async fn load(path: &Path, engines: &Engines, split: bool) -> Result<(Contents, Candidate)> {
     let contents = backup::contents(open(path)?).await.map_err(AdminError::from)?;
     let partitions = contents.label.identity.partitions;
-    if partitions != engines.partitions {
-        let fix =
-            format!("the backup has {partitions} partitions; set `partitions = {partitions}`");
+    let can_split = partitions < engines.partitions;
+    if partitions != engines.partitions && !(split && can_split) {
+        let or_split = if can_split { ", or give --split" } else { "" };
+        let fix = format!(
+            "the backup has {partitions} partitions; set `partitions = {partitions}`{or_split}"
+        );
         return Err(failure(ErrorKind::Invalid, fix));
     }
     let (engine, superseded) = (engines.metadata_engine().await?, contents.superseded.clone());
-    let candidate = backup::restore(engine, open(path)?, superseded).await;
+    let candidate = match can_split {
+        true => backup::split(engine, open(path)?, &contents, engines.partitions).await,
+        false => backup::restore(engine, open(path)?, superseded).await,
+    };
     Ok((contents, candidate.map_err(AdminError::from)?))
 }
 

@@ -54,7 +54,7 @@ pub(crate) struct Settings {
     /// The node's name in `tessera status` [default: HOST:ADMIN-PORT]
     #[arg(long, env = "TESSERA_NAME")]
     pub(crate) name: Option<String>,
-    /// How many partitions the metadata has. It cannot change later [default: 16, or 4096 on etcd]
+    /// How many partitions the metadata has. Only `backup restore --split` changes it [default: 16, or 4096 on etcd]
     #[arg(long, env = "TESSERA_PARTITIONS", value_name = "COUNT")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     pub(crate) partitions: Option<u16>,

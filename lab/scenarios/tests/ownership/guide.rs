@@ -186,7 +186,7 @@ async fn moving_from_the_embedded_store_to_etcd_and_s3_on_the_cluster() -> Resul
         tokio::try_join!(Cluster::temporary(shape, Options::default()), S3::start())?;
     let (old, new, bytes) = (Site::new(&[])?, Site::new(&[])?, noise(1, 2 * MIB));
     let etcd = serde_json::to_string(&cluster.etcd_config().groups)?;
-    new.configure(&format!("partitions = 16\n[etcd]\ngroups = {etcd}"), &[&cell])?;
+    new.configure(&format!("partitions = 64\n[etcd]\ngroups = {etcd}"), &[&cell])?;
     push(&old.start().await?, "moved.bin", &bytes).await?;
 
     let backup = new.path("backup").display().to_string();

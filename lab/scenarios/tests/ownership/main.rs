@@ -11,6 +11,7 @@ mod replaced;
 mod restores;
 mod root;
 mod scheduled;
+mod splits;
 mod starting;
 mod undeletes;
 

@@ -26,6 +26,23 @@ async fn restores(release: &str) -> Result<()> {
     finish_migration(fixture, &node).await
 }
 
+/// It is split twice, since the second split must keep what the first has left in place.
+async fn splits(release: &str) -> Result<()> {
+    let fixture = Fixture::unpack(release, &[]).await?;
+    let (mut data, file) = (fixture.data.clone(), fixture.backup().display().to_string());
+    for partitions in ["--partitions=40", "--partitions=128"] {
+        let earlier = std::mem::replace(&mut data, Arc::new(tempfile::tempdir()?));
+        std::fs::rename(earlier.path().join("objects"), data.path().join("objects"))?;
+        for verb in [&["restore", &file, "--split"][..], &["release"], &["create", &file]] {
+            let mut command = std::process::Command::new(binary("tessera")?);
+            command.arg("backup").args(verb).args([partitions, "--data"]).arg(data.path());
+            lab_tools::run(&mut command)?;
+        }
+    }
+    let node = fixture.node().data(data).args(&["--partitions=128"]).start().await?;
+    finish_migration(fixture, &node).await
+}
+
 async fn finish_migration(mut fixture: Fixture, node: &Node) -> Result<()> {
     let operator = &node.operator;
     fixture.ensure_whole(&node.url).await?;
@@ -60,6 +77,11 @@ macro_rules! release {
             #[tokio::test]
             async fn its_backup_restores_whole_and_finishes_its_migration() -> Result<()> {
                 restores($release).await
+            }
+
+            #[tokio::test]
+            async fn its_backup_splits_whole_and_finishes_its_migration() -> Result<()> {
+                splits($release).await
             }
         }
     };
