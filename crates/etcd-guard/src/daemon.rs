@@ -10,7 +10,8 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, ChildStderr, Command};
 use tokio::time::timeout;
 
-use crate::{Error, Guard, Peer, Quota, Result, stop_at_rename};
+use crate::membership::Membership;
+use crate::{Error, Guard, Quota, Result, stop_at_rename};
 use tessera_metadata::MAX_BYTES;
 use tessera_metadata::etcd_member::MAX_TXN_OPERATIONS;
 
@@ -90,10 +91,14 @@ pub(crate) enum Cause {
 }
 
 impl Daemon {
-    pub(crate) fn start(guard: &Guard, me: &Peer, group_is_new: bool) -> Result<Self> {
+    pub(crate) fn start(
+        guard: &Guard,
+        membership: &Membership,
+        group_is_new: bool,
+    ) -> Result<Self> {
         guard.disk.prepare()?;
         let mut command = Command::new(&guard.etcd);
-        command.args(flags(guard, me, group_is_new)?).args(TUNING).args(&guard.flags);
+        command.args(flags(guard, membership, group_is_new)?).args(TUNING).args(&guard.flags);
         command.arg(Quota::from_flags(&guard.flags)?.etcd_flag());
         command.stdin(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true);
         let before_exec = || Ok(set_parent_process_death_signal(Some(Signal::KILL))?);
@@ -157,8 +162,10 @@ impl Daemon {
     }
 }
 
-fn flags(guard: &Guard, me: &Peer, group_is_new: bool) -> Result<Vec<String>> {
-    let members = guard.members.iter().map(|member| format!("{}={}", member.name, member.peer));
+fn flags(guard: &Guard, membership: &Membership, group_is_new: bool) -> Result<Vec<String>> {
+    let (me, others) = (&membership.me, membership.others());
+    let members =
+        others.iter().chain([me]).map(|member| format!("{}={}", member.name, member.peer));
     let mut flags = vec![
         format!("--name={}", me.name),
         format!("--data-dir={}", guard.disk.etcd_data().display()),

@@ -27,6 +27,9 @@ const NEW_GROUP: &str = "new-group";
 /// An operator has said that the log which this mark names has lost nothing. It names an [`Approval`] too.
 const VOUCHED_FOR: &str = "vouched-for";
 
+/// The other members' [new addresses](crate::addresses).
+const MOVES: &str = "moved-members";
+
 /// The folder in which a member keeps its data.
 #[derive(Clone, Debug)]
 pub struct Disk(pub PathBuf);
@@ -99,6 +102,15 @@ impl Disk {
         let mark = fs::read_to_string(self.0.join(VOUCHED_FOR)).ok()?;
         let (approval, about) = mark.split_once(' ')?;
         Some((Approval(approval.parse().ok()?), about.into()))
+    }
+
+    /// Empty if none have been noted, or they cannot be read.
+    pub(crate) fn moves(&self) -> String {
+        fs::read_to_string(self.0.join(MOVES)).unwrap_or_default()
+    }
+
+    pub(crate) fn note_moves(&self, moves: &str) -> Result<()> {
+        self.mark(MOVES, moves)
     }
 
     pub(crate) fn is_marked_new(&self) -> bool {

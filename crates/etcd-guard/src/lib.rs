@@ -24,6 +24,7 @@
 //! shown to be sound, and is deleted only once its successor has the same records as
 //! one of them. `models/guard.pml` checks both invariants.
 
+mod addresses;
 mod approval;
 mod bolt;
 mod comparison;
@@ -145,11 +146,23 @@ impl Guard {
                  ({cause}); use Linux 5.7 or later, and let the sandbox allow `seccomp`"
             ))
         })?;
+        tokio::select! {
+            ended = self.keep_running(&membership, quota, stop) => ended,
+            never = addresses::keep_updating(self, &membership) => match never {},
+        }
+    }
+
+    async fn keep_running(
+        &self,
+        membership: &Membership,
+        quota: Quota,
+        stop: impl Future<Output = ()>,
+    ) -> Result<()> {
         let (mut stop, mut history, mut failed_starts) = (pin!(stop), CrashHistory::default(), 0);
         let mut refusals = 0;
         loop {
             let (mut daemon, ground, known) = tokio::select! {
-                started = self.start(&membership, &mut history, refusals) => started?,
+                started = self.start(membership, &mut history, refusals) => started?,
                 () = &mut stop => return Ok(()),
             };
             let (pid, is_sound) = (daemon.pid(), Cell::new(false));
@@ -158,7 +171,7 @@ impl Guard {
             let earlier_refusals = mem::take(&mut refusals);
             let Ending { status, cause } = tokio::select! {
                 ending = daemon.ending() => ending?,
-                trouble = self.supervise(&membership, pid, known, &is_sound, may_take_damage) => {
+                trouble = self.supervise(membership, pid, known, &is_sound, may_take_damage) => {
                     match trouble? {
                         Trouble::Broken => {
                             warn!("this member has other records than its group; it is stopped");
@@ -214,8 +227,9 @@ impl Guard {
         };
         if ground == Ground::Founding {
             report.stage = Stage::Founding;
+            let others = membership.others();
             tokio::select! {
-                () = founding::wait_until_seen(&self.group, &membership.others) => {}
+                () = founding::wait_until_seen(&self.group, &others) => {}
                 never = reporter.serve(&report) => match never {},
             }
         }
@@ -233,7 +247,7 @@ impl Guard {
         fault::gate("guard.start").await;
         info!(?ground, ?log_end, "starting etcd");
         let known = received_database::already_there(&self.disk.database_folder());
-        Ok((Daemon::start(self, &membership.me, ground == Ground::Founding)?, ground, known))
+        Ok((Daemon::start(self, membership, ground == Ground::Founding)?, ground, known))
     }
 
     async fn wait_for_ground(
@@ -273,9 +287,10 @@ impl Guard {
                 sleep(RETRY_INTERVAL).await;
             }
         };
+        let others = membership.others();
         tokio::select! {
             biased;
-            () = founding::wait_for_marks(&self.group, &membership.others),
+            () = founding::wait_for_marks(&self.group, &others),
                 if ours.stage == Stage::Marked => Ok(Ground::Founding),
             ground = otherwise => ground,
             ground = barrier => ground,
@@ -298,7 +313,8 @@ impl Guard {
 
     /// What the other members that are stopped say of themselves.
     async fn reports(&self, membership: &Membership) -> Vec<Report> {
-        let reports = membership.others.iter().map(|other| Report::fetch(&self.group, other));
+        let others = membership.others();
+        let reports = others.iter().map(|other| Report::fetch(&self.group, other));
         future::join_all(reports).await.into_iter().flatten().collect()
     }
 

@@ -1,5 +1,6 @@
 //! What the guard asks of the other two members. Each step is repeated until it succeeds.
 
+use std::cell::RefCell;
 use std::cmp::Ordering;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::comparison::{self, Standing};
 use crate::wal::LogEnd;
-use crate::{Error, Guard, Peer, RETRY_INTERVAL, Result};
+use crate::{Error, Guard, Peer, RETRY_INTERVAL, Result, addresses};
 use tessera_metadata::etcd_member::Member;
 use tessera_metadata::etcd_member::wire::{
     Empty, ListResponse, Listed, ResponseHeader, StatusResponse,
@@ -30,7 +31,7 @@ type StepError = String;
 
 pub(crate) struct Membership {
     pub(crate) me: Peer,
-    pub(crate) others: [Peer; 2],
+    others: RefCell<[Peer; 2]>,
     pub(crate) own_client: Member,
     pub(crate) other_clients: [Member; 2],
 }
@@ -52,7 +53,7 @@ struct AddRequest {
 impl Membership {
     pub(crate) fn new(guard: &Guard) -> Result<Self> {
         let (me, others): (Vec<_>, Vec<_>) =
-            guard.members.iter().cloned().partition(|member| member.name == guard.name);
+            addresses::last_known(guard).into_iter().partition(|member| member.name == guard.name);
         let (Ok([me]), Ok(others)) = (<[Peer; 1]>::try_from(me), <[Peer; 2]>::try_from(others))
         else {
             return Err(Error::invalid("name three members, exactly one of which is this one"));
@@ -68,7 +69,16 @@ impl Membership {
         };
         let (own_client, other_clients) =
             (client(&me)?, [client(&others[0])?, client(&others[1])?]);
-        Ok(Self { me, others, own_client, other_clients })
+        Ok(Self { me, others: others.into(), own_client, other_clients })
+    }
+
+    /// The other two, where they were last found.
+    pub(crate) fn others(&self) -> [Peer; 2] {
+        self.others.borrow().clone()
+    }
+
+    pub(crate) fn set_other(&self, place: usize, peer: Peer) {
+        self.others.borrow_mut()[place] = peer;
     }
 
     /// Commits a write through each of the others. Both have then applied all that we ever confirmed.

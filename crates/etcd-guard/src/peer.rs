@@ -5,7 +5,7 @@ use std::str::FromStr;
 use crate::{Error, Result};
 
 /// One member of a group, written `NAME=CLIENT_URL,PEER_URL`.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Peer {
     pub(crate) name: String,
     pub(crate) client: Url,
@@ -13,7 +13,7 @@ pub struct Peer {
 }
 
 /// A URL of the only form that etcd takes: a scheme, a host and a port.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Url {
     scheme: String,
     host: String,
@@ -40,6 +40,12 @@ impl FromStr for Peer {
         parse().ok_or_else(|| {
             Error::invalid("write a member as NAME=http://HOST:2379,http://HOST:2380")
         })
+    }
+}
+
+impl std::fmt::Display for Peer {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}={},{}", self.name, self.client, self.peer)
     }
 }
 

@@ -70,7 +70,7 @@ pub use commit::Outcome;
 pub use engine::{MAX_BYTES, MAX_OPERATIONS, Partition, Version};
 pub use error::{Error, Result};
 pub use etcd::{
-    EtcdEngine, EtcdGroups, EtcdSettings, EtcdTls, GroupState, GroupStatus, Regrouping,
+    AddressBook, EtcdEngine, EtcdGroups, EtcdSettings, EtcdTls, GroupState, GroupStatus, Regrouping,
 };
 pub use format::FormatLevel;
 pub use handle::Metadata;

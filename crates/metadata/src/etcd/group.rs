@@ -441,7 +441,7 @@ impl Group {
         let response = member.txn(self.joined.through_log(operations)).await;
         let answer = response.map(|response| Answer::new(place, response));
         let judged = answer.and_then(|answer| {
-            let verdict = self.joined.judge(&answer, member.url());
+            let verdict = self.joined.judge(&answer, &member.url());
             verdict.inspect_err(|_| self.attention.notify_one()).map(|()| answer)
         });
         if let Err(Failure::Refused(_)) = judged {

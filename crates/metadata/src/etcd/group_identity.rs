@@ -249,7 +249,8 @@ async fn labels(
                 let answer = Answer::new(place, response);
                 let url = members[place].url();
                 // No second member would ever confirm a read, so waiting could not help.
-                if let Some(other) = urls.insert((answer.cluster_id, answer.member_id), url) {
+                if let Some(other) = urls.insert((answer.cluster_id, answer.member_id), url.clone())
+                {
                     let cause = format!(
                         "{other} and {url} lead to the same member of etcd; name each member once"
                     );

@@ -84,15 +84,14 @@ async fn look_at_all(group: &Group) -> (Vec<Error>, bool) {
     for (member, look) in group.members.iter().zip(looks) {
         let Some(Look { id, problem, .. }) = look else {
             if member.is_down() {
-                problems
-                    .push(Error::MemberDown { group: group.number(), url: member.url().into() });
+                problems.push(Error::MemberDown { group: group.number(), url: member.url() });
             }
             continue;
         };
         match problem {
             // The group has lost nothing if the other two have come far enough.
             Some(Error::WentBack { group }) if sound >= 2 => {
-                problems.push(Error::MembersDisagree { group, suspects: member.url().into() });
+                problems.push(Error::MembersDisagree { group, suspects: member.url() });
             }
             None if ids.contains(&id) => {
                 problems.push(misconfigured(group, "two of its URLs lead to the same member"));

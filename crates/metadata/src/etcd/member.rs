@@ -17,7 +17,9 @@ use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity
 use tonic::{Code, Status};
 
 use super::backoff::{POLL_PAUSE, pause};
-use super::wire::{Empty, ListResponse, RequestOp, StatusResponse, TxnRequest, TxnResponse};
+use super::wire::{
+    Empty, ListResponse, Listed, RequestOp, StatusResponse, TxnRequest, TxnResponse,
+};
 use crate::{Error, Result};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -34,6 +36,7 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(10);
 const LEAST_SILENCE: Duration = Duration::from_millis(500);
 
 const TXN: &str = "/etcdserverpb.KV/Txn";
+pub(super) const MEMBER_LIST: &str = "/etcdserverpb.Cluster/MemberList";
 
 /// The PEM files with which to reach etcd over TLS.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,11 +82,21 @@ pub enum Failure {
 /// Connects when first used, and again whenever the connection is lost.
 #[derive(Clone)]
 pub struct Member {
-    url: String,
-    channel: Channel,
+    configured_url: String,
+    tls: Option<EtcdTls>,
+    link: Arc<Mutex<Link>>,
     /// When the first call was made that has not been followed by any answer.
     silent_since: Arc<Mutex<Option<Instant>>>,
     progress: Arc<Progress>,
+}
+
+/// Where calls go at present.
+#[derive(Clone)]
+struct Link {
+    url: String,
+    /// The member's URL in etcd's own list. It differs if ours is a proxy's, or another name.
+    advertised_url: String,
+    channel: Channel,
 }
 
 /// Lets one caller poll a member that is behind, on behalf of all that wait for it.
@@ -135,20 +148,46 @@ impl Member {
             }
             _ => return Err(misconfigured(url, "use https:// with `tls`, and http:// without")),
         }
+        let link =
+            Link { url: url.into(), advertised_url: url.into(), channel: endpoint.connect_lazy() };
         Ok(Self {
-            url: url.to_owned(),
-            channel: endpoint.connect_lazy(),
+            configured_url: url.into(),
+            tls: tls.cloned(),
+            link: Arc::new(link.into()),
             silent_since: Arc::default(),
             progress: Arc::default(),
         })
     }
 
-    pub(crate) fn url(&self) -> &str {
-        &self.url
+    /// Another member, which is reached with the same TLS files.
+    pub fn sibling_at(&self, url: &str) -> Result<Self> {
+        Self::new(url, self.tls.as_ref())
+    }
+
+    /// Sends all later calls, of every clone, to the member that has taken this one's place.
+    pub fn redirect_to(&self, successor: &Self) {
+        *self.link.lock() = successor.link.lock().clone();
+        *self.silent_since.lock() = None;
+    }
+
+    pub(crate) fn url(&self) -> String {
+        self.link.lock().url.clone()
+    }
+
+    pub(super) fn configured_url(&self) -> &str {
+        &self.configured_url
+    }
+
+    pub(super) fn advertised_url(&self) -> String {
+        self.link.lock().advertised_url.clone()
+    }
+
+    pub(super) fn note_advertised_url(&self, url: String) {
+        self.link.lock().advertised_url = url;
     }
 
     /// For how long it has been asked, and has not answered.
-    pub(super) fn silence(&self) -> Duration {
+    pub fn silence(&self) -> Duration {
         self.silent_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
     }
 
@@ -156,9 +195,15 @@ impl Member {
         self.silence() >= LONGEST_SILENCE
     }
 
-    /// The ids of the group's members, as far as this one has applied the log.
+    /// The group's members, as far as this one has applied the log. It answers without a leader too.
+    pub async fn list(&self) -> Result<Vec<Listed>, Failure> {
+        let list: ListResponse = self.send(MEMBER_LIST, tonic::Request::new(Empty {})).await?;
+        Ok(list.members)
+    }
+
+    /// Their ids. A member that has no leader refuses.
     pub(crate) async fn ids(&self) -> Result<BTreeSet<u64>, Failure> {
-        let list: ListResponse = self.call("/etcdserverpb.Cluster/MemberList", Empty {}).await?;
+        let list: ListResponse = self.call(MEMBER_LIST, Empty {}).await?;
         Ok(list.members.iter().map(|member| member.id).collect())
     }
 
@@ -243,12 +288,12 @@ impl Member {
         Q: Message + 'static,
         A: Message + Default + 'static,
     {
-        let mut client =
-            tonic::client::Grpc::new(self.channel.clone()).max_decoding_message_size(usize::MAX);
+        let channel = self.link.lock().channel.clone();
+        let mut client = tonic::client::Grpc::new(channel).max_decoding_message_size(usize::MAX);
         client
             .ready()
             .await
-            .map_err(|error| Failure::NotTaken(format!("{}: {error}", self.url)))?;
+            .map_err(|error| Failure::NotTaken(format!("{}: {error}", self.url())))?;
         let (method, codec) =
             (PathAndQuery::from_static(method), tonic_prost::ProstCodec::default());
         let response = client.unary(request, method, codec).await;
@@ -258,7 +303,7 @@ impl Member {
     fn classify(&self, status: &Status) -> Failure {
         let causes = || std::iter::successors(status.source(), |&cause| cause.source());
         let root = causes().last().map_or_else(|| status.message().to_owned(), ToString::to_string);
-        let cause = format!("{}: {root}", self.url);
+        let cause = format!("{}: {root}", self.url());
         match (status.code(), status.message()) {
             _ if causes().any(|cause| cause.is::<tonic::ConnectError>()) => {
                 Failure::NotTaken(cause)

@@ -16,6 +16,7 @@
 //! The [`router`] finds a partition's group by its [`assignments`], among the [`groups`] in the [`group_list`].
 //! [`regrouping`] adds and retires groups: it makes a [`plan`] from the [`placement`], for the [`mover`].
 
+mod addresses;
 mod answer;
 mod assignments;
 mod backoff;
@@ -68,6 +69,7 @@ use prometheus_client::registry::Registry;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+pub use self::addresses::AddressBook;
 use self::checkpoints::Checkpoints;
 use self::group::Freshness;
 pub use self::group_list::GroupState;

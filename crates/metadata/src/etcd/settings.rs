@@ -1,17 +1,19 @@
 //! Where a node's settings say that the etcd groups are, and how it joins one.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use super::DEADLINE;
+use super::addresses::{AddressBook, Addresses};
 use super::group_identity::{Joined, identify_within};
 use super::group_list::{GroupList, GroupState, Listed};
 use super::member::{EtcdTls, Member};
 use crate::{Error, Result, Versioned};
 
 /// Where the etcd groups are.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct EtcdSettings {
     /// The client URLs of each group's members, in the order of the groups' numbers. Groups that
@@ -34,6 +36,9 @@ pub struct EtcdSettings {
     // each read, so only front gateways set it (journal/short-pulls.md).
     #[serde(skip)]
     pub asks_all_members: bool,
+    /// Without one, a group is found only while one of its URLs leads to a member.
+    #[serde(skip)]
+    pub address_book: Option<Arc<dyn AddressBook>>,
 }
 
 impl EtcdSettings {
@@ -101,7 +106,14 @@ impl EtcdSettings {
     }
 
     pub(super) async fn members(&self, urls: &[String]) -> Result<Vec<Member>> {
-        urls.iter().map(|url| Member::new(url, self.tls.as_ref())).collect()
+        let members = urls.iter().map(|url| Member::new(url, self.tls.as_ref()));
+        let members: Vec<_> = members.collect::<Result<_>>()?;
+        self.addresses(&members, None).update().await;
+        Ok(members)
+    }
+
+    pub(super) fn addresses(&self, members: &[Member], cluster_id: Option<u64>) -> Addresses {
+        Addresses { members: members.to_vec(), cluster_id, book: self.address_book.clone() }
     }
 
     fn place(&self, number: usize, founders: usize) -> String {

@@ -285,6 +285,8 @@ impl StatusResponse {
 
 #[derive(Message)]
 pub struct ListResponse {
+    #[prost(message, optional, tag = "1")]
+    pub header: Option<ResponseHeader>,
     #[prost(message, repeated, tag = "2")]
     pub members: Vec<Listed>,
 }
@@ -297,6 +299,8 @@ pub struct Listed {
     pub name: String,
     #[prost(string, repeated, tag = "3")]
     pub peer_urls: Vec<String>,
+    #[prost(string, repeated, tag = "4")]
+    pub client_urls: Vec<String>,
     #[prost(bool, tag = "5")]
     pub is_learner: bool,
 }

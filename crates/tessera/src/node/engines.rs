@@ -21,6 +21,7 @@ use tessera_ownership::{Location, join};
 use tessera_runtime::ErrorKind;
 use tessera_store::StoredLayout;
 
+use super::address_book::CellAddressBook;
 use super::witness::{CellWitness, Place};
 use crate::exit::failure;
 use crate::settings::{Settings, file};
@@ -49,12 +50,17 @@ impl Engines {
     pub(crate) fn configured(settings: &Settings) -> Result<Self> {
         become_owner_of(&settings.data)?;
         let etcd: Option<EtcdSettings> = file::section(settings.config.as_deref(), "etcd")?;
-        let etcd = etcd.map(|it| EtcdSettings { asks_all_members: settings.network.front, ..it });
-        let cells: Vec<_> = file::section(settings.config.as_deref(), "cells")?.unwrap_or_default();
+        let cells: Vec<S3Settings> =
+            file::section(settings.config.as_deref(), "cells")?.unwrap_or_default();
         if etcd.is_some() && cells.is_empty() {
             let fix = "nodes that share etcd must share their objects too; add [[cells]]";
             return Err(failure(ErrorKind::Invalid, fix));
         }
+        let etcd = etcd.map(|etcd| EtcdSettings {
+            asks_all_members: settings.network.front,
+            address_book: Some(Arc::new(CellAddressBook(cells.clone()))),
+            ..etcd
+        });
         let usual = if etcd.is_some() { CLUSTER_PARTITIONS } else { EMBEDDED_PARTITIONS };
         Ok(Self {
             data: settings.data.clone(),

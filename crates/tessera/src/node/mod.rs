@@ -1,5 +1,6 @@
 //! A node's life: bind, open the engines, serve, drain.
 
+mod address_book;
 mod availability;
 mod cell_keys;
 mod check;

@@ -1,8 +1,10 @@
 //! etcd members, each under the guard that production uses.
 
 use std::fs;
+use std::path::PathBuf;
 
 use anyhow::{Result, bail};
+use futures::future::try_join_all;
 use tessera_etcd_guard::Disk;
 use tessera_metadata::EtcdSettings;
 
@@ -16,18 +18,52 @@ const GARBAGE_PERCENT: usize = 400;
 const MOST_CORES: usize = 4;
 
 impl Cluster {
-    /// What a client of this cluster's etcd groups needs.
+    /// What a client of this cluster's etcd groups needs. It has the members' first addresses.
     pub fn etcd_config(&self) -> EtcdSettings {
         let urls =
             |members: Vec<&Daemon>| members.iter().map(|m| self.plan.url(m, m.address)).collect();
         let bucketed_tables =
             if self.plan.options.bucketed { vec!["pack".into(), "hint".into()] } else { vec![] };
+        let configured = self.etcd_group_count() - self.plan.options.spare_etcd_groups;
         EtcdSettings {
             bucketed_tables,
-            groups: self.plan.etcd_groups().map(urls).collect(),
+            groups: self.plan.etcd_groups().take(configured).map(urls).collect(),
             tls: self.tls(),
             ..EtcdSettings::default()
         }
+    }
+
+    /// How many etcd groups there are, the spare ones included.
+    pub fn etcd_group_count(&self) -> usize {
+        self.plan.etcd_groups().count()
+    }
+
+    /// The names of a group's members.
+    pub fn etcd_members(&self, group: usize) -> Vec<String> {
+        self.plan.with_role(Role::Etcd { group }).iter().map(|it| it.name.clone()).collect()
+    }
+
+    /// Destroys a group that the store does not use, and founds an empty one at its addresses.
+    pub async fn found_etcd_group_again(&self, group: usize) -> Result<()> {
+        let members = self.plan.with_role(Role::Etcd { group });
+        fs::write(self.founding_mark(group), "")?;
+        try_join_all(members.iter().map(|member| self.kill(&member.name))).await?;
+        for member in &members {
+            self.empty_disk(&member.name)?;
+            Disk(self.data(&member.name)).mark_new()?;
+        }
+        try_join_all(members.iter().map(|member| self.within_patience(member, false))).await?;
+        Ok(fs::remove_file(self.founding_mark(group))?)
+    }
+
+    /// The members of each group that is not being founded again. No node should wait for the others.
+    pub(super) fn founded_etcd_groups(&self) -> impl Iterator<Item = Vec<&Daemon>> {
+        let groups = self.plan.etcd_groups().enumerate();
+        groups.filter(|(group, _)| !self.founding_mark(*group).exists()).map(|(_, members)| members)
+    }
+
+    fn founding_mark(&self, group: usize) -> PathBuf {
+        self.run_file(&format!("group-{group}.founding"))
     }
 
     /// The name of a group's leader.
@@ -56,11 +92,6 @@ impl Cluster {
 
     pub(super) fn prepare_etcd(&self, daemon: &Daemon, group: usize) -> Result<Launch> {
         let name = &daemon.name;
-        let member = |member: &Daemon| {
-            let [client, peer] =
-                [member.address, member.second_address()].map(|at| self.plan.url(member, at));
-            format!("--member={}={client},{peer}", member.name)
-        };
         let mut launch = self
             .launch_tessera(daemon)?
             .args([
@@ -71,7 +102,7 @@ impl Cluster {
                 "--group",
                 &format!("{:08x}-{group}", self.plan.id),
             ])
-            .args(self.plan.with_role(daemon.role).into_iter().map(member))
+            .args(self.member_flags(daemon)?)
             .arg("--data")
             .arg(self.data(name))
             .arg("--etcd")

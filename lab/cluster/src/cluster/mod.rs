@@ -8,6 +8,7 @@ mod certificates;
 mod etcd;
 mod node;
 mod plan;
+mod replacements;
 mod start;
 mod tracked;
 

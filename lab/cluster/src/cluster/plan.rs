@@ -96,6 +96,9 @@ pub struct Options {
     /// Where the first nodes speak S3 themselves.
     #[serde(default)]
     pub s3_addresses: Vec<String>,
+    /// So many of the etcd groups, from the last, are left out of the nodes' settings.
+    #[serde(default)]
+    pub spare_etcd_groups: usize,
 }
 
 impl Default for Options {
@@ -106,6 +109,7 @@ impl Default for Options {
             fronts: 0,
             s3_gateways_per_node: None,
             s3_addresses: Vec::new(),
+            spare_etcd_groups: 0,
             partitions: 64,
             osd_gib: 16,
             osd_grace_seconds: 3,

@@ -63,7 +63,11 @@ impl Cluster {
         self.within_patience(daemon, true).await
     }
 
-    async fn within_patience(&self, daemon: &Daemon, may_leave_waiting: bool) -> Result<()> {
+    pub(super) async fn within_patience(
+        &self,
+        daemon: &Daemon,
+        may_leave_waiting: bool,
+    ) -> Result<()> {
         let outcome = timeout(PATIENCE, self.bring_up(daemon, may_leave_waiting)).await;
         outcome.context("it did not become ready").flatten().with_context(|| {
             let tail = log::tail(&self.log_file(&daemon.name));
@@ -172,7 +176,7 @@ impl Cluster {
             Role::Node { .. } if !(0..self.plan.cells).any(answers) => false,
             // A guard waits to hear from both of the others.
             Role::Etcd { .. } => down(self.plan.with_role(daemon.role)) == 0,
-            Role::Node { .. } => self.plan.etcd_groups().all(|members| {
+            Role::Node { .. } => self.founded_etcd_groups().all(|members| {
                 // With one member down, any other that has yet to pass its guard is kept out too.
                 let waiting = |member: &&&Daemon| {
                     self.plan.is_here(member) && self.family(&member.name).len() == 1

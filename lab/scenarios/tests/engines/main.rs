@@ -1,5 +1,6 @@
 //! Real etcd and real Ceph: conformance, bad disks, cells, and backup.
 
+mod addresses;
 mod backup;
 mod ceph;
 mod damage;

@@ -193,7 +193,7 @@ async fn moving_from_the_embedded_store_to_etcd_and_s3_on_the_cluster() -> Resul
     let mut moving = Procedure::new("Moving from the embedded store", &new, &backup)?;
     moving.mean("DIR", old.data.path().display());
     moving.step(None).await?;
-    refused(new.run(&["restore", &backup]).await, "--copy-objects-from")?;
+    refused(new.run(&["restore", &backup, "--split"]).await, "--copy-objects-from")?;
     moving.step(None).await?;
     old.refuses_to_start("taken over").await?;
     std::fs::remove_dir_all(old.path("objects"))?;

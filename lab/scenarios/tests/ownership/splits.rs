@@ -28,7 +28,7 @@ async fn a_split_that_is_killed_is_run_again_and_keeps_files_blocks_and_rights()
     for verb in ["add", "remove", "add"] {
         node.operator.run(&["org", verb, "lab", "returned"]).await?;
     }
-    model_at(&node).purge(&[&purged]).await?;
+    model_at(&node).purge(&purged).await?;
     // The backup has a collection under way, which has condemned chunks and not yet swept them.
     let (marked, mut collection) =
         (node.gates.close("gc-after-mark")?, node.operator.command(COLLECT)?);
@@ -82,7 +82,7 @@ async fn the_store_from_before_a_split_can_take_the_cells_back() -> Result<()> {
         let model = Client::new(&node.url).token(ADMIN_TOKEN).model(&format!("ada/new-{number}"));
         model.create(false).await?;
         let push = || model.push(Protocol::WholeFile, "main", "back.bin", bytes.clone());
-        model.purge(&[&push().await?.pointer.sha256]).await?;
+        model.purge(&push().await?.pointer.sha256).await?;
         push().await?;
         let hide = model.client().request(Method::PUT, &model.api("settings"));
         hide.json(&json!({ "private": true })).send().await?.error_for_status()?;

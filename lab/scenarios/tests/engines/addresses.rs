@@ -1,0 +1,97 @@
+//! Members that are replaced at new addresses, of which neither the nodes nor the other guards are told.
+
+use anyhow::{Result, ensure};
+use futures::future::try_join_all;
+use lab_cluster::{ADMIN_TOKEN, Cluster, Options};
+use lab_driver::{Client, Protocol};
+use lab_s3::S3;
+use lab_scenarios::files::noise;
+use lab_scenarios::{Direction, Relay, ensure_file, eventually};
+use tessera_metadata::{EtcdEngine, Metadata};
+
+use crate::{MEMBERS, Notebook, ONE_ETCD_GROUP, ask, node_on};
+
+async fn replace(cluster: &Cluster, member: &str) -> Result<()> {
+    cluster.kill(member).await?;
+    cluster.empty_disk(member)?;
+    cluster.change_address(member)?;
+    cluster.start(member).await
+}
+
+#[tokio::test]
+async fn a_node_serves_while_all_three_members_move_and_starts_with_its_old_list() -> Result<()> {
+    let (cluster, cell) =
+        tokio::try_join!(Cluster::temporary(ONE_ETCD_GROUP, Options::default()), S3::start())?;
+    let ((node, _config), bytes) = (node_on(&cluster, &cell).await?, noise(1, 100_000));
+    let model = Client::new(&node.url).token(ADMIN_TOKEN).model("ada/moving");
+    model.create(false).await?;
+    model.push(Protocol::WholeFile, "main", "first.bin", bytes.clone()).await?;
+    let keep_reading = async {
+        loop {
+            ensure_file(&model, "main", "first.bin", &bytes).await?;
+        }
+    };
+    let replace_all = async {
+        for member in MEMBERS {
+            replace(&cluster, member).await?;
+            model
+                .push(Protocol::WholeFile, "main", &format!("{member}.bin"), bytes.clone())
+                .await?;
+        }
+        anyhow::Ok(())
+    };
+    tokio::select! { failed = keep_reading => return failed, replaced = replace_all => replaced? }
+
+    let last = cluster.etcd_urls(0).remove(2);
+    eventually("the cells have the last address", async || {
+        ask(&node, "/health/cluster").await?;
+        Ok(cell.edit(|all| all.values().any(|it| String::from_utf8_lossy(it).contains(&last))))
+    })
+    .await?;
+    drop(node);
+    let (node, _config) = node_on(&cluster, &cell).await?;
+    let model = Client::new(&node.url).model("ada/moving");
+    for member in MEMBERS {
+        ensure_file(&model, "main", &format!("{member}.bin"), &bytes).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn guards_and_nodes_with_an_old_address_survive_a_loss_of_power_over_tls() -> Result<()> {
+    let options = Options { tls: true, ..Options::default() };
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, options).await?;
+    Notebook::open(&cluster).await?.write("before").await?;
+    replace(&cluster, MEMBERS[0]).await?;
+    let url = cluster.etcd_urls(0).remove(0);
+    for guard in &MEMBERS[1..] {
+        let noted = || std::fs::read_to_string(cluster.data(guard).join("moved-members"));
+        eventually("a guard notes it", async || Ok(noted().is_ok_and(|it| it.contains(&url))))
+            .await?;
+    }
+    cluster.down().await?;
+    cluster.up().await?;
+
+    cluster.kill(MEMBERS[1]).await?;
+    let notebook = Notebook::open(&cluster).await?;
+    ensure!(notebook.has("before").await?);
+    notebook.write("after").await
+}
+
+#[tokio::test]
+async fn a_node_keeps_to_the_proxies_that_its_list_names() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let mut settings = cluster.etcd_config();
+    let relays = try_join_all(settings.groups[0].iter().map(|url| Relay::to(url))).await?;
+    settings.groups[0] = relays.iter().map(|relay| relay.url.clone()).collect();
+    let notebook = Notebook(Metadata::new(EtcdEngine::connect(settings).await?, 1));
+    for relay in &relays {
+        let before = relay.count(Direction::Sent);
+        eventually("the relay is used", async || {
+            ensure!(notebook.0.problems().await.is_empty());
+            Ok(relay.count(Direction::Sent) > before + 1000)
+        })
+        .await?;
+    }
+    Ok(())
+}
