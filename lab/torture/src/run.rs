@@ -35,6 +35,9 @@ pub struct Options {
     /// How many independent Ceph clusters.
     #[arg(long, default_value_t = 1, conflicts_with = "embedded")]
     pub cells: usize,
+    /// More etcd groups than the store begins with, for `regroup` to add.
+    #[arg(long, default_value_t = 0, conflicts_with = "embedded")]
+    pub spare_groups: usize,
     /// Keep each pack in two cells, and take a cell for lost after five seconds.
     #[arg(long, conflicts_with = "embedded")]
     pub two_copies: bool,

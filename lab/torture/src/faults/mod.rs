@@ -2,9 +2,11 @@
 
 mod cells;
 pub(crate) mod disk;
+mod groups;
 mod lies;
 mod mistakes;
 mod network;
+mod orders;
 mod overload;
 mod plan;
 
@@ -15,7 +17,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -46,6 +48,8 @@ pub(crate) struct Nemesis<'a> {
     damaged_us: Mutex<BTreeMap<String, u64>>,
     /// A fault that strikes everything holds this alone.
     turn: RwLock<()>,
+    /// For each etcd group. It is not founded again while one of its members is struck.
+    group_turns: Vec<tokio::sync::Mutex<()>>,
     /// The storage daemon whose disk was damaged first, in any round.
     bad_osd: OnceLock<String>,
 }
@@ -78,6 +82,7 @@ impl<'a> Nemesis<'a> {
                 .iter()
                 .filter(move |member| kind.applies(member.role, stage.is_embedded()))
         };
+        let groups = stage.cluster().map_or(0, |cluster| cluster.etcd_group_count());
         let mut nemesis = Self {
             stage,
             recorder,
@@ -87,6 +92,7 @@ impl<'a> Nemesis<'a> {
             damaged_us: Mutex::default(),
             bad_osd: OnceLock::new(),
             turn: RwLock::new(()),
+            group_turns: (0..groups).map(|_| Default::default()).collect(),
         };
         if nemesis.kinds.iter().any(|kind| kind.needs_own_disks()) {
             for member in struck_by(Kind::PowerLoss) {
@@ -109,7 +115,9 @@ impl<'a> Nemesis<'a> {
     pub(crate) async fn run(&self, seed: u64, end: Instant) -> Result<()> {
         let mut seeds = StdRng::seed_from_u64(!seed);
         let lanes = plan::LANES.map(|roles| self.lane(roles, StdRng::from_rng(&mut seeds), end));
-        join_all(lanes).await.into_iter().collect()
+        let regrouping = self.keep_regrouping(StdRng::from_rng(&mut seeds), end);
+        let (struck, regrouped) = tokio::join!(join_all(lanes), regrouping);
+        struck.into_iter().chain([regrouped]).collect()
     }
 
     /// Deals from a shuffled deck, so that every fault comes once before any comes twice.
@@ -159,6 +167,8 @@ impl<'a> Nemesis<'a> {
             true => (Some(self.turn.write().await), None),
             false => (None, Some(self.turn.read().await)),
         };
+        let group_turn = self.stage.etcd_group_of(member).map(|it| self.group_turns[it].lock());
+        let _group_turn = OptionFuture::from(group_turn).await;
         self.expect_running(member).await?;
         let (role, target) = match kind.strikes_everything() {
             _ if kind.is_hidden() => ("operator".to_owned(), "a cell".to_owned()),
@@ -251,6 +261,13 @@ impl<'a> Nemesis<'a> {
                 stage.kill(&[member]).await?;
                 disk::empty(&member.data).await?;
             }
+            Kind::NewAddress => {
+                stage.kill(&[member]).await?;
+                disk::empty(&member.data).await?;
+                stage.cluster().context("it is in no cluster")?.change_address(&member.name)?;
+                stage.revive(&[member]).await?;
+            }
+            Kind::Regroup => unreachable!("it is in no deck"),
             Kind::FullDisk => self.fill_disk(member, long / 2).await?,
             Kind::FlippedBits if stage.is_embedded() => {
                 // These are the only copies, so the bits flip back. Meanwhile they must neither

@@ -21,6 +21,8 @@ pub enum Kind {
     OldDisk,
     /// It returns with nothing on its disk.
     EmptyDisk,
+    /// An etcd member returns with nothing on its disk, and at a new address.
+    NewAddress,
     /// Its disk is full for a while.
     FullDisk,
     /// Bits flip in its files.
@@ -31,6 +33,8 @@ pub enum Kind {
     PowerLoss,
     /// The same, for every process at once.
     Blackout,
+    /// Beside the other faults, the operator keeps retiring an etcd group, and adding an empty one.
+    Regroup,
     /// A crowd asks it for far more bytes than it can send.
     Overload,
     /// The legacy hub answers some requests with a false `RepoNotFound`.
@@ -140,6 +144,9 @@ impl Kind {
             (_, Role::Minio) => false,
             _ if self.is_lie() => role == Role::Legacy,
             _ if self.is_of_a_cell() => role == Role::S3Gateway,
+            (Self::NewAddress, _) => role == Role::Etcd,
+            // It has a lane of its own.
+            (Self::Regroup, _) => false,
             (Self::Restore, _) => role == Role::Node && !embedded,
             _ if self.is_mistake() => role == Role::Node && embedded,
             (Self::Blackout | Self::Overload, _) => role == Role::Node,

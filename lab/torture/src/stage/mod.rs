@@ -148,7 +148,8 @@ impl Stage {
                 stage.add_embedded_node(&format!("node-{number}"))?;
             }
         } else {
-            stage.add_cluster(Shape { nodes, cells: options.cells, ..Shape::default() }, seed)?;
+            let shape = Shape { nodes, cells: options.cells, ..Shape::default() };
+            stage.add_cluster(shape, options.spare_groups, seed)?;
         }
         Ok(stage)
     }
@@ -213,13 +214,21 @@ impl Stage {
         *self.store.lock() = data;
     }
 
-    fn add_cluster(&mut self, shape: Shape, seed: u64) -> Result<()> {
+    fn add_cluster(&mut self, mut shape: Shape, spare_etcd_groups: usize, seed: u64) -> Result<()> {
         let (s3_addresses, mut environment) = (self.s3_addresses(), cluster_settings(seed));
         environment.extend(self.legacy_settings());
         let legacy = environment.remove("TESSERA_LEGACY");
         // A front needs a choice of two other nodes, or a fault of one would leave it none.
         let fronts = usize::from(shape.nodes >= 3);
-        let options = Options { legacy, s3_addresses, environment, fronts, ..Options::default() };
+        let options = Options {
+            legacy,
+            s3_addresses,
+            environment,
+            fronts,
+            spare_etcd_groups,
+            ..Options::default()
+        };
+        shape.etcd_groups += spare_etcd_groups;
         let plan = Plan::on_this_machine(shape, options)?;
         let cluster = Cluster::lay_out(&self.folder, plan, Lifetime::Ours)?;
         let description = cluster.describe();
@@ -246,6 +255,11 @@ impl Stage {
 
     pub(crate) fn cluster(&self) -> Option<&Cluster> {
         self.cluster.as_ref()
+    }
+
+    pub(crate) fn etcd_group_of(&self, member: &Member) -> Option<usize> {
+        let cluster = self.cluster()?;
+        (0..cluster.etcd_group_count()).find(|&it| cluster.etcd_members(it).contains(&member.name))
     }
 
     pub(crate) fn is_embedded(&self) -> bool {
