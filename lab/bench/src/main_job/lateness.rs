@@ -24,8 +24,8 @@ const MOST_KEPT: usize = 200;
 /// A stretch of one transfer. Those of a pull last from its first request to its last byte.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Stage {
-    pub(super) name: String,
-    pub(super) seconds: f64,
+    pub(crate) name: String,
+    pub(crate) seconds: f64,
     /// The ids of the requests that were served in it.
     pub(super) requests: Vec<String>,
 }

@@ -78,6 +78,12 @@ impl Sample {
     }
 }
 
+/// It prints each failure too.
+pub(crate) fn count_failed<'a>(samples: impl Iterator<Item = &'a Sample>) -> f64 {
+    let failed = samples.filter(|sample| sample.outcome != Outcome::Verified);
+    failed.inspect(|it| eprintln!("at {:.1} s: {:?}", it.start_seconds, it.outcome)).count() as f64
+}
+
 /// What the operator saw.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Operations {

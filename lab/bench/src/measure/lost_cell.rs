@@ -18,7 +18,7 @@ use crate::main_job::estate::{Estate, path};
 use crate::main_job::lateness::spent_ms;
 use crate::main_job::load::{Share, play};
 use crate::main_job::operate::{operate, prepare, watch};
-use crate::main_job::record::{Class, Outcome, Sample};
+use crate::main_job::record::{Class, Outcome, Sample, count_failed};
 use crate::main_job::workload::{self, ON_TIME_SHARE, Workload};
 use crate::site::Site;
 
@@ -181,11 +181,6 @@ async fn until_repaired(operator: &Operator, lost: Option<usize>) -> Result<Opti
         sleep(Duration::from_secs(2)).await;
     }
     Ok(None)
-}
-
-fn count_failed<'a>(samples: impl Iterator<Item = &'a Sample>) -> f64 {
-    let failed = samples.filter(|sample| sample.outcome != Outcome::Verified);
-    failed.inspect(|it| eprintln!("at {:.1} s: {:?}", it.start_seconds, it.outcome)).count() as f64
 }
 
 /// The files of the backlog are stored during the run, so they may have had one copy.

@@ -42,6 +42,7 @@ mod own_push;
 mod plan_accuracy;
 mod popular_base;
 mod programs;
+mod regroup;
 mod resuming;
 mod s3;
 mod slow_member;
@@ -155,6 +156,8 @@ enum Benchmark {
     PlanAccuracy(plan_accuracy::Args),
     /// What one more fine-tune takes after many others, and among many unrelated files.
     PopularBase(popular_base::Args),
+    /// The main job while the store goes from one etcd group to three, and back to two.
+    Regroup(regroup::Args),
     /// What a collection, a check or a restore reads in all, when it is killed and resumed.
     Resuming(resuming::Args),
     /// The S3 bridge: the processor time of reads, and the space of uploads in parts.
@@ -220,6 +223,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::OwnPush(args) => own_push::run(args).await?,
         Benchmark::PlanAccuracy(args) => plan_accuracy::run(args).await?,
         Benchmark::PopularBase(args) => popular_base::run(args).await?,
+        Benchmark::Regroup(args) => regroup::run(args).await?,
         Benchmark::Resuming(args) => resuming::run(args)?,
         Benchmark::SlowMember(args) => slow_member::run(args).await?,
         Benchmark::SlowUploads(args) => slow_uploads::run(args).await?,
