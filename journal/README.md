@@ -96,6 +96,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [The round trips of a cold pull](round-trips.md) | That making a stream begins its fetch. |
 | | [What a frozen etcd follower costs](frozen-follower.md) | That it caused the run's longest wait, and that small pages are gentle. |
 | | [What a push waits for](pushes.md) | |
+| | [More partitions](splitting.md), [an etcd member at a new address](member-addresses.md) | That a record's key says where it belongs. |
 | | [Reading from the quicker two members](two-member-reads.md), [what etcd costs](etcd-cost.md) | That two equal answers are enough, and that syncing often is free. |
 | | [Moving partitions between etcd groups](regrouping.md) | That a position in its name protects an object wherever its pin is. |
 | | [Believing etcd only with proof](metadata-proof.md) | That a read through the log is an answer of the whole group. |
