@@ -29,6 +29,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [Sending](sending.md) | That the copy was worth removing, and that huge pages are free. |
 | | [The cache](cache.md) | That one hop must beat two. |
 | | [What the cache keeps](cache-policy.md) | That read-ahead was being evicted, and that a cache which holds more must cost less. |
+| | [A congestion window for each cell](cell-window.md) | That a cell's usual time can be learned while it is busy. |
 | | [A cold node's first second](cold-start.md) | That cheaper changes add up to a faster node, and that a full disk should be shared fairly. |
 | | [Why a new node's first seconds were late](first-seconds.md) | That a wait for metadata is a wait for its disk or its writer. |
 | | [Being on time on separate machines](steering.md) | That a resolve waited for etcd, and that three good runs meant that we had arrived. |

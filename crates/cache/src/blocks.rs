@@ -126,12 +126,17 @@ impl BlockCache {
         self.0.keepers.get().is_some_and(|keepers| keepers.are_downloads_steered())
     }
 
+    /// Whether [`Self::get`] goes straight to the object store. The reader of a steered download
+    /// caches its chunks, and nobody else will ask for its blocks.
+    pub fn is_bypassed(&self, is_for_a_crowd: bool) -> bool {
+        !is_for_a_crowd && self.are_downloads_steered() && self.0.disk.is_none()
+    }
+
     /// The bytes of a span, in pieces. They have not been verified.
     pub async fn get(&self, span: &Span, is_for_a_crowd: bool) -> Result<Vec<Bytes>, Error> {
         let keepers = self.0.keepers.get();
         let is_shared = is_for_a_crowd || !self.are_downloads_steered();
-        if !is_shared && self.0.disk.is_none() {
-            // The reader caches the chunks, and nobody else will ask for these blocks.
+        if self.is_bypassed(is_for_a_crowd) {
             return Ok(vec![self.get_uncached(&span.object, span.range.clone()).await?]);
         }
         let Some(keepers) = keepers.filter(|_| is_shared) else {

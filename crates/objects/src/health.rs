@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::hedge::weight;
+use crate::hedge::relative_request_time;
 
 /// A write that has waited this long marks its cell as stalled,
 const LEAST_PATIENCE: Duration = Duration::from_secs(2);
@@ -108,7 +108,7 @@ impl Drop for WatchedWrite<'_> {
         if self.succeeded == Some(true) {
             slowest.note(took);
             let usual = state.usual_write.get_or_insert_default();
-            *usual = (*usual * 7 + took.div_f64(weight(self.bytes))) / 8;
+            *usual = (*usual * 7 + took.div_f64(relative_request_time(self.bytes))) / 8;
         } else if self.succeeded == Some(false) || took >= slowest.patience() {
             state.avoided_until = Some(Instant::now() + PENALTY);
         }

@@ -51,7 +51,7 @@ impl Default for Pulse {
 
 impl Pulse {
     pub(crate) fn patience(&self, bytes: u64) -> Duration {
-        self.patience.lock().mul_f64(weight(bytes))
+        self.patience.lock().mul_f64(relative_request_time(bytes))
     }
 
     pub(crate) fn misses(&self) -> f64 {
@@ -66,7 +66,7 @@ impl Pulse {
     pub(crate) fn note_answer(&self, bytes: u64, took: Duration) {
         self.move_misses_towards(0.0);
         let mut patience = self.patience.lock();
-        let is_usual = 2 * took <= patience.mul_f64(weight(bytes));
+        let is_usual = 2 * took <= patience.mul_f64(relative_request_time(bytes));
         let step = STEP * if is_usual { USUAL_SHARE - 1.0 } else { USUAL_SHARE };
         *patience = patience.mul_f64(1.0 + step).clamp(LEAST_PATIENCE, MOST_PATIENCE);
     }
@@ -78,7 +78,7 @@ impl Pulse {
 }
 
 /// How many times as long as one of a few bytes a request is expected to take.
-pub(crate) fn weight(bytes: u64) -> f64 {
+pub fn relative_request_time(bytes: u64) -> f64 {
     1.0 + bytes as f64 / DOUBLING_BYTES
 }
 

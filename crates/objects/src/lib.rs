@@ -37,6 +37,7 @@ pub use directory::DirectoryBucket;
 pub use durable_log::LastingLog;
 pub use error::{Error, Result};
 pub use handle::{Cell, MayDelete, NoDeleting, ObjectKey, Objects};
+pub use hedge::relative_request_time;
 pub use layout::{CellPlan, CellState, Layout};
 pub use markers::Markers;
 pub use memory::MemoryBucket;

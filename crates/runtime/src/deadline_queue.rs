@@ -16,7 +16,7 @@ pub struct Gate(Arc<Mutex<State>>);
 
 struct State {
     capacity: u64,
-    free: u64,
+    used: u64,
     arrivals: u64,
     /// By when each is due, and then by arrival.
     waiting: BTreeMap<(Instant, u64), (u64, oneshot::Sender<Turn>)>,
@@ -32,7 +32,7 @@ pub struct Turn {
 impl Gate {
     /// A gate for this many units.
     pub fn new(capacity: u64) -> Self {
-        let state = State { capacity, free: capacity, arrivals: 0, waiting: BTreeMap::new() };
+        let state = State { capacity, used: 0, arrivals: 0, waiting: BTreeMap::new() };
         Self(Arc::new(Mutex::new(state)))
     }
 
@@ -43,7 +43,7 @@ impl Gate {
         {
             let state = &mut *self.0.lock();
             state.arrivals += 1;
-            state.waiting.insert((due, state.arrivals), (units.min(state.capacity), sender));
+            state.waiting.insert((due, state.arrivals), (units, sender));
         }
         self.admit(0);
         turn.await.expect("nobody is turned away")
@@ -52,8 +52,17 @@ impl Gate {
     /// A turn at once, if there is room and nobody waits.
     pub fn try_enter(&self, units: u64) -> Option<Turn> {
         let state = &mut *self.0.lock();
-        state.free = state.free.checked_sub(units).filter(|_| state.waiting.is_empty())?;
+        if units > state.capacity.saturating_sub(state.used) || !state.waiting.is_empty() {
+            return None;
+        }
+        state.used += units;
         Some(Turn { gate: self.clone(), units })
+    }
+
+    /// Lets so many units through from now on.
+    pub fn resize(&self, capacity: u64) {
+        self.0.lock().capacity = capacity;
+        self.admit(0);
     }
 
     fn admit(&self, mut freed: u64) {
@@ -66,13 +75,14 @@ impl Gate {
 
     fn next(&self, freed: u64) -> Option<(u64, oneshot::Sender<Turn>)> {
         let state = &mut *self.0.lock();
-        state.free += freed;
+        state.used -= freed;
         while state.waiting.first_key_value()?.1.1.is_closed() {
             state.waiting.pop_first();
         }
         let first = state.waiting.first_entry()?;
-        state.free = state.free.checked_sub(first.get().0)?;
-        Some(first.remove())
+        let units = first.get().0.min(state.capacity);
+        state.used = state.used.checked_add(units).filter(|used| *used <= state.capacity)?;
+        Some((units, first.remove().1))
     }
 }
 

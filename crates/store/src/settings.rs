@@ -22,6 +22,8 @@ pub struct Settings {
     pub read_memory_bytes: u64,
     /// How much readers may ask of the object store at once. The rest waits, the most pressing first.
     pub read_depth_bytes: u64,
+    /// Whether they ask for less than that while a cell is congested.
+    pub has_congestion_windows: bool,
     /// Memory for all uploads together. Verifying stated files may take half as much again, and
     /// remembering where chunks lie a quarter.
     pub upload_memory_bytes: u64,
@@ -50,6 +52,7 @@ impl Default for Settings {
             read_ahead_bytes: 32 * MIB,
             read_memory_bytes: 256 * MIB,
             read_depth_bytes: u64::MAX,
+            has_congestion_windows: false,
             upload_memory_bytes: 4096 * MIB,
             spool_directory: std::env::temp_dir(),
             upload_disk_bytes: 32768 * MIB,

@@ -10,9 +10,11 @@ use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 use tessera_cache::{Closed, Flights, Promised, Span};
 use tessera_chunking::Hash;
+use tessera_objects::Cell;
 use tessera_runtime::phase::{Phase, inherit, timed};
 use tokio::time::Instant;
 
+use super::congestion::Windows;
 use super::deadlines::Due;
 use super::fetch_limits::FetchLimits;
 use super::guess::Guess;
@@ -32,14 +34,31 @@ pub(super) struct Fetching {
     flights: Flights<(Hash, u32), Error, Due>,
     pub(super) memory: FetchLimits,
     /// What the object store has been asked for. A turn ends before decoding, which may wait for a core.
-    pub(super) depth: FetchLimits,
+    depth: FetchLimits,
+    windows: Option<Windows>,
 }
 
 impl Fetching {
     pub(super) fn new(settings: &Settings) -> Self {
         let [memory, depth] =
             [settings.read_memory_bytes, settings.read_depth_bytes].map(FetchLimits::new);
-        Self { flights: Flights::default(), memory, depth }
+        let windows = settings.has_congestion_windows.then(Windows::default);
+        Self { flights: Flights::default(), memory, depth, windows }
+    }
+
+    /// Runs `get`, which asks `cell` itself for so many `bytes`, when its turn comes.
+    pub(super) async fn ask_cell<T, E>(
+        &self,
+        cell: Cell,
+        bytes: u64,
+        due: &Due,
+        get: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        let get = Box::pin(self.depth.run(cell, bytes, due, get));
+        match &self.windows {
+            Some(windows) => windows.run(cell, bytes, due, get).await,
+            None => get.await,
+        }
     }
 }
 
@@ -180,16 +199,20 @@ impl Store {
         due: &Due,
     ) -> Result<()> {
         let get = async |range: Range<u64>| {
-            let (depth, length) = (&self.0.reading.fetching.depth, range.end - range.start);
+            let (fetching, length) = (&self.0.reading.fetching, range.end - range.start);
             let span = Span {
                 object: pack.object.clone(),
                 object_bytes: pack.table.object_bytes(),
                 range,
             };
-            let get = depth.run(pack.object.cell, length, due, self.fetch_span(&span, route));
-            timed(Phase::ObjectStore, get).await
+            let (cell, get) = (pack.object.cell, Box::pin(self.fetch_span(&span, route)));
+            // The time that a keeper or a disk takes says nothing of the cell.
+            match self.blocks().is_bypassed(matches!(route, Route::ForACrowd)) {
+                true => fetching.ask_cell(cell, length, due, get).await,
+                false => fetching.depth.run(cell, length, due, get).await,
+            }
         };
-        decode(&pack, left, land, form, get).await
+        decode(&pack, left, land, form, |range| timed(Phase::ObjectStore, get(range))).await
     }
 
     pub(super) async fn fetch_span(&self, span: &Span, route: Route) -> Result<Vec<Bytes>> {

@@ -160,8 +160,8 @@ impl Store {
         span: &Range<u64>,
         get: impl Future<Output = tessera_objects::Result<Bytes>>,
     ) -> Result<Bytes> {
-        let (depth, due) = (&self.0.reading.fetching.depth, Due::new(Instant::now() + DEFERENCE));
-        Ok(depth.run(object.cell, span.end - span.start, &due, get).await?)
+        let (fetching, due) = (&self.0.reading.fetching, Due::new(Instant::now() + DEFERENCE));
+        Ok(fetching.ask_cell(object.cell, span.end - span.start, &due, get).await?)
     }
 
     async fn read_back(&self, pack: Arc<OpenPack>, chunks: &ChunkSet, keep: Keep) -> Result<()> {

@@ -12,6 +12,7 @@
 
 mod ahead;
 mod cold;
+mod congestion;
 mod deadlines;
 mod fetch;
 mod fetch_limits;

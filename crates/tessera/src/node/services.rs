@@ -317,6 +317,7 @@ fn store_settings(settings: &Settings, engines: &Engines) -> Result<tessera_stor
         } else {
             16 << 20
         }),
+        has_congestion_windows: engines.has_cells() && limits.read_depth.is_none(),
         upload_memory_bytes: limits.upload_memory,
         resume_bytes: limits.resume_interval.max(1 << 20),
         inspect_reused: limits.inspect_reused,

@@ -218,7 +218,7 @@ pub(crate) struct Limits {
     #[arg(value_parser = parse_bytes)]
     pub(crate) read_memory: u64,
     /// How much readers may ask of the object store at once. The rest waits, and short reads go
-    /// first [default: 16MiB with a directory, and otherwise whatever there is memory for]
+    /// first [default: 16MiB with a directory, and otherwise as much as each cell answers promptly]
     #[arg(long, env = "TESSERA_READ_DEPTH", value_name = "SIZE", value_parser = parse_bytes)]
     pub(crate) read_depth: Option<u64>,
     /// The most connections that are open at once. Beyond it, whoever has the most loses some
