@@ -17,7 +17,7 @@ use tessera_metadata::engine::{Change, Engine, Entry, Verdict};
 use tessera_metadata::{MemoryEngine, Metadata, Partition, Result as Answer};
 use tessera_objects::{Cell, Objects};
 use tessera_runtime::Throttle;
-use tessera_store::{DeclaredFile, RepositoryId, Store, WriteOptions};
+use tessera_store::{DeclaredFile, PackRecord, RepositoryId, Store, WriteOptions};
 use tokio::task::yield_now;
 
 const PARTITIONS: u16 = 8;
@@ -172,6 +172,19 @@ async fn other_workers_take_stretches_of_every_step() -> Result<()> {
         (12 * u64::from(PARTITIONS), 1),
         "{report:?}"
     );
+    assert_swept_exactly_the_garbage(&store, &report).await
+}
+
+#[tokio::test]
+async fn other_workers_clear_the_marks_of_packs_that_are_sound_again() -> Result<()> {
+    let store = half_purged().await?;
+    let records = || store.metadata().scan_table::<PackRecord>().try_collect::<Vec<_>>();
+    for (key, record) in records().await? {
+        store.metadata().put(&key, &PackRecord { damaged: true, ..record.value }).await?;
+    }
+    let report = collect_with_helpers(&store, &no_grace(), usize::MAX).await?;
+    assert_eq!(report.helped_stretches, 13 * u64::from(PARTITIONS), "{report:?}");
+    assert!(records().await?.iter().all(|(_, record)| !record.value.damaged));
     assert_swept_exactly_the_garbage(&store, &report).await
 }
 
