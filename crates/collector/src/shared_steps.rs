@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tessera_formats::checksum;
@@ -27,7 +27,7 @@ use crate::marks::Spill;
 use crate::partitions::MOST_STRETCHES;
 use crate::resume::{PROGRESS_FORMAT, Progress, Step};
 use crate::run::{Allowances, Run, RunId};
-use crate::steps::patiently;
+use crate::steps::{each, patiently};
 use crate::{Collector, Options, Report, Result};
 
 /// A run renews its offer this often. Helpers take no more stretches of one that has been stopped.
@@ -39,6 +39,7 @@ const PATIENCE_FACTOR: u32 = 3;
 const POLL: Duration = Duration::from_millis(250);
 /// A run in which no partition has been finished for this long lets its offer lapse, until one is.
 const STUCK_AFTER: Duration = Duration::from_secs(3600);
+const OUTCOMES_AT_ONCE: usize = 32;
 
 /// A step with which a run wants help. Its key is random.
 #[derive(Clone, Serialize, Deserialize)]
@@ -296,18 +297,20 @@ impl Run<'_> {
         while !left.is_empty() {
             let keys = Vec::from_iter(left.iter().map(|stretch| key_of(key, stretch)));
             let read = || async { Ok(self.metadata().get_many(&keys).await?) };
-            let (mut open, mut ours) = (None, Vec::new());
+            let (mut open, mut ours, mut outcomes) = (None, Vec::new(), Vec::new());
             for (stretch, taken) in left.iter().zip(patiently(self.settings, read).await?) {
                 match taken.map(|it| it.value.outcome) {
                     None => open = open.or(Some(stretch.clone())),
                     Some(None) => {}
                     Some(Some(outcome)) => {
-                        self.adopt(&outcome).await;
-                        self.show_partitions_done(self.progress.lock().partitions_done(offer.step));
-                        heard_at = Instant::now();
+                        outcomes.push(outcome);
                         ours.push(stretch.clone());
                     }
                 }
+            }
+            if !outcomes.is_empty() {
+                self.adopt_all(offer.step, outcomes).await?;
+                heard_at = Instant::now();
             }
             if let Some(stretch) = open {
                 let taken = Taken { run: self.id, outcome: None };
@@ -334,16 +337,23 @@ impl Run<'_> {
         Ok(())
     }
 
+    /// One at a time, to take in and save a stretch would last as long as to do it.
+    async fn adopt_all(&self, step: Step, outcomes: Vec<Stored>) -> Result<()> {
+        self.effort.add_records(self.settings.unsaved_records * outcomes.len() as u64);
+        each(outcomes, OUTCOMES_AT_ONCE, |outcome| self.adopt(outcome).map(Ok)).await?;
+        self.show_partitions_done(self.progress.lock().partitions_done(step));
+        self.save_if_due(|_| {}).await;
+        Ok(())
+    }
+
     /// If the outcome cannot be read, its stretch stays unfinished.
-    async fn adopt(&self, outcome: &Stored) {
-        let Some(Outcome { progress, report, unused }) = self.fetch(outcome).await else { return };
+    async fn adopt(&self, outcome: Stored) {
+        let Some(Outcome { progress, report, unused }) = self.fetch(&outcome).await else { return };
         let mut report: Report = serde_json::from_str(&report).unwrap_or_default();
         report.helped_stretches = u64::from(!progress.finished.is_empty());
         self.report.lock().add_counts(&report);
         self.allowances.give_back(unused);
-        self.effort.add_records(self.settings.unsaved_records);
         self.progress.lock().add(progress);
-        self.save_if_due(|_| {}).await;
     }
 
     async fn keep(&self, bytes: Vec<u8>) -> Result<Stored> {
