@@ -81,7 +81,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [Pruning and squashing](pruning.md) | That a user may be told how much a prune really frees. |
 | | [Undelete, and showing use](undelete.md) | That what undoes a purge must be written in its transaction. |
 | | [Sharing every step of a collection](shared-collection.md) | |
-| | [Collecting a small store](small-collections.md) | That only a busy machine made it slow. |
+| | [Collecting a small store](small-collections.md) | That only a busy machine made it slow. That an empty store on loopback showed the cure. |
 | | [Work that takes days](resuming.md) | |
 | | [A full disk](full-disk.md) | That a test on a full disk shows that the product can make room. |
 | | [One store owns a cell](ownership.md) | That checking the owner before a collection fences a store that was replaced. |
