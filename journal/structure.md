@@ -33,6 +33,9 @@ Counts leave out tests. "After" includes about 1,050 lines of features that came
 The product had 92,669 lines at 020d30f and 101,290 at fc46293f, of which about 5,650 are the S3 bridge and 1,100 other new
 features. These steps made it longer, by about 2,900 lines: the traits and their implementation, the types' fields, and the wiring.
 
+The queue, its leases and retries, and the shared rate then moved to `jobs`. With tests, that went from 492 lines to 1,614, `hub-takeover/src/work` from 2,138 to 1,458,
+and `migration` from 1,747 to 1,588. The product grew by 291 lines, mostly three traits and the comments on what became public.
+
 ## Options
 
 | Question | Chosen | Rejected |
