@@ -11,7 +11,7 @@ use crate::{Access, Accounts, Error, MAX_ATTEMPTS, Result, Roles};
 /// Under these names, a model's URL could be read as something else.
 const RESERVED: [&str; 6] = ["-", ".", "..", "api", "datasets", "models"];
 
-/// What is known under a name.
+/// The record of a user or an organisation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Account {
     /// Holds tokens.

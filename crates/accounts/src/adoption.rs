@@ -42,7 +42,8 @@ pub struct Adoption {
     pub identity: Option<Sha256>,
 }
 
-/// For some names, the salvages under each that were over before a token was judged to have it.
+/// The owners' names under which a token must be checked again, since a salvage may have missed it. Each has
+/// the salvages that had ended before the token was examined, and so need no such check.
 pub type SecondLooks = BTreeMap<String, BTreeSet<String>>;
 
 /// How well an adopted token's scope and roles describe what the legacy hub lets it do.
@@ -59,8 +60,8 @@ pub enum Extent {
     Stated,
 }
 
-/// What the legacy hub, or the operator, says of a token. Where an access is `None`, the token
-/// keeps what it had, and a new one may write.
+/// A token's user and rights, as stated by the legacy hub or the operator. Where an access is `None`, the
+/// token keeps what it had, and a new one may write.
 #[derive(Clone, Debug, Default)]
 pub struct Vouched {
     /// For whom it acts.

@@ -1,4 +1,4 @@
-//! From a token to a caller, usually without a read.
+//! Authenticates a token as a caller, usually from a cache and without reading metadata.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -18,7 +18,7 @@ pub const REVOCATION_DELAY: Duration = Duration::from_secs(2);
 const RECENT_TOKENS: usize = 50_000;
 const BEGUN_TOKENS: usize = 1000;
 
-/// Tokens that were valid a moment ago. Unknown ones are not kept: a new token works at once.
+/// A cache of the tokens that were valid a moment ago. Unknown ones are not kept: a new token works at once.
 pub(crate) struct Recent {
     /// Each member, with when the reading of it began.
     pub(crate) members: Cache<TokenId, (Arc<Member>, Stopwatch)>,

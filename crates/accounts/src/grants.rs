@@ -36,7 +36,7 @@ impl FromStr for Grant {
     }
 }
 
-/// The most that each legacy token may do in one repository.
+/// The highest access that each legacy token is allowed in one repository.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grants(BTreeMap<TokenId, Access>);
 

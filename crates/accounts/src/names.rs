@@ -25,7 +25,7 @@ use tessera_metadata::{Key, Record, Transaction};
 
 use crate::{Account, Accounts, Error, MAX_ATTEMPTS, Result, Token, Vouched};
 
-/// Says that the legacy hub's tokens have rights under a name, even in repositories made here.
+/// A record that the legacy hub's tokens have rights under a name, even in repositories made here.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SharedName;
 
@@ -34,7 +34,7 @@ impl Record for SharedName {
     const REPEATABLE: bool = true;
 }
 
-/// Says that the operator made a repository under a name which the legacy hub was not known to have.
+/// A record that the operator made a repository under a name which the legacy hub was not known to have.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct KeptName;
 

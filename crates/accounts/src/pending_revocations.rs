@@ -1,4 +1,4 @@
-//! What the legacy hub has just taken from a token, before that has been stored.
+//! Rights that the legacy hub has just revoked from a token, held in memory until the change has been stored.
 //!
 //! Invariant: a node that has heard the hub take a right away no longer grants it, even if the
 //! metadata is full or slow. Nothing here ever gives a right.
@@ -7,7 +7,7 @@ use tessera_runtime::Timestamp;
 
 use crate::{Accounts, Extent, Result, Token, TokenId, Vouched};
 
-/// One answer of the legacy hub's about a token.
+/// The legacy hub's answer to one check of a token.
 #[derive(Clone)]
 pub(crate) struct TokenCheck {
     /// `None` if the hub does not know the token.

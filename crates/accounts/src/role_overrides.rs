@@ -1,10 +1,10 @@
-//! What the operator has said of a user's place in the legacy hub's organisations.
+//! The operator's limits on a user's roles in the legacy hub's organisations.
 //!
-//! The operator speaks of a name, and a user can change that on the hub. So limits follow their user,
-//! who is known by a token or by the hub's id. Each is dated, since a token may report a rename late.
+//! The operator names the user, but a user can change their name on the hub. So limits follow their user, who
+//! is known by a token or by the hub's id. Each is dated, since a token may report a rename late.
 //!
-//! Invariant: a rename never raises a limit, and no token's record has the new name before the limits
-//! have reached it. Only a later word of the operator's lifts one.
+//! Invariant: a rename never raises a limit, and no token's record has the new name before the limits have
+//! reached it. Only a later command from the operator lifts one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,7 +15,7 @@ use tessera_runtime::Timestamp;
 
 use crate::{Access, Account, Accounts, Error, MAX_ATTEMPTS, Result, Token, Vouched};
 
-/// The most that a user's legacy tokens may do in one organisation.
+/// The highest access that a user's legacy tokens have in one organisation, and when the operator set it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct RoleOverride {
     pub(crate) most: Option<Access>,
@@ -28,10 +28,10 @@ impl Default for RoleOverride {
     }
 }
 
-/// For each organisation in which a user may not write, the ruling that says so.
+/// For each organisation in which a user may not write, the override that says so.
 pub(crate) type Limits = BTreeMap<String, RoleOverride>;
 
-/// All that stands under one user's name.
+/// All the overrides that are stored under one user's name.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct RoleOverrides {
     /// The organisations from which the user has ever been removed. A role in the user's account counts
@@ -47,7 +47,7 @@ impl Record for RoleOverrides {
 }
 
 impl RoleOverrides {
-    /// What these rulings and the `account` of that name leave a `user`.
+    /// The limits on a `user`, from these overrides and the `account` of that name.
     pub(crate) fn limits(&self, user: &str, account: Option<&Account>) -> Limits {
         let mut roles: BTreeMap<_, _> = self.removals.iter().map(|it| (&**it, None)).collect();
         let joined = account.into_iter().flat_map(|it| it.shared_roles(user));
@@ -61,7 +61,7 @@ impl RoleOverrides {
         limits
     }
 
-    /// Dates a ruling later than the word that it replaces, whatever this node's clock says.
+    /// Dates an override later than the one that it replaces, whatever this node's clock says.
     fn renew(&mut self, organisation: &str) -> &mut RoleOverride {
         let latest = self.latest.entry(organisation.to_owned()).or_default();
         latest.said_at = Timestamp::now().max(latest.said_at + Duration::from_millis(1));

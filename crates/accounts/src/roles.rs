@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Access;
 
-/// One user's roles. Version 0.1 stored only the first set, so a node of that version takes a
-/// reader for a stranger, and never for a writer.
+/// One user's roles. Version 0.1 stored only the first set, so a node of that version treats a reader as a
+/// non-member, and never as a writer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roles {
     pub(crate) writes: BTreeSet<String>,

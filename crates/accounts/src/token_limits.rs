@@ -1,4 +1,5 @@
-//! What the operator has taken from legacy tokens. `role_overrides.rs` has the same for their users.
+//! The limits that the operator has set on single legacy tokens. `role_overrides.rs` has the same for their
+//! users.
 //!
 //! Invariant: no answer of the legacy hub's raises a ceiling. Each lies in a table of its own, which
 //! neither an adoption nor an earlier release writes, and is applied whenever a token is read.
@@ -12,7 +13,7 @@ use crate::{
     Access, Accounts, Error, Extent, Limit, MAX_ATTEMPTS, Result, Token, TokenId, Vouched,
 };
 
-/// Where the operator has said that one token may only read, or may work at all.
+/// The operator's limits on one token: where it may only read, and where it may be used at all.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct TokenCeiling {
     reads_only: bool,

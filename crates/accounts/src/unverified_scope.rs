@@ -1,7 +1,8 @@
-//! Where a legacy token has yet to be tried, and what it may do there meanwhile.
+//! Where a legacy token's access has yet to be probed (*tried*) on the legacy hub, and what it may do there
+//! meanwhile.
 //!
-//! Invariant: the write by which the hub's word gives a token more under an owner also notes that it
-//! is untried under that owner. Only trials that began after that write take the note away.
+//! Invariant: the write that gives a token more rights under an owner, on the hub's answer, also notes that
+//! it is untried under that owner. Only trials that began after that write take the note away.
 
 use std::collections::BTreeMap;
 
@@ -13,10 +14,10 @@ use crate::{Access, Accounts, Extent, Result, Token, TokenId};
 /// A token's record names no more repositories than this.
 pub const MOST_UNTRIED: usize = 256;
 
-/// For some places, the most that a token is known to be allowed in each.
+/// For some owners or repositories, the highest access that a token is known to have in each.
 pub type KnownScopes = BTreeMap<String, Option<Access>>;
 
-/// The places in which a token's record may allow more than the legacy hub does.
+/// The owners and repositories in which a token's record may allow more than the legacy hub does.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Untried {
     /// How often the token has gained rights. A trial says nothing of a later gain.
@@ -29,7 +30,7 @@ pub struct Untried {
     pub in_rescued: KnownScopes,
 }
 
-/// What trying a token under one owner has shown.
+/// The results of probing a token's access to one owner's repositories.
 pub struct Trials {
     /// The owner.
     pub owner: String,
