@@ -1,7 +1,7 @@
 //! The copies of legacy repositories in a store that has given up its hub, before `migrate start`
 //! or at the end.
 //!
-//! Nobody answers for them any more, so they must not keep their names. But the operator has named
+//! No hub has authority over them any more, so they must not keep their names. But the operator has named
 //! none of them, and each may hold the only bytes of a repository that the hub has lost.
 //!
 //! Invariant (kept): a copy is only set aside here (`recover/set_aside.rs`), until the operator drops it.

@@ -1,7 +1,7 @@
 //! When to stop waiting for a legacy hub that may have been turned off.
 //!
-//! Only questions that a client can do without come here: whose an unknown token is, what the legacy
-//! hub would list, and whether it has a repository that its finished listing did not hold.
+//! This applies only to requests whose answer a client can do without: whose an unknown token is, what the
+//! legacy hub would list, and whether it has a repository that its finished listing did not hold.
 //!
 //! Invariant (kept): until `verify` has passed, only the hub's own word shows that a name is free.
 //! A listing may have left a repository out, and a node that was frozen finds every hub silent.

@@ -24,7 +24,7 @@ use crate::{CACHED_ITEMS, OldCopies, Result};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
-/// The stand-ins that this node has made, until their records are stored.
+/// The stand-ins that this node has made for records, which it uses until the real ones are stored.
 pub(crate) type Unrecorded = Mutex<BTreeMap<RepositoryName, Repository>>;
 
 impl ForwardingRule {

@@ -5,8 +5,8 @@
 //! only once every note from before its seal is gone. So a note that still stands after its write
 //! has landed shows that any switch has yet to list. A timer may delete a note, and nothing more.
 //!
-//! Likewise, whoever forwards a creation notes it and then looks for the migration's start, and
-//! whoever has seen the start waits for notes before a repository is born switched.
+//! Likewise, whoever forwards a creation notes it and then looks for the migration's start, and whoever has
+//! seen the start waits for notes before creating a repository here, already switched.
 //!
 //! Invariant (saved): a tag whose creation was acknowledged has that creation's message. All writes
 //! to a tag share one note's key, and one is acknowledged only if its message was recorded by the
@@ -44,7 +44,8 @@ impl Record for UnderWay {
     const TABLE: &'static str = "migration-under-way";
 }
 
-/// A note as its gateway wrote it. An attempt that lands late could bring back the key alone.
+/// The key of a note, and the version that its gateway wrote. The key alone would not identify it, since an
+/// attempt that lands late could write that key again.
 pub(crate) struct Note(Key<UnderWay>, Version);
 
 impl Note {

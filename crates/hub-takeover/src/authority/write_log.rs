@@ -139,7 +139,7 @@ impl WriteLog {
     }
 }
 
-/// Makes the records of what a write that was passed on unread has done to one ref.
+/// Records what a write that was passed on unread, such as a git push, has done to one ref.
 pub(crate) struct RefLog<'a> {
     repository: RepositoryId,
     epoch: u64,

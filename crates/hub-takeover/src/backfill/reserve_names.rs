@@ -1,4 +1,5 @@
-//! Keeps the names under which the operator made repositories with version 0.1, which did not keep them.
+//! Reserves the names under which the operator made repositories with version 0.1, which did not reserve
+//! them.
 //!
 //! Such a name is ours unless the legacy hub has an older repository under it. But whoever registers the
 //! name can move one there, date and all. So they are all settled at the upgrade.

@@ -30,7 +30,8 @@ const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 type Fetch = Shared<BoxFuture<'static, ()>>;
 
-/// This gateway's copies. Each outlasts its request, and is kept until a request has seen it end.
+/// The copies of announced files that this gateway has begun. Each outlasts its request, and is kept until a
+/// request has seen it end.
 pub(super) struct Fetches {
     begun: Cache<FileId, Fetch>,
     budget: Budget,

@@ -48,7 +48,8 @@ impl<K> Weighter<K, Bytes> for ByLength {
     }
 }
 
-/// A permit for each byte that is being read into a cache. No reading waits for its client.
+/// Limits the bytes that are being read into a cache, with one permit for each. No reading waits for its
+/// client.
 pub(super) struct Arriving(Semaphore);
 
 impl Arriving {

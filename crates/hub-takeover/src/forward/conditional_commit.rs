@@ -33,7 +33,7 @@ use crate::{Condition, Forwarded};
 
 const SHORTEST_TURN: Duration = Duration::from_secs(10);
 const LONGEST_TURN: Duration = Duration::from_secs(120);
-/// A turn has room for this many attempts, since a rival may have been sent just before it began.
+/// A turn has room for this many attempts, since another commit may have been sent just before it began.
 const ATTEMPTS_IN_A_TURN: u32 = 3;
 const RACE_PAUSE: Duration = Duration::from_millis(50);
 /// For a hub that goes on showing a head which it has refused.

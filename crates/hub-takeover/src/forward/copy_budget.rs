@@ -30,7 +30,8 @@ pub(super) struct CopyBudgets {
     balances: Mutex<HashMap<Holder, (u64, Instant)>>,
 }
 
-/// What has been set aside for one copy. The part that is not sent goes back when this is dropped.
+/// The amount that one copy has reserved from its account's balance. The part that is not sent goes back when
+/// this is dropped.
 pub(super) struct Withdrawal {
     allowances: Arc<CopyBudgets>,
     account: Holder,

@@ -1,5 +1,5 @@
-//! Says when a forwarded commit gives up on its branch. That is late, since its sender asked for no
-//! condition, and would not try again.
+//! Decides when a forwarded commit stops retrying on a contended branch. It stops late, since its sender
+//! asked for no condition, and would not try again.
 
 use std::time::Duration;
 
@@ -14,7 +14,8 @@ const LONGEST_QUEUEING: Duration = Duration::from_secs(300);
 const LONGEST_RACING: Duration = Duration::from_secs(120);
 const FEWEST_LOSSES: u32 = 5;
 
-/// Each of its errors means that the commit has not been made, and may be tried again.
+/// How long a commit has waited, and how many races it has lost. Each of its errors means that the commit has
+/// not been made, and may be tried again.
 pub(super) struct Patience {
     began: Instant,
     queued: Duration,

@@ -16,7 +16,7 @@ const PATHS_AT_ONCE: usize = 500;
 
 /// The files at the paths that a commit puts.
 type Replaced = BTreeMap<String, FileInfo>;
-/// A head on which a commit fits, and what it would replace there.
+/// A branch head with which a commit's paths do not conflict, and what the commit would replace there.
 pub(super) type Fit = (CommitId, Replaced);
 
 impl Forwarding {

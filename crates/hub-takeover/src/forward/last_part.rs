@@ -49,7 +49,7 @@ pub(super) struct LastParts {
     files: Cache<(FileId, u64), Arc<Download>>,
 }
 
-/// What the downloads of one file share.
+/// The counters that all downloads of one file's parts share.
 #[derive(Default)]
 pub(super) struct Download {
     parts: AtomicU64,

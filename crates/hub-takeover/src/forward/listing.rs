@@ -1,5 +1,5 @@
-//! Lists repositories while the legacy hub may still have some of its own: first its list, with
-//! what we know better put right, and then those that were born here.
+//! Lists repositories while the legacy hub may still have some of its own: first its list, corrected by our
+//! own records, and then those that were created here.
 //!
 //! A cursor holds one of the legacy hub's, which is followed in the operator's name. So it is signed.
 

@@ -1,8 +1,8 @@
 //! The same operations, for a repository that the legacy hub has authority over.
 //!
 //! `authority/forwarding_rule.rs` decides when the legacy hub's answer counts. This module only translates:
-//! it puts the question, hides what was purged, and gives the answer the shape of a local one, so
-//! that no client can tell which side spoke.
+//! it sends the request, hides what was purged, and gives the answer the shape of a local one, so that no
+//! client can tell which side answered.
 //!
 //! A read goes out with the caller's own legacy token. One of our own tokens is replaced by the
 //! operator's if it may read the repository even when that is private, and otherwise by none. So the

@@ -1,4 +1,4 @@
-//! What a pull asks of its file's reading, and how it goes on if that reading stops.
+//! Serves a pull from its file's shared reading of the legacy hub, and resumes it if that reading stops.
 //!
 //! The legacy hub has one hash for each file, but hf_xet and hf_transfer fetch whole files as ranges.
 //! So a range waits for the verdict on its file, unless that would outlast its client. Of a fetch

@@ -33,7 +33,7 @@ use tokio::time::Instant;
 use super::trees::Listing;
 use super::{Forwarding, There};
 
-/// What the legacy hub says of a path.
+/// A path as the legacy hub has resolved it for one caller.
 pub(crate) struct Named<'a> {
     there: There<'a>,
     resolved: legacy::Resolved,

@@ -1,6 +1,7 @@
 //! Checks a [`Rebase`] against the legacy hub's commits, as the catalog does against its own.
 //!
-//! Only commits are read, by their ids, and the hub then holds the commit to the one that was checked.
+//! Only commits are read, by their ids, and the hub then accepts the commit only on top of the one that was
+//! checked.
 
 use std::collections::BTreeMap;
 

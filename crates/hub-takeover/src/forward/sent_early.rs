@@ -1,4 +1,4 @@
-//! Lets a range go on whose start was sent before a verdict that never came.
+//! Resumes a range whose start was sent from a reading that stopped before it had checked the file's hash.
 //!
 //! Invariant (exact): the next reading's verdict says nothing of those bytes. So the range is taken
 //! from that reading in full, and its rest is sent only if its start is the same.

@@ -65,7 +65,7 @@ impl Record for ImportLease {
     const TABLE: &'static str = "migration-reading";
 }
 
-/// Who has a file.
+/// Whether a file is stored already, and otherwise which node, if any, has claimed its import.
 pub(crate) enum Owner {
     /// It has a root.
     Store,
@@ -80,7 +80,7 @@ pub(crate) struct OtherOwner {
     version: Version,
 }
 
-/// The claims to one file.
+/// The nodes' claims to import one file.
 pub(crate) struct Claims<'a> {
     pub(crate) copier: &'a Arc<FileCopier>,
     pub(crate) file: FileId,

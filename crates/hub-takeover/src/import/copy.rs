@@ -28,7 +28,7 @@ const PATH_CHARACTERS_SHOWN: usize = 200;
 /// A file of up to this size is copied sooner than a worker could ask whether a pull has stored it.
 const SMALL_BYTES: u64 = 512 << 10;
 
-/// What becomes of a file that turns out to have a root.
+/// Whether to skip or heal a file that turns out to have a root.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum IfRooted {
     /// A pull has stored it since it was found lacking.

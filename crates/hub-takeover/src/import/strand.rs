@@ -4,9 +4,9 @@
 //! So files that are probably alike form a *strand*, which one worker copies one at a time.
 //! Different strands, such as the shards of one model, are copied side by side.
 //!
-//! A chunk lasts for a stretch of versions. So one that is in two versions is in all between them,
-//! and once a version is stored, those on its two sides have nothing to learn from each other.
-//! A strand can be divided there for nothing.
+//! A chunk lasts for a stretch of versions. So one that is in two versions is in all between them, and once a
+//! version is stored, those before it and those after it share no chunk that is not stored yet. A strand can
+//! be divided there with no loss of deduplication.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -56,7 +56,7 @@ impl Record for Strand {
     const TABLE: &'static str = "migration-strand";
 }
 
-/// A hash of a strand's files, so that a key always stands for the same duty.
+/// A hash of a strand's files, so that a key always stands for the same work.
 pub(crate) type StrandId = [u8; 16];
 
 impl Strand {

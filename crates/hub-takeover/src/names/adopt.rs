@@ -4,9 +4,9 @@
 //! aside (`recover/set_aside.rs`), and gets its name back if the hub shows it again. One that was deleted
 //! through a gateway is never adopted again, whatever the hub shows.
 //!
-//! Invariant (kept): no request is answered for a legacy repository that has no record, and a
-//! record comes with a job. So the migration cannot end without one that anybody has been told of.
-//! Only a read is, while there is no room for the record (`authority/full_metadata.rs`).
+//! Invariant (kept): no request is answered for a legacy repository that has no record, and a record comes
+//! with a job. So the migration cannot end without one that anybody has been told of. The exception is a read
+//! while there is no room for the record (`authority/full_metadata.rs`).
 
 use std::time::Duration;
 

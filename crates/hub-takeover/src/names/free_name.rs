@@ -1,4 +1,5 @@
-//! Makes sure that the legacy hub has no repository of a name, before one is born switched under it.
+//! Makes sure that the legacy hub has no repository of a name, before one is created here under it, already
+//! switched.
 //!
 //! A switched repository would hide the legacy one for good, so one `RepoNotFound` is not enough.
 //! The denial must also agree with our own records, with what the creator's token is shown, and

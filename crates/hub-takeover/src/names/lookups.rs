@@ -1,4 +1,4 @@
-//! Single questions to the legacy hub that several parts of the takeover ask.
+//! Single queries to the legacy hub, which several parts of the takeover share.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -1,5 +1,5 @@
-//! Remembers the repositories that the legacy hub has shown since `migrate start`, and that had no
-//! record which says so. `verify` accounts for each of them (`verify/vanished.rs`).
+//! Remembers the repositories that the legacy hub has shown since `migrate start`, and that had no record to
+//! show that. `verify` accounts for each of them (`verify/vanished.rs`).
 //!
 //! Until the start, an owner may delete a repository on the hub directly. From then on only a
 //! gateway may, and that leaves a record. So one that is shown and then vanishes is being hidden.
@@ -21,7 +21,8 @@ use crate::names::lookups::Lookups;
 
 const NOTED_AT_ONCE: usize = 200;
 
-/// Something that the hub has shown. They all lie in one partition, so that a page needs few writes.
+/// A repository that the legacy hub has shown. These records all lie in one partition, so that a page needs
+/// few writes.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum SeenRepository {
     Repository {

@@ -1,4 +1,4 @@
-//! What people reach only through the legacy hub, and so lose with it.
+//! Tracks the use of what only the legacy hub serves, such as git, which people lose when it is turned off.
 //!
 //! Invariant: a repository that git has reached through a gateway switches only once the operator has
 //! waived `git`. A gateway marks it and then reads who has authority, and a worker seals it and then
@@ -44,7 +44,7 @@ impl Record for RouteUse {
     const REPEATABLE: bool = true;
 }
 
-/// Records and lists them.
+/// Records and lists the uses of what only the legacy hub serves.
 pub(crate) struct Uses {
     metadata: Metadata,
     catalog: Catalog,

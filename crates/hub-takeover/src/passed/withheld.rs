@@ -34,7 +34,7 @@ pub enum Content {
     All,
 }
 
-/// What this node has found out.
+/// This node's cache of inline files' hashes, and of the histories that hold no withheld file.
 pub(crate) struct Withheld {
     legacy: Arc<dyn LegacyHub>,
     /// The commits whose history has no inline file of a set, which is given by its hash.

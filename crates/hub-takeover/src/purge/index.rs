@@ -3,10 +3,10 @@
 //! The legacy hub keeps a purged file, and under a new name the repository is a new incarnation
 //! here, with no tombstones. But the hub's `_id` stays the same, so purges are indexed by that.
 //!
-//! Invariant (kept): each side writes first and then looks. A purge is indexed, and then the hub is
-//! asked whether the name has become an old one. A new name is learnt from the hub, and then the
-//! index is read, before the name gets its record. So either the new incarnation inherits the
-//! tombstone, or the purge is not acknowledged under the old name.
+//! Invariant (kept): each side writes first and then reads. A purge is indexed, and then the hub is asked
+//! whether the name has become an old one. A new name is learnt from the hub, and then the index is read,
+//! before the name gets its record. So either the new incarnation inherits the tombstone, or the purge is not
+//! acknowledged under the old name.
 //!
 //! Invariant (saved): an incarnation inherits a purge at most once, and none does after the file
 //! has been uploaded again under any name. One that gets its name back then loses its tombstone.

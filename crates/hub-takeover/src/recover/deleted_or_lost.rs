@@ -34,7 +34,8 @@ impl Record for SeenWith {
     const REPEATABLE: bool = true;
 }
 
-/// What has become of the other repositories that the hub had when it had a denied one.
+/// Whether the legacy hub still has a denied repository's neighbours: the others that it had at the same
+/// time.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Neighbourhood {
     /// The hub still shows one, and would show the denied one to our token if it had it.

@@ -4,8 +4,9 @@
 //! So it writes here before it reads the tokens, and an examination reads here again after it has
 //! recorded one. One of the two always sees the other (`rights/name_conflicts.rs`).
 //!
-//! The token's record says that this second look is owed. If the examination dies, the token's trials
-//! make up for it, and until those have ended it has no rights in what is made here (`rights/late_access_probes.rs`).
+//! The token's record says that this second read is still due. If the examination dies, the token's trials
+//! make up for it, and until those have ended it has no rights in what is made here
+//! (`rights/late_access_probes.rs`).
 
 use futures::TryStreamExt;
 use futures::future::try_join_all;

@@ -1,4 +1,4 @@
-//! Tries each legacy token on each repository in which it has rights.
+//! Probes (*tries*) each legacy token's access to each repository in which it has rights.
 //!
 //! A hub may limit a token without saying so, in any one repository. So a sample proves nothing.
 //!
@@ -43,7 +43,7 @@ pub(crate) enum Look {
     Thorough,
 }
 
-/// What the hub's answers show of a token in one repository.
+/// The result of probing a token's access to one repository.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Trial {
     /// It is allowed this much. If it was tried for more, the operator is refused that too.

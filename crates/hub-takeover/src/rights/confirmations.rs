@@ -32,7 +32,7 @@ enum Fact {
     Restricted(RepositoryName),
 }
 
-/// What the legacy hub has lately confirmed to this node.
+/// This node's cache of what the legacy hub has recently confirmed about tokens.
 pub(crate) struct Confirmations {
     legacy: Arc<dyn LegacyHub>,
     lifetime: Duration,

@@ -30,7 +30,7 @@ use crate::rights::revocations::OPINION_TIMEOUT;
 use crate::rights::tokens::as_stated;
 use crate::{CACHED_ITEMS, Result};
 
-/// What is made of a new token without examining it.
+/// Whether a new token is admitted, unknown or undecided, before it has been examined.
 pub(crate) enum FirstUse {
     Admitted(Caller),
     /// The legacy hub does not know it.
@@ -38,7 +38,7 @@ pub(crate) enum FirstUse {
     Undecided,
 }
 
-/// Each lock is held while a request is asking about that token.
+/// A lock for each new token, which is held while a request asks the legacy hub about it.
 pub(crate) struct FirstUses(Cache<TokenId, Arc<Mutex<()>>>);
 
 impl Default for FirstUses {

@@ -45,7 +45,7 @@ struct Round {
     ended: Shared<BoxFuture<'static, Instant>>,
 }
 
-/// This node's latest round for each token. The lock makes requests that arrive together share one.
+/// This node's latest round of probes for each token. The lock makes requests that arrive together share one.
 pub(crate) struct Rounds(Mutex<Cache<TokenId, Round>>);
 
 impl Default for Rounds {

@@ -6,10 +6,10 @@
 //!
 //! | Question | Files |
 //! |---|---|
-//! | Whose is a token? | `tokens`, `new_tokens`, `kept_tokens`, `name_conflicts` |
+//! | Whose is a token? | `tokens`, `new_tokens`, `stored_tokens`, `name_conflicts` |
 //! | May this request go on now? | `permission_checks`, `first_uses`, `confirmations` |
-//! | What may it do after the switch? | `trials`, `late_trials`, `unsupported_scopes` |
-//! | Has it ended? | `revocations`, `revalidation`, `refusals` |
+//! | What may it do after the switch? | `access_probes`, `late_access_probes`, `unsupported_scopes` |
+//! | Has it ended? | `revocations`, `revalidation`, `suspect_refusals` |
 
 pub(crate) mod access_probes;
 pub(crate) mod confirmations;

@@ -27,7 +27,7 @@ use crate::{CACHED_ITEMS, Result};
 
 pub(crate) type Question = (TokenId, RepositoryId, Access);
 
-/// What this node has been told.
+/// This node's cache of the permissions that the legacy hub has granted, and its checks in progress.
 pub(crate) struct PermissionChecks {
     granted: Cache<Question, Instant>,
     /// Locked while a request is putting that question to the hub.

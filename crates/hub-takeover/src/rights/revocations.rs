@@ -40,7 +40,7 @@ struct Question {
     ended: Shared<BoxFuture<'static, ()>>,
 }
 
-/// What this node has asked about each token.
+/// This node's latest request to the legacy hub about each token.
 pub(crate) struct Questions {
     /// The lock makes requests that arrive together find the same one.
     latest: Mutex<Cache<TokenId, Question>>,

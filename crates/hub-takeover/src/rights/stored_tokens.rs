@@ -13,7 +13,7 @@ use tessera_metadata::{Key, Metadata, Record};
 
 use crate::{Error, MAX_ATTEMPTS, Result};
 
-/// One token under one owner.
+/// One token's encrypted text, as it is listed under one owner.
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Entry {
     pub(crate) token: StoredToken,

@@ -14,7 +14,7 @@ use tessera_store::{RepositoryId, Root};
 use crate::import::RepositoryImporter;
 use crate::{Reason, Result};
 
-/// Those of one repository.
+/// The missing files of one repository.
 pub(crate) struct MissingFiles<'a> {
     importer: &'a RepositoryImporter,
     repository: RepositoryId,

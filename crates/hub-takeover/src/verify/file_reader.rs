@@ -20,7 +20,7 @@ use crate::Result;
 const SAVES_PER_FILE: u64 = 32;
 const LEAST_BYTES_BETWEEN_SAVES: u64 = 8 << 20;
 
-/// What is known of our copy of a file.
+/// The result of reading back our copy of a file.
 pub(super) enum Reading {
     /// It had its hash in a read that began in this round, and at this time.
     Sound(u64, Timestamp),

@@ -29,7 +29,7 @@ pub(super) const ADVICE: &str = "so it is not an operator's, and other repositor
 /// How many repositories are tried, since any of them may be closed to everybody's writes.
 const REPOSITORIES_TRIED: usize = 16;
 
-/// What is known of this node's operator's token.
+/// The evidence for and against this node's legacy token being an operator's.
 pub(crate) struct Evidence {
     /// Whose token the legacy hub says that it is.
     pub(crate) holder: Option<String>,

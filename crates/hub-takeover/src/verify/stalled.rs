@@ -16,12 +16,12 @@ use crate::Finding;
 use crate::work::Job;
 use crate::{Result, Selection};
 
-/// A look may read every queue.
+/// A check for progress may read every queue.
 const LOOK_INTERVAL: Duration = Duration::from_secs(10);
 /// Long enough for workers to be restarted.
 const PATIENCE: Duration = Duration::from_secs(60);
 
-/// What this node has seen of the round that it was last asked about.
+/// This node's view of the progress of the round that it was last asked about.
 #[derive(Default)]
 pub(crate) struct StallWatch(Mutex<Option<Look>>);
 

@@ -1,6 +1,6 @@
 //! Accounts for all that the legacy hub has shown since the start, whether or not it still does.
 //!
-//! Invariant (kept): no round passes while something that has been sighted (`names/seen.rs`) has never
+//! Invariant (kept): no round passes while a repository that the hub has shown (`names/seen.rs`) has never
 //! had a record, or is taken to have been deleted before the start, unless the operator waives it.
 
 use std::future::ready;
@@ -20,7 +20,7 @@ use crate::work::QUEUED_AT_ONCE;
 use crate::{Cause, Obstacle, OldCopies, Reason, Result, Selection};
 
 impl Verifier {
-    /// The first of the selected sightings that nothing accounts for. It is meant for a round that
+    /// The first selected `SeenRepository` that nothing accounts for. It is meant for a round that
     /// has found no problem, and so has dealt with all that the hub shows now.
     pub(super) async fn vanished(&self, selection: &Selection) -> Result<Vec<Finding>> {
         let checks = stream::iter(self.sightings.all().await?).map(|sighting| async move {

@@ -15,7 +15,8 @@ use crate::keys::partition_of;
 use crate::names::listing::others_than;
 use crate::{Error, MAX_ATTEMPTS, Migration, Result, Selection};
 
-/// What a listing is for. Each asking has a number, so that an old one cannot pass for a new one.
+/// What a listing is for. Each request for one has a number, so that an old listing is not mistaken for a new
+/// one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Purpose {
     Migrate { listing: u64 },

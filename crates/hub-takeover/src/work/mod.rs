@@ -3,10 +3,10 @@
 //! Any number of nodes may run one, and any may vanish at any moment. Nothing that a job has
 //! stored is done again by whoever takes it next.
 //!
-//! `queue` has the tasks, and the scheduler of `tessera_jobs` picks one that fits the free `slots`.
-//! `demand` puts first what users are pulling. `pace` keeps to the operator's limits. Below them,
-//! `slowdown` makes requests to the legacy hub give way to users.
-//! `connectivity` makes a worker stand back while the legacy hub does not answer it.
+//! `queue` has the tasks, and the scheduler of `tessera_jobs` picks one that fits the free `slots`. `demand`
+//! puts first what users are pulling. `pace` keeps to the operator's limits. Below them, `slowdown` makes
+//! requests to the legacy hub give way to users. `connectivity` keeps a worker from taking jobs while the
+//! legacy hub does not answer it.
 
 mod connectivity;
 pub(crate) mod demand;

@@ -1,4 +1,4 @@
-//! What a worker could take on now.
+//! A worker's slots, which limit how many jobs of each kind it runs at once.
 //!
 //! A strand moves bytes, and so does a read-back, which counts as a strand here.
 //! Any other job mostly waits for round trips. Each kind has slots of its
