@@ -1,4 +1,5 @@
-//! Where to send a request that named no repository, if one had that name here or on the legacy hub.
+//! Where to redirect a request for a name that no repository has now, if one had it here or on the legacy
+//! hub.
 
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{Alias, Error as CatalogError, Repository, RepositoryName};

@@ -1,4 +1,4 @@
-//! Looking at a revision's files. A purged file is left out of every answer.
+//! Lists and describes a revision's files. A purged file is left out of every answer.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! What a client of the chunk protocol can ask for, and the pass that lets it.
+//! The operations of the chunk protocol, and the pass that authorises them.
 //!
 //! Stock clients reuse packs that they remember without asking, and if one has been collected no
 //! error makes them forget it. But they keep a separate memory for each chunk-API URL. So that URL
@@ -34,7 +34,7 @@ const PURPOSE: &str = "chunk API";
 const PASS_LIFETIME: Duration = Duration::from_secs(6 * 3600);
 const REVOCATION_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Signed, it lets its holder use the chunk API in one repository, for as long as the token may.
+/// A signed right to use the chunk API in one repository, for as long as its token may.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pass {
     repository: RepositoryId,

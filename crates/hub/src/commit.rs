@@ -1,7 +1,8 @@
-//! Commits, taken in one operation at a time so that their memory is bounded.
+//! Receives a commit one operation at a time, so that its memory is bounded.
 //!
-//! A refused commit leaves nothing behind. Its inline files wait in memory, and beyond [`BUFFER_BYTES`]
-//! on disk, until it seems sound. Then they are stored, but only the commit itself gives them roots.
+//! A refused commit leaves nothing behind. Its inline files wait in memory, and beyond [`BUFFER_BYTES`] on
+//! disk, until the commit has been checked. Then they are stored, but only the commit itself gives them
+//! roots.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -35,7 +36,7 @@ const BUFFER_BYTES: usize = 16 << 20;
 const OPERATION_BYTES: usize = 1024;
 const ROOTS_AT_ONCE: usize = 1000;
 
-/// What a commit says of itself.
+/// The fields of a commit other than its operations.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CommitHeader {
     /// The summary.
@@ -306,7 +307,7 @@ impl Hub {
         Ok(file)
     }
 
-    /// Moves the inline files that are in memory to the shelf, or else stores them.
+    /// Moves the inline files that are in memory to the staging area on disk, or else stores them.
     async fn free_memory(&self, draft: &mut Draft) -> Result<()> {
         if let Err(error) = draft.shelf.put(draft.unstored.clone()).await {
             tracing::warn!(%error, "inline files are stored before their commit has been checked");

@@ -1,4 +1,4 @@
-//! From a ticket to bytes.
+//! Opens the bytes of the file that a ticket names.
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! From a path or a hash to a ticket for the content.
+//! Resolves a path or a hash to a ticket for the content.
 //!
 //! Invariant (fresh): a path is resolved once. The ticket names the content, so nothing that is
 //! committed afterwards can get into the download.
@@ -18,7 +18,7 @@ use crate::{Error, FileInfo, Hub, Object, Result, access, hold};
 
 const PURPOSE: &str = "content";
 
-/// Signed, it lets its holder read one file until it expires, its token ends or the file is deleted.
+/// A signed right to read one file, until the ticket expires, its token ends or the file is deleted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ContentTicket {
     /// The incarnation that holds the file.

@@ -1,7 +1,7 @@
-//! What downloads remember for a second, so that each step of one need not ask metadata again.
+//! Caches files' records for a second, so that each step of a download need not read metadata again.
 //!
-//! A download has resolved its path with a linearizable read, and from then on names content, which
-//! never changes. What is remembered here is read again only to notice deletions.
+//! A download has resolved its path with a linearizable read, and from then on names content, which never
+//! changes. What is cached here is read again only to notice deletions.
 //!
 //! Invariant: once a purge, a block, a deletion or the hiding of a repository is acknowledged, no gateway
 //! starts to serve what it took away. A gateway trusts a read for [`DELETION_DELAY`] from the moment
@@ -64,7 +64,7 @@ type FileKeys = (
     Key<Purges>,
 );
 
-/// All that decides a file's [`FileLocation`].
+/// The records that decide a file's [`FileLocation`].
 pub(crate) type FileRecords = <FileKeys as Keys>::Records;
 
 pub(crate) fn file_keys(FileId { repository, sha256 }: FileId) -> FileKeys {

@@ -1,9 +1,9 @@
 //! How long a download URL works.
 //!
-//! Some clients resume a broken download at the URL that they have. So one that carries bytes late in its
-//! life is noted as moving, and goes on working for a lifetime after that.
+//! Some clients resume a broken download at the URL that they have. So a URL that serves bytes late in its
+//! lifetime is recorded as in use (*moving*), and works for one more lifetime from then.
 //!
-//! Invariant: past its own time, a URL is good only while its token could ask for a new one.
+//! Invariant: past its own expiry, a URL works only while its token could ask for a new one.
 
 use tessera_accounts::{Access, EncryptedToken, Error as AccountsError, TokenId};
 use tessera_chunking::Sha256;

@@ -8,10 +8,10 @@
 //! If a file was purged meanwhile, it begins again with the refs: the old ones may name that file
 //! where the source had already replaced it.
 //!
-//! Invariant: the caller is admitted again after the last read of the source, whose record must be
-//! unchanged. So the copy has nothing that was committed after they lost the right to see it.
-//! Only the last try of somebody who may read the source while it is hidden stands despite a change.
-//! That copy may have what was never public, so it is private unless they have asked otherwise.
+//! Invariant: the caller's rights are checked again after the last read of the source, whose record must be
+//! unchanged. So the copy has nothing that was committed after they lost the right to see it. A change is
+//! tolerated only on the last try, and only for a caller who may read the source while it is hidden. That
+//! copy may have what was never public, so it is private unless they have asked otherwise.
 
 use std::collections::BTreeSet;
 use std::future::ready;

@@ -18,7 +18,7 @@ use crate::{Result, hold};
 /// A purge searches again for this long while commits keep overtaking it.
 pub(crate) const LONGEST_RACING: Duration = Duration::from_secs(120);
 
-/// The versions of [`FileAdded`] for some sizes, from before a search.
+/// The versions of [`FileAdded`] for some file sizes, read before a search. A purge is conditional on them.
 pub(crate) struct Fences {
     repository: RepositoryId,
     versions: BTreeMap<Option<u64>, Option<Version>>,

@@ -1,7 +1,7 @@
 //! Which of the files that a client announces are left out by its `.gitignore`.
 //!
-//! `huggingface_hub` does not match the rules itself, and commits whatever it is not told to ignore.
-//! So rules that cannot be read or matched refuse the request, and are never taken for none.
+//! `huggingface_hub` does not match the rules itself, and commits whatever it is not told to ignore. So rules
+//! that cannot be read or matched refuse the request, and are never treated as an empty list.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

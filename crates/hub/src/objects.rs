@@ -10,7 +10,7 @@ use crate::purge_guard::Unshared;
 use crate::upstream::Reads;
 use crate::{Error, Hub, LfsFile, Page, Result, hold};
 
-/// A purge that nothing has refused so far.
+/// A purge that has passed its checks so far, and has not been made yet.
 pub struct Purge<'a> {
     repository: Repository,
     files: &'a [Sha256],

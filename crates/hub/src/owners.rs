@@ -1,9 +1,9 @@
-//! Whose account the owner's name means, when a repository is born here.
+//! Decides whether an owner's name means our account or the legacy hub's, when a repository is created here.
 //!
-//! An operator can make one for an owner who has no account, and anyone can register that name on the
-//! legacy hub afterwards.
+//! An operator can create a repository for an owner who has no account, and anyone can register that name on
+//! the legacy hub afterwards.
 //!
-//! Invariant: before a repository is born here, its owner's name is either ours or known to be the hub's.
+//! Invariant: before a repository is created here, its owner's name is either ours or known to be the hub's.
 
 use tessera_accounts::{Account, Caller, Error as AccountsError};
 

@@ -24,7 +24,7 @@ const ROOTS_AT_ONCE: usize = 500;
 /// For so long, a standing rule leaves a file that has come back. That is the time to commit or tag it.
 const RESPITE: Duration = Duration::from_hours(24);
 
-/// Who wants a prune.
+/// What started a prune: a request, or a standing rule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Occasion {
     /// Somebody has just asked for it.
@@ -33,7 +33,7 @@ pub enum Occasion {
     StandingRule,
 }
 
-/// A prune that has taken nothing yet.
+/// A prune that has been planned, and has purged nothing yet.
 pub struct Prune {
     /// Where it takes place.
     pub repository: Repository,

@@ -21,7 +21,7 @@ const ROOTS_AT_ONCE: usize = 1000;
 /// Objects and their sizes.
 type Sizes = BTreeMap<Sha256, u64>;
 
-/// Objects whose bytes no other file had when these fences had been read.
+/// Objects whose bytes a search found in no other file, with the fences that were read before that search.
 pub(crate) struct Unshared {
     pub(crate) objects: Sizes,
     fences: Fences,

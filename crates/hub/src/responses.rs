@@ -1,4 +1,4 @@
-//! What operations answer with. Nothing here depends on who has authority.
+//! The values that operations return. Nothing here depends on who has authority.
 
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{BlobId, CommitId, File, RepositoryName, XetFile};

@@ -1,4 +1,4 @@
-//! Waiting out a failing engine on a client's behalf.
+//! Retries on a client's behalf while an engine is failing.
 //!
 //! No status makes `huggingface_hub` send a commit or a batch again, and an error on HEAD makes it
 //! quietly return an older file. But it will wait.

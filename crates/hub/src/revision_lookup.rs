@@ -3,8 +3,9 @@
 //! It needs no rights, so it can be made while the caller's token is being looked up. It also brings the
 //! records of the file that the path probably names.
 //!
-//! Invariant (fresh): a look begins after its request did, and serves that request alone, once. One that
-//! was made ahead is trusted no longer than any other sighting, and no refusal of a right rests on it.
+//! Invariant (fresh): a lookup begins after its request did, and is used once, by that request alone. One
+//! that was made before authentication is trusted no longer than any other cached read (`download_cache.rs`),
+//! and access is never refused on the basis of it.
 
 use std::cell::Cell;
 
@@ -21,7 +22,7 @@ tokio::task_local! {
     static AHEAD: Cell<Option<Box<Ahead>>>;
 }
 
-/// What a name and a revision meant at one instant.
+/// What a repository's name and a revision resolved to at one instant.
 pub(crate) struct RevisionLookup {
     pub(crate) sighting: ReadStart,
     pub(crate) located: Option<Located>,
@@ -29,7 +30,7 @@ pub(crate) struct RevisionLookup {
     pub(crate) file: Option<Box<(FileId, FileRecords)>>,
 }
 
-/// A look that was made before the caller was known.
+/// A lookup of a revision that was made before its request's caller was authenticated.
 pub struct Ahead {
     revision: String,
     look: RevisionLookup,

@@ -1,7 +1,7 @@
 //! The log of rights that were taken away, which is kept in the cells so that no restore gives them back.
 //!
-//! Rights are narrowed first, then the entry's name is noted in their partition, and then it is logged.
-//! A backup copies the note no later than the rights. So a store that has the note has the narrowing, or
+//! Rights are revoked first, then the entry's name is noted in their partition, and then it is logged. A
+//! backup copies the note no later than the rights. So a store that has the note has the revocation, or
 //! whatever replaced it, and a restore repeats exactly the entries whose notes it lacks.
 
 use std::collections::BTreeMap;
@@ -34,7 +34,7 @@ pub enum Revocation {
     Hidden(RepositoryId),
 }
 
-/// Says that this store has made the narrowing in one entry.
+/// Says that this store has made the revocation in one entry.
 #[derive(Serialize, Deserialize)]
 struct Made;
 
@@ -43,11 +43,11 @@ impl Record for Made {
     const REPEATABLE: bool = true;
 }
 
-/// The log in this store's cells.
+/// The log of revocations in this store's cells.
 pub struct NarrowingLog<'a>(pub &'a Store);
 
 impl NarrowingLog<'_> {
-    /// Logs a narrowing that has been made, in every cell that takes the entry. One must.
+    /// Logs a revocation that has been made, in every cell that takes the entry. One must.
     pub async fn add(&self, narrowing: &Revocation) -> Result<()> {
         let partition = narrowing.partition(self.0.metadata());
         let text = serde_json::to_string(narrowing).expect("a narrowing serializes");
@@ -60,7 +60,7 @@ impl NarrowingLog<'_> {
         self.log().add(&name, &text).await.map_err(Error::NarrowingUnlogged)
     }
 
-    /// Repeats, oldest first, the narrowings that a store which is being restored lacks. Returns how many.
+    /// Repeats, oldest first, the revocations that a store which is being restored lacks. Returns how many.
     pub async fn replay(&self, accounts: &Accounts, catalog: &Catalog) -> Result<usize> {
         let (parts, mut repeated) = (self.log().parts(), 0);
         let mut entries = BTreeMap::<String, Vec<&Markers>>::new();

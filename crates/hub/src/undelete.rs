@@ -2,8 +2,8 @@
 //!
 //! A repository comes back as a duplicate is made: a pending incarnation is filled, and is named last.
 //!
-//! Invariant (saved): the file log leads from the old incarnation to the new one before that is named. So no
-//! restore takes the deletion as the explanation of a file that it cannot read.
+//! Invariant (saved): the file log links the old incarnation to the new one before the new one is named. So
+//! no restore takes the deletion as the explanation of a file that it cannot read.
 
 use std::collections::BTreeSet;
 

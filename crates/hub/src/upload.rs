@@ -1,8 +1,8 @@
 //! Whole-file uploads: announcing files, offering URLs, and receiving the bytes.
 //!
-//! Invariant (saved): "already exists" is an acknowledgement, so it is given only for a root of
-//! this same repository whose packs are whole. A hash alone earns nothing. Until the switch, the
-//! legacy hub must have the file too.
+//! Invariant (saved): "already exists" is an acknowledgement, so it is given only for a root of this same
+//! repository whose packs are whole. Knowing a hash is not enough. Until the switch, the legacy hub must have
+//! the file too.
 
 use std::collections::HashSet;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -92,7 +92,7 @@ pub struct Placement {
     pub is_unborn: bool,
 }
 
-/// Signed, it lets its holder upload one file, for as long as the token may.
+/// A signed right to upload one file, for as long as its token may.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UploadTicket {
     /// The incarnation to write to.

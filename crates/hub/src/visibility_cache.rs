@@ -1,4 +1,4 @@
-//! Which names could lately be read without a token. It is only a guess at what to try first.
+//! Caches which repositories could recently be read without a token. It is only a guess at what to try first.
 
 use std::time::Duration;
 

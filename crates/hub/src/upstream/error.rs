@@ -36,7 +36,7 @@ pub enum Error {
     },
 }
 
-/// The hub's own account of why it said no.
+/// The legacy hub's stated reason for refusing a call.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Refusal {
     /// The HTTP status, from 400 to 499.

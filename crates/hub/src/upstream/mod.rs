@@ -39,7 +39,7 @@ use crate::{Hub, Result};
 /// The hub that has authority over every repository that has not switched.
 pub trait Upstream: Rights + Names + Reads + Files + Writes {}
 
-/// What a takeover leaves in the store. It outlives the upstream, and none of this asks it.
+/// The records that a takeover leaves in the store. They outlive the upstream, and no method here calls it.
 #[async_trait]
 pub trait TakeoverRecords: Send + Sync {
     /// Whether a node without an upstream must not serve this store.
@@ -55,7 +55,7 @@ pub trait TakeoverRecords: Send + Sync {
     async fn delete_old_copies(&self, repository: &Repository) -> Result<()>;
 }
 
-/// Which side has the answer.
+/// Whether the upstream has answered a request, or the catalog must.
 pub(crate) enum Side<T, H> {
     /// The upstream has given it.
     There(T),

@@ -1,4 +1,4 @@
-//! Questions about one repository.
+//! The reads of one repository that are forwarded to the upstream.
 
 use async_trait::async_trait;
 use tessera_accounts::{Access, Caller};
@@ -9,7 +9,7 @@ use tessera_store::RepositoryId;
 use super::ReadStart;
 use crate::{FileInfo, Hub, Info, LfsFile, LogEntry, Object, Page, Resolved, Result, TreeEntry};
 
-/// Who asks about which repository.
+/// The caller and the repository of a forwarded request.
 pub struct Request<'a> {
     /// The hub that was asked.
     pub hub: &'a Hub,
@@ -23,8 +23,8 @@ pub struct Request<'a> {
     pub access: Access,
 }
 
-/// Each checks the caller's rights, and gives its answer the shape of a local one. `None` means that
-/// the upstream has no authority, and the catalog has the answer after all.
+/// Forwarded reads. Each checks the caller's rights, and gives its answer the shape of a local one. `None`
+/// means that the upstream has no authority, and the catalog has the answer after all.
 #[async_trait]
 pub trait Reads: Send + Sync {
     /// See [`Hub::resolve`]. `sighting` is from before the request began.

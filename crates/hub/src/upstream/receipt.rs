@@ -9,7 +9,7 @@ use crate::{ContentTicket, Error, Result};
 
 const PURPOSE: &str = "receipt";
 
-/// Says that the legacy hub has resolved a path to a large file, for one token.
+/// A statement that the legacy hub has resolved a path to a large file, for one token.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Receipt {
     /// Whom it was given to.
