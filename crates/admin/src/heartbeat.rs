@@ -2,9 +2,9 @@
 //!
 //! Operators read them, and the [list of nodes](crate::membership) is made from them. Nothing waits on one.
 //!
-//! A node takes its name's record when it starts, since the last writer is usually its own earlier
-//! life. If it later finds there the heartbeat of a node that started before it, two running nodes
-//! have one name. The later one is not ready until those heartbeats stop.
+//! A node takes its name's record when it starts, since the last writer is usually the same node before a
+//! restart. If it later finds there the heartbeat of a node that started before it, two running nodes have
+//! one name. The later one is not ready until those heartbeats stop.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;

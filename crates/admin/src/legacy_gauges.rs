@@ -1,4 +1,4 @@
-//! The legacy hub's health as metrics. A scrape starts a new look at the hub, and never waits for it.
+//! The legacy hub's health as metrics. A scrape starts a new check of the hub, and never waits for it.
 
 use std::sync::Arc;
 use std::time::Duration;

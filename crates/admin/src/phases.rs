@@ -31,7 +31,7 @@ pub struct SlowRequest {
 
 type Spent = [(Phase, Duration); Phase::ALL.len()];
 
-/// What a request was. All of it is cheap to note, and is worked out only when the operator asks.
+/// A description of a request. All of it is cheap to note, and is worked out only when the operator asks.
 #[derive(Clone)]
 pub(crate) struct Asked {
     pub(crate) method: &'static str,

@@ -23,7 +23,7 @@ pub struct Cells {
     pub cells: Vec<CellStatus>,
     /// How far the copying has come that the last change called for.
     pub progress: Progress,
-    /// The new or damaged packs that waited for a copy at the last look.
+    /// The new or damaged packs that waited for a copy at the last survey.
     pub waiting: Waiting,
 }
 

@@ -181,7 +181,7 @@ pub struct ImportedTokens {
     pub tokens: Vec<ImportedToken>,
 }
 
-/// One of them.
+/// One legacy token to import.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ImportedToken {

@@ -60,7 +60,7 @@ pub struct Request {
     pub seconds: BTreeMap<Phase, f64>,
 }
 
-/// The answer.
+/// The answer to a query for the slowest recent requests.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Slow {
     /// The slowest first.

@@ -19,7 +19,7 @@ pub struct Recoverable {
     pub files: Vec<PurgedFile>,
 }
 
-/// One of those.
+/// A purged file that can still be brought back.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PurgedFile {
     /// The hash of its bytes.
