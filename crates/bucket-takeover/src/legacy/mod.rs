@@ -1,6 +1,6 @@
 //! The legacy server: a trait with one call for each request, and its HTTP client.
 //!
-//! What it answers is a claim. `listing.rs` and `download.rs` check what can be checked.
+//! Its answers are not trusted. `listing.rs` and `download.rs` check what can be checked.
 
 mod download;
 mod http;

@@ -14,7 +14,7 @@ use crate::forward::Notes;
 use crate::legacy::{Error as LegacyError, Legacy};
 use crate::{Error, Obstacle, Reason, Result};
 
-/// One look serves the repositories that are sealed within this time, under the same order.
+/// One inspection serves the repositories that are sealed within this time, under the same order.
 const LOOK_LASTS: Duration = Duration::from_secs(10);
 
 pub(crate) struct Inspector {
