@@ -35,7 +35,7 @@ impl Record for BucketRecord {
     const TABLE: &'static str = "s3-bucket";
 }
 
-/// A bucket that one request has been let into.
+/// A bucket for which one request has been authorised.
 #[derive(Clone)]
 pub struct Bucket {
     pub(crate) buckets: Buckets,

@@ -26,7 +26,7 @@ const LARGEST_OBJECT_BYTES: u64 = 2 << 40;
 /// The most that a listed upload takes on the way to a reply.
 const LISTED_UPLOAD_BYTES: usize = 8 << 10;
 
-/// An upload that one request has been let into. It may have been completed.
+/// An upload for which one request has been authorised. It may have been completed.
 #[derive(Clone)]
 pub struct OpenUpload {
     /// Its bucket.
