@@ -1,4 +1,4 @@
-//! What stands between a reader and the object store.
+//! The caches between a reader and the object store.
 //!
 //! ```text
 //! decoded chunks, in this node's memory      by chunk hash     sent as they are

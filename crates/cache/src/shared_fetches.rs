@@ -90,7 +90,7 @@ impl<F: Eq + Hash, E, N> Flights<F, E, N> {
     }
 }
 
-/// A flight that has yet to land, and that nobody can join.
+/// A fetch that has not finished yet, and that nobody can join.
 #[must_use = "its readers wait until it lands"]
 pub struct Closed<E>(Arrival<E>);
 
