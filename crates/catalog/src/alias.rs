@@ -22,7 +22,7 @@ pub struct Alias {
     pub seen_since_start: bool,
 }
 
-/// An alias is never deleted, because the answer that ends it may be false.
+/// Whether an alias is in force. It is never deleted, because the answer that ends it may be false.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AliasState {
     /// The legacy hub redirected the name when it was last asked.

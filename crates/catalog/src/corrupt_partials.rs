@@ -1,4 +1,4 @@
-//! The files of which a client may hold a start with wrong bytes in it.
+//! The files for which a client may hold a partial download that has wrong bytes in it.
 //!
 //! A download from the legacy hub is checked at its end, when nearly all of it has been sent. The
 //! client keeps that part, and may resume it at any time, also after the file has been healed. So
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record};
 use tessera_store::FileId;
 
-/// Says that the legacy hub has at some time sent wrong bytes for a file.
+/// A record that the legacy hub has at some time sent wrong bytes for a file.
 #[derive(Serialize, Deserialize)]
 pub struct CorruptPartial;
 

@@ -17,7 +17,7 @@ use crate::{
     RevivedRef, StandingRule, TagMessage, TagObject,
 };
 
-/// Leads from an id back to its name, which never changes.
+/// Maps an incarnation's id back to its name, which never changes.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Incarnation(pub(crate) RepositoryName);
 

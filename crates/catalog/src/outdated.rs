@@ -30,7 +30,7 @@ pub struct OutdatedFile {
     pub committed_at: Timestamp,
 }
 
-/// A search, and what it has found.
+/// A search for the large files that a prune may purge, and its results so far.
 #[derive(Clone)]
 pub struct Outdated {
     /// The files that nothing held at any look so far.

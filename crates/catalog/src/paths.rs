@@ -1,4 +1,4 @@
-//! From a file's content to a path that it has or had, for `lfs-files` and for reports of damage.
+//! Maps a file's content to a path that it has or had, for `lfs-files` and for reports of damage.
 //!
 //! Trees lead from paths to content, so the other direction takes a search through history. People
 //! purge by these paths, so the head of every branch is searched whole, and a file that is in use is
@@ -52,9 +52,9 @@ impl Record for LastForwarded {
     const REPEATABLE: bool = true;
 }
 
-/// Says that a repository's files have been indexed since its first commit, so a file that the
-/// index lacks was never committed. Repositories from version 0.1 do not have it, and it is not
-/// trusted in a store that they share, since a node of that version may have committed to any.
+/// A record that a repository's files have been indexed since its first commit, so a file that the index
+/// lacks was never committed. Repositories from version 0.1 do not have it, and it is not trusted in a store
+/// that they share, since a node of that version may have committed to any.
 #[derive(Serialize, Deserialize)]
 pub struct IndexedFromStart;
 

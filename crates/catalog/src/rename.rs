@@ -1,8 +1,8 @@
 //! The records of a rename. No transaction spans two names, so a pending copy takes the new one.
 //!
-//! Invariant (saved, fresh): the old incarnation is fenced from before its last reading until its heir is
-//! named or abandoned, and nobody is shown a fenced record. Whoever finds one waits, abandons an heir that
-//! stands still, and then ends the old name or lifts the fence (`models/rename.pml`).
+//! Invariant (saved, fresh): the old incarnation is fenced from before its last reading until its successor
+//! (its *heir*) is named or abandoned, and nobody is shown a fenced record. Whoever finds one waits, abandons
+//! an heir that makes no progress, and then ends the old name or lifts the fence (`models/rename.pml`).
 
 use std::time::Duration;
 

@@ -33,7 +33,8 @@ impl Retention {
     }
 }
 
-/// By what a repository is pruned from time to time. `None` stays, so that no lost write can land late.
+/// The retention rule by which a repository is pruned periodically. A removed rule stays as `None`, so that
+/// no lost write can land late.
 #[derive(Serialize, Deserialize)]
 pub struct StandingRule(pub Option<Retention>);
 

@@ -11,7 +11,7 @@ use tessera_store::{RepositoryId, Retired};
 
 use crate::{Catalog, CommitId, Error, MAX_ATTEMPTS, RefName, Result};
 
-/// What was said of a tag when it was made.
+/// The message that a tag was created with.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TagMessage {
     /// The tag's commit. The message is not that of a later tag of the same name at another.
@@ -25,7 +25,7 @@ pub struct TagMessage {
     pub(crate) generation: u64,
 }
 
-/// What a record was written for.
+/// The change to a tag for which a record was written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Event {
     /// The legacy hub made the tag. An earlier release's records read as this.

@@ -60,7 +60,8 @@ impl Node {
 /// Nodes that an edit has made, and that are not yet stored.
 pub(crate) type Drafts = BTreeMap<NodeId, Arc<Node>>;
 
-/// An id is only ever learnt from a repository's own records, so one cache can serve them all.
+/// A cache of tree nodes. An id is only ever learnt from a repository's own records, so one cache can serve
+/// all repositories.
 pub(crate) type NodeCache = Cache<NodeId, Arc<Node>, ByWeight>;
 
 #[derive(Clone)]
