@@ -1,7 +1,7 @@
 //! The packs that a push has sent but not yet committed: one small file for each.
 //!
-//! It is only ever a saving. A note that cannot be written or read means sending a pack again, and
-//! one that has outlived its pack means a refusal, after which the push starts over without it.
+//! The journal only spares work. A note that cannot be written or read means sending a pack again, and one
+//! that has outlived its pack means a refusal, after which the push starts over without it.
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -1,6 +1,6 @@
 //! Makes the hub hash a large file while it is still being sent, so that its shard is answered at once.
 //!
-//! It is only ever a saving. The shard leaves the hub whatever was not done here.
+//! This only saves time. The hub does whatever is left when the shard arrives.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
