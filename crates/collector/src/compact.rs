@@ -1,4 +1,5 @@
-//! A sweep with survivors (`models/compaction.pml`).
+//! Compaction: a sweep of a pack in which some chunks, the *survivors*, are still needed
+//! (`models/compaction.pml`).
 //!
 //! Invariant (reachable): the survivors are durable in as many new objects as the pack had, and have
 //! been read back from each, before the record is swapped. The swap is conditional on the noted version,

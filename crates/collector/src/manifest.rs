@@ -20,7 +20,7 @@ pub(crate) struct Needs {
     pub(crate) cost: MarkCost,
 }
 
-/// Why a manifest could not be had.
+/// Why a manifest could not be read.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Lacking {
     /// By its record, or for want of one, it is not all there: not yet, or not any more.

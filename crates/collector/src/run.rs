@@ -284,7 +284,7 @@ pub(crate) struct Allowances {
     to_waste: u64,
 }
 
-/// The same, while the run draws on them.
+/// What is left of a run's `Allowances` while it uses them up.
 pub(crate) struct AllowancesLeft {
     to_delete: Allowance,
     to_waste: Allowance,

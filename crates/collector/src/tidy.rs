@@ -1,4 +1,4 @@
-//! Records whose time is over: those of deleted repositories and abandoned uploads, and old grants.
+//! Removes expired records: those of deleted repositories and abandoned uploads, and old grants.
 //!
 //! These are the collector's only timers. One that fires early fails an upload, and no more.
 

@@ -1,4 +1,4 @@
-//! What can still be said of writes that the metadata has lost whole.
+//! Reports what can still be known about writes of which the metadata has lost every record.
 //!
 //! A commit, its paths and its roots were their own only record. All that is left of such a file is
 //! its packs, which name no repository or path, and a small file leaves nothing.

@@ -50,7 +50,7 @@ const REMEMBERED_PACKS: usize = 10_000;
 /// The most damaged files that a report names.
 const NAMED_FILES: usize = 10_000;
 
-/// How closely packs are looked at.
+/// How thoroughly packs are checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Depth {
     /// Each object is there, has its full length, and starts with the right table.

@@ -35,7 +35,7 @@ impl Record for Progress {
     const REPEATABLE: bool = true;
 }
 
-/// The first packs of one partition. The verdict on each is in its own record.
+/// How many of one partition's packs have been checked so far. The verdict on each is in its own record.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct PacksChecked {
     pub(super) count: u64,

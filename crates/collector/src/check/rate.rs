@@ -9,7 +9,7 @@ const LEAST_BYTES_PER_SECOND: u64 = 20_000_000;
 /// A round is planned for half of its interval, which leaves time for roots, restarts and outages.
 const MARGIN: f64 = 2.0;
 
-/// What the rate follows from, as this node last knew it.
+/// The stored bytes and the number of workers, which decide the scrub's rate, as this node last knew them.
 #[derive(Default)]
 pub(crate) struct ScrubLoad {
     pub(crate) stored_bytes: AtomicU64,
