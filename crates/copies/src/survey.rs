@@ -1,5 +1,5 @@
-//! A look at the whole store that workers take in turns: which packs wait for a copy, and which cells
-//! are silent. Its result is saved for the others.
+//! A survey of the whole store that workers make in turns: which packs wait for a copy, and which cells are
+//! silent. Its result is saved for the others.
 //!
 //! A cell is taken for lost only if it has answered none of those who took a turn. So one worker that
 //! is cut off from it does not have its packs copied anew, and if all are, that costs only space.
