@@ -1,4 +1,4 @@
-//! The etcd process: its flags, and what its last words say about its disk.
+//! The etcd process: its flags, and what the end of its log says about its disk.
 
 use std::io::Write;
 use std::process::{ExitStatus, Stdio};

@@ -101,7 +101,7 @@ impl Monitor<'_> {
                 |it: &&Other| it.is_sounder.get() == Some(true) && !it.is_far_behind.get();
             let successor = self.others.iter().find(may_lead).and_then(|other| other.id.get());
             if let Some(id) = successor.filter(|_| self.leader == self.id) {
-                // If it fails, the next look tries again.
+                // If it fails, the next check tries again.
                 let _ = move_lead(&self.members.own_client, id).await;
             }
         }

@@ -53,7 +53,7 @@ pub(crate) async fn until_unsound(
         }
         fault::gate("guard.read_sent").await;
         stop(etcd).await;
-        // If the folder cannot be listed, the next look tries again.
+        // If the folder cannot be listed, the next check tries again.
         let Ok(present) = renamed(folder) else { continue };
         for (path, _) in present.difference(&known) {
             let has_arrived = path.to_string_lossy().ends_with(ARRIVED);
