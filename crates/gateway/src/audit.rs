@@ -13,7 +13,7 @@ use tessera_runtime::Reserve;
 use crate::Shared;
 use crate::error::{Error, Result};
 
-/// The means to record the present request.
+/// Writes the present request to the audit log.
 pub(crate) struct Audit {
     log: Option<AuditLog>,
     action: String,

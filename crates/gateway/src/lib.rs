@@ -1,4 +1,4 @@
-//! The hub's HTTP face. It parses requests and spells out answers; [`Hub`] decides everything.
+//! The hub's HTTP interface. It parses requests and serialises answers; [`Hub`] decides everything.
 //!
 //! | Folder | Serves |
 //! |---|---|

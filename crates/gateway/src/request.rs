@@ -50,7 +50,7 @@ pub fn shown_token(headers: &HeaderMap) -> Option<String> {
     Some(if password.is_empty() { user } else { password }.to_owned())
 }
 
-/// Who is asking, who may be nobody.
+/// The caller of a request, who may be anonymous.
 pub(crate) struct Asking(pub(crate) Caller);
 
 impl FromRequestParts<Shared> for Asking {
@@ -70,7 +70,7 @@ impl FromRequestParts<Shared> for Asking {
     }
 }
 
-/// Who is asking, for a read whose answer is the same for everyone who may have it.
+/// The caller of a read whose answer is the same for everyone who may have it.
 ///
 /// Examining a token that is new to us, or was last seen long ago, takes time. So the read is first
 /// tried without the token, and only a refusal makes it wait for that.
@@ -178,7 +178,7 @@ impl FromRequestParts<Shared> for RevisionReader {
     }
 }
 
-/// Who is asking, in a step of a push. They must be used only in the route's repository.
+/// The caller of a step of a push. Their rights must be used only in the route's repository.
 pub(crate) struct Pusher(pub(crate) Caller);
 
 impl FromRequestParts<Shared> for Pusher {
@@ -270,7 +270,7 @@ impl FromRequestParts<Shared> for BaseUrl {
     }
 }
 
-/// The query string. Clients repeat keys, and spell truth in three ways.
+/// The query string. Clients repeat keys, and write a true boolean in three ways.
 pub(crate) struct Query(pub(crate) Vec<(String, String)>);
 
 impl Query {

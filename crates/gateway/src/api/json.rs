@@ -1,4 +1,4 @@
-//! How the API spells what several routes return.
+//! The JSON of the values that several routes return.
 
 use std::sync::Arc;
 

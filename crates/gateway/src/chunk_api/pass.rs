@@ -63,7 +63,7 @@ pub(super) fn shown_pass(gateway: &Shared, request: &HeaderMap) -> Result<Pass> 
     pass.ok_or_else(|| Error::new(StatusCode::UNAUTHORIZED, refusal))
 }
 
-/// The same, once the request counts against its holder.
+/// The pass that came with a request, once the request counts against that pass's holder.
 pub(super) struct Shown(pub(super) Pass);
 
 impl FromRequestParts<Shared> for Shown {

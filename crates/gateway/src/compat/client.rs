@@ -3,7 +3,8 @@
 use axum::http::HeaderMap;
 use axum::http::header::USER_AGENT;
 
-/// None of them says, when it resumes a download, which version it has the start of.
+/// A client that needs a workaround. None of them says, when it resumes a download, which version it has the
+/// start of.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Client {
     /// `huggingface_hub`.

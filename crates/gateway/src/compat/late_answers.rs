@@ -22,7 +22,7 @@ const TRACING_HEADERS: [&str; 3] = ["traceparent", "x-amzn-trace-id", "x-request
 
 type Answer = Shared<BoxFuture<'static, Option<(StatusCode, HeaderMap)>>>;
 
-/// Each with the time at which work on it began.
+/// The answers that came too late for their round, each with the time at which work on it began.
 pub(super) struct LateAnswers(Cache<Sha256, (Instant, Answer)>);
 
 impl LateAnswers {
