@@ -1,4 +1,4 @@
-//! Why a request was refused before its protocol had a say.
+//! Why a request was refused before it reached its protocol's own code.
 
 use std::io;
 
