@@ -1,14 +1,13 @@
 //! Every operation that a client can ask for, authorised and free of HTTP.
 //!
-//! Each takes a [`Caller`] and a repository's name, and gives plain values that a gateway has only
-//! to spell out. Each begins in `access.rs`, the one place that decides who may do what.
-//! `concurrent_delete.rs` has the one rule for what it answers if its repository is deleted meanwhile.
+//! Each takes a [`Caller`] and a repository's name, and gives plain values that a gateway has only to
+//! serialise. Each begins in `access.rs`, the one place that decides who may do what. `concurrent_delete.rs`
+//! has the one rule for what it answers if its repository is deleted meanwhile.
 //!
 //! While another hub is being taken over, operations on what has not switched go to the [`upstream`].
 //!
-//! Old clients retry almost nothing, so a failing engine is waited for. A read may be repeated
-//! whole, and its caller does so with [`hold`]. A write knows which of its steps may be repeated,
-//! and holds for itself.
+//! Old clients retry almost nothing, so a failing engine is waited for. A read may be repeated whole, and its
+//! caller does so with [`hold`]. A write knows which of its steps may be repeated, and retries those itself.
 
 mod access;
 mod aliases;
