@@ -17,7 +17,7 @@ const POLL: Duration = Duration::from_secs(5);
 /// The longest wait before a worker looks again whether a round is due.
 const LONGEST_WAIT: Duration = Duration::from_secs(600);
 
-/// An operator's word on how fast a job goes. Every worker obeys it, restarts included.
+/// An operator's order for how fast a job goes. Every worker obeys it, restarts included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pace {
     /// Whether it stands still.

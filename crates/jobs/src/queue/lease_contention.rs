@@ -1,4 +1,4 @@
-//! Ends a tug of war for a job between workers whose clocks disagree.
+//! Stops workers whose clocks disagree from taking a job from each other again and again.
 //!
 //! A lease is a date, so to a worker with a wrong clock every other's has ended, and its own seem
 //! false to them. Each would take the job before the last could finish it. So a job that has often
