@@ -10,7 +10,8 @@ use tessera_metadata::{Key, Record, Versioned};
 use crate::change::Author;
 use crate::{Change, Condition, Content, KeyRecord, Keyspace, Object, Provenance, Result};
 
-/// It only moves forward. A repository that was made here has none, and counts as detached.
+/// Who has authority over a repository's keys. It only moves forward. A repository that was made here has
+/// none, and counts as detached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Custody {
     /// The legacy bucket answers, and takes every write.
