@@ -42,7 +42,7 @@ impl Default for Deadlines {
     }
 }
 
-/// Three pools, because their needs differ.
+/// Three HTTP clients, with a connection pool each, because their needs differ.
 #[derive(Clone, Debug)]
 pub(super) struct Clients {
     /// For reads of the API. What a redirect means there is decided in `redirect.rs`.

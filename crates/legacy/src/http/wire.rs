@@ -59,7 +59,8 @@ impl From<Whoami> for model::Identity {
     }
 }
 
-/// Its `siblings` are only counted: the hub cuts that list short, and does not say so.
+/// The hub's description of a repository. Its `siblings` are only counted: the hub cuts that list short, and
+/// does not say so.
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub(super) struct Repository {
