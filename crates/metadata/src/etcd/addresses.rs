@@ -37,7 +37,7 @@ pub trait AddressBook: Debug + Send + Sync + 'static {
     async fn write(&self, entry: &str, urls: &[String]) -> bool;
 }
 
-/// The places of one group's members in this process.
+/// The addresses at which this process reaches one group's members.
 pub(super) struct Addresses {
     pub(super) members: Vec<Member>,
     /// `None` until the group has been joined.

@@ -61,7 +61,7 @@ impl Claim {
     }
 }
 
-/// What this node has written to a group, and so owes to the witness.
+/// What this node has written to a group, and so must report to the witness.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Written {
     batches: u64,

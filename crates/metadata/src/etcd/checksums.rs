@@ -25,7 +25,7 @@ const PAGE_PATIENCE: Duration = Duration::from_secs(20);
 const LONGEST_REST: Duration = Duration::from_millis(50);
 const GENTLE_PAGE_KEYS: usize = 256;
 
-/// How a whole database is read.
+/// How fast a whole database is read.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Pace {
     /// As fast as the member answers, which takes it more than a core.

@@ -22,7 +22,7 @@ use super::group_identity::Joined;
 use super::member::Member;
 use super::wire::RequestOp;
 
-/// What the other members say of an answer.
+/// Whether the other members confirm an answer.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Opinion {
     Confirmed,

@@ -4,7 +4,7 @@
 //! [unanimous](super::unanimous), or goes through the log like a write. etcd's own can be stale after
 //! a process is paused (etcd issue 20418).
 //!
-//! Every answer is [judged](super::joined) before it is used, and a read through the log is also
+//! Every answer is checked (`group_identity.rs`) before it is used, and a read through the log is also
 //! [confirmed](super::confirm) by a second member.
 //!
 //! A request that was on its way to a frozen leader is never answered, and looks like a slow one. A

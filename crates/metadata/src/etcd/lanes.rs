@@ -1,4 +1,4 @@
-//! A node's connection to one group: the lanes that calls wait in, and the tasks that look after it.
+//! A node's connection to one group: the queues (*lanes*) that calls wait in, and its background tasks.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -20,7 +20,7 @@ use super::{CALL_DEADLINE, DEADLINE, EtcdSettings, divergence, inspection, leade
 use crate::engine::Verdict;
 use crate::{Error, Key, Partition, ProgressWitness, Record, Result, Versioned, record};
 
-/// Reads do not queue behind commits, nor gets behind scans.
+/// A queue for each kind of call to one group. Reads do not queue behind commits, nor gets behind scans.
 pub(super) struct Lanes {
     pub(super) group: Arc<Group>,
     gets: Arc<Lane<Gets>>,

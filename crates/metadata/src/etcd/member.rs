@@ -79,7 +79,7 @@ pub enum Failure {
     Disowned(Error),
 }
 
-/// Connects when first used, and again whenever the connection is lost.
+/// A connection to one etcd member. It connects when first used, and again whenever the connection is lost.
 #[derive(Clone)]
 pub struct Member {
     configured_url: String,

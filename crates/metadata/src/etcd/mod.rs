@@ -1,17 +1,17 @@
 //! The engine for clusters: partitions dealt out over independent etcd groups.
 //!
-//! A call waits in a [`lane`], and travels in one of the [`batches`]. Its [`group`] sends writes to the
-//! [`leader`], or else to any [`member`] that answers. Reads are answered by [`pairs`] of members that show
-//! equal [`stamps`]. If no two agree, a read is [`unanimous`] or goes through the log. Every retry has a
+//! A call waits in one of the `lanes`, and travels in one of the [`batches`]. Its [`group`] sends writes to
+//! the [`leader`], or else to any [`member`] that answers. Reads are answered by [`pairs`] of members that
+//! show equal [`stamps`]. If no two agree, a read is [`unanimous`] or goes through the log. Every retry has a
 //! [`backoff`]. All of this is safe only if every start of a member passes its guard (`tessera-etcd-guard`).
 //!
-//! No [`answer`] is trusted as it stands. It must be from the group that the node has joined ([`group_identity`]),
-//! and from a member on its [`roster`], and a second member must [`confirm`] what one has read.
-//! The [`receipts`] of two members must agree on what became of a commit.
-//! Where they differ, [`checksums`] decide the [`disputes`] that counting cannot.
-//! [`checkpoints`] keep each group's progress outside it, [`runs`] count each process's writes, a
-//! [`fence`] stops those that it has given up on, and [`inspection`] tells the operator.
-//! [`neighbours`] keep [`sightings`] of each other's progress. A group at its [`quota`] takes only the work that makes room.
+//! No [`answer`] is trusted as it stands. It must be from the group that the node has joined
+//! ([`group_identity`]), and from a member on its [`roster`], and a second member must [`confirm`] what one
+//! has read. The [`receipts`] of two members must agree on what became of a commit. Where they differ,
+//! [`checksums`] settle a `divergence` that counting cannot. [`checkpoints`] keep each group's progress
+//! outside it, [`runs`] count each process's writes, a [`fence`] stops those that it has given up on, and
+//! [`inspection`] tells the operator. [`neighbours`] keep `watermarks` of each other's progress. A group at
+//! its [`quota`] takes only the work that makes room.
 //!
 //! The [`router`] finds a partition's group by its [`assignments`], among the [`groups`] in the [`group_list`].
 //! [`regrouping`] adds and retires groups: it makes a [`plan`] from the [`placement`], for the [`mover`].

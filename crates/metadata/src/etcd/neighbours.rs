@@ -1,15 +1,15 @@
 //! Makes each group remember how far the others had come, so that none can go back alone unnoticed.
 //!
-//! A write to one group often rests on an earlier write to another: a repository on its name in its
-//! owner's index, or the verdict of `verify` on all that it has read. So each batch stores what its
-//! process then knew of the other groups: its [sightings](super::sightings).
+//! A write to one group often rests on an earlier write to another: a repository on its name in its owner's
+//! index, or the verdict of `verify` on all that it has read. So each batch stores what its process then knew
+//! of the other groups: its watermarks (`watermarks.rs`).
 //!
-//! Invariant (fresh): sightings are read before the groups that they speak of. Each is of a state
-//! that a group once had, so a group that is behind one has lost writes, and is stopped.
-//! `models/neighbours.pml` checks this.
+//! Invariant (fresh): watermarks are read before the groups that they describe. Each is of a state that a
+//! group once had, so a group that is behind one has lost writes, and is stopped. `models/neighbours.pml`
+//! checks this.
 //!
-//! Invariant (fresh): a summary leaves a sighting out only if it keeps one of a later batch in the same
-//! log, since a group cannot lose the first without the second. `models/summary.pml` checks this.
+//! Invariant (fresh): a summary leaves a watermark out only if it keeps one of a later batch in the same log,
+//! since a group cannot lose the first without the second. `models/summary.pml` checks this.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
@@ -26,7 +26,7 @@ use crate::{Position, Result};
 #[derive(Default)]
 pub(super) struct Neighbours(Mutex<Vec<Weak<Group>>>);
 
-/// One sighting for each label and run. Every group has its own of each, which are too many to hold.
+/// One watermark for each label and run. Every group has its own of each, which are too many to hold.
 #[derive(Default)]
 struct Furthest(HashMap<(u32, u64), Watermark>);
 

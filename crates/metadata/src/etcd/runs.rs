@@ -94,7 +94,7 @@ pub(super) fn group_of(run: u64) -> usize {
     usize::from(run as u16)
 }
 
-/// What a group has of one run.
+/// How many of one run's batches a group has applied, and the revision of the last.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Count {
     pub(super) batches: u64,

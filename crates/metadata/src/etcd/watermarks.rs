@@ -1,7 +1,7 @@
 //! What one group remembers of the others: a key for each process that has written lately, and a summary.
 //!
 //! A node that starts and finds many such keys folds them into the summary. So a start reads only what was
-//! written since an earlier one. At format level 1, a process's sightings are in the key of its
+//! written since an earlier one. At format level 1, a process's watermarks are in the key of its
 //! [run](super::runs), and those are read until the first summary has been made.
 //!
 //! Invariant (fresh): a key is deleted only after a summary that includes its present value is stored.
@@ -26,7 +26,7 @@ const KEYS: Range<Bytes> = Bytes::from_static(b"neighbours/")..Bytes::from_stati
 const LEAST_KEYS_TO_FOLD: usize = 32;
 const DELETES_AT_ONCE: usize = 100;
 
-/// What a process knew of one group.
+/// How far a process knew one group to have come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Watermark {
     /// The checksum of the group's label, so it no longer counts once a loss has been accepted.
@@ -68,7 +68,7 @@ pub(super) struct Reading<'a> {
 }
 
 impl<'a> Reading<'a> {
-    /// Passes all the sightings in `group` to `note`, except for damaged ones.
+    /// Passes all the watermarks in `group` to `note`, except for damaged ones.
     pub(super) async fn of(group: &'a Group, note: impl Fn(Vec<Watermark>)) -> Result<Self> {
         let note = |bytes: Option<&[u8]>| {
             note(bytes.and_then(|it| postcard::from_bytes(it).ok()).unwrap_or_default());
@@ -133,7 +133,7 @@ async fn visit(
     Ok(summary)
 }
 
-/// A flipped bit in a sighting would read as a loss, so each value ends with a checksum.
+/// A flipped bit in a watermark would read as a loss, so each value ends with a checksum.
 fn put_with_checksum(key: Bytes, sightings: &[u8]) -> RequestOp {
     RequestOp::put(key, [sightings, &crc32c::crc32c(sightings).to_le_bytes()].concat().into())
 }

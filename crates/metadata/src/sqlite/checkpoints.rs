@@ -1,8 +1,8 @@
 //! Gives the latest commit to the [witness](ProgressWitness), and compares the database with it.
 //!
-//! The [tally](super::tally) lies beside the database, so an old image or a clone of the disk has
-//! both. A checkpoint is a commit's number and the [run](super::runs) that made it, so it shows a
-//! database that is behind, and also one that has made other commits.
+//! The tally (`commit_counter.rs`) lies beside the database, so an old image or a clone of the disk has both.
+//! A checkpoint is a commit's number and the [run](super::runs) that made it, so it shows a database that is
+//! behind, and also one that has made other commits.
 //!
 //! Invariant (reachable): the witness is read before the database is. So a checkpoint that the
 //! database lacks was made by another copy of it, or has been lost.
@@ -33,7 +33,7 @@ const INTERVAL: Duration = Duration::from_millis(500);
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
-/// One process's dealings with the witness.
+/// Gives one process's checkpoints to the witness, and compares the database with those that are there.
 pub(super) struct Checkpoints {
     witness: Arc<dyn ProgressWitness>,
     readers: Readers,

@@ -5,8 +5,8 @@
 //! One thread writes, and puts every change that is waiting into one SQLite transaction, so that
 //! they share a sync. Readers have connections of their own and never wait for it.
 //!
-//! SQLite has no checksums on its pages and can drop the end of its log, so two things are kept
-//! beside the records: a second copy of their [`versions`], and a [`tally`] of the commits.
+//! SQLite has no checksums on its pages and can drop the end of its log, so two things are kept beside the
+//! records: a second copy of their [`versions`], and a tally of the commits (`commit_counter.rs`).
 
 mod checkpoints;
 mod clones;

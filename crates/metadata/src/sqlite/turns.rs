@@ -19,7 +19,7 @@ pub(super) fn wait(polls: i32) -> bool {
     polls < MAX_POLLS
 }
 
-/// What one writer knows of the others.
+/// What one writer has seen of other processes' writes to the file.
 #[derive(Default)]
 pub(super) struct Turns {
     last_commit: Option<i64>,
