@@ -100,7 +100,7 @@ pub struct AccountStatus {
     pub tally: Tally,
 }
 
-/// A repository that is not getting on. Workers keep trying it, less and less often.
+/// A repository that is making no progress. Workers keep trying it, less and less often.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Blocked {
     /// Its name.

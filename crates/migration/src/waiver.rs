@@ -13,7 +13,7 @@ use crate::{Extent, HOME, Obstacle, Result, Waivable};
 /// Stands for every repository in a waiver's key. No repository has this name.
 pub const EVERY_REPOSITORY: &str = "*";
 
-/// What is stored of one.
+/// The record of one waiver.
 #[derive(Serialize, Deserialize)]
 pub struct Waiver {
     /// The obstacles that it covers, as they were shown, if its reason has [`Extent::AsShown`].
