@@ -4,10 +4,10 @@
 //! Invariant (reachable): an object that holds a pack is deleted only after an entry that
 //! names it was written to a cell, and that cell was *then* found to be still ours.
 //!
-//! A store that takes the cells over writes its claims and then reads the log. If a node's look at
-//! the claims came first, its entry is in the log, and the new owner never relies on those objects.
-//! If it came second, the node saw the new claim, and deletes nothing. So a node may sleep for any
-//! time between its look and its `DELETE`.
+//! A store that takes the cells over writes its claims and then reads the log. If a node's read of the claims
+//! came first, its entry is in the log, and the new owner never relies on those objects. If it came second,
+//! the node saw the new claim, and deletes nothing. So a node may sleep for any time between that read and
+//! its `DELETE`.
 //!
 //! An entry also says which object took each one's place. A restore can therefore tell a pack that
 //! was swept on purpose from one that it has merely failed to find.

@@ -1,8 +1,8 @@
 //! Two ways to the same bucket, so that a dead or frozen S3 gateway costs one short wait.
 //!
-//! Slowness more often means that the store behind both is busy, and sending everything twice
-//! would then make it worse. So one slow request at a time scouts the other endpoint, and the rest
-//! follow only if it gets there first.
+//! Slowness more often means that the store behind both is busy, and sending everything twice would then make
+//! it worse. So one slow request at a time tries the other endpoint, and the rest follow only if it gets
+//! there first.
 
 use std::pin::pin;
 use std::time::Duration;

@@ -1,8 +1,8 @@
 //! Sends a second GET when the first is slow, and takes whichever answers first.
 //!
-//! A slow GET is usually one that is stuck, behind a lost packet or a frozen process. But when the
-//! store is overloaded all are slow, and sending them twice would make it worse. So patience follows
-//! the cell's recent GETs, and second requests come out of a budget. Only one that is answered
+//! A slow GET is usually one that is stuck, behind a lost packet or a frozen process. But when the store is
+//! overloaded all are slow, and sending them twice would make it worse. So the wait before a second GET
+//! follows the cell's recent GETs, and second requests come out of a budget. Only one that is answered
 //! promptly, and first, is paid back.
 
 use std::pin::pin;

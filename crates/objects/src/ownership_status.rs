@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use crate::{BucketId, CellBucket, Error, Result};
 
-/// One cell's standing.
+/// Whether this node has found its store to own one cell.
 #[derive(Default)]
 pub(crate) struct OwnershipStatus {
     /// The id that the metadata has for the bucket. It is unset until the metadata lists the cell.
