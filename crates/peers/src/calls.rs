@@ -1,4 +1,4 @@
-//! A signed request to one node, whose answer is a stream. What either holds is the caller's affair.
+//! A signed request to one node, whose answer is a stream. The caller defines the content of both.
 
 use std::convert::Infallible;
 use std::io;

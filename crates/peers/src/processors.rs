@@ -30,7 +30,8 @@ pub fn promptness_route() -> Router {
     Router::new().route("/health/prompt", get(answer))
 }
 
-/// Where the system does not count its processors' time, they always look idle.
+/// Measures the use of this machine's processors. Where the system does not count its processors' time, they
+/// always look idle.
 #[derive(Default)]
 pub(crate) struct Processors(Mutex<History>);
 
