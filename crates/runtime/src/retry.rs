@@ -1,4 +1,4 @@
-//! Waiting out a failure that may pass, with pauses that grow.
+//! Retries after a failure that may pass, with pauses that grow.
 
 use std::fmt::Display;
 use std::time::Duration;
