@@ -1,4 +1,5 @@
-//! What is done for each new file so that later ones can find it. A failure here costs only space.
+//! Records each new file where later uploads can find it, to deduplicate against it. A failure here costs
+//! only space.
 
 use crate::hint::Samples;
 use crate::recent::SMALLEST_FILE_BYTES;

@@ -15,7 +15,7 @@ use crate::Result;
 
 const PARTITIONS_AT_ONCE: usize = 256;
 
-/// Says that a file may not be served.
+/// A record that a file may not be served.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Blocked {
     /// The file.
@@ -37,7 +37,7 @@ impl Blocked {
     }
 }
 
-/// Rewritten with each change of a partition's list. While its version stands, a file that was seen to
+/// Rewritten with each change of a partition's list. While its version is unchanged, a file that was seen to
 /// have no entry has none.
 #[derive(Serialize, Deserialize)]
 pub struct BlocklistChanged;

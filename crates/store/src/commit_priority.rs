@@ -1,8 +1,8 @@
 //! A commit's claim to go next on its branch. Whatever could refuse that commit waits for it.
 //!
-//! Invariant: while a claim stands, no other commit moves its branch, nobody deletes that, and no file
-//! of the repository is purged. Anyone who has waited for too long breaks it, by a transaction, and a
-//! purge that has waited its turn overrules it. No file depends on a claim: a commit checks all again.
+//! Invariant: while a claim stands, no other commit moves its branch, nobody deletes the branch, and no file
+//! of the repository is purged. Anyone who has waited for too long breaks it, by a transaction, and a purge
+//! that has waited its turn overrules it. No file depends on a claim: a commit checks everything again.
 
 use std::collections::BTreeSet;
 use std::sync::OnceLock;
@@ -53,7 +53,7 @@ impl Record for Claimed {
 #[derive(Default)]
 pub struct Queue(OnceLock<(Instant, BTreeSet<[u8; 20]>)>);
 
-/// What a purge has made of its repository's claims.
+/// Whether a purge may go ahead, given the commits' claims in its repository.
 pub(crate) enum Way {
     /// There are none.
     Clear,

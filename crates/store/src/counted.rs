@@ -1,7 +1,7 @@
 //! Roots that count the keys which name them, for repositories without history (`models/roots.pml`).
 //!
-//! Invariant (reachable): a count changes in the transaction that changes a key, on condition of the
-//! count and the root as they were read, and the root goes only when its count comes to nothing.
+//! Invariant (reachable): a count changes in the transaction that changes a key, on condition of the count
+//! and the root as they were read, and the root goes only when its count reaches zero.
 //!
 //! Invariant (saved): an upload that was acknowledged without a key counts as one until it gets one.
 //! Clients also upload files that have keys already, and then commit nothing. A timer ends only those.
@@ -23,7 +23,7 @@ use crate::{
     Error, FileHashAlias, FileId, Origin, RepositoryId, Reservation, Result, Root, Store, UploadId,
 };
 
-/// Says that a repository's roots are counted. It is written with the repository, and never changes.
+/// Marks a repository whose roots are counted. It is written with the repository, and never changes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Counted;
 
@@ -31,7 +31,8 @@ impl Record for Counted {
     const TABLE: &'static str = "counted";
 }
 
-/// What keeps one root. It outlasts a purge, as the keys do.
+/// A root's reference count: its keys, and its uploads that have no key yet. It outlasts a purge, as the keys
+/// do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Count {
     /// The keys that name the file.
@@ -101,7 +102,7 @@ impl Count {
     }
 }
 
-/// Says that a root went with its last key. The collector moves this to the file log, by which a
+/// A record that a root was removed with its last key. The collector moves this to the file log, by which a
 /// restore tells a deleted file from a lost one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Dropped {
@@ -135,7 +136,7 @@ impl PinnedFile {
     }
 }
 
-/// What one transaction does to the keys of one file.
+/// The change that one transaction makes to one file's reference count.
 #[derive(Clone, Copy, Default)]
 pub struct Recount<'a> {
     /// How many keys come to name it.

@@ -17,7 +17,7 @@ use crate::quota::Reservation;
 use crate::unrooted::Written;
 use crate::{FileId, Pin, Purged, Purges, RepositoryId, Result, Root, Store, Unrooted, UploadId};
 
-/// Files that are stored and pinned, and have no roots yet. Give it to [`Store::end_return`].
+/// Inline files that are stored and pinned, and have no roots yet. Give it to [`Store::end_return`].
 #[must_use]
 pub struct Returning {
     transaction: Transaction,

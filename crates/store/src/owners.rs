@@ -1,7 +1,7 @@
-//! Whom a repository's use of a node is charged to.
+//! The account to which a repository's use of a node's resources is charged.
 //!
-//! An id holds only 48 bits of its owner's name, and a name can be searched for that has another's.
-//! So budgets go by the whole name, which the catalog passes on whenever it finds a repository.
+//! An id holds only 48 bits of its owner's name, and someone could search for a name with the same bits as
+//! another's. So budgets go by the whole name, which the catalog passes on whenever it finds a repository.
 
 use quick_cache::sync::Cache;
 use tessera_runtime::Holder;

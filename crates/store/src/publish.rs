@@ -21,7 +21,7 @@ use tessera_runtime::{Timestamp, fault, random};
 use crate::provenance::Provenance;
 use crate::{ClosedCell, Error, PackRecord, Result, Store, StoredLayout, Trashed};
 
-/// Says that an object is being written, and may yet be published.
+/// A record that an object is being written, and may yet be published.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Intent {
     /// The pack that the object is to hold.
@@ -82,7 +82,7 @@ pub struct Staged {
     pub(crate) second: Option<Box<Staged>>,
 }
 
-/// What came of publishing.
+/// The outcome of publishing an object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Published {
     /// The record names the staged object.

@@ -66,7 +66,8 @@ impl Returned {
     }
 }
 
-/// Roots as someone saw them, and the means to insist that they are still there.
+/// Some roots as they were read, with the version of `Purges` by which a transaction can require that they
+/// still exist.
 #[derive(Clone, Debug)]
 pub struct Witness {
     /// The roots, in the order asked.

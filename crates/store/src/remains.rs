@@ -1,7 +1,7 @@
 //! What is left of purged files and deleted repositories during the grace, and the way back (`models/undelete.pml`).
 //!
-//! Invariant (reachable): remains keep no chunk alive, and are only a claim. A file comes back from them
-//! as any root is made: its chunks are pinned, then checked (`rely.rs`).
+//! Invariant (reachable): remains keep no chunk alive, and do not prove that any still exists. A file comes
+//! back from them as any root is made: its chunks are pinned, then checked (`rely.rs`).
 
 use std::collections::BTreeMap;
 
@@ -42,7 +42,7 @@ impl Remains {
     }
 }
 
-/// Says that a deleted incarnation still has all its records. Whoever clears or undeletes it removes this.
+/// Marks a deleted incarnation that still has all its records. Whoever clears or undeletes it removes this.
 #[derive(Serialize, Deserialize)]
 pub struct Recallable;
 

@@ -73,7 +73,7 @@ impl fmt::Debug for RepositoryId {
     }
 }
 
-/// Says that an incarnation was deleted or renamed. Unless it is a fence, it stays for ever, to stop
+/// A record that an incarnation was deleted or renamed. Unless it is a fence, it stays for ever, to stop
 /// writers who wake up late.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Retired {

@@ -1,4 +1,4 @@
-//! Waiting out an engine's failure. Old clients retry almost nothing, so the store does.
+//! Retries while an engine is failing. Old clients retry almost nothing, so the store does.
 
 use futures::TryFutureExt;
 use tessera_metadata::{Transaction, Version};

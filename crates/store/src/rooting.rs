@@ -5,7 +5,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-/// How a commit stands with the roots that it makes ahead of itself. Clones share it.
+/// Whether a commit has begun to make roots ahead of its own transaction, and whether its request has gone.
+/// Clones share it.
 #[derive(Clone, Debug, Default)]
 pub struct Rooting {
     has_begun: Arc<AtomicBool>,

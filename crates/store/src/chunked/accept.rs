@@ -1,6 +1,6 @@
 //! Makes a root of a file that a client has stated as terms.
 //!
-//! Invariant (saved): everything stated is a claim. The terms, the file hash and the SHA-256 are
+//! Invariant (saved): nothing that the client states is trusted. The terms, the file hash and the SHA-256 are
 //! all computed again from stored chunks before a root is made.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -31,7 +31,7 @@ impl Record for Expected {
     const REPEATABLE: bool = true;
 }
 
-/// What was known of a repository's uploads before an announcement.
+/// A repository's records of expected and recent files, as they were read before an announcement.
 #[derive(Clone)]
 pub struct Expectation {
     repository: RepositoryId,

@@ -2,10 +2,10 @@
 //!
 //! Invariant (knowing a hash grants nothing): every stretch is of a file that the uploader may read.
 //!
-//! A client asks about one new chunk in a thousand, so by the time that a hint can lead anywhere it
-//! has sent some 64 MiB for nothing. Hence the guesses, which arrive before they are needed: first
-//! the start of each predecessor and all of some relatives, and then, with each further question,
-//! one more *instalment* of the predecessors.
+//! A client asks about one new chunk in a thousand, so by the time that a hint can lead anywhere it has sent
+//! some 64 MiB for nothing. Hence the guesses, which arrive before they are needed: first the start of each
+//! predecessor and all of some relatives, and then, with each further query, one more *instalment* of the
+//! predecessors.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;

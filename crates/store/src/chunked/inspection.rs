@@ -52,7 +52,7 @@ impl Store {
     }
 }
 
-/// One attempt at one shard, or at one copy.
+/// One attempt to read back the chunks of a shard, or of a copy.
 pub(super) struct Inspection<'a> {
     store: &'a Store,
     upload: &'a Upload,

@@ -110,7 +110,7 @@ impl CheckedUploads {
     }
 }
 
-/// Leads from a file hash to the SHA-256 of the same bytes, within one repository.
+/// Maps a file hash to the SHA-256 of the same bytes, within one repository.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FileHashAlias {
     pub(crate) sha256: Sha256,

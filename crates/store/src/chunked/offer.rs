@@ -1,4 +1,4 @@
-//! Answers a client's question about one chunk with chunks that it probably need not send.
+//! Answers a client's dedup query about one chunk with chunks that it probably need not send.
 //!
 //! The answer is a promise, so the packs behind it are pinned and checked first. It need not hold
 //! the chunk that was asked about: a new checkpoint's first chunk is usually new, and the rest is not.

@@ -26,8 +26,8 @@ const LONGEST_STRETCH_BYTES: u64 = 8 << 30;
 /// A stretch is hashed in so many parts at once, at most.
 const MOST_PARTS: usize = 8;
 
-/// What has been done for the first chunks of a file. Whoever hands one to a client must keep that
-/// from changing it, and from reading it, since it tells where chunks are stored.
+/// The result of hashing and reading back the first chunks of a file. A client that is given one must be
+/// unable to change it, and unable to read it, since it tells where chunks are stored.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct VerifiedPrefix {
     upload: (RepositoryId, UploadId),
@@ -38,7 +38,7 @@ pub struct VerifiedPrefix {
     hasher: Vec<u8>,
 }
 
-/// What is left to do for a file.
+/// The hashing and reading back that are left to do for a file.
 pub(super) struct Rest {
     /// Where its SHA-256 goes on from.
     pub(super) start: (u64, Sha256Hasher),

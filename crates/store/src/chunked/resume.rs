@@ -24,7 +24,7 @@ const MAX_CHUNKS: u32 = 256 << 10;
 const MAX_NOTES: usize = 1 << 16;
 const LOADS_AT_ONCE: usize = 32;
 
-/// Says that a grantee has sent a pack to a repository, and that no file has come of it yet.
+/// A record that a grantee has sent a pack to a repository, and that no file uses it yet.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SentPack {
     hash: Hash,

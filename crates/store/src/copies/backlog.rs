@@ -1,6 +1,6 @@
 //! The packs that wait to be mended: on record for any worker, and in memory for the node that asked.
 //!
-//! Both only spare a look at every pack. A pack's record alone says which copies it has.
+//! Both only spare a scan of all packs. A pack's record alone says which copies it has.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -24,7 +24,7 @@ const LONGEST_WAIT_FOR_COPIES: Duration = Duration::from_secs(8);
 /// What work that gives way may still write. It keeps connections alive, and copies from starting again.
 const BYTES_PER_SECOND_WHILE_BEHIND: u64 = 4_000_000;
 
-/// Says that a pack lacks a copy, or has one that it should not keep.
+/// A record that a pack lacks a copy, or has one that it should not keep.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Wanted {
     /// The pack.

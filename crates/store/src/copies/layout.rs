@@ -44,7 +44,7 @@ impl StoredLayout {
     }
 }
 
-/// Says that no record of its partition may come to name an object in a cell.
+/// Closes a cell in one partition: no record there may start to name an object in that cell.
 #[derive(Serialize, Deserialize)]
 pub struct ClosedCell;
 

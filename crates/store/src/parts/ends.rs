@@ -26,7 +26,7 @@ pub(super) struct Listing {
     pub(super) bytes: u32,
 }
 
-/// What becomes of the first or the last chunk of a part.
+/// Whether the joined file keeps, skips or replaces the first or the last chunk of a part.
 #[derive(Clone, Copy)]
 pub(super) enum End {
     Kept,

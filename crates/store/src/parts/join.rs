@@ -25,7 +25,7 @@ const PART_BYTES: usize = 8 << 10;
 /// The parts that are to make a file.
 pub struct Chosen(Vec<Versioned<Part>>);
 
-/// The same, once their SHA-256 together is known.
+/// The parts that are to make a file, once that file's SHA-256 is known.
 pub struct Hashed {
     parts: Vec<Part>,
     sha256: Sha256,

@@ -1,4 +1,4 @@
-//! Counts an account's roots and open uploads' parts, which puts its estimate right.
+//! Counts an account's roots and open uploads' parts, which corrects the estimate of its use.
 //!
 //! Each node spaces its own counts by its own timer, so no wrong clock can put off another's.
 
@@ -41,7 +41,7 @@ impl Count {
     }
 }
 
-/// Whose a repository is, which only the catalog knows.
+/// A repository's owner, and whether it counts against that owner's quota. Only the catalog knows these.
 #[derive(Clone, Debug, Default)]
 pub struct Tenure {
     /// Its owner's name, if it has one. An id holds only 48 bits of its hash, which another can match.

@@ -1,7 +1,7 @@
 //! Room for files that are on their way to becoming roots.
 //!
-//! Room belongs to a file, and whoever reserves the same file shares it. So twins need room once, and
-//! a commit can take room for all its files before it writes any of them.
+//! Room belongs to a file, and whoever reserves the same file shares it. So concurrent uploads of one file
+//! need room once, and a commit can take room for all its files before it writes any of them.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;

@@ -1,8 +1,8 @@
 //! When each part of a read is due, which decides whose fetch goes first.
 //!
-//! Every read is owed the same steady pace, and nobody can use half of one. So all of it is due when
-//! its end is, and a short read passes the long ones. A long one looks only so far ahead, and so is
-//! never kept waiting for more than a second or two.
+//! Deadlines assume the same steady pace for every read. Half of a read is of no use, so all of it has the
+//! deadline of its end, and a short read overtakes the long ones. A long one looks only so far ahead, and so
+//! is never kept waiting for more than a second or two.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -20,7 +20,7 @@ const LEAST_WAIT_DIVISOR: u32 = 8;
 /// A read that had the store to itself must not stand still for long when others come.
 const LONGEST_LEAD: Duration = Duration::from_millis(500);
 
-/// What is left of a read, and when it was due to have come so far.
+/// The range that a read has left, and the time by which it should have reached that point.
 pub(super) struct Timetable {
     remaining: Range<u64>,
     due: Instant,

@@ -62,7 +62,7 @@ impl Fetching {
     }
 }
 
-/// Whether a request should make its chunks look more popular.
+/// Whether a request counts towards its chunks' popularity in the cache.
 #[derive(Clone, Copy)]
 pub(super) enum Interest {
     New,

@@ -23,7 +23,7 @@ thread_local! {
     static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; MAX_CHUNK_BYTES]);
 }
 
-/// What a reader wants to be given.
+/// Whether a reader wants chunks plain, or encoded as they are stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Form {
     /// The file's own bytes, so every frame is raw.

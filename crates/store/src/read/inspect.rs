@@ -40,7 +40,7 @@ const NEW_PACK_READS_AT_ONCE: usize = 12;
 /// How far these reads give way to those of short downloads.
 const DEFERENCE: Duration = Duration::from_millis(400);
 
-/// What becomes of the chunks that have been read back.
+/// Whether chunks that have been read back are put in the cache.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Keep {
     Nothing,
@@ -236,7 +236,7 @@ impl Store {
     }
 }
 
-/// One write's readings of one earlier pack. They share one look at its record and its table.
+/// One write's read-backs of one earlier pack. They share one read of its record and its table.
 pub(crate) struct PackReading {
     pack: Hash,
     open: OnceCell<Arc<OpenPack>>,

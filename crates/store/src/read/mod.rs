@@ -3,12 +3,11 @@
 //! Invariant (exact): every byte handed out comes from a chunk that passed its checksum after it
 //! was decoded, at the place that the manifest and the pack's table give it.
 //!
-//! A manifest names packs and chunk numbers, so there is no chunk index to ask. `plan` turns a
-//! range into pieces of chunks, `fetch` gets the chunks that the cache lacks, `ahead` decides how
-//! early, and `due` in what order. `locations` and `guess` spare a cold read two round trips.
-//! `form` says whether a chunk is cached and sent plain or encoded.
-//! A stream holds one small batch and reads ahead only into the cache, so a slow reader costs little
-//! memory.
+//! A manifest names packs and chunk numbers, so there is no chunk index to ask. `plan` turns a range into
+//! pieces of chunks, `fetch` gets the chunks that the cache lacks, `ahead` decides how early, and `deadlines`
+//! in what order. `locations` and `guess` spare a cold read two round trips. `form` says whether a chunk is
+//! cached and sent plain or encoded. A stream holds one small batch and reads ahead only into the cache, so a
+//! slow reader costs little memory.
 
 mod ahead;
 mod cold;
@@ -63,7 +62,7 @@ use crate::{Error, Manifest, Result, Root, Settings, Store};
 /// The most tables that are loaded for a read that may never come.
 const EXPECTED_PACKS: usize = 16;
 
-/// What readers share.
+/// The caches and the fetches in progress that all readers share.
 pub(crate) struct Reading {
     pub(crate) chunks: MemoryCache<Hash>,
     packs: OpenPacks,

@@ -24,7 +24,7 @@ const ATTEMPTS_BEFORE_DAMAGE: usize = 3;
 const PAUSE_BETWEEN_ATTEMPTS: Duration = Duration::from_millis(50);
 const LEAST_CACHE_BYTES: u64 = 16 << 20;
 
-/// The way to an object's bytes.
+/// Whether an object is read through the cache, through its keeper, or directly.
 #[derive(Clone, Copy)]
 pub(super) enum Route {
     Cached,

@@ -15,7 +15,7 @@ use crate::{PackRecord, Result, Store};
 /// How often an object is asked for.
 pub(crate) const ATTEMPTS: usize = 3;
 
-/// What reading every copy of a pack has shown.
+/// The chunks of a pack that no copy could supply, and how many of its copies were damaged or silent.
 pub struct Unread {
     /// The chunks that its record promises, and that no copy gave.
     pub chunks: ChunkSet,

@@ -18,7 +18,7 @@ const SMALL_PIECE_BYTES: usize = 4 << 10;
 /// A byte may be in memory as it arrived, in a chunk that spans two pieces, and encoded.
 const COPIES: usize = 3;
 
-/// Whose memory blocks take, and on whose behalf.
+/// The memory that a body's blocks are charged to, and on whose behalf.
 pub(super) type Payer<'a> = (&'a Memory, Origin);
 
 /// The unit that passes between stages.
@@ -103,7 +103,7 @@ impl OpenBlock {
         if memory.take_spare(COPIES * piece.len(), &mut self.room.spare) {
             self.room.is_wanted_back = memory.is_wanted_back(self.bytes, self.began);
         } else {
-            // An import may wait for a rival, and so must keep nothing that the rival could need.
+            // An import may wait for another import, and so must keep nothing that the other could need.
             // There are few of them, and their queues are short.
             if origin != Origin::Import {
                 self.room._passing = Some(memory.wait_for_passing(COPIES * piece.len()).await);

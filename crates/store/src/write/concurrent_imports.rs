@@ -50,7 +50,7 @@ impl Importing {
     }
 }
 
-/// One import's dealings with the others.
+/// One import's state for coordinating with the imports that run at the same time.
 pub(super) struct ConcurrentImports<'a> {
     store: &'a Store,
     file: FileId,

@@ -36,7 +36,7 @@ pub(super) struct Lead {
 #[derive(Default)]
 pub(crate) struct Leads(Mutex<HashMap<Hash, Lead>>);
 
-/// One upload's part.
+/// One upload's state for sharing chunks with the others on its node.
 pub(super) struct ConcurrentUploads<'a> {
     leads: &'a Leads,
     stored: watch::Receiver<BTreeMap<usize, Hash>>,

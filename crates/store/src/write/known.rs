@@ -24,7 +24,8 @@ pub(super) struct Place {
     pub(super) number: u32,
 }
 
-/// Invariant: every pack here is this write's own, or was pinned and then checked by it.
+/// The chunks whose place one write knows. Invariant: every pack here is this write's own, or was pinned and
+/// then checked by it.
 #[derive(Default)]
 pub(super) struct Known {
     packs: Vec<Option<Hash>>,

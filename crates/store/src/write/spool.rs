@@ -9,7 +9,7 @@ use std::path::Path;
 use bytes::Bytes;
 use tessera_formats::checksum;
 
-/// Its calls block.
+/// A nameless file that holds bytes temporarily. Its calls block.
 pub(super) struct Spool {
     file: File,
     /// The length and checksum of each part.

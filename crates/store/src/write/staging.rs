@@ -35,7 +35,7 @@ struct Place {
 }
 
 impl Store {
-    /// An empty shelf for files of this repository.
+    /// An empty staging area for files of this repository.
     pub fn shelf(&self, repository: RepositoryId) -> StagedFiles {
         let disk = self.0.memory.open_disk(self.payer(repository));
         StagedFiles { store: self.clone(), file: None, places: BTreeMap::new(), end: 0, disk }
