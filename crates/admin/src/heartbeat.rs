@@ -157,7 +157,7 @@ impl Node {
     }
 }
 
-/// This node's own record.
+/// Keeps this node's own heartbeat record.
 pub(crate) struct Presence {
     node: Mutex<Node>,
     /// The version of this name's record when it was last read, and since when it has had it.

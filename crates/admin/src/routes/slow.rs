@@ -69,7 +69,7 @@ pub struct Slow {
     pub silent: Vec<String>,
 }
 
-/// One gateway's requests, each with whom it was counted against in the place of its user.
+/// One gateway's slow requests. Each has the `Holder` that it was charged to, instead of its user.
 pub type OfOneNode = Vec<(Request, Option<Holder>)>;
 
 /// Asks the gateway at a URL for [`Admin::slow_here`].

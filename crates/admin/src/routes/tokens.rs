@@ -48,7 +48,7 @@ pub struct IssuedToken {
     pub shared_with_legacy: Option<bool>,
 }
 
-/// Whose a name is.
+/// Whether an account's name exists only on the legacy hub.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Name {
     /// Whether the legacy hub is known to have an account of this name, and Tessera has none. A token

@@ -45,7 +45,7 @@ impl NewUndelete {
     pub const MAX_FILES: usize = 50;
 }
 
-/// What stayed behind.
+/// The result of an undelete: the files that were not brought back.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Undeleted {
     /// The repository's blocked files, which now count as purged.
