@@ -10,7 +10,7 @@ use tessera_runtime::Timestamp;
 
 use super::{Described, Error, Page, Result};
 
-/// Any short answer. Each has only a few of these.
+/// The fields that are read from the server's short replies. Each reply has only a few of them.
 #[derive(Default, Deserialize)]
 #[serde(default, rename_all = "PascalCase")]
 pub(super) struct Answer {
