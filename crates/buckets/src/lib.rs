@@ -66,7 +66,7 @@ struct Shared {
     file_turns: KeyedMutex<(RepositoryId, Sha256)>,
 }
 
-/// One request.
+/// The caller of one request, and whether that request may have written anything.
 #[derive(Clone, Debug)]
 pub struct Requester {
     /// Who signed it.

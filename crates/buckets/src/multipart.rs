@@ -62,7 +62,7 @@ pub struct ChosenPart {
     pub checksum: Option<Checksum>,
 }
 
-/// What such a request says.
+/// The parts and conditions in a request to complete an upload.
 #[derive(Clone, Debug)]
 pub struct Choice {
     /// The parts that make the object.
