@@ -19,7 +19,8 @@ use crate::{Error, Result};
 /// NFS, Lustre, SMB, CIFS and FUSE. Each can be mounted so that other machines do not see its locks.
 const SHARED_FILE_SYSTEMS: [u32; 5] = [0x6969, 0x0bd0_0bd0, 0xfe53_4d42, 0xff53_4d42, 0x6573_5546];
 
-/// What it holds when opened is only a guess: it may be of another version, or torn by a crash.
+/// A partial download. What it holds when opened is only a guess: it may be of another version, or torn by a
+/// crash.
 #[derive(Debug)]
 pub(super) struct Partial {
     pub(super) file: File,
