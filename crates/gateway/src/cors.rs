@@ -24,7 +24,7 @@ const REMEMBERED_ORIGINS: usize = 1024;
 const LONGEST_ORIGIN: usize = 300;
 const ASKED_AGAIN_AFTER: Duration = Duration::from_secs(60);
 
-/// Whose pages may read.
+/// Which sites' pages may read our replies.
 pub struct Cors(Rule);
 
 enum Rule {

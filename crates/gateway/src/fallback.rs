@@ -10,7 +10,7 @@ use crate::error::{Error, Result};
 use crate::request::BaseUrl;
 use crate::{Shared, renamed};
 
-/// A server that may know such a route.
+/// A server to which requests are passed on if the gateway has no route for them.
 #[async_trait]
 pub trait Elsewhere: Send + Sync {
     /// Whether it takes requests at present.
