@@ -1,9 +1,9 @@
 //! Keeps a worker that cannot reach the legacy hub from holding jobs that others could do.
 //!
-//! One failure does not show whether the repository, the hub or this node is at fault. So the worker stops
-//! taking jobs at once (see `slots.rs`), until the hub has answered it anything at all. On a link that has
-//! gone silent, the first failure takes a minute, and requests that wait their turn take longer. So the link
-//! is also tried while a job of `verify` is slow.
+//! One failure does not show whether the repository, the hub or this node is at fault. So the worker at once
+//! restricts the jobs that it takes (`slots.rs`), until the hub has answered it anything at all. On a link
+//! that has gone silent, the first failure takes a minute, and requests that wait their turn take longer. So
+//! the link is also tried while a job of `verify` is slow.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
