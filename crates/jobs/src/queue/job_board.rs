@@ -6,7 +6,8 @@
 //! There is one board of notices for each dozen workers, so neither the load on a board nor the time that a
 //! worker takes to find jobs grows with their number. Each worker reads all boards in turn.
 //!
-//! A notice that a crash kept from being posted costs only time: the patrol finds its job.
+//! A notice that a crash kept from being posted costs only time: `patrol` slowly visits every queue, and so
+//! finds its job.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -37,7 +38,7 @@ pub(super) const PAGE_NOTICES: usize = 16;
 /// Before any real time, and after any demand.
 pub(super) const AT_ONCE: Timestamp = Timestamp(1);
 
-/// Says that a queue has a job. Notices sort by when it is due.
+/// A record that a queue has a job. Notices sort by when it is due.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub struct Notice<T: Task> {

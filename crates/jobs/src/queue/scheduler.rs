@@ -34,7 +34,7 @@ type Found<T> = (Key<Job<T>>, Versioned<Job<T>>);
 /// A partition's jobs, or those of one subject in it.
 type Scope<T> = (Partition, Option<<T as Task>::Subject>);
 
-/// What a worker could take on now.
+/// Tells the scheduler which jobs a worker has a free slot for.
 pub trait Capacity<T: Task> {
     /// Whether it has a slot for this job.
     fn fits(&self, job: &Job<T>) -> bool;
@@ -46,7 +46,7 @@ pub trait Capacity<T: Task> {
     fn is_only_for_demand(&self) -> bool;
 }
 
-/// One worker's way to its next job.
+/// Picks one worker's next job.
 pub struct Scheduler<'a, T: Task> {
     handle: &'a Queue<T>,
     /// The notice after which the next page starts, when more are due than fit in one.
