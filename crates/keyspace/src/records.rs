@@ -104,7 +104,7 @@ impl Algorithm {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KeyRecord(pub Option<Object>, pub Provenance);
 
-/// How a record came about.
+/// Whether a key's record was written by a client, was imported, or only holds copied bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Provenance {
     /// A client wrote it.
