@@ -50,7 +50,7 @@ pub async fn list_files(
     Ok(Listing { files: BTreeMap::from_iter(files).into_iter().collect(), spared })
 }
 
-/// What the hub's other routes say of a listing.
+/// Whether the hub's other routes confirm a listing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Opinion {
     /// They show the same files.
