@@ -50,7 +50,7 @@ pub(crate) struct State {
     pub(crate) held_up: Duration,
 }
 
-/// The task that takes a reading to its end for ranges, whether or not their clients stay.
+/// The state of the task that takes a reading to its end for ranges, whether or not their clients stay.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Check {
     Unwanted,
