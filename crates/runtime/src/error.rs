@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-/// Every crate's error has a `kind`. HTTP statuses and exit codes derive from it alone.
+/// What a caller should do about a failure. Every crate's error has a `kind`. HTTP statuses and exit codes
+/// derive from it alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorKind {
