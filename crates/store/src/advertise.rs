@@ -5,7 +5,8 @@ use crate::hint::Samples;
 use crate::recent::SMALLEST_FILE_BYTES;
 use crate::{FileId, Recent, Store};
 
-/// How much other repositories need to be told about a file, given what its own held before.
+/// How widely a new file is advertised to other repositories, which depends on whether its own had a similar
+/// one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Novelty {
     /// They have lately been told of a like file in its repository.

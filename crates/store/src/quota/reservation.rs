@@ -53,7 +53,8 @@ impl Reserved {
     }
 }
 
-/// Room in an account's quota. It is given back when this is dropped, unless it is at stake.
+/// Room in an account's quota. It is given back when this is dropped, unless `stake` was called, since its
+/// files may then have been stored.
 #[derive(Default)]
 #[must_use]
 pub struct Reservation {
