@@ -36,6 +36,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [Steering by what each gateway has cached](steering-by-cache.md) | That fetching less would put the rest on time, and that reading from every etcd member is free. |
 | | [When steering goes wrong](steering-failures.md) | That a client which survives a dead node also survives a frozen one. |
 | | [Past saturation](overload.md) | That late downloads show that a gateway is full, and that slowing them would help. |
+| | [Four small gateways in an overload](small-gateways.md) | That the first reads of held downloads make the share on time fall after 8 s. |
 | | [Uploads that survive](surviving-uploads.md) | That offering whole packs would be enough. |
 | | [Writing](writing.md) | That an upload may keep its memory while its sender dawdles. |
 | | [A push of 12 GB](large-push.md) | That the limit of four packs at once slows it. |

@@ -63,7 +63,7 @@ We had guessed that four nodes disturb each other's estimates. A trace of each t
 
 - **Four nodes on two cores** have half a core each, and so three or four places. A backlog of 85 s of their capacity takes them 92 to 94, since each held pull has cost its resolve, its connection and its first bytes.
   A twentieth of the rest goes to held downloads by design, and the onset takes about a tenth of 20 s. That leaves at most 0.78, before any admitted pull is late.
-  The fall after 8 s is not traced. We suspect the first reads of some 300 held downloads a second, each of which needs a table and a chunk.
+  We blamed the fall after 8 s on the first reads of some 300 held downloads a second. [A trace](small-gateways.md) showed that to be wrong.
 - **Afterwards,** the backlog keeps the cores full for another minute, and a pull of a few megabytes has only 0.1 s to spare. So one to three in a hundred are late.
 - **A full bucket** is noticed only by averages, which costs 4 s.
 
@@ -196,3 +196,20 @@ Three checks had been made weaker than those of the design that this replaced. A
 - **Short downloads on the slowest link are 0.9 on time.** They had been 0.79. They now have more places, and a lull opens fewer for long ones. That check rests on few pulls, and its seed is a kind one:
   judged from the first second, the mean of 30 other seeds is 0.87 at 130 MB/s (0.85 before), 0.93 at 200 and 0.97 at 1,000.
 - **Held downloads finish while the overload lasts.** The scenario had ended the overload first.
+
+## An overloaded node's memory
+
+The test that offers a small node 576 MiB at once had peaks of 464 to 547 MiB. A guessed read gave back its share of `read_memory` when its GET ended, but kept its bytes until the pack's table had come and they were decoded.
+It now keeps that share until they are freed. If none is free it is not made, since the guesses of one read could otherwise wait for each other.
+
+Six runs since had 335 to 364 MiB. They were on a busier machine, and we have no runs of the old code beside them, so the gain is not all proved to be this change's.
+At one peak, 53 MiB were the program, 32 the arena, and 269 the heap, which has the buffers of 96 connections.
+
+| Not taken | Peak, MiB | Why |
+|---|---|---|
+| The allocator keeps freed pages for 1 s, and not 10 | 320, 335 | It gains little. |
+| For 0.1 s; not at all | 289, 297; 258 | Buffers would be faulted and cleared again and again. |
+| Four serving threads, and not 32 | 289 | Only to see. |
+
+**The 650 MiB of a first pull** have another cause, by the code's limits: a [reading](one-reading.md) keeps up to 320 MiB for ten seconds, so that later pulls and ranges need not ask the legacy hub again,
+and its import has up to three packs of 64 MiB and 64 MiB in its queue. Neither grows with the file. We did not trade the single read for that memory.

@@ -75,3 +75,33 @@ The changes were measured only together. What each takes out of the chain is cou
 |---|---|
 | The PUT beside its intent | The object could be taken for a stray first, and that DELETE may land after it is published. Its name would also promise a pin that may never come. |
 | Reading back eight packs of a shard at once, and not four | Tried. Two tests of resumed read-backs then ended in their first attempt, and so failed. We kept four. |
+
+## What remains on separate machines
+
+These are the 372 pushes of five runs of `ef2ce29d` on the reference cluster, as means in milliseconds, for repositories that had switched. Before the switch a small one takes 130 ms more.
+
+| | On time | Took; allowed | Object store | Metadata of the upload | Metadata of the commit | `preupload` |
+|---|---|---|---|---|---|---|
+| Whole, under 8 MB | 22 of 41 | 319; 295 | 80 | 107 | 25 | 38 |
+| Xet, under 8 MB | 5 of 39 | 450; 297 | 119 | 116 | 34 | 68 |
+| Whole, 8 to 40 MB | 41 of 45 | 556; 839 | 138 | 125 | 30 | 37 |
+| Xet, 8 to 40 MB | 20 of 31 | 682; 717 | 324, of which the shard 149 | 99 | 33 | over 36 |
+
+Two things in that chain rested on no rule.
+
+| Change | Gain by itself |
+|---|---|
+| A shard fetched its reused chunks twice at once: to read them back, and to hash the file. If it fits in an eighth of the cache and in 128 MiB, the read-back now fills the cache, and the hash follows it. | 47 to 59 GETs became 24 to 42. With 15 ms to the bucket, 61 and 62 MB/s became 77 and 77. |
+| `preupload` wrote its note for clients without cookies after it had looked up the paths. It now does both at once. | Not timed. The note took 27 to 39 ms, and now overlaps one read, or before the switch up to a request to the legacy hub more. |
+
+The first is `measure far-bucket --xet --size 30MB --versions 5 --delay-ms 15`, with loopback limited to 1.6 Gb/s, in turn with `bb81bbad`. The machine was overloaded, and the first pair of three gave 5 and 59 MB/s.
+With no delay the pairs were 13 and 2, 6 and 101, and 74 and 91. The newer build had other changes too, and only the count of GETs is steady.
+
+**Small pushes will still miss 95%.** The smallest waits for five commits, a PUT, its read-back, the read-back of what it reuses, about ten reads and five or six requests of its client.
+At that cluster's 17 ms for a commit, 45 for a PUT, 20 for a GET, 6 for a read and 5 for a request, that is 255 ms of 295, before any byte is sent or hashed and before any machine pauses.
+
+| Not done | Would spare | Why |
+|---|---|---|
+| Storing the new pack while reused chunks are still being checked and read back | A read and a GET, for whole files | A failed read-back would then need a second way to pack the file. |
+| No deduplication for small files | A commit, a read and a GET | It costs space. |
+| Leaving `verify` out of the batch's answer | A request and a read | Before the switch it also repairs the legacy hub's copy. |

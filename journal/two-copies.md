@@ -93,7 +93,30 @@ At 2 Gb/s, a destroyed cell had also failed a pull of a migrating file. Each of 
 1. **An upload asked only one copy's cell** whether it could reuse a pack, and waited 8 s for the answer, although the other copy was there. It now asks the other after 0.2 s, and waits 3 s for a pack that has only one.
 2. **A PUT went elsewhere only after 4 s and one more for each 2 MiB,** which is 36 s for a whole pack. With two copies it now does so after 2.5 s, if its cell has stalled and another has not.
 
-A pull of a migrating file can still miss the limit of 0.5 s. It may wait for its import, or need a pack that has one copy so far. Such pulls also waited up to 1.9 s before any fault.
+### The wait of 3.6 s
+
+It did not come again in three runs of `bb81bbad` at 5 Gb/s, whose migrating pulls waited at most 0.52, 0.24 and 0.25 s. So its cause is inferred. It is as long as [a read of a single copy waits](#two-coded-cells-or-one-of-three-replicas), and
+an import made its root as soon as each pack had one copy. From then on its pulls left the legacy hub. If the daemon froze before the second copy was made, they waited for Ceph, and so did the copier.
+
+An import now waits up to 8 s for its second copies before it makes its root. Nobody waits for it, since the legacy hub serves the file until then. A test of the store checks that order.
+The alternative was to publish both copies together from memory, which would spare a GET but keep each pack's memory for two PUTs. It was not built.
+
+These runs at 4 Gb/s have that change. The machine's host withheld processors, and most of all in the first run of each fault, where a quarter of the pulls were late even before the fault.
+
+| Fault | Processor seconds withheld | On time: before; after | Longest wait: stored files; migrating ones; those before the fault | Given up after 10 s | Repaired after |
+|---|---|---|---|---|---|
+| Frozen | 1,305 | 72%; **35%** | **1.6; 10**; 10 s | **2 migrating pulls, 3 pushes** | |
+| | 194 | 99.0%; 100% | 0.18; **0.92**; 1.3 s | | |
+| | 239 | 98.8%; 99.8% | 0.13; 0.21; 0.16 s | | |
+| Retired | 802 | 75%; **58%** | 0.93; 0.97; 5.6 s | **1 push, begun before the fault** | 49 s |
+| | 412 | 87%; 99.2% | 0.19; 0.16; 1.1 s | | 16 s |
+| | 66 | 98.8%; 99.8% | 0.21; 0.20; 1.0 s | | 17 s |
+| Destroyed | 1,305 | 70%; 39% | 0.92; 4.1; 8.9 s | **1 migrating pull before the fault, 2 pushes** | 60 s |
+| | 194 | 99.5%; 100% | 0.11; 0.27; 0.30 s | | 38 s |
+| | 239 | 96.7%; 99.2% | 0.16; 0.93; 1.7 s | | 28 s |
+
+No file was lost. Outside the first runs, each wait over 0.5 s was of a migrating file of 10 to 171 MB, and most came before the fault. That fits [the check of an uncopied file](queues.md#what-makes-a-pull-late), which
+in this build a fetch by Xet had to wait for. The nodes' own account of those requests was not collected.
 
 ## Two coded cells, or one of three replicas
 

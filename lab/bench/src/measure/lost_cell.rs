@@ -88,7 +88,7 @@ async fn suffer(fault: Fault, args: &Args, table: &mut Table) -> Result<()> {
     let daemons = site.daemons();
     let (played, operated, watched, repair) = tokio::try_join!(
         play(workload, &estate, &site.gateways, Share::ALL, start),
-        operate(workload, &estate, &site.operators[..1], start),
+        operate(workload, &estate, &site.operators, start),
         async { Ok(watch(workload, &daemons, start).await) },
         strike(fault, cluster, start),
     )?;
