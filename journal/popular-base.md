@@ -31,7 +31,7 @@ The earlier code was not run at the largest sizes. The bytes that chunk clients 
 | **The four newest, the oldest, and the oldest public one** | Chosen. Only the server follows the oldest. |
 
 These were not built. The two extra places are filled when a file has to make room, so a hint with four files or fewer costs no lookup
-(`crates/store/src/holders.rs`). An upload tries the oldest and the newest holder together: the first is probably its base, and the second may be a nearer ancestor.
+(`crates/store/src/hint_holders.rs`). An upload tries the oldest and the newest holder together: the first is probably its base, and the second may be a nearer ancestor.
 
 ## Guessing the base
 

@@ -15,7 +15,7 @@ and bytes take no time. Each push goes to a node with empty caches. `--list` pri
 
 | Before | Now | What it costs |
 |---|---|---|
-| The root's transaction came after a new pin and a new check of every pack. | It requires that the upload's earlier pins still have their versions, and checks only the other packs. | A node remembers what each upload has checked (`store/src/checked.rs`). |
+| The root's transaction came after a new pin and a new check of every pack. | It requires that the upload's earlier pins still have their versions, and checks only the other packs. | A node remembers what each upload has checked (`store/src/checked_pins.rs`). |
 | A new pack was pinned, looked up and announced in three steps. | The pin and the intent are written at once, the intent on condition that the pack has no record. | One more case in `models/gc.pml`. |
 | Every sampled chunk got a hint. | Only those that the repository did not have get one. | Whoever follows a hint also looks at the newest files of that repository. |
 | Dropping the pins and noting the recent file were commits of their own. | Both are part of the root's transaction. | |

@@ -1,5 +1,5 @@
 /* One reading of a file on the legacy hub, shared by pulls on two gateways and by its import
- * (crates/reading, hub-takeover/src/forward/sharing.rs). The file has two blocks. Any fetch may bring
+ * (crates/reading, hub-takeover/src/forward/find_reading.rs). The file has two blocks. Any fetch may bring
  * wrong bytes, and a reading's hash is right only if both of its blocks were. A block may leave
  * memory at any time. The reading's owner may die at any time, and a second node then reads the file
  * anew: its claim may also be taken while the first still lives, so nothing rests on the claim.

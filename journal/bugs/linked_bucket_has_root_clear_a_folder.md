@@ -10,7 +10,7 @@ his own `objects` back, with `.staging` as a link to a private folder of root's.
 **Cause.** [Root's care about links](root_gives_away_a_linked_folder.md) applied only to a bucket that another user owns. It followed a link to find that
 owner, so it found root, and the folder was cleared by its path. The files beside the bucket had no such care at all.
 
-**Fix.** Root becomes the owner of the data directory before it touches anything in it (`tessera/src/user.rs`). That covers `serve`, `config`, `backup` and `etcd`.
+**Fix.** Root becomes the owner of the data directory before it touches anything in it (`tessera/src/drop_privileges.rs`). That covers `serve`, `config`, `backup` and `etcd`.
 If another user's link leads to the directory, root becomes that user. It keeps its own rights only for the configuration file, and for [some other files](root_follows_a_link_to_a_backup.md) that the operator has named.
 A bucket can also be another user's without the data directory being so. So a `.staging` that is a link is always refused, and root always clears the folder that it has opened.
 

@@ -7,7 +7,7 @@ Within a hundred tries, root had restored a private backup of another store into
 
 **Cause.** Root [used its own rights](root_follows_a_link_to_a_backup.md) if that user owned nothing on the way. It did not ask who could write there, and it followed the path again after it had looked.
 
-**Fix.** Root also gives up its rights if that user may write to a folder on the way, through a group, an access control list, or the bits for everyone (`tessera/src/user.rs`).
+**Fix.** Root also gives up its rights if that user may write to a folder on the way, through a group, an access control list, or the bits for everyone (`tessera/src/drop_privileges.rs`).
 A sticky folder such as `/tmp` counts only if the next name is still free. What root has looked at can then not be changed by that user. The groups are those that `id` gives, and a user whom the system does not know may be in any.
 
 Opening each step from the last would not be enough, since that user could rename another of root's folders to the name that the operator has given.

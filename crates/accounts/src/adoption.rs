@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
 use tessera_runtime::Timestamp;
 
-use crate::{Access, Accounts, Limit, Result, Roles, Scope, Token, TokenId, Untried};
+use crate::{Access, Accounts, Limit, Result, Roles, Scope, Token, TokenId, UnverifiedScope};
 
 /// What the legacy hub last said of one of its tokens.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,7 +22,7 @@ pub struct Adoption {
     /// The names of the user and of their organisations that mean another account here.
     pub unshared: BTreeSet<String>,
     /// How far the token's scope and roles can be relied on.
-    pub extent: Extent,
+    pub extent: RightsAccuracy,
     /// The repositories whose refusals made the extent unknown. It is empty if there was another cause.
     pub refused_in: BTreeSet<String>,
     /// The organisations in which the hub has taken the user's role away, and not given it back.
@@ -33,7 +33,7 @@ pub struct Adoption {
     /// as `untried` says. They have not if an import or an earlier release wrote them.
     pub was_tried: bool,
     /// Where they have yet to be tried.
-    pub untried: Untried,
+    pub untried: UnverifiedScope,
     /// When it came by each name that it did not have when it was first seen.
     pub(crate) gained_at: BTreeMap<String, Timestamp>,
     /// The names that it has just come by, and under which a salvage may have missed it.
@@ -48,7 +48,7 @@ pub type SecondLooks = BTreeMap<String, BTreeSet<String>>;
 
 /// How well an adopted token's scope and roles describe what the legacy hub lets it do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Extent {
+pub enum RightsAccuracy {
     /// Nothing has shown that they are wrong.
     Whole,
     /// The hub allows it less, in some way that we do not know. It has no rights in any repository
@@ -63,7 +63,7 @@ pub enum Extent {
 /// A token's user and rights, as stated by the legacy hub or the operator. Where an access is `None`, the
 /// token keeps what it had, and a new one may write.
 #[derive(Clone, Debug, Default)]
-pub struct Vouched {
+pub struct ReportedRights {
     /// For whom it acts.
     pub user: String,
     /// The hub's id for that user, if it gives one.
@@ -114,7 +114,7 @@ impl Adoption {
     }
 }
 
-impl Vouched {
+impl ReportedRights {
     /// The names of the user and of their organisations.
     pub fn names(&self) -> impl Iterator<Item = &str> {
         [&self.user].into_iter().chain(self.roles.keys()).map(String::as_str)
@@ -136,27 +136,27 @@ impl Vouched {
         let mut scope = old.map_or_else(Scope::everything, |old| old.scope.clone());
         let access = self.access.unwrap_or(scope.access);
         let mut refused_in = before.map(|before| before.refused_in.clone()).unwrap_or_default();
-        let extent = match before.map_or(Extent::Whole, |before| before.extent) {
+        let extent = match before.map_or(RightsAccuracy::Whole, |before| before.extent) {
             _ if !self.limits.is_empty() => {
                 scope = Scope { access, limits: self.limits.clone(), expires: None };
-                Extent::Stated
+                RightsAccuracy::Stated
             }
-            Extent::Stated => {
+            RightsAccuracy::Stated => {
                 scope.access = scope.access.min(access);
-                Extent::Stated
+                RightsAccuracy::Stated
             }
             extent => {
                 scope.access = access;
-                let may_end = extent == Extent::Whole || !refused_in.is_empty();
+                let may_end = extent == RightsAccuracy::Whole || !refused_in.is_empty();
                 if self.is_limited {
                     match may_end && !self.refused_in.is_empty() {
                         true => refused_in.extend(self.refused_in.iter().cloned()),
                         false => refused_in.clear(),
                     }
-                    Extent::Unknown
+                    RightsAccuracy::Unknown
                 } else if may_end && refused_in.is_subset(&self.allowed_in) {
                     refused_in.clear();
-                    Extent::Whole
+                    RightsAccuracy::Whole
                 } else {
                     extent
                 }
@@ -224,7 +224,7 @@ fn keep_losses(new: &mut Token, before: Option<&Token>, now: Option<&Token>) -> 
 
 impl Accounts {
     /// Records what the legacy hub says of the token with this hash.
-    pub async fn adopt(&self, hash: Sha256, vouched: &Vouched) -> Result<()> {
+    pub async fn adopt(&self, hash: Sha256, vouched: &ReportedRights) -> Result<()> {
         self.record(hash, vouched, |_, _| ()).await
     }
 
@@ -234,7 +234,7 @@ impl Accounts {
         &self,
         before: Option<&Token>,
         hash: Sha256,
-        vouched: &Vouched,
+        vouched: &ReportedRights,
     ) -> Result<()> {
         self.record(hash, vouched, |new, now| _ = keep_losses(new, before, now)).await
     }
@@ -244,7 +244,7 @@ impl Accounts {
     pub(crate) async fn record(
         &self,
         hash: Sha256,
-        vouched: &Vouched,
+        vouched: &ReportedRights,
         amend: impl Fn(&mut Token, Option<&Token>),
     ) -> Result<()> {
         let id = TokenId::of(hash);

@@ -5,11 +5,11 @@
 
 use tessera_chunking::Sha256;
 
-use crate::{Accounts, Result, Token, TokenId, Vouched};
+use crate::{Accounts, Result, Token, TokenId, ReportedRights};
 
 impl Accounts {
     /// Records what the operator says of the token with this hash.
-    pub async fn import(&self, hash: Sha256, stated: &Vouched) -> Result<()> {
+    pub async fn import(&self, hash: Sha256, stated: &ReportedRights) -> Result<()> {
         self.lower_ceiling(TokenId::of(hash), stated).await?;
         self.record(hash, stated, keep_what_was_known).await
     }

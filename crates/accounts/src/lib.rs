@@ -32,7 +32,7 @@ use tessera_chunking::Sha256;
 use tessera_metadata::{Metadata, Record};
 
 pub use account::Account;
-pub use adoption::{Adoption, Extent, SecondLooks, Vouched};
+pub use adoption::{Adoption, RightsAccuracy, SecondLooks, ReportedRights};
 pub use audit::{AuditEntry, AuditLog};
 pub use authenticate::REVOCATION_DELAY;
 pub use caller::{Access, Caller, Limit, Origin, Scope};
@@ -42,7 +42,7 @@ pub use grants::{Grant, Grants};
 pub use roles::Roles;
 pub use signer::Signer;
 pub use token::{Token, TokenId};
-pub use unverified_scope::{KnownScopes, MOST_UNTRIED, Trials, Untried};
+pub use unverified_scope::{KnownScopes, MOST_UNTRIED, ProbeResults, UnverifiedScope};
 
 /// The accounts and their tokens. Clones are cheap, and share one cache.
 #[derive(Clone)]

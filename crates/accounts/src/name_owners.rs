@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record};
 use tessera_runtime::Timestamp;
 
-use crate::{Accounts, Error, Result, Token, TokenId, Vouched};
+use crate::{Accounts, Error, Result, Token, TokenId, ReportedRights};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Holder {
@@ -55,7 +55,7 @@ impl Accounts {
 
     /// Takes the operator's word that the names in `stated` are rightly this token's, although it has
     /// been found to be a namesake's. The token gains by it when `stated` is imported.
-    pub async fn accept_namesake(&self, id: TokenId, stated: &mut Vouched) -> Result<()> {
+    pub async fn accept_namesake(&self, id: TokenId, stated: &mut ReportedRights) -> Result<()> {
         let adoption = self.token(id).await?.and_then(|token| token.adoption);
         for (name, holder) in adoption.into_iter().flat_map(|it| it.namesakes) {
             if stated.names().any(|it| it == name) {

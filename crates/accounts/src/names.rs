@@ -23,7 +23,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record, Transaction};
 
-use crate::{Account, Accounts, Error, MAX_ATTEMPTS, Result, Token, Vouched};
+use crate::{Account, Accounts, Error, MAX_ATTEMPTS, Result, Token, ReportedRights};
 
 /// A record that the legacy hub's tokens have rights under a name, even in repositories made here.
 #[derive(Serialize, Deserialize)]
@@ -126,7 +126,7 @@ impl Accounts {
     /// no account here is reserved for the hub.
     pub(crate) async fn unshared_names(
         &self,
-        vouched: &Vouched,
+        vouched: &ReportedRights,
         old: Option<&Token>,
     ) -> Result<BTreeSet<String>> {
         // Version 0.1 shared every name, and recorded none of them.

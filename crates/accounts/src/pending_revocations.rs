@@ -5,13 +5,13 @@
 
 use tessera_runtime::Timestamp;
 
-use crate::{Accounts, Extent, Result, Token, TokenId, Vouched};
+use crate::{Accounts, RightsAccuracy, Result, Token, TokenId, ReportedRights};
 
 /// The legacy hub's answer to one check of a token.
 #[derive(Clone)]
 pub(crate) struct TokenCheck {
     /// `None` if the hub does not know the token.
-    vouched: Option<Vouched>,
+    vouched: Option<ReportedRights>,
     /// When the token's record was last checked, as it stood then. A later check replaces this answer.
     record_checked_at: Timestamp,
 }
@@ -19,7 +19,7 @@ pub(crate) struct TokenCheck {
 impl Accounts {
     /// Takes from a token, on this node and at once, whatever the hub no longer vouches for. Returns
     /// whether that is anything.
-    pub fn heed(&self, record: &Token, vouched: Option<&Vouched>) -> bool {
+    pub fn heed(&self, record: &Token, vouched: Option<&ReportedRights>) -> bool {
         let Some(adoption) = &record.adoption else { return false };
         let heard =
             TokenCheck { vouched: vouched.cloned(), record_checked_at: adoption.checked_at };
@@ -57,8 +57,8 @@ impl TokenCheck {
             let most = vouched.roles.get(organisation).map(|role| role.unwrap_or(had));
             adoption.lower(organisation, most);
         }
-        if vouched.is_limited && adoption.extent == Extent::Whole {
-            adoption.extent = Extent::Unknown;
+        if vouched.is_limited && adoption.extent == RightsAccuracy::Whole {
+            adoption.extent = RightsAccuracy::Unknown;
         }
         token.scope.access = token.scope.access.min(vouched.access.unwrap_or(token.scope.access));
         token

@@ -12,7 +12,7 @@ use tessera_runtime::Stopwatch;
 use crate::caller::{Member, TokenStatus, Who};
 use crate::role_overrides::RoleOverrides;
 use crate::{
-    Access, Account, Accounts, Caller, MAX_ATTEMPTS, REVOCATION_DELAY, Result, TokenId, Vouched,
+    Access, Account, Accounts, Caller, MAX_ATTEMPTS, REVOCATION_DELAY, Result, TokenId, ReportedRights,
 };
 
 impl Accounts {
@@ -21,7 +21,7 @@ impl Accounts {
     pub async fn admit_provisionally(
         &self,
         secret: &str,
-        mut stated: Vouched,
+        mut stated: ReportedRights,
         (repository, access): (&str, Access),
         asked_at: Stopwatch,
     ) -> Result<Option<Caller>> {
@@ -71,7 +71,7 @@ impl Accounts {
     pub async fn unrecorded_caller(
         &self,
         secret: &str,
-        vouched: &Vouched,
+        vouched: &ReportedRights,
     ) -> Result<Option<Caller>> {
         assert!(vouched.is_limited, "it has not been tried");
         let (hash, read_at) = (Sha256::of(secret.as_bytes()), Stopwatch::start());
@@ -86,7 +86,7 @@ impl Accounts {
     async fn member_without_record(
         &self,
         hash: Sha256,
-        vouched: &Vouched,
+        vouched: &ReportedRights,
         standing: TokenStatus,
     ) -> Result<Option<Arc<Member>>> {
         let id = TokenId::of(hash);

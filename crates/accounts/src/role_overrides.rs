@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record};
 use tessera_runtime::Timestamp;
 
-use crate::{Access, Account, Accounts, Error, MAX_ATTEMPTS, Result, Token, Vouched};
+use crate::{Access, Account, Accounts, Error, MAX_ATTEMPTS, Result, Token, ReportedRights};
 
 /// The highest access that a user's legacy tokens have in one organisation, and when the operator set it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -123,7 +123,7 @@ impl Accounts {
     pub(crate) async fn follow_rename(
         &self,
         old: Option<&Token>,
-        vouched: &Vouched,
+        vouched: &ReportedRights,
         is_anothers: bool,
     ) -> Result<()> {
         let carry_from = async |former: &str| {
@@ -152,7 +152,7 @@ impl Accounts {
     }
 
     /// The limits that [`Self::follow_rename`] would take to the name of a new token's user.
-    pub(crate) async fn limits_to_follow(&self, vouched: &Vouched) -> Result<Limits> {
+    pub(crate) async fn limits_to_follow(&self, vouched: &ReportedRights) -> Result<Limits> {
         let key = vouched.user_id.as_deref().map(|id| self.last_name_key(id));
         let Some(key) = key else { return Ok(Limits::new()) };
         match self.metadata.get(&key).await? {

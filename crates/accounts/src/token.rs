@@ -14,7 +14,7 @@ use tessera_metadata::{Key, Metadata, Outcome, Partition, Record};
 use tessera_runtime::{Timestamp, fault, random};
 
 use crate::token_limits::TokenCeiling;
-use crate::{Accounts, Adoption, Error, Extent, MAX_ATTEMPTS, Result, Scope};
+use crate::{Accounts, Adoption, Error, RightsAccuracy, MAX_ATTEMPTS, Result, Scope};
 
 /// Names a token without granting anything: the first eight bytes of its hash.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -92,7 +92,7 @@ impl Token {
 
     /// Whether the legacy hub allows it less than its scope says, in some way that we do not know.
     pub fn has_unknown_limits(&self) -> bool {
-        self.adoption.as_ref().is_some_and(|adoption| adoption.extent == Extent::Unknown)
+        self.adoption.as_ref().is_some_and(|adoption| adoption.extent == RightsAccuracy::Unknown)
     }
 
     /// Whether it has this name only since another account of the legacy hub gave it up.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record};
 
 use crate::{
-    Access, Accounts, Error, Extent, Limit, MAX_ATTEMPTS, Result, Token, TokenId, Vouched,
+    Access, Accounts, Error, RightsAccuracy, Limit, MAX_ATTEMPTS, Result, Token, TokenId, ReportedRights,
 };
 
 /// The operator's limits on one token: where it may only read, and where it may be used at all.
@@ -33,7 +33,7 @@ impl TokenCeiling {
             adoption.lower(organisation, Some(Access::Read));
         }
         if !self.limits.is_empty() {
-            adoption.extent = Extent::Stated;
+            adoption.extent = RightsAccuracy::Stated;
             token.scope.limits.clone_from(&self.limits);
         }
         if self.reads_only {
@@ -44,7 +44,7 @@ impl TokenCeiling {
 
 impl Accounts {
     /// Makes it last wherever the operator says of a token that it may only read, or may work at all.
-    pub async fn lower_ceiling(&self, id: TokenId, stated: &Vouched) -> Result<()> {
+    pub async fn lower_ceiling(&self, id: TokenId, stated: &ReportedRights) -> Result<()> {
         self.change_ceiling(&self.ceiling_key(id), |ceiling| {
             ceiling.reads_only |= stated.access == Some(Access::Read);
             let readers = stated.roles.iter().filter(|(_, role)| **role == Some(Access::Read));

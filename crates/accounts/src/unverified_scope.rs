@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
 
-use crate::{Access, Accounts, Extent, Result, Token, TokenId};
+use crate::{Access, Accounts, RightsAccuracy, Result, Token, TokenId};
 
 /// A token's record names no more repositories than this.
 pub const MOST_UNTRIED: usize = 256;
@@ -19,7 +19,7 @@ pub type KnownScopes = BTreeMap<String, Option<Access>>;
 
 /// The owners and repositories in which a token's record may allow more than the legacy hub does.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Untried {
+pub struct UnverifiedScope {
     /// How often the token has gained rights. A trial says nothing of a later gain.
     pub gains: u32,
     /// The owners on whose switched repositories it has not been tried since it gained rights there.
@@ -40,14 +40,14 @@ pub struct Trials {
     pub is_all: bool,
 }
 
-impl Trials {
+impl ProbeResults {
     /// One trial, in a repository of this owner's.
     pub fn single(owner: &str, repository: String, shown: Option<Access>) -> Self {
         Self { owner: owner.to_owned(), shown: [(repository, shown)].into(), is_all: false }
     }
 }
 
-impl Untried {
+impl UnverifiedScope {
     /// The most that the token may do under an owner, and in one repository if that is given.
     pub fn limit(&self, owner: &str, repository: Option<&str>) -> Option<Access> {
         let limits = [self.owners.get(owner), repository.and_then(|it| self.repositories.get(it))];
@@ -69,19 +69,19 @@ impl Token {
     }
 
     /// Where it has yet to be tried, if anywhere. A scope that the operator has stated needs no trial.
-    pub fn untried(&self) -> Option<&Untried> {
-        let untried = &self.adoption.as_ref().filter(|it| it.extent != Extent::Stated)?.untried;
+    pub fn untried(&self) -> Option<&UnverifiedScope> {
+        let untried = &self.adoption.as_ref().filter(|it| it.extent != RightsAccuracy::Stated)?.untried;
         (!untried.owners.is_empty() || !untried.repositories.is_empty()).then_some(untried)
     }
 
     /// The most that it may do in a repository of this owner's that was rescued without grants.
     pub(crate) fn limit_after_rescue(&self, owner: &str) -> Option<Access> {
-        let adoption = self.adoption.as_ref().filter(|it| it.extent != Extent::Stated);
+        let adoption = self.adoption.as_ref().filter(|it| it.extent != RightsAccuracy::Stated);
         let limit = adoption.and_then(|it| it.untried.in_rescued.get(owner));
         limit.copied().unwrap_or(Some(Access::Write))
     }
 
-    /// See [`Untried::gains`].
+    /// See [`UnverifiedScope::gains`].
     pub fn gains(&self) -> u32 {
         self.adoption.as_ref().map_or(0, |adoption| adoption.untried.gains)
     }
@@ -107,12 +107,12 @@ impl Accounts {
     /// Records what trials have shown of a token, when its record was as `tried`.
     ///
     /// Returns false, and changes nothing, if too many repositories would have to be named.
-    pub async fn note_trials(&self, tried: &Token, results: &[Trials]) -> Result<bool> {
+    pub async fn note_trials(&self, tried: &Token, results: &[ProbeResults]) -> Result<bool> {
         self.change_untried(tried.hash, |untried| {
             if untried.gains != tried.gains() {
                 return;
             }
-            for Trials { owner, shown, is_all } in results {
+            for ProbeResults { owner, shown, is_all } in results {
                 let wanted = tried.access_after_switch(owner);
                 for (name, shown) in shown {
                     let known = untried.limit(owner, Some(name)).max(*shown);
@@ -142,7 +142,7 @@ impl Accounts {
             .await
     }
 
-    async fn change_untried(&self, hash: Sha256, change: impl Fn(&mut Untried)) -> Result<bool> {
+    async fn change_untried(&self, hash: Sha256, change: impl Fn(&mut UnverifiedScope)) -> Result<bool> {
         let stored = self.change_token(TokenId::of(hash), |old| {
             let mut token = old?;
             let untried = &mut token.adoption.as_mut()?.untried;

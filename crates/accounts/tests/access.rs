@@ -5,7 +5,7 @@ use std::time::Duration;
 use proptest::prelude::{any, prop_assert, proptest};
 use tessera_accounts::{
     Access, Account, Accounts, Error, Origin, REVOCATION_DELAY, Scope, Signer, Token, TokenId,
-    Vouched,
+    ReportedRights,
 };
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Metadata};
@@ -94,7 +94,7 @@ async fn adoption_undoes_disowning_but_neither_removal_nor_revocation() {
     let accounts = Accounts::new(Metadata::in_memory(4), []);
     let hash = Sha256::of(b"hf_old");
     let roles = [("lab".to_owned(), None)].into();
-    let vouched = Vouched { user: "ada".into(), roles, ..Vouched::default() };
+    let vouched = ReportedRights { user: "ada".into(), roles, ..ReportedRights::default() };
     let adopt = || accounts.adopt(hash, &vouched);
     let may_write = async || {
         let caller = accounts.authenticate("hf_old").await.unwrap();
@@ -118,12 +118,12 @@ async fn a_stated_limit_outlasts_a_release_that_rewrites_the_token_without_it() 
     let metadata = Metadata::in_memory(4);
     let accounts = Accounts::new(metadata.clone(), []);
     let (hash, whole) =
-        (Sha256::of(b"hf_old"), Vouched { user: "ada".into(), ..Vouched::default() });
+        (Sha256::of(b"hf_old"), ReportedRights { user: "ada".into(), ..ReportedRights::default() });
     let id = TokenId::of(hash);
     accounts.adopt(hash, &whole).await.unwrap();
     let unlimited = accounts.token(id).await.unwrap().unwrap();
     let limits = vec!["ada/allowed".parse().unwrap()];
-    accounts.import(hash, &Vouched { limits, ..whole }).await.unwrap();
+    accounts.import(hash, &ReportedRights { limits, ..whole }).await.unwrap();
 
     let key = Key::<Token>::new(metadata.partition_of(&id.0)).with(id);
     assert!(metadata.get(&key).await.unwrap().is_some());
@@ -169,7 +169,7 @@ async fn what_the_operator_took_from_a_user_outlasts_a_rename_on_the_legacy_hub(
     let organisations = ["left", "reads", "returned"];
     let adopt_as = async |user: &str| {
         let roles = organisations.map(|name| (name.to_owned(), Some(Access::Write))).into();
-        let vouched = Vouched { user: user.to_owned(), roles, ..Vouched::default() };
+        let vouched = ReportedRights { user: user.to_owned(), roles, ..ReportedRights::default() };
         accounts.adopt(Sha256::of(b"hf_bob"), &vouched).await.unwrap();
     };
     let roles = async || {

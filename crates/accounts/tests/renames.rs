@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessera_accounts::{Access, Account, Accounts, Origin, Scope, Vouched};
+use tessera_accounts::{Access, Account, Accounts, Origin, Scope, ReportedRights};
 use tessera_chunking::Sha256;
 use tessera_metadata::Metadata;
 
@@ -22,13 +22,13 @@ impl Lab {
         Self { accounts, id }
     }
 
-    fn vouched(&self, user: &str) -> Vouched {
+    fn vouched(&self, user: &str) -> ReportedRights {
         let (roles, user_id) = ([("lab".into(), WRITE)].into(), self.id.map(str::to_owned));
-        Vouched { user: user.into(), user_id, roles, ..Vouched::default() }
+        ReportedRights { user: user.into(), user_id, roles, ..ReportedRights::default() }
     }
 
     /// What a token may do in `lab`, once the hub has said this of it.
-    async fn role_by(&self, token: &str, vouched: &Vouched) -> Option<Access> {
+    async fn role_by(&self, token: &str, vouched: &ReportedRights) -> Option<Access> {
         self.accounts.adopt(Sha256::of(token.as_bytes()), vouched).await.unwrap();
         self.accounts.authenticate(token).await.unwrap().unwrap().roles().get("lab").copied()
     }
@@ -69,7 +69,7 @@ async fn a_removal_reaches_a_token_that_there_is_no_room_to_store() {
     let lab = Lab::new(Some("7")).await;
     lab.role_as("first", "bob").await;
     lab.rule("bob", None).await;
-    let vouched = Vouched { is_limited: true, ..lab.vouched("robert") };
+    let vouched = ReportedRights { is_limited: true, ..lab.vouched("robert") };
     let caller = lab.accounts.unrecorded_caller("second", &vouched).await.unwrap().unwrap();
     assert!(!caller.relies_on_legacy_hub(Access::Read, "models/lab/one", Origin::Legacy));
 }
@@ -105,7 +105,7 @@ async fn nor_does_a_later_one_that_was_meant_for_somebody_else() {
 
     lab.rule("dan", WRITE).await;
     let namesakes = [("dan".into(), Some("7".into()))].into();
-    assert_eq!(lab.role_by("second", &Vouched { namesakes, ..lab.vouched("dan") }).await, None);
+    assert_eq!(lab.role_by("second", &ReportedRights { namesakes, ..lab.vouched("dan") }).await, None);
 }
 
 #[tokio::test]

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future;
 use tessera_chunking::Sha256;
-use tessera_objects::{Error as ObjectsError, LastingLog, Markers};
+use tessera_objects::{Error as ObjectsError, DurableLog, Markers};
 use tessera_runtime::{ErrorKind, random};
 use tessera_store::{Blocklist, Store};
 
@@ -50,7 +50,7 @@ impl BlockLog<'_> {
         for part in self.log().parts() {
             for name in part.list().await? {
                 if let Some(sha256) = file_in(&name).filter(|it| !complete.contains(it)) {
-                    lacking.insert(sha256, LastingLog::note_of(&part, &name).await);
+                    lacking.insert(sha256, DurableLog::note_of(&part, &name).await);
                 }
             }
         }
@@ -60,8 +60,8 @@ impl BlockLog<'_> {
         Ok(lacking.len())
     }
 
-    fn log(&self) -> LastingLog<'_> {
-        LastingLog { objects: self.0.objects(), topic: "blocks" }
+    fn log(&self) -> DurableLog<'_> {
+        DurableLog { objects: self.0.objects(), topic: "blocks" }
     }
 }
 

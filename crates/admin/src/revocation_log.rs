@@ -3,7 +3,7 @@
 //! An entry is named for the token's hash, holds its user's name, and never expires.
 
 use tessera_accounts::{Accounts, Token, TokenId};
-use tessera_objects::{LastingLog, NoDeleting, Objects};
+use tessera_objects::{DurableLog, NoDeleting, Objects};
 use tessera_runtime::ErrorKind;
 
 use crate::{Error, Result};
@@ -32,14 +32,14 @@ impl RevocationLog<'_> {
                 if accounts.token(TokenId::of(hash)).await?.is_some_and(|token| token.revoked) {
                     continue;
                 }
-                accounts.revoke_hash(hash, &LastingLog::note_of(&log, &name).await).await?;
+                accounts.revoke_hash(hash, &DurableLog::note_of(&log, &name).await).await?;
                 revoked += 1;
             }
         }
         Ok(revoked)
     }
 
-    fn log(&self) -> LastingLog<'_> {
-        LastingLog { objects: self.0, topic: "revocations" }
+    fn log(&self) -> DurableLog<'_> {
+        DurableLog { objects: self.0, topic: "revocations" }
     }
 }

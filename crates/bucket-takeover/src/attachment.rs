@@ -27,14 +27,14 @@ const DEEPEST: u8 = 16;
 
 /// A legacy bucket to take over, written `NAME` or `NAME:DEPTH`.
 #[derive(Clone, Debug)]
-pub struct Wanted {
+pub struct LegacyBucketSpec {
     /// Its name, there and here.
     pub name: String,
     /// How many parts of a key name its repository.
     pub depth: u8,
 }
 
-impl FromStr for Wanted {
+impl FromStr for LegacyBucketSpec {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
@@ -79,7 +79,7 @@ pub(crate) async fn attach(
     metadata: &Metadata,
     (buckets, legacy): (&Buckets, &Legacy),
     Settings { address, owner, .. }: &Settings,
-    Wanted { name, depth }: &Wanted,
+    LegacyBucketSpec { name, depth }: &LegacyBucketSpec,
 ) -> Result<Layout> {
     let refuse = |why: String| Error::Refused(format!("--legacy-bucket {name}: {why}"));
     let require_same = |Layout { record, .. }: &Layout| match record.is_taken_over {
@@ -181,7 +181,7 @@ pub async fn mend_after_restore(
 pub async fn detach_released(
     metadata: &Metadata,
     buckets: &Buckets,
-    given: &[Wanted],
+    given: &[LegacyBucketSpec],
 ) -> Result<()> {
     let all: Vec<_> = metadata.scan_all(key("")).try_collect().await?;
     for (place, attached) in all.into_iter().filter(|(_, it)| !it.value.is_tidied) {

@@ -34,7 +34,7 @@ use tessera_migration::{Orders, Rates, Waivers};
 use tessera_store::Store;
 use tokio::sync::Notify;
 
-pub use attachment::{Wanted, detach_released, mend_after_restore};
+pub use attachment::{LegacyBucketSpec, detach_released, mend_after_restore};
 pub use error::{Error, Result};
 pub use switch::obstacle::{Obstacle, Reason};
 pub use tessera_migration::Waivable;
@@ -54,7 +54,7 @@ pub struct Settings {
     /// The user who is to own them.
     pub owner: String,
     /// Which they are.
-    pub buckets: Vec<Wanted>,
+    pub buckets: Vec<LegacyBucketSpec>,
     /// How many keys a worker fetches at once, and how many repositories it works on.
     pub jobs: usize,
     /// How long after a worker was last heard from its jobs go to others.

@@ -28,7 +28,7 @@ pub type BodyPieces = BoxStream<'static, Result<Bytes, BoxError>>;
 
 /// What a sender says of a body.
 #[derive(Default)]
-pub struct Claims {
+pub struct DeclaredBody {
     /// Its MD5.
     pub md5: Option<[u8; 16]>,
     /// The checksum to take. Its stated value, which may follow the body, is asked for at the end.
@@ -40,7 +40,7 @@ pub struct Body {
     /// Its stated length.
     pub size: u64,
     /// What else is stated.
-    pub claims: Claims,
+    pub claims: DeclaredBody,
     /// Its bytes.
     pub pieces: BodyPieces,
 }
@@ -54,7 +54,7 @@ pub struct Digests {
     pub checksum: Option<Checksum>,
 }
 
-impl Claims {
+impl DeclaredBody {
     /// Those of a body whose checksum is to be taken, and is not stated.
     pub fn taking(algorithm: Option<Algorithm>) -> Self {
         Self { md5: None, checksum: algorithm.map(|it| (it, Box::new(|| Ok(None)) as Stated)) }
@@ -87,7 +87,7 @@ impl Body {
     }
 }
 
-fn judge(claims: Claims, seen: &Digests) -> Result<(), BoxError> {
+fn judge(claims: DeclaredBody, seen: &Digests) -> Result<(), BoxError> {
     if claims.md5.is_some_and(|stated| stated != seen.md5) {
         return Err(Error::WrongDigest("MD5").into());
     }

@@ -39,13 +39,13 @@ use tessera_keyspace::MayHaveWritten;
 use tessera_runtime::{ErrorKind, KeyedMutex, patiently};
 use tessera_store::{RepositoryId, Store};
 
-pub use body::{Body, BodyPieces, Claims, Digests};
+pub use body::{Body, BodyPieces, DeclaredBody, Digests};
 pub use bucket::{Bucket, BucketRecord};
 pub use error::{Error, Result};
 pub use layout::{Layout, Portion, Stage};
 pub use multipart::{Choice, ChosenPart, Completing, MAX_PARTS, OpenUpload, PartInfo};
 pub use read::{Pieces, Precondition, Reading, Source};
-pub use upstream::{Extent, Forward, Found, Upstream, Write};
+pub use upstream::{ListingBounds, Forward, Found, Upstream, Write};
 
 /// All buckets. It holds only caches, and clones share them.
 #[derive(Clone)]

@@ -6,7 +6,7 @@
 use futures::future::try_join_all;
 use tessera_keyspace::{Listed, Selection};
 
-use crate::{Extent, Layout, Portion, Result};
+use crate::{ListingBounds, Layout, Portion, Result};
 
 const MOST_AT_ONCE: usize = 32;
 
@@ -16,17 +16,17 @@ impl Layout {
         &self,
         selection: Selection<'_>,
         limit: usize,
-        list: impl Fn(Portion, Extent) -> F,
+        list: impl Fn(Portion, ListingBounds) -> F,
     ) -> Result<Vec<Listed<T>>> {
         if self.record.depth == 0 || !self.prefix_of(selection.prefix).is_empty() {
             return match self.look_up(selection.prefix).await? {
-                Ok(portion) => list(portion, Extent { limit, until: None }).await,
+                Ok(portion) => list(portion, ListingBounds { limit, until: None }).await,
                 Err(_) => Ok(Vec::new()),
             };
         }
         let mut entries = self.list_prefixes(selection, limit, &list).await?;
         let until = entries.get(limit.saturating_sub(1)).map(|last| last.name.clone());
-        entries.extend(list(self.root.clone(), Extent { limit, until }).await?);
+        entries.extend(list(self.root.clone(), ListingBounds { limit, until }).await?);
         entries.sort_by(|one, other| one.name.cmp(&other.name));
         drop_repeated_prefixes(&mut entries);
         entries.truncate(limit);
@@ -37,7 +37,7 @@ impl Layout {
         &self,
         selection: Selection<'_>,
         limit: usize,
-        list: &impl Fn(Portion, Extent) -> F,
+        list: &impl Fn(Portion, ListingBounds) -> F,
     ) -> Result<Vec<Listed<T>>> {
         // No text holds this byte, so this sorts after every prefix that begins with the common one.
         let beyond = |common: &str| self.index_key(common).with([0xff]);
@@ -51,7 +51,7 @@ impl Layout {
             let lists = batch.into_iter().map(|portion| {
                 let is_one_entry = selection.common_prefix(&portion.prefix).is_some();
                 let limit = if is_one_entry { 1 } else { limit - before };
-                list(portion, Extent { limit, until: None })
+                list(portion, ListingBounds { limit, until: None })
             });
             entries.extend(try_join_all(Vec::from_iter(lists)).await?.into_iter().flatten());
             drop_repeated_prefixes(&mut entries);

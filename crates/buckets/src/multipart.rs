@@ -14,7 +14,7 @@ use tessera_store::{Chosen, Error as StoreError, FileId, Hashed, Part, Parts, Up
 
 use crate::write::as_copy_refusal;
 use crate::{
-    Body, Bucket, Buckets, Claims, Digests, Error, Extent, Portion, Reading, Requester, Result,
+    Body, Bucket, Buckets, DeclaredBody, Digests, Error, ListingBounds, Portion, Reading, Requester, Result,
     Source, Write, checksum, hold,
 };
 
@@ -145,7 +145,7 @@ impl Bucket {
         (selection, after): (Selection<'_>, Option<UploadId>),
         limit: usize,
     ) -> Result<Vec<Listed<(UploadId, Timestamp)>>> {
-        let list = |portion: Portion, Extent { limit, .. }| async move {
+        let list = |portion: Portion, ListingBounds { limit, .. }| async move {
             let mut uploads =
                 pin!(portion.keys.open_uploads(selection.prefix, (selection.after, after)));
             let mut entries = Vec::<Listed<_>>::new();
@@ -192,7 +192,7 @@ impl OpenUpload {
         let (size, pieces) = (range.end - range.start, pieces.err_into().boxed());
         let sha256 = found.object.sha256;
         let like = found.home.map(|home| FileId { repository: home.keys.repository(), sha256 });
-        self.store_part(number, like, Body { size, claims: Claims::default(), pieces }).await
+        self.store_part(number, like, Body { size, claims: DeclaredBody::default(), pieces }).await
     }
 
     /// The first `limit` parts whose numbers are greater than `after`.
@@ -288,7 +288,7 @@ impl OpenUpload {
         self.require_open()?;
         match (self.record.checksum, &body.claims.checksum) {
             (Some((wanted, _)), None) => {
-                body.claims.checksum = Claims::taking(Some(wanted)).checksum
+                body.claims.checksum = DeclaredBody::taking(Some(wanted)).checksum
             }
             (Some((wanted, _)), Some((stated, _))) if wanted != *stated => {
                 return Err(Error::Invalid("the upload was opened with another kind of checksum"));

@@ -13,7 +13,7 @@ use tessera_hub::{ContentTicket, Error as HubError};
 use tessera_keyspace::{Custody, Listed, Object, Selection};
 use tessera_runtime::fault;
 
-use crate::{Bucket, Buckets, Error, Extent, Found, Portion, Requester, Result, hold};
+use crate::{Bucket, Buckets, Error, ListingBounds, Found, Portion, Requester, Result, hold};
 
 /// The bytes of an object. Those of our own files are verified.
 pub type Pieces = BoxStream<'static, Result<Bytes>>;
@@ -149,7 +149,7 @@ impl Bucket {
         {
             return Ok(entries);
         }
-        let list = |portion: Portion, extent: Extent| async move {
+        let list = |portion: Portion, extent: ListingBounds| async move {
             match portion.keys.custody().await? >= Custody::Switched {
                 true => Ok(portion.keys.list_recorded(selection, extent.limit).await?),
                 false => self.upstream()?.list(layout, &portion, selection, &extent).await,

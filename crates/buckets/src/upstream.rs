@@ -42,7 +42,7 @@ pub trait Upstream: Send + Sync {
         layout: &Layout,
         portion: &Portion,
         selection: Selection<'_>,
-        extent: &Extent,
+        extent: &ListingBounds,
     ) -> Result<Vec<Listed>>;
 
     /// Prepares a write. A `body` is replaced by one that also sends all but its end there.
@@ -78,7 +78,7 @@ pub struct Found {
 
 /// How much of a listing is wanted.
 #[derive(Clone, Debug)]
-pub struct Extent {
+pub struct ListingBounds {
     /// So many entries. Fewer means that there are no more.
     pub limit: usize,
     /// Those that sort after this may be left out.

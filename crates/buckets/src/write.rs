@@ -16,7 +16,7 @@ use tessera_runtime::{Reserve, Timestamp};
 use tessera_store::{Error as StoreError, FileId, PinnedFile};
 
 use crate::{
-    Body, Bucket, Buckets, Claims, Digests, Error, Forward, Found, Portion, Requester, Result,
+    Body, Bucket, Buckets, DeclaredBody, Digests, Error, Forward, Found, Portion, Requester, Result,
     Source, Write, hold,
 };
 
@@ -131,7 +131,7 @@ impl Bucket {
         let mut object = found.object.clone();
         if algorithm.is_some() && algorithm != object.checksum.as_ref().map(|it| it.algorithm) {
             let pieces = from.bytes_of(source, &found, 0..object.size).await?;
-            let (claims, pieces) = (Claims::taking(algorithm), Box::pin(pieces.err_into()));
+            let (claims, pieces) = (DeclaredBody::taking(algorithm), Box::pin(pieces.err_into()));
             let (mut pieces, seen) = Body { size: object.size, claims, pieces }.checked();
             while pieces.try_next().await.map_err(|it| StoreError::Body(it.into()))?.is_some() {}
             object.checksum = seen.get().and_then(|seen| seen.checksum.clone());
@@ -172,7 +172,7 @@ impl Bucket {
             return Ok(Object { etag, modified: Timestamp::now(), checksum: None, ..found.object });
         }
         let pieces = from.bytes_of(source, &found, 0..object.size).await?.err_into().boxed();
-        let claims = Claims::taking(algorithm.or(object.checksum.as_ref().map(|it| it.algorithm)));
+        let claims = DeclaredBody::taking(algorithm.or(object.checksum.as_ref().map(|it| it.algorithm)));
         let body = Body { size: object.size, claims, pieces };
         self.store((&target, key), (object.headers.clone(), condition), body).await
     }

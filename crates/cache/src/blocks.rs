@@ -15,7 +15,7 @@ use tessera_runtime::Buffer;
 use tessera_runtime::phase::{Phase, inherit, timed};
 use tokio::time::Instant;
 
-use crate::{DiskCache, Flights, MemoryCache, Promised};
+use crate::{DiskCache, SharedFetches, MemoryCache, Promised};
 
 /// About one stored chunk, so that rounding a range out to whole blocks wastes little.
 pub(crate) const BLOCK_BYTES: u64 = 64 << 10;
@@ -82,7 +82,7 @@ struct Shared {
     memory: MemoryCache<BlockId>,
     disk: Option<DiskCache>,
     keeps_nothing: bool,
-    flights: Flights<BlockId, Error>,
+    flights: SharedFetches<BlockId, Error>,
     keepers: OnceLock<Box<dyn Keepers>>,
     source: OnceLock<Arc<dyn Source>>,
     from_peers: Counter,
@@ -97,7 +97,7 @@ impl BlockCache {
         Self(Arc::new(Shared {
             keeps_nothing: memory_bytes == 0 && disk.is_none(),
             memory: MemoryCache::new(memory_bytes),
-            flights: Flights::default(),
+            flights: SharedFetches::default(),
             keepers: OnceLock::new(),
             source: OnceLock::new(),
             from_peers: Counter::default(),

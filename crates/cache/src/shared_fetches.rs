@@ -36,15 +36,15 @@ impl<E: Clone> Promised<E> {
 }
 
 /// The fetches that feed one cache. Each has a note, `N`, from its maker to those who join it.
-pub struct Flights<F, E, N = ()>(Mutex<HashMap<F, (Arrival<E>, N)>>);
+pub struct SharedFetches<F, E, N = ()>(Mutex<HashMap<F, (Arrival<E>, N)>>);
 
-impl<F, E, N> Default for Flights<F, E, N> {
+impl<F, E, N> Default for SharedFetches<F, E, N> {
     fn default() -> Self {
         Self(Mutex::default())
     }
 }
 
-impl<F: Eq + Hash, E, N> Flights<F, E, N> {
+impl<F: Eq + Hash, E, N> SharedFetches<F, E, N> {
     /// Joins the flight that brings `key`, which the cache has just been seen to lack.
     ///
     /// If there is none it calls `begin`, and the caller must then [land](Self::land) one.

@@ -15,7 +15,7 @@ use tessera_chunking::Sha256;
 use tessera_metadata::{Key, MAX_BYTES, Record, Transaction, Version, Versioned};
 use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{Timestamp, fault, random};
-use tessera_store::{CommitPriority, RepositoryId, Retired, Returning, Root, Unrooted, Witness};
+use tessera_store::{CommitPriority, RepositoryId, Retired, PinnedInlineFiles, Root, Unrooted, ObservedRoots};
 use tokio::time::Instant;
 
 use crate::commit_priority::Race;
@@ -118,7 +118,7 @@ impl Catalog {
             Change::Put(_, file) => Some(file.sha256),
             Change::DeleteFile(_) | Change::DeleteFolder(_) => None,
         });
-        let first_files: Vec<_> = puts.take(Witness::FILES_IN_ONE_READ).collect();
+        let first_files: Vec<_> = puts.take(ObservedRoots::FILES_IN_ONE_READ).collect();
         let race = Race::new(self, repository.id, proposal);
         for attempt in 1..=MAX_ATTEMPTS {
             let began = Instant::now();
@@ -151,7 +151,7 @@ impl Catalog {
                 if relies_on_roots || clears_the_way {
                     first.require(&mut conditions);
                 }
-                if rootless.len() > Returning::MAX_FILES {
+                if rootless.len() > PinnedInlineFiles::MAX_FILES {
                     conditions.include(&race.conditions_now(own_claim).await?);
                     if !race.make_roots(&rootless, conditions).boxed().await? {
                         race.lose(attempt, began.elapsed()).await;
@@ -232,7 +232,7 @@ impl Catalog {
         repository: &Repository,
         proposal: &Proposal,
         files: &[Sha256],
-    ) -> Result<(Standing, Witness, Option<Versioned<CommitPriority>>)> {
+    ) -> Result<(Standing, ObservedRoots, Option<Versioned<CommitPriority>>)> {
         let branch = RefName::Branch(proposal.branch.clone());
         let no_branch = || Error::RevisionNotFound(proposal.branch.clone());
         if !branch.fits_a_key() {
@@ -240,9 +240,9 @@ impl Catalog {
         }
         let id = repository.id;
         let keys = (Commit::key(id, proposal.id), id.key::<Retired>(), branch.key(id));
-        let keys = (keys, Witness::keys(id, files), CommitPriority::key(id, &proposal.branch));
+        let keys = (keys, ObservedRoots::keys(id, files), CommitPriority::key(id, &proposal.branch));
         let (found, roots, claim) = self.metadata.get_together(keys).await?;
-        let witness = Witness::read(id, roots);
+        let witness = ObservedRoots::read(id, roots);
         let seen = match found {
             (Some(ours), ..) => {
                 return Ok((Standing::Landed(ours.value.head(proposal.id)), witness, claim));

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Transaction, Version};
 use tessera_runtime::fault;
-use tessera_store::{Claimed, CommitPriority, RepositoryId, Returning};
+use tessera_store::{Claimed, CommitPriority, RepositoryId, PinnedInlineFiles};
 use tokio::time::Instant;
 
 use crate::{Catalog, Error, Proposal, Result};
@@ -76,7 +76,7 @@ impl<'a> Race<'a> {
         let (Catalog { store, metadata, .. }, inline) = (self.catalog, &self.proposal.inline);
         let mut transaction = conditions;
         let files = self.without_purged(files).await?;
-        for (number, batch) in files.chunks(Returning::MAX_FILES).enumerate() {
+        for (number, batch) in files.chunks(PinnedInlineFiles::MAX_FILES).enumerate() {
             let roots = store.prepare_roots(self.repository, inline, batch).await?;
             transaction.include(roots.transaction());
             self.claim(&mut transaction, LONGEST_WAIT);
@@ -99,7 +99,7 @@ impl<'a> Race<'a> {
     async fn without_purged(&self, files: &[Sha256]) -> Result<Vec<Sha256>> {
         let purged = self.catalog.store.purged(self.repository, files).await?;
         let count = purged.iter().filter(|is_purged| **is_purged).count();
-        if count > Returning::MAX_FILES {
+        if count > PinnedInlineFiles::MAX_FILES {
             return Err(Error::TooManyReturns(count));
         }
         let files = files.iter().zip(purged).filter(|(_, is_purged)| !is_purged);

@@ -55,7 +55,7 @@ pub enum Error {
     WrongSize { path: String, stored: u64, claimed: u64 },
     #[error(
         "this commit carries {0} inline files that were permanently deleted, and one commit can bring back only {most}: split it",
-        most = tessera_store::Returning::MAX_FILES
+        most = tessera_store::PinnedInlineFiles::MAX_FILES
     )]
     TooManyReturns(usize),
 

@@ -3,7 +3,7 @@
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Metadata, Record, Transaction};
-use tessera_store::{Claimed, CommitPriority, RepositoryId, Retired, Returned, Tenure};
+use tessera_store::{Claimed, CommitPriority, RepositoryId, Retired, Returned, RepositoryOwner};
 
 use crate::paths::{IndexedFromStart, LastAdded, LastForwarded};
 use crate::pushed::Pushed;
@@ -195,12 +195,12 @@ pub(crate) async fn is_public(
 pub(crate) async fn tenures(
     metadata: &Metadata,
     ids: &[RepositoryId],
-) -> tessera_store::Result<Vec<Tenure>> {
+) -> tessera_store::Result<Vec<RepositoryOwner>> {
     let names: Vec<_> = ids.iter().map(RepositoryId::key::<Incarnation>).collect();
     let pending: Vec<_> = ids.iter().map(RepositoryId::key::<Pending>).collect();
     let (names, pending) =
         futures::try_join!(metadata.get_many(&names), metadata.get_many(&pending))?;
-    let tenures = names.into_iter().zip(pending).map(|(name, pending)| Tenure {
+    let tenures = names.into_iter().zip(pending).map(|(name, pending)| RepositoryOwner {
         owner: name.map(|name| name.value.0.owner().to_owned()),
         is_exempt: pending.as_ref().is_some_and(|pending| pending.value.is_exempt),
         is_broken_off: pending.is_some_and(|pending| pending.value.is_broken_off()),

@@ -8,7 +8,7 @@
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Error as MetadataError, FormatLevel, Record, Transaction, Version};
 use tessera_runtime::{Timestamp, fault};
-use tessera_store::{Recallable, RepositoryId, Retired};
+use tessera_store::{CanBeUndeleted, RepositoryId, Retired};
 
 use crate::rename::Inherited;
 use crate::{
@@ -39,7 +39,7 @@ impl Deleted {
     fn while_whole(&self) -> Transaction {
         let mut transaction = Transaction::new(self.tombstone.id.partition());
         if !fault::planted("BUG_NAMED_THOUGH_CLEARED") {
-            transaction.require(&self.tombstone.id.key::<Recallable>(), Some(self.mark));
+            transaction.require(&self.tombstone.id.key::<CanBeUndeleted>(), Some(self.mark));
         }
         transaction
     }
@@ -57,7 +57,7 @@ impl Catalog {
             && self.metadata.has_format(FormatLevel::TWO).await?
             && !self.has_keys(&of.name, of.id).await?
         {
-            deletion.put(&of.id.key(), &Recallable);
+            deletion.put(&of.id.key(), &CanBeUndeleted);
         }
         Ok(())
     }
@@ -69,7 +69,7 @@ impl Catalog {
         if !tombstone.deleted {
             return Err(Error::NameInUse(tombstone.name));
         }
-        let keys = (tombstone.id.key::<Retired>(), tombstone.id.key::<Recallable>());
+        let keys = (tombstone.id.key::<Retired>(), tombstone.id.key::<CanBeUndeleted>());
         let (Some(retired), Some(mark)) = self.metadata.get_together(keys).await? else {
             return Err(Error::BeyondRecall(tombstone.name));
         };
@@ -126,7 +126,7 @@ impl Catalog {
         let mut transaction = self.replacing(name, Some(old), &record);
         transaction.include(&deleted.while_whole());
         self.store.require_alive(&mut transaction, id);
-        transaction.delete(&old.id.key::<Recallable>());
+        transaction.delete(&old.id.key::<CanBeUndeleted>());
         transaction.delete(&id.key::<Pending>());
         transaction.put(&id.key(), &Inherited(old.id));
         transaction.put(&old.id.key(), &UndeletedAs(id));

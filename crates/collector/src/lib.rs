@@ -6,7 +6,7 @@
 //! | all that one collection does, in order | `run.rs` |
 //! | how many partitions it takes at once | `partitions.rs` |
 //! | what `tessera gc status` shows of it | `running.rs` |
-//! | how a mark outgrows one machine | `marks.rs` and `helpers.rs` |
+//! | how a mark outgrows one machine | `marks.rs` and `shared_mark.rs` |
 //! | how its other steps do | `shared_steps.rs` |
 //! | how a run that was killed is resumed | `resume.rs` |
 //! | `tessera check`, and the scrub | `check/mod.rs` |
@@ -22,7 +22,7 @@ mod compact;
 mod error;
 mod file_log_replay;
 mod forecast;
-mod helpers;
+mod shared_mark;
 mod hints;
 mod manifest;
 mod marks;
@@ -66,7 +66,7 @@ pub use settings::{DeletionCap, Options, Settings, Start};
 pub use takeover_progress::TakeoverProgress;
 pub use tessera_jobs::Pace;
 pub use unreadable::Unreadable;
-pub use worker::{Job, Rhythm};
+pub use worker::{Job, JobSchedule};
 
 /// A handle to collection and checking. It holds nothing but metrics and estimates.
 #[derive(Clone)]

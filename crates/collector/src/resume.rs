@@ -20,7 +20,7 @@ use tessera_objects::{Cell, ObjectKey};
 use tessera_runtime::{Timestamp, random};
 use tessera_store::{Garbage, RepositoryId};
 
-use crate::helpers::LEFTOVER_AGE;
+use crate::shared_mark::LEFTOVER_AGE;
 use crate::marks::{Marks, Spill};
 use crate::protocol::Noted;
 use crate::run::{Run, RunId};

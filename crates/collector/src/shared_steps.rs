@@ -22,7 +22,7 @@ use tessera_runtime::{Reserve, Throttle, Timestamp, random};
 use tessera_store::Garbage;
 use tokio::time::{Instant, sleep};
 
-use crate::helpers::{LEFTOVER_AGE, OFFERS};
+use crate::shared_mark::{LEFTOVER_AGE, OFFERS};
 use crate::marks::Spill;
 use crate::partitions::MOST_STRETCHES;
 use crate::resume::{PROGRESS_FORMAT, Progress, Step};

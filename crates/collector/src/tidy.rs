@@ -8,7 +8,7 @@ use futures::TryStreamExt;
 use tessera_catalog::Pending;
 use tessera_metadata::{Key, MAX_OPERATIONS, Partition, Record, Transaction, Version, Versioned};
 use tessera_store::{
-    Expected, FileHashAlias, Importing, PackGrant, PartialImport, Pin, Purged, Purges, Recallable,
+    Expected, FileHashAlias, Importing, PackGrant, PartialImport, Pin, Purged, Purges, CanBeUndeleted,
     Recent, Remains, RepositoryId, Retired, Returned, Root, SentPack,
 };
 
@@ -36,7 +36,7 @@ impl Run<'_> {
                 continue;
             }
             let mark = match retired.at.age() < self.options.grace {
-                true => self.metadata().get(&repository.key::<Recallable>()).await?,
+                true => self.metadata().get(&repository.key::<CanBeUndeleted>()).await?,
                 false => None,
             };
             if self.options.dry_run {
@@ -57,7 +57,7 @@ impl Run<'_> {
     async fn clear(&self, repository: RepositoryId, retired: Retired) -> Result<()> {
         let metadata = self.metadata();
         // This goes first, so that no undelete takes what is left for all (`models/undelete.pml`).
-        metadata.delete_all(repository.key::<Recallable>()).await?;
+        metadata.delete_all(repository.key::<CanBeUndeleted>()).await?;
         futures::try_join!(
             metadata.delete_all(repository.key::<Remains>()),
             metadata.delete_all(repository.key::<Pin>()),

@@ -29,7 +29,7 @@ pub enum Job {
 
 /// How often and how fast a worker does a job.
 #[derive(Clone, Copy, Debug)]
-pub struct Rhythm {
+pub struct JobSchedule {
     /// The time from one round to the next. With zero, this worker begins none.
     pub interval: Duration,
     /// How fast it reads and writes objects.
@@ -38,7 +38,7 @@ pub struct Rhythm {
 
 impl Collector {
     /// Collects when that is due, and helps with others' collections, until it is dropped.
-    pub async fn keep_collecting(self, rhythm: Rhythm, options: Options, signal: Signal) {
+    pub async fn keep_collecting(self, rhythm: JobSchedule, options: Options, signal: Signal) {
         let throttle = &Throttle::new(Some(rhythm.bytes_per_second));
         let collect = || async {
             let report = self.collect_if_due(rhythm.interval, &options, throttle).await?;

@@ -17,7 +17,7 @@ use axum::response::{IntoResponse, Response};
 use quick_cache::sync::Cache;
 use tokio::time::Instant;
 
-use crate::Elsewhere;
+use crate::FallbackServer;
 
 const REMEMBERED_ORIGINS: usize = 1024;
 /// A scheme, the longest name of a host, and a port.
@@ -30,7 +30,7 @@ pub struct Cors(Rule);
 enum Rule {
     Fixed(HeaderValue),
     /// With its last answer for each origin, and when it was last asked.
-    AsOn(Arc<dyn Elsewhere>, Cache<Vec<u8>, (bool, Instant)>),
+    AsOn(Arc<dyn FallbackServer>, Cache<Vec<u8>, (bool, Instant)>),
 }
 
 impl Cors {
@@ -40,7 +40,7 @@ impl Cors {
     }
 
     /// Those that the legacy hub lets read.
-    pub fn as_on(hub: Arc<dyn Elsewhere>) -> Self {
+    pub fn as_on(hub: Arc<dyn FallbackServer>) -> Self {
         Self(Rule::AsOn(hub, Cache::new(REMEMBERED_ORIGINS)))
     }
 

@@ -12,7 +12,7 @@ use crate::{Shared, renamed};
 
 /// A server to which requests are passed on if the gateway has no route for them.
 #[async_trait]
-pub trait Elsewhere: Send + Sync {
+pub trait FallbackServer: Send + Sync {
     /// Whether it takes requests at present.
     async fn is_open(&self) -> Result<bool>;
 

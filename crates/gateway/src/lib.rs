@@ -43,7 +43,7 @@ use crate::compat::stale_cache;
 pub use crate::compat::stale_cache::{Closing, guard_caches, needs_cache_guard};
 pub use crate::cors::Cors;
 pub use crate::error::Error;
-pub use crate::fallback::Elsewhere;
+pub use crate::fallback::FallbackServer;
 pub use crate::request::shown_token;
 
 /// What can be set.
@@ -60,7 +60,7 @@ pub struct Settings {
     /// Memory for the bodies and replies of all requests together, apart from the bytes of files.
     pub request_memory_bytes: u64,
     /// Present if requests that have no route here are passed on.
-    pub elsewhere: Option<Arc<dyn Elsewhere>>,
+    pub elsewhere: Option<Arc<dyn FallbackServer>>,
 }
 
 impl Default for Settings {

@@ -12,7 +12,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde::de::DeserializeOwned;
 use tessera_hub::{
-    Access, Ahead, Caller, DEFAULT_BRANCH, Error as HubError, Hub, Kind, RepositoryName,
+    Access, EarlyLookup, Caller, DEFAULT_BRANCH, Error as HubError, Hub, Kind, RepositoryName,
     RequestedAccess, hold,
 };
 use tessera_runtime::{Holder, identify};
@@ -165,7 +165,7 @@ impl RevisionReader {
                 }
             }
         };
-        Ok(Ahead::spare(ahead, pin!(reader.read(hub, name, read))).await?)
+        Ok(EarlyLookup::spare(ahead, pin!(reader.read(hub, name, read))).await?)
     }
 }
 

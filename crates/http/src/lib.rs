@@ -14,4 +14,4 @@ pub use error::Error;
 pub use limits::{
     BATCHES_PER_THREAD, Limits, REPLY_PIECE_BYTES, json_reply, meter_for, try_charge,
 };
-pub use range::{Extent, Wanted, content_range};
+pub use range::{Extent, RequestedRange, content_range};

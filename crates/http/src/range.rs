@@ -11,7 +11,7 @@ const MAX_RANGES: usize = 256;
 
 /// Which bytes a request asks for. Ranges are never empty, and lie within the file.
 #[derive(Debug, PartialEq, Eq)]
-pub enum Wanted {
+pub enum RequestedRange {
     /// There is no such header.
     Whole,
     /// One range.
@@ -22,7 +22,7 @@ pub enum Wanted {
     Nothing,
 }
 
-impl Wanted {
+impl RequestedRange {
     /// What a request asks of a file of this size.
     pub fn of(request: &HeaderMap, size: u64) -> Self {
         match request.get(RANGE).map(HeaderValue::to_str) {
@@ -96,35 +96,35 @@ pub fn content_range(range: &Range<u64>, size: u64) -> HeaderValue {
 mod tests {
     use proptest::{prop_assert, proptest};
 
-    use super::Wanted;
+    use super::RequestedRange;
 
     #[test]
     fn ranges_mean_what_http_says() {
         for (text, wanted) in [
-            ("bytes=0-0", Some(Wanted::One(0..1))),
-            ("bytes=90-100", Some(Wanted::One(90..100))),
-            ("bytes=10-", Some(Wanted::One(10..100))),
-            ("bytes=-10", Some(Wanted::One(90..100))),
-            ("bytes=-1000", Some(Wanted::One(0..100))),
-            ("bytes=5-99999999999999999999999", Some(Wanted::One(5..100))),
-            ("bytes=0-1, 200-300", Some(Wanted::One(0..2))),
-            ("bytes=7-8,0-1", Some(Wanted::Several(vec![7..9, 0..2]))),
+            ("bytes=0-0", Some(RequestedRange::One(0..1))),
+            ("bytes=90-100", Some(RequestedRange::One(90..100))),
+            ("bytes=10-", Some(RequestedRange::One(10..100))),
+            ("bytes=-10", Some(RequestedRange::One(90..100))),
+            ("bytes=-1000", Some(RequestedRange::One(0..100))),
+            ("bytes=5-99999999999999999999999", Some(RequestedRange::One(5..100))),
+            ("bytes=0-1, 200-300", Some(RequestedRange::One(0..2))),
+            ("bytes=7-8,0-1", Some(RequestedRange::Several(vec![7..9, 0..2]))),
             ("bytes=100-", None),
             ("bytes=-0", None),
             ("bytes=9-8", None),
             ("bytes=+1-2", None),
             ("lines=1-2", None),
         ] {
-            assert_eq!(Wanted::parse(text, 100), wanted, "{text}");
+            assert_eq!(RequestedRange::parse(text, 100), wanted, "{text}");
         }
     }
 
     proptest! {
         #[test]
         fn no_header_gives_a_range_outside_the_file(text in "bytes=([0-9]{0,21}-?[0-9]{0,3}[, -]?){0,4}|.*", size in 0..2000_u64) {
-            let ranges = match Wanted::parse(&text, size) {
-                Some(Wanted::One(range)) => vec![range],
-                Some(Wanted::Several(ranges)) => ranges,
+            let ranges = match RequestedRange::parse(&text, size) {
+                Some(RequestedRange::One(range)) => vec![range],
+                Some(RequestedRange::Several(ranges)) => ranges,
                 _ => Vec::new(),
             };
             prop_assert!(ranges.iter().all(|range| range.start < range.end && range.end <= size));

@@ -1,6 +1,6 @@
 //! What the operator's API and a node call. Each method names the part that does the work.
 
-use tessera_accounts::{Grants, Vouched};
+use tessera_accounts::{Grants, ReportedRights};
 use tessera_catalog::{Repository, RepositoryName};
 use tessera_legacy as legacy;
 use tessera_metadata::Record;
@@ -91,7 +91,7 @@ impl Migration {
     }
 
     /// Keeps a token that is about to be imported, so that the hub is asked about it like any other.
-    pub async fn keep_imported(&self, secret: &str, stated: &Vouched) -> Result<()> {
+    pub async fn keep_imported(&self, secret: &str, stated: &ReportedRights) -> Result<()> {
         self.rights.keep_imported(secret, stated).await
     }
 

@@ -26,7 +26,7 @@ const RESPITE: Duration = Duration::from_hours(24);
 
 /// What started a prune: a request, or a standing rule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Occasion {
+pub enum PruneRequester {
     /// Somebody has just asked for it.
     Request,
     /// The repository's standing rule. The prune stops if that changes.
@@ -94,13 +94,13 @@ impl Hub {
         caller: &Caller,
         name: &RepositoryName,
         retention: Retention,
-        occasion: Occasion,
+        occasion: PruneRequester,
     ) -> Result<Prune> {
         retention.check()?;
         let repository = self.open_to_prune(caller, name).await?;
         let find = || self.find_prunable(&repository, retention, occasion);
         let outdated = self.fail_if_deleted(&repository, hold(find).await).await?;
-        let standing_rule = (occasion == Occasion::StandingRule).then_some(retention);
+        let standing_rule = (occasion == PruneRequester::StandingRule).then_some(retention);
         Ok(Prune { repository, standing_rule, outdated })
     }
 
@@ -108,7 +108,7 @@ impl Hub {
         &self,
         repository: &Repository,
         retention: Retention,
-        occasion: Occasion,
+        occasion: PruneRequester,
     ) -> Result<Outdated> {
         // `migrate verify` imports a late commit first, and gives it a branch afterwards.
         let only_reached =
@@ -119,7 +119,7 @@ impl Hub {
             let (roots, returned) =
                 (self.store.roots(id, batch).await?, self.store.have_returned(id, batch).await?);
             for ((sha256, root), has_returned) in batch.iter().zip(roots).zip(returned) {
-                let has_respite = has_returned && occasion == Occasion::StandingRule;
+                let has_respite = has_returned && occasion == PruneRequester::StandingRule;
                 let file = outdated.files.remove(sha256).expect("it was listed");
                 let root = root.filter(|it| !it.inline);
                 if let Some(root) = root.filter(|it| !has_respite || it.created.age() >= RESPITE) {

@@ -19,7 +19,7 @@ use crate::download_cache::{FileRecords, ReadStart, file_keys};
 use crate::{Hub, Result, hold};
 
 tokio::task_local! {
-    static AHEAD: Cell<Option<Box<Ahead>>>;
+    static AHEAD: Cell<Option<Box<EarlyLookup>>>;
 }
 
 /// What a repository's name and a revision resolved to at one instant.
@@ -36,7 +36,7 @@ pub struct Ahead {
     look: RevisionLookup,
 }
 
-impl Ahead {
+impl EarlyLookup {
     /// Runs the rest of the request for which it was made, whose first door may use it.
     pub async fn spare<F: Future>(ahead: Option<Box<Self>>, request: F) -> F::Output {
         AHEAD.scope(Cell::new(ahead), request).await
@@ -50,9 +50,9 @@ impl Hub {
         name: &RepositoryName,
         revision: &str,
         path: &str,
-    ) -> Option<Box<Ahead>> {
+    ) -> Option<Box<EarlyLookup>> {
         let look = self.look_once(name, revision, path).await.ok()?;
-        Some(Box::new(Ahead { revision: revision.to_owned(), look }))
+        Some(Box::new(EarlyLookup { revision: revision.to_owned(), look }))
     }
 
     pub(crate) async fn look(

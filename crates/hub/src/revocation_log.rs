@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Account, Accounts, Error as AccountsError, Grant, Limit, Scope};
-use tessera_accounts::{TokenId, Vouched};
+use tessera_accounts::{TokenId, ReportedRights};
 use tessera_catalog::{Catalog, Repository};
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Metadata, Partition, Record};
-use tessera_objects::{LastingLog, Markers};
+use tessera_objects::{DurableLog, Markers};
 use tessera_runtime::Timestamp;
 use tessera_store::{Error as StoreError, RepositoryId, Store};
 
@@ -89,8 +89,8 @@ impl NarrowingLog<'_> {
         Ok(self.0.metadata().put(key, &Made).await.map(drop).map_err(StoreError::from)?)
     }
 
-    fn log(&self) -> LastingLog<'_> {
-        LastingLog { objects: self.0.objects(), topic: "narrowings" }
+    fn log(&self) -> DurableLog<'_> {
+        DurableLog { objects: self.0.objects(), topic: "narrowings" }
     }
 }
 
@@ -118,8 +118,8 @@ async fn read(copies: &[&Markers], name: &str, hash: Sha256) -> Result<Option<Re
 
 impl Revocation {
     /// The limits among what an import has `stated` of a token, if there are any.
-    pub fn of_import(id: TokenId, stated: Vouched) -> Option<Self> {
-        let Vouched { access, mut roles, limits, .. } = stated;
+    pub fn of_import(id: TokenId, stated: ReportedRights) -> Option<Self> {
+        let ReportedRights { access, mut roles, limits, .. } = stated;
         roles.retain(|_, role| *role == Some(Access::Read));
         let (reads_only, reads_only_in) =
             (access == Some(Access::Read), Vec::from_iter(roles.into_keys()));
@@ -152,7 +152,7 @@ impl Revocation {
             Self::Token { id, reads_only, reads_only_in, limits } => {
                 let access = reads_only.then_some(Access::Read);
                 let roles = reads_only_in.into_iter().map(|it| (it, Some(Access::Read))).collect();
-                let stated = Vouched { access, roles, limits, ..Vouched::default() };
+                let stated = ReportedRights { access, roles, limits, ..ReportedRights::default() };
                 accounts.lower_ceiling(id, &stated).await?;
             }
             Self::Grants { repository, most } => {

@@ -26,6 +26,8 @@
 //! | Pruning by standing rule | `pruning/src/standing.rs` | `keep_pruning` | [`RecurringJob`], [`Lease`] |
 //! | Scheduled backups | `collector/src/backups/` | `keep_making` | [`Lease`] |
 //! | Second copies, and draining a cell | `copies/src/` | `Copies::run` | [`Lease`] |
+//! | Moving partitions between etcd groups | `admin/src/regrouping.rs` | `keep_regrouping` | [`Lease`], [`Signal`] |
+//! | Adding records that earlier releases did not write | `hub-takeover/src/backfill/` | `keep_trying` | nothing: it ends |
 //!
 //! Use the queue for work that single changes call for, such as a push to one repository. Work
 //! that is due by the clock, or by an order for the whole store, needs only a lease.
@@ -38,7 +40,7 @@ mod retry;
 mod signal;
 
 pub use lease::{Lease, Timestamped, has_passed};
-pub use rates::{Haste, Limits, LimitsSource, Rates};
+pub use rates::{Urgency, Limits, LimitsSource, Rates};
 pub use recurring::{Pace, RecurringJob};
 pub use retry::backoff;
 pub use signal::{Signal, SignalReader, answering_partitions, control_partitions};

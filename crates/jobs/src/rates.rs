@@ -33,7 +33,7 @@ const HORIZON: Duration = Duration::from_secs(300);
 
 /// Whether users are waiting for a copy.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Haste {
+pub enum Urgency {
     /// Nobody is.
     Ordinary,
     /// Someone is.
@@ -108,7 +108,7 @@ struct Credit {
 pub struct Rates<S> {
     metadata: Metadata,
     source: Arc<S>,
-    /// One for each `Haste`, so that an urgent copy never queues behind another's wait.
+    /// One for each `Urgency`, so that an urgent copy never queues behind another's wait.
     credit: [Mutex<Credit>; 2],
     /// The requests that this node has booked and not yet made.
     request_credit: Mutex<Credit>,
@@ -121,16 +121,16 @@ impl<S: LimitsSource> Rates<S> {
     }
 
     /// Waits until the work is not paused, and `bytes` more fit within its rate.
-    pub async fn admit_bytes(&self, bytes: u64, haste: Haste) {
+    pub async fn admit_bytes(&self, bytes: u64, haste: Urgency) {
         self.wait_for_credit(Unit::Bytes, bytes, haste).await;
     }
 
     /// Waits until one more request fits within its rate.
     pub async fn admit_request(&self) {
-        self.wait_for_credit(Unit::Requests, 1, Haste::Ordinary).await;
+        self.wait_for_credit(Unit::Requests, 1, Urgency::Ordinary).await;
     }
 
-    async fn wait_for_credit(&self, unit: Unit, amount: u64, haste: Haste) {
+    async fn wait_for_credit(&self, unit: Unit, amount: u64, haste: Urgency) {
         // A copy may be hours old, and must not be lost to a hiccup of the metadata store.
         while let Err(error) = self.take_credit(unit, amount as f64, haste).await {
             tracing::debug!(%error, "the rate limit cannot be read");
@@ -138,12 +138,12 @@ impl<S: LimitsSource> Rates<S> {
         }
     }
 
-    async fn take_credit(&self, unit: Unit, amount: f64, haste: Haste) -> Result<(), S::Error> {
+    async fn take_credit(&self, unit: Unit, amount: f64, haste: Urgency) -> Result<(), S::Error> {
         let mut credit = match unit {
             Unit::Bytes => self.credit[haste as usize].lock().await,
             Unit::Requests => self.request_credit.lock().await,
         };
-        let head_start = if haste == Haste::Urgent { HEAD_START } else { Duration::ZERO };
+        let head_start = if haste == Urgency::Urgent { HEAD_START } else { Duration::ZERO };
         loop {
             let Some(rate) = self.allowed_rate(unit).await? else { return Ok(()) };
             if rate == 0 {

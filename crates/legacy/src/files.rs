@@ -52,7 +52,7 @@ pub async fn list_files(
 
 /// Whether the hub's other routes confirm a listing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Opinion {
+pub enum ListingCrossCheck {
     /// They show the same files.
     Agrees,
     /// They show nothing against it, but they do not show all of it.
@@ -74,16 +74,16 @@ pub async fn confirm_files(
     is_worth_whole_reply: bool,
 ) -> Result<Files> {
     for _ in 0..MAX_REPEATS {
-        let mut opinion = Opinion::Unsure;
+        let mut opinion = ListingCrossCheck::Unsure;
         if is_worth_whole_reply || files.len() <= LARGE_TREE_FILES {
             let listed = files.iter().map(|(path, file)| (&**path, *file)).collect();
             opinion = second_opinion(hub, repository, commit, Folder::EVERYTHING, listed).await?;
         }
-        if opinion == Opinion::Agrees {
+        if opinion == ListingCrossCheck::Agrees {
             return Ok(files);
         }
         let again = list_files(hub, repository, commit, &files).await?.files;
-        if opinion == Opinion::Unsure && again == files {
+        if opinion == ListingCrossCheck::Unsure && again == files {
             return Ok(files);
         }
         files = again;
@@ -99,7 +99,7 @@ pub async fn second_opinion(
     commit: CommitId,
     folder: Folder<'_>,
     listed: BTreeMap<&str, File>,
-) -> Result<Opinion> {
+) -> Result<ListingCrossCheck> {
     let mut siblings = BTreeMap::from_iter(hub.siblings(repository, commit).await?);
     let prefix = if folder.path.is_empty() { String::new() } else { format!("{}/", folder.path) };
     siblings.retain(|path, _| {
@@ -113,13 +113,13 @@ pub async fn second_opinion(
     let disputed: Vec<_> = disputed.take(DISPUTED_PATHS_ASKED).map(str::to_owned).collect();
     if disputed.is_empty() {
         let has_ids = siblings.values().all(Option::is_some);
-        return Ok(if has_ids { Opinion::Agrees } else { Opinion::Unsure });
+        return Ok(if has_ids { ListingCrossCheck::Agrees } else { ListingCrossCheck::Unsure });
     }
     let revision = commit.to_string();
     let found = hub.paths(&Credential::Operator, repository, &revision, &disputed).await?;
     let found: BTreeMap<_, _> = found.iter().filter_map(|it| Some((&it.path, it.file?))).collect();
     let is_upheld = disputed.iter().all(|path| found.get(path) == listed.get(path.as_str()));
-    Ok(if is_upheld { Opinion::Unsure } else { Opinion::Disagrees })
+    Ok(if is_upheld { ListingCrossCheck::Unsure } else { ListingCrossCheck::Disagrees })
 }
 
 struct Lister<'a> {

@@ -25,7 +25,7 @@ pub use tessera_hub::upstream::{Absent, Error, Refusal};
 /// The result of a call to the legacy hub.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub use files::{
-    Files, LARGE_TREE_FILES, Listing, Opinion, confirm_files, list_files, second_opinion,
+    Files, LARGE_TREE_FILES, Listing, ListingCrossCheck, confirm_files, list_files, second_opinion,
 };
 pub use http::{
     Deadlines, HttpHub, PassedReply, PassedRequest, SetupError, fits_a_url, plain_segments,

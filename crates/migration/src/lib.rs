@@ -35,7 +35,7 @@ pub use status::{
     AccountStatus, Blocked, LegacyOnlyUsage, MigrationPhase, Remaining, RepositoryStatus, Stage,
     Status, Tally, Use,
 };
-pub use tessera_jobs::Haste;
+pub use tessera_jobs::Urgency;
 pub use verification::{CompletenessEvidence, Finding, PreviouslyVerified, Verification};
 pub use waiver::{EVERY_REPOSITORY, Judged, Waiver, Waivers, live_legacy_id};
 

@@ -11,14 +11,14 @@ use crate::{Markers, NoDeleting, Objects};
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// The entries about one topic. Each has a name and a note, and never expires.
-pub struct LastingLog<'a> {
+pub struct DurableLog<'a> {
     /// The cells.
     pub objects: &'a Objects<NoDeleting>,
     /// Its folder under `markers/`.
     pub topic: &'static str,
 }
 
-impl LastingLog<'_> {
+impl DurableLog<'_> {
     /// Writes an entry to every cell that takes it. If none does, the error says why.
     pub async fn add(&self, name: &str, note: &str) -> Result<(), String> {
         let write = |cell| async move {

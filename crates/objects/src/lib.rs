@@ -34,7 +34,7 @@ pub use bucket::{Bucket, Payload};
 pub use checksum::Checksum;
 pub use deletions::{Deletion, LOG_AGE};
 pub use directory::DirectoryBucket;
-pub use durable_log::LastingLog;
+pub use durable_log::DurableLog;
 pub use error::{Error, Result};
 pub use handle::{Cell, MayDelete, NoDeleting, ObjectKey, Objects};
 pub use hedge::relative_request_time;

@@ -5,14 +5,14 @@
 
 use futures::TryStreamExt;
 use tessera_metadata::Metadata;
-use tessera_objects::{Cell, CellState, LastingLog, NoDeleting, Objects};
+use tessera_objects::{Cell, CellState, DurableLog, NoDeleting, Objects};
 use tessera_store::{ClosedCell, StoredLayout};
 
 use crate::Result;
 
 /// The log of retired cells, whose entries are named for their numbers.
-pub fn retirements(objects: &Objects<NoDeleting>) -> LastingLog<'_> {
-    LastingLog { objects, topic: "retirements" }
+pub fn retirements(objects: &Objects<NoDeleting>) -> DurableLog<'_> {
+    DurableLog { objects, topic: "retirements" }
 }
 
 /// Every cell has just answered, and is in the settings. Records may lose copies, so the workers

@@ -11,7 +11,7 @@ use serde_json::json;
 use tessera_accounts::{AuditLog, Caller};
 use tessera_catalog::{OutdatedFile, RepositoryName, Retention};
 use tessera_collector::Collector;
-use tessera_hub::{Error as HubError, Hub, Occasion, Prune};
+use tessera_hub::{Error as HubError, Hub, PruneRequester, Prune};
 use tessera_runtime::Reserve;
 
 pub use error::{Error, Result};
@@ -68,7 +68,7 @@ impl Pruner {
         Request { rule, dry_run }: Request,
     ) -> Result<Report> {
         // A prune is how a full disk gets room again.
-        let plan = self.hub.plan_prune(caller, name, rule, Occasion::Request);
+        let plan = self.hub.plan_prune(caller, name, rule, PruneRequester::Request);
         let plan = Reserve::open_to(Box::pin(plan)).await?;
         let (mut files, forecast) = match dry_run {
             true => (plan.files(), Some(self.forecast(caller, &plan).await?)),

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tessera_accounts::Caller;
 use tessera_catalog::{RepositoryName, Retention, StandingRule};
 use tessera_collector::Job;
-use tessera_hub::{Error as HubError, Occasion, hold};
+use tessera_hub::{Error as HubError, PruneRequester, hold};
 use tessera_jobs::{Lease, RecurringJob, Signal, Timestamped};
 use tessera_metadata::{Key, Metadata, Partition, Record, Transaction};
 use tessera_runtime::Timestamp;
@@ -107,7 +107,7 @@ impl Pruner {
     async fn apply(&self, repository: RepositoryId, rule: Retention) -> Result<(), HubError> {
         let Some(found) = self.hub.catalog().find(repository).await? else { return Ok(()) };
         let caller = &Caller::for_standing_orders();
-        let plan = self.hub.plan_prune(caller, &found.name, rule, Occasion::StandingRule).await?;
+        let plan = self.hub.plan_prune(caller, &found.name, rule, PruneRequester::StandingRule).await?;
         self.carry_out(caller, "prune by the standing rule", plan).await.map(drop)
     }
 

@@ -6,7 +6,7 @@ use base64::engine::general_purpose::STANDARD;
 use futures::StreamExt;
 use s3s::dto::StreamingBlob;
 use s3s::{S3Request, S3Result, TrailingHeaders, s3_error};
-use tessera_buckets::{Body, Claims};
+use tessera_buckets::{Body, DeclaredBody};
 use tessera_keyspace::{Algorithm, Checksum};
 
 use crate::options::Options;
@@ -97,12 +97,12 @@ pub(crate) fn body_of<T>(
     Ok(Body { size, claims: claims(options, request.trailing_headers.clone())?, pieces })
 }
 
-pub(crate) fn claims(options: &Options, trailers: Option<TrailingHeaders>) -> S3Result<Claims> {
+pub(crate) fn claims(options: &Options, trailers: Option<TrailingHeaders>) -> S3Result<DeclaredBody> {
     let md5 = options.get("content-md5").map(|text| {
         let bytes = STANDARD.decode(text).ok().and_then(|bytes| bytes.try_into().ok());
         bytes.ok_or_else(|| s3_error!(InvalidDigest, "Content-MD5 must be 16 bytes in base64"))
     });
-    let mut claims = Claims { md5: md5.transpose()?, checksum: None };
+    let mut claims = DeclaredBody { md5: md5.transpose()?, checksum: None };
     match (stated(options)?, options.get("x-amz-trailer"), named_algorithm(options)?) {
         (Some(_), Some(_), _) => return Err(s3_error!(InvalidRequest, "state only one checksum")),
         (Some(it), ..) => claims.checksum = Some((it.algorithm, Box::new(|| Ok(Some(it.digest))))),

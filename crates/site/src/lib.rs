@@ -30,7 +30,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::Response;
 use bytes::Bytes;
-use tessera_gateway::{Elsewhere, Error};
+use tessera_gateway::{FallbackServer, Error};
 use tessera_http::Incoming;
 use tessera_hub::upstream::hidden;
 use tessera_hub::{Access, Caller, Error as HubError, Hub, Repository, hold};
@@ -67,7 +67,7 @@ impl Site {
 }
 
 #[async_trait]
-impl Elsewhere for Site {
+impl FallbackServer for Site {
     async fn is_open(&self) -> Result<bool> {
         Ok(hold(|| self.passing.is_open()).await?)
     }

@@ -16,7 +16,7 @@ use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Partition, Record, Transaction, Versioned};
 use tessera_runtime::{Timestamp, fault};
 
-use crate::checked::Checked;
+use crate::checked_pins::Checked;
 use crate::manifest::Draft;
 use crate::rely::Secured;
 use crate::{

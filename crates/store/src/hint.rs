@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tessera_chunking::{Hash, Sha256};
 use tessera_metadata::{Key, MAX_OPERATIONS, Metadata, Record, Transaction, Versioned};
 
-use crate::holders::Holders;
+use crate::hint_holders::Holders;
 use crate::{Holder, RepositoryId, Result, Root, Store};
 
 const WRITES_AT_ONCE: usize = 16;
@@ -35,7 +35,7 @@ pub struct FileId {
     pub sha256: Sha256,
 }
 
-/// Where a sampled chunk was seen. `holders.rs` decides which files it keeps.
+/// Where a sampled chunk was seen. `hint_holders.rs` decides which files it keeps.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hint {
     /// The latest files to hold it: newest first, and one to a repository.

@@ -11,7 +11,7 @@ use tessera_chunking::Sha256;
 use tessera_metadata::{Key, MAX_OPERATIONS, Transaction, Version};
 use tessera_runtime::Timestamp;
 
-use crate::checked::Checked;
+use crate::checked_pins::Checked;
 use crate::manifest::Draft;
 use crate::quota::Reservation;
 use crate::unrooted::Written;
@@ -19,7 +19,7 @@ use crate::{FileId, Pin, Purged, Purges, RepositoryId, Result, Root, Store, Unro
 
 /// Inline files that are stored and pinned, and have no roots yet. Give it to [`Store::end_return`].
 #[must_use]
-pub struct Returning {
+pub struct PinnedInlineFiles {
     transaction: Transaction,
     pins: Vec<Key<Pin>>,
     rooms: Vec<Reservation>,
@@ -27,7 +27,7 @@ pub struct Returning {
     logged: Vec<(Key<Purged>, Version)>,
 }
 
-impl Returning {
+impl PinnedInlineFiles {
     /// Each takes three writes, and the commit may have filled half of the transaction.
     pub const MAX_FILES: usize = MAX_OPERATIONS / 8;
 
@@ -38,20 +38,20 @@ impl Returning {
 }
 
 impl Store {
-    /// Prepares the roots of at most [`Returning::MAX_FILES`] `files` of `unrooted`, whose chunks are stored already.
+    /// Prepares the roots of at most [`PinnedInlineFiles::MAX_FILES`] `files` of `unrooted`, whose chunks are stored already.
     pub async fn prepare_roots(
         &self,
         repository: RepositoryId,
         unrooted: &Unrooted,
         files: &[Sha256],
-    ) -> Result<Returning> {
+    ) -> Result<PinnedInlineFiles> {
         let prepare =
             |&sha256| self.prepare_file(FileId { repository, sha256 }, &unrooted.files[&sha256]);
         Ok(together(repository, try_join_all(Vec::from_iter(files.iter().map(prepare))).await?))
     }
 
     /// Call this once the transaction has been tried.
-    pub async fn end_return(&self, returning: Returning, is_committed: bool) {
+    pub async fn end_return(&self, returning: PinnedInlineFiles, is_committed: bool) {
         join_all(returning.rooms.into_iter().map(|room| room.settle(is_committed))).await;
         if !is_committed {
             join_all(returning.logged.iter().map(|(key, seen)| self.renew_tombstone(key, *seen)))
@@ -66,7 +66,7 @@ impl Store {
         self.metadata().put_if(key, Some(seen), &Purged { at: Timestamp::now() }).await.ok();
     }
 
-    async fn prepare_file(&self, file: FileId, written: &Written) -> Result<Returning> {
+    async fn prepare_file(&self, file: FileId, written: &Written) -> Result<PinnedInlineFiles> {
         let FileId { repository, ref sha256 } = file;
         let (key, tombstone) = (Root::key(repository, sha256), Purged::key(repository, sha256));
         let (size, secured) = match written {
@@ -110,7 +110,7 @@ impl Store {
     }
 }
 
-fn together(repository: RepositoryId, files: Vec<Returning>) -> Returning {
+fn together(repository: RepositoryId, files: Vec<PinnedInlineFiles>) -> PinnedInlineFiles {
     let mut all = nothing(repository);
     for one in files {
         all.transaction.include(&one.transaction);
@@ -122,7 +122,7 @@ fn together(repository: RepositoryId, files: Vec<Returning>) -> Returning {
     all
 }
 
-fn nothing(repository: RepositoryId) -> Returning {
+fn nothing(repository: RepositoryId) -> PinnedInlineFiles {
     let transaction = Transaction::new(repository.partition());
-    Returning { transaction, pins: Vec::new(), rooms: Vec::new(), logged: Vec::new() }
+    PinnedInlineFiles { transaction, pins: Vec::new(), rooms: Vec::new(), logged: Vec::new() }
 }

@@ -8,7 +8,7 @@ use tessera_chunking::Hash;
 use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction, Version};
 use tessera_runtime::{Timestamp, random};
 
-use crate::checked::Checked;
+use crate::checked_pins::Checked;
 use crate::{Error, Manifest, Offer, RepositoryId, Result, Store};
 
 /// Groups the pins of one upload.

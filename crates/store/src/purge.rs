@@ -69,7 +69,7 @@ impl Returned {
 /// Some roots as they were read, with the version of `Purges` by which a transaction can require that they
 /// still exist.
 #[derive(Clone, Debug)]
-pub struct Witness {
+pub struct ObservedRoots {
     /// The roots, in the order asked.
     pub roots: Vec<Option<Root>>,
     repository: RepositoryId,
@@ -78,7 +78,7 @@ pub struct Witness {
 
 type WitnessKeys = (Key<Purges>, Vec<Key<Root>>);
 
-impl Witness {
+impl ObservedRoots {
     /// The most files for [`Self::keys`]. It leaves room for a few other keys in the same call.
     pub const FILES_IN_ONE_READ: usize = MAX_OPERATIONS / 2;
 
@@ -105,10 +105,10 @@ impl Store {
         &self,
         repository: RepositoryId,
         files: &[Sha256],
-    ) -> Result<Witness> {
-        let (first, rest) = files.split_at(files.len().min(Witness::FILES_IN_ONE_READ));
-        let found = self.metadata().get_together(Witness::keys(repository, first)).await?;
-        let mut witness = Witness::read(repository, found);
+    ) -> Result<ObservedRoots> {
+        let (first, rest) = files.split_at(files.len().min(ObservedRoots::FILES_IN_ONE_READ));
+        let found = self.metadata().get_together(ObservedRoots::keys(repository, first)).await?;
+        let mut witness = ObservedRoots::read(repository, found);
         witness.roots.extend(self.roots(repository, rest).await?);
         Ok(witness)
     }

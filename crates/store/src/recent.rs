@@ -11,7 +11,7 @@ use tessera_metadata::{Key, Record, Transaction, Versioned};
 use tessera_runtime::Timestamp;
 
 use crate::hint::{Addition, Samples, Source};
-use crate::holders::Holders;
+use crate::hint_holders::Holders;
 use crate::{FileId, Hint, Origin, RepositoryId, Store};
 
 /// Enough for the shards of a large checkpoint.

@@ -20,7 +20,7 @@ use tessera_metadata::{Key, Keys, Transaction, Version, Versioned};
 use tessera_runtime::{ErrorKind, Timestamp, fault, random};
 use tokio::time::{Instant, timeout};
 
-use crate::checked::{Checked, CheckedPin, RECENT};
+use crate::checked_pins::{Checked, CheckedPin, RECENT};
 use crate::manifest::Draft;
 use crate::provenance::Provenance;
 use crate::publish::Announced;

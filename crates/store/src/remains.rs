@@ -11,7 +11,7 @@ use tessera_chunking::Sha256;
 use tessera_metadata::{FormatLevel, Key, MAX_OPERATIONS, Record, Transaction, Version};
 use tessera_runtime::{ErrorKind, Timestamp, fault};
 
-use crate::checked::Checked;
+use crate::checked_pins::Checked;
 use crate::manifest::Draft;
 use crate::rely::{Ending, Secured};
 use crate::{Error, Origin, RepositoryId, Result, Root, Store, UploadId};
@@ -44,9 +44,9 @@ impl Remains {
 
 /// Marks a deleted incarnation that still has all its records. Whoever clears or undeletes it removes this.
 #[derive(Serialize, Deserialize)]
-pub struct Recallable;
+pub struct CanBeUndeleted;
 
-impl Record for Recallable {
+impl Record for CanBeUndeleted {
     const TABLE: &'static str = "recallable";
     const REPEATABLE: bool = true;
 }
@@ -99,10 +99,10 @@ impl Store {
         Ok(())
     }
 
-    /// Turns a deleted repository's roots into remains, for as long as its [`Recallable`] has this version.
+    /// Turns a deleted repository's roots into remains, for as long as its [`CanBeUndeleted`] has this version.
     pub async fn turn_into_remains(&self, deleted: RepositoryId, mark: Version) -> Result<()> {
         let mut condition = Transaction::new(deleted.partition());
-        condition.require(&deleted.key::<Recallable>(), Some(mark));
+        condition.require(&deleted.key::<CanBeUndeleted>(), Some(mark));
         let (mut roots, mut batch) = (Box::pin(self.all_roots(deleted)), condition.clone());
         while let Some((sha256, root)) = roots.try_next().await? {
             batch.delete(&Root::key(deleted, &sha256));
@@ -125,7 +125,7 @@ impl Store {
         Ok(records.map_ok(|(_, found)| found.value).try_collect().await?)
     }
 
-    /// The files that a repository had when it was deleted, provided that it is still [`Recallable`] afterwards.
+    /// The files that a repository had when it was deleted, provided that it is still [`CanBeUndeleted`] afterwards.
     pub async fn last_roots(&self, deleted: RepositoryId) -> Result<BTreeMap<Sha256, Root>> {
         let is_planted = fault::planted("BUG_REMAINS_BEFORE_ROOTS");
         let early = if is_planted { Some(self.remains(deleted).await?) } else { None };

@@ -6,7 +6,7 @@ use tessera_admin::Error as AdminError;
 use tessera_runtime::ErrorKind;
 
 use crate::output::Output;
-use crate::user::assumed_user;
+use crate::drop_privileges::assumed_user;
 
 pub(crate) const CODES: &str = "\
 Exit codes:

@@ -1,6 +1,6 @@
 //! The `tessera` binary: a node, the operator's commands, and the client.
 
-mod asker;
+mod user_or_operator;
 mod client;
 mod commands;
 mod confirm;
@@ -11,7 +11,7 @@ mod output;
 mod settings;
 mod text;
 mod units;
-mod user;
+mod drop_privileges;
 
 use std::process::ExitCode;
 

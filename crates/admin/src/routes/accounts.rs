@@ -7,7 +7,7 @@ use axum::routing::{get, put};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Account, Error as AccountsError};
-use tessera_hub::{NarrowingLog, Revocation};
+use tessera_hub::{RevokedRightsLog, Revocation};
 
 use crate::{Admin, Result};
 
@@ -176,5 +176,5 @@ async fn follow_narrowing(
     {
         migration.notice_rename(&organisation, &user).await;
     }
-    Ok(NarrowingLog(&admin.store).add(&Revocation::Role { organisation, user, most }).await?)
+    Ok(RevokedRightsLog(&admin.store).add(&Revocation::Role { organisation, user, most }).await?)
 }

@@ -6,7 +6,7 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Account, Error as AccountsError, Grant, Grants, Origin, Token};
 use tessera_catalog::{Repository, RepositoryName};
-use tessera_hub::{NarrowingLog, Revocation};
+use tessera_hub::{RevokedRightsLog, Revocation};
 use tessera_runtime::{ErrorKind, Timestamp};
 
 use crate::{Admin, Error, Result};
@@ -129,7 +129,7 @@ async fn change(
     let mut next = (!most.is_empty()).then_some(repository.id);
     while let Some(id) = next {
         let narrowing = Revocation::Grants { repository: id, most: most.clone() };
-        NarrowingLog(&admin.store).add(&narrowing).await?;
+        RevokedRightsLog(&admin.store).add(&narrowing).await?;
         next = admin.catalog.renamed_from(id).await?;
     }
     Ok(Json(()))

@@ -8,7 +8,7 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Error as AccountsError, Limit, Scope, Token, TokenId};
 use tessera_catalog::RepositoryName;
-use tessera_hub::{NarrowingLog, Revocation};
+use tessera_hub::{RevokedRightsLog, Revocation};
 use tessera_runtime::{ErrorKind, Timestamp};
 
 use super::tokens::is_only_the_hubs;
@@ -133,6 +133,6 @@ async fn limit(
     let key = key.ok_or(AccountsError::KeyNotFound(id))?;
     let key = admin.accounts.limit_access_key(key.id(), &limits.scope(&key.user)?).await?;
     let narrowing = Revocation::Key { id: key.id(), most: key.scope.clone() };
-    NarrowingLog(&admin.store).add(&narrowing).await?;
+    RevokedRightsLog(&admin.store).add(&narrowing).await?;
     Ok(Json(key.into()))
 }

@@ -7,9 +7,9 @@ use axum::http::HeaderMap;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use tessera_accounts::{Access, TokenId, Vouched};
+use tessera_accounts::{Access, TokenId, ReportedRights};
 use tessera_chunking::Sha256;
-use tessera_hub::{NarrowingLog, Revocation};
+use tessera_hub::{RevokedRightsLog, Revocation};
 use tessera_hub_takeover::{
     Goal, Migration, Plan, Reason, Remaining, RepositoryStatus, Reread, Salvaged, Selection,
     SetAside, Status, Verification,
@@ -439,7 +439,7 @@ async fn import_tokens(
 ) -> Result<Json<()>> {
     for token in imported.tokens {
         let readers = token.read_organisations.into_iter().map(|name| (name, Some(Access::Read)));
-        let mut vouched = Vouched {
+        let mut vouched = ReportedRights {
             user: token.user,
             roles: token
                 .organisations
@@ -449,7 +449,7 @@ async fn import_tokens(
                 .collect(),
             access: token.read_only.then_some(Access::Read),
             limits: token.limits.iter().map(|limit| limit.parse()).collect::<Result<_, _>>()?,
-            ..Vouched::default()
+            ..ReportedRights::default()
         };
         if let Some((migration, text)) = admin.migration.as_ref().zip(token.text) {
             migration.keep_imported(&text, &vouched).await?;
@@ -462,7 +462,7 @@ async fn import_tokens(
         }
         admin.accounts.import(token.sha256, &vouched).await?;
         if let Some(narrowing) = Revocation::of_import(TokenId::of(token.sha256), vouched) {
-            NarrowingLog(&admin.store).add(&narrowing).await?;
+            RevokedRightsLog(&admin.store).add(&narrowing).await?;
         }
     }
     Ok(Json(()))

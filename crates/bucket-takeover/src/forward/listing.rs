@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use tessera_buckets::{Extent, Layout, Portion, Result, Stage};
+use tessera_buckets::{ListingBounds, Layout, Portion, Result, Stage};
 use tessera_keyspace::{Custody, Held, Listed, Selection};
 use tessera_runtime::{charge, fault};
 
@@ -36,7 +36,7 @@ impl Gateway {
         &self,
         place @ (_, Portion { keys, .. }): Place<'_>,
         selection: Selection<'_>,
-        extent: &Extent,
+        extent: &ListingBounds,
     ) -> Result<Vec<Listed>> {
         let mut custody = keys.custody().await?;
         if custody < Custody::Frozen {
@@ -63,7 +63,7 @@ impl Gateway {
         &'a self,
         place @ (_, Portion { keys, .. }): Place<'a>,
         selection: Selection<'a>,
-        extent: Extent,
+        extent: ListingBounds,
     ) -> BoxFuture<'a, Result<Vec<Listed>>> {
         async move {
             let (limit, mut shown) = (extent.limit, BTreeMap::new());
@@ -95,7 +95,7 @@ impl Gateway {
         match (&entry.item, held) {
             (None, _) => {
                 let inside = Selection { prefix: &entry.name, ..Selection::default() };
-                let first = self.overlay(place, inside, Extent { limit: 1, until: None }).await?;
+                let first = self.overlay(place, inside, ListingBounds { limit: 1, until: None }).await?;
                 Ok((!first.is_empty()).then_some(entry))
             }
             (_, Held::Known(object)) if !fault::planted("BUG_TOMBSTONES_IGNORED") => {

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt};
 use tessera_buckets::{
-    BodyPieces, Error, Extent, Forward, Found, Layout, Pieces, Portion, Result, Upstream, Write,
+    BodyPieces, Error, ListingBounds, Forward, Found, Layout, Pieces, Portion, Result, Upstream, Write,
 };
 use tessera_keyspace::{Listed, Object, Selection};
 
@@ -72,7 +72,7 @@ impl Upstream for Gateway {
         layout: &Layout,
         portion: &Portion,
         selection: Selection<'_>,
-        extent: &Extent,
+        extent: &ListingBounds,
     ) -> Result<Vec<Listed>> {
         self.list_repository((layout, portion), selection, extent).await
     }

@@ -6,9 +6,9 @@
 use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use tessera_buckets::{Body, Claims};
+use tessera_buckets::{Body, DeclaredBody};
 use tessera_keyspace::{Keyspace, Object};
-use tessera_migration::Haste;
+use tessera_migration::Urgency;
 use tessera_runtime::{Timestamp, fault};
 use tessera_store::PinnedFile;
 
@@ -94,14 +94,14 @@ impl Importer {
             progress.copied(piece.len() as u64);
             async move {
                 if let Some(rates) = rates {
-                    rates.admit_bytes(piece.len() as u64, Haste::Ordinary).await;
+                    rates.admit_bytes(piece.len() as u64, Urgency::Ordinary).await;
                 }
                 Ok(piece)
             }
         });
         let object = &theirs.object;
         let whole = object.checksum.as_ref().filter(|it| it.parts.is_none());
-        let (size, claims) = (object.size, Claims::taking(whole.map(|it| it.algorithm)));
+        let (size, claims) = (object.size, DeclaredBody::taking(whole.map(|it| it.algorithm)));
         let (pieces, seen) = Body { size, claims, pieces: pieces.err_into().boxed() }.checked();
         let like = Vec::from_iter(copy.as_ref().map(|it| it.sha256));
         let file = portion.keys.roots().write(size, like, pieces).boxed().await?;

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tessera_buckets::{Layout, Portion, hold};
 use tessera_keyspace::{Change, Condition, Content, Held, Keyspace, Object};
 use tessera_metadata::Metadata;
-use tessera_migration::{Haste, Rates, Waivers};
+use tessera_migration::{Urgency, Rates, Waivers};
 use tessera_store::Error as StoreError;
 use tokio::sync::Semaphore;
 
@@ -90,7 +90,7 @@ impl Importer {
     }
 
     pub(crate) async fn wait_while_paused(&self) {
-        self.rates.admit_bytes(0, Haste::Ordinary).await;
+        self.rates.admit_bytes(0, Urgency::Ordinary).await;
     }
 
     /// Imports noted keys of a frozen repository for a client.

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tessera_buckets::Layout;
 use tessera_jobs::has_passed;
 use tessera_metadata::{Key, Record, Transaction};
-use tessera_migration::Haste;
+use tessera_migration::Urgency;
 use tessera_runtime::Timestamp;
 use tokio::time::{Instant, sleep};
 
@@ -95,7 +95,7 @@ impl Importer {
     async fn mark(&self, bucket: &str, key: &str, start: u64) -> Option<u64> {
         let _slot = self.fetches.acquire().await;
         self.rates.admit_request().await;
-        self.rates.admit_bytes(WINDOW_BYTES, Haste::Ordinary).await;
+        self.rates.admit_bytes(WINDOW_BYTES, Urgency::Ordinary).await;
         let window = self.legacy.server.get(bucket, key, Some(start..start + WINDOW_BYTES));
         let pieces: Vec<Bytes> = window.await.ok()??.1.try_collect().await.ok()?;
         mark_of(&pieces.concat())

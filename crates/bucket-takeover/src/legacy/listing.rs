@@ -5,7 +5,7 @@
 use futures::future::ready;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use tessera_buckets::{Extent, Layout, Portion};
+use tessera_buckets::{ListingBounds, Layout, Portion};
 use tessera_keyspace::{Listed, Object, Selection};
 
 use super::{Error, Legacy, Result, patiently};
@@ -77,7 +77,7 @@ impl Legacy {
         &self,
         (layout, portion): (&Layout, &Portion),
         selection: Selection<'_>,
-        Extent { limit, until }: Extent,
+        ListingBounds { limit, until }: ListingBounds,
     ) -> Entries {
         let Selection { prefix, delimiter, after } = selection;
         let entries = if portion.prefix.is_empty() && layout.record.depth > 0 {
@@ -115,7 +115,7 @@ impl Legacy {
         place: (&Layout, &Portion),
     ) -> BoxStream<'static, Result<(String, Object)>> {
         let all =
-            self.entries_of(place, Selection::default(), Extent { limit: usize::MAX, until: None });
+            self.entries_of(place, Selection::default(), ListingBounds { limit: usize::MAX, until: None });
         let as_key = |Listed { name, item }| match item {
             Some(object) => ready(Ok((name, object))),
             None => ready(Err(Error::NoAnswer(format!("it lists {name:?} as a folder")))),

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
-use tessera_buckets::{Body, Claims, hold};
+use tessera_buckets::{Body, DeclaredBody, hold};
 use tessera_chunking::{Sha256, Sha256Hasher};
 use tessera_keyspace::{Custody, Held, KeyRecord, Object, Provenance};
 use tessera_migration::Goal;
@@ -169,7 +169,7 @@ impl Comparison<'_> {
             let pieces = self.cold.read(&root, 0..root.size);
             let body = Body {
                 size: ours.size,
-                claims: Claims::default(),
+                claims: DeclaredBody::default(),
                 pieces: pieces.err_into().boxed(),
             };
             let (pieces, seen) = body.checked();

@@ -5,7 +5,7 @@ use axum::http::{HeaderMap, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use tessera_catalog::{BlobId, lfs_pointer};
 use tessera_chunking::Sha256;
-use tessera_http::{Extent, Wanted, content_range, has_version};
+use tessera_http::{Extent, RequestedRange, content_range, has_version};
 use tessera_hub::FileInfo;
 
 use crate::error::{Error, Result};
@@ -30,9 +30,9 @@ pub(super) fn pointer(
         return Ok((StatusCode::NOT_MODIFIED, etag).into_response());
     }
     let size = text.len() as u64;
-    Ok(match Wanted::of(request, size) {
+    Ok(match RequestedRange::of(request, size) {
         // A range without an end may be meant to finish another version.
-        Wanted::One(range) if Extent::of(request) == Extent::Closed => {
+        RequestedRange::One(range) if Extent::of(request) == Extent::Closed => {
             let part = text[range.start as usize..range.end as usize].to_owned();
             let range = [(CONTENT_RANGE, content_range(&range, size))];
             (StatusCode::PARTIAL_CONTENT, etag, range, part).into_response()

@@ -10,7 +10,7 @@ use axum::extract::{MatchedPath, State};
 use axum::http::header::RANGE;
 use axum::http::{HeaderMap, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
-use tessera_http::Wanted;
+use tessera_http::RequestedRange;
 use tessera_hub::Resolved;
 use tessera_store::FileId;
 
@@ -71,10 +71,10 @@ pub(super) async fn resolve(
     let Resolved { repository, commit, file, ticket, receipt } = resolved;
     // A HEAD may only be checking its client's cache. That wastes one short read, of a file that is in use.
     if let Some(sha256) = file.lfs {
-        match Wanted::of(&headers, file.size) {
-            Wanted::Whole => hub.prefetch(FileId { repository, sha256 }, None),
-            Wanted::One(range) => hub.prefetch(FileId { repository, sha256 }, Some(range)),
-            Wanted::Several(_) | Wanted::Nothing => {}
+        match RequestedRange::of(&headers, file.size) {
+            RequestedRange::Whole => hub.prefetch(FileId { repository, sha256 }, None),
+            RequestedRange::One(range) => hub.prefetch(FileId { repository, sha256 }, Some(range)),
+            RequestedRange::Several(_) | RequestedRange::Nothing => {}
         }
     }
     let always = [

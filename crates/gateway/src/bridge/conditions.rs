@@ -3,7 +3,7 @@
 use axum::http::header::{CONTENT_RANGE, RANGE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
-use tessera_http::{Extent, Wanted, passes_if_match, resumes_another_file};
+use tessera_http::{Extent, RequestedRange, passes_if_match, resumes_another_file};
 use tessera_hub::{ContentTicket, Hub};
 
 use crate::compat::client::Client;
@@ -16,7 +16,7 @@ pub(crate) fn refuse_other_version(request: &HeaderMap, etag: &str, size: u64) -
         // It skips as much as it has, and appends the rest.
         Some(Client::Wget) => request.contains_key(RANGE),
         // If it has as many bytes as that, it takes its download for finished.
-        Some(Client::Curl) => matches!(Wanted::of(request, size), Wanted::Nothing),
+        Some(Client::Curl) => matches!(RequestedRange::of(request, size), RequestedRange::Nothing),
         _ => false,
     };
     if !passes_if_match(request, etag) || resumes_another_file(request, etag) && keeps_its_start() {

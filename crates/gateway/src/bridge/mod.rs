@@ -29,7 +29,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use tessera_admission::Part;
 use tessera_chunking::{Sha256, Sha256Hasher};
-use tessera_http::{Wanted, content_range};
+use tessera_http::{RequestedRange, content_range};
 use tessera_hub::ContentTicket;
 use tessera_store::Form;
 
@@ -90,14 +90,14 @@ async fn answer(
         known => known,
     };
     let is_unchanged = tessera_http::has_version(request, &etag);
-    let wanted = if resumes_another_file { Wanted::Whole } else { Wanted::of(request, size) };
+    let wanted = if resumes_another_file { RequestedRange::Whole } else { RequestedRange::of(request, size) };
     let range = match &wanted {
         // HEAD must not wait for the object store, but should notice that a file was deleted.
         _ if method == Method::HEAD || is_unchanged => 0..0,
-        Wanted::Whole => 0..size,
-        Wanted::One(range) => range.clone(),
-        Wanted::Nothing if size > 0 => return Ok(unsatisfiable(size)),
-        Wanted::Nothing | Wanted::Several(_) => 0..0,
+        RequestedRange::Whole => 0..size,
+        RequestedRange::One(range) => range.clone(),
+        RequestedRange::Nothing if size > 0 => return Ok(unsatisfiable(size)),
+        RequestedRange::Nothing | RequestedRange::Several(_) => 0..0,
     };
     let is_framed = !range.is_empty() && !resumes_another_file && frames::are_accepted(request);
     let form = if is_framed { Form::Stored } else { Form::Plain };
@@ -108,21 +108,21 @@ async fn answer(
     };
     let mut response = match wanted {
         _ if is_unchanged => StatusCode::NOT_MODIFIED.into_response(),
-        Wanted::Whole => respond(StatusCode::OK, size, source).await?,
+        RequestedRange::Whole => respond(StatusCode::OK, size, source).await?,
         // Old hf_transfer probes even an empty file with a range, and dies on a 416.
-        Wanted::Nothing if size == 0 => {
+        RequestedRange::Nothing if size == 0 => {
             let mut response = respond(StatusCode::OK, 0, source).await?;
             response.headers_mut().insert(CONTENT_RANGE, HeaderValue::from_static("bytes */0"));
             response
         }
-        Wanted::Nothing => return Ok(unsatisfiable(size)),
-        Wanted::One(range) => {
+        RequestedRange::Nothing => return Ok(unsatisfiable(size)),
+        RequestedRange::One(range) => {
             let mut response =
                 respond(StatusCode::PARTIAL_CONTENT, range.end - range.start, source).await?;
             response.headers_mut().insert(CONTENT_RANGE, content_range(&range, size));
             response
         }
-        Wanted::Several(ranges) => several(gateway, ticket, ranges),
+        RequestedRange::Several(ranges) => several(gateway, ticket, ranges),
     };
     describe(ticket, etag, digest, response.headers_mut());
     response.headers_mut().insert(CACHE_CONTROL, cache_control(gateway, ticket));

@@ -7,7 +7,7 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use bytes::BufMut;
 use serde::Serialize;
-use tessera_http::{Wanted, content_range, try_charge};
+use tessera_http::{RequestedRange, content_range, try_charge};
 use tessera_hub::ContentTicket;
 use tessera_peers::FRONT_SHORT_BYTES;
 use tessera_store::{FileId, Form};
@@ -57,11 +57,11 @@ async fn reconstruction<Answer: From<V1> + Serialize>(
     let ticket = gateway.hub.locate(&pass, &hash).await?;
     // By now the holder is in memory.
     count_against(&gateway.hub.holder_of(pass.token).await?);
-    let range = match Wanted::of(&request, ticket.size) {
-        Wanted::Whole => 0..ticket.size,
-        Wanted::One(range) => range,
+    let range = match RequestedRange::of(&request, ticket.size) {
+        RequestedRange::Whole => 0..ticket.size,
+        RequestedRange::One(range) => range,
         // Clients page past the end, and take this for the end.
-        Wanted::Several(_) | Wanted::Nothing => return Ok(unsatisfiable(ticket.size)),
+        RequestedRange::Several(_) | RequestedRange::Nothing => return Ok(unsatisfiable(ticket.size)),
     };
     try_charge(((range.end - range.start) / FILE_BYTES_PER_ANSWER_BYTE) as usize).await?;
     let file = FileId { repository: ticket.repository, sha256: ticket.sha256 };
@@ -109,10 +109,10 @@ async fn begin_fetch(
 ) -> Result<Response> {
     let segment = Segment::of(ticket.size, number)
         .ok_or_else(|| Error::new(StatusCode::NOT_FOUND, "the file has no such segment"))?;
-    let (status, wire) = match Wanted::of(request, segment.wire_bytes()) {
-        Wanted::Whole => (StatusCode::OK, 0..segment.wire_bytes()),
-        Wanted::One(range) => (StatusCode::PARTIAL_CONTENT, range),
-        Wanted::Several(_) | Wanted::Nothing => return Ok(unsatisfiable(segment.wire_bytes())),
+    let (status, wire) = match RequestedRange::of(request, segment.wire_bytes()) {
+        RequestedRange::Whole => (StatusCode::OK, 0..segment.wire_bytes()),
+        RequestedRange::One(range) => (StatusCode::PARTIAL_CONTENT, range),
+        RequestedRange::Several(_) | RequestedRange::Nothing => return Ok(unsatisfiable(segment.wire_bytes())),
     };
     let range = segment.in_file(&Segment::chunks_in(&wire));
     let fetch = Fetch::of(&gateway.hub, &ticket);

@@ -14,7 +14,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tessera_accounts::{Caller, Vouched};
+use tessera_accounts::{Caller, ReportedRights};
 use tessera_catalog::{Repository, RepositoryName};
 use tokio::time::sleep;
 
@@ -78,7 +78,7 @@ impl ForwardingRule {
     /// Who holds a token that there is no room to adopt.
     pub(crate) async fn authenticate_unrecorded(&self, secret: &str) -> Result<Option<Caller>> {
         let Some(identity) = self.legacy.whoami(secret).await? else { return Ok(None) };
-        let vouched = Vouched { is_limited: true, ..as_stated(&identity) };
+        let vouched = ReportedRights { is_limited: true, ..as_stated(&identity) };
         Ok(self.accounts.unrecorded_caller(secret, &vouched).await?)
     }
 }

@@ -38,7 +38,7 @@ mod relayed_parts;
 mod repository_pages;
 mod sent_early;
 mod shard;
-mod sharing;
+mod find_reading;
 mod traits;
 mod trees;
 mod uploads;
@@ -60,7 +60,7 @@ use tessera_runtime::{Budget, ErrorKind};
 use tessera_store::{FileId, RepositoryId, Store};
 use tokio::time::Instant;
 
-pub use sharing::answer_call;
+pub use find_reading::answer_call;
 pub(super) use writes::credential_of;
 
 use tessera_hub::upstream::{Request, hidden};

@@ -18,7 +18,7 @@ use super::{
 };
 use crate::switch::missing_files::MissingFiles;
 use crate::switch::waiver::require_waived;
-use crate::work::Haste;
+use crate::work::Urgency;
 use crate::{Error, MAX_ATTEMPTS, Obstacle, Reason, Result};
 
 /// How many bad files one attempt names before it gives up on the rest.
@@ -47,7 +47,7 @@ impl RepositoryImporter {
         root: IfRooted,
     ) -> Result<()> {
         let copy = |file: Wanted| async move {
-            self.copy_large(name, repository, &file, &|| Haste::Ordinary, root).await
+            self.copy_large(name, repository, &file, &|| Urgency::Ordinary, root).await
         };
         let (small, rest): (Vec<_>, Vec<_>) = files.into_iter().partition(Wanted::is_small);
         let strand = Strand { files: rest };
@@ -76,7 +76,7 @@ impl RepositoryImporter {
         name: &RepositoryName,
         repository: RepositoryId,
         file: &Wanted,
-        haste: &(dyn Fn() -> Haste + Sync),
+        haste: &(dyn Fn() -> Urgency + Sync),
         root: IfRooted,
     ) -> Result<()> {
         fault::gate("worker-before-copy").await;

@@ -18,7 +18,7 @@ use tokio::time::sleep;
 
 use super::OtherNodes;
 use crate::report::metrics::Metrics;
-use crate::work::Haste;
+use crate::work::Urgency;
 use crate::work::demand::DemandNotes;
 use crate::work::pace::Pacer;
 use crate::work::queue::Queue;
@@ -48,7 +48,7 @@ pub(crate) struct FileCopier {
 #[derive(Clone, Copy)]
 pub(crate) enum Cause<'a> {
     /// It keeps to the rate, and waits during a pause.
-    Job(&'a (dyn Fn() -> Haste + Sync)),
+    Job(&'a (dyn Fn() -> Urgency + Sync)),
     /// The same for what no pull reads, but it ends if the operator's orders no longer cover it.
     Pull,
     /// A push waits for it, so nothing holds it back.
@@ -146,7 +146,7 @@ impl Pace for FileCopy<'_> {
     async fn pay(&self, bytes: u64) {
         match self.cause {
             Cause::Job(haste) => self.copier.pacer.pace(bytes, haste()).await,
-            Cause::Pull => self.copier.pacer.pace(bytes, Haste::Ordinary).await,
+            Cause::Pull => self.copier.pacer.pace(bytes, Urgency::Ordinary).await,
             Cause::Push => {}
         }
     }

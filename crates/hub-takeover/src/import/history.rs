@@ -23,7 +23,7 @@ use super::tags::AnnotatedTags;
 use super::trees::Trees;
 use super::{Import, Occasion, REQUESTS_AT_ONCE, Wanted};
 use crate::switch::waiver::require_waived;
-use crate::work::Haste;
+use crate::work::Urgency;
 use crate::{Error, MAX_ATTEMPTS, Result};
 
 /// How many commits and changes are held in memory before they are stored. Strands are planned a
@@ -269,7 +269,7 @@ impl Import<'_> {
                 false => importer.leave_behind(repository, &path, blob, size).await?,
             };
             if paced {
-                importer.pacer.pace(file.size, Haste::Ordinary).await;
+                importer.pacer.pace(file.size, Urgency::Ordinary).await;
             }
             Ok((blob, file))
         };

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tessera_accounts::{Access, Extent, REVOCATION_DELAY, Token, TokenId, Trials};
+use tessera_accounts::{Access, RightsAccuracy, REVOCATION_DELAY, Token, TokenId, ProbeResults};
 use tessera_catalog::RepositoryName;
 use tessera_legacy::{Credential, Error as LegacyError, Identity, Role};
 use tessera_runtime::{ErrorKind, patiently};
@@ -151,7 +151,7 @@ impl TokenRights {
     ) -> Result<Option<&'static str>> {
         let id = entry.token.id;
         let extent = token.as_ref().and_then(|it| Some(it.adoption.as_ref()?.extent));
-        if token.as_ref().is_some_and(|it| it.revoked) || extent == Some(Extent::Stated) {
+        if token.as_ref().is_some_and(|it| it.revoked) || extent == Some(RightsAccuracy::Stated) {
             return Ok(None);
         }
         let Some(secret) = self.accounts.recall(&entry.token) else {
@@ -204,7 +204,7 @@ impl TokenRights {
             return Err(Error::TokenUntried(token.id()));
         }
         if token.untried().is_some_and(|it| it.repositories.contains_key(&name.to_string())) {
-            let result = Trials::single(name.owner(), name.to_string(), shown);
+            let result = ProbeResults::single(name.owner(), name.to_string(), shown);
             self.accounts.note_trials(token, &[result]).await?;
             // Until then, a gateway may leave the repository out of the token's listings.
             sleep(REVOCATION_DELAY).await;

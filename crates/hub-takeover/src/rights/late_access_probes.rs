@@ -15,7 +15,7 @@ use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tessera_accounts::{
-    Access, Caller, KnownScopes, MOST_UNTRIED, Token, TokenId, Trials, Untried,
+    Access, Caller, KnownScopes, MOST_UNTRIED, Token, TokenId, ProbeResults, UnverifiedScope,
 };
 use tessera_catalog::{Authority, Repository, RepositoryName};
 use tessera_runtime::ErrorKind;
@@ -121,7 +121,7 @@ impl TokenRights {
         outcome
     }
 
-    async fn note_results(&self, token: &Token, results: Vec<Trials>) -> Result<()> {
+    async fn note_results(&self, token: &Token, results: Vec<ProbeResults>) -> Result<()> {
         if results.is_empty() || self.accounts.note_trials(token, &results).await? {
             return Ok(());
         }
@@ -139,9 +139,9 @@ impl TokenRights {
         &self,
         secret: &str,
         token: &Token,
-        untried: &Untried,
+        untried: &UnverifiedScope,
         owner: &str,
-    ) -> Result<(Trials, Result<()>)> {
+    ) -> Result<(ProbeResults, Result<()>)> {
         let (mut is_all, wanted) =
             (untried.owners.contains_key(owner), token.access_after_switch(owner));
         let due = self.due_under(owner, untried).await?;
@@ -181,11 +181,11 @@ impl TokenRights {
         }
         let has_shown_nothing = best == Some(None) && untried.limit(owner, None) < wanted;
         let is_all = is_all && !has_shown_nothing;
-        Ok((Trials { owner: owner.to_owned(), shown, is_all }, outcome))
+        Ok((ProbeResults { owner: owner.to_owned(), shown, is_all }, outcome))
     }
 
     /// The owner's repositories in which a token is to be tried now, or needs no trial any more.
-    async fn due_under(&self, owner: &str, untried: &Untried) -> Result<Vec<Repository>> {
+    async fn due_under(&self, owner: &str, untried: &UnverifiedScope) -> Result<Vec<Repository>> {
         let is_all = untried.owners.contains_key(owner);
         let may_be_due =
             |it: &Repository| is_named(it, untried) || is_all && is_triable(it) && is_missed(it);
@@ -251,7 +251,7 @@ impl TokenRights {
         if !token.untried().is_some_and(|untried| is_named(repository, untried)) {
             return Ok(Some(true));
         }
-        let result = Trials::single(name.owner(), name.to_string(), Some(access));
+        let result = ProbeResults::single(name.owner(), name.to_string(), Some(access));
         match self.accounts.note_trials(token, &[result]).await {
             Err(error) if error.kind() != ErrorKind::Full => Err(error.into()),
             _ => Ok(Some(true)),
@@ -279,7 +279,7 @@ impl TokenRights {
     }
 }
 
-fn is_named(repository: &Repository, untried: &Untried) -> bool {
+fn is_named(repository: &Repository, untried: &UnverifiedScope) -> bool {
     untried.repositories.contains_key(&repository.name.to_string())
 }
 

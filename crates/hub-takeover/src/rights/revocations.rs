@@ -13,7 +13,7 @@ use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use tessera_accounts::{Access, Caller, Origin, Token, TokenId, Vouched};
+use tessera_accounts::{Access, Caller, Origin, Token, TokenId, ReportedRights};
 use tessera_catalog::Repository;
 use tessera_hub::RequestedAccess;
 use tessera_legacy::{Credential, Identity};
@@ -196,7 +196,7 @@ impl TokenRights {
     }
 
     /// Keeps a token that is about to be imported, so that the hub is asked about it like any other.
-    pub(crate) async fn keep_imported(&self, secret: &str, stated: &Vouched) -> Result<()> {
+    pub(crate) async fn keep_imported(&self, secret: &str, stated: &ReportedRights) -> Result<()> {
         for owner in stated.names() {
             self.kept_tokens.note_new(owner, secret).await?;
         }

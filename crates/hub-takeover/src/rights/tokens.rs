@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::{try_join, try_join_all};
 use futures::{FutureExt, TryFutureExt};
-use tessera_accounts::{Access, Caller, Origin, Token, TokenId, Vouched};
+use tessera_accounts::{Access, Caller, Origin, Token, TokenId, ReportedRights};
 use tessera_catalog::{Kind, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_hub::RequestedAccess;
@@ -166,7 +166,7 @@ impl TokenRights {
         let id = TokenId::of(hash);
         let record = self.accounts.token(id).await?;
         // What the hub takes away counts at once, since any later step may be slow or may fail.
-        let heed = |vouched: Option<&Vouched>| {
+        let heed = |vouched: Option<&ReportedRights>| {
             record.iter().for_each(|record| _ = self.accounts.heed(record, vouched))
         };
         let Some(identity) = identity else {
@@ -323,7 +323,7 @@ impl TokenRights {
     async fn has_its_rights_in(
         &self,
         secret: &str,
-        vouched: &Vouched,
+        vouched: &ReportedRights,
         names: &[RepositoryName],
     ) -> Result<bool> {
         let user = Credential::User(secret.to_owned());
@@ -402,13 +402,13 @@ pub fn is_made_here(secret: &str) -> bool {
 }
 
 /// The most that a token may do, going by what the hub says of it alone.
-pub(crate) fn as_stated(identity: &Identity) -> Vouched {
+pub(crate) fn as_stated(identity: &Identity) -> ReportedRights {
     let owners = [&identity.user].into_iter().chain(identity.organisations.keys());
     judge(identity, &owners.map(|owner| (owner.as_str(), None)).collect())
 }
 
 /// Combines what the hub says of a token with what trying it has shown, and takes the lesser.
-fn judge(identity: &Identity, tried: &BTreeMap<&str, Option<Role>>) -> Vouched {
+fn judge(identity: &Identity, tried: &BTreeMap<&str, Option<Role>>) -> ReportedRights {
     let access_of = |role: &Option<Role>| match role {
         Some(Role::Everywhere(access)) => Some(*access),
         Some(Role::Limited) | None => None,
@@ -428,7 +428,7 @@ fn judge(identity: &Identity, tried: &BTreeMap<&str, Option<Role>>) -> Vouched {
         let both = [access_of(said), shown(access_of(&tried[&**name]))];
         (name.clone(), both.into_iter().flatten().min())
     });
-    Vouched {
+    ReportedRights {
         user: identity.user.clone(),
         user_id: identity.ids.get(&identity.user).cloned(),
         roles: roles.collect(),
@@ -442,6 +442,6 @@ fn judge(identity: &Identity, tried: &BTreeMap<&str, Option<Role>>) -> Vouched {
             unexplained.filter_map(|(name, _)| access_of(&tried[&**name])).max()
         }))),
         is_limited,
-        ..Vouched::default()
+        ..ReportedRights::default()
     }
 }

@@ -36,7 +36,7 @@ pub(crate) use connectivity::Reach;
 pub(crate) use discovery::Purpose;
 pub(crate) use queue::{HeldJob, Job, Task};
 pub(crate) use slowdown::RoundTrips;
-pub(crate) use tessera_migration::Haste;
+pub(crate) use tessera_migration::Urgency;
 
 use crate::switch::SwitchOutcome;
 use crate::verify::MAX_FAILURES;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use tessera_legacy::{Pacing, Window};
-use tessera_migration::{Haste, Orders, Rates};
+use tessera_migration::{Urgency, Orders, Rates};
 use tessera_store::Store;
 
 use crate::work::OverloadLimit;
@@ -23,8 +23,8 @@ pub(crate) struct Pacer {
 
 impl Pacer {
     /// Waits until the migration is not paused, and `bytes` more fit within its rate.
-    pub(crate) async fn pace(&self, bytes: u64, haste: Haste) {
-        if haste == Haste::Ordinary {
+    pub(crate) async fn pace(&self, bytes: u64, haste: Urgency) {
+        if haste == Urgency::Ordinary {
             self.overload_limit.admit(bytes).await;
             self.store.backlog().give_way(bytes).await;
         }

@@ -3,7 +3,7 @@
 //! Those bytes cross the link anyway. Workers then copy that much less, so the migration as a whole
 //! keeps to its rate for as long as pulls alone do.
 
-use super::Haste;
+use super::Urgency;
 use super::pace::Pacer;
 
 /// A burst of pulls holds workers back for no longer than this.
@@ -25,7 +25,7 @@ impl Pacer {
     async fn pay_owed(self) {
         loop {
             let instalment = INSTALMENT_BYTES.min(*self.owed.lock());
-            self.pace(instalment, Haste::Urgent).await;
+            self.pace(instalment, Urgency::Urgent).await;
             let mut owed = self.owed.lock();
             *owed -= instalment;
             if *owed == 0 {

@@ -8,7 +8,7 @@ use tessera_metadata::Transaction;
 use tessera_store::{RepositoryId, Retired};
 use tokio::time::Instant;
 
-use super::{Ending, Haste, HeldJob, Task};
+use super::{Ending, Urgency, HeldJob, Task};
 use crate::import::{Course, IfRooted, Strand, StrandId, Wanted};
 use crate::{Error, Migration, Result};
 
@@ -97,7 +97,7 @@ impl Migration {
             let is_urgent = AtomicBool::new(false);
             let haste = || {
                 is_urgent.fetch_or(lease.demand().is_some(), Ordering::Relaxed);
-                if is_urgent.load(Ordering::Relaxed) { Haste::Urgent } else { Haste::Ordinary }
+                if is_urgent.load(Ordering::Relaxed) { Urgency::Urgent } else { Urgency::Ordinary }
             };
             match self.importer.copy_large(name, repository, &file, &haste, IfRooted::Skip).await {
                 Err(Error::BadFiles(named)) => bad.extend(named),

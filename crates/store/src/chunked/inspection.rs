@@ -15,7 +15,7 @@ use tessera_runtime::ErrorKind;
 use tokio::time::Instant;
 
 use super::{Grantee, Upload};
-use crate::checked::Checked;
+use crate::checked_pins::Checked;
 use crate::read::{Keep, READ_BACK_BYTES};
 use crate::unresponsive_cells::Waiting;
 use crate::{Error, FileId, Pin, Pinned, RepositoryId, Result, Root, Store, UploadId};

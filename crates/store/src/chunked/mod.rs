@@ -39,7 +39,7 @@ pub use self::offer::{OfferedPack, Reach};
 pub use self::prefix::VerifiedPrefix;
 pub use self::receive::SentChunk;
 pub use self::resume::SentPack;
-use crate::checked::{Checked, CheckedPin};
+use crate::checked_pins::{Checked, CheckedPin};
 use crate::{Pin, Pinned, RepositoryId, Result, Store, UploadId};
 
 const REMEMBERED_UPLOADS: usize = 1024;

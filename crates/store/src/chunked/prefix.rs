@@ -18,7 +18,7 @@ use tessera_metadata::FormatLevel;
 
 use super::accept::Shard;
 use super::{StatedFile, Upload};
-use crate::checked::Checked;
+use crate::checked_pins::Checked;
 use crate::{Error, RepositoryId, Result, Root, Store, UploadId};
 
 /// Nothing stops the work on a stretch if its sender's rights end, so it must not be long.

@@ -12,7 +12,7 @@ use super::digest::Digest;
 use super::ends::{End, Listing};
 use super::{Part, Parts};
 use crate::advertise::Novelty;
-use crate::checked::Checked;
+use crate::checked_pins::Checked;
 use crate::hint::{Samples, Source};
 use crate::manifest::Draft;
 use crate::rely::Ending;

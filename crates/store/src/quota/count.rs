@@ -43,7 +43,7 @@ impl Count {
 
 /// A repository's owner, and whether it counts against that owner's quota. Only the catalog knows these.
 #[derive(Clone, Debug, Default)]
-pub struct Tenure {
+pub struct RepositoryOwner {
     /// Its owner's name, if it has one. An id holds only 48 bits of its hash, which another can match.
     pub owner: Option<String>,
     /// Whether it is a duplicate that has no name, and that nobody is filling any longer.
@@ -52,11 +52,11 @@ pub struct Tenure {
     pub is_exempt: bool,
 }
 
-/// Reads the [`Tenure`] of each repository.
+/// Reads the [`RepositoryOwner`] of each repository.
 pub type ReadTenures =
-    for<'a> fn(&'a Metadata, &'a [RepositoryId]) -> BoxFuture<'a, Result<Vec<Tenure>>>;
+    for<'a> fn(&'a Metadata, &'a [RepositoryId]) -> BoxFuture<'a, Result<Vec<RepositoryOwner>>>;
 
-impl Tenure {
+impl RepositoryOwner {
     pub(super) fn counts_for(&self, account: &str) -> bool {
         !self.is_exempt && self.owner.as_ref().is_none_or(|owner| owner == account)
     }
@@ -75,10 +75,10 @@ impl Store {
         self.0.read_tenures.get_or_init(|| read);
     }
 
-    pub(super) async fn tenures(&self, repositories: &[RepositoryId]) -> Result<Vec<Tenure>> {
+    pub(super) async fn tenures(&self, repositories: &[RepositoryId]) -> Result<Vec<RepositoryOwner>> {
         match self.0.read_tenures.get() {
             Some(read) => read(self.metadata(), repositories).await,
-            None => Ok(vec![Tenure::default(); repositories.len()]),
+            None => Ok(vec![RepositoryOwner::default(); repositories.len()]),
         }
     }
 

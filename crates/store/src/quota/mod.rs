@@ -24,7 +24,7 @@ use tessera_metadata::{Key, Record, Transaction};
 use tessera_runtime::{Timestamp, patiently};
 use tokio::time::{Instant, timeout};
 
-pub use self::count::{ReadTenures, Tenure};
+pub use self::count::{ReadTenures, RepositoryOwner};
 use self::ledger::Ledger;
 pub(crate) use self::ledger::Ledgers;
 pub use self::reservation::Reservation;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
-use tessera_cache::{Closed, Flights, Promised, Span};
+use tessera_cache::{Closed, SharedFetches, Promised, Span};
 use tessera_chunking::Hash;
 use tessera_objects::Cell;
 use tessera_runtime::phase::{Phase, inherit, timed};
@@ -31,7 +31,7 @@ const CHUNKS_PER_TURN: usize = 8;
 /// The fetches under way.
 pub(super) struct Fetching {
     /// By pack and number, so that one pack's damage fails no reader of another.
-    flights: Flights<(Hash, u32), Error, Due>,
+    flights: SharedFetches<(Hash, u32), Error, Due>,
     pub(super) memory: FetchLimits,
     /// What the object store has been asked for. A turn ends before decoding, which may wait for a core.
     depth: FetchLimits,
@@ -43,7 +43,7 @@ impl Fetching {
         let [memory, depth] =
             [settings.read_memory_bytes, settings.read_depth_bytes].map(FetchLimits::new);
         let windows = settings.has_congestion_windows.then(Windows::default);
-        Self { flights: Flights::default(), memory, depth, windows }
+        Self { flights: SharedFetches::default(), memory, depth, windows }
     }
 
     /// Runs `get`, which asks `cell` itself for so many `bytes`, when its turn comes.

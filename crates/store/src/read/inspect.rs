@@ -24,7 +24,7 @@ use tokio::time::Instant;
 use super::deadlines::Due;
 use super::whole::ATTEMPTS;
 use super::{Form, OpenPack};
-use crate::checked::Checked;
+use crate::checked_pins::Checked;
 use crate::unresponsive_cells::Waiting;
 use crate::{Error, Result, Root, Store};
 

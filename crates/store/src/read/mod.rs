@@ -56,7 +56,7 @@ pub use self::locations::Locations;
 pub(crate) use self::open::OpenPack;
 use self::open::{OpenPacks, Route};
 use self::plan::Piece;
-pub use self::whole::Unread;
+pub use self::whole::UnreadablePack;
 use crate::{Error, Manifest, Result, Root, Settings, Store};
 
 /// The most tables that are loaded for a read that may never come.

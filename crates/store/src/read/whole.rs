@@ -25,7 +25,7 @@ pub struct Unread {
     pub silent_copies: usize,
 }
 
-impl Unread {
+impl UnreadablePack {
     pub(crate) fn are_all_whole(&self) -> bool {
         self.damaged_copies + self.silent_copies == 0
     }
@@ -73,9 +73,9 @@ impl Store {
 
     /// Reads every copy that is not in a lost cell, and has a damaged one replaced if there is another.
     /// A cell's failure is an error only if that copy could have made a difference.
-    pub async fn read_copies(&self, pack: &Hash, record: &PackRecord) -> Result<Unread> {
+    pub async fn read_copies(&self, pack: &Hash, record: &PackRecord) -> Result<UnreadablePack> {
         let chunks = record.present.clone();
-        let mut unread = Unread { chunks, damaged_copies: 0, silent_copies: 0 };
+        let mut unread = UnreadablePack { chunks, damaged_copies: 0, silent_copies: 0 };
         let (layout, mut failure) = (self.objects().layout(), None);
         for object in record.copies() {
             if layout.of(object.cell).is_gone() {

@@ -19,7 +19,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::hint::SeenHint;
-use crate::holders::Holders;
+use crate::hint_holders::Holders;
 use crate::{FileId, Hint, Result, Store};
 
 const HEARTBEAT: Duration = Duration::from_secs(3);

@@ -15,7 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Chunk;
 use super::known::Known;
 use crate::Store;
-use crate::checked::Checked;
+use crate::checked_pins::Checked;
 use crate::pin::Pins;
 use crate::read::PackReading;
 

@@ -60,7 +60,7 @@ pub use self::resume::{PartialImport, Resumable};
 pub use self::staging::StagedFiles;
 use self::windows::{WINDOW_BYTES, Window, Windows};
 use crate::advertise::Novelty;
-use crate::checked::Checked;
+use crate::checked_pins::Checked;
 use crate::hint::{Samples, Source};
 use crate::manifest::Draft;
 use crate::pin::Pins;

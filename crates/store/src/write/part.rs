@@ -8,7 +8,7 @@ use tokio::sync::mpsc;
 use super::concurrent_uploads::Stored;
 use super::part_boundaries::{Overhang, PartBoundaries};
 use super::{Writer, cut};
-use crate::checked::Checked;
+use crate::checked_pins::Checked;
 use crate::manifest::Draft;
 use crate::pin::Pins;
 use crate::rely::Secured;

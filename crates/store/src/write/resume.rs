@@ -26,7 +26,7 @@ use tokio::sync::mpsc;
 use super::cut::{self, Cut, MAX_BLOCKS_AHEAD};
 use super::import_digest::ImportDigest;
 use super::{DeclaredFile, WriteOptions, Writer};
-use crate::checked::Checked;
+use crate::checked_pins::Checked;
 use crate::hint::Source;
 use crate::manifest::Draft;
 use crate::pin::Pins;

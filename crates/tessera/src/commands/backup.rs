@@ -26,7 +26,7 @@ use crate::node::Engines;
 use crate::output::Output;
 use crate::settings::Settings;
 use crate::units;
-use crate::user::at_named_path;
+use crate::drop_privileges::at_named_path;
 
 /// The tables whose records are written before a record in another partition relies on them: a
 /// pack before a root, a name in its owner's index and under its legacy id before the repository,

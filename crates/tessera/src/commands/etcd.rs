@@ -14,7 +14,7 @@ use crate::exit::failure;
 use crate::node::{Engines, StopSignals, raise_file_limit, start_logging};
 use crate::output::Output;
 use crate::settings::Logging;
-use crate::user::become_owner_of;
+use crate::drop_privileges::become_owner_of;
 
 const EXAMPLES: &str = "\
 Examples:

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use tessera_catalog::{RepositoryName, Retention};
 use tessera_pruning::{Report, Request};
 
-use crate::asker::Asker;
+use crate::user_or_operator::UserOrOperator;
 use crate::confirm::{Confirmation, ask};
 use crate::output::{Output, table};
 use crate::units;
@@ -51,7 +51,7 @@ pub(crate) struct Args {
     #[command(flatten)]
     confirmation: Confirmation,
     #[command(flatten)]
-    asker: Asker,
+    asker: UserOrOperator,
 }
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {

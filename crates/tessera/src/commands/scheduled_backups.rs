@@ -15,7 +15,7 @@ use crate::exit::failure;
 use crate::node::Engines;
 use crate::output::{Output, table};
 use crate::units;
-use crate::user::at_named_path;
+use crate::drop_privileges::at_named_path;
 
 pub(super) async fn list(engines: &Engines, output: Output) -> Result<()> {
     let (_, backups) = find(engines).await?;

@@ -11,7 +11,7 @@ use tessera_bucket_takeover::mend_after_restore;
 use tessera_catalog::Catalog;
 use tessera_chunking::Sha256;
 use tessera_collector::{Collector, DamagedFile, TakeoverProgress, relink};
-use tessera_hub::NarrowingLog;
+use tessera_hub::RevokedRightsLog;
 use tessera_hub_takeover::{mend_after_loss, withdraw_release};
 use tessera_metadata::Candidate;
 use tessera_objects::{Bucket, Cell, DirectoryBucket, Objects, Owner};
@@ -110,7 +110,7 @@ pub(super) async fn run(
     let accounts = Accounts::new(store.metadata().clone(), []);
     let revoked = RevocationLog(store.objects()).replay(&accounts).await?;
     let blocked = BlockLog(&store).replay().await?;
-    let narrowed = NarrowingLog(&store).replay(&accounts, &catalog).await?;
+    let narrowed = RevokedRightsLog(&store).replay(&accounts, &catalog).await?;
     taking_over.finish().await?;
 
     output.note(format!(

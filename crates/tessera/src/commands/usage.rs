@@ -6,7 +6,7 @@ use tessera_admin::routes::quotas;
 use tessera_hub::Usage;
 
 use super::org::name;
-use crate::asker::Asker;
+use crate::user_or_operator::UserOrOperator;
 use crate::output::{Output, table};
 use crate::units;
 
@@ -21,7 +21,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "N")]
     top: Option<usize>,
     #[command(flatten)]
-    asker: Asker,
+    asker: UserOrOperator,
 }
 
 pub(crate) async fn run(Args { account, top, asker }: Args, output: Output) -> Result<()> {

@@ -16,7 +16,7 @@ use super::tls::Tls;
 use super::{Engines, direct_url, process};
 use crate::exit::failure;
 use crate::settings::{ADMIN_TOKEN_FILE, Network, Settings, secret};
-use crate::user::become_owner_of;
+use crate::drop_privileges::become_owner_of;
 
 pub(crate) fn check(settings: &Settings) -> Result<()> {
     let network = &settings.network;

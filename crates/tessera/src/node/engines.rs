@@ -25,7 +25,7 @@ use super::address_book::CellAddressBook;
 use super::witness::{CellWitness, Place};
 use crate::exit::failure;
 use crate::settings::{Settings, file};
-use crate::user::become_owner_of;
+use crate::drop_privileges::become_owner_of;
 
 const METADATA: &str = "metadata.sqlite";
 const OBJECTS: &str = "objects";

@@ -15,7 +15,7 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 use crate::exit::failure;
 use crate::settings::Network;
-use crate::user::at_named_path;
+use crate::drop_privileges::at_named_path;
 
 #[derive(Clone)]
 pub(super) struct Tls {

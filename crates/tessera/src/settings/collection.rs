@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessera_collector::{DeletionCap, Options, Rhythm};
+use tessera_collector::{DeletionCap, Options, JobSchedule};
 
 use crate::units::{parse_bytes, parse_duration, parse_rate};
 
@@ -50,8 +50,8 @@ impl Collection {
         Options { grace, cap, upload_timeout: self.upload_timeout, ..Options::default() }
     }
 
-    pub(crate) fn collecting(&self) -> Rhythm {
-        Rhythm { interval: self.gc_interval, bytes_per_second: self.gc_rate }
+    pub(crate) fn collecting(&self) -> JobSchedule {
+        JobSchedule { interval: self.gc_interval, bytes_per_second: self.gc_rate }
     }
 }
 

@@ -10,7 +10,7 @@ use tessera_runtime::ErrorKind;
 use toml::{Table, Value};
 
 use crate::exit::failure;
-use crate::user::as_operator;
+use crate::drop_privileges::as_operator;
 
 /// The keys that hold tables, and so have no flag. Their readers call [`section`].
 const SECTIONS: [&str; 2] = ["etcd", "cells"];

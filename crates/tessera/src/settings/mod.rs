@@ -17,7 +17,7 @@ use tessera_runtime::ErrorKind;
 
 use crate::exit::failure;
 use crate::units::{parse_bytes, parse_duration, parse_lease, parse_memory, parse_rate};
-use crate::user::at_named_path;
+use crate::drop_privileges::at_named_path;
 
 pub(crate) const DEFAULT_DATA: &str = "tessera-data";
 
@@ -278,7 +278,7 @@ pub(crate) struct Migration {
     pub(crate) legacy_s3: Option<reqwest::Url>,
     /// A bucket of that server. The first DEPTH parts of a key name its repository. May be repeated
     #[arg(long, env = "TESSERA_LEGACY_BUCKET", value_name = "NAME[:DEPTH]", value_delimiter = ',')]
-    pub(crate) legacy_bucket: Vec<tessera_bucket_takeover::Wanted>,
+    pub(crate) legacy_bucket: Vec<tessera_bucket_takeover::LegacyBucketSpec>,
     /// The id of that server's key, which applications go on using here
     #[arg(long, env = "TESSERA_LEGACY_ACCESS_KEY_ID", value_name = "ID")]
     pub(crate) legacy_access_key_id: Option<String>,

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use md5::{Digest, Md5};
 use tessera_accounts::Access;
 use tessera_buckets::{
-    Body, Choice, ChosenPart, Claims, Error, Precondition, Requester, Result, Source,
+    Body, Choice, ChosenPart, DeclaredBody, Error, Precondition, Requester, Result, Source,
 };
 use tessera_keyspace::{Condition, Headers, Selection};
 use tokio::time::timeout;
@@ -24,7 +24,7 @@ const NUMBER: &str = "x-amz-meta-number";
 
 fn body(bytes: &Bytes) -> Body {
     let pieces = stream::iter([Ok(bytes.clone())]).boxed();
-    Body { size: bytes.len() as u64, claims: Claims::default(), pieces }
+    Body { size: bytes.len() as u64, claims: DeclaredBody::default(), pieces }
 }
 
 fn source(key: &str, if_match: Option<String>) -> Source {

@@ -19,7 +19,7 @@ use futures::future::{join_all, join3};
 use parking_lot::Mutex;
 use tessera_accounts::Accounts;
 use tessera_bucket_takeover::{
-    BucketTakeover, Reason, Result, Settings, Unattached, Wanted, detach_released,
+    BucketTakeover, Reason, Result, Settings, Unattached, LegacyBucketSpec, detach_released,
 };
 use tessera_buckets::Buckets;
 use tessera_keyspace::Condition;
@@ -159,7 +159,7 @@ impl Plot {
         let settings = Settings {
             address: "legacy".into(),
             owner: "ada".into(),
-            buckets: vec![Wanted { name: BUCKET.into(), depth: one_of(&[0, 1, 1, 2]) }],
+            buckets: vec![LegacyBucketSpec { name: BUCKET.into(), depth: one_of(&[0, 1, 1, 2]) }],
             jobs: one_of(&[1, 4]),
             lease: Duration::from_millis(one_of(&[50, 300, 10_000])),
             seal_patience: Duration::from_millis(one_of(&[10, 200, 1_000])),

@@ -12,7 +12,7 @@ use crate::operator::Operator;
 
 /// A user if they have given a token, and only otherwise the operator.
 #[derive(clap::Args)]
-pub(crate) struct Asker {
+pub(crate) struct UserOrOperator {
     #[command(flatten)]
     hub: HubAddress,
     /// Your token. Without one, this is an operator's command
@@ -22,7 +22,7 @@ pub(crate) struct Asker {
     operator: Operator,
 }
 
-impl Asker {
+impl UserOrOperator {
     pub(crate) fn users_token(&self) -> Option<String> {
         self.token.clone().filter(|token| !token.is_empty())
     }
