@@ -5,7 +5,7 @@
 
 use tessera_chunking::Sha256;
 
-use crate::{Accounts, Result, Token, TokenId, ReportedRights};
+use crate::{Accounts, ReportedRights, Result, Token, TokenId};
 
 impl Accounts {
     /// Records what the operator says of the token with this hash.

@@ -32,7 +32,7 @@ use tessera_chunking::Sha256;
 use tessera_metadata::{Metadata, Record};
 
 pub use account::Account;
-pub use adoption::{Adoption, RightsAccuracy, SecondLooks, ReportedRights};
+pub use adoption::{Adoption, ReportedRights, RightsAccuracy, SecondLooks};
 pub use audit::{AuditEntry, AuditLog};
 pub use authenticate::REVOCATION_DELAY;
 pub use caller::{Access, Caller, Limit, Origin, Scope};

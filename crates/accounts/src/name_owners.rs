@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record};
 use tessera_runtime::Timestamp;
 
-use crate::{Accounts, Error, Result, Token, TokenId, ReportedRights};
+use crate::{Accounts, Error, ReportedRights, Result, Token, TokenId};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Holder {

@@ -23,7 +23,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record, Transaction};
 
-use crate::{Account, Accounts, Error, MAX_ATTEMPTS, Result, Token, ReportedRights};
+use crate::{Account, Accounts, Error, MAX_ATTEMPTS, ReportedRights, Result, Token};
 
 /// A record that the legacy hub's tokens have rights under a name, even in repositories made here.
 #[derive(Serialize, Deserialize)]

@@ -5,7 +5,7 @@
 
 use tessera_runtime::Timestamp;
 
-use crate::{Accounts, RightsAccuracy, Result, Token, TokenId, ReportedRights};
+use crate::{Accounts, ReportedRights, Result, RightsAccuracy, Token, TokenId};
 
 /// The legacy hub's answer to one check of a token.
 #[derive(Clone)]

@@ -12,7 +12,8 @@ use tessera_runtime::Stopwatch;
 use crate::caller::{Member, TokenStatus, Who};
 use crate::role_overrides::RoleOverrides;
 use crate::{
-    Access, Account, Accounts, Caller, MAX_ATTEMPTS, REVOCATION_DELAY, Result, TokenId, ReportedRights,
+    Access, Account, Accounts, Caller, MAX_ATTEMPTS, REVOCATION_DELAY, ReportedRights, Result,
+    TokenId,
 };
 
 impl Accounts {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record};
 use tessera_runtime::Timestamp;
 
-use crate::{Access, Account, Accounts, Error, MAX_ATTEMPTS, Result, Token, ReportedRights};
+use crate::{Access, Account, Accounts, Error, MAX_ATTEMPTS, ReportedRights, Result, Token};
 
 /// The highest access that a user's legacy tokens have in one organisation, and when the operator set it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

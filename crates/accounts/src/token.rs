@@ -14,7 +14,7 @@ use tessera_metadata::{Key, Metadata, Outcome, Partition, Record};
 use tessera_runtime::{Timestamp, fault, random};
 
 use crate::token_limits::TokenCeiling;
-use crate::{Accounts, Adoption, Error, RightsAccuracy, MAX_ATTEMPTS, Result, Scope};
+use crate::{Accounts, Adoption, Error, MAX_ATTEMPTS, Result, RightsAccuracy, Scope};
 
 /// Names a token without granting anything: the first eight bytes of its hash.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record};
 
 use crate::{
-    Access, Accounts, Error, RightsAccuracy, Limit, MAX_ATTEMPTS, Result, Token, TokenId, ReportedRights,
+    Access, Accounts, Error, Limit, MAX_ATTEMPTS, ReportedRights, Result, RightsAccuracy, Token,
+    TokenId,
 };
 
 /// The operator's limits on one token: where it may only read, and where it may be used at all.

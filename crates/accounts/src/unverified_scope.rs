@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
 
-use crate::{Access, Accounts, RightsAccuracy, Result, Token, TokenId};
+use crate::{Access, Accounts, Result, RightsAccuracy, Token, TokenId};
 
 /// A token's record names no more repositories than this.
 pub const MOST_UNTRIED: usize = 256;
@@ -70,7 +70,8 @@ impl Token {
 
     /// Where it has yet to be tried, if anywhere. A scope that the operator has stated needs no trial.
     pub fn untried(&self) -> Option<&UnverifiedScope> {
-        let untried = &self.adoption.as_ref().filter(|it| it.extent != RightsAccuracy::Stated)?.untried;
+        let untried =
+            &self.adoption.as_ref().filter(|it| it.extent != RightsAccuracy::Stated)?.untried;
         (!untried.owners.is_empty() || !untried.repositories.is_empty()).then_some(untried)
     }
 
@@ -142,7 +143,11 @@ impl Accounts {
             .await
     }
 
-    async fn change_untried(&self, hash: Sha256, change: impl Fn(&mut UnverifiedScope)) -> Result<bool> {
+    async fn change_untried(
+        &self,
+        hash: Sha256,
+        change: impl Fn(&mut UnverifiedScope),
+    ) -> Result<bool> {
         let stored = self.change_token(TokenId::of(hash), |old| {
             let mut token = old?;
             let untried = &mut token.adoption.as_mut()?.untried;

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use proptest::prelude::{any, prop_assert, proptest};
 use tessera_accounts::{
-    Access, Account, Accounts, Error, Origin, REVOCATION_DELAY, Scope, Signer, Token, TokenId,
-    ReportedRights,
+    Access, Account, Accounts, Error, Origin, REVOCATION_DELAY, ReportedRights, Scope, Signer,
+    Token, TokenId,
 };
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Metadata};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessera_accounts::{Access, Account, Accounts, Origin, Scope, ReportedRights};
+use tessera_accounts::{Access, Account, Accounts, Origin, ReportedRights, Scope};
 use tessera_chunking::Sha256;
 use tessera_metadata::Metadata;
 
@@ -105,7 +105,10 @@ async fn nor_does_a_later_one_that_was_meant_for_somebody_else() {
 
     lab.rule("dan", WRITE).await;
     let namesakes = [("dan".into(), Some("7".into()))].into();
-    assert_eq!(lab.role_by("second", &ReportedRights { namesakes, ..lab.vouched("dan") }).await, None);
+    assert_eq!(
+        lab.role_by("second", &ReportedRights { namesakes, ..lab.vouched("dan") }).await,
+        None
+    );
 }
 
 #[tokio::test]

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future;
 use tessera_chunking::Sha256;
-use tessera_objects::{Error as ObjectsError, DurableLog, Markers};
+use tessera_objects::{DurableLog, Error as ObjectsError, Markers};
 use tessera_runtime::{ErrorKind, random};
 use tessera_store::{Blocklist, Store};
 

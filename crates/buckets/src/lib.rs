@@ -45,7 +45,7 @@ pub use error::{Error, Result};
 pub use layout::{Layout, Portion, Stage};
 pub use multipart::{Choice, ChosenPart, Completing, MAX_PARTS, OpenUpload, PartInfo};
 pub use read::{Pieces, Precondition, Reading, Source};
-pub use upstream::{ListingBounds, Forward, Found, Upstream, Write};
+pub use upstream::{Forward, Found, ListingBounds, Upstream, Write};
 
 /// All buckets. It holds only caches, and clones share them.
 #[derive(Clone)]

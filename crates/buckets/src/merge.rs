@@ -6,7 +6,7 @@
 use futures::future::try_join_all;
 use tessera_keyspace::{Listed, Selection};
 
-use crate::{ListingBounds, Layout, Portion, Result};
+use crate::{Layout, ListingBounds, Portion, Result};
 
 const MOST_AT_ONCE: usize = 32;
 

@@ -14,8 +14,8 @@ use tessera_store::{Chosen, Error as StoreError, FileId, Hashed, Part, Parts, Up
 
 use crate::write::as_copy_refusal;
 use crate::{
-    Body, Bucket, Buckets, DeclaredBody, Digests, Error, ListingBounds, Portion, Reading, Requester, Result,
-    Source, Write, checksum, hold,
+    Body, Bucket, Buckets, DeclaredBody, Digests, Error, ListingBounds, Portion, Reading,
+    Requester, Result, Source, Write, checksum, hold,
 };
 
 /// The highest number that a part may have.

@@ -13,7 +13,7 @@ use tessera_hub::{ContentTicket, Error as HubError};
 use tessera_keyspace::{Custody, Listed, Object, Selection};
 use tessera_runtime::fault;
 
-use crate::{Bucket, Buckets, Error, ListingBounds, Found, Portion, Requester, Result, hold};
+use crate::{Bucket, Buckets, Error, Found, ListingBounds, Portion, Requester, Result, hold};
 
 /// The bytes of an object. Those of our own files are verified.
 pub type Pieces = BoxStream<'static, Result<Bytes>>;

@@ -16,8 +16,8 @@ use tessera_runtime::{Reserve, Timestamp};
 use tessera_store::{Error as StoreError, FileId, PinnedFile};
 
 use crate::{
-    Body, Bucket, Buckets, DeclaredBody, Digests, Error, Forward, Found, Portion, Requester, Result,
-    Source, Write, hold,
+    Body, Bucket, Buckets, DeclaredBody, Digests, Error, Forward, Found, Portion, Requester,
+    Result, Source, Write, hold,
 };
 
 const FORWARDS_AT_ONCE: usize = 32;
@@ -172,7 +172,8 @@ impl Bucket {
             return Ok(Object { etag, modified: Timestamp::now(), checksum: None, ..found.object });
         }
         let pieces = from.bytes_of(source, &found, 0..object.size).await?.err_into().boxed();
-        let claims = DeclaredBody::taking(algorithm.or(object.checksum.as_ref().map(|it| it.algorithm)));
+        let claims =
+            DeclaredBody::taking(algorithm.or(object.checksum.as_ref().map(|it| it.algorithm)));
         let body = Body { size: object.size, claims, pieces };
         self.store((&target, key), (object.headers.clone(), condition), body).await
     }

@@ -15,7 +15,7 @@ use tessera_runtime::Buffer;
 use tessera_runtime::phase::{Phase, inherit, timed};
 use tokio::time::Instant;
 
-use crate::{DiskCache, SharedFetches, MemoryCache, Promised};
+use crate::{DiskCache, MemoryCache, Promised, SharedFetches};
 
 /// About one stored chunk, so that rounding a range out to whole blocks wastes little.
 pub(crate) const BLOCK_BYTES: u64 = 64 << 10;

@@ -15,7 +15,9 @@ use tessera_chunking::Sha256;
 use tessera_metadata::{Key, MAX_BYTES, Record, Transaction, Version, Versioned};
 use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{Timestamp, fault, random};
-use tessera_store::{CommitPriority, RepositoryId, Retired, PinnedInlineFiles, Root, Unrooted, ObservedRoots};
+use tessera_store::{
+    CommitPriority, ObservedRoots, PinnedInlineFiles, RepositoryId, Retired, Root, Unrooted,
+};
 use tokio::time::Instant;
 
 use crate::commit_priority::Race;
@@ -240,7 +242,8 @@ impl Catalog {
         }
         let id = repository.id;
         let keys = (Commit::key(id, proposal.id), id.key::<Retired>(), branch.key(id));
-        let keys = (keys, ObservedRoots::keys(id, files), CommitPriority::key(id, &proposal.branch));
+        let keys =
+            (keys, ObservedRoots::keys(id, files), CommitPriority::key(id, &proposal.branch));
         let (found, roots, claim) = self.metadata.get_together(keys).await?;
         let witness = ObservedRoots::read(id, roots);
         let seen = match found {

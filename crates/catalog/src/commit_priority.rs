@@ -9,7 +9,7 @@ use std::time::Duration;
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Transaction, Version};
 use tessera_runtime::fault;
-use tessera_store::{Claimed, CommitPriority, RepositoryId, PinnedInlineFiles};
+use tessera_store::{Claimed, CommitPriority, PinnedInlineFiles, RepositoryId};
 use tokio::time::Instant;
 
 use crate::{Catalog, Error, Proposal, Result};

@@ -3,7 +3,7 @@
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Metadata, Record, Transaction};
-use tessera_store::{Claimed, CommitPriority, RepositoryId, Retired, Returned, RepositoryOwner};
+use tessera_store::{Claimed, CommitPriority, RepositoryId, RepositoryOwner, Retired, Returned};
 
 use crate::paths::{IndexedFromStart, LastAdded, LastForwarded};
 use crate::pushed::Pushed;

@@ -20,10 +20,10 @@ use tessera_objects::{Cell, ObjectKey};
 use tessera_runtime::{Timestamp, random};
 use tessera_store::{Garbage, RepositoryId};
 
-use crate::shared_mark::LEFTOVER_AGE;
 use crate::marks::{Marks, Spill};
 use crate::protocol::Noted;
 use crate::run::{Run, RunId};
+use crate::shared_mark::LEFTOVER_AGE;
 use crate::steps::patiently;
 use crate::{Result, Start};
 

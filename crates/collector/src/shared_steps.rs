@@ -22,11 +22,11 @@ use tessera_runtime::{Reserve, Throttle, Timestamp, random};
 use tessera_store::Garbage;
 use tokio::time::{Instant, sleep};
 
-use crate::shared_mark::{LEFTOVER_AGE, OFFERS};
 use crate::marks::Spill;
 use crate::partitions::MOST_STRETCHES;
 use crate::resume::{PROGRESS_FORMAT, Progress, Step};
 use crate::run::{Allowances, Run, RunId};
+use crate::shared_mark::{LEFTOVER_AGE, OFFERS};
 use crate::steps::{each, patiently};
 use crate::{Collector, Options, Report, Result};
 

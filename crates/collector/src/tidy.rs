@@ -8,8 +8,8 @@ use futures::TryStreamExt;
 use tessera_catalog::Pending;
 use tessera_metadata::{Key, MAX_OPERATIONS, Partition, Record, Transaction, Version, Versioned};
 use tessera_store::{
-    Expected, FileHashAlias, Importing, PackGrant, PartialImport, Pin, Purged, Purges, CanBeUndeleted,
-    Recent, Remains, RepositoryId, Retired, Returned, Root, SentPack,
+    CanBeUndeleted, Expected, FileHashAlias, Importing, PackGrant, PartialImport, Pin, Purged,
+    Purges, Recent, Remains, RepositoryId, Retired, Returned, Root, SentPack,
 };
 
 use crate::Result;

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tessera_catalog::Catalog;
-use tessera_collector::{Collector, Depth, Options, Report, JobSchedule, Settings};
+use tessera_collector::{Collector, Depth, JobSchedule, Options, Report, Settings};
 use tessera_jobs::{Pace, SignalReader};
 use tessera_metadata::engine::{Change, Engine, Entry, Page, Verdict};
 use tessera_metadata::{MemoryEngine, Metadata, Partition, Result as Answer};
@@ -153,7 +153,8 @@ impl Cluster {
             let mut signals = SignalReader::new(store.metadata().clone());
             let worker = Collector::new(store.clone(), Catalog::new(store), Settings::default());
             worker.set_workers(workers);
-            let only_helps = JobSchedule { interval: Duration::ZERO, bytes_per_second: 200_000_000 };
+            let only_helps =
+                JobSchedule { interval: Duration::ZERO, bytes_per_second: 200_000_000 };
             let help = worker.clone().keep_collecting(only_helps, no_grace(), signals.signal());
             self.background.spawn(help);
             self.background.spawn(async move {

@@ -12,7 +12,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde::de::DeserializeOwned;
 use tessera_hub::{
-    Access, EarlyLookup, Caller, DEFAULT_BRANCH, Error as HubError, Hub, Kind, RepositoryName,
+    Access, Caller, DEFAULT_BRANCH, EarlyLookup, Error as HubError, Hub, Kind, RepositoryName,
     RequestedAccess, hold,
 };
 use tessera_runtime::{Holder, identify};

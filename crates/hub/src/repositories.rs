@@ -5,7 +5,7 @@ use tessera_catalog::{Error as CatalogError, Head, Kind, Repository, RepositoryN
 
 use crate::access::{admit_writer, origin_of, require_recorded};
 use crate::upstream::Write;
-use crate::{Error, Hub, RevokedRightsLog, Page, Result, Revocation, Summary, hold};
+use crate::{Error, Hub, Page, Result, Revocation, RevokedRightsLog, Summary, hold};
 
 /// How many records a listing reads at a time.
 const RECORDS_AT_ONCE: usize = 1000;

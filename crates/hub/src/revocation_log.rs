@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Account, Accounts, Error as AccountsError, Grant, Limit, Scope};
-use tessera_accounts::{TokenId, ReportedRights};
+use tessera_accounts::{ReportedRights, TokenId};
 use tessera_catalog::{Catalog, Repository};
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Metadata, Partition, Record};

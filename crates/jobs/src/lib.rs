@@ -40,7 +40,7 @@ mod retry;
 mod signal;
 
 pub use lease::{Lease, Timestamped, has_passed};
-pub use rates::{Urgency, Limits, LimitsSource, Rates};
+pub use rates::{Limits, LimitsSource, Rates, Urgency};
 pub use recurring::{Pace, RecurringJob};
 pub use retry::backoff;
 pub use signal::{Signal, SignalReader, answering_partitions, control_partitions};

@@ -11,7 +11,7 @@ use serde_json::json;
 use tessera_accounts::{AuditLog, Caller};
 use tessera_catalog::{OutdatedFile, RepositoryName, Retention};
 use tessera_collector::Collector;
-use tessera_hub::{Error as HubError, Hub, PruneRequester, Prune};
+use tessera_hub::{Error as HubError, Hub, Prune, PruneRequester};
 use tessera_runtime::Reserve;
 
 pub use error::{Error, Result};

@@ -107,7 +107,8 @@ impl Pruner {
     async fn apply(&self, repository: RepositoryId, rule: Retention) -> Result<(), HubError> {
         let Some(found) = self.hub.catalog().find(repository).await? else { return Ok(()) };
         let caller = &Caller::for_standing_orders();
-        let plan = self.hub.plan_prune(caller, &found.name, rule, PruneRequester::StandingRule).await?;
+        let plan =
+            self.hub.plan_prune(caller, &found.name, rule, PruneRequester::StandingRule).await?;
         self.carry_out(caller, "prune by the standing rule", plan).await.map(drop)
     }
 

@@ -97,7 +97,10 @@ pub(crate) fn body_of<T>(
     Ok(Body { size, claims: claims(options, request.trailing_headers.clone())?, pieces })
 }
 
-pub(crate) fn claims(options: &Options, trailers: Option<TrailingHeaders>) -> S3Result<DeclaredBody> {
+pub(crate) fn claims(
+    options: &Options,
+    trailers: Option<TrailingHeaders>,
+) -> S3Result<DeclaredBody> {
     let md5 = options.get("content-md5").map(|text| {
         let bytes = STANDARD.decode(text).ok().and_then(|bytes| bytes.try_into().ok());
         bytes.ok_or_else(|| s3_error!(InvalidDigest, "Content-MD5 must be 16 bytes in base64"))

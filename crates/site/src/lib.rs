@@ -30,7 +30,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::Response;
 use bytes::Bytes;
-use tessera_gateway::{FallbackServer, Error};
+use tessera_gateway::{Error, FallbackServer};
 use tessera_http::Incoming;
 use tessera_hub::upstream::hidden;
 use tessera_hub::{Access, Caller, Error as HubError, Hub, Repository, hold};

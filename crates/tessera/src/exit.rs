@@ -5,8 +5,8 @@ use std::process::ExitCode;
 use tessera_admin::Error as AdminError;
 use tessera_runtime::ErrorKind;
 
-use crate::output::Output;
 use crate::drop_privileges::assumed_user;
+use crate::output::Output;
 
 pub(crate) const CODES: &str = "\
 Exit codes:

@@ -1,9 +1,9 @@
 //! The `tessera` binary: a node, the operator's commands, and the client.
 
-mod user_or_operator;
 mod client;
 mod commands;
 mod confirm;
+mod drop_privileges;
 mod exit;
 mod node;
 mod operator;
@@ -11,7 +11,7 @@ mod output;
 mod settings;
 mod text;
 mod units;
-mod drop_privileges;
+mod user_or_operator;
 
 use std::process::ExitCode;
 

@@ -7,7 +7,7 @@ use axum::routing::{get, put};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Account, Error as AccountsError};
-use tessera_hub::{RevokedRightsLog, Revocation};
+use tessera_hub::{Revocation, RevokedRightsLog};
 
 use crate::{Admin, Result};
 

@@ -6,7 +6,7 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Account, Error as AccountsError, Grant, Grants, Origin, Token};
 use tessera_catalog::{Repository, RepositoryName};
-use tessera_hub::{RevokedRightsLog, Revocation};
+use tessera_hub::{Revocation, RevokedRightsLog};
 use tessera_runtime::{ErrorKind, Timestamp};
 
 use crate::{Admin, Error, Result};

@@ -8,7 +8,7 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Error as AccountsError, Limit, Scope, Token, TokenId};
 use tessera_catalog::RepositoryName;
-use tessera_hub::{RevokedRightsLog, Revocation};
+use tessera_hub::{Revocation, RevokedRightsLog};
 use tessera_runtime::{ErrorKind, Timestamp};
 
 use super::tokens::is_only_the_hubs;

@@ -7,9 +7,9 @@ use axum::http::HeaderMap;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use tessera_accounts::{Access, TokenId, ReportedRights};
+use tessera_accounts::{Access, ReportedRights, TokenId};
 use tessera_chunking::Sha256;
-use tessera_hub::{RevokedRightsLog, Revocation};
+use tessera_hub::{Revocation, RevokedRightsLog};
 use tessera_hub_takeover::{
     Goal, Migration, Plan, Reason, Remaining, RepositoryStatus, Reread, Salvaged, Selection,
     SetAside, Status, Verification,

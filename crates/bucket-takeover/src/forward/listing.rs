@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use tessera_buckets::{ListingBounds, Layout, Portion, Result, Stage};
+use tessera_buckets::{Layout, ListingBounds, Portion, Result, Stage};
 use tessera_keyspace::{Custody, Held, Listed, Selection};
 use tessera_runtime::{charge, fault};
 
@@ -95,7 +95,8 @@ impl Gateway {
         match (&entry.item, held) {
             (None, _) => {
                 let inside = Selection { prefix: &entry.name, ..Selection::default() };
-                let first = self.overlay(place, inside, ListingBounds { limit: 1, until: None }).await?;
+                let first =
+                    self.overlay(place, inside, ListingBounds { limit: 1, until: None }).await?;
                 Ok((!first.is_empty()).then_some(entry))
             }
             (_, Held::Known(object)) if !fault::planted("BUG_TOMBSTONES_IGNORED") => {

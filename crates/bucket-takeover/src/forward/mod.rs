@@ -18,7 +18,8 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt};
 use tessera_buckets::{
-    BodyPieces, Error, ListingBounds, Forward, Found, Layout, Pieces, Portion, Result, Upstream, Write,
+    BodyPieces, Error, Forward, Found, Layout, ListingBounds, Pieces, Portion, Result, Upstream,
+    Write,
 };
 use tessera_keyspace::{Listed, Object, Selection};
 

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tessera_buckets::{Layout, Portion, hold};
 use tessera_keyspace::{Change, Condition, Content, Held, Keyspace, Object};
 use tessera_metadata::Metadata;
-use tessera_migration::{Urgency, Rates, Waivers};
+use tessera_migration::{Rates, Urgency, Waivers};
 use tessera_store::Error as StoreError;
 use tokio::sync::Semaphore;
 

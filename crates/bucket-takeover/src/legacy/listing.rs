@@ -5,7 +5,7 @@
 use futures::future::ready;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use tessera_buckets::{ListingBounds, Layout, Portion};
+use tessera_buckets::{Layout, ListingBounds, Portion};
 use tessera_keyspace::{Listed, Object, Selection};
 
 use super::{Error, Legacy, Result, patiently};
@@ -114,8 +114,11 @@ impl Legacy {
         &self,
         place: (&Layout, &Portion),
     ) -> BoxStream<'static, Result<(String, Object)>> {
-        let all =
-            self.entries_of(place, Selection::default(), ListingBounds { limit: usize::MAX, until: None });
+        let all = self.entries_of(
+            place,
+            Selection::default(),
+            ListingBounds { limit: usize::MAX, until: None },
+        );
         let as_key = |Listed { name, item }| match item {
             Some(object) => ready(Ok((name, object))),
             None => ready(Err(Error::NoAnswer(format!("it lists {name:?} as a folder")))),

@@ -90,7 +90,11 @@ async fn answer(
         known => known,
     };
     let is_unchanged = tessera_http::has_version(request, &etag);
-    let wanted = if resumes_another_file { RequestedRange::Whole } else { RequestedRange::of(request, size) };
+    let wanted = if resumes_another_file {
+        RequestedRange::Whole
+    } else {
+        RequestedRange::of(request, size)
+    };
     let range = match &wanted {
         // HEAD must not wait for the object store, but should notice that a file was deleted.
         _ if method == Method::HEAD || is_unchanged => 0..0,

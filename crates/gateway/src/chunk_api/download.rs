@@ -61,7 +61,9 @@ async fn reconstruction<Answer: From<V1> + Serialize>(
         RequestedRange::Whole => 0..ticket.size,
         RequestedRange::One(range) => range,
         // Clients page past the end, and take this for the end.
-        RequestedRange::Several(_) | RequestedRange::Nothing => return Ok(unsatisfiable(ticket.size)),
+        RequestedRange::Several(_) | RequestedRange::Nothing => {
+            return Ok(unsatisfiable(ticket.size));
+        }
     };
     try_charge(((range.end - range.start) / FILE_BYTES_PER_ANSWER_BYTE) as usize).await?;
     let file = FileId { repository: ticket.repository, sha256: ticket.sha256 };
@@ -112,7 +114,9 @@ async fn begin_fetch(
     let (status, wire) = match RequestedRange::of(request, segment.wire_bytes()) {
         RequestedRange::Whole => (StatusCode::OK, 0..segment.wire_bytes()),
         RequestedRange::One(range) => (StatusCode::PARTIAL_CONTENT, range),
-        RequestedRange::Several(_) | RequestedRange::Nothing => return Ok(unsatisfiable(segment.wire_bytes())),
+        RequestedRange::Several(_) | RequestedRange::Nothing => {
+            return Ok(unsatisfiable(segment.wire_bytes()));
+        }
     };
     let range = segment.in_file(&Segment::chunks_in(&wire));
     let fetch = Fetch::of(&gateway.hub, &ticket);

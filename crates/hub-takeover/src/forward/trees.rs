@@ -13,7 +13,8 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tessera_catalog::{CommitId, RepositoryName};
 use tessera_legacy::{
-    self as legacy, Absent, Credential, Folder, LegacyHub, ListingCrossCheck, all_pages, second_opinion,
+    self as legacy, Absent, Credential, Folder, LegacyHub, ListingCrossCheck, all_pages,
+    second_opinion,
 };
 
 use super::cached::get_or_read;
@@ -88,7 +89,8 @@ impl Trees {
             if is_confirmed {
                 let files = listing.iter().filter_map(|(path, file)| Some((&**path, (*file)?)));
                 let opinion = second_opinion(hub, &theirs.name, commit, folder, files.collect());
-                is_confirmed = opinion.await.is_ok_and(|opinion| opinion != ListingCrossCheck::Disagrees);
+                is_confirmed =
+                    opinion.await.is_ok_and(|opinion| opinion != ListingCrossCheck::Disagrees);
             }
             Ok::<_, legacy::Error>(Cached { listing, is_confirmed })
         };

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tessera_accounts::{Access, RightsAccuracy, REVOCATION_DELAY, Token, TokenId, ProbeResults};
+use tessera_accounts::{Access, ProbeResults, REVOCATION_DELAY, RightsAccuracy, Token, TokenId};
 use tessera_catalog::RepositoryName;
 use tessera_legacy::{Credential, Error as LegacyError, Identity, Role};
 use tessera_runtime::{ErrorKind, patiently};

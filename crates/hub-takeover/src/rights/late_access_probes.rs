@@ -15,7 +15,7 @@ use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tessera_accounts::{
-    Access, Caller, KnownScopes, MOST_UNTRIED, Token, TokenId, ProbeResults, UnverifiedScope,
+    Access, Caller, KnownScopes, MOST_UNTRIED, ProbeResults, Token, TokenId, UnverifiedScope,
 };
 use tessera_catalog::{Authority, Repository, RepositoryName};
 use tessera_runtime::ErrorKind;

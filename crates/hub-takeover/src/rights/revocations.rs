@@ -13,7 +13,7 @@ use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use tessera_accounts::{Access, Caller, Origin, Token, TokenId, ReportedRights};
+use tessera_accounts::{Access, Caller, Origin, ReportedRights, Token, TokenId};
 use tessera_catalog::Repository;
 use tessera_hub::RequestedAccess;
 use tessera_legacy::{Credential, Identity};

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::{try_join, try_join_all};
 use futures::{FutureExt, TryFutureExt};
-use tessera_accounts::{Access, Caller, Origin, Token, TokenId, ReportedRights};
+use tessera_accounts::{Access, Caller, Origin, ReportedRights, Token, TokenId};
 use tessera_catalog::{Kind, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_hub::RequestedAccess;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use tessera_legacy::{Pacing, Window};
-use tessera_migration::{Urgency, Orders, Rates};
+use tessera_migration::{Orders, Rates, Urgency};
 use tessera_store::Store;
 
 use crate::work::OverloadLimit;

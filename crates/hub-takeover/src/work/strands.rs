@@ -8,7 +8,7 @@ use tessera_metadata::Transaction;
 use tessera_store::{RepositoryId, Retired};
 use tokio::time::Instant;
 
-use super::{Ending, Urgency, HeldJob, Task};
+use super::{Ending, HeldJob, Task, Urgency};
 use crate::import::{Course, IfRooted, Strand, StrandId, Wanted};
 use crate::{Error, Migration, Result};
 

@@ -19,7 +19,7 @@ pub struct EtcdSettings {
     /// The client URLs of each group's members, in the order of the groups' numbers. Groups that
     /// were added later may be left out.
     pub groups: Vec<Vec<String>>,
-    /// Tables to keep [several records to a key](BucketedEngine). The list never changes.
+    /// Tables to keep several records to a key (`bucketed.rs`). The list never changes.
     // At 6.25 million records, a member took 2.8 GiB in place of 5.5, and restarted in 14 s in
     // place of 102. It is off because a small store gains nothing, and it costs a quarter of the
     // swaps and a third more disk. Name `pack` and `hint` when creating a store whose groups will

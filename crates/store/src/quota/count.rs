@@ -75,7 +75,10 @@ impl Store {
         self.0.read_tenures.get_or_init(|| read);
     }
 
-    pub(super) async fn tenures(&self, repositories: &[RepositoryId]) -> Result<Vec<RepositoryOwner>> {
+    pub(super) async fn tenures(
+        &self,
+        repositories: &[RepositoryId],
+    ) -> Result<Vec<RepositoryOwner>> {
         match self.0.read_tenures.get() {
             Some(read) => read(self.metadata(), repositories).await,
             None => Ok(vec![RepositoryOwner::default(); repositories.len()]),

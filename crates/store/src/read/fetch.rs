@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
-use tessera_cache::{Closed, SharedFetches, Promised, Span};
+use tessera_cache::{Closed, Promised, SharedFetches, Span};
 use tessera_chunking::Hash;
 use tessera_objects::Cell;
 use tessera_runtime::phase::{Phase, inherit, timed};

@@ -21,12 +21,12 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::{scheduled_backups, take_over};
+use crate::drop_privileges::at_named_path;
 use crate::exit::failure;
 use crate::node::Engines;
 use crate::output::Output;
 use crate::settings::Settings;
 use crate::units;
-use crate::drop_privileges::at_named_path;
 
 /// The tables whose records are written before a record in another partition relies on them: a
 /// pack before a root, a name in its owner's index and under its legacy id before the repository,

@@ -10,11 +10,11 @@ use tessera_metadata::{Candidate, EtcdEngine, EtcdTls};
 use tessera_runtime::ErrorKind;
 
 use super::backup::StoreSettings;
+use crate::drop_privileges::become_owner_of;
 use crate::exit::failure;
 use crate::node::{Engines, StopSignals, raise_file_limit, start_logging};
 use crate::output::Output;
 use crate::settings::Logging;
-use crate::drop_privileges::become_owner_of;
 
 const EXAMPLES: &str = "\
 Examples:

@@ -9,10 +9,10 @@ use serde_json::{Value, json};
 use tessera_catalog::{RepositoryName, Retention};
 use tessera_pruning::{Report, Request};
 
-use crate::user_or_operator::UserOrOperator;
 use crate::confirm::{Confirmation, ask};
 use crate::output::{Output, table};
 use crate::units;
+use crate::user_or_operator::UserOrOperator;
 
 const EXAMPLES: &str = "\
 Examples:

@@ -11,11 +11,11 @@ use tessera_runtime::ErrorKind;
 use tokio::fs::File;
 use tokio::io::AsyncSeekExt;
 
+use crate::drop_privileges::at_named_path;
 use crate::exit::failure;
 use crate::node::Engines;
 use crate::output::{Output, table};
 use crate::units;
-use crate::drop_privileges::at_named_path;
 
 pub(super) async fn list(engines: &Engines, output: Output) -> Result<()> {
     let (_, backups) = find(engines).await?;

@@ -6,9 +6,9 @@ use tessera_admin::routes::quotas;
 use tessera_hub::Usage;
 
 use super::org::name;
-use crate::user_or_operator::UserOrOperator;
 use crate::output::{Output, table};
 use crate::units;
+use crate::user_or_operator::UserOrOperator;
 
 /// Show what you or your organisation store. For the operator, rank the accounts
 #[derive(clap::Args)]

@@ -14,9 +14,9 @@ use super::legacy::Legacy;
 use super::legacy_buckets::LegacyBuckets;
 use super::tls::Tls;
 use super::{Engines, direct_url, process};
+use crate::drop_privileges::become_owner_of;
 use crate::exit::failure;
 use crate::settings::{ADMIN_TOKEN_FILE, Network, Settings, secret};
-use crate::drop_privileges::become_owner_of;
 
 pub(crate) fn check(settings: &Settings) -> Result<()> {
     let network = &settings.network;

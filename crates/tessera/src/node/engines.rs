@@ -23,9 +23,9 @@ use tessera_store::StoredLayout;
 
 use super::address_book::CellAddressBook;
 use super::witness::{CellWitness, Place};
+use crate::drop_privileges::become_owner_of;
 use crate::exit::failure;
 use crate::settings::{Settings, file};
-use crate::drop_privileges::become_owner_of;
 
 const METADATA: &str = "metadata.sqlite";
 const OBJECTS: &str = "objects";

@@ -7,7 +7,7 @@ use anyhow::Result;
 use tessera_admin::Error as AdminError;
 use tessera_bucket_takeover::legacy::{Credentials, HttpS3};
 use tessera_bucket_takeover::{
-    BucketTakeover, Error, Settings, Unattached, LegacyBucketSpec, detach_released,
+    BucketTakeover, Error, LegacyBucketSpec, Settings, Unattached, detach_released,
 };
 use tessera_buckets::Buckets;
 use tessera_catalog::RepositoryName;
@@ -24,7 +24,11 @@ use crate::settings::{Migration, secret};
 const RETRY: Duration = Duration::from_secs(30);
 
 /// Returns once no verified bucket is left that this node was not `given`.
-pub(super) async fn keep_detaching(metadata: Metadata, buckets: Buckets, given: Vec<LegacyBucketSpec>) {
+pub(super) async fn keep_detaching(
+    metadata: Metadata,
+    buckets: Buckets,
+    given: Vec<LegacyBucketSpec>,
+) {
     while let Err(error) = detach_released(&metadata, &buckets, &given).await {
         tracing::warn!(%error, "cannot look for legacy buckets to detach");
         tokio::time::sleep(RETRY).await;

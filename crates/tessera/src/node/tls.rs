@@ -13,9 +13,9 @@ use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
+use crate::drop_privileges::at_named_path;
 use crate::exit::failure;
 use crate::settings::Network;
-use crate::drop_privileges::at_named_path;
 
 #[derive(Clone)]
 pub(super) struct Tls {

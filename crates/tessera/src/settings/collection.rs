@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessera_collector::{DeletionCap, Options, JobSchedule};
+use tessera_collector::{DeletionCap, JobSchedule, Options};
 
 use crate::units::{parse_bytes, parse_duration, parse_rate};
 

@@ -9,8 +9,8 @@ use serde::de::DeserializeOwned;
 use tessera_runtime::ErrorKind;
 use toml::{Table, Value};
 
-use crate::exit::failure;
 use crate::drop_privileges::as_operator;
+use crate::exit::failure;
 
 /// The keys that hold tables, and so have no flag. Their readers call [`section`].
 const SECTIONS: [&str; 2] = ["etcd", "cells"];

@@ -15,9 +15,9 @@ use ipnet::IpNet;
 use tessera_admin::Role;
 use tessera_runtime::ErrorKind;
 
+use crate::drop_privileges::at_named_path;
 use crate::exit::failure;
 use crate::units::{parse_bytes, parse_duration, parse_lease, parse_memory, parse_rate};
-use crate::drop_privileges::at_named_path;
 
 pub(crate) const DEFAULT_DATA: &str = "tessera-data";
 

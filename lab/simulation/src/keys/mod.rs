@@ -19,7 +19,7 @@ use futures::future::{join_all, join3};
 use parking_lot::Mutex;
 use tessera_accounts::Accounts;
 use tessera_bucket_takeover::{
-    BucketTakeover, Reason, Result, Settings, Unattached, LegacyBucketSpec, detach_released,
+    BucketTakeover, LegacyBucketSpec, Reason, Result, Settings, Unattached, detach_released,
 };
 use tessera_buckets::Buckets;
 use tessera_keyspace::Condition;
