@@ -31,7 +31,7 @@ pub struct UnverifiedScope {
 }
 
 /// The results of probing a token's access to one owner's repositories.
-pub struct Trials {
+pub struct ProbeResults {
     /// The owner.
     pub owner: String,
     /// What it may do in some of their repositories.

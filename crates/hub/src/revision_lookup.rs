@@ -31,7 +31,7 @@ pub(crate) struct RevisionLookup {
 }
 
 /// A lookup of a revision that was made before its request's caller was authenticated.
-pub struct Ahead {
+pub struct EarlyLookup {
     revision: String,
     look: RevisionLookup,
 }

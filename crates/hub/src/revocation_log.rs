@@ -44,9 +44,9 @@ impl Record for Made {
 }
 
 /// The log of revocations in this store's cells.
-pub struct NarrowingLog<'a>(pub &'a Store);
+pub struct RevokedRightsLog<'a>(pub &'a Store);
 
-impl NarrowingLog<'_> {
+impl RevokedRightsLog<'_> {
     /// Logs a revocation that has been made, in every cell that takes the entry. One must.
     pub async fn add(&self, narrowing: &Revocation) -> Result<()> {
         let partition = narrowing.partition(self.0.metadata());

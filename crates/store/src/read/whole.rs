@@ -16,7 +16,7 @@ use crate::{PackRecord, Result, Store};
 pub(crate) const ATTEMPTS: usize = 3;
 
 /// The chunks of a pack that no copy could supply, and how many of its copies were damaged or silent.
-pub struct Unread {
+pub struct UnreadablePack {
     /// The chunks that its record promises, and that no copy gave.
     pub chunks: ChunkSet,
     /// How many copies answered, and lacked a chunk.
