@@ -5,7 +5,7 @@
 Offered four times their capacity, four nodes on two cores [kept 0.46 and 0.54 of it on time](overload.md#measured), where the target is 0.7. The share seemed to fall after 8 s, which is when
 held downloads get their first bytes. Five seconds after the overload, 92 to 99.6% of pulls were on time.
 
-All figures here are from `tessera-lab measure overload --nodes 4 --times 4`, with the shipping build.
+Unless they say otherwise, the figures here are from `tessera-lab measure overload --nodes 4 --times 4`, with the shipping build.
 
 ## What the trace showed
 
@@ -56,6 +56,23 @@ With a full bucket (`--store-gets 300`, at twice the capacity) it is worse, pres
 
 On an idle machine whose host withheld 66 to 800 processor seconds in each run, the capacity was only 10 to 13 Gb/s. Both changes had **0.64, 0.47 and 0.33** on time, and 94 to 97% afterwards.
 The first change alone had 0.46 and 0.52, and 69 and 95%.
+
+## The result
+
+[The table of figures](../docs/performance.md) has three runs of each case with both changes, on an idle machine. The four cases ran at once, on eight cores each.
+The build had the patch, so a modest account still had twice the slots, and each run was ended 14 s after its overload. Those runs therefore do not show that every held pull finishes. All did in the five whole runs above.
+The host withheld 40, 15 and 2 processor seconds, and every case was worst in the first run and best in the last.
+
+With reserved cores on the busy machine, the same build had:
+
+| | On time, of the capacity | Pulls on time afterwards, % |
+|---|---|---|
+| One node, twice | 0.97, 0.89, 0.87 | 100, 99.4, 100 |
+| Four times | **0.48**, 0.91, 1.11 | **35**, 100, 98.8 |
+| Four nodes, twice | 0.83, 0.76, 0.74 | 98.7, 99.3, 99.7 |
+
+**One of those collapsed.** From its fourteenth second nothing was on time, although it went on sending, and even pulls under 1 MB took 0.8 s. We have no trace of it. Either the machine stalled it,
+or a dip of the rate passed for slow clients and opened far too many slots.
 
 ## The model's tests depend on their seed
 
