@@ -34,8 +34,12 @@ def play(stage: Any) -> None:
         move_all()
         faults.strike("kill", stage.rng.choice(estate.nodes), 0)
         with faults.fault("frozen-across-moves", node := stage.rng.choice(estate.nodes)):
+            for owner in owners[1:]:  # or all would be waiting for that node
+                owner.gateways = [url for name, url in zip(estate.nodes, estate.gateways, strict=True) if name != node]
             with estate.frozen(node):
                 move_all()
+            for owner in owners:
+                owner.gateways = estate.gateways
             time.sleep(10)  # the longest that it waits between two searches
         with faults.fault("kill", "group"):  # two of its guards start with outdated flags
             group.kill()
