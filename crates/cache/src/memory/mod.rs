@@ -60,7 +60,7 @@ impl<K: Copy + Ord + Hash> MemoryCache<K> {
     /// resident and idle.
     ///
     /// A new entry stays until it is [read](Self::mark_read), however unpopular it is, unless that
-    /// takes long or half of the cache is unread.
+    /// takes long or a fifth of the cache is unread.
     pub fn insert(&self, key: K, bytes: Bytes) {
         self.shard(&key).insert(key, bytes);
     }

@@ -24,6 +24,8 @@ const BYTES_PER_REMEMBERED_KEY: u64 = (64 << 10) / 8;
 /// Unread and recent entries together may always take this part of the cache, so that a reader who
 /// closely follows another finds them.
 const WINDOW_DIVISOR: u64 = 10;
+/// Unread entries may evict popular ones until they have this part of it.
+const UNREAD_DIVISOR: u64 = 5;
 /// After this long, an entry's reader has probably left.
 const LONGEST_UNREAD: Duration = Duration::from_secs(10);
 
@@ -115,7 +117,8 @@ impl<K: Copy + Ord + Hash> Shard<K> {
 
     fn make_room(&mut self) {
         while let Some((_, &(key, since))) = self.unread.first_key_value()
-            && (self.unread_bytes > self.capacity_bytes / 2 || since.elapsed() > LONGEST_UNREAD)
+            && (self.unread_bytes > self.capacity_bytes / UNREAD_DIVISOR
+                || since.elapsed() > LONGEST_UNREAD)
         {
             self.mark_read(&key);
         }

@@ -56,14 +56,14 @@ fn what_is_popular_now_replaces_what_was() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn read_ahead_waits_for_its_reader_in_at_most_half_of_the_cache_and_not_for_ever() {
+async fn read_ahead_waits_for_its_reader_in_at_most_a_fifth_of_the_cache_and_not_for_ever() {
     let cache = full_cache(3);
     (1000..1200).for_each(|key| cache.insert(key, ENTRY));
-    assert_eq!((held(&cache, 0..100), held(&cache, 1150..1200)), (50, 50));
+    assert_eq!((held(&cache, 0..100), held(&cache, 1180..1200)), (80, 20));
 
-    (1150..1160).for_each(|key| cache.mark_read(&key));
+    (1180..1185).for_each(|key| cache.mark_read(&key));
     (0..3).for_each(|_| _ = read(&cache, 0..100));
-    assert_eq!(held(&cache, 1160..1200), 40);
+    assert_eq!(held(&cache, 1185..1200), 15);
 
     tokio::time::advance(Duration::from_secs(11)).await;
     (0..3).for_each(|_| _ = read(&cache, 0..100));

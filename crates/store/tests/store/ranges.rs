@@ -107,17 +107,17 @@ async fn a_file_larger_than_the_cache_reads_whole() {
 
 #[tokio::test(start_paused = true)]
 async fn files_that_are_read_once_leave_a_popular_one_in_the_cache() {
-    // A node's usual read-ahead. Only as much as fits in half of the cache is kept.
-    let (cache_bytes, read_ahead_bytes) = (32 << 20, 6 << 20);
+    // A node's usual read-ahead. Only as much as fits in a fifth of the cache is kept.
+    let (cache_bytes, read_ahead_bytes) = (48 << 20, 6 << 20);
     let store = store_with(Settings { cache_bytes, read_ahead_bytes, ..Settings::default() });
     let popular = write(&store, repository("a"), &noise(4, 12 * MIB)).await;
     let read_whole = async |root: &Root| read(&store, root, 0..root.size).await.unwrap();
     read_whole(&popular).await;
     read_whole(&popular).await;
     for seed in 5..8 {
-        read_whole(&write(&store, repository("a"), &noise(seed, 40 * MIB)).await).await;
+        read_whole(&write(&store, repository("a"), &noise(seed, 60 * MIB)).await).await;
     }
     read_whole(&popular).await;
     // Nothing was fetched twice, so no read-ahead was evicted either.
-    assert_eq!(counter(&store, "missed_bytes"), (12 + 3 * 40) * MIB);
+    assert_eq!(counter(&store, "missed_bytes"), (12 + 3 * 60) * MIB);
 }
