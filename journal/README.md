@@ -28,6 +28,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [Renaming a switched repository](renames.md) | That somebody must finish it after a crash. |
 | | [Sending](sending.md) | That the copy was worth removing, and that huge pages are free. |
 | | [The cache](cache.md) | That one hop must beat two. |
+| | [What the path to a cell costs](cell-cost.md) | That a full Ceph pays much for each request. |
 | | [What the cache keeps](cache-policy.md) | That read-ahead was being evicted, and that a cache which holds more must cost less. |
 | | [A congestion window for each cell](cell-window.md) | That a cell's usual time can be learned while it is busy. |
 | | [A cold node's first second](cold-start.md) | That cheaper changes add up to a faster node, and that a full disk should be shared fairly. |

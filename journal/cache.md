@@ -73,5 +73,5 @@ straight to the object store, so that no fault of a cache is reported as damage.
 The disk cache is one file of 64 KiB slots, whose index is only in memory. A node therefore starts cold
 whatever its disk holds, nothing is synced, and an old disk cannot mislead it. That is why we did not
 take `foyer`, most of whose weight is in recovering an index. The price is a cold share of the cache
-after each restart. The memory caches are `quick_cache`, in which a chunk must be wanted twice to stay,
+after each restart. The memory caches [admit a chunk by its popularity](cache-policy.md),
 so that one scan of a cold file does not flush the popular ones.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-On the local cluster, nine late pulls in ten lose most in a GET, and [a GET's time does not depend on its size](busy-cells.md#it-is-the-processors). A gateway sent its cell all that it had memory for: 6 to 32 MiB ahead of each long download,
+On the local cluster, most late pulls lose most in a GET, and [a GET's time does not depend on its size](busy-cells.md#it-is-the-processors). A gateway sent its cell all that it had memory for: 6 to 32 MiB ahead of each long download,
 and every read-back. A long download has a second to spare. A short one has 100 ms in all, and waited behind the others.
 
 ## The options
@@ -37,6 +37,15 @@ Much of the first pair's gap is the host's. On the quietest host, the wait halve
 Above that it grows by half of each fetch that found it full and took under four quick times, and shrinks by each that took longer.
 
 Our first version learned the quick time from every fetch. In a test with a lasting queue, the window then grew without end: a wider one made every answer slower, which made slower answers count as prompt. Now only fetches that found room count.
+
+This window, which ships, was measured **only in a debug build,** at 14 Gb/s, with seeds 7121 to 7123 in turn. The host again favoured it.
+
+| | Without | With |
+|---|---|---|
+| % of pulls on time, the worse protocol | 76.2, 98.4, 99.8 | 95.1, 99.5, **99.4** |
+| A short pull's wait for its chunks at p99, ms | 285, 83, 61 | 124, 48, 46 |
+| Processor seconds that the host took | 153, 15, 11 | 25, 3, 2 |
+| `measure far-bucket`: MB/s with 30 ms to the bucket | 309, 325, 323 | 328, 319, 306 |
 
 Fetches through a keeper or the disk cache pass the window by, since their times are not the cell's. So without steering it orders only read-backs.
 
