@@ -28,8 +28,24 @@ So the cost comes with being far behind. Resting lowered the peak and made the n
 We had guessed that the pages were the cost. But etcd visits every key in a request's range and holds writers up meanwhile, and after the last page of each table the next range reached to the end of the database.
 Small pages have many more such last pages: one walk of the whole index for each partition. That range now grows from one partition, and a unit test allows twenty visits for each key of 512 partitions.
 
-**That last change was not timed, and the reference cluster was not run again with any of this.** So the target of one point is not shown to be met.
+That last change was not timed by itself.
 A gentle reading also takes up to five times as long to find a damaged leader. A member still refuses a damaged database that it is sent.
+
+## Traced on the reference cluster
+
+With all of that, one run still had 84% on time, and was worst seven seconds after the freeze. We suspected the six seconds after which nodes ping a silent member. So we ran `bb81bbad` three times on one set of machines
+at 12 Gb/s, and read the processors of etcd's machines each second. The freeze comes at 6.7 s.
+
+| | On time, whole files / Xet | Late pulls from 7 s on | Of those, begun from 12 to 14 s | The busier member's machine from 7 s on, % busy |
+|---|---|---|---|---|
+| No fault | 98.2 / 94.0 | 22 | 2 | 54, over the whole run |
+| A follower frozen | 95.7 / 89.0 | 60 | 24 | 60 to 78 |
+| The same, with all guards stopped, only to see | 97.7 / 92.9 | 23 | 3 | 52 to 67 |
+
+**It is the guards' reading, on a machine that has no room for it.** Two members now answer the reads of three. The guards' own use of the processor shows that they begin at 12 s, which is when pulls were late.
+A machine that is three quarters busy [is stopped by its host](queues.md#there-is-no-queue-the-machine-stops). The second run was also worse before the freeze, with 42 late pulls against 29, so not all of the five points are the fault's.
+
+**The target of one point is missed there.** We left the reading as it is: a slower one would often end after the leader had sent its database. The remedy is a second group, or a third core.
 
 ## A trial that was dropped
 

@@ -15,18 +15,18 @@ About 100 machines, with two fifths of the 264's load, are the fewest that have 
 
 [Zones](zones.md), [the frozen follower](frozen-follower.md) and [264 machines](264-machines.md) have the answers to all but the first.
 
-## Nothing is cold in the first seconds
+## The first seconds are migration's
 
-On the reference cluster, 91 of 206 late pulls had begun in the first four seconds. We suspected connections, TCP's windows, page faults, tokens and names. **The reports clear them all.**
-Of those 91, 68 were of repositories that were being migrated, and waited for a file's check, the legacy hub or a seal. That is when most files are uncopied.
-On 264 machines, switched repositories had 23 of their 102 late pulls in that fifth of the run.
+On the reference cluster, 91 of 206 late pulls had begun in the first four seconds. We suspected connections, TCP's windows, page faults, tokens and names. But
+of those 91, 68 were of repositories that were being migrated, and waited for a file's check, the legacy hub or a seal. That is when most files are uncopied.
+Switched repositories had 23 of their 61 late pulls in that fifth of the run, when all caches are empty and 13 throttled disks serve every byte. On 264 machines, with 64 disks, they had 23 of 102.
 
 ## What each change gains
 
 There were 106 machines of two cores: 32 gateways, of which 10 were fronts, 6 workers, two etcd groups, and two cells of 14 daemons. The changes were [switches in one build](trials/switches-for-short-pulls.patch).
 The same pulls were played at 12 Gb/s, without pushes or migration, with each row in turn, and then all again. A handful of late pulls cannot tell two rows apart, so we kept every pull's times.
 
-| Pulls of under 8 MB, in two rounds | Xet: p90 of time over allowance, % | Late, of about 410 | All: p90 of the wait for metadata, ms | For the object store |
+| Pulls of under 8 MB, in two rounds | Xet: p90 of time over allowance, % | Late, of about 390 | All: p90 of the wait for metadata, ms | For the object store |
 |---|---|---|---|---|
 | As before | 86, 87 | 16, 15 | 19, 17 | 37, 40 |
 | (a) The balancer gives fronts an old hf_xet's reconstructions | 83, 74 | 13, 4 | 17, 15 | 44, 45 |
@@ -47,6 +47,11 @@ That is one pair, and a third run, which had the lane and (e) on more crowded ho
 The main jobs of that visit had 91.4 / 85.6% on time as before, 96.2 / 95.1 with (c), 95.3 / 92.0 without the lane, and 92.6 / 92.1 with (e). nginx had 99.1 and 98.8.
 
 **A crowd reads twice as far ahead,** because ten of 287 late pulls were of the most popular file, and waited for keepers. That gain was not measured by itself.
+
+## Two copies and an early second request
+
+With each pack in both cells, we sent the second GET after 12 ms and not 50. In two pairs of runs, short pulls waited for the object store 34 and 38 ms at p90, against 35 and 35. So that stays as it was.
+Two main jobs with two copies had 95.5 / 94.4% on time, with migration at only 20.6% of the reads, and 93.1 / 90.1 with the early request. That one gave up a push of 171 MB after 10 s.
 
 ## Options of the socket gain nothing
 
