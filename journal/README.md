@@ -117,6 +117,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [The main job on 264 machines](264-machines.md) | That a low enough load would be on time. |
 | | [Short pulls on separate machines](short-pulls.md) | That something was cold in a run's first seconds. |
 | | [Steering within a zone](zones.md) | That slow downloads were those of crowded hosts. |
+| | [264 machines again, with two builds in turn](264-machines-again.md) | That another set of machines would be about as crowded. |
 | | [How long the checks take](time-of-ci.md) | |
 | Checking | [The simulation](simulation.md) | That long random stories find every planted bug. |
 | | [Checking from outside](faults.md) | That a planted bug which goes unseen has no effect. |

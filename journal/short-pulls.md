@@ -13,7 +13,7 @@ About 100 machines, with two fifths of the 264's load, are the fewest that have 
 4. Is the main job at 30 Gb/s within a point of nginx? If not, at what load is it?
 5. Do the promises hold there under faults, beside a collection that sweeps?
 
-[Zones](zones.md), [the frozen follower](frozen-follower.md) and [264 machines](264-machines.md) have the answers to all but the first.
+[Zones](zones.md), [the frozen follower](frozen-follower.md) and [264 machines again](264-machines-again.md) have the answers to all but the first.
 
 ## The first seconds are migration's
 
@@ -44,9 +44,9 @@ The same pulls were played at 12 Gb/s, without pushes or migration, with each ro
 A node has two batches in flight to a group, so a resolve waited behind those. With a lane of their own, short pulls' wait for metadata in the main job was 24 ms at p90 and 32 at p97. In the next run, without it, it was 26 and 41.
 That is one pair, and a third run, which had the lane and (e) on more crowded hosts, had 25 and 38.
 
-The main jobs of that visit had 91.4 / 85.6% on time as before, 96.2 / 95.1 with (c), 95.3 / 92.0 without the lane, and 92.6 / 92.1 with (e). nginx had 99.1 and 98.8.
+The main jobs of that visit had 91.4 / 85.6% on time as before, 96.2 / 95.1 with (c), 95.3 / 92.0 without the lane, and 92.6 / 92.1 with (e). nginx had 99.1 and 98.8. Pulls alone, by the worse protocol, had 96.9 and 96.7 as before, 97.9 and 98.9 with (d), and 98.8 twice with (e).
 
-**A crowd reads twice as far ahead,** because ten of 287 late pulls were of the most popular file, and waited for keepers. That gain was not measured by itself.
+**A crowd reads twice as far ahead,** because ten of 287 late pulls were of the most popular file, and waited for keepers. That gain was not measured by itself. With it and the further probes, [hardly any pull](264-machines-again.md#the-visit) was late at a keeper.
 
 ## Two copies and an early second request
 

@@ -125,8 +125,9 @@ pub(crate) struct Network {
     pub(crate) front: bool,
     /// The networks of the gateways in this node's zone, such as 10.0.1.0/24. Downloads are steered
     /// to those, unless they are down or much busier than the others
-    // One connection within a zone carried two or three times as much. It is off because a node cannot
-    // tell its zone. Set it if the load balancer keeps clients in their own zones (journal/zones.md).
+    // One connection within a zone carried two or three times as much, but in one comparison no more
+    // pulls were on time. It is off because a node cannot tell its zone, and each zone caches for itself.
+    // Set it if links between zones are slow or paid for (journal/zones.md).
     #[arg(long, env = "TESSERA_ZONE_NETWORKS", value_name = "NETWORKS", value_delimiter = ',')]
     #[arg(value_parser = parse_network)]
     pub(crate) zone_networks: Vec<IpNet>,
