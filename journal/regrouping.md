@@ -68,6 +68,45 @@ An earlier run of the first store, with no cores of its own at a load of 65 to 2
 Stores that real nodes of 020d30f and of bb81bbad had founded were regrouped too. The order was refused while the older node ran. Once that node had been paused and
 the level had risen, a group was added and a founding one retired. Every file was read back, and the older node answered with an error when it woke.
 
+## Under the main job
+
+`tessera-lab measure regroup --check` ran three nodes, Ceph and the clients on one quiet machine of 32 cores, for 40 s at 7 Gb/s. That is half of the highest load that has been on time there.
+The first order came after 5 s, and the three orders moved about 4,800 partitions. A probe committed to 16 partitions all the time, because the job's own commits seldom meet a move.
+The build was 70e12683 without a few unrelated commits before it. Each run had a new seed, and they are in the order in which they ran.
+
+| | First | Second | No moves | Third |
+|---|---|---|---|---|
+| To two groups, to three, and back to two, in s | 17.9, 9.5, 11.7 | 9.4, 6.4, 8.5 | | 9.5, 6.4, 7.4 |
+| Failed transfers | 0 | 0 | 0 | 0 |
+| % of pulls on time: whole files, Xet | **97.9**, **95.1** | 100, 99.7 | 100, 100 | 100, 100 |
+| % of pushes on time | 79.6 | 100 | 100 | 97.9 |
+| The probe's commits in ms: median, longest | 11, 346 | 6, 94 | 6, 42 | 6, 99 |
+| Its longest read, in ms | 42 | 14 | 12 | 22 |
+| The longest commit of a push, in ms | 261 | 23 | 24 | 36 |
+| Processor seconds of the whole run | 1,275 | 1,190 | 964 | 1,134 |
+
+**The first run missed,** and its moves outlasted the load by 4 s. Its cause was not traced. It was the first on its machine, which had just fetched and unpacked Ceph, and its median commit was
+nearly twice as slow. A slow disk would explain that, but no such first run was made without moves. In the other two, the moves took about 200 processor seconds, or 40 ms a partition, the new groups' own work included.
+
+## Under torture
+
+Torture has a lane that retires a group, destroys it, founds another at the same URLs and adds that, beside all other faults. It excuses no failure.
+It uses the two groups that a run has anyway, so it adds no process and no time of load. Its other new fault is [a member at a new address](member-addresses.md).
+
+All 17 runs with fresh seeds kept every promise. Those marked \* ran 827d5d70, and the others a test build from just before 70e12683.
+
+| Arguments | Seeds | Groups added or retired | Members moved |
+|---|---|---|---|
+| `--duration 60s --faults regroup,new-address,kill,pause` | 16246057, 21432238, 22089532 | 21 | 3 |
+| `--duration 75s` | 19164877, 29837766, 10860706, 28532250, 12182954, 5925121\* | 41 | 0 |
+| `--duration 60s --spare-groups 1 --faults regroup,new-address,partition,one-way-partition,pause` | 32178499, 12932288 | 14 | 1 |
+| `--duration 60s --teams 2 --faults regroup,restore,kill,new-address` | 28564260, 25016683 | 13 | 2 |
+| `--duration 60s --faults regroup,power-loss,blackout,old-disk,empty-disk,new-address` | 3209267, 23465 | 8 | 2 |
+| `--duration 90s --faults regroup,new-address` | 13536689\* | 14 | 7 |
+| `--duration 60s --spare-groups 2 --faults regroup,new-address,kill,pause,clock-jump` | 236673\* | 8 | 1 |
+
+No run of 75 s with the default faults drew a new address, which is one of some twenty faults in its lane. Name it to be sure of it.
+
 ## Wrong guesses
 
 - That a node could start after a group had forgotten receiving a partition, and would only fail its reads. The first test expected that. But the mover's writes

@@ -42,6 +42,10 @@ What is given up: repositories under earlier names stay in 16 partitions. At 4 k
 - **Progress.** Saved collections, checks, takeovers and drains already carry an epoch, which a restore raises. Offers of shared work and the scrub's cursors do not, and are dropped. Notices point at queues that do not move.
 - **Going back.** The logs then name partitions that the old store lacks, and reading one was an assertion. They now read as empty.
 
+## Cost
+
+A split reads the backup two more times than a restore does, and holds up to 64 MiB of it while it sorts. A split of a large store has not been timed.
+
 ## What we had wrong
 
 - That a split could be a function of the keys alone.
