@@ -214,8 +214,15 @@ impl Membership {
         write(via).await?;
         let list: ListResponse = call(via, "/etcdserverpb.Cluster/MemberList", Empty {}).await?;
         let our_url = self.me.peer.to_string();
-        let is_me =
-            |member: &Listed| member.name == self.me.name || member.peer_urls.contains(&our_url);
+        // A learner has no name until it has run. If both others are listed by theirs, it is left
+        // from our own attempt to join, which may have been at another address.
+        let is_named = |other: &Peer| list.members.iter().any(|it| it.name == other.name);
+        let are_others_named = self.others().iter().all(is_named);
+        let is_me = |member: &Listed| {
+            member.name == self.me.name
+                || member.peer_urls.contains(&our_url)
+                || (are_others_named && member.is_learner && member.name.is_empty())
+        };
         Ok(list.members.into_iter().find(is_me))
     }
 }

@@ -1,6 +1,6 @@
 //! Members that are replaced at new addresses, of which neither the nodes nor the other guards are told.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
 use lab_cluster::{ADMIN_TOKEN, Cluster, Options};
 use lab_driver::{Client, Protocol};
@@ -9,6 +9,7 @@ use lab_scenarios::files::noise;
 use lab_scenarios::{Direction, Relay, ensure_file, eventually};
 use tessera_metadata::{EtcdEngine, Metadata};
 
+use crate::damage::guards_held_at;
 use crate::{MEMBERS, Notebook, ONE_ETCD_GROUP, ask, node_on};
 
 async fn replace(cluster: &Cluster, member: &str) -> Result<()> {
@@ -74,6 +75,29 @@ async fn guards_and_nodes_with_an_old_address_survive_a_loss_of_power_over_tls()
 
     cluster.kill(MEMBERS[1]).await?;
     let notebook = Notebook::open(&cluster).await?;
+    ensure!(notebook.has("before").await?);
+    notebook.write("after").await
+}
+
+#[tokio::test]
+#[cfg_attr(not(debug_assertions), ignore = "gates exist only in debug builds")]
+async fn a_member_whose_new_machine_dies_as_it_joins_can_move_again() -> Result<()> {
+    let (options, gates) = guards_held_at(&[])?;
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, options).await?;
+    Notebook::open(&cluster).await?.write("before").await?;
+    let gate = gates.path().join("guard.start");
+    std::fs::write(&gate, "")?;
+    let is_held = async || Ok(gates.path().join("guard.start.reached").exists());
+    tokio::select! {
+        ended = replace(&cluster, MEMBERS[0]) => bail!("it was not held: {ended:?}"),
+        held = eventually("it is a learner that has never run", is_held) => held?,
+    }
+    cluster.kill(MEMBERS[0]).await?;
+    std::fs::remove_file(gate)?;
+    replace(&cluster, MEMBERS[0]).await?;
+
+    let notebook = Notebook::open(&cluster).await?;
+    cluster.kill(MEMBERS[1]).await?;
     ensure!(notebook.has("before").await?);
     notebook.write("after").await
 }

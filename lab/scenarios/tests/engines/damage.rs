@@ -296,7 +296,7 @@ async fn a_damaged_leader_gives_way_while_a_follower_is_paused_and_is_then_repla
 }
 
 /// Guards that never get past these gates, which are closed for as long as the folder lasts.
-fn guards_held_at(gates: &[&str]) -> Result<(Options, TempDir)> {
+pub(crate) fn guards_held_at(gates: &[&str]) -> Result<(Options, TempDir)> {
     let folder = TempDir::new()?;
     gates.iter().try_for_each(|gate| fs::write(folder.path().join(gate), ""))?;
     let environment = [("TESSERA_GATES".into(), folder.path().display().to_string())].into();
