@@ -107,6 +107,12 @@ All 17 runs with fresh seeds kept every promise. Those marked \* ran 827d5d70, a
 
 No run of 75 s with the default faults drew a new address, which is one of some twenty faults in its lane. Name it to be sure of it.
 
+## A copy of the store
+
+A copy of group 1 holds the original's URLs for the added groups, so its nodes would write there. It has the same label, and may have the same cluster id.
+Only its addresses differ. So a node follows stored URLs only if group 1 has an address that it had when a group was added, in the node's settings or in etcd's own list.
+The settings alone would refuse nodes behind proxies. etcd's list alone would refuse nodes with old settings after all three members had moved.
+
 ## Wrong guesses
 
 - That a node could start after a group had forgotten receiving a partition, and would only fail its reads. The first test expected that. But the mover's writes

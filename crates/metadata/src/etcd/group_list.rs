@@ -27,6 +27,7 @@ pub(crate) struct GroupList(pub(super) Vec<Listed>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Listed {
+    /// The first group's go on with any others that it had when a group was added.
     pub(super) urls: Vec<String>,
     /// How its [label](super::label) begins.
     pub(super) place: String,

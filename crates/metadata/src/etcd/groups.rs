@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use super::EtcdSettings;
 use super::checkpoints::Checkpoints;
-use super::group_list::{GroupList, GroupState, Listed};
+use super::group_list::{GroupList, GroupState};
 use super::lanes::Lanes;
 use super::metrics::Metrics;
 use super::neighbours::{self, Neighbours};
@@ -76,8 +76,8 @@ impl Groups {
             }
         }
         let _turn = self.changing.lock().await;
-        let new = (1..).zip(&list.0).skip(self.count());
-        let joins = Vec::from_iter(new.map(|(number, it)| self.join(number, it, list.0.len())));
+        let new = self.count() + 1..=list.0.len();
+        let joins = Vec::from_iter(new.map(|number| self.join(number, &list)));
         let joined = future::try_join_all(joins).await?;
         // A group's first write must already say how far the others have come.
         let groups = self.live().into_iter().chain(joined.iter().flatten().cloned());
@@ -86,11 +86,14 @@ impl Groups {
         Ok(stored)
     }
 
-    async fn join(&self, number: usize, listed: &Listed, of: usize) -> Result<Option<Arc<Lanes>>> {
+    async fn join(&self, number: usize, list: &GroupList) -> Result<Option<Arc<Lanes>>> {
+        let (listed, of) = (&list.0[number - 1], list.0.len());
         if listed.state == GroupState::Retired {
             return Ok(None);
         }
-        let joined = self.settings.join(number, listed, self.first.group.joined.founders).await?;
+        let first = &self.first.group;
+        self.settings.check_not_copied(number, list, (&first.members, &first.joined)).await?;
+        let joined = self.settings.join(number, listed, first.joined.founders).await?;
         let lanes = Lanes::open(joined, of, &self.settings, &self.metrics).await?;
         if let Some(witness) = self.witness.get() {
             lanes.checkpoints(witness).compare_at_start().await?;

@@ -138,11 +138,12 @@ impl EtcdEngine {
                 Err(Error::WentBack { .. }) if number <= joined.founders => None,
                 Err(error) => return Err(error),
             };
-            let GroupList(all) = settings.group_list(stored, joined.founders)?;
+            let list @ GroupList(all) = &settings.group_list(stored, joined.founders)?;
             let Some(listed) = number.checked_sub(1).and_then(|place| all.get(place)) else {
                 let cause = format!("the etcd groups are numbered from 1 to {}", all.len());
                 return Err(Error::Misconfigured { cause });
             };
+            settings.check_not_copied(number, list, (&members, &joined)).await?;
             (members, joined) = settings.join(number, listed, joined.founders).await?;
         }
         let request = joined.relabelling();

@@ -27,6 +27,7 @@ use super::placement::Placement;
 use super::plan::plan;
 use super::roster::GROUP_SIZE;
 use super::router::Router;
+use super::settings::urls_of;
 use super::wire::RequestOp;
 use super::{EtcdEngine, EtcdSettings, pages, runs, too_slow};
 use crate::{
@@ -127,6 +128,11 @@ impl Regrouping {
             return Err(in_use());
         }
         list.0.push(listed);
+        for url in urls_of(&first.members) {
+            if !list.0[0].urls.contains(&url) {
+                list.0[0].urls.push(url);
+            }
+        }
         self.store(&list, seen).await
     }
 
@@ -156,7 +162,8 @@ impl Regrouping {
         let problem = read.unwrap_or_else(|_| Err(too_slow())).err().map(|it| it.to_string());
         let (holders, done) = (self.holders(), !list.is_changing());
         let partitions_to_move = if done { 0 } else { plan(&holders, &staying(&list)).len() };
-        let describe = |(number, Listed { urls, state, .. })| {
+        let describe = |(number, Listed { mut urls, state, .. })| {
+            urls.truncate(GROUP_SIZE);
             let partitions = holders.iter().filter(|it| **it == number).count();
             GroupStatus { number, urls, state, partitions }
         };

@@ -93,6 +93,31 @@ impl EtcdSettings {
         Ok((members, Joined::new(identity, 1, &self.place(1, founders), founders)?))
     }
 
+    /// Fails if group `number` would be reached by its stored URLs, although the `first` group is at no
+    /// address that the `list` knows. That may be a copy, and the URLs would lead to the original's group.
+    pub(super) async fn check_not_copied(
+        &self,
+        number: usize,
+        list: &GroupList,
+        (first, joined): (&[Member], &Joined),
+    ) -> Result<()> {
+        let is_known = || urls_of(first).any(|url| list.0[0].urls.contains(&url));
+        if number <= self.groups.len() || is_known() {
+            return Ok(());
+        }
+        // etcd gives its own list only while it has a leader, which it may have lacked at first.
+        self.addresses(first, Some(joined.cluster_id)).update().await;
+        if is_known() {
+            return Ok(());
+        }
+        let cause = format!(
+            "etcd group 1 is at new addresses, so it may be a copy, and the stored URLs of group \
+             {number} may lead to the original; name all {} groups in `[etcd] groups`",
+            list.0.len()
+        );
+        Err(Error::Misconfigured { cause })
+    }
+
     /// The settings' URLs for a group, if they have any, go before those that are `listed`.
     pub(super) async fn join(
         &self,
@@ -121,4 +146,9 @@ impl EtcdSettings {
             self.bucketed_tables.iter().map(|table| format!(" bucketing {table}")).collect();
         format!("etcd group {number} of {founders}{bucketing}")
     }
+}
+
+/// The members' URLs in this node's settings and in etcd's own list, which all nodes share.
+pub(super) fn urls_of(members: &[Member]) -> impl Iterator<Item = String> {
+    members.iter().flat_map(|it| [it.configured_url().to_owned(), it.advertised_url()])
 }

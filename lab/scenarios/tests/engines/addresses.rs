@@ -12,7 +12,7 @@ use tessera_metadata::{EtcdEngine, Metadata};
 use crate::damage::guards_held_at;
 use crate::{MEMBERS, Notebook, ONE_ETCD_GROUP, ask, node_on};
 
-async fn replace(cluster: &Cluster, member: &str) -> Result<()> {
+pub(crate) async fn replace(cluster: &Cluster, member: &str) -> Result<()> {
     cluster.kill(member).await?;
     cluster.empty_disk(member)?;
     cluster.change_address(member)?;

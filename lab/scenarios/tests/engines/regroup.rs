@@ -8,7 +8,7 @@ use futures::{TryStreamExt, future};
 use lab_cluster::{Cluster, Node, NodeOptions, Options, Shape};
 use lab_driver::{Client, Repository};
 use lab_s3::{Config, S3};
-use lab_scenarios::{ensure_file, eventually};
+use lab_scenarios::{Relay, ensure_file, eventually};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tessera_metadata::{
@@ -16,10 +16,11 @@ use tessera_metadata::{
     Transaction,
 };
 
+use crate::addresses::replace;
 use crate::rollback::{
     COLLECT, Forgetful, PATH, REPOSITORIES, content, create, exchange_disks_of, push,
 };
-use crate::{ONE_ETCD_GROUP, etcdctl, until_health_says};
+use crate::{MEMBERS, ONE_ETCD_GROUP, etcdctl, until_health_says};
 
 const PARTITIONS: u16 = 8;
 
@@ -220,6 +221,30 @@ async fn a_partition_that_its_new_group_has_lost_is_never_read_as_empty() -> Res
     ensure!(matches!(accepted, Err(Error::DamagedStore { .. })), "{accepted:?}");
     exchange_disks_of(&cluster, 2, Some(&right)).await?;
     ensure!(tokens(&connect(&cluster).await?.0, Partition(1)).await? == [0]);
+    Ok(())
+}
+
+/// No node can tell a first group whose members have all moved from a copy of it.
+#[tokio::test]
+async fn a_first_group_that_may_be_a_copy_leads_nobody_to_the_added_groups() -> Result<()> {
+    let cluster = groups(2).await?;
+    let naming = |groups| EtcdSettings { groups, ..cluster.etcd_config() };
+    connect(&cluster).await?.1.add(urls(&cluster, 2)).await?;
+    let first = urls(&cluster, 1);
+    let proxies = future::try_join_all(first.iter().map(|url| Relay::to(url))).await?;
+    EtcdEngine::connect(naming(vec![proxies.iter().map(|it| it.url.clone()).collect()])).await?;
+
+    for member in MEMBERS {
+        replace(&cluster, member).await?;
+    }
+    let copy = naming(vec![cluster.etcd_urls(0)]);
+    for outcome in
+        [EtcdEngine::accept_loss(&copy, 2).await, EtcdEngine::connect(copy).await.map(drop)]
+    {
+        let refusal = outcome.err().context("the stored URLs were followed")?;
+        ensure!(refusal.to_string().contains("name all 2 groups"), "{refusal}");
+    }
+    EtcdEngine::connect(naming(vec![cluster.etcd_urls(0), urls(&cluster, 2)])).await?;
     Ok(())
 }
 
