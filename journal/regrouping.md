@@ -119,3 +119,11 @@ The settings alone would refuse nodes behind proxies. etcd's list alone would re
   carry each group's progress to the others like any commit, so the node stops that group.
 - That a new format level is one constant. Stamps and two-member reads were tied to the *newest* level, and the wait for older nodes read only the first
   partition's heartbeats. One flipped bit also turned a backup's level 3 into 2, which an existing test caught.
+
+## What an independent reading found
+
+- **An abandoned replacement left a group with two voters.** A learner has no name until it has run, so a guard at another address did not take it for its own, and etcd refused a second one for ever. It now does.
+- **A copy of a store could write to the original.** Its list of groups held the original's URLs, and at first only the manual warned of that. A node now follows stored URLs only if group 1 is at a recorded address.
+  Two narrower ways remain, and are among [the limits](../docs/known-issues.md#limits).
+
+Each fix has a scenario. Neither changed a model.
