@@ -71,3 +71,9 @@ It listed over 100 names that needed a second reading, 18 words with several mea
 
 We renamed 59 modules and a few types, added three paths through the code to the architecture, and corrected the claims. Words with several meanings remain, such as *claim*, *pass* and *sighting*, and so do
 `Outset` and most of the laboratory's names. Nobody has read it afresh since.
+
+## Two more readers
+
+After about 50 more modules and 80 types had been renamed, two models read the repository in turn, each new to it. Both placed forwarding, rights and a job at once.
+The first reworded 303 passages of the manual, and a third model 278 comments. The second mended five of those rewordings, and was still stopped by nine passages, since rewritten, and seven names.
+*Claim*, *receipt*, *takeover* and *grant* keep several meanings, because commands and stored tables use them; the glossaries give each. `passed/`, `Uses` and `rely.rs` still say too little.

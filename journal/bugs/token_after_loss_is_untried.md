@@ -16,6 +16,6 @@ loss every route gives the same answers on both: `whoami` does not state the lim
 on both, and either widens the limited token or refuses the honest one. It did the second for a while to tokens that came between a loss and its salvage, and
 [that was a bug](late_token_hangs_on_salvaged_copy.md). An operator who knows of such a limit can state it with `import-tokens --only`.
 
-**Test.** `a_limit_outlasts_a_loss_that_comes_before_its_token_is_seen`, which is expected to fail.
+**Test.** `a_limit_outlasts_a_loss_that_comes_before_its_token_is_seen`. It was expected to fail, and passes since [salvages need grants](../grants-after-a-salvage.md). The narrower case that remains has no test.
 
 **Cost.** None.

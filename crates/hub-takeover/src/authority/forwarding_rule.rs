@@ -1,8 +1,11 @@
-//! The forwarding rule: ask the legacy hub, and *then* see who has authority.
+//! The forwarding rule: send a request to the legacy hub, and only *then* read who has authority.
+//!
+//! A switch seals a repository, lists its refs on the legacy hub, and imports them. A write that
+//! reaches the hub after that listing is not imported, so nobody may be told of it.
 //!
 //! Invariant (kept): a forwarded write is acknowledged only if one of these holds.
-//! - No switch has listed the refs yet: after it landed and was recorded (`write_log.rs`), the
-//!   repository was unsealed, or the write's note (`pending_writes.rs`) still existed.
+//! - A later switch will list it. After the write landed and was recorded (`write_log.rs`), the
+//!   repository was not sealed, or the note that delays a switch (`pending_writes.rs`) still existed.
 //! - The refs as they stood at the switch show its effect.
 //! - The incarnation that it was sent to has been deleted since, and the write
 //!   cannot have conflicted with one that was made here after a switch.

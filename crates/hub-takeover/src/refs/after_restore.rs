@@ -2,14 +2,14 @@
 //!
 //! The legacy hub keeps what gateways did after the backup, so it may truly have deleted a ref, or
 //! made one again, with no record here to explain that. Each record therefore bears the store's
-//! epoch, which a restore raises. One of an earlier epoch gives way if the hub's refusals show that
-//! it has been undone, just as one from before the start does (`listing_check.rs`).
+//! epoch, which a restore raises. A record of an earlier epoch is ignored if a probe of the hub confirms
+//! that the ref has changed, as for a record from before `migrate start` (`listing_check.rs`).
 //! A takeover counts as a restore, since its metadata may be an old copy.
 //!
-//! Invariant (kept): a restore explains nothing that was recorded after it, and no loss from the
-//! default branch, which no gateway can have deleted (`models/switch.pml`). Nor does it explain a
-//! commit that the hub has lost altogether, and `verify` names each one that it does explain.
-//! `verify` also names each deleted ref that is let back in.
+//! Invariant (kept): a missing commit is never blamed on a restore if it was recorded after that
+//! restore, if it was on the default branch, which no gateway can delete, or if the hub no longer has
+//! it at all (`models/switch.pml`). `verify` names each commit that is blamed on one, and each deleted
+//! ref that is accepted back.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

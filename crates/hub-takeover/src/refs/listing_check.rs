@@ -3,9 +3,9 @@
 //!
 //! After `migrate start` every write passes through a gateway. So a ref keeps every commit that it
 //! has once reached, until a gateway forwards its deletion. We know of such commits from earlier
-//! imports and from acknowledged writes (`authority/write_log.rs`). Each of those records says how many
-//! deletions of the ref had *ended* before the ref was seen to reach the commit. If no more than
-//! that many have ever *begun*, none can have landed since, and the record still holds. A deleted
+//! imports and from acknowledged writes (`authority/write_log.rs`). Gateways count a ref's deletions as they
+//! begin and as they end, and each record holds the count that had *ended* when it was made. If no
+//! more than that have ever *begun*, the ref has not been deleted since, and the record holds. A deleted
 //! ref is known to be absent in the same way, by counting creations.
 //!
 //! A write from before the start may have been undone on the hub directly, so its record proves

@@ -1,11 +1,12 @@
 //! Lets a token that no gateway has seen pull from or push to one repository before it is examined (`models/first_use.pml`).
 //!
-//! This takes one round trip to the legacy hub. `new_tokens.rs` then lists the token, so that it outlives this
-//! gateway, and examines it later. The request waits for the listing no longer than it has for the hub.
+//! This takes one round trip to the legacy hub. `new_tokens.rs` then stores the token, so that it outlives this
+//! gateway, and examines it later. The request waits for that write at most as long as the round trip took.
 //!
 //! Invariant: a token without a record is let into a repository only if, within the last `REVOCATION_DELAY`,
 //! - the hub has said that its user acts for the owner, and has stated no limit;
-//! - the hub has shown it that very incarnation, and has given it this access, which to read it must need; and
+//! - the hub has shown it the same incarnation that we have, and has allowed it this access (for a read,
+//!   the hub must also refuse a request without a token); and
 //! - nothing suggests that the owner's name has changed hands.
 //!
 //! Any other answer, or none, leads to an examination, so only a token that the hub disowns is refused here.

@@ -1,8 +1,9 @@
 //! Finds the partitions that a backup must copy again, because a rename has passed between them.
 //!
-//! Invariant (saved): a backup has a repository under exactly one name. A rename is noted between its
-//! fence and its new name, and again before its old name ends. So two copies that disagree have a note
-//! between them, and both are then made again (`models/rename.pml`).
+//! Invariant (saved): a backup has a repository under exactly one name. Partitions are copied at different
+//! times, so two copies could show it under both names or neither. A rename records itself before it
+//! creates the new name, and again before it removes the old one. If such a record falls between the
+//! copies of its two partitions, both are copied again (`models/rename.pml`).
 
 use std::collections::{BTreeMap, BTreeSet};
 
