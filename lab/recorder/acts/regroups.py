@@ -39,6 +39,7 @@ def play(stage: Any) -> None:
             interrupted += strike(stage, kinds.pop(), group, "add-group", *group.urls())
             interrupted += strike(stage, kinds.pop(), group, "retire-group", str(number))
             group.kill()
+        until("enough files are saved", lambda: sum(len(owner.saved) for owner in owners) >= 450)
     stage.measure("P68", "the moves that were struck before their end", interrupted, least=len(STRIKES) // 2)
     stage.stop_load()
     stage.collect("--grace", "0s")
