@@ -44,7 +44,7 @@ def play(stage: Any) -> None:
             unread = sum(reader.read(saved) != 200 for saved in reader.saved)
             stage.measure("P61", "the files that could not be read without one cell", unread, most=0)
             with stage.meanwhile(*work, *[strike_a_node] * number):
-                stage.command("cell", "add", start_cells(estate, range(newcomer, newcomer + 1)))
+                add_cell(stage, start_cells(estate, range(newcomer, newcomer + 1)))
                 time.sleep(8)
             stage.must("P61", "cell", "retire", str(victim), limit=180)
     with stage.meanwhile(*work):
@@ -71,6 +71,11 @@ def start_cells(estate: Any, numbers: range) -> str:
             print(f'[[cells]]\nbucket = "cell"\nendpoint = "http://127.0.0.1:{FIRST_PORT + number}"', file=file)
             print(f'access_key_id = "{CREDENTIALS[0]}"\nsecret_access_key = "{CREDENTIALS[1]}"', file=file)
     return path
+
+
+def add_cell(stage: Any, settings: str) -> None:
+    """If its node is struck, the command exits with 8, which asks the operator to try again."""
+    until("a node takes the new cell", lambda: stage.command("cell", "add", settings)["exit"] != 8)
 
 
 def destroy_once_all_is_doubled(stage: Any, number: int) -> None:
