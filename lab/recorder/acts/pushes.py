@@ -22,7 +22,7 @@ class Clone:
 
     def __init__(self, owner: Owner, repo: str, folder: str):
         self.owner, self.repo, self.folder, self.is_turned_away = owner, repo, folder, False
-        self.first_name, self.has_unanswered_push = repo, False
+        self.first_name, self.last_asked_name, self.has_unanswered_push = repo, repo, False
         os.makedirs(folder)
         self.git("clone", "-q", f"{owner.hub}/{repo}", ".")
         self.heads = {REFS[0]: self.git("rev-parse", "HEAD").stdout.strip()}
@@ -61,7 +61,7 @@ class Clone:
 
     def rename(self, name: str) -> None:
         """After a failure she leaves the repository alone, and its old name must still lead to it."""
-        owner = self.owner
+        owner, self.last_asked_name = self.owner, name
         with owner.op("rename", repo=self.repo, to=name, tolerated=[410, 503]) as entry:
             owner.ask(entry, "POST", "/api/repos/move", {"fromRepo": self.repo, "toRepo": name})
         if entry["status"] == 200:
@@ -126,7 +126,8 @@ def play(stage: Any) -> None:
     stage.command("migrate", "wait", "--timeout", "30s")
     for clone in sum(clones, []):
         if clone.has_unanswered_push:  # as the guide says, after a gateway's death in a forced push
-            stage.command("migrate", "waive", f"models/{clone.repo}", "went-backwards")
+            for name in sorted({clone.repo, clone.last_asked_name}):  # a rename may have landed without an answer
+                stage.command("migrate", "waive", f"models/{name}", "went-backwards")
     stage.migrate()
     stage.stop_load()
     stage.verify()
