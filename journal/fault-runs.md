@@ -1965,3 +1965,201 @@ Of 208 reproductions, the same 197 held on 4c806501 and on 28bac160.
 | `a_rename_is_passed_on` and `cross_origin.rs` | They follow changes that were meant, and are as strict. |
 | `saturation.rs`, `operations/overload.rs` and `overtaking/undeleting.rs` | Stricter. |
 | An unreadable manifest breaks **reachable** | As strict. The same runs fail. |
+
+## Release 0.2, with moves of partitions
+
+The checker wrote none of the features, but did write the first three fixes below. The acts `regroups`, `addresses` and `splits`, and P68 to P70, are new.
+`renames` now also backs up and restores, and `readings` has real hf_xet meet a file that is spoilt once.
+
+### Its finds
+
+| Find | By | Outcome |
+|---|---|---|
+| Any rename failed a running backup. One whose gateway died just after the naming could leave a backup with both names. | Known; the model | [Fixed](renames.md#backups). |
+| A legacy hub that checks all but a commit's files was sent several probes at once, and made three commits. | A script | Fixed: it makes one. Probes take turns until one has been refused *for its files*. Each node can still send one. |
+| At format level 3, one flipped bit turned a backup's level into 2, and no checksum covered it. | The suite | Fixed. |
+| A node took 163 s to end on SIGTERM, since another node's worker was waiting for its slowly paced import. | `readings`, 920003 | Fixed in f8013493. The seed then passed. |
+| A split refused a used store, for a repository's `recent` record. | `splits`, 920007 | Its author had just fixed it. The seed then passed. |
+| `restore_calls_a_purged_file_lost`. An undelete copies tombstones, and only the next collection logs them. | Random lives of repositories | Open. It is a refusal, and 28bac160 has it too. |
+| The case `annotated_tag_never_switches` twice copied nothing in its 15 s, at a load of about 200. | The reproductions | **Not traced.** It then held about 220 times, most of them on two or four crowded cores. A lost notice would look like that, and so would a stalled disk. |
+
+The random lives mixed commits, tags, prunes, squashes, purges, renames, duplicates, deletions and undeletes with collections, backups and restores, and compared every answer with a model.
+Six runs passed, with about 5,200 steps, 22 restores and 6 splits in all, and the seventh made the find above. No file was lost.
+To try a split's rules on rare tables, we also split the stores that the reproductions leave behind. All 86 were accepted.
+
+Ranges of an uncopied file now begin before its check. With a hub that spoils only its first reading, five releases of hf_xet all ended with the right bytes, and clients without Xet failed with an error.
+
+### Its runs
+
+Of 106 runs, with 1,010,622 operations and 1,232 faults, 16 failed. Builds are for release unless marked, and debug builds are of branches shortly before they were merged.
+
+| Seed | Commit | Where | Act | Operations | Faults | The machine's load | Result |
+|---|---|---|---|---|---|---|---|
+| 920002 | 28bac160 | embedded | `readings` | 16,096 | 18 | 64 | Passed |
+| 920001 | 28bac160 | cluster | `markers` | 1,746 | 1 | 69 | Passed |
+| 920003 | e816deaf, debug | embedded | `readings` | 21,406 | 18 | 78 | **Failed** (P10: 636, P51: 1, P55: 1) |
+| 920004 | e816deaf, debug | embedded | `pushes` | 5,906 | 7 | 71 | Passed |
+| 920005 | e816deaf, debug | embedded | `load` | 40,985 | 18 | 79 | Passed |
+| 920007 | an early 70e12683, debug | embedded | `splits` | 2,242 | 1 | 120 | **Failed** (P12: 4, P14: 10, P17: 24, P25: 11, P51: 1, P70: 1); did too little |
+| 920006 | bdb82f1e, debug | embedded | `renames` | 9,000 | 11 | 101 | Passed |
+| 920009 | 6162f1c5, debug | embedded | `mixed` from 28bac160 | 5,071 | 6 | 198 | Passed |
+| 920008 | 6162f1c5, debug | embedded | `copies` | 10,034 | 12 | 217 | Passed |
+| 920010 | 6162f1c5, debug | embedded | `names` | 6,866 | 18 | 192 | Passed |
+| 920011 | 6162f1c5, debug | embedded | `upgrade` from 28bac160 | 3,536 | 5 | 182 | Passed |
+| 920013 | 6162f1c5, debug | embedded | `rescues` | 6,107 | 5 | 141 | Passed |
+| 920014 | 6162f1c5, debug | embedded | `undeletes` | 6,978 | 16 | 243 | Passed |
+| 920007 | 70e12683, debug | embedded | `splits` | 5,133 | 5 | 243 | Passed |
+| 920016 | 70e12683, debug | cluster | `addresses` | 3,552 | 12 | 243 | **Failed**; did too little |
+| 920015 | 70e12683, debug | cluster | `regroups` | 10,484 | 22 | 184 | Passed |
+| 920012 | 6162f1c5, debug | embedded | `load` | 32,881 | 18 | 172 | Passed |
+| 920016 | 70e12683, debug | cluster | `addresses` | 8,239 | 6 | 140 | **Failed** (P12: 5, P14: 10, P17: 287, P25: 53, P51: 1); did too little |
+| 920019 | 70e12683, debug | cluster | `splits` | 6,349 | 5 | 123 | Passed |
+| 920003 | f8013493, debug | embedded | `readings` | 12,947 | 18 | 119 | Passed |
+| 920016 | 70e12683, debug | cluster | `addresses` | 10,889 | 12 | 131 | Passed |
+| 920020 | 70e12683, debug | cluster | `regroups` from 28bac160 | 9,695 | 25 | 123 | **Failed**; did too little |
+| 931003 | 827d5d70 | cluster | `regroups` | 8,615 | 22 | 194 | Passed |
+| 920020 | 70e12683, debug | cluster | `regroups` from 28bac160 | 11,324 | 25 | 174 | Passed |
+| 930001 | 827d5d70 | embedded | `load` | 32,255 | 14 | 176 | **Failed**; did too little |
+| 931002 | 827d5d70 | cluster | `load` | 18,546 | 24 | 188 | **Failed**; did too little |
+| 930003 | 827d5d70 | embedded | `cells` | 41,474 | 21 | 153 | **Failed** (P61: 1); did too little |
+| 930002 | 827d5d70 | embedded | `resumes` | 5,773 | 8 | 150 | Passed |
+| 931005 | 827d5d70 | cluster | `damage` | 15,711 | 20 | 147 | Passed |
+| 931001 | 827d5d70 | cluster | `markers` | 1,290 | 1 | 169 | Passed |
+| 930004 | 827d5d70 | embedded | `readings` | 17,680 | 18 | 195 | Passed |
+| 930005 | 827d5d70 | embedded | `undeletes` | 14,035 | 17 | 196 | Passed |
+| 930006 | 827d5d70 | embedded | `renames` | 10,622 | 11 | 193 | Passed |
+| 931006 | 827d5d70 | cluster | `readings` | 9,602 | 18 | 187 | Passed |
+| 931007 | 827d5d70 | cluster | `restores` | 3,807 | 8 | 188 | Passed |
+| 930008 | 827d5d70 | embedded | `upgrade` from 28bac160 | 3,956 | 5 | 191 | Passed |
+| 930009 | 827d5d70 | embedded | `upgrade` from 020d30f | 4,115 | 5 | 190 | Passed |
+| 931004 | 827d5d70 | cluster | `resumes` | 5,765 | 11 | 188 | Passed |
+| 931009 | 827d5d70 | cluster | `prunes` | 5,357 | 10 | 191 | Passed |
+| 930007 | 827d5d70 | embedded | `splits` | 6,650 | 5 | 188 | Passed |
+| 930010 | 827d5d70 | embedded | `mixed` from 28bac160 | 4,993 | 6 | 191 | Passed |
+| 931008 | 827d5d70 | cluster | `rejoins` | 7,272 | 9 | 192 | Passed |
+| 930011 | 827d5d70 | embedded | `prunes` | 10,418 | 11 | 184 | Passed |
+| 930013 | 827d5d70 | embedded | `damage` | 4,020 | 9 | 181 | Passed |
+| 930012 | 827d5d70 | embedded | `restores` | 3,847 | 9 | 180 | Passed |
+| 930016 | 827d5d70 | embedded | `rights` | 3,644 | 7 | 199 | Passed |
+| 930001 | 28bac160 | embedded | `load` | 33,166 | 14 | 200 | **Failed**; did too little |
+| 930001 | 827d5d70 | embedded | `load` | 33,231 | 13 | 201 | **Failed**; did too little |
+| 930017 | 827d5d70 | embedded | `newcomers` | 2,851 | 6 | 208 | Passed |
+| 931011 | 827d5d70 | cluster | `addresses` | 9,984 | 12 | 204 | Passed |
+| 931010 | 827d5d70 | cluster | `copies` | 9,560 | 12 | 211 | Passed |
+| 931012 | 827d5d70 | cluster | `splits` | 7,025 | 5 | 211 | Passed |
+| 930018 | 827d5d70 | embedded | `buckets` | 9,516 | 12 | 207 | Passed |
+| 931014 | 827d5d70 | cluster | `undeletes` | 11,283 | 15 | 209 | Passed |
+| 931013 | 827d5d70 | cluster | `renames` | 7,230 | 13 | 209 | Passed |
+| 931015 | 827d5d70 | cluster | `upgrade` from 28bac160 | 4,438 | 11 | 201 | Passed |
+| 930019 | 827d5d70 | embedded | `takeover` | 2,501 | 20 | 203 | Passed |
+| 930015 | 827d5d70 | embedded | `names` | 15,032 | 61 | 218 | Passed |
+| 931019 | 827d5d70 | cluster | `members` | 10,499 | 10 | 246 | Passed |
+| 930020 | 827d5d70 | embedded | `parts` | 5,791 | 10 | 244 | Passed |
+| 931017 | 827d5d70 | cluster | `power` | 5,783 | 8 | 248 | Passed |
+| 930021 | 827d5d70 | embedded | `members` | 17,575 | 10 | 240 | Passed |
+| 931020 | 827d5d70 | cluster | `buckets` | 5,087 | 16 | 231 | Passed |
+| 930022 | 827d5d70 | embedded | `power` | 5,069 | 7 | 220 | Passed |
+| 930023 | 827d5d70 | embedded | `full` | 4,758 | 4 | 222 | Passed |
+| 930024 | 827d5d70 | embedded | `mistakes` | 1,356 | 2 | 221 | Passed |
+| 931018 | 827d5d70 | cluster | `full` | 11,979 | 10 | 219 | Passed |
+| 931022 | 827d5d70 | cluster | `takeover` | 1,304 | 18 | 212 | **Failed**; did too little |
+| 930026 | 827d5d70 | embedded | `crowds` | 4,377 | 1 | 213 | Passed |
+| 930025 | 827d5d70 | embedded | `clones` | 1,794 | 1 | 212 | Passed |
+| 931016 | 827d5d70 | cluster | `mixed` from 020d30f | 13,412 | 12 | 216 | Passed |
+| 931021 | 827d5d70 | cluster | `cuts` | 7,809 | 8 | 208 | Passed |
+| 930028 | 827d5d70 | embedded | `rescues` | 7,906 | 5 | 196 | Passed |
+| 931025 | 827d5d70 | cluster | `mistakes` | 1,332 | 1 | 184 | Passed |
+| 930027 | 827d5d70 | embedded | `copies` | 9,679 | 12 | 184 | Passed |
+| 931026 | 827d5d70 | cluster | `rights` | 3,094 | 7 | 175 | Passed |
+| 930030 | 827d5d70 | embedded | `lies` | 3,310 | 4 | 169 | Passed |
+| 930029 | 827d5d70 | embedded | `oddities` | 9,281 | 6 | 164 | Passed |
+| 931027 | 827d5d70 | cluster | `parts` | 4,615 | 9 | 164 | Passed |
+| 931028 | 827d5d70 | cluster | `newcomers` | 2,776 | 6 | 173 | Passed |
+| 930031 | 827d5d70 | embedded | `cuts` | 8,266 | 2 | 174 | Passed |
+| 930032 | 827d5d70 | embedded | `space` | 1,698 | 4 | 180 | Passed |
+| 931023 | 827d5d70 | cluster | `pushes` | 12,502 | 29 | 173 | Passed |
+| 930034 | 827d5d70 | embedded | `refusals` | 1,973 | 1 | 173 | Passed |
+| 931029 | 827d5d70 | cluster | `crowds` | 4,627 | 1 | 170 | Passed |
+| 930014 | 827d5d70 | embedded | `pushes` | 14,143 | 26 | 168 | **Failed** (P59: 1) |
+| 931024 | 827d5d70 | cluster | `names` | 11,726 | 40 | 167 | Passed |
+| 930003 | 827d5d70 | embedded | `cells` | 22,286 | 21 | 167 | **Failed**; did too little |
+| 930033 | 827d5d70 | embedded | `markers` | 1,653 | 1 | 172 | Passed |
+| 930036 | 827d5d70 | embedded | `attacks` | 2,766 | 1 | 168 | Passed |
+| 931032 | 827d5d70 | cluster | `lies` | 3,552 | 3 | 141 | Passed |
+| 931034 | 827d5d70 | cluster | `refusals` | 2,511 | 1 | 134 | Passed |
+| 931033 | 827d5d70 | cluster | `space` | 1,368 | 4 | 128 | Passed |
+| 931031 | 827d5d70 | cluster | `oddities` | 5,375 | 7 | 122 | Passed |
+| 931030 | 827d5d70 | cluster | `rescues` | 6,833 | 5 | 112 | Passed |
+| 930035 | 827d5d70 | embedded | `memory` | 8,684 | 1 | 112 | Passed |
+| 931036 | 827d5d70 | cluster | `attacks` | 2,425 | 1 | 109 | Passed |
+| 930014 | 827d5d70 | embedded | `pushes` | 20,998 | 37 | 120 | **Failed** (P10: 13, P12: 143, P14: 10, P17: 1044, P25: 170, P27: 1, P29: 1, P59: 1); did too little; the recorder broke off |
+| 931037 | 827d5d70 | cluster | `upgrade` from 020d30f | 4,749 | 11 | 167 | Passed |
+| 931035 | 827d5d70 | cluster | `memory` | 7,790 | 1 | 186 | Passed |
+| 931038 | 827d5d70 | cluster | `regroups` from 28bac160 | 11,453 | 25 | 163 | Passed |
+| 930014 | bcb667be | embedded | `pushes` | 10,939 | 24 | 147 | Passed |
+| 932002 | bcb667be | cluster | `addresses` | 13,308 | 12 | 144 | Passed |
+| 932001 | bcb667be | cluster | `regroups` | 10,353 | 22 | 138 | Passed |
+| 930001 | bcb667be | embedded | `load` | 45,320 | 18 | 122 | **Failed**; did too little |
+| 931022 | bcb667be | cluster | `takeover` | 2,008 | 20 | 118 | **Failed**; did too little |
+
+`addresses` was wrong at first, and was mended and run again with its seed. Its limits are unchanged, and nobody else has read the changes.
+Its first run read too few files, at a load of 240, so it now waits for 45 saves after each move. In the second, all its clients were waiting for the frozen node, so the act broke off; now only one uses that node.
+`regroups` too once read 1,973 files of the 2,000 that it needs, and now waits for enough saves.
+A run that breaks off has no last reading, which accounts for its breaches of P12, P14, P17 and P25.
+
+The release candidate was 827d5d70. The final code, bcb667be, adds two fixes for etcd and changes a constant of the cache. Every act ran to a verdict on the first, and a few were repeated on the second.
+Of those 82 runs, 10 failed. **None showed a wrong answer or a loss, but `cells` on the embedded store and `load` on the cluster and `load` on the embedded store and `takeover` on the cluster never did enough work to pass.** Eight acts ran at once, beside the schedules and, until the runs on bcb667be, beside the whole suite at a higher priority.
+
+- **`load`.** Beside the suite, no busy repository switched in time. With the same seed at the same moment, 28bac160 had two such switches and 827d5d70 none, so both failed, and we cannot exclude that the newer is slower when starved.
+  Without the suite, bcb667be had seven. That run failed because no long copy was seen to resume; `copies` checks that directly, and passed.
+- **`cells`.** The act did not repeat a `cell add` whose node was struck, so a later `cell retire` was rightly refused. It now does. Its second run read 283 files of 300.
+- **`pushes`.** A gateway died in a forced push, which blocks the switch until a waiver, as the guide says. But a later rename had landed without an answer, so the act waived the wrong name. It now waives both.
+  We ended that run during its last reading, which accounts for its breaches of P12, P14, P17 and P25. Those of P10, P27 and P29 are of the blocked repository. In that run and the next, only four repositories of eight switched under pushes (P59).
+- **`takeover`** on the cluster made 1,849 and 2,908 operations on keys, of the 3,000 that it needs.
+
+Nobody else has read the changes to `cells` and `pushes`. The history of [the second run on 264 machines](264-machines.md), 45,970 operations, also passed when checked again with 827d5d70. Its list of faults is its author's.
+
+### Its schedules
+
+**None of 1,463,000 failed. Only 174,000 ran on the final code, against a target of two million,** and 1,007,000 on the candidate before it. Their seeds are consecutive from 100000000, and each story had about the same processor time.
+
+| Story | bdb82f1e | 827d5d70 | bcb667be |
+|---|---|---|---|
+| `collection` | 20,000 | 59,000 | 13,000 |
+| `copies` | 8,500 | 28,500 | 4,500 |
+| `damage` | 12,000 | 48,000 | 11,000 |
+| `false-trees` | 3,500 | 9,000 | 2,000 |
+| `files-at-switch` | 2,500 | 8,500 | 3,000 |
+| `freeze-race` | 26,000 | 93,000 | 11,000 |
+| `healing` | 46,000 | 157,000 | 18,500 |
+| `keys` | 20,000 | 67,000 | 9,500 |
+| `lies` | 4,000 | 19,500 | 2,000 |
+| `migration` | 5,000 | 19,000 | 4,000 |
+| `mistakes` | 9,500 | 37,500 | 8,500 |
+| `outages` | 12,000 | 44,000 | 10,500 |
+| `restore-race` | 30,000 | 114,000 | 22,000 |
+| `sleepers` | 38,500 | 131,500 | 17,000 |
+| `sweep-race` | 32,500 | 126,000 | 27,000 |
+| `switch-race` | 12,000 | 45,500 | 10,500 |
+| All | 282,000 | 1,007,000 | 174,000 |
+
+### Its upgrades and reproductions
+
+A store that 020d30f had filled gave the same answers on 827d5d70, embedded and on the cluster, and on bcb667be on the cluster, except for the change to `tags` that the changelog has.
+
+Of 208 reproductions, 196 held on 827d5d70. Eleven of the rest are those of [the section above](#release-02), and the nine copies that follow today's rules hold.
+The twelfth, `restart_while_member_rejoins`, broke off when a thread ended while the script was reading `/proc`. It held when run again.
+
+### What had had no second reader
+
+| Change | Verdict |
+|---|---|
+| 059b4a4d, 4f34b7a8, 1fe2e022, 17252191 and 2ba6f07e, the previous checker's fixes | Sound, by reading. |
+| `undeletes`, whose collectors were given pauses | **Weaker.** The act now races collectors without a pause first, as it did, and then those with one. |
+| `prunes`, which allows a 404 of `verify` | Fair, since it covers only files that nothing holds. The refusal now has a script, `prune_overtakes_a_revert`. |
+| `pushes`, which waives `went-backwards` after an unanswered push | It allows more than the earlier waiver, which did nothing, but only what the guide says. The refs are still judged as registers. |
+| [The list of faults on 264 machines](264-machines.md#under-faults) | Sound. |
+| `marking.rs`, `documents.rs` and `ownership/guide.rs` | As strict. |
+
+The test `a_backup_that_a_rename_overtakes_fails` went with that behaviour. Two tests now demand that such a backup succeeds, and has each repository once.
+The cluster's `markers` takes nine minutes because six of its backups each wait a minute for a damaged cell.
