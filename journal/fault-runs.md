@@ -1991,7 +1991,7 @@ Ranges of an uncopied file now begin before its check. With a hub that spoils on
 
 ### Its runs
 
-Of 106 runs, with 1,010,622 operations and 1,232 faults, 16 failed. Builds are for release unless marked, and debug builds are of branches shortly before they were merged.
+Of 110 runs, with 1,143,093 operations and 1,318 faults, 17 failed. Builds are for release unless marked, and debug builds are of branches shortly before they were merged.
 
 | Seed | Commit | Where | Act | Operations | Faults | The machine's load | Result |
 |---|---|---|---|---|---|---|---|
@@ -2101,6 +2101,10 @@ Of 106 runs, with 1,010,622 operations and 1,232 faults, 16 failed. Builds are f
 | 932001 | bcb667be | cluster | `regroups` | 10,353 | 22 | 138 | Passed |
 | 930001 | bcb667be | embedded | `load` | 45,320 | 18 | 122 | **Failed**; did too little |
 | 931022 | bcb667be | cluster | `takeover` | 2,008 | 20 | 118 | **Failed**; did too little |
+| 932004 | bcb667be | cluster | `takeover` | 1,400 | 18 | 162 | **Failed**; did too little |
+| 931002 | bcb667be | cluster | `load` | 30,619 | 27 | 166 | Passed |
+| 930003 | bcb667be | embedded | `cells` | 54,932 | 23 | 168 | Passed |
+| 932003 | bcb667be | embedded | `load` | 45,520 | 18 | 120 | Passed |
 
 `addresses` was wrong at first, and was mended and run again with its seed. Its limits are unchanged, and nobody else has read the changes.
 Its first run read too few files, at a load of 240, so it now waits for 45 saves after each move. In the second, all its clients were waiting for the frozen node, so the act broke off; now only one uses that node.
@@ -2108,40 +2112,40 @@ Its first run read too few files, at a load of 240, so it now waits for 45 saves
 A run that breaks off has no last reading, which accounts for its breaches of P12, P14, P17 and P25.
 
 The release candidate was 827d5d70. The final code, bcb667be, adds two fixes for etcd and changes a constant of the cache. Every act ran to a verdict on the first, and a few were repeated on the second.
-Of those 82 runs, 10 failed. **None showed a wrong answer or a loss, but `cells` on the embedded store and `load` on the cluster and `load` on the embedded store and `takeover` on the cluster never did enough work to pass.** Eight acts ran at once, beside the schedules and, until the runs on bcb667be, beside the whole suite at a higher priority.
+Of those 86 runs, 11 failed. **None showed a wrong answer or a loss, but `takeover` on the cluster never did enough work to pass.** Eight acts ran at once, beside the schedules and, until the runs on bcb667be, beside the whole suite at a higher priority.
 
 - **`load`.** Beside the suite, no busy repository switched in time. With the same seed at the same moment, 28bac160 had two such switches and 827d5d70 none, so both failed, and we cannot exclude that the newer is slower when starved.
-  Without the suite, bcb667be had seven. That run failed because no long copy was seen to resume; `copies` checks that directly, and passed.
-- **`cells`.** The act did not repeat a `cell add` whose node was struck, so a later `cell retire` was rightly refused. It now does. Its second run read 283 files of 300.
+  Without the suite, bcb667be had seven. That run failed because no long copy was seen to resume; `copies` checks that directly, and passed. A new seed then passed, and so did the cluster with its old one.
+- **`cells`.** The act did not repeat a `cell add` whose node was struck, so a later `cell retire` was rightly refused. It now does. Its second run read 283 files of 300, and its third passed.
 - **`pushes`.** A gateway died in a forced push, which blocks the switch until a waiver, as the guide says. But a later rename had landed without an answer, so the act waived the wrong name. It now waives both.
-  We ended that run during its last reading, which accounts for its breaches of P12, P14, P17 and P25. Those of P10, P27 and P29 are of the blocked repository. In that run and the next, only four repositories of eight switched under pushes (P59).
-- **`takeover`** on the cluster made 1,849 and 2,908 operations on keys, of the 3,000 that it needs.
+  We ended that run during its last reading, which accounts for its breaches of P12, P14, P17 and P25. Those of P10, P27 and P29 are of the blocked repository. In that run and the next, only four repositories of eight switched under pushes (P59). The third passed.
+- **`takeover`** on the cluster made 1,849, 2,908 and 2,041 operations on keys, of the 3,000 that it needs. It had no breach, and was not run on a quiet machine.
 
-Nobody else has read the changes to `cells` and `pushes`. The history of [the second run on 264 machines](264-machines.md), 45,970 operations, also passed when checked again with 827d5d70. Its list of faults is its author's.
+Nobody else has read the changes to `cells` and `pushes`. The history of [the second run on 264 machines](264-machines-again.md), 45,970 operations, also passed when checked again with 827d5d70. Its list of faults is its author's.
 
 ### Its schedules
 
-**None of 1,463,000 failed. Only 174,000 ran on the final code, against a target of two million,** and 1,007,000 on the candidate before it. Their seeds are consecutive from 100000000, and each story had about the same processor time.
+**None of 1,987,000 failed. Only 698,000 ran on the final code, against a target of two million,** and 1,007,000 on the candidate before it. Their seeds are consecutive from 100000000, and each story had about the same processor time.
 
 | Story | bdb82f1e | 827d5d70 | bcb667be |
 |---|---|---|---|
-| `collection` | 20,000 | 59,000 | 13,000 |
-| `copies` | 8,500 | 28,500 | 4,500 |
-| `damage` | 12,000 | 48,000 | 11,000 |
-| `false-trees` | 3,500 | 9,000 | 2,000 |
-| `files-at-switch` | 2,500 | 8,500 | 3,000 |
-| `freeze-race` | 26,000 | 93,000 | 11,000 |
-| `healing` | 46,000 | 157,000 | 18,500 |
-| `keys` | 20,000 | 67,000 | 9,500 |
-| `lies` | 4,000 | 19,500 | 2,000 |
-| `migration` | 5,000 | 19,000 | 4,000 |
-| `mistakes` | 9,500 | 37,500 | 8,500 |
-| `outages` | 12,000 | 44,000 | 10,500 |
-| `restore-race` | 30,000 | 114,000 | 22,000 |
-| `sleepers` | 38,500 | 131,500 | 17,000 |
-| `sweep-race` | 32,500 | 126,000 | 27,000 |
-| `switch-race` | 12,000 | 45,500 | 10,500 |
-| All | 282,000 | 1,007,000 | 174,000 |
+| `collection` | 20,000 | 59,000 | 41,000 |
+| `copies` | 8,500 | 28,500 | 20,000 |
+| `damage` | 12,000 | 48,000 | 33,000 |
+| `false-trees` | 3,500 | 9,000 | 7,000 |
+| `files-at-switch` | 2,500 | 8,500 | 6,000 |
+| `freeze-race` | 26,000 | 93,000 | 60,500 |
+| `healing` | 46,000 | 157,000 | 121,000 |
+| `keys` | 20,000 | 67,000 | 46,000 |
+| `lies` | 4,000 | 19,500 | 9,500 |
+| `migration` | 5,000 | 19,000 | 13,000 |
+| `mistakes` | 9,500 | 37,500 | 26,000 |
+| `outages` | 12,000 | 44,000 | 31,000 |
+| `restore-race` | 30,000 | 114,000 | 78,000 |
+| `sleepers` | 38,500 | 131,500 | 87,000 |
+| `sweep-race` | 32,500 | 126,000 | 88,000 |
+| `switch-race` | 12,000 | 45,500 | 31,000 |
+| All | 282,000 | 1,007,000 | 698,000 |
 
 ### Its upgrades and reproductions
 
