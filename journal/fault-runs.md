@@ -2119,9 +2119,9 @@ Of those 86 runs, 11 failed. **None showed a wrong answer or a loss, but `takeov
 - **`cells`.** The act did not repeat a `cell add` whose node was struck, so a later `cell retire` was rightly refused. It now does. Its second run read 283 files of 300, and its third passed.
 - **`pushes`.** A gateway died in a forced push, which blocks the switch until a waiver, as the guide says. But a later rename had landed without an answer, so the act waived the wrong name. It now waives both.
   We ended that run during its last reading, which accounts for its breaches of P12, P14, P17 and P25. Those of P10, P27 and P29 are of the blocked repository. In that run and the next, only four repositories of eight switched under pushes (P59). The third passed.
-- **`takeover`** on the cluster made 1,849, 2,908 and 2,041 operations on keys, of the 3,000 that it needs. It had no breach, and was not run on a quiet machine.
+- **`takeover`** on the cluster made 1,849, 2,908 and 2,041 operations on keys, of the 3,000 that it needs. It had no breach. Afterwards, at a load of 36, seed 931022 passed on bcb667be.
 
-Nobody else has read the changes to `cells` and `pushes`. The history of [the second run on 264 machines](264-machines-again.md), 45,970 operations, also passed when checked again with 827d5d70. Its list of faults is its author's.
+A second reader found the changes to `cells`, `pushes` and `regroups` as strict. The history of [the second run on 264 machines](264-machines-again.md), 45,970 operations, also passed when checked again with 827d5d70. Its list of faults is its author's.
 
 ### Its schedules
 
@@ -2146,6 +2146,8 @@ Nobody else has read the changes to `cells` and `pushes`. The history of [the se
 | `sweep-race` | 32,500 | 126,000 | 88,000 |
 | `switch-race` | 12,000 | 45,500 | 31,000 |
 | All | 282,000 | 1,007,000 | 698,000 |
+
+Another 300,000 then passed on bcb667be, in about the same proportions, from seed 700000000.
 
 ### Its upgrades and reproductions
 
