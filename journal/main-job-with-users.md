@@ -133,3 +133,58 @@ Four trial runs on the cluster came first, on other machines, unscaled at 14 Gb/
 | `020d30f` | 56.8, 57.8 | 38.5, 32.0 | 16.9 | 0.64 | 9 |
 | `ef2ce29` | 99.6, 99.3 | 100, 96.0 | 25.7 | 0.87 | 5 |
 | `ffbc4bd` again, in 164 s | 89.6, 75.7 | 65.4, 48.0 | 1.9 | 1.10 | 1 |
+
+## The final build of 0.2
+
+The method is the same, under the benchmark of `827d5d7`. The release is `bcb667b`, and `28bac16` and `827d5d7` were candidates. Within a case, rows are in the order that they ran.
+Seeds that differ in their fifth digit ran on different machines. Runs are unscaled unless they say otherwise.
+
+| Case, and Gb/s | Seed | Build | Pulls on time, % | Pushes on time, % | Errors | Migration, % | Gb/s for each busy core | Stolen, s | Late pulls; in the first 4 s | Most were late in |
+|---|---|---|---|---|---|---|---|---|---|---|
+| One node, 24 | 274601 | `827d5d7` | 98.0, 97.5 | 85.0, 80.0 | 0 | 25.0 | 2.45 | 99 | 33; 26 | `file_check` 14, `object_store` 8, `network` 4 |
+| | 274601 | `28bac16` | 98.8, 99.2 | 95.0, 95.0 | 0 | 24.9 | 2.87 | 76 | 16; 14 | `file_check` 15, `metadata` 1 |
+| | 274602 | `28bac16` | 99.4, 100 | 100, 100 | 0 | 24.9 | 3.18 | 1 | 6; 2 | `file_check` 6 |
+| | 274602 | `827d5d7` | 99.6, 100 | 100, 100 | 0 | 25.0 | 3.00 | 2 | 4; 3 | `file_check` 4 |
+| | 274603 | `827d5d7` | 99.3, 99.5 | 100, 100 | 0 | 24.8 | 3.34 | 0 | 9; 9 | `file_check` 9 |
+| | 274603 | `28bac16` | 99.5, 99.6 | 100, 100 | 0 | 24.9 | 3.21 | 1 | 6; 6 | `file_check` 6 |
+| Cluster, 14 | 274601 | `020d30f` | 31.2, 29.2 | 11.5, 0 | 1 | 10.9 | 0.77 | 424 | 594; 198 | `metadata` 446, `object_store` 72, `queue` 55 |
+| | 274601 | `28bac16` | 99.1, 98.7 | 84.6, 84.0 | 0 | 24.7 | 0.85 | 5 | 9; 5 | `file_check` 6, `object_store` 3 |
+| | 274601 | `827d5d7` | 97.9, 95.6 | 73.1, 60.0 | 0 | 22.1 | 0.81 | 21 | 25; 9 | `object_store` 11, `file_check` 10, `table` 2 |
+| | 274602 | `827d5d7` | 88.7, 90.7 | 45.8, 33.3 | 0 | 21.2 | 0.84 | 134 | 86; 18 | `object_store` 66, `table` 10, `file_check` 8 |
+| | 274602 | `020d30f` | 40.9, 37.7 | 12.5, 8.3 | 0 | 12.2 | 0.73 | 106 | 495; 175 | `metadata` 375, `object_store` 55, `queue` 48 |
+| | 274602 | `28bac16` | 98.4, 98.4 | 95.8, 75.0 | 0 | 24.8 | 0.89 | 5 | 13; 12 | `file_check` 6, `object_store` 6, `table` 1 |
+| | 274603 | `28bac16` | 99.3, 99.1 | 88.9, 81.5 | 0 | 24.5 | 0.84 | 17 | 7; 5 | `object_store` 3, `file_check` 2, `metadata` 1 |
+| | 274603 | `827d5d7` | 97.4, 96.9 | 74.1, 63.0 | 0 | 24.5 | 0.79 | 28 | 25; 16 | `object_store` 12, `table` 9, `file_check` 4 |
+| | 274603 | `020d30f` | 44.4, 44.8 | 18.5, 22.2 | 0 | 17.1 | 0.66 | 53 | 494; 207 | `metadata` 361, `queue` 80, `object_store` 41 |
+| Cluster, 20 | 274611 | `827d5d7` | 69.8, 63.4 | 0, 3.0 | 6 | 16.9 | 0.97 | 91 | 414; 147 | `object_store` 266, `network` 39, `table` 35 |
+| | 274611 | `28bac16` | 80.8, 77.8 | 6.1, 15.2 | 2 | 18.1 | 1.02 | 18 | 258; 74 | `object_store` 186, `table` 28, `file_check` 24 |
+| | 274612 | `28bac16` | 89.0, 86.2 | 50.0, 21.9 | 0 | 19.8 | 1.01 | 15 | 145; 56 | `object_store` 104, `file_check` 17, `table` 17 |
+| | 274612 | `827d5d7` | 88.5, 84.9 | 34.4, 31.2 | 0 | 19.8 | 1.00 | 10 | 155; 61 | `object_store` 109, `file_check` 19, `table` 15 |
+| | 274613 | `827d5d7` | 88.9, 85.2 | 45.5, 21.2 | 0 | 20.4 | 0.99 | 4 | 141; 40 | `object_store` 105, `table` 21, `file_check` 12 |
+| | 274613 | `28bac16` | 87.5, 83.6 | 42.4, 12.1 | 0 | 19.1 | 1.02 | 9 | 158; 42 | `object_store` 122, `table` 18, `file_check` 14 |
+| Cluster, 14 | 274621 | `28bac16` | 96.3, 95.2 | 69.2, 61.5 | 0 | 24.6 | 0.79 | 9 | 36; 16 | `object_store` 21, `table` 8, `file_check` 4 |
+| | 274621 | `bcb667b` | 66.9, 61.3 | 34.6, 26.9 | 9 | 16.8 | 1.06 | 343 | 307; 10 | `object_store` 128, `network` 86, `metadata` 23 |
+| | 274621 | `bcb667b`, no window | 62.9, 56.5 | 7.7, 3.8 | 3 | 12.8 | 1.12 | 840 | 344; 106 | `object_store` 177, `table` 40, `network` 34 |
+| | 274622 | `bcb667b`, no window | 65.8, 57.6 | 8.0, 4.2 | 2 | 14.2 | 1.06 | 728 | 326; 119 | `object_store` 200, `table` 35, `file_check` 28 |
+| | 274622 | `28bac16` | 66.4, 57.9 | 16.0, 8.3 | 1 | 15.2 | 1.03 | 540 | 322; 110 | `object_store` 226, `table` 32, `file_check` 25 |
+| | 274622 | `bcb667b` | 99.6, 99.1 | 96.0, 95.8 | 0 | 24.5 | 0.92 | 111 | 5; 3 | `file_check` 5 |
+| | 274623 | `bcb667b` | 99.6, 100 | 100, 87.5 | 0 | 24.2 | 0.92 | 2 | 2; 0 | `file_check` 2 |
+| | 274623 | `bcb667b`, no window | 99.3, 99.7 | 87.5, 83.3 | 0 | 24.6 | 0.84 | 8 | 5; 3 | `file_check` 4, `object_store` 1 |
+| | 274623 | `28bac16` | 99.8, 100 | 95.8, 91.7 | 0 | 24.7 | 0.87 | 5 | 1; 0 | `file_check` 1 |
+| One node, 24 | 274631 | `ffbc4bd` | 100, 100 | 100, 100 | 0 | 24.8 | 2.43 | 4 | 0 | |
+| | 274631 | `020d30f` | 90.8, 89.1 | 87.5, 79.5 | 0 | 25.2 | 1.73 | 11 | 142; 28 | `metadata` 109, `queue` 33 |
+| | 274631 | `bcb667b` | 99.4, 100 | 100, 100 | 0 | 24.9 | 3.26 | 1 | 5; 2 | `file_check` 5 |
+| | 274631 | `bcb667b`, scaled | 100, 100 | 100, 100 | 0 | 25.1 | 3.11 | 3 | 0 | |
+| | 274632 | `bcb667b` | 99.8, 99.3 | 100, 100 | 0 | 24.9 | 3.43 | 3 | 6; 2 | `file_check` 6 |
+| | 274632 | `ffbc4bd` | 100, 100 | 100, 100 | 0 | 24.8 | 2.88 | 2 | 0 | |
+| | 274632 | `020d30f` | 88.6, 87.9 | 90.2, 95.0 | 0 | 25.0 | 1.79 | 2 | 179; 34 | `metadata` 156, `queue` 23 |
+| | 274632 | `bcb667b`, scaled | 100, 100 | 100, 100 | 0 | 25.5 | 3.39 | 0 | 0 | |
+| | 274633 | `020d30f` | 93.1, 90.2 | 87.5, 87.5 | 0 | 25.0 | 1.81 | 8 | 130; 33 | `metadata` 103, `queue` 27 |
+| | 274633 | `bcb667b` | 99.8, 100 | 100, 100 | 0 | 24.8 | 3.55 | 4 | 2; 2 | `file_check` 2 |
+
+- **On the cluster at 14 Gb/s, `827d5d7` was behind `28bac16` in all three rounds.** The host also took more from it each time. At 20 Gb/s the two were level, in the two rounds in which the host treated them alike.
+- We suspected [the congestion window](cell-window.md), so `bcb667b` ran with it and without (`TESSERA_READ_DEPTH=1TiB`). The gap did not come again, and the window stays.
+  But the host starved four of those nine runs, so only one round compares all three fairly. A small loss is not ruled out.
+- In each run with errors, the first that was reported was a transfer given up for taking too long. We did not keep the others' messages. No answer was wrong.
+- A starved run shows more Gb/s for each busy core, since it gets fewer cores and migrates less. That is no gain.
+- **Not run,** for lack of time: the third rounds of `ffbc4bd` and of the scaled case, which a deadline set beforehand skipped; `ffbc4bd` on the cluster; `bcb667b` at 20 Gb/s; and `measure overload` and `measure lost-cell` on these builds.
