@@ -1,4 +1,7 @@
-# An object that cannot be read is never called damaged, and never healed (partly open)
+# An object that cannot be read is never called damaged, and never healed
+
+**Closed.** `a_check_names_the_file_of_an_object_that_fails_while_others_answer`, `a_restore_names_the_file_of_an_object_that_cannot_be_read_and_goes_on` and
+`a_file_with_a_failing_pack_is_soon_healed` have replaced its scripts. The rest of this page is from while it was open.
 
 **How it showed.** Every read of one object failed while its cell worked: `EIO` from a disk, or a 500 for that one key from S3. `check` said to try again and named no file.
 Every upload of that file, to any repository, got a 503, and so did its migration.

@@ -14,3 +14,5 @@ To wait under the seal would hold every read for as long as the list lags. To sp
 **Test.** `a_repository_switches_under_steady_comments_although_its_refs_are_cached` in `lab/scenarios/tests/migration/markers.rs`.
 
 **Cost.** One more read of the metadata for each such write, which can wait for 25 s at each attempt to switch. A list that lags by over 20 s still needs a pause in those writes, or a waiver.
+
+**Still open.** The script `lagging_refs_block_the_switch` shows a case that remains, and is expected to fail.

@@ -17,3 +17,5 @@ Nor is a twin noticed while the original or the cells do not answer. A copy at t
 **Test.** The two of `engines/copied_disks.rs`.
 
 **Cost.** One GET for each cell and group, in the background, when a node starts.
+
+**Still open.** The script `copy_of_etcd_reaches_the_original` shows a case that remains, and is expected to fail.

@@ -19,3 +19,5 @@ What is left is to block both. The second is any repository that has been given 
 who could only waive them all and so accept the same guess. No ref or file is lost by that guess.
 
 **Cost.** None.
+
+**Still open.** The script `default_branch_without_git` shows a case that remains, and is expected to fail.

@@ -19,3 +19,5 @@ in the way too. A parent that is not the head is looked up in the log, and the c
 that adds no round trip. In a large one it adds the second `paths-info`, which is 10 ms in the simulation, and the limit in
 `pushes_and_migrated_files_keep_to_their_calls` was raised by as much. A commit whose parent is not the head makes one more request.
 While the hub's route for trees hangs, each commit waits a minute for it, and then lands. It waits out that route's `Retry-After` too.
+
+**Still open.** The script `two_false_answers_delete_a_folder` shows a case that remains, and is expected to fail.

@@ -12,3 +12,5 @@ Spaces' URLs are now tied too, in redirects and in batches. So anyone who has th
 **Test.** `a_url_from_the_hub_itself_ends_with_a_purge`, and `a_purge_ends_no_download_of_the_same_bytes_from_a_space`.
 
 **Cost.** One write for each file that is purged while a hub is attached. Such a URL still outlives a deletion or a hiding, and a purge if the hub's ETag is not the file's SHA-256.
+
+**Still open.** The script `hubs_own_url_outlives_a_purge` shows a case that remains, and is expected to fail.

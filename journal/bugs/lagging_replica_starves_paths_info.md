@@ -15,3 +15,5 @@ To keep the turn until the replica shows the head would hold up every commit for
 `the_library_does_not_compare_a_copy_at_a_commit_that_the_branch_has_left` now moves the branch once more, so that the last turn's head is stale too.
 
 **Cost.** Such a turn has one more refused write, and the read asks again four times a second while the replica lags. It still waits for the commits that are ahead of it.
+
+**Still open.** The script `lagging_replica_starves_paths_info` shows a case that remains, and is expected to fail.

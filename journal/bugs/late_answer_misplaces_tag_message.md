@@ -25,3 +25,5 @@ One slow request and one late answer are enough too, as the script `one_late_ans
 **Cost.** The record gains two fields. A tag that is made again without a message gets a record with no words, which an earlier release lists as an empty message.
 A forwarded creation of a tag makes one more read of the metadata, and both it and a deletion read before the hub is asked. Not measured.
 In a migrated repository, every tag that is made or deleted after the switch leaves a small record.
+
+**Still open.** The script `outwaited_tag_lacks_its_message` shows a case that remains, and is expected to fail.

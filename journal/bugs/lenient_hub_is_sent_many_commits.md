@@ -13,3 +13,5 @@ accept an object that was never uploaded. Both stand-ins refuse the commit, also
 **Test.** `a_hub_that_makes_an_impossible_commit_is_sent_no_other`.
 
 **Cost.** None on a hub that refuses the commit. On one that does not, each worker's first question still lands, and must be reverted by hand.
+
+**Still open.** The script `lenient_hub_keeps_a_stray_commit` shows a case that remains, and is expected to fail.

@@ -11,3 +11,5 @@
 **Test.** `no_file_can_be_given_up_while_the_hubs_storage_serves_no_other` in `lab/scenarios/tests/migration/damage.rs`.
 
 **Cost.** Up to some 50 small requests after each such failure. If the storage fails on everything for good, only `migrate salvage` is left.
+
+**Still open.** The script `unmounted_storage_looks_lost` shows a case that remains, and is expected to fail.

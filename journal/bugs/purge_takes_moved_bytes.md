@@ -12,3 +12,5 @@ An object that the token was never shown is judged as before, so a script may ha
 **Test.** `bytes_that_have_moved_since_a_tokens_listing_are_purged_only_after_its_next`. `known_issue_a_shared_token_shares_its_listing` is expected to fail.
 
 **Cost.** A record of 18 to 138 bytes for each object that has been listed. A page of 1,000 makes four more reads, and up to four writes if it shows its token something new. Not timed.
+
+**Still open.** The script `purge_forgets_a_listing_before_the_switch` shows a case that remains, and is expected to fail.

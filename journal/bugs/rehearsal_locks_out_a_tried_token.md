@@ -11,4 +11,4 @@
 **Test.** `a_new_operator_token_does_not_take_back_a_trial_that_has_succeeded`.
 
 **Cost.** A limit that such a token has gained since its trial is lost at a salvage, as it was before either fix. `verify` names the token.
-That is the known issue `rehearsal_keeps_a_stale_trial`, whose script is expected to fail. Nothing tells it from a token that has gained none.
+That was the known issue `rehearsal_keeps_a_stale_trial`, which [grants](../grants-after-a-salvage.md) have since closed.

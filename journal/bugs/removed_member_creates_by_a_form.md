@@ -11,3 +11,5 @@
 **Test.** `a_reader_makes_no_repository_by_the_hubs_own_form`.
 
 **Cost.** One `whoami` for such a write with a cookie.
+
+**Still open.** The script `numbered_owner_escapes_a_limit` shows a case that remains, and is expected to fail.

@@ -14,3 +14,5 @@ To repeat the orders themselves would take a transaction for each, and a restore
 **Test.** `a_restore_lets_no_switch_go_ahead_that_was_stopped_since` in `lab/scenarios/tests/migration/forgotten.rs`.
 
 **Cost.** Those orders wait up to ten seconds for frozen cells. After such a restore, the operator must run `migrate resume`.
+
+**Still open.** The script `restore_forgets_an_unlogged_pause` shows a case that remains, and is expected to fail.

@@ -12,3 +12,5 @@ To store a token without the hub's word would let anybody fill the metadata with
 **Test.** `a_token_that_is_shown_once_outlives_its_gateway_and_the_hub`, for both kinds of read, and `a_first_read_is_not_answered_before_its_token_is_stored`.
 
 **Cost.** A token's first public read on each gateway makes one glance at its record. A new token's also waits for `whoami`, a read and a commit. All of these run beside the read itself. A token is still forgotten if the hub fails or the metadata is full at its only use, and its gateway then dies.
+
+**Still open.** The script `token_shown_once_is_forgotten` shows a case that remains, and is expected to fail.
