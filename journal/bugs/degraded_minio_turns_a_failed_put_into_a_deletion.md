@@ -11,3 +11,5 @@
 **Test.** `a_key_that_is_denied_after_a_failed_put_is_not_taken_for_deleted`.
 
 **Cost.** One listing for each noted or traced key that is absent.
+
+**Still open.** The script `denied_and_unlisted_key_counts_as_deleted` shows a case that remains, and is expected to fail.

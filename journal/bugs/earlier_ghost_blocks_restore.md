@@ -22,3 +22,5 @@ But a restore also adopts objects that it finds by listing, so it could still ta
 `an_entry_that_nothing_explains_stops_a_restore_before_it_takes_the_cells` gives the same answers for an entry that exists, and demands the refusal.
 
 **Cost.** None.
+
+**Since then.** Its script has been removed. Only an upgrade from an early release meets this, and [the guide](../../docs/upgrading.md#from-89b5310-or-earlier) says what to do.

@@ -12,3 +12,5 @@ To get out, rename the repository on the legacy hub. It is then copied anew, and
 **Test.** The script `flattened_copy_never_switches` needs a binary of version 0.1, and is expected to fail.
 
 **Cost.** None.
+
+**Since then.** Its script has been removed. Only an upgrade from an early release meets this, and [the guide](../../docs/upgrading.md#from-89b5310-or-earlier) says what to do.

@@ -15,3 +15,5 @@ token. Nothing is lost, and the same call succeeds when it is made again. So doe
 answers without a node of that version.
 
 **Cost.** None.
+
+**Since then.** Its script has been removed. Only an upgrade from an early release meets this, and [the guide](../../docs/upgrading.md#from-89b5310-or-earlier) says what to do.

@@ -14,3 +14,5 @@ The script `rename_undoes_first_release_purge` shows that.
 **Test.** `a_purge_of_version_0_1_follows_any_rename_once_a_node_has_started` in `lab/scenarios/tests/migration/unindexed_purges.rs`.
 
 **Cost.** At its start a node scans one table of each partition, looks up each repository that has had a purge, and reads the tombstones of those that have not switched. Not measured.
+
+**Since then.** Its script has been removed. Only an upgrade from an early release meets this, and [the guide](../../docs/upgrading.md#from-89b5310-or-earlier) says what to do.

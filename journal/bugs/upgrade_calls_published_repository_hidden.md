@@ -16,3 +16,5 @@ and 0.1 kept only the present setting. Letting the first pass would leave the se
 It needs a binary of that version, and is expected to fail.
 
 **Cost.** The records in `migration-progress` gain a last field.
+
+**Since then.** Its script has been removed. Only an upgrade from an early release meets this, and [the guide](../../docs/upgrading.md#from-89b5310-or-earlier) says what to do.

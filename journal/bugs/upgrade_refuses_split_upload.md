@@ -20,3 +20,5 @@ from an earlier upload is not honoured either, but this release gives it another
 `upgrade_refuses_split_upload`, which needs a binary of that version and is expected to fail.
 
 **Cost.** A shard that is about to be refused for want of a grant reads its grants twice more.
+
+**Since then.** Its script has been removed. Only an upgrade from an early release meets this, and [the guide](../../docs/upgrading.md#from-89b5310-or-earlier) says what to do.

@@ -20,3 +20,5 @@ the name and that repository all along, and for whom the operator made one more.
 **Cost.** At its start such a node scans the repositories' records, and makes a few reads for each owner of one that was made here. For each name that is unsettled it reads every token too, and again every 30 s while the hub is down.
 With 200 such names and 3,000 tokens, that took 6.4 s.
 An import needs `--same-accounts` for a name that has been kept, as it does if this release made the repository.
+
+**Since then.** Its script has been removed. Only an upgrade from an early release meets this, and [the guide](../../docs/upgrading.md#from-89b5310-or-earlier) says what to do.

@@ -13,3 +13,5 @@ since without it every such repository has the wrong default, with no fault at a
 **Test.** `lab/scenarios/known-issues/wrong/verify_takes_stale_gits_default.py`, which is expected to fail.
 
 **Cost.** None.
+
+**Since then.** Its script has been removed. Only an upgrade from an early release meets this, and [the guide](../../docs/upgrading.md#from-89b5310-or-earlier) says what to do.
