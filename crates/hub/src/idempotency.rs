@@ -372,7 +372,7 @@ impl Hub {
 }
 
 /// `None` for a commit that is empty, copies a large file or deletes a folder. No client repeats those.
-fn outcomes(draft: &Draft) -> Option<Vec<Outcome<'_>>> {
+pub(crate) fn outcomes(draft: &Draft) -> Option<Vec<Outcome<'_>>> {
     let mut outcomes = BTreeMap::new();
     for change in &draft.proposal.changes {
         match change {

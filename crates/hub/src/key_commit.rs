@@ -1,8 +1,8 @@
 //! A commit to a bucket's repository, which changes its keys.
 //!
 //! It is checked whole, and then made a few dozen keys at a time, since a bucket has no transactions
-//! beyond that. Only a commit that fits in one may be held to its parent. In one that is rebased, each
-//! step depends on its own keys.
+//! beyond that. Only a commit that fits in one may be held to its parent. In one that is rebased, or
+//! may be sent twice, each step depends on its own keys.
 //!
 //! Invariant (saved): no step takes a file's last key before a later one has given it another.
 
@@ -24,6 +24,7 @@ use tessera_store::PinnedFile;
 use crate::commit::too_large;
 use crate::concurrent_delete::leaves_doubt;
 use crate::idempotency::without_part;
+use crate::key_repeats::OtherTries;
 use crate::{Draft, Error, Hub, Result, hold};
 
 /// What each key is to name.
@@ -36,6 +37,7 @@ struct Step<'a> {
     is_first: bool,
     /// For each file that was uploaded for the commit, the last key that it gets. Only that ends its upload.
     uploads: &'a BTreeMap<Sha256, &'a str>,
+    other_tries: Option<OtherTries<'a>>,
 }
 
 pub(crate) struct KeyCommit<'a> {
@@ -50,6 +52,8 @@ impl KeyCommit<'_> {
         if proposal.branch != "main" {
             return Err(CatalogError::RevisionNotFound(proposal.branch.clone()).into());
         }
+        let other_tries =
+            hold(|| self.hub.tries_on_keys(self.draft, &self.draft.earlier_try)).await?;
         let mut edit = Vec::from_iter(hold(|| self.edit()).await?);
         hold(|| self.require_own_keys(&edit)).await?;
         edit.sort_by_key(|(_, file)| file.is_none());
@@ -60,10 +64,11 @@ impl KeyCommit<'_> {
             return Err(too_large(what, "48 keys", "split it"));
         }
         let (mut edits, uploads) = (edit.chunks(KeyChange::AT_ONCE), &self.uploads(&edit));
-        let first = Step { edit: edits.next().unwrap_or_default(), is_first: true, uploads };
+        let first =
+            Step { edit: edits.next().unwrap_or_default(), is_first: true, uploads, other_tries };
         let mut commit = self.take(first).await?;
         for edit in edits {
-            let taken = self.take(Step { edit, is_first: false, uploads }).await;
+            let taken = self.take(Step { edit, is_first: false, ..first }).await;
             commit = taken.map_err(|error| Error::PartlyMade(error.to_string()))?;
         }
         Ok(commit)
@@ -193,13 +198,19 @@ impl KeyCommit<'_> {
             KeyChange { key, condition: &Condition::None, put }
         }));
         let made = hold(|| async {
-            let condition = match &self.draft.proposal.rebase {
-                Some(rebase) => self.on_base(rebase, step).await?,
-                None => self.on_parent().await?,
+            let condition = match (&self.draft.proposal.rebase, step.other_tries) {
+                (Some(rebase), _) => self.on_base(rebase, step).await?,
+                (None, Some(tries)) => {
+                    let outcomes =
+                        Vec::from_iter(step.edit.iter().map(|(key, file)| (&**key, *file)));
+                    Some(tries.on_no_repeat(&self.keys, &outcomes).await?)
+                }
+                (None, None) => self.on_parent().await?,
             };
             let title = without_part(&self.draft.proposal.title);
-            let last = self.keys.commit(title, &changes, condition).await?;
-            Ok::<_, CatalogError>(CommitId(last.0))
+            let last =
+                self.keys.commit(title, &changes, condition).await.map_err(CatalogError::from)?;
+            Ok::<_, Error>(CommitId(last.0))
         });
         let made = made.await;
         if made.is_err() {

@@ -1,15 +1,18 @@
 //! Finds out whether a commit to a bucket has been made already, by the rule of `idempotency.rs`.
 //! In place of a history, it asks what the bucket remembers of its recent commits.
+//!
+//! Invariant (fresh): each step lands only on keys that it has been compared with (`models/key_retry.pml`).
 
 use std::collections::BTreeSet;
 
 use tessera_catalog::{CommitId, Error as CatalogError};
 use tessera_keyspace::{Held, KeyOutcome, Keyspace, LastWrite};
+use tessera_metadata::Transaction;
 
 use crate::idempotency::{
-    LONGEST_RETRY, Outcome, PATHS_AT_ONCE, is_at_its_parent, is_of_one_file, without_part,
+    LONGEST_RETRY, Outcome, PATHS_AT_ONCE, is_at_its_parent, is_of_one_file, outcomes, without_part,
 };
-use crate::{Draft, EarlierTry, Effect, Hub, Result};
+use crate::{Draft, EarlierTry, Effect, Error, Hub, Result};
 
 impl Hub {
     pub(crate) async fn effect_on_keys(
@@ -20,12 +23,13 @@ impl Hub {
     ) -> Result<Effect> {
         let Draft { caller, repository, proposal, .. } = draft;
         let keys = self.catalog.keys(repository.id);
-        let missing = missing_from(&keys, outcomes, u64::MAX).await?;
-        if !missing.is_empty() {
-            let (made, newest) = self.made_by_possible_tries(draft, earlier).await?;
-            // A try that broke off between its steps has made only some of them.
-            return Ok(newest
-                .filter(|_| !missing.is_disjoint(&made))
+        if !missing_from(&keys, outcomes, u64::MAX).await?.is_empty() {
+            let Some(tries) = self.tries_on_keys(draft, earlier).await? else {
+                return Ok(Effect::New);
+            };
+            return Ok(tries
+                .that_made_any(&keys, outcomes)
+                .await?
                 .map_or(Effect::New, Effect::Repeat));
         }
         // To delete what is not there is an error, which the commit itself reports.
@@ -50,12 +54,12 @@ impl Hub {
         Ok(if is_unchanged { Effect::Unchanged(head) } else { Effect::New })
     }
 
-    /// What the commits have made that have the draft's title, and that its client has not seen.
-    async fn made_by_possible_tries(
+    /// The commits that may be other tries of a draft. `None` if it can have none.
+    pub(crate) async fn tries_on_keys<'a>(
         &self,
-        draft @ Draft { caller, repository, proposal, .. }: &Draft,
+        draft @ Draft { caller, repository, proposal, .. }: &'a Draft,
         earlier: &EarlierTry,
-    ) -> Result<(BTreeSet<KeyOutcome>, Option<CommitId>), CatalogError> {
+    ) -> Result<Option<OtherTries<'a>>, CatalogError> {
         let first_epoch = match earlier {
             _ if proposal.parent.is_some() || is_of_one_file(proposal) => None,
             EarlierTry::After(seen) => {
@@ -67,14 +71,54 @@ impl Hub {
             }
             EarlierTry::Lately | EarlierTry::Nowhere => None,
         };
-        let Some(first_epoch) = first_epoch else { return Ok(Default::default()) };
+        let (title, is_only_recent) =
+            (without_part(&proposal.title), *earlier == EarlierTry::Lately);
+        let first_epoch = first_epoch.filter(|_| outcomes(draft).is_some());
+        Ok(first_epoch.map(|first_epoch| OtherTries { title, first_epoch, is_only_recent }))
+    }
+}
+
+/// The commits that have a draft's title, and that its client has not seen.
+#[derive(Clone, Copy)]
+pub(crate) struct OtherTries<'a> {
+    title: &'a str,
+    first_epoch: u64,
+    is_only_recent: bool,
+}
+
+impl OtherTries<'_> {
+    /// The condition under which a step brings back nothing that they have made, and a later write has changed.
+    pub(crate) async fn on_no_repeat(
+        self,
+        keys: &Keyspace,
+        step: &[Outcome<'_>],
+    ) -> Result<Transaction> {
+        let paths = Vec::from_iter(step.iter().map(|(path, _)| *path));
+        let condition = keys.unchanged_from_now(&paths).await.map_err(CatalogError::from)?;
+        match self.that_made_any(keys, step).await? {
+            Some(other) => Err(Error::MadeAlready(other)),
+            None => Ok(condition),
+        }
+    }
+
+    /// The newest of them, if they have made any of `outcomes` that has since been undone.
+    /// One that broke off between its steps has not made all.
+    async fn that_made_any(
+        self,
+        keys: &Keyspace,
+        outcomes: &[Outcome<'_>],
+    ) -> Result<Option<CommitId>, CatalogError> {
         let is_unseen = |id: LastWrite| {
-            id.epoch() >= first_epoch
-                && (*earlier != EarlierTry::Lately || id.at().age() < LONGEST_RETRY)
+            id.epoch() >= self.first_epoch
+                && (!self.is_only_recent || id.at().age() < LONGEST_RETRY)
         };
-        let keys = self.catalog.keys(repository.id);
-        let (made, newest) = keys.committed_as(without_part(&proposal.title), is_unseen).await?;
-        Ok((made, newest.map(|id| CommitId(id.0))))
+        let (made, newest) = keys.committed_as(self.title, is_unseen).await?;
+        let was_made =
+            |(path, file): &Outcome| made.contains(&KeyOutcome::of(path, file.map(|it| it.sha256)));
+        // The keys are read last, or a try that lands meanwhile would seem to have been undone.
+        let made = Vec::from_iter(outcomes.iter().copied().filter(was_made));
+        let undone = missing_from(keys, &made, u64::MAX).await?;
+        Ok(newest.filter(|_| !undone.is_empty()).map(|id| CommitId(id.0)))
     }
 }
 

@@ -91,10 +91,27 @@ impl Keyspace {
         base: LastWrite,
         keys: &[&str],
     ) -> Result<Option<Transaction>> {
+        self.unchanged(Some(base), keys).await
+    }
+
+    /// The conditions under which at most [`Change::AT_ONCE`] keys are still as they are now, and no commit
+    /// has changed them in between.
+    pub async fn unchanged_from_now(&self, keys: &[&str]) -> Result<Transaction> {
+        Ok(self.unchanged(None, keys).await?.expect("no change is newer than the present"))
+    }
+
+    async fn unchanged(
+        &self,
+        base: Option<LastWrite>,
+        keys: &[&str],
+    ) -> Result<Option<Transaction>> {
         let (repository, (seen, state)) = (self.repository, self.read(keys).await?);
-        if !self.has_commit(base, state.open.value).await? {
+        if let Some(base) = base
+            && !self.has_commit(base, state.open.value).await?
+        {
             return Ok(None);
         }
+        let is_newer = |epoch| base.is_some_and(|base| epoch > base.epoch());
         let (mut conditions, mut deletions) =
             (Transaction::new(repository.partition()), Vec::new());
         for (key, seen) in keys.iter().zip(seen) {
@@ -103,7 +120,7 @@ impl Keyspace {
             }
             conditions.require(&KeyRecord::key(repository, key), seen.version);
             match seen.named.filter(|_| !seen.is_copy) {
-                Some(object) if object.epochs.written > base.epoch() => return Ok(None),
+                Some(object) if is_newer(object.epochs.written) => return Ok(None),
                 Some(_) => {}
                 None => deletions.push(Deletion::key(repository, key)),
             }
@@ -112,7 +129,7 @@ impl Keyspace {
             deletions.push(Deletion::of_any_key(repository));
         }
         for (key, found) in deletions.iter().zip(self.metadata().get_many(&deletions).await?) {
-            if found.as_ref().is_some_and(|it| it.value.0.epoch() > base.epoch()) {
+            if found.as_ref().is_some_and(|it| is_newer(it.value.0.epoch())) {
                 return Ok(None);
             }
             conditions.require(key, found.map(|it| it.version));

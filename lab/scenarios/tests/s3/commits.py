@@ -190,6 +190,23 @@ def the_retry_of_a_commit_that_broke_off_undoes_no_later_write():
             assert commit(("deletedFolder", {"path": folder})) == 200
 
 
+def a_first_try_that_lands_late_undoes_no_later_write():
+    def race(folder, count, meanwhile):
+        files = json.dumps({"files": [{"path": "0", "size": 4}]})
+        cookies = hub("POST", "/preupload/main", files, LIBRARY)[1].get_all("Set-Cookie")
+        headers = LIBRARY | {"Cookie": "; ".join(it.split(";")[0] for it in cookies)}
+        lines = [inline(f"{folder}/{n:02}", b"mine %d" % n) for n in range(count)]
+        with held("keys-before-commit", lambda: commit(*lines, headers=headers)) as first_try:
+            assert commit(lines[-1], headers=headers, summary="Upload (part 1)") == 200
+            meanwhile(lines[-1][1]["path"])
+        return first_try.result()
+
+    assert race("put", 2, lambda key: put(key, b"later")) == 412 and get("put/01") == b"later"
+    assert race("gone", 2, lambda key: s3.delete_object(**at(key))) == 412 and keys() == ["put/01"]
+    assert race("long", 60, lambda key: put(key, b"later")) == 503 and get("long/59") == b"later"
+    assert race("quiet", 2, lambda _: put("quiet/00", b"older")) == 200 and get("quiet/00") == b"mine 0"
+
+
 def a_commit_that_has_uploaded_nothing_ends_no_upload():
     body = noise(1, 300_000)
     upload(body)

@@ -177,6 +177,7 @@ python_tests! {
         a_commit_keeps_all_that_s3_knows_of_an_unchanged_key,
         a_commit_ends_no_upload_but_its_own,
         a_retried_commit_undoes_no_later_write,
+        a_first_try_that_lands_late_undoes_no_later_write,
         the_retry_of_a_commit_that_broke_off_undoes_no_later_write,
         every_key_that_a_commit_deletes_is_in_the_audit_log,
         a_description_that_is_overtaken_names_no_id_with_other_content,
