@@ -6,11 +6,14 @@
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
-use tessera_keyspace::{Algorithm, Change, Condition, Content, Custody, Headers, Keyspace, Object};
+use tessera_keyspace::{
+    Algorithm, Change, Condition, Content, Custody, Headers, Held, Keyspace, Object,
+};
 use tessera_runtime::Timestamp;
 use tessera_store::{Error as StoreError, FileId};
 use tokio::time::timeout;
 
+use crate::write::Target;
 use crate::{Body, Bucket, DeclaredBody, Digests, Error, Found, Result, Source, Write, hold};
 
 /// S3 copies nothing larger in one request.
@@ -147,29 +150,10 @@ impl Bucket {
         let wanted = algorithm.or(object.checksum.as_ref().map(|it| it.algorithm));
         let needs_our_checksum =
             wanted.is_some() && (headers.is_some() || algorithm.is_some() || found.home.is_some());
-        // A copy that the legacy bucket makes would count towards a quota only at its import.
-        let takes_room = || async {
-            let (store, repository) = (&self.buckets.0.store, target.portion.keys.repository());
-            // Without a hash, any file of its size would pass for it. One that is unknown matches none.
-            let file = [(
-                object.size,
-                Some(found.home.as_ref().map(|_| object.sha256).unwrap_or_default()),
-            )];
-            let is_within =
-                from.layout.name_of(from.layout.prefix_of(source)) == target.portion.name;
-            if is_within {
-                return Ok(false);
-            }
-            match store.reserve(repository, &file).await {
-                // As a PUT, it may yet have the room of what it replaces.
-                Err(StoreError::OverQuota { .. }) => Ok(true),
-                room => room.map(|it| it.is_held()),
-            }
-        };
         if target.custody < Custody::Frozen
             && (is_onto_itself || *condition == Condition::None && !needs_our_checksum)
             && !found.is_recorded
-            && !hold(takes_room).await?
+            && (is_onto_itself || !hold(|| self.must_be_counted((from, source), &target)).await?)
         {
             let (bucket, etag) = (from.layout.bucket.clone(), object.etag.clone());
             let copy = Write::Copy { bucket, key: source.into(), etag, headers, algorithm };
@@ -179,6 +163,20 @@ impl Bucket {
         let pieces = from.bytes_of(source, &found, 0..object.size).await?.err_into().boxed();
         let body = Body { size: object.size, claims: DeclaredBody::taking(wanted), pieces };
         self.store((&target, key), (object.headers.clone(), condition), body).await
+    }
+
+    /// Whether a quota must count a copy at once. We keep no record of one that the legacy bucket makes,
+    /// so it may only give another key in the same repository to a file that does not count yet.
+    async fn must_be_counted(
+        &self,
+        (from, source): (&Bucket, &str),
+        Target { portion, .. }: &Target,
+    ) -> Result<bool> {
+        if !self.buckets.0.store.is_under_quota(portion.keys.repository()).await {
+            return Ok(false);
+        }
+        let is_within = from.layout.name_of(from.layout.prefix_of(source)) == portion.name;
+        Ok(!is_within || portion.keys.look(&[source]).await?.1[0] != Held::Unknown(None))
     }
 }
 

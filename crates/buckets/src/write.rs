@@ -3,6 +3,8 @@
 //! Invariant (saved): an object is acknowledged only once its key and its root are committed, which
 //! happens in one transaction, and its condition is judged in that transaction too. Until a repository
 //! is frozen, the legacy bucket takes the write instead, and we only keep a copy of its bytes.
+//!
+//! A quota counts those copies. So each key that a forwarded write gives a counted file gets one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
@@ -10,9 +12,11 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_accounts::Access;
-use tessera_keyspace::{Change, Condition, Content, Custody, Headers, Held, Keyspace, Object};
+use tessera_keyspace::{
+    Change, Condition, Content, Custody, Error as KeyspaceError, Headers, Held, Keyspace, Object,
+};
 use tessera_metadata::Transaction;
-use tessera_runtime::{Reserve, Timestamp};
+use tessera_runtime::{Reserve, Timestamp, patiently};
 use tessera_store::{Count, Error as StoreError, FileId, PinnedFile, Reservation};
 use tokio::time::{Instant, timeout_at};
 
@@ -23,6 +27,8 @@ use crate::{
 const FORWARDS_AT_ONCE: usize = 32;
 /// After the switch, a deletion waits no longer for the legacy bucket.
 const LONGEST_LOOK: Duration = Duration::from_secs(6);
+/// A forwarded write is acknowledged without its copy once that has lost to other writes for so long.
+const LONGEST_RACE: Duration = Duration::from_secs(5);
 
 /// A key that is about to be written, and its repository as it was a moment ago.
 pub(crate) struct Target {
@@ -98,7 +104,7 @@ impl Bucket {
         let also = || async { Ok(None) };
         if let Some(forward) = forward {
             // Once the legacy bucket has it, it is too late for the quota to refuse it.
-            let room = hold(|| self.reserve_growth(keys, earlier.as_ref(), &object)).await;
+            let room = hold(|| self.reserve_growth((keys, key), &object)).await;
             if room.is_err() {
                 keys.roots().abandon(file.clone()).await;
             }
@@ -112,16 +118,18 @@ impl Bucket {
         self.name_file((keys, key, condition), (object, file), also).await
     }
 
-    /// Takes room for `object`, less that of the `earlier` one if its file has no other key.
+    /// Takes room for `object`, less that of the file which `key` names now, if that has no other key.
     async fn reserve_growth(
         &self,
-        keys: &Keyspace,
-        earlier: Option<&Object>,
+        (keys, key): (&Keyspace, &str),
         object: &Object,
     ) -> Result<Reservation> {
         let (store, repository) = (&self.buckets.0.store, keys.repository());
         let whole = store.reserve(repository, &[(object.size, Some(object.sha256))]).await;
-        if let (Err(StoreError::OverQuota { .. }), Some(earlier)) = (&whole, earlier) {
+        if let Err(StoreError::OverQuota { .. }) = whole
+            && let Held::Known(Some(earlier)) | Held::Unknown(Some(earlier)) =
+                &keys.look(&[key]).await?.1[0]
+        {
             let count = Count::key(FileId { repository, sha256: earlier.sha256 });
             if store.metadata().get(&count).await?.is_some_and(|it| it.value.keys == 1) {
                 let growth = object.size.saturating_sub(earlier.size);
@@ -242,11 +250,7 @@ impl Bucket {
             forward.finish(hold(&also).await?).await
         };
         let Some(answer) = answer.await.transpose() else { return Ok(None) };
-        // Only the legacy bucket knows the object's time.
-        let copy = Object { modified: Timestamp::default(), ..object.clone() };
-        let is_kept = answer.as_ref().is_ok_and(|etag| *etag == object.etag)
-            && keys.keep_copy(key, Some((&copy, Content::Pinned(file)))).await.is_ok();
-        if !is_kept {
+        if answer.is_err() || Box::pin(keep_copy((keys, key), object, file)).await.is_err() {
             keys.roots().abandon(file.clone()).await;
         }
         answer.map(Some)
@@ -303,4 +307,25 @@ impl Bucket {
         })
         .await
     }
+}
+
+/// Records what the legacy bucket has taken. It is too late for a quota to refuse that.
+async fn keep_copy(
+    (keys, key): (&Keyspace, &str),
+    object: &Object,
+    file: &PinnedFile,
+) -> Result<(), KeyspaceError> {
+    // Only the legacy bucket knows the object's time.
+    let copy = &Object { modified: Timestamp::default(), ..object.clone() };
+    let keep = |file| keys.keep_copy(key, Some((copy, Content::Pinned(file))));
+    let exempt = &file.clone().beyond_any_quota();
+    // An exempt file is not added to the estimate of its account's use, so that is the second choice.
+    let attempt = || async {
+        match keep(file).await {
+            Err(KeyspaceError::Store(StoreError::OverQuota { .. })) => keep(exempt).await,
+            kept => kept,
+        }
+    };
+    let is_lost_race = |error: &KeyspaceError| matches!(error, KeyspaceError::Contended);
+    patiently(LONGEST_RACE, is_lost_race, attempt).await
 }

@@ -98,6 +98,11 @@ impl Store {
         self.ledger(repository.account()).refresh().await;
     }
 
+    /// Whether a repository's files count against a quota.
+    pub async fn is_under_quota(&self, repository: RepositoryId) -> bool {
+        self.has_quota(&self.ledger(repository.account()), repository).await
+    }
+
     /// Refuses files that will not fit, before they are sent.
     pub async fn require_room(
         &self,

@@ -6,7 +6,7 @@ import json
 import os
 import time
 
-from site_under_test import MIB, at, fetch, get, held, keys, noise, put, refused, s3, signed, tessera
+from site_under_test import MIB, at, client, fetch, get, held, keys, noise, put, refused, s3, signed, tessera
 from taking_over import BUCKET, ROOT, failing, finish, legacy, name_of, put_there, stopped_at
 
 
@@ -142,27 +142,39 @@ def a_leading_slash_needs_no_use_before_the_switch():
     assert get("/uploads/old") == b"old"
 
 
+def spelled(*names, slash=""):
+    """The shorter keys in `a` are imported, and those in `b` are a client's own."""
+    return [f"{slash}{folder}/{name}" for folder in "ab" for name in names]
+
+
 def write_both_spellings():
-    for name in ("a/alone", "a/batch", "a/moved"):
-        put_there(name, b"old")
+    names = spelled("alone", "batch", "moved")
+    for name in names:
+        (put_there if name.startswith("a/") else put)(name, b"old")
         put(f"/{name}", b"new")
+    assert keys() == [f"/{it}" for it in names] + [it for it in names if it.startswith("b/")]
 
 
 def delete_the_longer_spellings():
     finish()
-    with refused("PreconditionFailed"):
-        s3.delete_object(**at("/a/alone"), IfMatch=s3.head_object(**at("a/alone"))["ETag"])
-    assert get("/a/alone") == b"new" and len(keys()) == 6
-    s3.delete_object(**at("/a/alone"))
-    s3.delete_objects(Bucket=BUCKET, Delete={"Objects": [{"Key": "/a/batch"}]})
-    s3.copy_object(**at("a/moved"), CopySource=at("/a/moved"))
-    s3.delete_object(**at("/a/moved"))
-    assert keys() == ["a/alone", "a/batch", "a/moved"] and get("a/moved") == b"new"
+    assert len(keys()) == 12
+    for name in spelled("alone"):
+        with refused("PreconditionFailed"):
+            s3.delete_object(**at(f"/{name}"), IfMatch=s3.head_object(**at(name))["ETag"])
+        assert get(f"/{name}") == b"new" and get(name) == b"old"
+        s3.delete_object(**at(f"/{name}"))
+    s3.delete_objects(Bucket=BUCKET, Delete={"Objects": [{"Key": it} for it in spelled("batch", slash="/")]})
+    for name in spelled("moved"):
+        s3.copy_object(**at(name), CopySource=at(f"/{name}"))
+        s3.delete_object(**at(f"/{name}"))
+    left = dict.fromkeys(spelled("alone", "batch"), b"old") | dict.fromkeys(spelled("moved"), b"new")
+    assert [(it, get(it)) for it in keys()] == sorted(left.items())
 
 
 def find_the_longer_spelling_gone():
-    with contextlib.suppress(s3.exceptions.NoSuchKey):
-        assert get("/a/alone") != b"old", "an older version is back"
+    for name in spelled("alone", "batch", slash="/"):
+        with contextlib.suppress(s3.exceptions.NoSuchKey):
+            assert get(name) != b"old", "an older version is back"
 
 
 def a_direct_write_is_found_although_the_key_has_changed_here():
@@ -252,6 +264,53 @@ def a_forwarded_overwrite_has_the_room_that_it_frees():
     put("c/twin", noise(4, MIB))
     with refused("QuotaExceeded"):
         put("c/put", noise(5, MIB))
+
+
+def a_forwarded_copy_keeps_its_file_counted():
+    # A copy of an object that has a checksum is never left to the legacy bucket.
+    plain = client(request_checksum_calculation="when_required")
+    forwarded_writes_share_the_quota()
+    plain.put_object(**at("c/put"), Body=noise(3, MIB))
+    s3.copy_object(**at("c/step"), CopySource=at("c/put"))
+    with refused("QuotaExceeded"):
+        put("c/put", noise(4, MIB))
+    s3.copy_object(**at("b/again"), CopySource=at("a/old"))
+    for key in ("c/put", "b/copy"):
+        s3.delete_object(**at(key))
+        assert used_bytes() == 2 * MIB
+    put("c/step", noise(4, MIB))
+    finish()
+    assert (get("c/step"), get("b/again")) == (noise(4, MIB), noise(1, MIB))
+
+
+def a_forwarded_write_that_loses_a_race_is_counted():
+    forwarded_writes_share_the_quota()
+    with held("keys-before-commit", lambda: put("c/twin", noise(2, MIB))) as write:
+        s3.delete_object(**at("c/put"))
+    write.result()
+    assert used_bytes() == 2 * MIB
+    with held("bucket-write-forwarded", lambda: put("c/step", noise(2, MIB))) as write:
+        put("c/twin", noise(3, MIB))
+    write.result()
+    assert used_bytes() == 3 * MIB
+
+
+def a_put_that_overtakes_a_deletion_is_counted():
+    forwarded_writes_share_the_quota()
+    with held("bucket-write-forwarded", lambda: s3.delete_object(**at("c/put"))) as deletion:
+        put("c/put", noise(3, MIB))
+    deletion.result()
+    assert get("c/put") == noise(3, MIB)
+    assert used_bytes() == 2 * MIB, "it is not counted"
+
+
+def a_write_with_an_opaque_etag_is_counted():
+    assert put("a/opaque", noise(1, MIB))["ETag"].startswith('"kms')
+    assert used_bytes() == MIB
+
+
+def used_bytes():
+    return tessera("quota", "show", "legacy")["used_bytes"]
 
 
 def no_repository_takes_a_prefixs_name():

@@ -239,6 +239,14 @@ async fn after_deleting_longer_spellings() -> Result<(Minio, Site)> {
     Ok((minio, site))
 }
 
+/// An open bug: `journal/bugs/overlapping_writes_escape_the_quota.md`.
+#[tokio::test]
+#[should_panic = "AssertionError: it is not counted"]
+async fn known_issue_overlapping_writes_escape_the_quota() {
+    let (_minio, site) = in_front_of_minio(1).await.unwrap();
+    site.call("legacy_answers", "a_put_that_overtakes_a_deletion_is_counted").await.unwrap();
+}
+
 async fn stop_and_open(site: &mut Site) -> Result<(Metadata, Catalog)> {
     site.node.process.kill();
     let engine = SqliteEngine::open(site.node.data().join("metadata.sqlite"))?;
@@ -378,6 +386,9 @@ python_tests! {
     a_copy_does_not_pass_for_a_file_of_its_size: legacy_answers.a_copy_does_not_pass_for_a_file_of_its_size at 1,
     a_forwarded_overwrite_has_the_room_that_it_frees:
         legacy_answers.a_forwarded_overwrite_has_the_room_that_it_frees at 1,
+    a_forwarded_copy_keeps_its_file_counted: legacy_answers.a_forwarded_copy_keeps_its_file_counted at 1,
+    a_forwarded_write_that_loses_a_race_is_counted:
+        legacy_answers.a_forwarded_write_that_loses_a_race_is_counted at 1,
     no_repository_takes_a_prefixs_name: legacy_answers.no_repository_takes_a_prefixs_name at 1,
     status_says_when_the_way_back_ends: taking_over.status_says_when_the_way_back_ends at 0,
     a_leading_slash_is_dropped_for_good: legacy_answers.a_leading_slash_means_the_same_in_every_state at 1,

@@ -17,6 +17,8 @@ enum Treatment {
     Refused(u16, &'static str),
     /// Its answer says that the object is encrypted.
     Encrypted,
+    /// Its answer has an ETag that is no MD5, as under a KMS key.
+    OpaqueEtag,
 }
 
 /// It is given the start of each request.
@@ -66,6 +68,9 @@ async fn serve(mut client: TcpStream, address: String, rule: Rule) -> Result<()>
     if let Treatment::Encrypted = treatment {
         answer = with(&answer, "x-amz-server-side-encryption: aws:kms");
     }
+    if let Treatment::OpaqueEtag = treatment {
+        answer = answer.replacen("ETag: \"", "ETag: \"kms", 1);
+    }
     to_client.write_all(answer.as_bytes()).await?;
     Ok(tokio::io::copy(&mut from_server, &mut to_client).await.map(drop)?)
 }
@@ -102,4 +107,14 @@ async fn an_object_with_a_kms_key_blocks_until_that_is_waived() -> Result<()> {
         site.call("legacy_answers", "find_three_keys_kept").await?;
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn a_forwarded_write_is_counted_whatever_its_etag() -> Result<()> {
+    let rule = |request: &str| match request.contains(" /weights/a/opaque ") {
+        true => Treatment::OpaqueEtag,
+        false => Treatment::Passed,
+    };
+    let (_minio, site) = start(Arc::new(rule)).await?;
+    site.call("legacy_answers", "a_write_with_an_opaque_etag_is_counted").await
 }
