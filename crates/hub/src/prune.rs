@@ -10,6 +10,7 @@ use tessera_accounts::{Access, Caller};
 use tessera_catalog::{
     Error as CatalogError, Outdated, OutdatedFile, Repository, RepositoryName, Retention,
 };
+use tessera_chunking::Sha256;
 use tessera_metadata::FormatLevel;
 use tessera_runtime::fault;
 use tessera_store::{Purged, Queue};
@@ -35,6 +36,8 @@ pub struct Prune {
     pub repository: Repository,
     standing_rule: Option<Retention>,
     outdated: Outdated,
+    /// The outdated files that have gone already.
+    absent: Vec<Sha256>,
 }
 
 impl Prune {
@@ -114,9 +117,9 @@ impl Hub {
         retention.check()?;
         let repository = self.open_to_prune(caller, name).await?;
         let find = || self.find_prunable(&repository, retention, occasion);
-        let outdated = self.fail_if_deleted(&repository, hold(find).await).await?;
+        let (outdated, absent) = self.fail_if_deleted(&repository, hold(find).await).await?;
         let standing_rule = (occasion == PruneRequester::StandingRule).then_some(retention);
-        Ok(Prune { repository, standing_rule, outdated })
+        Ok(Prune { repository, standing_rule, outdated, absent })
     }
 
     async fn find_prunable(
@@ -124,11 +127,11 @@ impl Hub {
         repository: &Repository,
         retention: Retention,
         occasion: PruneRequester,
-    ) -> Result<Outdated> {
+    ) -> Result<(Outdated, Vec<Sha256>)> {
         // `migrate verify` imports a late commit first, and gives it a branch afterwards.
         let only_reached =
             repository.as_on_the_hub().is_from_the_hub() && self.may_still_import().await?;
-        let id = repository.id;
+        let (id, mut absent) = (repository.id, Vec::new());
         let mut outdated = self.catalog.find_outdated(id, retention, only_reached).await?;
         for batch in Vec::from_iter(outdated.files.keys().copied()).chunks(ROOTS_AT_ONCE) {
             let (roots, returned) =
@@ -136,6 +139,7 @@ impl Hub {
             for ((sha256, root), has_returned) in batch.iter().zip(roots).zip(returned) {
                 let has_respite = has_returned && occasion == PruneRequester::StandingRule;
                 let file = outdated.files.remove(sha256).expect("it was listed");
+                absent.extend(root.is_none().then_some(*sha256));
                 let root = root.filter(|it| !it.inline);
                 if let Some(root) =
                     root.filter(|it| !has_respite || it.created.age() >= Outdated::RESPITE)
@@ -145,7 +149,7 @@ impl Hub {
                 }
             }
         }
-        Ok(outdated)
+        Ok((outdated, absent))
     }
 
     /// Carries a prune out, and returns what it took. If it fails, it may have taken some files.
@@ -156,12 +160,24 @@ impl Hub {
         is_paused: impl Fn() -> F,
     ) -> Result<Vec<OutdatedFile>> {
         let (repository, mut taken) = (prune.repository.clone(), Vec::new());
+        self.finish_interrupted(&prune).await?;
         let outcome = self.purge_outdated(prune, is_paused, &mut taken).await;
         if !taken.is_empty() {
+            fault::gate("prune-before-spreading").await;
             let files = Vec::from_iter(taken.iter().map(|file| file.sha256));
             self.spread_purge(&repository, &files).await?;
         }
         self.explain_by_deletion(&repository, outcome).await.map(|()| taken)
+    }
+
+    /// A prune that was killed has purged files, and told nobody. No later plan includes those.
+    async fn finish_interrupted(&self, Prune { repository, absent, .. }: &Prune) -> Result<()> {
+        let Some(upstream) = self.upstream() else { return Ok(()) };
+        let theirs = repository.as_on_the_hub();
+        let files = hold(|| upstream.unindexed_among(&theirs, absent)).await?;
+        let tombstones = files.iter().zip(self.store.purged(repository.id, &files).await?);
+        let files = Vec::from_iter(tombstones.filter_map(|(file, has)| has.then_some(*file)));
+        if files.is_empty() { Ok(()) } else { self.spread_purge(repository, &files).await }
     }
 
     async fn purge_outdated<F: Future<Output = bool>>(
@@ -170,7 +186,7 @@ impl Hub {
         is_paused: impl Fn() -> F,
         taken: &mut Vec<OutdatedFile>,
     ) -> Result<()> {
-        let Prune { repository, standing_rule, mut outdated } = prune;
+        let Prune { repository, standing_rule, mut outdated, .. } = prune;
         self.store
             .keep_remains(repository.id, &Vec::from_iter(outdated.files.keys().copied()))
             .await?;

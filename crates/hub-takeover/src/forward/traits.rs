@@ -466,6 +466,13 @@ impl Writes for Forwarding {
         self.migration.hasten_switch(repository).await
     }
 
+    async fn unindexed_among(&self, of: &Repository, files: &[Sha256]) -> Result<Vec<Sha256>> {
+        if !of.is_from_the_hub() && !of.is_rescued {
+            return Ok(Vec::new());
+        }
+        Ok(self.migration.names.unmarked_among(files).await?)
+    }
+
     async fn index_purge(
         &self,
         purged: &Repository,

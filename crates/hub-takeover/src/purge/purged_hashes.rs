@@ -70,7 +70,12 @@ impl NameRecords {
         Ok(self.are_marked(files).await?.contains(&true))
     }
 
-    pub(super) async fn are_marked(&self, files: &[Sha256]) -> Result<Vec<bool>> {
+    pub(crate) async fn unmarked_among(&self, files: &[Sha256]) -> Result<Vec<Sha256>> {
+        let marks = files.iter().zip(self.are_marked(files).await?);
+        Ok(marks.filter_map(|(file, is_marked)| (!is_marked).then_some(*file)).collect())
+    }
+
+    async fn are_marked(&self, files: &[Sha256]) -> Result<Vec<bool>> {
         let keys: Vec<_> = files.iter().map(|file| self.purged_hash_key(file)).collect();
         Ok(self.metadata.get_many(&keys).await?.iter().map(Option::is_some).collect())
     }

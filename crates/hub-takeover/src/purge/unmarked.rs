@@ -52,8 +52,7 @@ async fn find(names: &NameRecords) -> Result<BTreeSet<Sha256>> {
         let files: Vec<_> =
             tombstones.map_ok(|(key, _)| Purged::file_in(&key)).try_collect().await?;
         for some in files.chunks(FILES_AT_ONCE) {
-            let marks = some.iter().zip(names.are_marked(some).await?);
-            unmarked.extend(marks.filter_map(|(file, is_marked)| (!is_marked).then_some(*file)));
+            unmarked.extend(names.unmarked_among(some).await?);
         }
     }
     Ok(unmarked)

@@ -69,6 +69,9 @@ pub trait Writes: Send + Sync {
     /// Asks for the repository to be switched next, and waits for as long as that may happen.
     async fn hasten_switch(&self, repository: &Repository);
 
+    /// Those of these files for which a purge would still need [`Self::index_purge`].
+    async fn unindexed_among(&self, of: &Repository, files: &[Sha256]) -> Result<Vec<Sha256>>;
+
     /// Keeps a purge in force under any name that the upstream gives the repository later.
     async fn index_purge(
         &self,

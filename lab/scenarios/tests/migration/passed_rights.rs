@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use anyhow::{Result, ensure};
 use axum::response::IntoResponse;
-use lab_driver::{Client, Edit};
+use lab_driver::{Client, Edit, Protocol};
 use lab_scenarios::eventually;
 use reqwest::{Method, RequestBuilder};
 use serde_json::json;
@@ -193,13 +193,38 @@ async fn a_block_outlasts_the_branch_that_had_the_file() -> Result<()> {
     ensure_refused(checkout.run(by_blob).await, &["blocked"])
 }
 
+/// The path and query by which the hub itself serves the weights.
+async fn signed_by_the_hub(world: &World) -> Result<String> {
+    let path = format!("/api/resolve-cache/models/{ID}/main/{WEIGHTS}");
+    let redirect = ada(world).anonymous().request(Method::GET, &path).send().await?;
+    Ok(redirect.headers()["location"].to_str()?.replace(&world.gateway.url, ""))
+}
+
+#[tokio::test]
+async fn a_url_that_the_hub_has_signed_ends_when_a_killed_prune_is_run_again() -> Result<()> {
+    let (world, _liar) = world_with_git(Setup::default()).await?;
+    let (anybody, link) = (ada(&world).anonymous(), signed_by_the_hub(&world).await?);
+    let follow = || anybody.request(Method::GET, &link).send();
+    ensure!(follow().await?.bytes().await? == weights(0));
+    world.switch_all().await?;
+    world.model(ID).push(Protocol::WholeFile, "main", WEIGHTS, weights(1)).await?;
+
+    let (mut other, prune) = (world.another_gateway().await?, ["prune", ID, "--keep-last", "1"]);
+    let gate = other.gates.close("prune-before-spreading")?;
+    let mut command = other.operator.command(&prune)?.spawn()?;
+    gate.reached().await?;
+    other.process.kill();
+    command.kill().await?;
+    world.gateway.operator.run(&prune).await?;
+    assert_eq!(follow().await?.status(), 410);
+    Ok(())
+}
+
 #[tokio::test]
 async fn a_url_that_the_hub_has_signed_ends_with_its_file() -> Result<()> {
     let (world, _liar) = world_with_git(Setup::default()).await?;
     let (anybody, model) = (ada(&world).anonymous(), world.model(ID));
-    let path = format!("/api/resolve-cache/models/{ID}/main/{WEIGHTS}");
-    let redirect = anybody.request(Method::GET, &path).send().await?;
-    let link = redirect.headers()["location"].to_str()?.replace(&world.gateway.url, "");
+    let link = signed_by_the_hub(&world).await?;
     let follow = || anybody.request(Method::GET, &link).send();
     ensure!(link.starts_with('/') && follow().await?.bytes().await? == weights(0), "{link}");
     world.switch_all().await?;
