@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::select_ok;
+use futures::future::ready;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use tessera_catalog::{CommitId, RefName, Repository};
@@ -96,26 +96,27 @@ fn topic(of: &Repository) -> String {
     format!("hub-writes/{}", digest(of.authority.legacy_id().unwrap_or_default()))
 }
 
-/// Returns once some cell has each entry. If that takes long, it goes on in the background.
+/// Returns once some cell has the entries, or that has taken long. The other cells get them in the background.
 pub(crate) async fn add(store: &Store, to: &Repository, entries: Vec<Entry>) {
     if entries.is_empty() {
         return;
     }
-    let (objects, repository) = (store.objects(), to.name.clone());
-    let cells = objects.writable_cells().into_iter();
-    let logs = Vec::from_iter(cells.map(|cell| objects.lasting_markers(cell, &topic(to))));
-    let writing = tokio::spawn(async move {
-        let (logs, repository) = (&logs, &repository);
-        let write = |entry: Entry| async move {
-            let name = entry.spell();
-            let puts = select_ok(logs.iter().map(|log| Box::pin(log.put(&name, Bytes::new()))));
-            if let Err(error) = Reserve::open_to(puts).await {
-                tracing::warn!(%error, %repository, "no cell has logged a write to a ref");
+    let (objects, names) = (store.objects(), Vec::from_iter(entries.iter().map(Entry::spell)));
+    let write_to = |cell| {
+        let log = objects.lasting_markers(cell, &topic(to));
+        let (names, repository) = (names.clone(), to.name.clone());
+        tokio::spawn(async move {
+            let puts = Vec::from_iter(names.iter().map(|name| log.put(name, Bytes::new())));
+            let puts = stream::iter(puts).buffer_unordered(ENTRIES_AT_ONCE);
+            let outcome = Reserve::open_to(puts.fold(Ok(()), |all, one| ready(all.and(one)))).await;
+            if let Err(error) = &outcome {
+                tracing::warn!(cell = cell.0, %error, %repository, "a cell has not logged a write to a ref");
             }
-        };
-        stream::iter(entries).for_each_concurrent(ENTRIES_AT_ONCE, write).await
-    });
-    timeout(PATIENCE, writing).await.ok();
+            outcome
+        })
+    };
+    let writes = FuturesUnordered::from_iter(objects.writable_cells().into_iter().map(write_to));
+    timeout(PATIENCE, writes.any(|written| ready(matches!(written, Ok(Ok(())))))).await.ok();
 }
 
 /// A repository's entries in the cells that answer. One must.

@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use lab_driver::Client;
+use lab_cluster::{LegacyHub, Node};
+use lab_driver::{Client, Protocol};
 use lab_s3::{Config, Fault, S3, Verb};
 use lab_scenarios::eventually;
 use lab_scenarios::files::{MIB, noise};
 use reqwest::Method;
+use serde_json::json;
 
 use crate::{COLLECT, Site};
 
@@ -137,4 +139,27 @@ async fn a_retirement_keeps_the_sound_copy_of_an_entry_whichever_cell_has_it() -
         ensure!(is_kept, "with damage in {damaged} and {added} more, it left with {leaving:?}");
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn a_write_to_the_legacy_hub_is_logged_in_the_slower_cell_too() -> Result<()> {
+    let (quick, slow) = (S3::start().await?, S3::start().await?);
+    let legacy = LegacyHub::start_with(&["--user=ada:hf_ada"]).await?;
+    let there = Client::new(&legacy.url).token("hf_ada").model("ada/engine");
+    there.create(false).await?;
+    there.push(Protocol::WholeFile, "main", "a.bin", noise(1, MIB)).await?;
+    let config = Config::new("", &[&quick, &slow])?;
+    // A worker would copy the entry in time.
+    let options = Node::options().args(&config.arguments()).args(&["--roles", "gateway"]);
+    let node = options.legacy(&legacy.url).start().await?;
+    node.operator.run(&["migrate", "start", "--no-switch"]).await?;
+    let mut is_first = true;
+    slow.misbehave(move |it| {
+        let is_entry = it.verb == Verb::Put && it.key.starts_with("markers/hub-writes/");
+        (is_entry && std::mem::take(&mut is_first)).then_some(Fault::Unavailable)
+    });
+    let model = there.at(&node.url);
+    model.client().post(&model.api("branch/side"), &json!({})).await?;
+    let is_logged = async || Ok(entries(&slow, "markers/hub-writes/") > 0);
+    eventually("the slower cell has the entry", is_logged).await
 }
