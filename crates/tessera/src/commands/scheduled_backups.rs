@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use futures::TryStreamExt;
+use futures::future::join_all;
 use tessera_admin::Error as AdminError;
 use tessera_collector::{Backup, BackupArchive, BackupId, BackupStatus};
 use tessera_metadata::backup::{self, Contents};
-use tessera_objects::{Bucket, Cell, CellBucket, Objects, Owner};
+use tessera_objects::{Bucket, Cell, CellBucket, MemoryBucket, Objects, Owner};
 use tessera_ownership::{Error as OwnershipError, check_all_named};
 use tessera_runtime::ErrorKind;
 use tokio::fs::File;
@@ -21,8 +22,8 @@ use crate::output::{Output, table};
 use crate::units;
 
 pub(super) async fn list(engines: &Engines, output: Output) -> Result<()> {
-    let Found { backups, doubt, .. } = find(engines).await?;
-    doubt.into_iter().for_each(warn);
+    let Found { backups, doubts, .. } = find(engines).await?;
+    doubts.into_iter().for_each(|(_, doubt)| warn(doubt));
     let rows = backups.iter().map(|Backup { id, cell, date, records, bytes }| {
         [
             id.to_string(),
@@ -48,10 +49,12 @@ pub(super) async fn fetch(
         let fix = format!("{} exists, and may be a good backup; name a new file", path.display());
         return Err(failure(ErrorKind::Conflict, fix));
     }
-    let Found { archive, backups, doubt } = find(engines).await?;
-    match (doubt, id) {
-        (Some(fix), None) => return Err(failure(ErrorKind::Invalid, fix)),
-        (doubt, _) => doubt.into_iter().for_each(warn),
+    let Found { archive, backups, doubts } = find(engines).await?;
+    for (kind, doubt) in doubts {
+        match id {
+            None => return Err(failure(kind, doubt)),
+            Some(_) => warn(doubt),
+        }
     }
     let Some(chosen) = backups.iter().rfind(|backup| id.is_none_or(|id| id == backup.id)) else {
         let fix = "the cells hold no such backup; check the settings with `tessera backup list`";
@@ -82,48 +85,71 @@ struct Found {
     /// Oldest first.
     backups: Vec<Backup>,
     /// Why the last of them may not be the store's newest.
-    doubt: Option<String>,
+    doubts: Vec<(ErrorKind, String)>,
 }
 
-/// It warns of each place in those cells where a later backup may have been.
+/// It fails if no cell can be searched.
 async fn find(engines: &Engines) -> Result<Found, AdminError> {
-    let buckets = engines.buckets()?;
-    let mut doubt = match check_all_named(&buckets).await {
-        Err(error @ OwnershipError::CellsLeftOut { .. }) => {
-            Some(format!("the newest backup may be in a cell that is left out: {error}"))
-        }
-        checked => checked.map(|()| None)?,
-    };
+    let mut buckets = engines.buckets()?;
     let objects = Objects::new(Owner::default(), buckets.clone());
     let (archive, mut backups) = (BackupArchive(objects.without_deleting()), Vec::new());
-    for (cell @ Cell(number), bucket) in objects.cells().zip(&buckets) {
-        let (sound, damaged) = archive.list_with_damage(cell).await?;
-        backups.extend(sound);
-        for id in damaged {
-            warn(format!(
-                "backup {id} is passed over, since its entry in cell {number} is damaged"
-            ));
+    let searches =
+        objects.cells().zip(&buckets).map(|(cell, it)| search(engines, &archive, cell, &**it));
+    let (mut doubts, mut searched) = (Vec::new(), buckets.len() - engines.retired_cells().len());
+    for (number, found) in join_all(searches).await.into_iter().enumerate() {
+        match found {
+            Ok(found) => backups.extend(found),
+            Err(error) if searched <= 1 => return Err(error),
+            Err(error) => {
+                let doubt = format!(
+                    "cell {number} cannot be searched, and may hold the newest backup; --id chooses one of the others: {error}"
+                );
+                doubts.push((error.kind, doubt));
+                searched -= 1;
+                // It is not waited for again.
+                buckets[number] = Arc::new(MemoryBucket::default());
+            }
         }
-        if engines.retired_cells().contains(&cell) {
-            warn(format!("cell {number} is not searched, since the settings call it retired"));
-        } else if bucket.list("").try_next().await?.is_none() {
-            warn(format!(
-                "cell {number} is empty; if the store has used it, its backups are missing"
-            ));
+    }
+    match check_all_named(&buckets).await {
+        Err(error @ OwnershipError::CellsLeftOut { .. }) => {
+            let doubt = format!("the newest backup may be in a cell that is left out: {error}");
+            doubts.push((ErrorKind::Invalid, doubt));
         }
+        checked => checked?,
     }
     backups.sort_by_key(|backup| backup.id);
     if let [oldest, .., newest] = backups[..]
         && oldest.id.epoch < newest.id.epoch
         && newest.id.epoch < owners_epoch(&buckets).await?
     {
-        doubt.get_or_insert(format!(
+        let doubt = format!(
             "the store that made the newest backup, {}, has been replaced, and may have been a mistake; \
              choose one from `tessera backup list` with --id",
             newest.id
-        ));
+        );
+        doubts.push((ErrorKind::Invalid, doubt));
     }
-    Ok(Found { archive, backups, doubt })
+    Ok(Found { archive, backups, doubts })
+}
+
+/// It warns of each place in the cell where a later backup may have been.
+async fn search(
+    engines: &Engines,
+    archive: &BackupArchive,
+    cell @ Cell(number): Cell,
+    bucket: &dyn Bucket,
+) -> Result<Vec<Backup>, AdminError> {
+    let (sound, damaged) = archive.list_with_damage(cell).await?;
+    for id in damaged {
+        warn(format!("backup {id} is passed over, since its entry in cell {number} is damaged"));
+    }
+    if engines.retired_cells().contains(&cell) {
+        warn(format!("cell {number} is not searched, since the settings call it retired"));
+    } else if bucket.list("").try_next().await?.is_none() {
+        warn(format!("cell {number} is empty; if the store has used it, its backups are missing"));
+    }
+    Ok(sound)
 }
 
 async fn owners_epoch(buckets: &[Arc<dyn Bucket>]) -> Result<u64, AdminError> {

@@ -86,6 +86,26 @@ async fn the_list_of_backups_names_each_cell_that_it_does_not_cover() -> Result<
     Ok(())
 }
 
+#[tokio::test]
+async fn backups_are_listed_and_fetched_while_a_cell_is_down() -> Result<()> {
+    let mut site =
+        Site::with(2, Node::options().args(OFTEN).args(&["--backup-keep", "1000"])).await?;
+    next_backup_in(&site.node, 1).await?;
+    site.node.process.kill();
+    site.cells[0].misbehave(|_| Some(Fault::Denied));
+
+    backup_command(&["list"], &site.config).await?;
+    let (backups, warnings) = list(&site.config).await?;
+    ensure!(warnings.contains("cell 0 cannot be searched"), "{warnings}");
+    let file = site.data.path().join("a").display().to_string();
+    refused(backup_command(&["fetch", &file], &site.config).await, "cell 0 cannot be searched")?;
+    let id = backups[0]["id"].as_str().context("no backup")?;
+    backup_command(&["fetch", &file, "--id", id], &site.config).await?;
+
+    site.cells[1].misbehave(|_| Some(Fault::Denied));
+    refused(backup_command(&["list"], &site.config).await, "AccessDenied")
+}
+
 /// Runbook: TesseraBackupTooOld
 #[tokio::test]
 async fn backups_go_to_whichever_cell_works_and_a_metric_dates_the_newest() -> Result<()> {
