@@ -6,7 +6,7 @@
 
 **Cause.** It failed as it read its claims back, which was before the step that takes them back.
 
-**Fix.** It takes them back after that failure too, if another bucket has won its number (`ownership/src/add.rs`). If it is killed just then, or a claim lands later still, the objects under `owner/` with the wrong number must be deleted by hand.
+**Fix.** It takes them back after that failure too, if another bucket has won its number (`ownership/src/add.rs`). If it is killed just then, or a claim lands later still, nodes [pass over that claim](timed_out_cell_add_spoils_a_live_cell.md).
 
 **Test.** `an_addition_that_stalls_until_its_bucket_is_a_later_cell_does_not_spoil_that`.
 

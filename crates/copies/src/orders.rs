@@ -8,7 +8,7 @@ use tessera_jobs::Signal;
 use tessera_metadata::{FormatLevel, Partition, Transaction, Version};
 use tessera_objects::{Cell, CellPlan, CellState, Layout, S3Bucket, S3Settings};
 use tessera_ownership::NewCell;
-use tessera_runtime::fault;
+use tessera_runtime::{Reserve, fault};
 use tessera_store::StoredLayout;
 use tokio::time::{sleep, timeout};
 
@@ -116,6 +116,7 @@ impl Copies {
             Some((cell, plan)) if is_repeated(plan) => cell,
             Some((cell, _)) => return Err(Error::AlreadyAdded { cell: cell.0 }),
         };
+        NewCell::mark_as_used(self.objects(), cell).await?;
         let _a_round_copies_the_rest =
             tokio::join!(sleep(NOTICE), timeout(NOTICE, self.copy_logs(&[], 1)));
         fault::gate("cell-before-weight").await;
@@ -132,7 +133,6 @@ impl Copies {
             let (mut layout, version) = StoredLayout::read(self.metadata()).await?;
             layout.cells.entry(new.cell()).or_insert(plan);
             if self.store_layout(layout, version, listing).await? {
-                new.mark_as_used().await?;
                 return Ok(new.cell());
             }
         }
@@ -200,7 +200,8 @@ impl Copies {
     ) -> Result<bool> {
         transaction.require(&StoredLayout::key(), seen);
         transaction.put(&StoredLayout::key(), &StoredLayout::after(layout));
-        let is_stored = Signal::commit(self.metadata(), transaction).await?.is_committed();
+        let is_stored =
+            Reserve::open_to(Signal::commit(self.metadata(), transaction)).await?.is_committed();
         if is_stored {
             StoredLayout::follow(self.metadata(), self.objects()).await?;
         }

@@ -3,7 +3,7 @@
 //! A claim is an empty object under `owner/`, so one listing reads them all. This file reads and
 //! writes them; the crate `ownership` decides when one may be written.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{TryStreamExt, future};
@@ -15,6 +15,7 @@ use crate::{Bucket, Cell, Error, Payload, Result};
 /// Where claims are kept. No caller's object has a name that starts like this.
 pub(crate) const CLAIMS: &str = "owner/";
 const ROOM: &str = "markers/room/";
+const OTHER_NUMBER: &str = "was first used under another number";
 
 /// How often the claims are listed before a takeover gives up. A sound bucket needs two.
 const MAX_LISTINGS: usize = 5;
@@ -67,6 +68,8 @@ pub struct Claims {
     pub is_filling: bool,
     /// The epochs at which the cell was moved out of this bucket.
     pub abandoned_at: BTreeSet<u64>,
+    /// Whether claims to another number were passed over.
+    has_rival: bool,
 }
 
 /// A bucket that is to be one cell of one store, whether or not its claims agree.
@@ -83,24 +86,24 @@ pub struct CellBucket {
 impl CellBucket {
     /// The store and the number that a bucket's own claims give it, if it has any.
     pub async fn as_claimed(bucket: Arc<dyn Bucket>) -> Result<Option<Self>> {
-        let first = bucket.list(CLAIMS).try_next().await?;
-        Ok(first.and_then(|(name, _)| {
-            let (store, rest) = name.strip_prefix(CLAIMS)?.split_once("-cell-")?;
-            let cell = Cell(rest.split_once('-')?.0.parse().ok()?);
-            Some(Self { store: u128::from_str_radix(store, 16).ok()?, cell, bucket })
-        }))
+        let names = names_under(&*bucket, CLAIMS).await?;
+        Ok(best_claimant(&names).map(|(store, cell)| Self { store, cell, bucket }))
     }
 
-    /// Reads the claims. It fails if any is another store's, or is for another cell number.
+    /// Reads the claims. It fails if any is another store's, or if they give the bucket another number.
     pub async fn claims(&self) -> Result<Claims> {
         let (mut claims, prefix) = (Claims::default(), self.prefix());
-        let mut names = self.bucket.list(CLAIMS);
-        while let Some((name, _)) = names.try_next().await? {
+        let names = names_under(&*self.bucket, CLAIMS).await?;
+        for name in &names {
             if !name.starts_with(&format!("{CLAIMS}{:032x}-", self.store)) {
                 return Err(self.refusal("belongs to another metadata store"));
             }
             let Some(statement) = name.strip_prefix(&prefix) else {
-                return Err(self.refusal("was first used under another number"));
+                if best_claimant(&names) != Some((self.store, self.cell)) {
+                    return Err(self.refusal(OTHER_NUMBER));
+                }
+                claims.has_rival = true;
+                continue;
             };
             match Claim::parse(statement) {
                 Some(Claim::Id(id)) => drop(claims.ids.insert(id)),
@@ -151,8 +154,7 @@ impl CellBucket {
     /// Takes back the claims to this cell's number, if the bucket that has won it is another.
     pub async fn give_way_to(&self, winner: BucketId) -> Result<()> {
         let (prefix, won) = (self.prefix(), self.prefix() + &Claim::Id(winner).text());
-        let names: Vec<_> =
-            self.bucket.list(&prefix).map_ok(|(name, _)| name).try_collect().await?;
+        let names = names_under(&*self.bucket, &prefix).await?;
         // One false answer must not cost a cell its claims.
         if !names.contains(&won)
             && matches!(self.bucket.get(&won, 0..u64::MAX).await, Err(Error::NotFound { .. }))
@@ -231,6 +233,13 @@ impl CellBucket {
         }
     }
 
+    /// Like [`Self::confirm`], for a bucket that is not listed yet. Any claim to another number fails it,
+    /// since that one's writer may be listing the bucket too.
+    pub async fn confirm_unrivalled(&self, epoch: u64) -> Result<Claims> {
+        let claims = self.confirm(epoch, None).await?;
+        if claims.has_rival { Err(self.refusal(OTHER_NUMBER)) } else { Ok(claims) }
+    }
+
     /// Whether the bucket still has these claims of ours. A takeover removes the claim of our epoch.
     pub(crate) async fn still_has(&self, epoch: u64, id: Option<BucketId>) -> Result<bool> {
         let claims = [Some(Claim::Epoch(epoch)), id.map(Claim::Id)].into_iter().flatten();
@@ -259,6 +268,33 @@ impl CellBucket {
     fn refusal(&self, problem: &'static str) -> Error {
         Error::NotOurs { cell: self.cell.0, problem }
     }
+}
+
+async fn names_under(bucket: &dyn Bucket, prefix: &str) -> Result<Vec<String>> {
+    bucket.list(prefix).map_ok(|(name, _)| name).try_collect().await
+}
+
+/// The one store and number that these claims give their bucket.
+///
+/// A request of an addition that failed can land at any time, even once its bucket is a later cell.
+/// What it leaves has no greater epoch than that cell's claims, and a lower number.
+fn best_claimant(names: &[String]) -> Option<(u128, Cell)> {
+    let parse = |name: &String| {
+        let (store, rest) = name.strip_prefix(CLAIMS)?.split_once("-cell-")?;
+        let (cell, statement) = rest.split_once('-')?;
+        let claimant = (u128::from_str_radix(store, 16).ok()?, Cell(cell.parse().ok()?));
+        Some((claimant, Claim::parse(statement)))
+    };
+    let mut claimants = BTreeMap::<_, (Option<u64>, bool)>::new();
+    for (claimant, claim) in names.iter().filter_map(parse) {
+        let (highest, has_id) = claimants.entry(claimant).or_default();
+        match claim {
+            Some(Claim::Epoch(epoch)) => *highest = Some(epoch).max(*highest),
+            Some(Claim::Id(_)) => *has_id = true,
+            _ => {}
+        }
+    }
+    claimants.into_iter().max_by_key(|&(claimant, strength)| (strength, claimant)).map(|it| it.0)
 }
 
 impl Claim {

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tessera_metadata::{Metadata, Partition, Transaction, Versioned};
-use tessera_objects::{Bucket, BucketId, Cell, CellBucket, Error as ObjectsError, Objects};
+use tessera_objects::{
+    Bucket, BucketId, Cell, CellBucket, Error as ObjectsError, NoDeleting, Objects,
+};
 use tessera_runtime::fault;
 use tokio::time::timeout;
 
@@ -37,6 +39,7 @@ impl NewCell {
         let (objects, cell) = objects.with_another_cell(bucket);
         // Once the other cells mention it, every restore asks for it.
         let bucket = objects.cell_bucket(cell)?;
+        Register::open(metadata, &objects).await?.value.withdraw_lost_claims(&bucket).await?;
         let was_unclaimed = bucket.claims_unless_foreign().await?.epoch.is_none();
         // A copy of a store shares its claims, but not its list. A cell is listed before it is written to.
         let has_been_used = bucket.has_been_used().await?;
@@ -96,9 +99,11 @@ impl NewCell {
         Ok((transaction, id))
     }
 
-    /// Call it once the cell is listed, so that no copy of this store adds it too.
-    pub async fn mark_as_used(&self) -> Result<()> {
-        Ok(self.bucket.record_cell_count(self.cell().0 + 1).await.map(drop)?)
+    /// Call it once a cell is listed, so that no copy of this store adds it too.
+    pub async fn mark_as_used(objects: &Objects<NoDeleting>, cell: Cell) -> Result<()> {
+        let bucket = objects.cell_bucket(cell)?;
+        bucket.confirm(objects.owner().epoch, None).await?;
+        Ok(bucket.record_cell_count(cell.0 + 1).await.map(drop)?)
     }
 }
 

@@ -92,6 +92,13 @@ async fn a_bucket_that_lost_the_race_for_a_new_cell_is_refused() {
 }
 
 #[tokio::test]
+async fn an_empty_bucket_that_is_named_twice_is_not_listed() {
+    let (site, twice) = (Site::default(), bucket());
+    assert!(site.join(&[&twice, &twice]).await.is_err());
+    site.join(&[&bucket(), &bucket()]).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_wrong_store_claims_no_new_bucket() {
     let (used, new) = (bucket(), bucket());
     Site::default().join(&[&used]).await.unwrap();

@@ -213,6 +213,70 @@ async fn an_addition_that_stalls_until_its_bucket_is_a_later_cell_does_not_spoil
     site.neighbour("gateway").await.map(drop)
 }
 
+#[tokio::test]
+async fn a_claim_of_a_killed_addition_spoils_nothing_whenever_it_lands() -> Result<()> {
+    let (mut site, first, second) = (Site::start(1).await?, S3::start().await?, S3::start().await?);
+    let (backup, gate) = (site.back_up().await?, site.node.gates.close("cell-before-listing")?);
+    let section = Config::new("", &[&second])?;
+    let mut command =
+        site.node.operator.command(&["cell", "add", section.arguments()[1]])?.spawn()?;
+    gate.reached().await?;
+    command.kill().await?;
+    site.node.process.kill();
+    drop(gate);
+    let claims = second.edit(|all| Vec::from_iter(all.clone()));
+    ensure!(claims.len() == 2, "{claims:?}");
+
+    site.node.process.restart().await?;
+    add(&site, &first).await?;
+    add(&site, &second).await?;
+    site.push_files(0..6).await?;
+    for late in [&claims[..1], &claims[1..], &claims] {
+        second.edit(|all| {
+            all.retain(|key, _| !key.contains("-cell-1-"));
+            all.extend(late.to_vec());
+        });
+        site.node.process.restart().await?;
+        site.run(COLLECT).await?;
+        site.ensure_files(0..6).await?;
+    }
+    site.node.process.kill();
+    let twice = site.sections() + &second.section() + &second.section();
+    refused(site.restore(&backup, &twice, &[]).await, "under another number")?;
+    let all = site.sections() + &first.section() + &second.section();
+    site.restore(&backup, &all, &[]).await?.ensure_sound().await
+}
+
+#[tokio::test]
+async fn a_repeated_addition_marks_the_bucket_as_used_if_the_first_could_not() -> Result<()> {
+    let (site, new) = (Site::start(1).await?, S3::start().await?);
+    let is_mark = |key: &String| key.starts_with("markers/cell-count/");
+    new.misbehave(move |it| (it.verb == Verb::List && is_mark(&it.key)).then_some(Fault::Denied));
+    refused(add(&site, &new).await, "AccessDenied")?;
+    new.behave();
+    add(&site, &new).await?;
+    ensure!(new.edit(|all| all.keys().any(is_mark)), "the bucket has no count of the cells");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_cell_that_is_restored_in_the_midst_of_its_addition_can_be_used() -> Result<()> {
+    let (mut old, added) = (Site::start(1).await?, S3::start().await?);
+    old.push_files(0..2).await?;
+    let gate = old.node.gates.close("cell-before-weight")?;
+    let (addition, backup) = overtake(gate, add(&old, &added), old.back_up()).await?;
+    addition?;
+    old.run(&["cell", "retire", "0"]).await?;
+    old.node.process.kill();
+
+    let sections = format!("[[cells]]\nretired = true\n{}", added.section());
+    let new = old.restore(&backup, &sections, &[]).await?;
+    assert_eq!(new.layout().await?["cells"][1]["weight"], 0);
+    new.push_files(2..4).await?;
+    new.run(&["cell", "weight", "1", "100"]).await?;
+    new.ensure_files(0..4).await
+}
+
 async fn add(site: &Site, bucket: &S3) -> Result<String> {
     let section = Config::new("", &[bucket])?;
     site.run(&["cell", "add", section.arguments()[1]]).await
