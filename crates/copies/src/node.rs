@@ -7,6 +7,7 @@ use futures::future::join_all;
 use tessera_chunking::Hash;
 use tessera_jobs::Signal;
 use tessera_objects::CellState;
+use tessera_runtime::Reserve;
 use tessera_store::{Mended, StoredLayout};
 use tokio::time::sleep;
 
@@ -28,7 +29,11 @@ impl Copies {
                 tokio::join!(self.keep_surveying(), self.keep_walking(), join_all(rounds));
             }
         };
-        tokio::join!(self.keep_following(signal), mending, work);
+        tokio::join!(
+            self.keep_following(signal),
+            Reserve::lend_to(mending),
+            Reserve::lend_to(Box::pin(work))
+        );
     }
 
     async fn keep_following(&self, mut signal: Signal) {

@@ -82,7 +82,8 @@ impl Copies {
         };
         let round =
             |logs, rest| Round { at: Timestamp::now(), rest: SHORTEST_REST.max(rest), logs };
-        let mut lease = Lease::new(self.metadata(), Round::key(subject), version, SHORTEST_REST);
+        let mut lease =
+            Lease::new(self.metadata(), Round::key(subject), version, SHORTEST_REST).with_reserve();
         if let Some((logs, rest)) = lease.hold(|| round(last.logs, Duration::ZERO), work).await? {
             lease.write(&round(logs, rest)).await?;
         }

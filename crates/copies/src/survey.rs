@@ -90,7 +90,7 @@ impl Copies {
         if !has_passed(last.at, interval) {
             return Ok(last.waiting);
         }
-        let mut lease = Lease::new(self.metadata(), key(), version, 2 * INTERVAL);
+        let mut lease = Lease::new(self.metadata(), key(), version, 2 * INTERVAL).with_reserve();
         let look = async {
             let (waiting, (answered, silent_since)) =
                 tokio::join!(self.find_waiting(), self.ask_cells(&last));

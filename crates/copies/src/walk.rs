@@ -15,10 +15,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Hash;
 use tessera_jobs::{Lease, has_passed};
-use tessera_metadata::{Key, Partition, Record, Version, Versioned};
+use tessera_metadata::{Error as MetadataError, Key, Partition, Record, Version, Versioned};
 use tessera_objects::{Cell, CellState, Layout};
 use tessera_ownership::retirements;
-use tessera_runtime::{Throttle, Timestamp, fault, random};
+use tessera_runtime::{Reserve, Throttle, Timestamp, fault, random};
 use tessera_store::{ClosedCell, PackRecord};
 use tokio::time::sleep;
 
@@ -185,6 +185,7 @@ impl Copies {
     ) -> Result<()> {
         let mut lease = Lease::new(self.metadata(), key(number), version, STALLED_AFTER);
         let partitions = self.partitions_of(number).skip(share.done_partitions);
+        let known_problem = share.problem;
         let share = &Mutex::new(Share { problem: None, ..share });
         let work = async {
             for partition in partitions {
@@ -205,7 +206,15 @@ impl Copies {
             Ok::<_, Error>(())
         };
         let now = || Share { at: Timestamp::now(), ..share.lock().clone() };
-        if lease.hold(now, work).await?.is_some() {
+        let held = lease.hold(now, work).await;
+        if let Err(error @ Error::Metadata(MetadataError::Full)) = &held {
+            let problem = Some(error.to_string());
+            // Only once, or the shares' leases would use up the reserve.
+            if problem != known_problem {
+                Reserve::open_to(lease.write(&Share { problem, ..now() })).await?;
+            }
+        }
+        if held?.is_some() {
             let last = now();
             lease.write(&Share { is_done: last.problem.is_none(), ..last }).await?;
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::{self, Either};
 use tessera_metadata::{Error, Key, Metadata, Record, Result, Version};
-use tessera_runtime::Timestamp;
+use tessera_runtime::{Reserve, Timestamp};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -17,6 +17,7 @@ pub struct Lease<'a, R> {
     version: Option<Version>,
     period: Duration,
     is_first: bool,
+    has_reserve: bool,
 }
 
 impl<'a, R: Record> Lease<'a, R> {
@@ -28,7 +29,13 @@ impl<'a, R: Record> Lease<'a, R> {
         stalled_after: Duration,
     ) -> Self {
         let period = SHORTEST_PERIOD.max(stalled_after / 4);
-        Self { metadata, key, version: seen, period, is_first: seen.is_none() }
+        Self { metadata, key, version: seen, period, is_first: seen.is_none(), has_reserve: false }
+    }
+
+    /// Its record is written even if the store is full. That does not extend to the work.
+    #[must_use]
+    pub fn with_reserve(self) -> Self {
+        Self { has_reserve: true, ..self }
     }
 
     /// Whether the work had no record before.
@@ -38,7 +45,9 @@ impl<'a, R: Record> Lease<'a, R> {
 
     /// Returns whether the lease is ours.
     pub async fn write(&mut self, record: &R) -> Result<bool> {
-        let written = self.metadata.put_if(&self.key, self.version, record).await?.version();
+        let put = self.metadata.put_if(&self.key, self.version, record);
+        let written = if self.has_reserve { Reserve::open_to(put).await } else { put.await };
+        let written = written?.version();
         self.version = written.or(self.version);
         Ok(written.is_some())
     }

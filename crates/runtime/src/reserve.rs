@@ -28,6 +28,7 @@ const SMALL_BYTES: u64 = 64 << 10;
 
 tokio::task_local! {
     static IS_OPEN: ();
+    static IS_LENT: ();
 }
 
 /// The reserve of the disk that one folder lies on.
@@ -62,6 +63,17 @@ impl Reserve {
     /// Whether the current task runs within [`Self::open_to`].
     pub fn is_open() -> bool {
         IS_OPEN.try_with(|()| ()).is_ok()
+    }
+
+    /// Lets `work`, which keeps data safe but frees nothing, write a little to a full etcd group.
+    /// It gets none of a disk's reserve.
+    pub async fn lend_to<T>(work: impl Future<Output = T>) -> T {
+        IS_LENT.scope((), work).await
+    }
+
+    /// Whether the current task runs within [`Self::lend_to`].
+    pub fn is_lent() -> bool {
+        IS_LENT.try_with(|()| ()).is_ok()
     }
 
     /// Says whether the current task may write so many bytes. If not, the error is `StorageFull`.

@@ -164,7 +164,7 @@ impl Backups {
             redacts: true,
         };
         let term = interval.clamp(SHORTEST_LEASE, LONGEST_LEASE);
-        let mut lease = Lease::new(&self.metadata, Attempt::key(), version, term);
+        let mut lease = Lease::new(&self.metadata, Attempt::key(), version, term).with_reserve();
         if !lease.write(&attempt(id, true, status.clone())).await? {
             return Ok(Duration::ZERO);
         }

@@ -3,6 +3,7 @@
 //! The leader's guard marks the group as full while etcd itself still has room. Every answer shows that
 //! mark. A purge, a deletion and a collection each store a few records before they remove any. So work
 //! to which the [reserve](tessera_runtime::Reserve) is open has an *overdraft*, and ignores the mark.
+//! The copying of packs may borrow the first quarter of that.
 //!
 //! If etcd's own quota is reached all the same, etcd 3.4 still takes puts in a nested transaction. So
 //! the batches that use the overdraft have no others.
@@ -21,6 +22,8 @@ use crate::{Error, Result};
 
 /// It keeps a user who purges without end from filling the members' disks.
 const OVERDRAFT_BYTES: usize = 256 << 20;
+/// The rest is left for a collection.
+const LOAN_BYTES: usize = OVERDRAFT_BYTES / 4;
 
 const STATUS_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -41,16 +44,16 @@ impl Quota {
 
     /// Fails if the group is full. It sends a request only if the group was full before.
     pub(super) async fn check(&self, group: &Group) -> Result<()> {
-        if !self.was_full.load(Relaxed) {
-            return Ok(());
-        }
-        let answer = group.read(Vec::new(), Freshness::Linearizable, Duration::ZERO).await?;
-        let Some(quota) = answer.state.exceeded_quota else { return Ok(()) };
-        // The guard removes the mark only a moment after room has been made.
-        match timeout(STATUS_PATIENCE, group.members[answer.place].status()).await {
-            Ok(Ok(status)) if status.db_size_in_use < quota => Ok(()),
-            _ => Err(Error::Full),
-        }
+        let is_full = self.was_full.load(Relaxed) && is_over_quota_by(group, 0).await?;
+        if is_full { Err(Error::Full) } else { Ok(()) }
+    }
+
+    /// Whether the group is full, and there is some of the loan left. Other processes borrow too, so
+    /// the group's size counts as well.
+    pub(super) async fn lends(&self, group: &Group) -> Result<bool> {
+        Ok(self.was_full.load(Relaxed)
+            && self.overdrawn.load(Relaxed) < LOAN_BYTES
+            && !is_over_quota_by(group, LOAN_BYTES as i64).await?)
     }
 
     /// Takes the answer to a batch that put something.
@@ -61,6 +64,14 @@ impl Quota {
             self.overdrawn.store(0, Relaxed);
         }
     }
+}
+
+async fn is_over_quota_by(group: &Group, bytes: i64) -> Result<bool> {
+    let answer = group.read(Vec::new(), Freshness::Linearizable, Duration::ZERO).await?;
+    let Some(quota) = answer.state.exceeded_quota else { return Ok(false) };
+    // The guard removes the mark only a moment after room has been made.
+    let status = timeout(STATUS_PATIENCE, group.members[answer.place].status()).await;
+    Ok(!matches!(status, Ok(Ok(status)) if status.db_size_in_use - bytes < quota))
 }
 
 /// Marks the group with the `quota` that it has exceeded, or clears the mark, unless it is already so.

@@ -95,7 +95,12 @@ impl Router {
             let (number, assignment) = self.route(partition);
             if let Some(lanes) = self.groups.get(number).filter(|_| assignment.takes_commits()) {
                 let commit = Arc::new(Commit::of_change(partition, assignment, change));
-                let call = lanes.commit(commit, Reserve::is_open(), deadline);
+                let call = async {
+                    let overdraws = Reserve::is_open()
+                        || Reserve::is_lent()
+                            && Box::pin(lanes.group.quota.lends(&lanes.group)).await?;
+                    lanes.commit(commit, overdraws, deadline).await
+                };
                 match self.groups.unless_retired(&lanes, call).await? {
                     Some(Some(verdict)) => return Ok(verdict),
                     Some(None) => {}

@@ -4,20 +4,22 @@ use anyhow::{Context, Result, ensure};
 use futures::future;
 use lab_cluster::{Cluster, LegacyHub, Liar, Lie, Node, NodeOptions, Options};
 use lab_driver::{Client, Protocol};
-use lab_scenarios::eventually;
+use lab_s3::{Config, Fault, S3};
 use lab_scenarios::files::{MIB, noise};
+use lab_scenarios::{ensure_file, eventually};
 use reqwest::Method;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tessera_metadata::{Error, Key, Partition, Transaction};
-use tessera_runtime::Reserve;
+use tessera_metadata::{Error, Key, Partition, Record, Transaction};
+use tessera_runtime::{Reserve, Timestamp};
 
 use crate::{Note, Notebook, ONE_ETCD_GROUP, etcdctl, node_with};
 
 struct Full {
     node: Node,
     cluster: Cluster,
-    cell: lab_s3::S3,
-    _config: lab_s3::Config,
+    cell: S3,
+    _config: Config,
 }
 
 impl Full {
@@ -30,7 +32,7 @@ impl Full {
         let etcd_flags = vec!["--quota-backend-bytes=2000000".into()];
         let options = Options { etcd_flags, ..Options::default() };
         let (cluster, cell) =
-            (Cluster::temporary(ONE_ETCD_GROUP, options).await?, lab_s3::S3::start().await?);
+            (Cluster::temporary(ONE_ETCD_GROUP, options).await?, S3::start().await?);
         let (node, config) = node_with(node, &cluster, &cell).await?;
         Ok(Self { node, cluster, cell, _config: config })
     }
@@ -196,6 +198,61 @@ async fn a_full_group_takes_purges_deletions_and_collections_but_no_upload() -> 
     let upload = leaked.push(Protocol::WholeFile, "main", "b.bin", noise(3, MIB)).await;
     ensure!(upload.is_err_and(|error| error.status() == Some(507)));
     Ok(())
+}
+
+#[tokio::test]
+async fn a_full_group_makes_backups_and_replaces_and_retires_a_lost_cell() -> Result<()> {
+    let full = Full::still_empty(Node::options().args(&["--backup-interval", "2s"])).await?;
+    let (operator, others) = (&full.node.operator, [S3::start().await?, S3::start().await?]);
+    for cell in &others {
+        operator.run(&["cell", "add", Config::new("", &[cell])?.arguments()[1]]).await?;
+    }
+    operator.run(&["cell", "weight", "0", "0"]).await?;
+    operator.run(&["cell", "copies", "2", "--lost-after", "0s"]).await?;
+    let model = Client::new(&full.node.url).token(&operator.token).model("ada/model");
+    model.create(false).await?;
+    model.push(Protocol::WholeFile, "main", "a.bin", noise(1, MIB)).await?;
+    let has_two = async || Ok(operator.status().await?["one_copy_bytes"] == 0);
+    eventually("the pack has two copies", has_two).await?;
+    operator.run(&["cell", "weight", "0", "100"]).await?;
+    full.fill()?;
+    let filled = Some(Timestamp::now().0);
+
+    others[0].misbehave(|_| Some(Fault::Denied));
+    eventually("the pack is copied anew", async || Ok(!full.cell.packs().is_empty())).await?;
+    operator.run(&["cell", "retire", "1"]).await?;
+    eventually("a backup is made", async || {
+        Ok(operator.status().await?["backups"]["newest"]["date"].as_u64() > filled)
+    })
+    .await?;
+    let upload = model.push(Protocol::WholeFile, "main", "b.bin", noise(2, MIB)).await;
+    ensure!(upload.is_err_and(|error| error.status() == Some(507)));
+    ensure_file(&model, "main", "a.bin", &noise(1, MIB)).await
+}
+
+#[derive(Serialize, Deserialize)]
+struct Filler(String);
+
+impl Record for Filler {
+    const TABLE: &'static str = "filler";
+}
+
+#[tokio::test]
+async fn a_drain_leaves_the_last_of_a_full_group_to_collection_and_says_why_it_waits() -> Result<()>
+{
+    let (full, other) = (Full::still_empty(Node::options()).await?, S3::start().await?);
+    let (operator, notebook) = (&full.node.operator, Notebook::open(&full.cluster).await?);
+    operator.run(&["cell", "add", Config::new("", &[&other])?.arguments()[1]]).await?;
+    let (key, filler) = (Key::new(Partition(0)), Filler("x".repeat(MIB / 4)));
+    for _ in 0..4 * 68 {
+        Reserve::open_to(notebook.0.put(&key, &filler)).await?;
+    }
+    operator.run(&["cell", "drain", "0", "--no-wait"]).await?;
+    eventually("the drain names its obstacle", async || {
+        Ok(operator.run(&["cell", "list"]).await?.contains("HELD UP: the metadata store is full"))
+    })
+    .await?;
+    operator.run(&["gc", "run"]).await.map(drop)
 }
 
 /// Current etcd refuses every put once it has raised its own alarm, so it must never come to that.
