@@ -29,7 +29,8 @@ An old checkpoint is listed, someone commits it as `best`, and the purge of its 
 | Refuse files that were committed lately | No. A leaked secret is such a file, and must go at once. |
 | Keep the refs of each listing, and work it out again | No. A squash removes those commits, and a bucket has none. |
 | A cookie | No. It cannot hold a page's paths, and is gone if one command lists and another purges. |
-| **Record each object's path for the token that is shown it** | **Chosen.** |
+| Record the path and ref that each token is shown | Not enough. [A second ref](bugs/purge_takes_bytes_released_since_the_listing.md) can gain the bytes while those stay the same. |
+| **Record those, and every branch and tag that has the object** | **Chosen.** |
 
 Processes that share a token share its last listing, since one may list for another. Nothing is recorded of a listing that the legacy hub answers, and no new record is made while the metadata is full.
 In those cases the present listing decides alone.

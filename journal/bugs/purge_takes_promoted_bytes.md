@@ -6,7 +6,7 @@
 
 **Cause.** Only the path that was shown was recorded, and not the ref.
 
-**Fix.** Both are recorded and compared. A commit that changes neither, such as a revert, changes no listing, and stops no purge.
+**Fix.** Both are recorded and compared. That [left the commits that change neither](purge_takes_bytes_released_since_the_listing.md), such as a revert.
 
 **Test.** `so_are_bytes_that_have_moved_to_another_branch`.
 

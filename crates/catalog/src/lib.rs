@@ -46,6 +46,7 @@ mod squash;
 mod tag_message;
 mod tree;
 mod undelete;
+mod uses;
 
 use std::collections::HashSet;
 use std::sync::{Arc, OnceLock};

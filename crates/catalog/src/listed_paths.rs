@@ -1,19 +1,24 @@
-//! The path and the ref under which `lfs-files` last showed an object to each token.
+//! The places of an object when `lfs-files` last showed it to each token: the path and ref that were shown,
+//! and every use that it had (`uses.rs`).
 //!
-//! People choose what to purge by those paths, but a purge names only hashes. These records let it be
-//! refused if the bytes have since been committed elsewhere.
+//! People choose what to purge by a listing, but a purge names only hashes. These records let it be
+//! refused if the bytes have since gained a place.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
-use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction};
+use tessera_metadata::{Key, MAX_BYTES, MAX_OPERATIONS, Record, Transaction};
 use tessera_runtime::{ErrorKind, Reserve};
 use tessera_store::{RepositoryId, Retired};
 
+use crate::uses::MOST_USES;
 use crate::{Catalog, Error, MAX_ATTEMPTS, Result};
 
 const MOST_TOKENS: usize = 8;
+const NOTED_AT_ONCE: usize = MAX_OPERATIONS / 2;
+const MOST_RECORD_BYTES: usize = (MOST_TOKENS + 1) * (MOST_USES + 1) * size_of::<[Digest; 2]>();
+const _: () = assert!(NOTED_AT_ONCE * MOST_RECORD_BYTES < MAX_BYTES);
 
 /// Stands for a token's id, or for a ref and a path.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,37 +26,44 @@ pub struct Digest([u8; 8]);
 
 impl Digest {
     /// That of this text.
-    pub fn of(text: &str) -> Self {
-        Self(*Sha256::of(text.as_bytes()).0.first_chunk().expect("a hash is longer"))
+    pub fn of(text: impl AsRef<[u8]>) -> Self {
+        Self(*Sha256::of(text.as_ref()).0.first_chunk().expect("a hash is longer"))
     }
 
     /// That of a path on the ref with this short name.
-    pub fn of_place(reference: &str, path: &str) -> Self {
-        Self::of(&format!("{reference}\0{path}"))
+    pub(crate) fn of_place(reference: &str, path: &str) -> Self {
+        Self::of(format!("{reference}\0{path}"))
+    }
+
+    /// One that stands for both.
+    pub(crate) fn and(self, other: Self) -> Self {
+        Self::of([self.0, other.0].as_flattened())
     }
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct ListedPaths {
-    /// Tokens and their places, with the oldest first.
+    /// Tokens, once for each of their places, with the oldest first.
     tokens: Vec<(Digest, Digest)>,
-    /// The place of the tokens that were pushed out. If they differed, it is no place at all.
-    of_others: Option<Digest>,
+    /// The places that all the tokens had that were pushed out. It is empty only if none was.
+    of_others: Vec<Digest>,
 }
 
 impl ListedPaths {
     /// A token that is not here may be one that was pushed out.
-    fn shown_to(&self, token: Digest) -> Option<Digest> {
-        self.tokens.iter().find(|it| it.0 == token).map(|it| it.1).or(self.of_others)
+    fn shown_to(&self, token: Digest) -> Option<Vec<Digest>> {
+        let own = self.tokens.iter().filter(|it| it.0 == token).map(|it| it.1).collect();
+        [own, self.of_others.clone()].into_iter().find(|it: &Vec<_>| !it.is_empty())
     }
 
-    fn show(&mut self, token: Digest, place: Digest) {
+    fn show(&mut self, token: Digest, places: &[Digest]) {
         self.tokens.retain(|it| it.0 != token);
-        self.tokens.push((token, place));
-        if self.tokens.len() > MOST_TOKENS {
-            let (_, oldest) = self.tokens.remove(0);
-            let all_agree = self.of_others.is_none_or(|it| it == oldest);
-            self.of_others = Some(if all_agree { oldest } else { Digest::of("") });
+        self.tokens.extend(places.iter().map(|place| (token, *place)));
+        let counts = Vec::from_iter(self.tokens.chunk_by(|a, b| a.0 == b.0).map(<[_]>::len));
+        if counts.len() > MOST_TOKENS {
+            let mut common = Vec::from_iter(self.tokens.drain(..counts[0]).map(|it| it.1));
+            common.retain(|it| self.of_others.is_empty() || self.of_others.contains(it));
+            self.of_others = if common.is_empty() { vec![Digest::of("")] } else { common };
         }
     }
 }
@@ -66,14 +78,14 @@ fn key(repository: RepositoryId, sha256: &Sha256) -> Key<ListedPaths> {
 }
 
 impl Catalog {
-    /// Call it before `token` is shown these objects under these paths. It writes only what has changed.
-    pub async fn note_listed_paths(
+    /// Call it before `token` is shown these objects at these places. It writes only what has changed.
+    pub(crate) async fn note_listed_paths(
         &self,
         repository: RepositoryId,
         token: Digest,
-        listed: &[(Sha256, Digest)],
+        listed: &[(Sha256, Vec<Digest>)],
     ) -> Result<()> {
-        for batch in listed.chunks(MAX_OPERATIONS / 2) {
+        for batch in listed.chunks(NOTED_AT_ONCE) {
             match self.note_batch(repository, token, batch, true).await {
                 // Purges make room. Without a record nothing is refused, but an old one must not stay.
                 Err(error) if error.kind() == ErrorKind::Full => {
@@ -89,7 +101,7 @@ impl Catalog {
         &self,
         repository: RepositoryId,
         token: Digest,
-        listed: &[(Sha256, Digest)],
+        listed: &[(Sha256, Vec<Digest>)],
         has_room: bool,
     ) -> Result<()> {
         let keys = Vec::from_iter(listed.iter().map(|(sha256, _)| key(repository, sha256)));
@@ -99,11 +111,11 @@ impl Catalog {
                 return Err(tessera_store::Error::Retired.into());
             };
             let (mut transaction, mut is_news) = (Transaction::new(repository.partition()), false);
-            for ((key, &(_, path)), record) in keys.iter().zip(listed).zip(records) {
+            for ((key, (_, places)), record) in keys.iter().zip(listed).zip(records) {
                 let (paths, version) = record.map(|it| (it.value, it.version)).unzip();
                 let mut paths: ListedPaths = paths.unwrap_or_default();
-                if paths.shown_to(token).map_or(has_room, |before| before != path) {
-                    paths.show(token, path);
+                if paths.shown_to(token).map_or(has_room, |before| before != *places) {
+                    paths.show(token, places);
                     transaction.require(key, version);
                     transaction.put(key, &paths);
                     is_news = true;
@@ -117,13 +129,13 @@ impl Catalog {
         Err(Error::Contended)
     }
 
-    /// The paths of those objects that `token` has been shown.
+    /// The places of those objects that `token` has been shown.
     pub(crate) async fn listed_paths(
         &self,
         repository: RepositoryId,
         token: Digest,
         objects: Vec<Sha256>,
-    ) -> Result<BTreeMap<Sha256, Digest>> {
+    ) -> Result<BTreeMap<Sha256, Vec<Digest>>> {
         let keys = Vec::from_iter(objects.iter().map(|sha256| key(repository, sha256)));
         let records = objects.into_iter().zip(self.metadata.get_many(&keys).await?);
         let paths =

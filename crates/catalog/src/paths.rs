@@ -17,6 +17,7 @@ use tessera_runtime::Timestamp;
 use tessera_store::RepositoryId;
 
 use crate::tree::is_half_full;
+use crate::uses::Use;
 use crate::{Catalog, CommitId, Digest, Edit, Head, RefName, Result, check_path};
 
 /// How many commits and tree nodes the short search reads.
@@ -76,7 +77,7 @@ pub struct Twin {
     pub path: String,
     /// Whether a commit carried its bytes.
     pub is_inline: bool,
-    /// Whether a new listing would show it.
+    /// Whether it would be no twin after a new listing.
     pub is_listed_now: bool,
 }
 
@@ -107,7 +108,34 @@ impl Catalog {
     /// The newest versions are tried first, and the default branch before other refs. A file that is
     /// not among them gets the path at which it was last added.
     pub async fn paths_of(&self, repository: RepositoryId, files: &[Sha256]) -> Result<Paths> {
+        self.paths_or_keys(repository, self.refs_default_first(repository).await?, files).await
+    }
+
+    /// The same, for a listing by which `token` may purge. It records what [`Self::find_twins`] will go by.
+    pub async fn paths_to_show(
+        &self,
+        repository: RepositoryId,
+        files: &[Sha256],
+        token: Digest,
+    ) -> Result<Paths> {
         let refs = self.refs_default_first(repository).await?;
+        let paths = self.paths_or_keys(repository, refs.clone(), files).await?;
+        let uses = self.uses_of(repository, &refs, &paths.keys().copied().collect()).await?;
+        let places = Vec::from_iter(files.iter().map(|sha256| {
+            let (name, path) = paths.get(sha256).map_or(("", ""), |it| (it.0.short(), &it.1));
+            let uses = uses.get(sha256).into_iter().flatten().map(|it| it.digest);
+            (*sha256, uses.chain([Digest::of_place(name, path)]).collect())
+        }));
+        self.note_listed_paths(repository, token, &places).await?;
+        Ok(paths)
+    }
+
+    async fn paths_or_keys(
+        &self,
+        repository: RepositoryId,
+        refs: Vec<(RefName, Head)>,
+        files: &[Sha256],
+    ) -> Result<Paths> {
         let mut paths = Paths::new();
         for (key, sha256) in
             self.keys_of(repository, &refs, &files.iter().copied().collect()).await?
@@ -148,8 +176,9 @@ impl Catalog {
         Ok(search.paths)
     }
 
-    /// The twins of these objects: files at another path than [`Self::paths_of`] gives, or elsewhere than `token` was
-    /// last shown, and inline files of a branch. A key that is no valid path is always one, since no listing of files shows it.
+    /// The twins of these objects: files at another path than [`Self::paths_of`] gives, inline files of a branch, and every
+    /// place that an object has gained since `token` was last shown it. A key that is no valid path is always one, since no
+    /// listing of files shows it.
     pub async fn find_twins(
         &self,
         repository: RepositoryId,
@@ -174,7 +203,7 @@ impl Catalog {
             .await?;
         }
         let in_use = Vec::from_iter(held.keys().map(|(sha256, ..)| *sha256));
-        let listed = self.paths_from(repository, refs, &in_use).await?;
+        let listed = self.paths_from(repository, refs.clone(), &in_use).await?;
         let files = held.into_iter().map(|((sha256, path, is_inline), reference)| {
             let is_listed_now = listed.get(&sha256).is_some_and(|(_, listed)| *listed == path)
                 && !(is_inline && matches!(reference, RefName::Branch(_)));
@@ -182,14 +211,24 @@ impl Catalog {
             Twin { sha256, reference, path, is_inline, is_listed_now }
         });
         let (listed, mut twins): (Vec<_>, _) = files.chain(keys).partition(|it| it.is_listed_now);
+        let shared = BTreeSet::from_iter(twins.iter().map(|it| it.sha256));
         let hashes = listed.iter().map(|it| it.sha256).collect();
         let earlier = self.listed_paths(repository, token, hashes).await?;
-        let has_moved = |it: &Twin| {
-            earlier
-                .get(&it.sha256)
-                .is_some_and(|path| *path != Digest::of_place(it.reference.short(), &it.path))
-        };
+        let is_new = |sha256, place| earlier.get(&sha256).is_some_and(|it| !it.contains(&place));
+        let has_moved =
+            |it: &Twin| is_new(it.sha256, Digest::of_place(it.reference.short(), &it.path));
         twins.extend(listed.into_iter().filter(has_moved));
+        let unshared = earlier.keys().copied().filter(|it| !shared.contains(it)).collect();
+        for (sha256, uses) in self.uses_of(repository, &refs, &unshared).await? {
+            let gained = uses.into_iter().filter(|it| is_new(sha256, it.digest));
+            twins.extend(gained.map(|Use { reference, path, .. }| Twin {
+                sha256,
+                reference,
+                path,
+                is_inline: false,
+                is_listed_now: true,
+            }));
+        }
         Ok(twins)
     }
 

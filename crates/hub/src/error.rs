@@ -80,7 +80,7 @@ pub enum Error {
     )]
     SharesBytes { reference: String, path: String, sha256: Sha256 },
     #[error(
-        "nothing was deleted, because object {sha256} has become {path:?} on {reference} since you listed it: list the large files (lfs-files) again first"
+        "nothing was deleted, because the uses of object {sha256} have changed since you listed it, and it is now {path:?} on {reference}: list the large files (lfs-files) again first"
     )]
     MovedSinceListed { reference: String, path: String, sha256: Sha256 },
     #[error(

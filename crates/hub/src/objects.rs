@@ -64,37 +64,34 @@ impl Hub {
         // The legacy hub is asked in the operator's name, so it does not check the caller's rights.
         self.open(caller, name, Access::Write).await?;
         let there = |there, request| Reads::lfs_files(there, request, after, limit);
-        let here = |repository| async move {
-            let page = self.lfs_files_here((name, repository), after, limit).await?;
-            if let Some(token) = shown_to {
-                let paths = Vec::from_iter(page.items.iter().map(|it| {
-                    (it.sha256, Digest::of_place(it.reached_by.as_deref().unwrap_or(""), &it.path))
-                }));
-                self.catalog.note_listed_paths(repository, token, &paths).await?;
-            }
-            Ok(page)
-        };
+        let here = |repository| self.lfs_files_here((name, repository), (after, limit), shown_to);
         self.read_repository(caller, name, there, here).await
     }
 
     async fn lfs_files_here(
         &self,
         (name, repository): (&RepositoryName, RepositoryId),
-        after: Option<Sha256>,
-        limit: usize,
+        (after, limit): (Option<Sha256>, usize),
+        shown_to: Option<Digest>,
     ) -> Result<Page<LfsFile>> {
         let mut roots = self.store.list_roots(repository, after.as_ref(), limit).await?;
         let next = roots.last().filter(|_| roots.len() == limit).map(|(last, _)| last.to_string());
         roots.retain(|(_, root)| !root.inline);
 
         let hashes: Vec<_> = roots.iter().map(|(sha256, _)| *sha256).collect();
-        let mut paths = self.catalog.paths_of(repository, &hashes).await?;
-        // A key that is no valid path is not among the files of `main`, so its file would look unused.
-        if self.catalog.has_keys(name, repository).await? {
-            roots.retain(|(it, _)| paths.get(it).is_none_or(|(_, key)| check_path(key).is_ok()));
-        }
+        let has_keys = self.catalog.has_keys(name, repository).await?;
         let dates = self.catalog.push_dates(repository, &roots).await?;
-        let items = roots.into_iter().zip(dates).map(|((sha256, root), pushed_at)| {
+        // This comes last, so that a listing which fails does not count as shown.
+        let mut paths = match shown_to {
+            Some(token) => self.catalog.paths_to_show(repository, &hashes, token).await?,
+            None => self.catalog.paths_of(repository, &hashes).await?,
+        };
+        let mut dated = Vec::from_iter(roots.into_iter().zip(dates));
+        // A key that is no valid path is not among the files of `main`, so its file would look unused.
+        if has_keys {
+            dated.retain(|((it, _), _)| paths.get(it).is_none_or(|it| check_path(&it.1).is_ok()));
+        }
+        let items = dated.into_iter().map(|((sha256, root), pushed_at)| {
             let (reached_by, path) = paths.remove(&sha256).unzip();
             LfsFile {
                 sha256,
@@ -218,5 +215,5 @@ impl Hub {
 }
 
 fn token_of(caller: &Caller) -> Digest {
-    Digest::of(&caller.token_id().to_string())
+    Digest::of(caller.token_id().to_string())
 }

@@ -2,7 +2,8 @@
 //!
 //! A purge goes by content, and `lfs-files` gives each object one path. So a purge is refused if the
 //! head of a branch, or a tag, has the same bytes at another path, or if a branch has them inline.
-//! That goes for the present listing, and for the last one that the purge's token was given.
+//! That goes for the present listing, and for the last one that the purge's token was given. Nor may any
+//! branch or tag have gained the bytes since that one.
 //!
 //! Invariant (saved): an object is purged behind [`Fences`] that were read before the search. And a file
 //! that was no object, and so needed no search, is purged only if it still is none.

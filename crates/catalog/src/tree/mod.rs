@@ -7,7 +7,7 @@ mod edit;
 mod node;
 mod save;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, btree_map};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -254,6 +254,37 @@ impl Tree<'_> {
                     self.prefetch(&to_visit[first..]).await?;
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// Visits every path that has one of these `files`. What each leaf has of them is kept in `leaves`,
+    /// so that it is not searched again for the next tree that shares it.
+    pub(crate) async fn visit_each_of(
+        &self,
+        files: &BTreeSet<Sha256>,
+        leaves: &mut BTreeMap<NodeId, Vec<(String, Sha256)>>,
+        mut visit: impl FnMut(&str, Sha256),
+    ) -> Result<()> {
+        let mut to_visit = Vec::from_iter(self.id.0);
+        while let Some(id) = to_visit.pop() {
+            let found = match leaves.entry(id) {
+                btree_map::Entry::Occupied(known) => known.into_mut(),
+                btree_map::Entry::Vacant(unknown) => match &*self.node(id).await? {
+                    Node::Leaf(all) => {
+                        let found = all.iter().filter(|(_, file)| files.contains(&file.sha256));
+                        unknown.insert(found.map(|(path, it)| (path.clone(), it.sha256)).collect())
+                    }
+                    Node::Branch(children) => {
+                        let ids = children.iter().rev().map(|(_, id)| *id);
+                        let new = Vec::from_iter(ids.clone().filter(|id| !leaves.contains_key(id)));
+                        to_visit.extend(ids);
+                        self.prefetch(&new).await?;
+                        continue;
+                    }
+                },
+            };
+            found.iter().for_each(|(path, sha256)| visit(path, *sha256));
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use lab_cluster::Node;
-use lab_driver::{Edit, Protocol, Repository};
+use lab_driver::{Edit, Pointer, Protocol, Repository};
 use lab_scenarios::ensure_file;
 use lab_scenarios::files::noise;
 use reqwest::Method;
@@ -137,6 +137,63 @@ async fn so_are_bytes_that_have_moved_to_another_branch() -> Result<()> {
     model.commit("main", &[Edit::Large("weights", &tried)]).await?;
     model.delete_branch("trial").await?;
     ensure_purged_only_after_a_listing(model, &tried.sha256).await
+}
+
+/// Lists an object that the branch `exp` and so many tags have, and that `release` lacks.
+async fn list_an_experiment(tags: usize) -> Result<(Scene, Pointer)> {
+    let scene = start().await?;
+    let model = &scene.model;
+    model.create_branch("exp", "main").await?;
+    model.create_branch("release", "main").await?;
+    let tried = model.push(Protocol::WholeFile, "exp", "weights", version(2)).await?.pointer;
+    for number in 0..tags {
+        model.create_tag(&format!("try-{number}"), "exp").await?;
+    }
+    model.large_files().await?;
+    Ok((scene, tried))
+}
+
+#[tokio::test]
+async fn so_are_bytes_that_a_second_branch_has_gained() -> Result<()> {
+    let (scene, tried) = list_an_experiment(0).await?;
+    scene.model.commit("release", &[Edit::Large("weights", &tried)]).await?;
+    ensure_purged_only_after_a_listing(&scene.model, &tried.sha256).await
+}
+
+#[tokio::test]
+async fn so_are_bytes_that_have_been_tagged_however_many_tags_had_them() -> Result<()> {
+    for (tags, name) in [(0, "v1"), (0, "exp"), (15, "v1"), (20, "v1")] {
+        let (scene, tried) = list_an_experiment(tags).await?;
+        scene.model.create_tag(name, "exp").await?;
+        ensure_purged_only_after_a_listing(&scene.model, &tried.sha256).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn so_are_bytes_that_a_revert_has_brought_back() -> Result<()> {
+    let (scene, tried) = list_an_experiment(0).await?;
+    let model = &scene.model;
+    model.push(Protocol::WholeFile, "exp", "weights", version(3)).await?;
+    model.large_files().await?;
+    model.commit("exp", &[Edit::Large("weights", &tried)]).await?;
+    ensure_purged_only_after_a_listing(model, &tried.sha256).await
+}
+
+#[tokio::test]
+async fn bytes_that_have_gained_no_use_are_purged_without_a_new_listing() -> Result<()> {
+    for tags in [2, 20] {
+        let (scene, tried) = list_an_experiment(tags).await?;
+        let model = &scene.model;
+        model.commit("exp", &[Edit::Inline("notes", b"text")]).await?;
+        model.create_tag("v1", "main").await?;
+        if tags == 2 {
+            model.delete_tag("try-0").await?;
+        }
+        model.purge(&tried.sha256).await?;
+        assert_eq!(model.large_files().await?.len(), 1);
+    }
+    Ok(())
 }
 
 #[tokio::test]
