@@ -7,8 +7,8 @@ With no fault and a timeout of zero, 6 of 24 duplicates got no answer in 20 s. W
 
 **Cause.** By reading: the collector abandons the idle copy, whose next renewal fails with `UploadEnded`. That tells a client to try again, so `hold` (`hub/src/retry.rs`) repeats the same step on the dead copy for two minutes. A rename fills its copy in the same way.
 
-**Fix.** Open, with no attempt. `PendingCopy` should give up at once, or begin a new copy.
+**Fix.** The renewal of an abandoned copy fails with `Retired`, as every other write to it does, and nothing repeats that. A duplicate then begins a new copy, as a rename does. The third failure is a 503.
 
-**Test.** The script of this name, in `lab/scenarios/known-issues/`.
+**Test.** `a_duplicate_that_a_collection_has_ended_is_begun_anew` and `a_rename_whose_copy_a_collection_has_ended_is_begun_anew`.
 
 **Cost.** None.

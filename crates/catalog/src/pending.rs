@@ -58,7 +58,7 @@ impl Catalog {
         loop {
             let (seen, None) = self.metadata.get_together((&key, &id.key::<Retired>())).await?
             else {
-                return Err(StoreError::UploadEnded.into());
+                return Err(StoreError::Retired.into());
             };
             let mut transaction = Transaction::new(id.partition());
             self.store.require_alive(&mut transaction, id);

@@ -27,11 +27,12 @@ use tessera_runtime::fault;
 use tessera_store::Purged;
 
 use crate::access::{admit_writer, is_untried, may};
+use crate::concurrent_delete::says_retired;
 use crate::pending_copy::{PendingCopy, repeat};
 use crate::upstream::Creation;
 use crate::{Error, Hub, Result, hold};
 
-/// How often a copy is begun, if the settings of its source keep changing.
+/// How often a copy is begun, if the settings of its source keep changing or collections keep ending it.
 const ATTEMPTS: usize = 3;
 
 impl Hub {
@@ -160,6 +161,10 @@ impl Duplicate<'_> {
             .await
         };
         let filled = self.copy.renewing(Pending::RENEWAL, Box::pin(filled)).await;
+        if filled.as_ref().is_err_and(says_retired) {
+            // A collection has ended the copy, unless it is the source that has gone.
+            return self.hub.require_alive(&self.source).await.map(|()| false);
+        }
         // Had the source been deleted and cleared meanwhile, the scans would have found too little.
         self.hub.fail_if_deleted(&self.source, filled).await?;
         let may_outlast_a_change = is_last_try && self.right.is_some();

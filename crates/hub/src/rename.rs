@@ -11,7 +11,7 @@ use tessera_accounts::Caller;
 use tessera_catalog::{Error as CatalogError, Repository, RepositoryName};
 use tessera_metadata::FormatLevel;
 use tessera_runtime::fault;
-use tessera_store::{Error as StoreError, FileEvent};
+use tessera_store::FileEvent;
 
 use crate::access::admit_writer;
 use crate::concurrent_delete::{leaves_doubt, says_retired};
@@ -59,7 +59,7 @@ impl Hub {
                 return Ok(());
             }
             match outcome {
-                Ok(_) | Err(Error::Catalog(CatalogError::Store(StoreError::UploadEnded))) => {}
+                Ok(_) => {}
                 Err(error) if leaves_doubt(&error) || says_retired(&error) => {}
                 Err(refusal) => return Err(refusal),
             }

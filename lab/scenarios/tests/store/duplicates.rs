@@ -141,6 +141,24 @@ async fn the_collector_frees_a_duplicate_that_was_never_finished() -> Result<()>
 }
 
 #[tokio::test]
+async fn a_duplicate_that_a_collection_has_ended_is_begun_anew() -> Result<()> {
+    for must_catch_up in [true, false] {
+        let (scene, copy) = start().await?;
+        let spare = scene.model.push(Protocol::WholeFile, "main", "spare", noise(2, MIB)).await?;
+        let gate = scene.node.gates.close("duplicate-after-roots")?;
+        let collect = async {
+            if must_catch_up {
+                scene.model.purge(&spare.pointer.sha256).await?;
+            }
+            scene.node.operator.run(&["gc", "run", "--grace=0s", "--upload-timeout=0s"]).await
+        };
+        assert_eq!(overtake(gate, duplicate(&scene), collect).await?.0?, 200);
+        ensure_file(&copy, "main", "weights", &noise(1, MIB)).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_file_that_is_replaced_and_purged_meanwhile_is_copied_in_its_new_version() -> Result<()> {
     for user in ["ada", "bob"] {
         let (scene, _) = start().await?;

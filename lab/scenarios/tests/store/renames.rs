@@ -1,5 +1,7 @@
 //! A rename happens whole or not at all, and loses no write that races with it.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use futures::{StreamExt, stream};
 use lab_cluster::Node;
@@ -10,6 +12,7 @@ use reqwest::Method;
 use serde_json::json;
 use tessera_chunking::{Hash, Sha256, TreeHasher};
 use tessera_xet::xorb::{self, Scheme};
+use tokio::time::timeout;
 
 use crate::{Scene, assert_refused};
 
@@ -105,6 +108,20 @@ async fn what_is_written_before_the_fence_moves_too() -> Result<()> {
     assert_eq!(overtake(gate, rename(&scene.ada, OLD, NEW), write).await?.0?, 200);
     assert_refused(new.resolve("main", "weights").await, 404, "EntryNotFound");
     ensure_file(&new, "main", "later", &noise(2, MIB)).await
+}
+
+#[tokio::test]
+async fn a_rename_whose_copy_a_collection_has_ended_is_begun_anew() -> Result<()> {
+    for gate in ["rename-before-fence", "rename-after-fence"] {
+        let (scene, new) = start().await?;
+        let collect = scene.node.operator.run(&["gc", "run", "--grace=0s", "--upload-timeout=0s"]);
+        let renaming =
+            overtake(scene.node.gates.close(gate)?, rename(&scene.ada, OLD, NEW), collect);
+        // A request that is held takes two minutes.
+        assert_eq!(timeout(Duration::from_secs(100), renaming).await??.0?, 200);
+        ensure_file(&new, "main", "weights", &noise(1, MIB)).await?;
+    }
+    Ok(())
 }
 
 #[tokio::test]
