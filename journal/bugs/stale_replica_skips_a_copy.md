@@ -18,7 +18,8 @@ At first an error, five seconds of silence or [a fourth head](two_replicas_skip_
 To refuse then would stop those reads until the switch. The script `stale_replica_skips_a_copy` shows the first.
 
 **Test.** `an_error_confirms_no_head_for_the_library`, `a_replica_that_keeps_moving_is_not_taken_for_a_busy_branch` and `the_library_does_not_compare_a_copy_at_a_commit_that_the_branch_has_left` in `lab/scenarios/tests/migration/commits.rs`.
-Two older tests demanded an answer from an unconfirmed head. One now has real commits for its busy branch, and the other demands that only of tags.
+Two older tests demanded an answer from an unconfirmed head. Their hubs cannot be told from a stale replica, so those demands stand as tests that are expected to fail: `known_issue_the_library_is_held_while_the_hub_disowns_every_head` and
+`known_issue_the_library_is_held_while_the_hub_takes_no_commits`. The tests under the old names demand a fresh answer: on a branch whose file keeps changing, and when every route is stale and commits are down.
 
 **Cost.** Before the switch, such a `paths-info` takes three round trips to the hub in place of one, and one of them is a refused write. On a busy branch it also waits for a turn, which a gateway's waiting reads share.
 It is unavailable while the hub's route for commits is down, or while direct pushes leave no gap. That includes a writer's `HfFileSystem`, unless it names a commit or a tag. Not measured.

@@ -1,5 +1,6 @@
 //! A commit that is forwarded does no more harm than one that is made here.
 
+use std::cell::RefCell;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -381,23 +382,84 @@ async fn the_library_is_told_of_paths_on_a_branch_that_leaves_every_head() -> Re
     let legacy = &["--git", "--delay=20ms", "--commit-delay=100ms"];
     let world = World::with(Setup { legacy, ..Setup::default() }).await?;
     let model = world.old_model(ID).await?;
-    let truth = &describe_note(&world.direct(ID), "main").await?[0]["oid"];
+    let truth =
+        async || anyhow::Ok(describe_note(&world.direct(ID), "main").await?[0]["oid"].take());
+    let acknowledged = RefCell::new(vec![truth().await?]);
     let commit = async |writer: u8| {
         for number in 0..u64::MAX {
-            model.commit("main", &[Edit::Inline(&format!("{writer}-{number}"), b"")]).await?;
+            if writer == 0 {
+                write_note(&model, &format!("{number}")).await?;
+                let version = truth().await?;
+                acknowledged.borrow_mut().push(version);
+            } else {
+                model.commit("main", &[Edit::Inline(&format!("{writer}-{number}"), b"")]).await?;
+            }
         }
         anyhow::Ok(())
     };
     let ask = async |_| {
+        let mut answers = Vec::new();
         for _ in 0..5 {
-            assert_eq!(&describe_note(&model, "main").await?[0]["oid"], truth);
+            let newest = acknowledged.borrow().len() - 1;
+            answers.push((newest, describe_note(&model, "main").await?[0]["oid"].take()));
         }
-        anyhow::Ok(())
+        anyhow::Ok(answers)
     };
-    tokio::select! {
-        failed = try_join_all((0..3).map(commit)) => failed.map(drop),
-        told = try_join_all((0..8).map(ask)) => told.map(drop),
+    let answers = tokio::select! {
+        failed = try_join_all((0..3).map(commit)) => bail!("the commits ended: {failed:?}"),
+        answers = try_join_all((0..8).map(ask)) => answers?.concat(),
+    };
+    // The last commit may have landed without an acknowledgement.
+    let versions = [acknowledged.take(), vec![truth().await?]].concat();
+    for (newest, told) in answers {
+        ensure!(versions[newest..].contains(&told), "{told} is older than version {newest}");
     }
+    Ok(())
+}
+
+/// Whether the library is told of `main` before the gateway has asked the hub for a head again and again.
+/// A false answer is an error.
+async fn is_told_despite(world: &World, refusals: &Lying) -> Result<bool> {
+    let (model, truth) = (world.model(ID), describe_note(&world.direct(ID), "main").await?);
+    tokio::select! {
+        told = describe_note(&model, "main") => ensure!(told?[0]["oid"] == truth[0]["oid"]),
+        asked_again = refusals.told(6) => return asked_again.map(|()| false),
+    }
+    Ok(true)
+}
+
+/// A cost of guarding against `stale_replica_skips_a_copy`: to the gateway, this hub looks like a stale replica.
+#[tokio::test]
+#[should_panic = "known issue"]
+async fn known_issue_the_library_is_held_while_the_hub_disowns_every_head() {
+    let is_told = async {
+        let (world, liar) = World::with_liar(Setup::default()).await?;
+        let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+        model.info("main").await?;
+        let mut earlier = Vec::new();
+        for note in ["second", "third", "fourth"] {
+            let info = direct.info("main").await?;
+            earlier
+                .push(liar.tell(Lie::answer("/api/models/ada/model/revision/main", info).once()));
+            write_note(&direct, note).await?;
+        }
+        let busy = liar.tell(Lie::refuse(|_, path| path.contains("/commit/"), 412, "Moved"));
+        is_told_despite(&world, &busy).await
+    };
+    assert!(is_told.await.unwrap(), "known issue");
+}
+
+/// Another cost of guarding against `stale_replica_skips_a_copy`.
+#[tokio::test]
+#[should_panic = "known issue"]
+async fn known_issue_the_library_is_held_while_the_hub_takes_no_commits() {
+    let is_told = async {
+        let (world, liar) = World::with_liar(Setup::default()).await?;
+        world.old_model(ID).await?.info("main").await?;
+        let down = liar.tell(Lie::refuse(|_, path| path.contains("/commit/"), 500, "Down"));
+        is_told_despite(&world, &down).await
+    };
+    assert!(is_told.await.unwrap(), "known issue");
 }
 
 #[tokio::test]
@@ -518,8 +580,20 @@ async fn the_library_is_told_of_paths_where_no_head_can_be_confirmed() -> Result
         anyhow::Ok(describe_note(&model, revision).await?[0]["oid"] == truth[0]["oid"])
     };
     assert!(is_told("tag").await? && is_told("both").await?);
-    let _read_only = liar.tell(Lie::refuse(|_, path| path.contains("/commit/"), 500, "Down"));
+    let read_only = liar.tell(Lie::refuse(|_, path| path.contains("/commit/"), 500, "Down"));
     assert!(is_told("tag").await? && is_told("both").await?);
+
+    // Of a branch it is told only the truth, even if every route agrees on an earlier head.
+    let stale = [
+        Lie::answer("/api/models/ada/model/paths-info/main", describe_note(&direct, "main").await?),
+        Lie::answer("/api/models/ada/model/revision/main", direct.info("main").await?),
+        Lie::refs(ID, direct.refs().await?),
+    ]
+    .map(|lie| liar.tell(lie));
+    write_note(&direct, "third").await?;
+    let asked_again = read_only.times() + 2;
+    let recover = async move { read_only.told(asked_again).await.map(|()| drop(stale)) };
+    assert!(tokio::try_join!(is_told("main"), recover)?.0);
     Ok(())
 }
 
