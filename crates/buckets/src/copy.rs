@@ -150,6 +150,7 @@ impl Bucket {
         let wanted = algorithm.or(object.checksum.as_ref().map(|it| it.algorithm));
         let needs_our_checksum =
             wanted.is_some() && (headers.is_some() || algorithm.is_some() || found.home.is_some());
+        let mut their_copy = None;
         if target.custody < Custody::Frozen
             && (is_onto_itself || *condition == Condition::None && !needs_our_checksum)
             && !found.is_recorded
@@ -157,12 +158,27 @@ impl Bucket {
         {
             let (bucket, etag) = (from.layout.bucket.clone(), object.etag.clone());
             let copy = Write::Copy { bucket, key: source.into(), etag, headers, algorithm };
-            let etag = self.forward((&target.portion, key), copy).await?.ok_or(Error::Contended)?;
-            return Ok(Object { etag, modified: Timestamp::now(), checksum: None, ..found.object });
+            if wanted == object.checksum.as_ref().map(|it| it.algorithm) {
+                let etag =
+                    self.forward((&target.portion, key), copy).await?.ok_or(Error::Contended)?;
+                if !is_onto_itself {
+                    let _it_only_takes_room = target.portion.keys.keep_copy(key, None).await;
+                }
+                return Ok(Object {
+                    etag,
+                    modified: Timestamp::now(),
+                    checksum: None,
+                    ..found.object
+                });
+            }
+            if !can_have_our_checksum(object, &target.held) {
+                return Err(Error::ChecksumBeforeFreeze);
+            }
+            their_copy = Some(copy);
         }
         let pieces = from.bytes_of(source, &found, 0..object.size).await?.err_into().boxed();
         let body = Body { size: object.size, claims: DeclaredBody::taking(wanted), pieces };
-        self.store((&target, key), (object.headers.clone(), condition), body).await
+        self.store((&target, key), (object.headers.clone(), condition), body, their_copy).await
     }
 
     /// Whether a quota must count a copy at once. We keep no record of one that the legacy bucket makes,
@@ -178,6 +194,14 @@ impl Bucket {
         let is_within = from.layout.name_of(from.layout.prefix_of(source)) == portion.name;
         Ok(!is_within || portion.keys.look(&[source]).await?.1[0] != Held::Unknown(None))
     }
+}
+
+/// Whether a checksum on our copy of a legacy object would be shown. That copy's ETag will be its MD5,
+/// and must be the object's. A checksum that the legacy bucket has comes before ours.
+fn can_have_our_checksum(object: &Object, held: &Held) -> bool {
+    let is_ours = matches!(held, Held::Unknown(Some(copy))
+        if copy.modified == Timestamp::default() && copy.checksum == object.checksum);
+    !object.etag.contains('-') && (object.checksum.is_none() || is_ours)
 }
 
 /// A copy is refused alike whichever of its source's conditions fails.

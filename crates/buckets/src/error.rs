@@ -43,6 +43,10 @@ pub enum Error {
     InvalidPartOrder,
     #[error("part {0} has less than 5 MiB, and is not the last")]
     PartTooSmall(u32),
+    #[error(
+        "this object can get another checksum only once its keys have been migrated: copy it to another key"
+    )]
+    ChecksumBeforeFreeze,
     #[error("{0}")]
     Invalid(&'static str),
     #[error(transparent)]
@@ -81,6 +85,7 @@ impl Error {
             | Self::InvalidPart(_)
             | Self::InvalidPartOrder
             | Self::PartTooSmall(_)
+            | Self::ChecksumBeforeFreeze
             | Self::Invalid(_) => ErrorKind::Invalid,
             Self::Contended => ErrorKind::Retry,
             Self::NoLegacyBucket => ErrorKind::Internal,

@@ -34,7 +34,7 @@ const LONGEST_RACE: Duration = Duration::from_secs(5);
 pub(crate) struct Target {
     pub(crate) portion: Portion,
     pub(crate) custody: Custody,
-    held: Held,
+    pub(crate) held: Held,
 }
 
 impl Buckets {
@@ -52,7 +52,7 @@ impl Buckets {
         };
         let (bucket, (key, target)) =
             self.open_with(requester, (bucket, Access::Write), aim).await?;
-        bucket.store((&target, key), described, body).await
+        bucket.store((&target, key), described, body, None).await
     }
 }
 
@@ -63,11 +63,13 @@ impl Bucket {
         Ok(Target { portion, custody, held: held.remove(0) })
     }
 
+    /// Until the freeze, the legacy bucket is sent a PUT of `body`, or else `their_copy`, which gives it the same bytes.
     pub(crate) async fn store(
         &self,
         (Target { portion, custody, held }, key): (&Target, &str),
         (headers, condition): (Headers, &Condition),
         body: Body,
+        their_copy: Option<Write>,
     ) -> Result<Object> {
         let (Held::Known(earlier) | Held::Unknown(earlier)) = held;
         // A key that seems absent may be one that the switch has missed.
@@ -91,9 +93,9 @@ impl Bucket {
         let mut forward = None;
         if *custody < Custody::Frozen {
             let (headers, condition, digests) = (headers.clone(), condition.clone(), seen.clone());
-            let (place, put) =
-                ((&self.layout, portion, key), Write::Put { headers, condition, digests });
-            forward = Some(self.upstream()?.forward(place, put, Some((size, &mut pieces))));
+            let body = their_copy.is_none().then_some((size, &mut pieces));
+            let write = their_copy.unwrap_or(Write::Put { headers, condition, digests });
+            forward = Some(self.upstream()?.forward((&self.layout, portion, key), write, body));
         }
         let like = Vec::from_iter(earlier.as_ref().map(|it| it.sha256));
         let file = keys.roots().write(size, like, pieces).await?;

@@ -1,5 +1,6 @@
 """Answers of a legacy bucket that a gateway may not pass on as they are."""
 
+import base64
 import contextlib
 import hashlib
 import json
@@ -102,6 +103,30 @@ def a_copy_keeps_its_checksum():
     assert {it: described(s3, it) for it in wanted} == wanted
     finish()
     assert {it: described(s3, it) for it in wanted} == wanted
+
+
+def a_copy_onto_itself_adds_its_checksum():
+    def add(key):
+        options = {"MetadataDirective": "REPLACE", "Metadata": {"state": "new"}, "ChecksumAlgorithm": "SHA256"}
+        return s3.copy_object(**at(key), CopySource=at(key), **options)["CopyObjectResult"]
+
+    def described(key):
+        found = s3.head_object(**at(key), ChecksumMode="ENABLED")
+        return found.get("ChecksumSHA256"), found["Metadata"], get(key)
+
+    wanted = base64.b64encode(hashlib.sha256(b"bytes").digest()).decode(), {"state": "new"}, b"bytes"
+    put("forwarded", b"bytes", ChecksumAlgorithm="SHA1")
+    put_there("summed", b"bytes", ChecksumAlgorithm="SHA1")
+    legacy.copy_object(**at("old"), CopySource=at("forwarded"))
+    for key in ("forwarded", "old"):
+        assert add(key).get("ChecksumSHA256") == wanted[0] and described(key) == wanted
+        assert legacy.head_object(**at(key))["Metadata"] == wanted[1]
+    with refused("NotImplemented"):
+        add("summed")
+    assert described("summed") == (None, {}, b"bytes")
+    finish()
+    add("summed")
+    assert [described(it) for it in keys()] == 3 * [wanted]
 
 
 def a_large_copy_keeps_its_checksum():
@@ -293,6 +318,17 @@ def a_forwarded_write_that_loses_a_race_is_counted():
         put("c/twin", noise(3, MIB))
     write.result()
     assert used_bytes() == 3 * MIB
+
+
+def a_forwarded_copy_frees_the_room_of_what_it_replaces():
+    put_there("old", b"old")
+    put("best", noise(1, MIB))
+    s3.copy_object(**at("best"), CopySource=at("best"), MetadataDirective="REPLACE")
+    assert used_bytes() == MIB
+    s3.copy_object(**at("best"), CopySource=at("old"))
+    assert used_bytes() == 0
+    finish()
+    assert get("best") == b"old"
 
 
 def a_put_that_overtakes_a_deletion_is_counted():

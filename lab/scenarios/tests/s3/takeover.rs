@@ -389,6 +389,9 @@ python_tests! {
     a_forwarded_copy_keeps_its_file_counted: legacy_answers.a_forwarded_copy_keeps_its_file_counted at 1,
     a_forwarded_write_that_loses_a_race_is_counted:
         legacy_answers.a_forwarded_write_that_loses_a_race_is_counted at 1,
+    a_forwarded_copy_frees_the_room_of_what_it_replaces:
+        legacy_answers.a_forwarded_copy_frees_the_room_of_what_it_replaces at 0,
+    a_forwarded_copy_onto_itself_adds_its_checksum: legacy_answers.a_copy_onto_itself_adds_its_checksum at 0,
     no_repository_takes_a_prefixs_name: legacy_answers.no_repository_takes_a_prefixs_name at 1,
     status_says_when_the_way_back_ends: taking_over.status_says_when_the_way_back_ends at 0,
     a_leading_slash_is_dropped_for_good: legacy_answers.a_leading_slash_means_the_same_in_every_state at 1,
