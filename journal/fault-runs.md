@@ -2569,3 +2569,105 @@ After the fixes, 237 of 249 reproductions held. Upgrades from f4b1c68b to 17f97a
 - 9414613 (embedded, 10fab394) readings: FAILED AS KNOWN: 13937 requests, 18 faults, 0 new breaches, 59 known (P10: 59); caught 4 of 4 planted
 - 9414616 (cluster, 10fab394) takeover: PASSED: 2562 requests, 15 faults, 0 new breaches, 0 known; caught 4 of 4 planted
 - 9414615 (embedded, 10fab394) undeletes: PASSED: 21068 requests, 19 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+
+Nine further runs on 10fab394 showed no new breach. Their lines were not kept.
+
+## a64cf07d, the first candidate for 0.3
+
+All 38 acts ran in each mode that they have, and 11 again with further seeds: 954,958 requests and 808 faults. 35 runs passed, 46 had only known breaches, and one found [a new bug](bugs/rename_across_the_switch_gets_409.md).
+None began at a load above 60, but it reached 111. Each known breach was compared with its record:
+
+| Promise | Breaches | Issue |
+|---|---|---|
+| P10 | 3,373 | A purge was refused before its repository's switch had been ordered. |
+| P10 | 22 | `curl -C -` or `wget -c` was refused on a path that had been overwritten. |
+| P27 | 25 | A restore forgot a deletion (`restore_forgets_remade_branch`). |
+| P27 | 2 | `restore_shows_refused_commit`. It also breaks P6 on the branch `brief`, whose log the judge does not read. |
+| P56 | 66 | A token with an unstated limit lost rights at the switch. |
+| P65 | 16 | A prune took a file that a push had been told not to upload. |
+
+The judge calls every waiver known, whatever its cause. A separate checker sampled P71 to P117 without load, and found three small bugs. It left a 404 at a blocked file's `/blob/` URL and one 412 untraced.
+`markers` took 491 s on the cluster and 38 s embedded, and we did not find out why.
+
+- 38889104 (embedded) lies: FAILED AS KNOWN: 3433 requests, 5 faults, 0 new breaches, 4 known (P10: 4); caught 3 of 3 planted
+- 38889102 (embedded) names: FAILED AS KNOWN: 5607 requests, 12 faults, 0 new breaches, 42 known (P10: 42); caught 4 of 4 planted
+- 38889106 (embedded) rights: FAILED AS KNOWN: 3999 requests, 7 faults, 0 new breaches, 2 known (P10: 2); caught 3 of 3 planted
+- 38889107 (embedded) damage: FAILED AS KNOWN: 3144 requests, 9 faults, 0 new breaches, 4 known (P10: 4); caught 3 of 3 planted
+- 38889103 (embedded) oddities: FAILED AS KNOWN: 10715 requests, 4 faults, 0 new breaches, 4 known (P10: 4); caught 4 of 4 planted
+- 38889105 (embedded) rescues: FAILED AS KNOWN: 8238 requests, 5 faults, 0 new breaches, 11 known (P10: 11); caught 3 of 3 planted
+- 38889111 (embedded) mistakes: PASSED: 878 requests, 1 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 38889109 (embedded) power: FAILED AS KNOWN: 7173 requests, 7 faults, 0 new breaches, 3 known (P10: 3); caught 3 of 3 planted
+- 38889108 (embedded) cuts: FAILED AS KNOWN: 8982 requests, 2 faults, 0 new breaches, 2 known (P10: 2); caught 2 of 2 planted
+- 38889110 (embedded) restores: PASSED: 3963 requests, 9 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 38889114 (embedded) attacks: PASSED: 2978 requests, 1 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+- 38889113 (embedded) full: PASSED: 3732 requests, 4 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 38889120 (embedded) refusals: PASSED: 2071 requests, 1 faults, 0 new breaches, 0 known; caught 6 of 6 planted
+- 38889118 (embedded) markers: PASSED: 1603 requests, 1 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+- 38889112 (embedded) clones: PASSED: 1997 requests, 1 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 38889115 (embedded) memory: PASSED: 4824 requests, 1 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 38889121 (embedded) space: PASSED: 1780 requests, 4 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 38889124 (embedded) newcomers: FAILED AS KNOWN: 3147 requests, 5 faults, 0 new breaches, 37 known (P10: 2, P56: 35); caught 3 of 3 planted
+- 38889122 (embedded) members: PASSED: 32335 requests, 10 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 38889119 (embedded) copies: FAILED AS KNOWN: 12015 requests, 12 faults, 0 new breaches, 50 known (P10: 50); caught 3 of 3 planted
+- 38889101 (embedded) load: FAILED AS KNOWN: 87263 requests, 24 faults, 0 new breaches, 1119 known (P10: 1106, P27: 13); caught 13 of 13 planted
+- 38889126 (embedded) pushes: FAILED AS KNOWN: 4540 requests, 6 faults, 0 new breaches, 16 known (P10: 16); caught 4 of 4 planted
+- 38889125 (embedded) buckets: PASSED: 16045 requests, 13 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+- 38889129 (embedded) crowds: PASSED: 3232 requests, 1 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 38889130 (embedded) parts: FAILED AS KNOWN: 8318 requests, 10 faults, 0 new breaches, 28 known (P10: 28); caught 4 of 4 planted
+- 38889127 (embedded) takeover: PASSED: 4260 requests, 22 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+- 38889123 (embedded) readings: FAILED AS KNOWN: 13766 requests, 18 faults, 0 new breaches, 63 known (P10: 63); caught 4 of 4 planted
+- 38889131 (embedded) resumes: FAILED AS KNOWN: 13286 requests, 12 faults, 0 new breaches, 62 known (P10: 62); caught 4 of 4 planted
+- 38889128 (embedded) cells: PASSED: 60607 requests, 24 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+- 38889132 (embedded) prunes: FAILED AS KNOWN: 15591 requests, 11 faults, 0 new breaches, 5 known (P65: 5); caught 3 of 3 planted
+- 38889135 (embedded) splits: FAILED AS KNOWN: 9461 requests, 5 faults, 0 new breaches, 36 known (P10: 36); caught 5 of 5 planted
+- 38889134 (embedded) renames: FAILED AS KNOWN: 13868 requests, 11 faults, 0 new breaches, 1 known (P10: 1); caught 5 of 5 planted
+- 38889133 (embedded) undeletes: PASSED: 20446 requests, 19 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+- 38889136 (cluster) rejoins: PASSED: 10117 requests, 9 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 38889138 (cluster) addresses: PASSED: 13688 requests, 12 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 38889116 (embedded) upgrade: FAILED AS KNOWN: 4631 requests, 5 faults, 0 new breaches, 12 known (P10: 12); caught 3 of 3 planted
+- 38889117 (embedded) mixed: FAILED AS KNOWN: 5278 requests, 6 faults, 0 new breaches, 49 known (P10: 49); caught 3 of 3 planted
+- 38889139 (cluster) load: FAILED AS KNOWN: 42381 requests, 28 faults, 0 new breaches, 239 known (P10: 236, P27: 3); caught 13 of 13 planted
+- 38889141 (cluster) members: PASSED: 21251 requests, 10 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+- 38889140 (cluster) power: FAILED AS KNOWN: 8795 requests, 8 faults, 0 new breaches, 3 known (P10: 3); caught 3 of 3 planted
+- 38889142 (cluster) restores: PASSED: 4229 requests, 8 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 38889143 (cluster) damage: FAILED AS KNOWN: 15125 requests, 20 faults, 0 new breaches, 13 known (P10: 13); caught 3 of 3 planted
+- 38889137 (cluster) regroups: FAILED AS KNOWN: 13941 requests, 25 faults, 0 new breaches, 7 known (P10: 7); caught 4 of 4 planted
+- 38889145 (cluster) upgrade: FAILED AS KNOWN: 5934 requests, 11 faults, 0 new breaches, 19 known (P10: 19); caught 3 of 3 planted
+- 38889144 (cluster) mistakes: PASSED: 1194 requests, 2 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 38889146 (cluster) mixed: FAILED AS KNOWN: 8101 requests, 12 faults, 0 new breaches, 62 known (P10: 62); caught 3 of 3 planted
+- 38889147 (cluster) full: PASSED: 9363 requests, 10 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 38889148 (cluster) takeover: PASSED: 2329 requests, 17 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+- 38889150 (cluster) buckets: PASSED: 10059 requests, 19 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+- 38889149 (cluster) renames: FAILED AS KNOWN: 13110 requests, 12 faults, 0 new breaches, 2 known (P10: 2); caught 5 of 5 planted
+- 38889152 (cluster) splits: FAILED AS KNOWN: 9489 requests, 5 faults, 0 new breaches, 34 known (P10: 34); caught 5 of 5 planted
+- 38889151 (cluster) cuts: FAILED AS KNOWN: 11511 requests, 8 faults, 0 new breaches, 3 known (P10: 3); caught 3 of 3 planted
+- 38889154 (cluster) undeletes: PASSED: 17360 requests, 17 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+- 38889158 (cluster) lies: FAILED AS KNOWN: 3486 requests, 3 faults, 0 new breaches, 8 known (P10: 8); caught 3 of 3 planted
+- 38889155 (cluster) prunes: FAILED AS KNOWN: 11471 requests, 10 faults, 0 new breaches, 11 known (P65: 11); caught 3 of 3 planted
+- 38889156 (cluster) names: FAILED AS KNOWN: 6615 requests, 12 faults, 0 new breaches, 65 known (P10: 65); caught 4 of 4 planted
+- 38889157 (cluster) oddities: FAILED AS KNOWN: 9078 requests, 4 faults, 0 new breaches, 3 known (P10: 3); caught 4 of 4 planted
+- 38889159 (cluster) rescues: FAILED AS KNOWN: 7991 requests, 5 faults, 0 new breaches, 9 known (P10: 9); caught 3 of 3 planted
+- 38889161 (cluster) attacks: PASSED: 3123 requests, 1 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+- 38889164 (cluster) refusals: PASSED: 2111 requests, 1 faults, 0 new breaches, 0 known; caught 6 of 6 planted
+- 38889160 (cluster) rights: FAILED AS KNOWN: 3692 requests, 7 faults, 0 new breaches, 2 known (P10: 2); caught 3 of 3 planted
+- 38889162 (cluster) memory: PASSED: 6110 requests, 1 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 38889153 (cluster) markers: PASSED: 1617 requests, 1 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+- 38889167 (cluster) newcomers: FAILED AS KNOWN: 3416 requests, 5 faults, 0 new breaches, 34 known (P10: 3, P56: 31); caught 3 of 3 planted
+- 38889165 (cluster) space: PASSED: 1780 requests, 4 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 38889163 (cluster) copies: FAILED AS KNOWN: 13837 requests, 12 faults, 0 new breaches, 56 known (P10: 56); caught 3 of 3 planted
+- 38889168 (cluster) pushes: FAILED: 5441 requests, 7 faults, 1 new breaches (P25: 1), 18 known (P10: 18); caught 4 of 4 planted
+- 38889169 (cluster) crowds: PASSED: 3866 requests, 1 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 38889170 (cluster) parts: FAILED AS KNOWN: 7779 requests, 10 faults, 0 new breaches, 35 known (P10: 35); caught 4 of 4 planted
+- 38889166 (cluster) readings: FAILED AS KNOWN: 14326 requests, 18 faults, 0 new breaches, 70 known (P10: 70); caught 4 of 4 planted
+- 38889171 (cluster) resumes: FAILED AS KNOWN: 5041 requests, 6 faults, 0 new breaches, 25 known (P10: 25); caught 4 of 4 planted
+- 52771303 (cluster) regroups: FAILED AS KNOWN: 13585 requests, 25 faults, 0 new breaches, 4 known (P10: 4); caught 4 of 4 planted
+- 52771304 (embedded) load: FAILED AS KNOWN: 72985 requests, 23 faults, 0 new breaches, 744 known (P10: 733, P27: 11); caught 13 of 13 planted
+- 52771302 (cluster) load: FAILED AS KNOWN: 51588 requests, 33 faults, 0 new breaches, 372 known (P10: 372); caught 13 of 13 planted
+- 52771307 (embedded) buckets: PASSED: 18300 requests, 13 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+- 52771305 (embedded) takeover: PASSED: 5104 requests, 21 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+- 52771306 (embedded) renames: PASSED: 15614 requests, 11 faults, 0 new breaches, 0 known; caught 5 of 5 planted
+- 52771310 (embedded) mixed: FAILED AS KNOWN: 5336 requests, 6 faults, 0 new breaches, 51 known (P10: 51); caught 3 of 3 planted
+- 52771309 (embedded) names: FAILED AS KNOWN: 5798 requests, 14 faults, 0 new breaches, 56 known (P10: 56); caught 4 of 4 planted
+- 52771311 (embedded) restores: PASSED: 4447 requests, 9 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 52771308 (embedded) undeletes: PASSED: 21599 requests, 19 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+- 52771312 (embedded) rescues: FAILED AS KNOWN: 8639 requests, 5 faults, 0 new breaches, 9 known (P10: 9); caught 3 of 3 planted

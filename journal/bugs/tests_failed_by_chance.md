@@ -20,8 +20,8 @@ The runner of known issues tolerates both of those accidents.
 
 **Cost.** None to the product. Where a scenario still gives a sound process two seconds, no planted bug now shows that this is enough.
 
-**What is left.** A torture run fails if three rounds see no switch while clients are at work, and the later rounds use the same
-repositories, most of which have switched by then. With four times as many busy threads as cores, about one run in five needed a second round.
+**What is left.** A torture run needs a switch while clients are at work. A round that lacks one is followed by another on new repositories, since the first have all switched by then,
+and each new set owes a further switch. After three rounds the run fails. With four times as many busy threads as cores, about one run in five needed a second round.
 
 **A later one.** `a_holder_who_is_first_seen_after_the_loss_gets_it_only_on_the_operators_word` failed in 6 of 20 runs on a quick machine. Its
 newcomer made a repository in the same second as the lost one, and the hub's dates are whole seconds, so it could pass for the older. Nobody can
