@@ -120,10 +120,13 @@ async fn perform(stage: &Stage, options: &Options, history_path: &Path) -> Resul
 
     eprintln!("load and faults for {}", humantime::format_duration(shape.duration));
     let (mut repaired, mut teams, mut switches) = (Ok(()), Vec::new(), 0);
+    // Each set of repositories owes a switch, so that a further set makes the run no easier.
+    let mut sets = 0;
     for round in 0..MAX_ROUNDS {
         let shape = &Shape { seed: shape.seed.wrapping_add(round), ..shape.clone() };
         // The last round's repositories may all have switched as soon as their clients stopped.
-        if switches == 0 {
+        if sets == 0 || switches < sets {
+            sets += 1;
             teams = load.prepare(shape, &stage.legacy_url).await?;
             if stage.liar.is_some() {
                 load.introduce(&teams).await;
@@ -135,7 +138,7 @@ async fn perform(stage: &Stage, options: &Options, history_path: &Path) -> Resul
         let (_, sweeps) = operators.collected();
         recorder.flush()?;
         switches = History::read(&[history_path])?.real_switches();
-        if sweeps > 0 && switches > 0 || repaired.is_err() {
+        if sweeps > 0 && switches >= sets || repaired.is_err() {
             break;
         }
         eprintln!("there have been only {sweeps} sweeps and {switches} switches so far");
@@ -160,6 +163,9 @@ async fn perform(stage: &Stage, options: &Options, history_path: &Path) -> Resul
     let mut report = Report::of(&history);
     report.failures.extend(wound_up.err().map(|error| format!("{error:#}")));
     report.failures.extend(panics_in(&stage.folder.join("logs"))?);
+    if (1..sets).contains(&history.real_switches()) {
+        report.failures.push(format!("{sets} sets of repositories had fewer switches than that"));
+    }
     report.require("collections", collections);
     report.require("sweeps", sweeps);
     if !stage.fronts.is_empty() {

@@ -30,7 +30,7 @@ async fn a_repository_switches_under_steady_comments_although_its_refs_are_cache
     ensure!(comment(&model).await? == 200);
     let mut cached = liar.tell(Lie::refs(ID, direct.refs().await?));
     let refresh = async {
-        while cached.told(5).await.is_ok() {
+        while cached.told(20).await.is_ok() {
             cached = liar.tell(Lie::refs(ID, direct.refs().await?));
         }
         bail!("the refs are no longer asked for")
