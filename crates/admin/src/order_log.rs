@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use tessera_migration::{Orders, Selection};
 use tessera_objects::{DurableLog, Markers};
-use tessera_runtime::Timestamp;
+use tessera_runtime::{Timestamp, now_or_later};
 use tessera_store::Store;
 
 use crate::Result;
@@ -25,13 +25,15 @@ impl OrderLog<'_> {
     pub(crate) async fn add(&self, to: &Orders, order: &str, of: &Selection, at: Timestamp) {
         let name = format!("{:020}-{order}-{}", at.0, to.name());
         let note = serde_json::to_string(of).expect("a selection is only text");
-        if let Err(cause) = self.log().add(&name, &note).await {
-            tracing::warn!(
-                cause,
-                order,
-                "no cell has logged an order, so a restore would forget it"
-            );
-        }
+        let store = self.0.clone();
+        now_or_later(
+            format!("log the order to {order}, which a restore would forget"),
+            move || {
+                let (store, name, note) = (store.clone(), name.clone(), note.clone());
+                async move { OrderLog(&store).log().add(&name, &note).await }
+            },
+        )
+        .await;
     }
 
     /// Pauses each migration that was held back after its last recorded order. Returns whether there was one.

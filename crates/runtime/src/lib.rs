@@ -30,7 +30,7 @@ pub use keyed_mutex::KeyedMutex;
 pub use meter::{Meter, OverBudget, charge, identify, unless_short_of_memory};
 pub use pool::{Pool, Share};
 pub use reserve::Reserve;
-pub use retry::patiently;
+pub use retry::{now_or_later, patiently};
 pub use threads::{
     background, background_threads, compute, in_place, in_place_giving_way, look_up,
     set_background_niceness,

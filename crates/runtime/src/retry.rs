@@ -11,6 +11,7 @@ use crate::{headway, random};
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 /// Short, since a client's HEAD has only ten seconds in all.
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+const LONGEST_BACKGROUND_PAUSE: Duration = Duration::from_secs(30);
 
 /// Repeats `step`, which must be safe to repeat, while its error `may_pass` and `patience` lasts.
 pub async fn patiently<T, E: Display, F: Future<Output = Result<T, E>>>(
@@ -31,4 +32,20 @@ pub async fn patiently<T, E: Display, F: Future<Output = Result<T, E>>>(
         timed(Phase::Backoff, sleep(pause.mul_f64(0.5 + random::<f64>() / 2.0))).await;
         pause = LONGEST_PAUSE.min(pause * 2);
     }
+}
+
+/// Waits for one try of `step`. If that fails, it is repeated in the background until it succeeds or the process ends.
+pub async fn now_or_later<E: Display + Send + 'static, F: Future<Output = Result<(), E>> + Send>(
+    task: String,
+    mut step: impl FnMut() -> F + Send + 'static,
+) {
+    let Err(error) = step().await else { return };
+    tokio::spawn(async move {
+        let (mut outcome, mut pause) = (Err(error), LONGEST_PAUSE);
+        while let Err(error) = outcome {
+            tracing::warn!(%error, "this node has yet to {task}");
+            sleep(pause).await;
+            (outcome, pause) = (step().await, LONGEST_BACKGROUND_PAUSE.min(pause * 2));
+        }
+    });
 }

@@ -128,7 +128,8 @@ impl TokenRights {
         for lost in self.salvages_under(name).await? {
             rescued.extend(self.is_still_aside(&lost).await?.then_some(lost.record.created_at));
         }
-        let mut records = self.catalog.select(name, usize::MAX, |it| !it.deleted).await?;
+        let records = self.catalog.select(name, usize::MAX, |it| !it.deleted).await?;
+        let mut records = Vec::from_iter(records.iter().map(Repository::for_trials));
         records.sort_by_key(|it| it.created_at);
         self.notice_losses(&records).await?;
         rescued.extend(records.iter().filter(|it| it.is_rescued).map(|it| it.created_at));

@@ -172,15 +172,23 @@ impl TokenRights {
         }
         // A hub need not state a role, and shows the loss of one only by a refusal. Before the switch,
         // admission asks this.
-        let (user, name) = (Credential::User(secret.to_owned()), &ours.name);
-        let is_doubted = ours.authority.is_switched()
-            && ours.authority.legacy_id().is_some()
-            && caller.relies_on_legacy_hub(Access::Write, &name.to_string(), Origin::Legacy)
-            && !self.legacy.allows(&user, name, Access::Write).await?;
-        if !self.is_news(token, identity.as_ref()) && !is_doubted {
+        let (user, theirs, mut doubted) =
+            (Credential::User(secret.to_owned()), ours.for_trials(), None);
+        if ours.authority.is_switched()
+            && caller.relies_on_legacy_hub(Access::Write, &ours.name.to_string(), Origin::Legacy)
+            && let Some(name) = match theirs.authority.legacy_id() {
+                Some(_) => Some(theirs.name),
+                None if ours.is_from_the_hub() => None,
+                None => self.any_from_the_hub(ours.name.owner()).await?,
+            }
+            && !self.legacy.allows(&user, &name, Access::Write).await?
+        {
+            doubted = Some(name);
+        }
+        if !self.is_news(token, identity.as_ref()) && doubted.is_none() {
             return Ok(());
         }
-        match self.examine(secret, Some(token), identity, is_doubted.then_some(name)).await {
+        match self.examine(secret, Some(token), identity, doubted.as_ref()).await {
             // The answer has been heeded, and deleting is how a full store gets room again.
             Err(error) if error.kind() == ErrorKind::Full => Ok(()),
             outcome => outcome.map(drop),

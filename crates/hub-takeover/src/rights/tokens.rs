@@ -4,7 +4,6 @@
 //! so that it goes on working once the hub is off. `revocations.rs` has when the hub is asked again.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use futures::future::{try_join, try_join_all};
 use futures::{FutureExt, TryFutureExt};
@@ -13,8 +12,8 @@ use tessera_catalog::{Kind, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_hub::{LegacyRightsLog, RequestedAccess};
 use tessera_legacy::{Credential, Identity, Listed, Probe, Role};
-use tessera_runtime::{ErrorKind, fault};
-use tokio::time::{Instant, sleep, timeout};
+use tessera_runtime::{ErrorKind, fault, now_or_later};
+use tokio::time::{Instant, timeout};
 
 use super::TokenRights;
 use crate::Result;
@@ -31,7 +30,6 @@ const EMPTY_PROBE_LIFETIMES: u32 = 4;
 const SECOND_CHANCES: usize = 2;
 /// How many of an owner's records are looked through for one that came from the legacy hub.
 const RECORDS_TRIED: usize = 100;
-const LOGGING_PAUSE: Duration = Duration::from_secs(30);
 
 impl TokenRights {
     /// Who holds this token, whichever side issued it. `None` if nobody does. If the request's `intent` is
@@ -259,15 +257,12 @@ impl TokenRights {
             return Ok(());
         };
         let store = self.names.store.clone();
-        if LegacyRightsLog(store.objects()).add(&now).await.is_err() {
-            // An outage of the cells must not fail the request.
-            tokio::spawn(async move {
-                while let Err(error) = LegacyRightsLog(store.objects()).add(&now).await {
-                    tracing::warn!(%error, token = %now.id(), "a token's rights have yet to be logged");
-                    sleep(LOGGING_PAUSE).await;
-                }
-            });
-        }
+        // An outage of the cells must not fail the request.
+        now_or_later(format!("log the rights of token {}", now.id()), move || {
+            let (store, now) = (store.clone(), now.clone());
+            async move { LegacyRightsLog(store.objects()).add(&now).await }
+        })
+        .await;
         Ok(())
     }
 
@@ -389,9 +384,9 @@ impl TokenRights {
     }
 
     /// One of an owner's repositories that our catalog has from the legacy hub.
-    async fn any_from_the_hub(&self, owner: &str) -> Result<Option<RepositoryName>> {
+    pub(super) async fn any_from_the_hub(&self, owner: &str) -> Result<Option<RepositoryName>> {
         let lists = Kind::ALL.map(|kind| self.catalog.list(kind, Some(owner), None, RECORDS_TRIED));
-        let mut ours = try_join_all(lists).await?.into_iter().flatten();
+        let mut ours = try_join_all(lists).await?.into_iter().flatten().map(|it| it.for_trials());
         Ok(ours.find(|it| it.authority.legacy_id().is_some()).map(|it| it.name))
     }
 

@@ -141,13 +141,21 @@ enum Verb {
 /// A node's settings, so that its file can be used as it is. Only those that say where the store
 /// is are shown.
 #[derive(clap::Args)]
-#[command(mut_args = |argument: clap::Arg| {
-    let shown = ["file", "id", "group", "config", "data", "partitions"].contains(&argument.get_id().as_str());
-    argument.hide(!shown)
-})]
+#[command(mut_args = hide_other_settings())]
 pub(super) struct StoreSettings {
     #[command(flatten)]
     pub(super) settings: Box<Settings>,
+}
+
+/// It is given the command's own arguments too.
+fn hide_other_settings() -> impl Fn(clap::Arg) -> clap::Arg {
+    let settings = <Settings as clap::Args>::augment_args(clap::Command::new("settings"));
+    move |argument| {
+        let id = argument.get_id();
+        let is_hidden = !["config", "data", "partitions"].contains(&id.as_str())
+            && settings.get_arguments().any(|it| it.get_id() == id);
+        argument.hide(is_hidden)
+    }
 }
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {

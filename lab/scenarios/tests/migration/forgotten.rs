@@ -128,6 +128,24 @@ async fn a_refused_commit_is_not_switched_unasked_after_a_restore() -> Result<()
 }
 
 #[tokio::test]
+async fn a_pause_that_no_cell_took_is_logged_once_one_does() -> Result<()> {
+    let mut world = World::start().await?;
+    world.old_model(ID).await?;
+    world.worker.process.kill();
+    world.migrate(&["start"]).await?;
+    back_up(&world).await?;
+    let log = world.gateway.data().join("objects/markers/orders");
+    std::fs::write(&log, "not a folder")?;
+    world.migrate(&["pause"]).await?;
+    std::fs::remove_file(&log)?;
+    let has_entry = async || Ok(std::fs::read_dir(&log).is_ok_and(|mut it| it.next().is_some()));
+    eventually("the pause is logged", has_entry).await?;
+    restore(&mut world).await?;
+    assert_eq!(world.migrate(&["status"]).await?["phase"], "paused");
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_restore_lets_no_switch_go_ahead_that_was_stopped_since() -> Result<()> {
     let other = "start --no-switch --account bob";
     for (before, after, is_paused) in [

@@ -284,7 +284,7 @@ async fn a_private_repository_is_the_hubs_to_guard_and_stays_hidden_after_its_sw
     ensure_refused(clone(id, ADA).await, &["not found"])
 }
 
-async fn rename(client: &Client, from: &str, to: &str) -> u16 {
+pub(crate) async fn rename(client: &Client, from: &str, to: &str) -> u16 {
     status(client.post("/api/repos/move", &json!({ "fromRepo": from, "toRepo": to })).await)
 }
 

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tessera_metadata::{Key, Record};
 
+use crate::git::rename;
 use crate::grants::grant;
 use crate::kept_tokens::metadata_of;
 use crate::rights::{
@@ -518,6 +519,31 @@ async fn nor_does_it_once_a_repository_of_the_newcomers_has_switched() -> Result
     world.switch_all().await?;
     world.migrate(&["waive", "bob/old", "denied"]).await?;
     ensure_closed(&through(&world, "hf_second", "bob/old")).await
+}
+
+#[tokio::test]
+async fn a_renamed_repository_still_shows_whether_its_owners_name_has_changed_hands() -> Result<()>
+{
+    for is_the_same_bob in [true, false] {
+        let (world, liar) = with_bobs_tokens().await?;
+        secret(&world, BYSTANDER).await?;
+        let (direct, first) =
+            (bobs_secret(&world, "bob/old").await?, through(&world, "hf_first", "bob/old"));
+        show(&world, "hf_first").await?;
+        world.switch_all().await?;
+        assert_eq!(rename(first.client(), "bob/old", "bob/renamed").await, 200);
+        let second = through(&world, "hf_second", "bob/renamed");
+        if is_the_same_bob {
+            let _rotated = liar.tell(Lie::demoted("hf_first", "hf_unknown"));
+            show(&world, "hf_second").await?;
+            ensure_readable(&second).await?;
+        } else {
+            direct.delete().await?;
+            bobs_secret(&world, "bob/old").await?;
+            ensure_closed(&second).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Bob and his organisation have a repository each in Tessera, and have never had one on the hub.

@@ -11,6 +11,7 @@ use tessera_chunking::Sha256;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
+use crate::git::rename;
 use crate::grants::show;
 use crate::restores::{back_up, restore};
 use crate::rights::{
@@ -165,10 +166,18 @@ async fn what_cannot_be_undone_needs_a_fresh_yes_and_reading_does_not() -> Resul
 
 #[tokio::test]
 async fn a_member_whom_the_hub_has_made_a_reader_deletes_nothing() -> Result<()> {
-    let (mut world, _liar) = with_cat(LONG_MEMORY).await?;
-    world.legacy.process.launch.arguments.push("--reading-members=cat:lab".into());
-    world.legacy.process.restart().await?;
-    ensure!(is_refused(through(&world, CAT, "lab/one").delete().await));
+    for id in ["lab/one", "lab/renamed", "lab/new"] {
+        let (mut world, _liar) = with_cat(LONG_MEMORY).await?;
+        let model = through(&world, CAT, id);
+        match id {
+            "lab/renamed" => assert_eq!(rename(model.client(), "lab/one", id).await, 200),
+            "lab/new" => model.create(true).await?,
+            _ => {}
+        }
+        world.legacy.process.launch.arguments.push("--reading-members=cat:lab".into());
+        world.legacy.process.restart().await?;
+        ensure!(is_refused(model.delete().await), "{id} is deleted");
+    }
     Ok(())
 }
 

@@ -37,6 +37,18 @@ fn every_command_is_listed_and_has_examples() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn the_help_of_a_restore_has_its_own_flags_and_not_a_nodes() -> Result<()> {
+    for verb in ["restore", "take-over"] {
+        let help = tessera(&["backup", verb, "--help"])?;
+        for flag in ["--give-up <", "--lost-cell <", "--copy-objects-from <", "--config <"] {
+            assert!(help.contains(flag), "{verb} hides {flag}");
+        }
+        assert!(!help.contains("--admin-listen"));
+    }
+    Ok(())
+}
+
 /// Runs `tessera config` on a machine that has the files which `text` names in `/etc/tessera`.
 fn check_configuration(text: &str) -> Result<String> {
     let folder = tempfile::tempdir()?;
