@@ -169,7 +169,8 @@ impl RefName {
         let allowed = name.len() <= MAX_REF_BYTES
             && name.split('/').all(|part| !part.is_empty() && !part.starts_with('.'))
             && !name.chars().any(|letter| letter.is_control() || " ~^:?*[\\".contains(letter))
-            && !name.contains("..")
+            && !["..", "@{", ".lock/"].iter().any(|it| name.contains(it))
+            && ![".", ".lock"].iter().any(|it| name.ends_with(it))
             && !name.starts_with("refs/heads/")
             && !name.starts_with("refs/tags/")
             && Self::other(name).is_none()

@@ -49,7 +49,8 @@ pub(super) async fn list(
     };
     let filter = Filter { kind, owner: Some(owner.to_owned()), search: Vec::new(), gated: None };
     let after = Some(after).filter(|after| !after.is_empty());
-    let page = hold(|| hub.list_repositories(caller, &filter, after, PAGE_REPOSITORIES)).await?;
+    let limit = paging.limit(PAGE_REPOSITORIES).await.min(PAGE_REPOSITORIES);
+    let page = hold(|| hub.list_repositories(caller, &filter, after, limit)).await?;
     let next = match (page.next, kind) {
         (Some(next), _) => Some(format!("{}:{next}", kind.plural())),
         (None, Kind::Model) => Some("datasets:".to_owned()),

@@ -36,6 +36,25 @@ async fn pages_show_the_commit_that_the_first_one_did() -> Result<()> {
 }
 
 #[tokio::test]
+async fn an_accounts_repositories_come_in_pages_of_the_size_asked_for() -> Result<()> {
+    let (scene, route) = (Scene::start().await?, "/api/settings/repositories?limit=1");
+    scene.ada.post("/api/repos/create", &json!({ "name": "second" })).await?;
+    let first: Vec<Value> = scene.ada.request(Method::GET, route).send().await?.json().await?;
+    assert_eq!((first.len(), scene.ada.list(route).await?.len()), (1, 2));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_new_ref_needs_a_name_that_git_would_take() -> Result<()> {
+    let scene = Scene::start().await?;
+    for name in ["x.lock", "x.lock/y", "a@{b", "dot."] {
+        assert_refused(scene.model.create_branch(name, "main").await, 400, "");
+        assert_refused(scene.model.create_tag(name, "main").await, 400, "");
+    }
+    Ok(scene.model.create_branch("x.locked./a@b", "main").await?)
+}
+
+#[tokio::test]
 async fn a_download_keeps_its_version_when_the_path_is_overwritten() -> Result<()> {
     let scene = Scene::start().await?;
     scene.model.commit("main", &[Edit::Inline("config", b"old")]).await?;
