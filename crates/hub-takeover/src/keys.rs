@@ -15,6 +15,9 @@ pub(crate) fn by_name<R: Record>(catalog: &Catalog, name: &RepositoryName) -> Ke
     Key::new(catalog.name_key(name).partition()).with(hash.as_bytes())
 }
 
+/// That of a store which has never been restored.
+pub(crate) const FIRST_EPOCH: u64 = 0;
+
 /// It rises whenever the metadata is restored from a backup.
 pub(crate) fn epoch(store: &Store) -> u64 {
     store.objects().owner().epoch

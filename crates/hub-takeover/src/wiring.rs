@@ -237,6 +237,7 @@ impl Migration {
             waivers: waivers.clone(),
             found_credible: Mutex::new(None),
             vain_searches: Cache::new(CACHED_ITEMS),
+            rechecked: Cache::new(CACHED_ITEMS),
             queue: queue.clone(),
             progress: progress.clone(),
             pending_writes: pending_writes.clone(),

@@ -205,7 +205,11 @@ impl Hub {
         access: Access,
     ) -> Result<Repository> {
         if let Some(upstream) = self.upstream_for(found.as_ref())? {
-            let confirmed = hold(|| upstream.confirm(name, found.clone())).await;
+            let confirm = || match access {
+                Access::Read => upstream.confirm(name, found.clone()),
+                Access::Write => upstream.confirm_to_write(name, found.clone()),
+            };
+            let confirmed = hold(confirm).await;
             found = self.conceal_lack_of_room(caller, name, confirmed).await?;
         }
         self.admit(caller, name, found, access).await

@@ -8,6 +8,7 @@
 //! sees their effect finds the explanation. Once a deletion's record is withdrawn, no earlier
 //! attempt to write it can land, and a deletion's sender hears the hub's answer only after that.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{TryFutureExt, TryStreamExt};
@@ -15,8 +16,9 @@ use serde::{Deserialize, Serialize};
 use tessera_catalog::{
     Acknowledged, Catalog, CommitId, ForwardedCommit, RefChange, RefName, Repository,
 };
+use tessera_chunking::Sha256;
 use tessera_legacy::Write;
-use tessera_metadata::{Key, Metadata, Record, Transaction, Version};
+use tessera_metadata::{Key, MAX_OPERATIONS, Metadata, Record, Transaction, Version};
 use tessera_migration::Orders;
 use tessera_runtime::{fault, random};
 use tessera_store::{RepositoryId, Store};
@@ -112,6 +114,26 @@ impl WriteLog {
     ) -> Result<Vec<RefChange>> {
         let prefix = name.map_or(repository.key(), |name| RefChange::prefix(repository, name));
         Ok(self.metadata.scan_all(prefix).map_ok(|(_, it)| it.value).try_collect().await?)
+    }
+
+    /// Makes the import take in these commits. Each comes with a ref that has had it, or with its [`label`].
+    pub(crate) async fn want_commits(
+        &self,
+        repository: RepositoryId,
+        commits: BTreeSet<(CommitId, RefName)>,
+    ) -> Result<()> {
+        for batch in Vec::from_iter(commits).chunks(MAX_OPERATIONS) {
+            let mut transaction = Transaction::new(repository.partition());
+            self.store.require_alive(&mut transaction, repository);
+            for (commit, name) in batch.iter().cloned() {
+                let key = repository.key::<Acknowledged>().with(commit.0);
+                let key = key.with(Sha256::of(name.to_string().as_bytes()).as_bytes());
+                let epoch = epoch(&self.store);
+                transaction.put(&key, &Acknowledged { name, commit, deletions_ended: None, epoch });
+            }
+            let _deleted_if_it_conflicts = self.metadata.commit(transaction).await?;
+        }
+        Ok(())
     }
 
     /// Whether anything may have deleted a commit's branch since the commit was sent.
@@ -227,12 +249,18 @@ impl LogEntry {
         self.commit = head;
     }
 
-    /// What the cells must know if the write may have landed. Before the start, no change needs explaining.
+    /// What the cells must know if the write may have landed. Before the start, no change needs explaining,
+    /// but a commit that it drops must still be found.
     pub(crate) fn lasting(&self, store: &Store) -> Option<Entry> {
         let ((name, since_start), (key, creates)) =
             (self.reference.as_ref()?, self.change.as_ref()?);
-        let event = if *creates { Event::Made } else { Event::Deleted };
-        since_start.map(|_| Entry::new(store, event, key.suffix(), (name, self.commit)))
+        let event = match (since_start, creates) {
+            (Some(_), true) => Event::Made,
+            (Some(_), false) => Event::Deleted,
+            (None, false) if self.commit.is_some() => Event::Left,
+            (None, _) => return None,
+        };
+        Some(Entry::new(store, event, key.suffix(), (name, self.commit)))
     }
 
     fn withdrawal(&self) -> Transaction {

@@ -165,11 +165,15 @@ impl Forwarding {
     /// The same, for a question that may not have to wait for a seal: see [`if_main_or_id`].
     async fn ask_about_commit<'a, A, T, F: Future<Output = A>, G: Future<Output = Result<T>>>(
         &'a self,
-        Request { hub, caller, name, seen, access }: Request<'a>,
+        Request { hub, caller, name, mut seen, access }: Request<'a>,
         (question, complete): (impl Fn(There<'a>) -> F, impl Fn(A) -> G),
         commit_shown: impl Fn(&T, &Repository) -> Option<CommitId>,
     ) -> Result<Option<T>> {
         let caller = &hub.as_of_now_for(caller, Some((name, access))).await?;
+        if access == Access::Write {
+            let recheck = || self.migration.names.recheck_after_restore(seen.clone());
+            seen = hub.conceal_lack_of_room(caller, name, hold(recheck).await).await?;
+        }
         // The question changes nothing, and the hub checks the right to read as it answers. So only
         // a refusal needs a record that has been confirmed.
         if access == Access::Write && hub.admit(caller, name, seen.clone(), access).await.is_err() {

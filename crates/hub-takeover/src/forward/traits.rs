@@ -105,6 +105,14 @@ impl Names for Forwarding {
         Ok(self.migration.names.confirm(name, seen).await?)
     }
 
+    async fn confirm_to_write(
+        &self,
+        name: &RepositoryName,
+        seen: Option<Repository>,
+    ) -> Result<Option<Repository>> {
+        Ok(self.migration.names.confirm_to_write(name, seen).await?)
+    }
+
     async fn confirm_afresh(
         &self,
         name: &RepositoryName,

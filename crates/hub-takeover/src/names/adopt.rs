@@ -21,7 +21,7 @@ use tessera_store::RepositoryId;
 use tokio::time::timeout;
 
 use super::NameRecords;
-use crate::keys::partition_of;
+use crate::keys::{FIRST_EPOCH, epoch, partition_of};
 use crate::names::rename::follow_rename;
 use crate::purge::index::PurgeIndex;
 use crate::recover::set_aside::{Former, UNSEEN};
@@ -55,6 +55,33 @@ impl NameRecords {
             Some(record) => Ok(record),
             None => Ok(self.catalog.lookup(name).await?),
         }
+    }
+
+    /// `seen`, unless a restore has forgotten that the name has passed to another repository. A write would
+    /// then be recorded for the wrong one. No node outlives a restore, so each asks the hub once.
+    pub(crate) async fn recheck_after_restore(
+        &self,
+        seen: Option<Repository>,
+    ) -> Result<Option<Repository>> {
+        let is_in_doubt = |it: &&Repository| {
+            it.seen_since_start
+                && is_legacy(it)
+                && epoch(&self.store) != FIRST_EPOCH
+                && self.rechecked.get(&it.id).is_none()
+        };
+        let Some(doubted) = seen.as_ref().filter(is_in_doubt) else { return Ok(seen) };
+        let now = Box::pin(self.reconcile(&doubted.name)).await?;
+        now.iter().filter(|it| is_legacy(it)).for_each(|it| self.rechecked.insert(it.id, ()));
+        Ok(now)
+    }
+
+    /// Like [`Self::confirm`], for a request that may change the repository on the legacy hub.
+    pub(crate) async fn confirm_to_write(
+        &self,
+        name: &RepositoryName,
+        seen: Option<Repository>,
+    ) -> Result<Option<Repository>> {
+        self.confirm(name, self.recheck_after_restore(seen).await?).await
     }
 
     /// The name's record, if the repository should be made on the legacy hub. If not, it is to be

@@ -21,7 +21,7 @@ use tessera_catalog::Catalog;
 use tessera_legacy::LegacyHub;
 use tessera_metadata::{Metadata, Version};
 use tessera_migration::{Orders, Waivers};
-use tessera_store::Store;
+use tessera_store::{RepositoryId, Store};
 use tokio::time::Instant;
 
 use crate::Settings;
@@ -60,6 +60,8 @@ pub(crate) struct NameRecords {
     pub(crate) found_credible: Mutex<Option<Instant>>,
     /// When this node last searched in vain for the repository of a copy, by the version of its record.
     pub(crate) vain_searches: Cache<Version, Instant>,
+    /// The copies whose names the hub has confirmed to this node, in a store that has been restored.
+    pub(crate) rechecked: Cache<RepositoryId, ()>,
     pub(crate) queue: Arc<Queue>,
     pub(crate) progress: Arc<ProgressRecords>,
     pub(crate) pending_writes: Arc<PendingWrites>,

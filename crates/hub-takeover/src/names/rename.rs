@@ -15,13 +15,11 @@ use tessera_catalog::{
     Acknowledged, CarriedChange, Catalog, Commit, CommitId, ForwardedCommit, PlannedMarker,
     RefChange, RefName, Repository, RepositoryName,
 };
-use tessera_chunking::Sha256;
 use tessera_metadata::{FormatLevel, MAX_OPERATIONS, Metadata, Transaction, Versioned};
 use tessera_migration::is_legacy;
 use tessera_store::{RepositoryId, Store};
 
 use super::NameRecords;
-use crate::keys::epoch;
 use crate::names::listing::listed_name;
 use crate::recover::set_aside::Former;
 use crate::refs::early_tags::is_still_owed;
@@ -157,18 +155,7 @@ impl NameRecords {
         // A commit keeps the refs that had it, so that a stale listing cannot take it from them.
         let mut records = BTreeSet::from_iter(commits.iter().map(|it| (*it, label(*it))));
         records.extend(self.refs_to_carry(old).await?.filter(|it| commits.contains(&it.0)));
-        for batch in Vec::from_iter(records).chunks(MAX_OPERATIONS) {
-            let mut transaction = Transaction::new(new.id.partition());
-            self.store.require_alive(&mut transaction, new.id);
-            for (commit, name) in batch.iter().cloned() {
-                let key = new.id.key::<Acknowledged>().with(commit.0);
-                let key = key.with(Sha256::of(name.to_string().as_bytes()).as_bytes());
-                let epoch = epoch(&self.store);
-                transaction.put(&key, &Acknowledged { name, commit, deletions_ended: None, epoch });
-            }
-            let _deleted_if_it_conflicts = self.metadata.commit(transaction).await?;
-        }
-        Ok(())
+        self.write_log.want_commits(new.id, records).await
     }
 
     /// Where gateways have seen an old copy's refs, but for the places from which they have moved a

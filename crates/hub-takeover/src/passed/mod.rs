@@ -68,7 +68,8 @@ impl ProxyRules {
         let mut name = name.clone();
         for _ in 0..=MAX_RENAMES {
             if !name.is_ownerless() {
-                let found = self.names.confirm(&name, self.catalog.lookup(&name).await?).await?;
+                let seen = self.catalog.lookup(&name).await?;
+                let found = self.names.confirm_to_write(&name, seen).await?;
                 if let Some(found) = found.filter(|it| !it.deleted || it.authority.is_switched()) {
                     return Ok(Some(found));
                 }

@@ -20,7 +20,7 @@ use tessera_store::Purged;
 
 use super::ProxyRules;
 use crate::authority::forwarding_rule::patiently;
-use crate::authority::lasting_log::{self, Entry};
+use crate::authority::lasting_log::{self, Entry, Event};
 use crate::authority::pending_writes::Note;
 use crate::refs::marker::plan_marker;
 use crate::{Error, Result};
@@ -231,14 +231,15 @@ impl ProxyRules {
         let (mut records, mut changes) = (Transaction::new(to.id.partition()), Vec::new());
         self.store.require_alive(&mut records, to.id);
         let log = self.write_log.of_ref(to.id, name, &write.changes, write.is_started);
+        let mut left = Vec::new();
         if matches!(name, RefName::Other(_)) {
             // The hub itself rewrites and deletes some of these refs, and its API lists no others.
-            old_commit.into_iter().chain(new_commit).for_each(|it| log.touched(&mut records, it));
+            left.extend(old_commit);
             // The history may have been imported without these, and no ref will be left to tell of them.
             if new.is_none() {
-                let hidden = self.lookups.hidden_by(&to.name, name).await?;
-                hidden.into_iter().flatten().for_each(|it| log.touched(&mut records, it));
+                left.extend(self.lookups.hidden_by(&to.name, name).await?.into_iter().flatten());
             }
+            left.iter().chain(&new_commit).for_each(|it| log.touched(&mut records, *it));
         } else {
             if deletes && !fault::planted("BUG_REWRITE_UNRECORDED") {
                 changes.push(log.deleted(&mut records, old_commit));
@@ -257,7 +258,9 @@ impl ProxyRules {
         }
         let _deleted_if_it_conflicts =
             patiently(|| self.metadata.commit(records.clone()).err_into()).await?;
-        Ok(changes.iter().filter_map(|it| it.lasting(&self.store)).collect())
+        let left =
+            left.iter().map(|it| Entry::new(&self.store, Event::Left, &[], (name, Some(*it))));
+        Ok(changes.iter().filter_map(|it| it.lasting(&self.store)).chain(left).collect())
     }
 
     /// Any ref but a branch may be given by a tag's own id, or lead to no commit.

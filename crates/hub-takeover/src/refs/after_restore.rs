@@ -9,7 +9,7 @@
 //! Invariant (kept): nothing is blamed on a restore unless a forgotten write explains it. Nor is a missing commit
 //! that was recorded after that restore, was on the default branch, or that the hub no longer has
 //! at all (`models/switch.pml`). `verify` names each commit that is blamed on one, and each deleted
-//! ref that is accepted back.
+//! ref that is accepted back. A commit that a logged write has dropped is imported all the same.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -26,17 +26,14 @@ use tokio::time::timeout;
 
 use super::RefChecks;
 use crate::authority::lasting_log::{self, Entry, Event, digest};
-use crate::keys::epoch;
+use crate::keys::{FIRST_EPOCH, epoch};
 use crate::names::rename::known_changes;
-use crate::refs::listing_check::Heads;
+use crate::refs::listing_check::{Heads, label};
 use crate::refs::marker::plan_marker;
 use crate::{Obstacle, OldCopies, Reason, Result};
 
 /// A write to a ref needs no cell, so it waits no longer than this for one.
 const CELL_PATIENCE: Duration = Duration::from_secs(1);
-
-/// That of a store which has never been restored.
-const FIRST_EPOCH: u64 = 0;
 
 /// The logged writes of a repository that have no record. They are read only once they are needed.
 pub(crate) type Forgotten = OnceCell<Vec<Entry>>;
@@ -65,12 +62,30 @@ impl RefChecks {
         Ok(logged)
     }
 
+    /// Makes the import take in the commits from which forgotten writes have taken a ref.
+    pub(crate) async fn want_dropped_commits(&self, seen: &Repository) -> Result<()> {
+        if epoch(&self.store) == FIRST_EPOCH {
+            return Ok(());
+        }
+        let mut wanted = BTreeSet::new();
+        for entry in lasting_log::read(&self.store, seen).await? {
+            if let (Event::Deleted | Event::Left, Some(commit)) = (entry.event, entry.commit)
+                && self.is_restored(entry.epoch)
+                && self.catalog.commit_by_id(seen.id, commit).await?.is_none()
+            {
+                wanted.insert((commit, label(commit)));
+            }
+        }
+        self.write_log.want_commits(seen.id, wanted).await
+    }
+
     /// Prepares a switch for the logged writes that a restore has forgotten. Returns what blocks it.
     pub(crate) async fn allow_for_forgotten(&self, seen: &Repository) -> Result<Vec<Obstacle>> {
         if epoch(&self.store) == FIRST_EPOCH {
             return Ok(Vec::new());
         }
-        let logged = lasting_log::read(&self.store, seen).await?;
+        let mut logged = lasting_log::read(&self.store, seen).await?;
+        logged.retain(|it| it.event != Event::Left);
         let (refused, changes) = logged.into_iter().partition(|it| it.event == Event::Refused);
         // No record obliges a listing to show such a change, so it must show a newer one (`marker.rs`).
         if self.unrecorded(seen, changes).await?.iter().any(|it| self.is_restored(it.epoch))

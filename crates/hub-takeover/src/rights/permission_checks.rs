@@ -71,14 +71,18 @@ impl TokenRights {
         &self,
         caller: &Caller,
         repository: &Repository,
-        access: Access,
+        mut access: Access,
     ) -> Result<Permit> {
-        // The hub may let everybody read this one.
+        // The hub may let everybody read this one, so only the right to write there shows anything.
         if access == Access::Read
             && self.catalog.keeps_private(repository)
-            && !caller.may_at_most(access, &repository.name.to_string(), Origin::Legacy)
+            && let name = repository.name.to_string()
+            && !caller.may(access, &name, Origin::Legacy)
         {
-            return Ok(Permit::Refused);
+            access = Access::Write;
+            if !caller.may_at_most(access, &name, Origin::Legacy) {
+                return Ok(Permit::Refused);
+            }
         }
         if self.is_granted((caller.token_id(), repository.id, access)) {
             return Ok(Permit::Granted);

@@ -138,6 +138,7 @@ impl Switcher {
         for old in self.names.settle_old_names(&seen).await? {
             self.names.carry_over(old, &seen).await?;
         }
+        Box::pin(self.ref_checks.want_dropped_commits(&seen)).await?;
         let was_parked =
             self.progress.of(name).await?.is_some_and(|it| it.repository == seen.id && it.parked);
         let (progress, last_pass) = self.catch_up(&seen).await?;

@@ -23,6 +23,13 @@ pub trait Names: Send + Sync {
         seen: Option<Repository>,
     ) -> Result<Option<Repository>>;
 
+    /// The same for a write, which cannot rely on a record from before a restore.
+    async fn confirm_to_write(
+        &self,
+        name: &RepositoryName,
+        seen: Option<Repository>,
+    ) -> Result<Option<Repository>>;
+
     /// The same, even if `seen` could be relied on.
     async fn confirm_afresh(
         &self,

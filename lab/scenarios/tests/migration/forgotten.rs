@@ -4,10 +4,13 @@ use anyhow::{Result, ensure};
 use lab_cluster::Lie;
 use lab_driver::Edit;
 use lab_scenarios::{eventually, overtake};
+use reqwest::Method;
+use serde_json::json;
 
-use crate::git::{Checkout, ID, world_with_git};
+use crate::git::{Checkout, ID, rename, switch_with_the_word, world_with_git};
 use crate::restores::{back_up, park, restore, start};
-use crate::world::{ADA, NOTE, Setup, World, status, write_note};
+use crate::rights::{ensure_closed, ensure_readable, secret, through};
+use crate::world::{ADA, NOTE, Setup, World, ensure_file, status, write_note};
 
 #[tokio::test]
 async fn a_restore_excuses_no_change_that_no_gateway_has_made() -> Result<()> {
@@ -101,6 +104,87 @@ async fn forgotten_pushes_block_nothing() -> Result<()> {
     start(&mut world).await?;
     world.wait().await?;
     ensure!(world.model(ID).refs().await? == refs);
+    Ok(())
+}
+
+#[tokio::test]
+async fn commits_that_forgotten_writes_have_dropped_outlive_the_hub() -> Result<()> {
+    for is_started in [false, true] {
+        let (mut world, _liar) = world_with_git(Setup::default()).await?;
+        let (checkout, model) = (Checkout::of(&world, ID, ADA).await?, world.model(ID));
+        if is_started {
+            park(&world).await?;
+        }
+        back_up(&world).await?;
+        let forced = checkout.push_note("forced", "").await?;
+        checkout.run("git reset -q --hard HEAD~ && git push -qf").await?;
+        model.create_branch("side", "main").await?;
+        let deleted = model.commit("side", &[Edit::Inline(NOTE, b"deleted")]).await?;
+        let other = checkout.push_note("other", "origin HEAD:refs/drafts/one").await?;
+        checkout.run("git push -q origin :refs/drafts/one").await?;
+        model.delete_branch("side").await?;
+        restore(&mut world).await?;
+        world.worker.process.restart().await?;
+        switch_with_the_word(&world).await?;
+        world.turn_off().await?;
+        for (commit, note) in [(forced, "forced"), (deleted, "deleted"), (other, "other")] {
+            ensure_file(&model, &commit, NOTE, note.as_bytes()).await?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_restore_lets_no_narrow_token_into_a_repository_that_was_hidden() -> Result<()> {
+    let legacy = &[
+        "--user=ada:hf_app:lab",
+        "--user=ada:hf_model:lab",
+        "--narrow-tokens=hf_app:lab/app",
+        "--narrow-tokens=hf_model:lab/code",
+    ];
+    let mut world = World::with(Setup { legacy, ..Setup::default() }).await?;
+    let model = world.old_model(ID).await?;
+    secret(&world, "lab/app").await?;
+    ensure_readable(&through(&world, "hf_app", "lab/app")).await?;
+    ensure_closed(&through(&world, "hf_model", "lab/app")).await?;
+    park(&world).await?;
+    back_up(&world).await?;
+    world.migrate(&["waive", "*", "unknown-rights"]).await?;
+    world.switch_all().await?;
+    let hiding = model.client().request(Method::PUT, &model.api("settings"));
+    hiding.json(&json!({ "private": true })).send().await?.error_for_status()?;
+    ensure_closed(&through(&world, "hf_app", ID)).await?;
+    restore(&mut world).await?;
+    ensure_closed(&through(&world, "hf_app", ID)).await?;
+    ensure_readable(&through(&world, "hf_model", ID)).await?;
+    ensure_readable(&model).await
+}
+
+#[tokio::test]
+async fn a_write_after_forgotten_renames_is_recorded_for_the_names_new_holder() -> Result<()> {
+    for write in ["commit", "branch", "push"] {
+        let (mut world, _liar) = world_with_git(Setup::default()).await?;
+        let (model, next) = (world.model(ID), world.old_model("ada/next").await?);
+        write_note(&model, "old").await?;
+        write_note(&next, "next").await?;
+        park(&world).await?;
+        back_up(&world).await?;
+        assert_eq!(rename(model.client(), ID, "ada/old").await, 200);
+        assert_eq!(rename(model.client(), "ada/next", ID).await, 200);
+        restore(&mut world).await?;
+        match write {
+            "commit" => drop(write_note(&model, write).await?),
+            "branch" => model.create_branch("side", "main").await?,
+            _ => drop(Checkout::of(&world, ID, ADA).await?.push_note(write, "").await?),
+        }
+        world.migrate(&["waive", "*", "git"]).await?;
+        start(&mut world).await?;
+        world.wait().await?;
+        world.turn_off().await?;
+        let (branch, note) = if write == "branch" { ("side", "next") } else { ("main", write) };
+        ensure_file(&model, branch, NOTE, note.as_bytes()).await?;
+        ensure_file(&world.model("ada/old"), "main", NOTE, b"old").await?;
+    }
     Ok(())
 }
 
