@@ -76,6 +76,13 @@ impl Catalog {
         Ok(Deleted { tombstone, at: retired.value.at, mark: mark.version })
     }
 
+    /// Whether a deleted incarnation can still be undeleted, or has been.
+    pub async fn may_come_back(&self, id: RepositoryId) -> Result<bool> {
+        let keys = (id.key::<CanBeUndeleted>(), id.key::<UndeletedAs>());
+        let (mark, undeleted) = self.metadata.get_together(keys).await?;
+        Ok(mark.is_some() || undeleted.is_some())
+    }
+
     /// What an incarnation is now, after any renames and undeletes, unless that has been deleted.
     pub async fn follow(&self, mut id: RepositoryId) -> Result<Option<Repository>> {
         loop {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use tessera_catalog::{Catalog, Repository};
+use tessera_catalog::{Catalog, Repository, RepositoryName};
 use tessera_hub::upstream::{TakeoverRecords, Whereabouts};
 use tessera_hub::{Error as HubError, Hub, Result};
 use tessera_legacy::LegacyHub;
@@ -12,6 +12,7 @@ use tessera_store::{RepositoryId, Store};
 
 use crate::forward::Forwarding;
 use crate::recover::salvage::legacy_id_of;
+use crate::switch::progress::ProgressRecords;
 use crate::{Attachment, Error, Migration, OldCopies, Settings};
 
 /// Puts `hub` in front of a legacy hub. It makes no request.
@@ -45,6 +46,16 @@ impl TakeoverRecords for StoredRecords {
 
     async fn legacy_id_of(&self, repository: &Repository) -> Result<Option<String>> {
         Ok(legacy_id_of(&self.store, repository).await?)
+    }
+
+    async fn copy_of(
+        &self,
+        name: &RepositoryName,
+        legacy_id: &str,
+    ) -> Result<Option<RepositoryId>> {
+        let (metadata, catalog) = (self.store.metadata().clone(), self.catalog.clone());
+        let progress = ProgressRecords { metadata, catalog }.of(name).await?;
+        Ok(progress.filter(|it| it.legacy_id == legacy_id).map(|it| it.repository))
     }
 
     async fn old_copies(&self, repository: &Repository) -> Result<Vec<RepositoryId>> {

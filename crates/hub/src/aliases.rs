@@ -30,6 +30,14 @@ impl Hub {
             }
             if let Some(found) = found.filter(|it| !it.deleted || it.authority.is_switched()) {
                 let is_wanted = wanted.is_some() && self.legacy_id_of(&found).await? == wanted;
+                if let Some(legacy_id) = wanted.as_deref().filter(|_| !is_wanted)
+                    && let Some(heir) = Box::pin(self.renamed_here(&name, legacy_id)).await?
+                {
+                    // A name that is used again takes its other spellings with it.
+                    let is_kept = !name.is_spelling_of(old)
+                        || hold(|| self.catalog.ids_so_far(heir.id)).await?.contains(&found.id);
+                    return self.name_if_visible(caller, is_kept.then_some(heir)).await;
+                }
                 if !found.deleted {
                     return self.name_if_visible(caller, Some(found).filter(|_| is_wanted)).await;
                 }
@@ -44,6 +52,17 @@ impl Hub {
             (name, wanted) = (to, wanted.or(Some(legacy_id)));
         }
         Ok(None)
+    }
+
+    /// What renames here have made of one of the hub's repositories, whatever has its name now.
+    async fn renamed_here(
+        &self,
+        name: &RepositoryName,
+        legacy_id: &str,
+    ) -> Result<Option<Repository>> {
+        let Some(records) = &self.takeover_records else { return Ok(None) };
+        let Some(copy) = hold(|| records.copy_of(name, legacy_id)).await? else { return Ok(None) };
+        hold(|| self.catalog.renamed_to(copy)).await
     }
 
     async fn name_if_visible(

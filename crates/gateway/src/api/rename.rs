@@ -2,6 +2,7 @@
 
 use axum::Json;
 use axum::extract::{FromRequestParts, Request, State};
+use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
@@ -47,7 +48,12 @@ pub(super) async fn rename(
 ) -> Result<Response> {
     let (hub, (from, to)) = (&gateway.hub, names_in_rename(&body)?);
     if let Some(elsewhere) = Elsewhere::until_switch(&gateway, &from).await? {
-        return elsewhere.pass(Request::from_parts(head, body.into())).await;
+        let answer = elsewhere.pass(Request::from_parts(head.clone(), body.into())).await;
+        // A switch that overtakes it gives this refusal, before anything is sent to the hub.
+        let is_unsent = answer.as_ref().is_err_and(|it| it.status() == StatusCode::CONFLICT);
+        if !is_unsent || Elsewhere::until_switch(&gateway, &from).await?.is_some() {
+            return answer;
+        }
     }
     let Asking(caller) = Asking::from_request_parts(&mut head, &gateway).await?;
     let from = hub.own_spelling(&caller, from).await?;

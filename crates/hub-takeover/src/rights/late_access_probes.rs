@@ -2,6 +2,7 @@
 //!
 //! A token that gains rights under an owner is tried on all that have switched, in the background.
 //! Those in which that shows too little stay named in its record, and are tried again from time to time.
+//! One that is deleted is tried for as long as it can be undeleted, since the hub may be off by then.
 //! A request need not wait for all this, since the token can be tried on its repository alone.
 //!
 //! Invariant: wherever its record says that it is untried, a token is let in only on the hub's yes.
@@ -11,7 +12,7 @@ use std::slice;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, Shared};
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tessera_accounts::{
@@ -43,6 +44,12 @@ struct Round {
     awaited_until: Instant,
     /// Gives the time from which another may begin.
     ended: Shared<BoxFuture<'static, Instant>>,
+}
+
+/// A repository that a round must account for, as the hub knows it.
+struct Due {
+    repository: Repository,
+    needs_trial: bool,
 }
 
 /// This node's latest round of probes for each token. The lock makes requests that arrive together share one.
@@ -145,8 +152,8 @@ impl TokenRights {
         let (mut is_all, wanted) =
             (untried.owners.contains_key(owner), token.access_after_switch(owner));
         let due = self.due_under(owner, untried).await?;
-        let trials = stream::iter(due).map(|repository| async move {
-            let trial = match wanted.filter(|_| is_triable(&repository)) {
+        let trials = stream::iter(due).map(|Due { repository, needs_trial }| async move {
+            let trial = match wanted.filter(|_| needs_trial) {
                 Some(access) => self.try_in_time(secret, &repository, access).await,
                 None => Some(Trial::Shown(wanted)),
             };
@@ -157,12 +164,14 @@ impl TokenRights {
             (KnownScopes::new(), None, None, Ok(()));
         while let Some((repository, trial)) = trials.next().await {
             let access = trial.and_then(Trial::access);
+            // Its owner has given a deleted one up, so it decides nothing about the others.
             match trial {
+                _ if repository.deleted => {}
                 Some(Trial::Failed) => refused = Some(repository.name.clone()),
                 None => outcome = Err(Error::TokenUntried(token.id())),
                 Some(Trial::Shown(_) | Trial::Impossible) => {}
             }
-            if is_missed(&repository) && trial != Some(Trial::Impossible) {
+            if !repository.deleted && is_missed(&repository) && trial != Some(Trial::Impossible) {
                 best = best.max(Some(access));
             }
             if is_named(&repository, untried) || access < wanted {
@@ -185,26 +194,33 @@ impl TokenRights {
     }
 
     /// The owner's repositories in which a token is to be tried now, or needs no trial any more.
-    async fn due_under(&self, owner: &str, untried: &UnverifiedScope) -> Result<Vec<Repository>> {
+    async fn due_under(&self, owner: &str, untried: &UnverifiedScope) -> Result<Vec<Due>> {
         let is_all = untried.owners.contains_key(owner);
         let may_be_due =
-            |it: &Repository| is_named(it, untried) || is_all && is_triable(it) && is_missed(it);
+            |it: &Repository| is_named(it, untried) || is_all && has_hub_id(it) && is_missed(it);
         let found =
             self.catalog.select(owner, usize::MAX, |it| may_be_due(&it.for_trials())).await?;
-        let found = Vec::from_iter(found.iter().map(Repository::for_trials));
+        let found = stream::iter(found).map(|it| self.as_due(it.for_trials()));
+        let found: Vec<_> = found.buffered(TRIALS_AT_ONCE).boxed().try_collect().await?;
+        let (mut due, others): (Vec<_>, Vec<_>) = found.into_iter().partition(|it| it.needs_trial);
         // A renamed repository is tried under its old name, whatever has that name here.
-        let tried =
-            BTreeSet::from_iter(found.iter().filter(|it| is_triable(it)).map(|it| it.name.clone()));
-        let mut due = Vec::new();
-        for repository in found {
-            if is_triable(&repository)
-                || !tried.contains(&repository.name)
-                    && !self.is_lost_on_the_hub(&repository.name).await?
+        let tried = BTreeSet::from_iter(due.iter().map(|it| it.repository.name.clone()));
+        for other in others {
+            let name = &other.repository.name;
+            if is_named(&other.repository, untried)
+                && !tried.contains(name)
+                && !self.is_lost_on_the_hub(name).await?
             {
-                due.push(repository);
+                due.push(other);
             }
         }
         Ok(due)
+    }
+
+    async fn as_due(&self, repository: Repository) -> Result<Due> {
+        let needs_trial = has_hub_id(&repository)
+            && (!repository.deleted || self.catalog.may_come_back(repository.id).await?);
+        Ok(Due { repository, needs_trial })
     }
 
     /// Whether our copy of this name is set aside, or has been given its name again since.
@@ -288,5 +304,9 @@ fn is_missed(repository: &Repository) -> bool {
 }
 
 fn is_triable(repository: &Repository) -> bool {
-    !repository.deleted && repository.authority.legacy_id().is_some()
+    !repository.deleted && has_hub_id(repository)
+}
+
+fn has_hub_id(repository: &Repository) -> bool {
+    repository.authority.legacy_id().is_some()
 }

@@ -13,7 +13,7 @@ mod writes;
 
 use async_trait::async_trait;
 use tessera_accounts::{Access, Caller};
-use tessera_catalog::Repository;
+use tessera_catalog::{Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_store::RepositoryId;
 
@@ -47,6 +47,10 @@ pub trait TakeoverRecords: Send + Sync {
 
     /// The upstream's id for a repository that came from it, even by a salvage.
     async fn legacy_id_of(&self, repository: &Repository) -> Result<Option<String>>;
+
+    /// The incarnation into which the upstream's repository of this name and id was copied.
+    async fn copy_of(&self, name: &RepositoryName, legacy_id: &str)
+    -> Result<Option<RepositoryId>>;
 
     /// The incarnations that are set aside under this repository's other names.
     async fn old_copies(&self, repository: &Repository) -> Result<Vec<RepositoryId>>;

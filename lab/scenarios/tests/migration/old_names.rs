@@ -5,6 +5,7 @@ use lab_cluster::{LEGACY_TOKEN, Liar, Lie};
 use lab_legacy_hub::{GitBackedHub, Quirks};
 use reqwest::Method;
 
+use crate::git::rename;
 use crate::real_hub::{ID, Site, redirect};
 use crate::salvage::legacy_id;
 use crate::world::{ensure_refused, texts};
@@ -88,6 +89,32 @@ async fn an_old_name_that_is_used_again_and_deleted_leads_nowhere() -> Result<()
         }
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn an_old_name_outlasts_the_reuse_of_the_name_that_it_led_to() -> Result<()> {
+    let (mut site, git) = Site::start(Quirks::real_hub()).await?;
+    git.commit("main").make()?;
+    site.publish("ada/first", "ada/second")?;
+    site.ensure_leads("ada/first", Some("ada/second")).await?;
+    site.migrate(&["start"]).await?;
+    site.migrate(&["wait", "--timeout=3m"]).await?;
+    let (there, back) = (("ada/second", "ada/third"), ("ada/third", "ada/second"));
+    for (from, to) in [there, back, there] {
+        ensure!(rename(&site.ada, from, to).await == 200);
+        site.ensure_leads("ada/first", Some(to)).await?;
+        site.ensure_leads("ada/Second", Some(to)).await?;
+    }
+    site.ada.model("ada/second").create(false).await?;
+    site.ensure_leads("ada/first", Some("ada/third")).await?;
+    site.ensure_leads("ada/Second", None).await?;
+    site.finish_migrating().await?;
+    site.ensure_leads("ada/first", Some("ada/third")).await?;
+    site.ada.model("ada/second").delete().await?;
+    site.ensure_leads("ada/first", Some("ada/third")).await?;
+    site.ensure_leads("ada/second", None).await?;
+    site.ada.model("ada/third").delete().await?;
+    site.ensure_leads("ada/first", None).await
 }
 
 #[tokio::test]

@@ -367,6 +367,17 @@ async fn a_rename_outlasts_a_denial_that_somebody_else_was_given() -> Result<()>
 }
 
 #[tokio::test]
+async fn a_rename_that_the_switch_overtakes_is_made_here() -> Result<()> {
+    let world = World::with(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+    let model = world.old_model("lab/a").await?;
+    let gate = world.gateway.gates.close("passed-rename-admitted")?;
+    let renaming = crate::git::rename(model.client(), "lab/a", "lab/b");
+    assert_eq!(overtake(gate, renaming, world.switch_all()).await?.0, 200);
+    ensure!(world.direct("lab/b").refs().await.is_err(), "the hub has renamed it too");
+    ensure_file(&world.model("lab/b"), "main", NOTE, b"first").await
+}
+
+#[tokio::test]
 async fn verify_misses_no_old_name_of_a_repository_that_took_it_back_and_was_deleted() -> Result<()>
 {
     let made = [Step::Create(Way::Direct, "lab/b"), Step::Copy];

@@ -11,6 +11,7 @@ use lab_scenarios::eventually;
 use tokio::time::timeout;
 
 use crate::attachment::restart_with;
+use crate::git::rename;
 use crate::grants::{GRANT_ADA, grant, show};
 use crate::rights::{ensure_closed, ensure_readable, import, is_refused, secret, through};
 use crate::salvage::legacy_id;
@@ -80,6 +81,44 @@ async fn a_limit_follows_a_repository_that_is_renamed_after_its_switch() -> Resu
         write_note(&world.model("lab/d"), "Ada may").await?;
     }
     Ok(())
+}
+
+async fn undelete_without_the_hub(world: &mut World, id: &str) -> Result<()> {
+    world.turn_off().await?;
+    world.gateway.operator.run(&["undelete", id]).await?;
+    restart_with(&mut world.gateway, None).await?;
+    eventually("it serves", async || Ok(ensure_readable(&world.model(id)).await.is_ok())).await
+}
+
+#[tokio::test]
+async fn an_undelete_lets_in_only_the_tokens_that_the_hub_let_in() -> Result<()> {
+    for (id, is_limited) in [("lab/c", true), ("lab/renamed", true), ("lab/c", false)] {
+        let (mut world, liar) = with_three().await?;
+        let _limit = is_limited.then(|| limit_cat(&liar));
+        world.switch_all().await?;
+        ensure!(id == "lab/c" || rename(world.model(id).client(), "lab/c", id).await == 200);
+        world.model(id).delete().await?;
+        show(&world, CAT).await?;
+        undelete_without_the_hub(&mut world, id).await?;
+        write_note(&through(&world, CAT, "lab/a"), "elsewhere").await?;
+        let answer = status(write_note(&through(&world, CAT, id), "mine").await);
+        assert_eq!(answer, if is_limited { 404 } else { 200 }, "Cat's write to {id}");
+        write_note(&world.model(id), "Ada may").await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_repository_that_is_deleted_on_both_sides_keeps_a_later_token_out_of_it_alone()
+-> Result<()> {
+    let (mut world, _liar) = with_three().await?;
+    world.switch_all().await?;
+    world.model("lab/c").delete().await?;
+    world.direct("lab/c").delete().await?;
+    show(&world, CAT).await?;
+    undelete_without_the_hub(&mut world, "lab/c").await?;
+    through(&world, CAT, "lab/new").create(true).await?;
+    ensure_closed(&through(&world, CAT, "lab/c")).await
 }
 
 #[tokio::test]
