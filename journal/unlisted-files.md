@@ -32,5 +32,4 @@ An old checkpoint is listed, someone commits it as `best`, and the purge of its 
 | Record the path and ref that each token is shown | Not enough. [A second ref](bugs/purge_takes_bytes_released_since_the_listing.md) can gain the bytes while those stay the same. |
 | **Record those, and every branch and tag that has the object** | **Chosen.** |
 
-Processes that share a token share its last listing, since one may list for another. Nothing is recorded of a listing that the legacy hub answers, and no new record is made while the metadata is full.
-In those cases the present listing decides alone.
+Processes that share a token share its last listing, since one may list for another. No new record is made while the metadata is full, and then the present listing decides alone.

@@ -13,4 +13,4 @@ An object that the token was never shown is judged as before, so a script may ha
 
 **Cost.** A record of 18 to 138 bytes for each object that has been listed. A page of 1,000 makes four more reads, and up to four writes if it shows its token something new. Not timed.
 
-**Still open.** The script `purge_forgets_a_listing_before_the_switch` shows a case that remains, and is expected to fail.
+**Later.** [A listing from before the switch](purge_forgets_a_listing_before_the_switch.md) counts too.

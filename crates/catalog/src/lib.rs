@@ -90,6 +90,7 @@ pub use tag_message::TagMessage;
 pub use tessera_store::FileAdded;
 pub use tree::{Edit, Entry, File, Tree, TreeId};
 pub use undelete::Deleted;
+pub use uses::Uses;
 
 /// How often a read-then-write is tried while others keep getting in between.
 const MAX_ATTEMPTS: u32 = 32;

@@ -12,7 +12,7 @@ use tessera_metadata::{Key, MAX_BYTES, MAX_OPERATIONS, Record, Transaction};
 use tessera_runtime::{ErrorKind, Reserve};
 use tessera_store::{RepositoryId, Retired};
 
-use crate::uses::MOST_USES;
+use crate::uses::{MOST_USES, Uses};
 use crate::{Catalog, Error, MAX_ATTEMPTS, Result};
 
 const MOST_TOKENS: usize = 8;
@@ -78,13 +78,19 @@ fn key(repository: RepositoryId, sha256: &Sha256) -> Key<ListedPaths> {
 }
 
 impl Catalog {
-    /// Call it before `token` is shown these objects at these places. It writes only what has changed.
-    pub(crate) async fn note_listed_paths(
+    /// Call it before `token` is `shown` these objects, each with a ref's short name and a path, which may be
+    /// empty. A use that is left out will count as a new one. It writes only what has changed.
+    pub async fn note_listing(
         &self,
         repository: RepositoryId,
         token: Digest,
-        listed: &[(Sha256, Vec<Digest>)],
+        shown: &[(Sha256, &str, &str)],
+        uses: &Uses,
     ) -> Result<()> {
+        let listed = Vec::from_iter(shown.iter().map(|(sha256, reference, path)| {
+            let uses = uses.0.get(sha256).into_iter().flatten().map(|it| it.digest);
+            (*sha256, uses.chain([Digest::of_place(reference, path)]).collect())
+        }));
         for batch in listed.chunks(NOTED_AT_ONCE) {
             match self.note_batch(repository, token, batch, true).await {
                 // Purges make room. Without a record nothing is refused, but an old one must not stay.

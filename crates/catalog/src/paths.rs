@@ -121,12 +121,11 @@ impl Catalog {
         let refs = self.refs_default_first(repository).await?;
         let paths = self.paths_or_keys(repository, refs.clone(), files).await?;
         let uses = self.uses_of(repository, &refs, &paths.keys().copied().collect()).await?;
-        let places = Vec::from_iter(files.iter().map(|sha256| {
-            let (name, path) = paths.get(sha256).map_or(("", ""), |it| (it.0.short(), &it.1));
-            let uses = uses.get(sha256).into_iter().flatten().map(|it| it.digest);
-            (*sha256, uses.chain([Digest::of_place(name, path)]).collect())
+        let shown = Vec::from_iter(files.iter().map(|sha256| match paths.get(sha256) {
+            Some((name, path)) => (*sha256, name.short(), path.as_str()),
+            None => (*sha256, "", ""),
         }));
-        self.note_listed_paths(repository, token, &places).await?;
+        self.note_listing(repository, token, &shown, &uses).await?;
         Ok(paths)
     }
 
@@ -219,7 +218,7 @@ impl Catalog {
             |it: &Twin| is_new(it.sha256, Digest::of_place(it.reference.short(), &it.path));
         twins.extend(listed.into_iter().filter(has_moved));
         let unshared = earlier.keys().copied().filter(|it| !shared.contains(it)).collect();
-        for (sha256, uses) in self.uses_of(repository, &refs, &unshared).await? {
+        for (sha256, uses) in self.uses_of(repository, &refs, &unshared).await?.0 {
             let gained = uses.into_iter().filter(|it| is_new(sha256, it.digest));
             twins.extend(gained.map(|Use { reference, path, .. }| Twin {
                 sha256,

@@ -16,31 +16,39 @@ pub(crate) struct Use {
     pub(crate) path: String,
 }
 
+/// The uses of some objects. Of an object with many, the last one's digest stands for all the rest too, so
+/// that any change among them looks like a new use.
+#[derive(Default)]
+pub struct Uses(pub(crate) BTreeMap<Sha256, Vec<Use>>);
+
+impl Uses {
+    /// Call it in the order of the refs' names.
+    pub fn add(&mut self, sha256: Sha256, reference: &RefName, path: &str) {
+        let uses = self.0.entry(sha256).or_default();
+        let digest = Digest::of_place(&reference.to_string(), path);
+        match uses.get_mut(MOST_USES - 1) {
+            Some(last) => last.digest = last.digest.and(digest),
+            None => uses.push(Use { digest, reference: reference.clone(), path: path.into() }),
+        }
+    }
+}
+
 impl Catalog {
-    /// The uses of these objects by `refs`. Of an object with over [`MOST_USES`], the last one's digest
-    /// stands for all the rest too, so that any change among them looks like a new use.
     pub(crate) async fn uses_of(
         &self,
         repository: RepositoryId,
         refs: &[(RefName, Head)],
         objects: &BTreeSet<Sha256>,
-    ) -> Result<BTreeMap<Sha256, Vec<Use>>> {
-        let (mut all, mut leaves) = (BTreeMap::<_, Vec<Use>>::new(), BTreeMap::new());
+    ) -> Result<Uses> {
+        let (mut uses, mut leaves) = (Uses::default(), BTreeMap::new());
         if objects.is_empty() {
-            return Ok(all);
+            return Ok(uses);
         }
-        for (name, head) in refs.iter().filter(|(name, _)| !matches!(name, RefName::Other(_))) {
-            let (tree, full_name) = (self.tree(repository, head.tree), name.to_string());
-            tree.visit_each_of(objects, &mut leaves, |path, sha256| {
-                let (uses, digest) =
-                    (all.entry(sha256).or_default(), Digest::of_place(&full_name, path));
-                match uses.get_mut(MOST_USES - 1) {
-                    Some(last) => last.digest = last.digest.and(digest),
-                    None => uses.push(Use { digest, reference: name.clone(), path: path.into() }),
-                }
-            })
-            .await?;
+        let refs = refs.iter().filter(|(name, _)| !matches!(name, RefName::Other(_)));
+        for (name, tree) in BTreeMap::from_iter(refs.map(|(name, head)| (name, head.tree))) {
+            let add = |path: &str, sha256| uses.add(sha256, name, path);
+            self.tree(repository, tree).visit_each_of(objects, &mut leaves, add).await?;
         }
-        Ok(all)
+        Ok(uses)
     }
 }

@@ -63,7 +63,7 @@ impl Hub {
             .map_err(|_| CatalogError::InvalidCursor)?;
         // The legacy hub is asked in the operator's name, so it does not check the caller's rights.
         self.open(caller, name, Access::Write).await?;
-        let there = |there, request| Reads::lfs_files(there, request, after, limit);
+        let there = |there, request| Reads::lfs_files(there, request, after, limit, shown_to);
         let here = |repository| self.lfs_files_here((name, repository), (after, limit), shown_to);
         self.read_repository(caller, name, there, here).await
     }

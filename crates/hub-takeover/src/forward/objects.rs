@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
 use futures::future::try_join_all;
-use tessera_catalog::{CommitId, DEFAULT_BRANCH, RefName};
+use tessera_catalog::{CommitId, DEFAULT_BRANCH, Digest, RefName};
 use tessera_chunking::Sha256;
 use tessera_legacy::{self as legacy, Folder, Object, StoredObject, all_commits, all_pages};
 
@@ -23,6 +23,7 @@ impl There<'_> {
         self,
         after: Option<Sha256>,
         limit: usize,
+        shown_to: Option<Digest>,
     ) -> Result<Page<LfsFile>> {
         // Our pages go by hash and the hub's need not, so each takes all of its list.
         let mut all = all_pages(|cursor| self.legacy().objects(&self.repository.name, cursor));
@@ -59,7 +60,11 @@ impl There<'_> {
             let Object { sha256, size } = object;
             LfsFile { sha256, size, path, reached_by: reference, pushed_at: pushed }
         });
-        Ok(Page { items: items.collect(), next })
+        let items = Vec::from_iter(items);
+        if let Some(token) = shown_to.filter(|_| self.repository.is_recorded()) {
+            self.note_listing(token, &items).await?;
+        }
+        Ok(Page { items, next })
     }
 
     /// The objects in a page's range that we serve and the hub does not have, as when a gateway has

@@ -6,7 +6,7 @@ use std::ops::Range;
 use async_trait::async_trait;
 use futures::TryStreamExt;
 use tessera_accounts::{Access, Caller, EncryptedText, TokenId};
-use tessera_catalog::{Alias, BlobId, CommitId, RefName, Repository, RepositoryName};
+use tessera_catalog::{Alias, BlobId, CommitId, Digest, RefName, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_hub::upstream::{
     Body, Creation, Files, Names, Permit, ReadStart, Reads, Receipt, Request, Rights, Sending,
@@ -304,8 +304,9 @@ impl Reads for Forwarding {
         request: Request<'_>,
         after: Option<Sha256>,
         limit: usize,
+        shown_to: Option<Digest>,
     ) -> Result<Option<Page<LfsFile>>> {
-        self.ask(request, (|there| There::lfs_files(there, after, limit), ready)).await
+        self.ask(request, (|there| There::lfs_files(there, after, limit, shown_to), ready)).await
     }
 }
 

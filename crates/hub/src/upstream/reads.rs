@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use tessera_accounts::{Access, Caller};
-use tessera_catalog::{CommitId, RefName, Repository, RepositoryName};
+use tessera_catalog::{CommitId, Digest, RefName, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_store::RepositoryId;
 
@@ -128,11 +128,12 @@ pub trait Reads: Send + Sync {
     /// See [`Hub::count_commits`].
     async fn count_commits(&self, request: Request<'_>, commit: CommitId) -> Result<Option<u64>>;
 
-    /// See [`Hub::lfs_files`].
+    /// See [`Hub::lfs_files`], or with a token, [`Hub::lfs_files_to_show`].
     async fn lfs_files(
         &self,
         request: Request<'_>,
         after: Option<Sha256>,
         limit: usize,
+        shown_to: Option<Digest>,
     ) -> Result<Option<Page<LfsFile>>>;
 }

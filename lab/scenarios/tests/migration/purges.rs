@@ -9,7 +9,8 @@ use lab_scenarios::old_purges::{expect_return_as_of_old, purge_as_of_old};
 use lab_scenarios::overtake;
 
 use crate::world::{
-    ADA, NOTE, Setup, WEIGHTS, World, ensure_file, first_large_file, weights, write_note_meanwhile,
+    ADA, NOTE, Setup, WEIGHTS, World, ensure_file, first_large_file, status, weights,
+    write_note_meanwhile,
 };
 
 const ID: &str = "ada/model";
@@ -252,4 +253,49 @@ async fn a_purge_that_has_waited_in_vain_is_refused_without_asking_the_hub_again
     let (purged, ()) = lab_scenarios::overtake(waiting, model.purge(&sha256), freeze).await?;
     assert_eq!(purged.unwrap_err().code(), Some("NotYetSwitched"));
     Ok(())
+}
+
+#[tokio::test]
+async fn a_listing_from_before_the_switch_keeps_a_purge_from_bytes_that_gain_a_use() -> Result<()> {
+    let world = World::start().await?;
+    let mut listed = Vec::new();
+    for (id, path) in [("ada/moved", "best.safetensors"), ("ada/reverted", WEIGHTS)] {
+        let model = world.old_model(id).await?;
+        let new = model.push(Protocol::WholeFile, "main", WEIGHTS, weights(1)).await?.pointer;
+        model.create_branch("earlier-than-main", "main").await?;
+        for number in 0..20 {
+            model.create_tag(&format!("v{number}"), "main").await?;
+        }
+        model.large_files().await?;
+        listed.push((model, path, new));
+    }
+    world.switch_all().await?;
+    let old = Content::from(weights(0)).pointer().await;
+    for (model, path, unchanged) in listed {
+        model.purge(&unchanged.sha256).await?;
+        model.commit("main", &[Edit::Large(path, &old)]).await?;
+        assert_eq!(status(model.purge(&old.sha256).await), 409, "{path}");
+        ensure_file(&model, "main", path, &weights(0)).await?;
+        model.large_files().await?;
+        model.purge(&old.sha256).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+#[should_panic = "known issue"]
+async fn known_issue_a_rename_before_the_switch_forgets_a_listing() {
+    let purge = async {
+        let world = World::with(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+        let (model, renamed) = (world.old_model(ID).await?, world.model("ada/renamed"));
+        model.push(Protocol::WholeFile, "main", WEIGHTS, weights(1)).await?;
+        model.large_files().await?;
+        let names = serde_json::json!({ "fromRepo": ID, "toRepo": "ada/renamed" });
+        model.client().post("/api/repos/move", &names).await?;
+        world.switch_all().await?;
+        let old = Content::from(weights(0)).pointer().await;
+        renamed.commit("main", &[Edit::Large("best.safetensors", &old)]).await?;
+        anyhow::Ok(renamed.purge(&old.sha256).await)
+    };
+    assert!(purge.await.unwrap().is_err(), "known issue");
 }
