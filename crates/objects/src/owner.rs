@@ -121,18 +121,12 @@ impl CellBucket {
     pub async fn claims_unless_foreign(&self) -> Result<Claims> {
         let claims = self.claims().await?;
         // One listing that is falsely empty must not pass another store's bucket off as a new one.
-        if claims.epoch.is_some() || (self.seems_empty().await? && self.seems_empty().await?) {
+        if claims.epoch.is_some() || !(self.has_been_used().await? || self.has_been_used().await?) {
             return Ok(claims);
         }
         // An owner claims a bucket before it writes to it, so one that has just begun shows now.
         let claims = self.claims().await?;
         claims.epoch.map(|_| claims).ok_or(self.refusal("holds objects, but names no owner"))
-    }
-
-    async fn seems_empty(&self) -> Result<bool> {
-        let objects = self.bucket.list("");
-        let mut objects = objects.try_filter(|(name, _)| future::ready(!name.starts_with(CLAIMS)));
-        Ok(objects.try_next().await?.is_none())
     }
 
     /// Whether it holds more than an attempt to claim it can leave behind.

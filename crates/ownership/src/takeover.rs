@@ -168,6 +168,7 @@ impl Takeover {
         let cells = Vec::from_iter((0..).zip(self.buckets.clone()).map(|(cell, it)| at(cell, it)));
         let mut found = future::try_join_all(cells.iter().map(claims_of)).await?;
         let (first_epoch, mut source, mut is_moved_in) = (found[0].epoch, None, false);
+        let is_filling = found[0].is_filling;
         if let Some(from) = self.copy_from.clone().map(|bucket| at(0, bucket)) {
             let claims = from.claims().await?;
             claims.epoch.ok_or(Error::NothingToCopy)?;
@@ -177,7 +178,9 @@ impl Takeover {
             }
         }
         self.check_first_cell(&found[0], is_moved_in)?;
-        let used = count_cells(&[&self.buckets, self.copy_from.as_slice()].concat()).await?;
+        // A copy that was interrupted may have only half of a count, which reads as a higher one.
+        let counted = &self.buckets[usize::from(is_filling && source.is_some())..];
+        let used = count_cells(&[counted, self.copy_from.as_slice()].concat()).await?;
         check_count(cells.len(), used)?;
         Ok(Survey { cells, source, found, first_epoch, is_moved_in, used })
     }

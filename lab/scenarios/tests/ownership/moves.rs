@@ -1,7 +1,8 @@
 //! When a store's objects move from its directory to a bucket, only one of the two is ever the cell.
 
 use anyhow::Result;
-use lab_s3::S3;
+use lab_s3::{Fault, S3, Verb};
+use lab_scenarios::eventually;
 use lab_scenarios::files::{MIB, noise};
 use tessera_chunking::Sha256;
 
@@ -101,4 +102,24 @@ async fn a_second_move_brings_back_no_block_that_was_lifted_since_the_first() ->
     let blocks = new.start().await?.operator.run(&["block", "list"]).await?;
     assert!(blocks.contains(&standing) && !blocks.contains(&lifted), "{blocks}");
     ensure_serves(new).await
+}
+
+#[tokio::test]
+async fn a_move_that_has_left_a_probe_or_half_a_count_can_be_repeated() -> Result<()> {
+    for (verb, failing, left) in
+        [(Verb::Put, "/1-is", "/1-was"), (Verb::Delete, "/room/", "/room/")]
+    {
+        let moving @ Move { new, bucket, .. } = &Move::prepare().await?;
+        bucket.misbehave(move |it| {
+            (it.verb == verb && it.key.contains(failing)).then_some(Fault::Unavailable)
+        });
+        let mut command = new.command(&moving.command())?.spawn()?;
+        let is_left = async || Ok(bucket.edit(|all| all.keys().any(|key| key.contains(left))));
+        eventually("it has come that far", is_left).await?;
+        command.kill().await?;
+        bucket.behave();
+        new.run(&moving.command()).await?;
+        ensure_serves(new).await?;
+    }
+    Ok(())
 }
