@@ -29,13 +29,8 @@ impl Run<'_> {
         let entries: Vec<_> = entries.map_ok(|(_, entry)| entry.value).try_collect().await?;
         self.effort.add_requests(entries.len() as u64, 0);
         let mut left_bytes: u64 = entries.iter().map(|entry| entry.bytes).sum();
-        // The cap has already counted the other objects, when their chunks were swept.
-        let is_due = |entry: &Trashed| {
-            entry.since.age() >= self.options.grace
-                && (entry.reason != Reason::Stray || self.may_delete(entry.bytes))
-        };
-        let due =
-            self.without_failed_successors(entries.into_iter().filter(is_due).collect()).await?;
+        let due = entries.into_iter().filter(|entry| entry.since.age() >= self.options.grace);
+        let due = self.deletable_now(due.collect()).await?;
         if !due.is_empty() {
             let marked = marks.load(self.store.objects(), partition).await?;
             let due = due.into_iter().map(|entry| (marked.of(&entry.pack), entry)).collect();
@@ -45,22 +40,25 @@ impl Run<'_> {
         Ok(())
     }
 
-    /// Leaves out the entries whose packs now lie in a cell that has failed. None of them could be
-    /// deleted, and finding that out would cost a long wait for each.
-    async fn without_failed_successors(&self, entries: Vec<Trashed>) -> Result<Vec<Trashed>> {
-        if self.failed_cells.lock().is_empty() {
-            return Ok(entries);
-        }
+    /// Leaves out what exceeds the cap, and the entries whose packs now lie in a cell that has failed.
+    /// None of those could be deleted, and finding that out would cost a long wait for each.
+    async fn deletable_now(&self, entries: Vec<Trashed>) -> Result<Vec<Trashed>> {
         let key = |entry: &Trashed| PackRecord::key(self.metadata(), &entry.pack);
         let records =
             self.metadata().get_many(&entries.iter().map(key).collect::<Vec<_>>()).await?;
-        let failed = self.failed_cells.lock();
-        let readable = entries.into_iter().zip(records).filter(|(_, record)| {
-            record
-                .as_ref()
-                .is_none_or(|it| it.value.copies().all(|it| !failed.contains_key(&it.cell)))
+        let has_failed = |cell| self.failed_cells.lock().contains_key(&cell);
+        let deletable = entries.into_iter().zip(records).filter(|(entry, record)| {
+            let record = record.as_ref().map(|it| &it.value);
+            // The cap has already counted an object that went because its chunks were swept.
+            let is_counted = match entry.reason {
+                Reason::Swept => true,
+                Reason::Replaced => record.is_some_and(|it| it.object_bytes < entry.bytes),
+                Reason::Stray => false,
+            };
+            record.is_none_or(|it| !it.copies().any(|copy| has_failed(copy.cell)))
+                && (is_counted || self.may_delete(entry.bytes))
         });
-        Ok(readable.map(|(entry, _)| entry).collect())
+        Ok(deletable.map(|(entry, _)| entry).collect())
     }
 
     /// Deletes objects from the trash, given the chunks of each one's pack that are in use.

@@ -94,6 +94,21 @@ async fn the_cap_on_deletions_counts_both_copies() -> Result<()> {
 }
 
 #[tokio::test]
+async fn it_also_counts_a_copy_that_is_no_longer_wanted() -> Result<()> {
+    let cells = [S3::start().await?, S3::start().await?];
+    let (site, _config) = Site::on_cells(&cells.each_ref()).await?;
+    checkpoints(&site.model("model").await?, 3).await?;
+    for count in ["2", "1"] {
+        site.node.operator.run(&["cell", "copies", count]).await?;
+    }
+    for left in [5, 4, 3] {
+        site.collect_with(&["--max-delete", "2MiB"]).await?;
+        assert_eq!(cells.iter().map(|cell| cell.packs().len()).sum::<usize>(), left);
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_pause_stops_a_standing_rule_in_the_middle_of_a_repository() -> Result<()> {
     let site = Site::with(Node::options().env("TESSERA_PRUNE_INTERVAL", "200ms")).await?;
     let (model, operator) = (site.model("model").await?, &site.node.operator);
