@@ -22,7 +22,6 @@ use tessera_runtime::Timestamp;
 use tessera_store::{FileEvent, FileId, Moment, RepositoryId, Root, Store};
 
 use crate::Result;
-use crate::removals::EVENTS_PER_ENTRY;
 
 /// The epoch at which this store last took the cells over. Whatever earlier epochs removed is
 /// either gone from its records too, or was brought back then.
@@ -130,7 +129,7 @@ impl FileEvents {
 
     /// Ends a takeover's use of the log. The files that it has `revived` were removed, and stay.
     pub(crate) async fn settle(store: &Store, revived: &[FileId]) -> Result<()> {
-        for files in revived.chunks(EVENTS_PER_ENTRY) {
+        for files in revived.chunks(FileEvent::PER_ENTRY) {
             let events = files.iter().map(|file| FileEvent::Revived(*file, Timestamp::default()));
             match store.log_file_events(&events.collect::<Vec<_>>()).await {
                 Err(ObjectsError::Full) => break,

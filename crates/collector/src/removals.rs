@@ -4,6 +4,7 @@
 //! The collector does this, and not the purge itself, so that no client waits for it. Clocks choose
 //! which records are new. If one is passed over, a restore asks the operator about that file.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -19,9 +20,6 @@ use crate::steps::patiently;
 
 /// How much older than the last copy a record may look, and still have been written after it.
 const SLACK: Duration = Duration::from_secs(600);
-
-/// About three megabytes.
-pub(crate) const EVENTS_PER_ENTRY: usize = 50_000;
 
 /// Says that the purges and deletions before this time are in the log.
 #[derive(Serialize, Deserialize)]
@@ -40,15 +38,21 @@ impl Run<'_> {
         let logged = patiently(self.settings, || async { Ok(self.metadata().get(&key).await?) });
         let until = logged.await?.map(|logged| logged.value.0);
         let events = patiently(self.settings, || self.removals_since(until)).await?;
-        for entry in events.chunks(EVENTS_PER_ENTRY) {
+        for entry in events.chunks(FileEvent::PER_ENTRY) {
             if let Err(error) = self.store.log_file_events(entry).await {
-                tracing::warn!(%error, "purges and deletions are left for the next run to log");
+                tracing::warn!(%error, "purges and deletions will be logged later");
+                self.has_unlogged_removals.store(true, Relaxed);
                 return Ok(());
             }
         }
         // If this is not written, the next run logs the same events again.
         self.metadata().put(&key, &LoggedUntil(began)).await.ok();
         Ok(())
+    }
+
+    /// The sweep may have made room for the entry.
+    pub(crate) async fn log_removals_if_left(&self) -> Result<()> {
+        if self.has_unlogged_removals.load(Relaxed) { self.log_removals().await } else { Ok(()) }
     }
 
     /// Removes the notes of roots that went with their keys, once the next run would pass them over.

@@ -50,6 +50,8 @@ pub(crate) struct Run<'a> {
     pub(crate) saving: tokio::sync::Mutex<Saving>,
     pub(crate) effort: ReadCount,
     pub(crate) has_met_a_pause: AtomicBool,
+    /// Whether no cell took the entry for the purges and deletions.
+    pub(crate) has_unlogged_removals: AtomicBool,
     pub(crate) spared: Mutex<Spared>,
     pub(crate) allowances: AllowancesLeft,
     /// The only partitions that its steps cover, if it is helping another run.
@@ -105,6 +107,7 @@ impl<'a> Run<'a> {
             saving: Saving::Off.into(),
             effort: ReadCount::new(collector.settings.unsaved_records),
             has_met_a_pause: AtomicBool::new(false),
+            has_unlogged_removals: AtomicBool::new(false),
             spared: Mutex::default(),
             allowances: Allowances { to_delete: 0, to_waste: UNPROFITABLE_BYTES }.into(),
             stretch: None,
@@ -140,6 +143,7 @@ impl<'a> Run<'a> {
         self.end_uploads().await?;
         self.collect_objects().await?;
         if !self.options.dry_run {
+            self.log_removals_if_left().await?;
             self.forget_missing_files().await?;
             self.step(Step::DropExpired, |partition| self.drop_expired_records(partition)).await?;
             self.tracker.begin("tidying the logs");

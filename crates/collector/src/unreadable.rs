@@ -20,6 +20,7 @@ use tessera_store::{
 };
 use tokio::sync::Mutex;
 
+use crate::backups::disown_unfinished_backup;
 use crate::file_log_replay::FileEvents;
 use crate::manifest::needs_of;
 use crate::partitions::RECORDS_AT_ONCE;
@@ -167,6 +168,7 @@ impl Collector {
                 .await?;
         }
         FileEvents::settle(store, &files.revived).await?;
+        disown_unfinished_backup(metadata).await?;
         let mark = |pack| async move {
             let key = PackRecord::key(metadata, pack);
             let Some(record) = metadata.get(&key).await? else { return Ok(()) };
@@ -255,15 +257,31 @@ impl Search<'_> {
 
     /// Copies the chunks that a manifest lacks out of whichever objects have them.
     async fn make_whole(&self, manifest: &Manifest, is_suspect: bool) -> Result<bool> {
-        let mut tried = BTreeSet::new();
+        let (mut tried, mut tried_again) = (BTreeSet::new(), BTreeSet::new());
         while let Some((pack, needed)) = self.first_lacking(manifest, is_suspect).await? {
-            if !tried.insert(pack) {
+            if tried.insert(pack) {
+                let _turn = self.lock_of(&pack).lock().await;
+                self.store.recover(&pack, &needed).await?;
+            } else if tried_again.insert(pack) {
+                Box::pin(self.recover_past_damage(&pack, &needed)).await?;
+            } else {
                 return Ok(false);
             }
-            let _turn = self.lock_of(&pack).lock().await;
-            self.store.recover(&pack, &needed).await?;
         }
         Ok(true)
+    }
+
+    /// It keeps every chunk that has been read, since other files have been judged by those.
+    async fn recover_past_damage(&self, pack: &Hash, needed: &ChunkSet) -> Result<()> {
+        let metadata = self.store.metadata();
+        let mut unread = self.lock_of(pack).lock().await;
+        let Some(Versioned { value: record, .. }) =
+            metadata.get(&PackRecord::key(metadata, pack)).await?
+        else {
+            return Ok(());
+        };
+        let sound = record.present.difference(&self.unread_by(&mut unread, pack, &record).await?);
+        Ok(self.store.recover_past_damage(pack, &sound.union(needed)).await?)
     }
 
     /// A pack that fails a manifest, and the chunks that are needed from it.
@@ -294,7 +312,15 @@ impl Search<'_> {
     }
 
     async fn unread_of(&self, pack: &Hash, record: &PackRecord) -> Result<ChunkSet> {
-        let mut unread = self.lock_of(pack).lock().await;
+        self.unread_by(&mut *self.lock_of(pack).lock().await, pack, record).await
+    }
+
+    async fn unread_by(
+        &self,
+        unread: &mut HashMap<ObjectKey, ChunkSet>,
+        pack: &Hash,
+        record: &PackRecord,
+    ) -> Result<ChunkSet> {
         if !unread.contains_key(&record.object) {
             unread.insert(record.object.clone(), self.store.unreadable_chunks(pack, record).await?);
         }

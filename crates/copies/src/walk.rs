@@ -83,11 +83,13 @@ impl Copies {
                 layout.copies
             )
         });
+        let is_retiring = !retiring(layout).is_empty();
+        let mut unfinished = shares.iter().filter(|share| !share.is_done || is_retiring);
         Ok(Progress {
             shares: shares.len(),
             done_shares: shares.iter().filter(|share| share.is_done).count(),
             copied_bytes: shares.iter().map(|share| share.copied_bytes).sum(),
-            problem: shortage.or(shares.into_iter().find_map(|share| share.problem)),
+            problem: shortage.or(unfinished.find_map(|share| share.problem.clone())),
         })
     }
 
@@ -137,9 +139,23 @@ impl Copies {
             return Ok(false);
         }
         for cell in retiring(layout) {
-            self.finish_retiring(cell).await?;
+            if let Err(error) = self.finish_retiring(cell).await {
+                self.show_obstacle(layout, &error).await?;
+                return Err(error);
+            }
         }
         Ok(true)
+    }
+
+    /// Notes in the first share, which is done, why a retirement cannot end.
+    async fn show_obstacle(&self, layout: &Layout, error: &Error) -> Result<()> {
+        let (share, version) = self.shares(layout).await?.swap_remove(0);
+        let problem = Some(error.to_string());
+        if share.is_done && share.problem != problem {
+            let _or_at_the_next_attempt =
+                self.metadata().put_if(&key(0), version, &Share { problem, ..share }).await?;
+        }
+        Ok(())
     }
 
     /// Each share as this walk has left it. One that a later walk has taken is never this one's to do.

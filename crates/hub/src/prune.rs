@@ -13,7 +13,7 @@ use tessera_catalog::{
 use tessera_chunking::Sha256;
 use tessera_metadata::FormatLevel;
 use tessera_runtime::fault;
-use tessera_store::{Purged, Queue};
+use tessera_store::{Purged, Queue, RepositoryId};
 use tokio::time::Instant;
 
 use crate::fences::{Fences, LONGEST_RACING};
@@ -89,14 +89,23 @@ impl Hub {
     ) -> Result<()> {
         rule.map(Retention::check).transpose()?;
         let earlier = hold(|| self.catalog.standing_rule(repository.id)).await?;
-        let mut ids = Vec::new();
-        // A removal that could not be logged is repeated, and then finds no rule.
-        if rule.is_none() || earlier.is_some() {
-            ids = hold(|| self.catalog.ids_so_far(repository.id)).await?;
-        }
-        let entries = Vec::from_iter(ids.into_iter().map(Revocation::PruneRule));
         let set = hold(|| self.catalog.set_standing_rule(repository, rule));
-        RevokedRightsLog(&self.store).around(&entries, set).await
+        // A removal that could not be logged is repeated, and then finds no rule.
+        match rule.is_none() || earlier.is_some() {
+            true => self.ending_rule_of(repository.id, set).await,
+            false => set.await,
+        }
+    }
+
+    /// Logs the end of a repository's standing rule, and then makes the `change` that ends it.
+    pub(crate) async fn ending_rule_of(
+        &self,
+        id: RepositoryId,
+        change: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let ids = hold(|| self.catalog.ids_so_far(id)).await?;
+        let entries = Vec::from_iter(ids.into_iter().map(Revocation::PruneRule));
+        RevokedRightsLog(&self.store).around(&entries, change).await
     }
 
     async fn may_still_import(&self) -> Result<bool> {

@@ -87,6 +87,9 @@ impl Hub {
             let fill = repeat(|| Box::pin(self.fill_from(deleted, copy.id)));
             blocked = copy.renewing(Pending::RENEWAL, fill).await?;
             hold(|| self.store.log_undelete(copy.source, copy.id)).await?;
+            if hold(|| self.catalog.standing_rule(copy.source)).await?.is_some() {
+                Box::pin(self.ending_rule_of(copy.source, async { Ok(()) })).await?;
+            }
             fault::gate("undelete-before-naming").await;
             self.require_unused(name).await?;
             hold(|| self.catalog.name_undeleted(deleted, copy.id)).await.map(|()| true)

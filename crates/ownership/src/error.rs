@@ -20,7 +20,8 @@ pub enum Error {
     Copied,
     #[error(
         "the store has {used} cells, but the settings name only {configured}; add the others to \
-         [[cells]], in their order"
+         [[cells]], in their order. If the last was never made, because its `cell add` failed, \
+         its section is `retired = true`"
     )]
     CellsLeftOut { used: u16, configured: u16 },
     #[error(

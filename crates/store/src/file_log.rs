@@ -11,8 +11,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
 use tessera_metadata::{Transaction, Versioned};
@@ -50,6 +50,9 @@ pub enum FileEvent {
 }
 
 impl FileEvent {
+    /// So many make an entry of about three megabytes.
+    pub const PER_ENTRY: usize = 50_000;
+
     /// The incarnation to which it happened.
     pub fn subject(&mut self) -> &mut RepositoryId {
         match self {
@@ -158,8 +161,16 @@ impl Store {
         }
     }
 
-    /// Logs that `heir` is about to take the place of a deleted incarnation.
+    /// Logs that `heir` is about to take the place of a deleted incarnation. The purges that it has
+    /// inherited come first, or a restore would take them for undone.
     pub async fn log_undelete(&self, deleted: RepositoryId, heir: RepositoryId) -> Result<()> {
+        let purges = self.metadata().scan_all(heir.key::<Purged>()).map_ok(|(key, purged)| {
+            let file = FileId { repository: heir, sha256: Purged::file_in(&key) };
+            FileEvent::Purged(file, purged.value.at)
+        });
+        for entry in purges.try_collect::<Vec<_>>().await?.chunks(FileEvent::PER_ENTRY) {
+            self.log_file_events(entry).await?;
+        }
         Ok(self.log_entry(&[FileEvent::Undeleted(deleted, heir)], LASTING).await?)
     }
 

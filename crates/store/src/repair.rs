@@ -7,6 +7,7 @@
 //! Invariant (reachable): the record moves only to an object that holds every chunk which the old
 //! objects may still hold. A chunk is left out only if each of them was read at its full length,
 //! and every attempt showed that chunk to be damaged, or if the operator has given a cell up.
+//! A restore may also leave out what it could not read, as it would if the object were missing.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_chunking::Hash;
@@ -54,11 +55,23 @@ impl Store {
         Ok(repair.await? == Repaired::Yes)
     }
 
+    /// For a restore, once [`Self::recover`] has left a pack alone because its own object cannot be read
+    /// whole. It is rewritten if all its objects together have `at_least` these chunks.
+    pub async fn recover_past_damage(&self, pack: &Hash, at_least: &ChunkSet) -> Result<()> {
+        if self.other_objects(pack).await.is_empty() {
+            return Ok(());
+        }
+        match self.save_what_is_readable(pack, at_least).await {
+            Err(Error::Damaged { .. }) => Ok(()),
+            saved => saved,
+        }
+    }
+
     /// Moves all that can still be read of a damaged pack to a new object, before a cell that has
     /// a copy of it is given up. It is [`Error::Damaged`], and does nothing, unless that is `at_least` these.
     pub async fn save_what_is_readable(&self, pack: &Hash, at_least: &ChunkSet) -> Result<()> {
         let require = |found: Found| async move {
-            let has_them = found.has_all(at_least);
+            let has_them = at_least.is_empty() || found.has_all(at_least);
             has_them.then_some(found).ok_or_else(|| Error::damaged(pack, "more of it is lost"))
         };
         match self.repair(pack, &ChunkSet::new(), Unread::IsGivenUp, require).await? {

@@ -16,5 +16,5 @@ pub mod old_purges;
 pub use deployment::Deployment;
 pub use real_client::{Kind, RealClient};
 pub use relay::{Direction, Fault, Relay};
-pub use steps::{ensure_file, eventually, overtake};
+pub use steps::{ensure_file, eventually, overtake, push_scattered};
 pub use user::User;

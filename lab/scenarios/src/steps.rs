@@ -3,10 +3,11 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use lab_cluster::Gate;
-use lab_driver::{Protocol, Repository};
+use lab_driver::{Edit, Pointer, Protocol, Repository};
 
-use crate::files::ensure_same;
+use crate::files::{ensure_same, noise};
 
 /// Waits until `condition` holds. The limit only ends a test that would otherwise hang.
 pub async fn eventually(
@@ -47,4 +48,16 @@ pub async fn ensure_file(
         ensure_same(&model.pull(protocol, revision, path).await?, bytes).context(protocol)?;
     }
     Ok(())
+}
+
+/// Pushes a short `weights.bin` whose manifest is a pack of its own, and returns its bytes.
+pub async fn push_scattered(model: &Repository, seed: u64) -> Result<(Pointer, Vec<u8>)> {
+    let tiny: Vec<_> = (0..64).map(|number| Bytes::from(noise(seed << 8 | number, 32))).collect();
+    let order = noise(seed, 2_000).into_iter().map(usize::from);
+    let chunks: Vec<_> = order.map(|at| tiny[at % tiny.len()].clone()).collect();
+    let mut upload = model.xet_upload("main").await?;
+    let pointer = upload.add_chunks(&chunks).await?;
+    upload.finish().await?;
+    model.commit("main", &[Edit::Large("weights.bin", &pointer)]).await?;
+    Ok((pointer, chunks.concat()))
 }

@@ -65,6 +65,7 @@ pub struct BackupStatus {
 struct Attempt {
     number: u64,
     is_running: bool,
+    /// Zero if a takeover found the attempt unfinished.
     written_at: Timestamp,
     status: BackupStatus,
     /// False if a release wrote this that took no credentials out of records.
@@ -80,6 +81,10 @@ impl Attempt {
         Key::new(Partition(0))
     }
 
+    fn has_succeeded(&self) -> bool {
+        !self.is_running && self.status.error.is_none()
+    }
+
     /// How long it is until the next attempt, unless that is due.
     fn time_to_next(&self, interval: Duration) -> Option<Duration> {
         let pause = match (self.is_running, &self.status.error) {
@@ -89,6 +94,17 @@ impl Attempt {
         };
         (!has_passed(self.written_at, pause)).then(|| pause.saturating_sub(self.written_at.age()))
     }
+}
+
+/// For a takeover. A scheduled backup holds its own attempt, which no worker of this store is making.
+pub(crate) async fn disown_unfinished_backup(metadata: &Metadata) -> Result<()> {
+    let last = metadata.get(&Attempt::key()).await?.map(|it| it.value);
+    if let Some(last) = last.filter(|it| !it.has_succeeded()) {
+        metadata
+            .put(&Attempt::key(), &Attempt { written_at: Timestamp::default(), ..last })
+            .await?;
+    }
+    Ok(())
 }
 
 impl BackupStatus {
@@ -214,9 +230,8 @@ impl Backups {
     /// Whether the backup that `last` made has gone with its cell, or may hold a cell's key.
     fn must_replace(&self, last: &Attempt) -> bool {
         let (objects, layout) = (&self.archive.0, self.archive.0.layout());
-        let has_succeeded = !last.is_running && last.status.error.is_none();
         let is_gone = |it: Backup| layout.of(it.cell).is_gone() && !objects.is_writable(it.cell);
-        has_succeeded
+        last.has_succeeded()
             && (last.status.newest.is_some_and(is_gone) || !last.redacts && layout.holds_keys())
     }
 
@@ -224,7 +239,8 @@ impl Backups {
     /// between may have left a later one.
     fn is_inherited(&self, last: &Attempt) -> bool {
         let is_older = |it: Backup| it.id.epoch < self.archive.0.owner().epoch;
-        !last.is_running && last.status.error.is_none() && last.status.newest.is_some_and(is_older)
+        last.written_at == Timestamp::default()
+            || last.has_succeeded() && last.status.newest.is_some_and(is_older)
     }
 
     /// Never ends, unless the store's backup is inherited.

@@ -32,15 +32,16 @@ impl UnreadablePack {
 }
 
 impl Store {
-    /// What `parse` makes of any copy of a pack, or `None` if none was found or `parse` refused
-    /// each on every attempt. That means "cannot be read now", and never "is empty" or "is lost".
+    /// What `parse` makes of any copy of a pack outside lost cells, or `None` if none was found or
+    /// `parse` refused each on every attempt. That means "cannot be read now", and never "is empty" or "is lost".
     pub async fn parse_pack<T: Send + 'static>(
         &self,
         record: &PackRecord,
         parse: impl Fn(&Bytes) -> Option<T> + Clone + Send + 'static,
     ) -> Result<Option<T>> {
+        let (layout, record) = (self.objects().layout(), self.better_first(record.clone()));
         let mut outcome = Ok(None);
-        for object in self.better_first(record.clone()).copies() {
+        for object in record.copies().filter(|it| !layout.of(it.cell).is_gone()) {
             match self.parse_object(object, parse.clone()).await {
                 Ok(None) => {}
                 Err(error) => outcome = Err(error),

@@ -21,11 +21,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
-use bytes::Bytes;
 use lab_cluster::{Node, NodeOptions};
-use lab_driver::{Client, Edit, Pointer, Protocol, Repository};
+use lab_driver::{Client, Pointer, Protocol, Repository};
 use lab_s3::{Config, S3};
-use lab_scenarios::files::noise;
+use lab_scenarios::push_scattered;
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -116,18 +115,6 @@ impl Site {
         ensure!(objects.len() == 1, "expected one object, and found {objects:?}");
         Ok(objects.remove(0).0)
     }
-}
-
-/// Pushes a short file whose manifest is a pack of its own, and returns its bytes.
-async fn push_scattered(model: &Repository, seed: u64) -> Result<(Pointer, Vec<u8>)> {
-    let tiny: Vec<_> = (0..64).map(|number| Bytes::from(noise(seed << 8 | number, 32))).collect();
-    let order = noise(seed, 2_000).into_iter().map(usize::from);
-    let chunks: Vec<_> = order.map(|at| tiny[at % tiny.len()].clone()).collect();
-    let mut upload = model.xet_upload("main").await?;
-    let pointer = upload.add_chunks(&chunks).await?;
-    upload.finish().await?;
-    model.commit("main", &[Edit::Large(PATH, &pointer)]).await?;
-    Ok((pointer, chunks.concat()))
 }
 
 /// Insists that a scenario, which ran with a planted bug, failed at the step that says `complaint`.

@@ -277,6 +277,46 @@ async fn a_cell_that_is_restored_in_the_midst_of_its_addition_can_be_used() -> R
     new.ensure_files(0..4).await
 }
 
+#[tokio::test]
+async fn an_addition_that_has_left_its_probe_for_room_can_be_repeated() -> Result<()> {
+    let (site, new) = (Site::start(1).await?, S3::start().await?);
+    new.misbehave(|it| (it.verb == Verb::Delete).then_some(Fault::Denied));
+    refused(add(&site, &new).await, "AccessDenied")?;
+    new.behave();
+    add(&site, &new).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_retirement_says_why_it_waits_after_its_last_pack() -> Result<()> {
+    let site = Site::start(2).await?;
+    site.cells[0]
+        .misbehave(|it| (it.verb == Verb::List && it.key == "markers/").then_some(Fault::Denied));
+    site.run(&["cell", "retire", "0", "--no-wait"]).await?;
+    let names_it = async || Ok(site.run(&["cell", "list"]).await?.contains("AccessDenied"));
+    eventually("the obstacle is named", &names_it).await?;
+    site.cells[0].behave();
+    site.run(&["cell", "retire", "0"]).await?;
+    ensure!(!names_it().await?);
+    Ok(())
+}
+
+/// An open bug: `journal/bugs/failed_cell_add_blocks_restores.md`.
+#[tokio::test]
+#[should_panic = "its section is `retired = true`"]
+async fn failed_cell_add_blocks_restores() {
+    let story = async {
+        let (mut site, failing) = (Site::start(1).await?, S3::start().await?);
+        failing.misbehave(|it| {
+            (it.verb == Verb::Put && it.key.starts_with("owner/")).then_some(Fault::Denied)
+        });
+        refused(add(&site, &failing).await, "AccessDenied")?;
+        let backup = site.back_up().await?;
+        site.node.process.kill();
+        site.restore(&backup, &site.sections(), &[]).await.map(drop)
+    };
+    story.await.unwrap()
+}
+
 async fn add(site: &Site, bucket: &S3) -> Result<String> {
     let section = Config::new("", &[bucket])?;
     site.run(&["cell", "add", section.arguments()[1]]).await

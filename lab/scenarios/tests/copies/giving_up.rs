@@ -221,3 +221,20 @@ async fn until_lost(site: &Site, cell: usize) -> Result<()> {
     let is_lost = async || Ok(site.layout().await?["cells"][cell]["lost"] == true);
     eventually("the cell is taken for lost", is_lost).await
 }
+
+#[tokio::test]
+async fn a_pack_can_be_given_up_although_nothing_is_left_of_it_or_of_its_cell() -> Result<()> {
+    for is_destroyed in [false, true] {
+        let mut site = neighbours(1).await?;
+        let key = largest(&site, 0)?;
+        site.cells[0].edit(|objects| objects.remove(&key));
+        // It forgets the pack's table.
+        site.node.process.restart().await?;
+        refused(site.run(&["check", "--read-data"]).await, "2 files are not whole")?;
+        site.cells[0].misbehave(move |_| is_destroyed.then_some(Fault::Denied));
+        site.run(&["cell", "retire", "0", "--give-up", "--no-wait"]).await?;
+        let is_retired = async || Ok(site.layout().await?["cells"][0]["state"] == "retired");
+        eventually("the cell is retired", is_retired).await?;
+    }
+    Ok(())
+}

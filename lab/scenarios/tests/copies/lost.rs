@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use lab_s3::{Fault, Verb};
-use lab_scenarios::eventually;
+use lab_scenarios::{eventually, push_scattered};
 use tokio::time::sleep;
 
-use crate::Site;
+use crate::{COLLECT, Site, refused};
 
 /// Nothing shows that a survey has changed nothing. This is long enough for one.
 const SURVEY: Duration = Duration::from_secs(30);
@@ -55,4 +55,23 @@ async fn leave_to_give_up_damaged_packs_does_not_cover_a_cell_that_falls_silent(
     site.cells[0].behave();
     site.run(&["cell", "retire", "0"]).await?;
     site.ensure_files(0..4).await
+}
+
+#[tokio::test]
+async fn a_check_names_a_file_whose_manifest_is_in_a_lost_cell_until_that_returns() -> Result<()> {
+    let site = Site::start(2).await?;
+    site.run(&["cell", "weight", "1", "0"]).await?;
+    let (_, bytes) = push_scattered(&site.model(), 1).await?;
+    site.run(&["cell", "weight", "1", "100"]).await?;
+    site.cells[0].misbehave(|_| Some(Fault::Denied));
+    site.run(&["cell", "copies", "2", "--lost-after", "0s", "--no-wait"]).await?;
+    eventually("the cell is taken for lost", async || is_lost(&site).await).await?;
+    refused(site.run(&["check"]).await, "1 files are not whole")?;
+    refused(site.run(COLLECT).await, "manifest")?;
+
+    site.cells[0].behave();
+    eventually("it is no longer lost", async || Ok(!is_lost(&site).await?)).await?;
+    site.until_each_pack_has_two_copies().await?;
+    site.run(COLLECT).await?;
+    lab_scenarios::ensure_file(&site.model(), "main", "weights.bin", &bytes).await
 }

@@ -1,7 +1,8 @@
 //! A restore finds whichever copies still stand, and the workers make up the rest.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use lab_s3::{Fault, S3, Verb};
+use lab_scenarios::files::{MIB, noise};
 use lab_scenarios::{ensure_file, eventually};
 
 use crate::{COLLECT, Site, overlapping_files};
@@ -124,5 +125,39 @@ async fn a_pack_that_was_swept_after_its_cell_was_retired_is_not_taken_for_damag
     let new = old.restore(&backup, &old.sections(), &[]).await?;
     let status = new.node.operator.status().await?;
     assert!(status["damaged_packs"] == 0 && status["stored_bytes"] == 0, "{status}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_restore_takes_chunks_from_a_compacted_pack_if_its_trashed_object_is_damaged()
+-> Result<()> {
+    for length in [10, MIB, 3 * MIB] {
+        let (mut old, pruned) = (Site::start(1).await?, noise(1, 4 * MIB));
+        let sha256 = old.push("pruned", &pruned).await?;
+        let trashed = old.cells[0].packs().into_keys().next().context("no pack")?;
+        let kept = [&noise(2, MIB), &pruned[2 * MIB..]].concat();
+        old.push("kept", &kept).await?;
+        let backup = old.back_up().await?;
+        old.model().purge(&sha256).await?;
+        let packs = old.objects()[0];
+        // The run is killed before it can empty the trash.
+        let mut has_compacted = false;
+        old.cells[0].misbehave(move |it| {
+            has_compacted |= it.is_for_pack(Verb::Put);
+            let is_announcement = it.verb == Verb::Put && it.key.starts_with("deletions/");
+            (has_compacted && is_announcement).then_some(Fault::Unavailable)
+        });
+        let mut collection = old.node.operator.command(COLLECT)?.spawn()?;
+        eventually("the pack is compacted", async || Ok(old.cells[0].faults() > 0)).await?;
+        old.node.process.kill();
+        collection.kill().await?;
+        old.cells[0].behave();
+        assert_eq!(old.objects(), [packs + 1]);
+
+        old.cells[0].edit(|all| all.get_mut(&trashed).map(|it| it.truncate(length)));
+        let new = old.restore(&backup, &old.sections(), &[]).await?;
+        new.run(COLLECT).await?;
+        ensure_file(&new.model(), "main", "kept", &kept).await?;
+    }
     Ok(())
 }

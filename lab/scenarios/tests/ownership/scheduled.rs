@@ -182,3 +182,18 @@ async fn the_backup_of_a_store_that_was_given_up_is_not_fetched_as_the_newest() 
     new.run(&["restore", &file]).await?;
     ensure_file(&new.start().await?, "a.bin", &bytes).await
 }
+
+#[tokio::test]
+async fn a_store_that_comes_from_a_scheduled_backup_makes_one_at_its_release() -> Result<()> {
+    let (cell, old, new) = Site::two_on_one_cell().await?;
+    old.configure(OFTEN, &[&cell])?;
+    next_backup(&old.start().await?).await?;
+    let file = new.path("fetched").display().to_string();
+    for verb in ["fetch", "restore"] {
+        new.run(&[verb, &file]).await?;
+    }
+    let (node, restored) = (new.start().await?, Some(Timestamp::now().0));
+    new.run(&["release"]).await?;
+    let is_made = async || Ok(backups(&node).await?["newest"]["date"].as_u64() > restored);
+    eventually("the restored store has a backup", is_made).await
+}

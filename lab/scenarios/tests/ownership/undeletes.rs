@@ -123,3 +123,60 @@ async fn a_file_that_was_swept_since_the_backup_keeps_no_other_from_its_undelete
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_restore_asks_nothing_about_a_file_that_stayed_purged_in_an_undelete() -> Result<()> {
+    let (_cell, old, new) = Site::two_on_one_cell().await?;
+    let node = old.start().await?;
+    let sha256 = push(&node, PATH, &noise(1, MIB)).await?;
+    let backup = old.back_up().await?;
+    model_at(&node).purge(&sha256).await?;
+    node.operator.run(COLLECT).await?;
+    delete_and_undelete(&node).await?;
+    drop(node);
+    new.run(&["restore", &backup]).await?;
+    new.start().await?.operator.run(&["check"]).await.map(drop)
+}
+
+async fn delete_and_undelete(node: &Node) -> Result<()> {
+    model_at(node).delete().await?;
+    node.operator.run(&["undelete", "ada/engine"]).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_restore_brings_back_no_rule_for_pruning_that_an_undelete_has_ended() -> Result<()> {
+    let (_cell, old, new) = Site::two_on_one_cell().await?;
+    let node = old.start().await?;
+    model_at(&node).create(false).await?;
+    node.operator.run(&["prune", "ada/engine", "--keep-last", "1", "--standing"]).await?;
+    let backup = old.back_up().await?;
+    delete_and_undelete(&node).await?;
+    drop(node);
+    new.run(&["restore", &backup]).await?;
+    let shown = new.start().await?.operator.json(&["prune", "ada/engine", "--show-rule"]).await?;
+    assert_eq!(shown["rule"]["keep_last"].as_u64(), None);
+    Ok(())
+}
+
+/// An open bug: `journal/bugs/damaged_file_ends_an_undelete.md`. All but the last step is the way round it.
+#[tokio::test]
+#[should_panic = "only a block lets the repository come back"]
+async fn damaged_file_ends_an_undelete() {
+    let story = async {
+        let (cell, site, _) = Site::two_on_one_cell().await?;
+        let sha256 = push(&site.start().await?, PATH, &noise(1, MIB)).await?;
+        cell.lose_packs();
+        let node = site.start().await?;
+        let plain = delete_and_undelete(&node).await;
+        for step in [
+            &["block", "add", &sha256][..],
+            &["undelete", "ada/engine"],
+            &["block", "remove", &sha256],
+        ] {
+            node.operator.run(step).await?;
+        }
+        push(&node, PATH, &noise(1, MIB)).await?;
+        ensure_file(&node, PATH, &noise(1, MIB)).await.map(|()| plain)
+    };
+    story.await.unwrap().expect("only a block lets the repository come back");
+}
