@@ -9,6 +9,8 @@ use crate::{Catalog, Digest, Head, RefName, Result};
 
 /// Bounds what is recorded of a listing, for each object and token.
 pub(crate) const MOST_USES: usize = 16;
+/// After so many, other requests get the thread. Trees that have been read give it up by no wait of their own.
+const USES_PER_TURN: usize = 256;
 
 pub(crate) struct Use {
     pub(crate) digest: Digest,
@@ -44,10 +46,18 @@ impl Catalog {
         if objects.is_empty() {
             return Ok(uses);
         }
+        let mut in_this_turn = 0;
         let refs = refs.iter().filter(|(name, _)| !matches!(name, RefName::Other(_)));
         for (name, tree) in BTreeMap::from_iter(refs.map(|(name, head)| (name, head.tree))) {
-            let add = |path: &str, sha256| uses.add(sha256, name, path);
+            let add = |path: &str, sha256| {
+                in_this_turn += 1;
+                uses.add(sha256, name, path);
+            };
             self.tree(repository, tree).visit_each_of(objects, &mut leaves, add).await?;
+            if in_this_turn >= USES_PER_TURN {
+                in_this_turn = 0;
+                tokio::task::yield_now().await;
+            }
         }
         Ok(uses)
     }
