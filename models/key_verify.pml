@@ -60,6 +60,9 @@ proctype verify() {
   if :: listed == ABSENT && record == NONE -> list(listed) :: else fi;
 #endif
   if :: listed == ABSENT && record == NONE && traced -> listed = bucket :: else fi;   /* a HEAD, then a GET */
+#ifndef BUG_TOMBSTONE_IS_BELIEVED
+  if :: listed == ABSENT && record == ABSENT -> listed = bucket :: else fi;
+#endif
   if
   :: listed == ABSENT && (record == NONE || record == ABSENT) -> goto pass
 #ifdef BUG_ONLY_THE_LISTING_COMPARED
@@ -79,11 +82,10 @@ proctype verify() {
 #else
      skip
 #endif
-  :: else -> goto fail                            /* or, for a noted key, it reports the difference */
+  :: else -> goto fail                            /* or, if a late write explains it, it reports it */
   fi;
 pass:
-  assert((record == NONE -> ABSENT : record) == before || before != bucket
-         || wroteDirectly && (lied || unlisted) && noted && record == ABSENT);  /* which it would only have reported */
+  assert((record == NONE -> ABSENT : record) == before || before != bucket);
 fail: skip
 }
 

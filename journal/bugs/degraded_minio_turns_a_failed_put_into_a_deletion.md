@@ -12,4 +12,4 @@
 
 **Cost.** One listing for each noted or traced key that is absent.
 
-**Still open.** The script `denied_and_unlisted_key_counts_as_deleted` shows a case that remains, and is expected to fail.
+**Still open.** The script `denied_and_unlisted_key_counts_as_deleted` shows a case that remains, and is expected to fail. [`verify` catches it](denied_and_unlisted_key_counts_as_deleted.md).

@@ -14,6 +14,10 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     #[error("{}", Vec::from_iter(.0.iter().map(ToString::to_string)).join("; "))]
     Blocked(Vec<Obstacle>),
+    /// A line for each key that the legacy bucket failed to send. Damage looks like an outage, so
+    /// this is tried again, and no waiver covers it.
+    #[error("{}", .0.join("; "))]
+    Unsent(Vec<String>),
     /// The operator's settings or command cannot be followed, and the text says what to do.
     #[error("{0}")]
     Refused(String),
@@ -30,6 +34,7 @@ impl Error {
     pub fn kind(&self) -> ErrorKind {
         match self {
             Self::Blocked(_) => ErrorKind::Conflict,
+            Self::Unsent(_) => ErrorKind::Retry,
             Self::Refused(_) => ErrorKind::Invalid,
             Self::Legacy(error) => error.kind(),
             Self::Buckets(error) => error.kind().if_decided_afresh(),

@@ -163,9 +163,7 @@ impl Collector {
                 Err(tessera_store::Error::Retired) => continue,
                 purged => purged?,
             }
-            Keyspace::new(store, *repository)
-                .delete_purged(&files.removed_keys[repository])
-                .await?;
+            Keyspace::new(store, *repository).delete_swept(&files.removed_keys[repository]).await?;
         }
         FileEvents::settle(store, &files.revived).await?;
         disown_unfinished_backup(metadata).await?;

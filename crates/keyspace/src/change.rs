@@ -89,6 +89,8 @@ pub(crate) enum Author<'a> {
     Copy,
     /// Deletes a key only if its file is purged.
     Purge,
+    /// The same for a restore, which speaks for no client. An imported key is then one that was left behind.
+    Restore,
 }
 
 impl Author<'_> {
@@ -108,7 +110,10 @@ impl Author<'_> {
                 let is_wanted = if change.put.is_some() { is_of_use } else { seen.is_copy };
                 return Ok(is_wanted.then_some(Provenance::Copied));
             }
-            Self::Purge => {
+            Self::Restore if seen.is_imported => {
+                return Ok(seen.is_purged.then_some(Provenance::Imported));
+            }
+            Self::Purge | Self::Restore => {
                 return Ok((seen.is_purged && seen.is_recorded()).then_some(Provenance::Written));
             }
             _ if at < Custody::Frozen => return Err(Error::NotSwitched),
@@ -170,7 +175,8 @@ impl Keyspace {
         let mut overwritten = Transaction::new(self.repository.partition());
         let (seen, state) = self.read(&Vec::from_iter(changes.iter().map(|it| it.key))).await?;
         let (epoch, custody) = (state.open.value.number, state.custody());
-        let mut is_needless = matches!(author, Author::Import | Author::Copy | Author::Purge);
+        let mut is_needless =
+            matches!(author, Author::Import | Author::Copy | Author::Purge | Author::Restore);
         transaction.require(&self.repository.key::<OpenEpoch>(), Some(state.open.version));
         if let Some(custody) = &state.custody {
             transaction.require(&self.custody_key(), Some(custody.version));

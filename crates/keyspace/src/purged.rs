@@ -17,11 +17,24 @@ use crate::{Change, Condition, Error, Keyspace, Result};
 impl Keyspace {
     /// Deletes those of these keys whose files are purged, which no answer shows anyway.
     pub fn delete_purged<'a>(&'a self, keys: &'a [String]) -> BoxFuture<'a, Result<()>> {
+        self.delete_as(Author::Purge, keys)
+    }
+
+    /// The same for files that a restore has found swept. A legacy bucket is still needed for those that it has.
+    pub fn delete_swept<'a>(&'a self, keys: &'a [String]) -> BoxFuture<'a, Result<()>> {
+        self.delete_as(Author::Restore, keys)
+    }
+
+    fn delete_as<'a>(
+        &'a self,
+        author: Author<'a>,
+        keys: &'a [String],
+    ) -> BoxFuture<'a, Result<()>> {
         let deletions = async move {
             let delete = |key: &'a String| Change { key, condition: &Condition::None, put: None };
             let changes = Vec::from_iter(keys.iter().map(delete));
             for changes in changes.chunks(Change::AT_ONCE) {
-                while let Err(error) = self.write(changes, None, Author::Purge).await {
+                while let Err(error) = self.write(changes, None, author).await {
                     if !matches!(error, Error::Contended) {
                         return Err(error);
                     }

@@ -63,6 +63,7 @@ pub(crate) struct Seen {
     pub(crate) named: Option<Object>,
     pub(crate) is_purged: bool,
     pub(crate) is_copy: bool,
+    pub(crate) is_imported: bool,
 }
 
 impl Seen {
@@ -120,9 +121,10 @@ impl Keyspace {
         let objects = records.iter().map(|record| record.as_ref()?.value.0.as_ref());
         let purged = self.are_purged(Vec::from_iter(objects), state.purges.is_some()).await?;
         let seen = records.into_iter().zip(purged).map(|(record, is_purged)| {
-            let is_copy = record.as_ref().is_some_and(|it| it.value.1 == Provenance::Copied);
+            let is = |provenance| record.as_ref().is_some_and(|it| it.value.1 == provenance);
+            let (is_copy, is_imported) = (is(Provenance::Copied), is(Provenance::Imported));
             let (version, named) = record.map(|it| (it.version, it.value.0)).unzip();
-            Seen { version, named: named.flatten(), is_purged, is_copy }
+            Seen { version, named: named.flatten(), is_purged, is_copy, is_imported }
         });
         Ok((seen.collect(), state))
     }

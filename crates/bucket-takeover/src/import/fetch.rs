@@ -13,7 +13,7 @@ use tessera_migration::Urgency;
 use tessera_runtime::{Timestamp, fault};
 use tessera_store::PinnedFile;
 
-use super::{Importer, Lacking, Pass, Purpose};
+use super::{Importer, Lacking, MOST_UNSENT, Pass, Purpose};
 use crate::legacy::{Described, Error as LegacyError};
 use crate::{Obstacle, Reason, Result};
 
@@ -58,6 +58,7 @@ impl Importer {
         let mut _slot = None;
         if is_paced {
             _slot = self.fetches.acquire().await.ok();
+            pass.tolerate_unsent(MOST_UNSENT)?;
             self.wait_while_paused().await;
             self.rates.admit_request().await;
         }
@@ -89,6 +90,10 @@ impl Importer {
             }
             Err(error) if is_about_the_key(&error) => return unreadable(&error),
             Err(error) => return Err(error.into()),
+        };
+        let pieces = match pass.purpose {
+            Purpose::Copy => self.in_bursts((&layout.bucket, key), &theirs.object, pieces).await?,
+            _ => pieces,
         };
         fault::gate("bucket-key-fetched").await;
         let (rates, progress) = (is_paced.then(|| self.rates.clone()), pass.progress.clone());

@@ -5,6 +5,7 @@
 //! has a note, or that the operator has given up, is imported as deleted.
 
 mod awaited;
+mod bursts;
 mod fetch;
 mod similar_files;
 
@@ -26,7 +27,7 @@ use self::awaited::AwaitedImports;
 use self::fetch::Fetched;
 pub(crate) use self::fetch::{losses_of, with_bytes_of};
 use self::similar_files::SMALLEST_SAMPLED_BYTES;
-use crate::legacy::Legacy;
+use crate::legacy::{Error as LegacyError, Legacy};
 use crate::work::Progress;
 use crate::{Error, Obstacle, Result};
 
@@ -35,6 +36,8 @@ const KEYS_LOOKED_AT_ONCE: usize = 256;
 const BATCH_KEYS: usize = 32;
 /// A repository's job names no more obstacles than this.
 const MOST_OBSTACLES: usize = 1000;
+/// A pass ends once the legacy bucket has failed to send more keys than this, since it is probably down.
+const MOST_UNSENT: usize = 32;
 
 pub(crate) type Place<'a> = (&'a Layout, &'a Portion);
 
@@ -79,6 +82,7 @@ struct Pass<'a> {
     /// How many of its keys had no record.
     lacking: Mutex<u64>,
     obstacles: Mutex<Vec<Obstacle>>,
+    unsent: Mutex<BTreeSet<String>>,
     /// Its commits would only conflict with each other.
     committing: tokio::sync::Mutex<()>,
 }
@@ -120,7 +124,7 @@ impl Importer {
     }
 
     /// Fetches those of these keys that have no record. Each comes with its entry in a listing, if any.
-    /// It goes on past a key that is blocked, and then fails with all such. Returns how many it fetched.
+    /// It goes on past a key that is blocked or is not sent, and then fails with all such. Returns how many it fetched.
     pub(crate) async fn run(
         &self,
         place: Place<'_>,
@@ -128,13 +132,14 @@ impl Importer {
         keys: BoxStream<'static, Result<(String, Option<Object>)>>,
         progress: &Progress,
     ) -> Result<u64> {
-        let (lacking, obstacles, committing) = Default::default();
-        let pass = &Pass { place, purpose, progress, lacking, obstacles, committing };
+        let (lacking, obstacles, unsent, committing) = Default::default();
+        let pass = &Pass { place, purpose, progress, lacking, obstacles, unsent, committing };
         let pages = keys.try_chunks(KEYS_LOOKED_AT_ONCE).map_err(|error| error.1);
         let batches = pages.and_then(|page| pass.batches(page)).try_flatten().boxed();
         batches
             .try_for_each_concurrent(self.at_once, |batch| self.take_batch(pass, batch).boxed())
             .await?;
+        pass.tolerate_unsent(0)?;
         let mut obstacles = std::mem::take(&mut *pass.obstacles.lock());
         obstacles
             .sort_by(|one, other| (one.reason, &one.detail).cmp(&(other.reason, &other.detail)));
@@ -179,7 +184,16 @@ impl Importer {
 
     /// Fetches a key. `None` if it is to be left as it is.
     async fn accept(&self, pass: &Pass<'_>, lacking: &Lacking) -> Result<Option<Fetched>> {
-        let (fetched, flaws) = self.fetch(pass, lacking).await?;
+        let (fetched, flaws) = match self.fetch(pass, lacking).await {
+            Err(Error::Legacy(error @ LegacyError::NoAnswer(_)))
+                if pass.purpose != Purpose::Awaited =>
+            {
+                let fix = "If that key is damaged there, write or delete it through a gateway";
+                pass.unsent.lock().insert(format!("{}. {fix}", error.naming(&lacking.key)));
+                return Ok(None);
+            }
+            fetched => fetched?,
+        };
         // A key that is only copied may still change, and is judged at its import.
         let is_flawed_copy = pass.purpose == Purpose::Copy && !flaws.is_empty();
         let flaws = if pass.purpose == Purpose::Copy { Vec::new() } else { flaws };
@@ -201,6 +215,16 @@ impl Importer {
 }
 
 impl Pass<'_> {
+    /// Fails with the keys that were not sent, if there are more than `most`.
+    fn tolerate_unsent(&self, most: usize) -> Result<()> {
+        let unsent = self.unsent.lock();
+        if unsent.len() > most {
+            Err(Error::Unsent(unsent.iter().cloned().collect()))
+        } else {
+            Ok(())
+        }
+    }
+
     /// Those of these keys that have no record: the small ones together, and each large one alone.
     async fn batches(
         &self,
@@ -240,7 +264,7 @@ impl Pass<'_> {
             let outcome = hold(|| self.write(keys, &batch)).await;
             // A client has deleted or replaced a key, and so our copy of it, since that was looked at.
             if let Err(tessera_buckets::Error::Store(StoreError::NoRoot { .. })) = outcome {
-                return Err(crate::legacy::Error::Changed.into());
+                return Err(LegacyError::Changed.into());
             }
             let Err(tessera_buckets::Error::Store(StoreError::UploadEnded | StoreError::NeedsPack)) =
                 outcome

@@ -93,18 +93,32 @@ impl Cursor {
         let may_be_cut = is_narrowed && self.delimiter.chars().count() > 1;
         let delimiter = if may_be_cut { "" } else { &self.delimiter };
         let selection = Selection { prefix, delimiter, after };
-        let list =
-            || self.server.list(&self.bucket, selection, token.as_deref(), self.page_entries);
-        match patiently(list).await {
+        let list = |selection, token| {
+            patiently(move || self.server.list(&self.bucket, selection, token, self.page_entries))
+        };
+        let empty = Page { entries: Vec::new(), next: None };
+        match list(selection, token.as_deref()).await {
             // MinIO takes a start such as `a//b`, but no prefix that none of its keys can have.
             Err(Error::Refused { status: 400, code })
                 if is_narrowed && code.ends_with("InvalidObjectName") =>
             {
-                Ok(Page { entries: Vec::new(), next: None })
+                Ok(empty)
+            }
+            // A refused write can have given such a folder a repository. But the start may be at fault.
+            Err(error) if is_bad_name(&error) && prefix.ends_with('/') => {
+                match list(Selection { prefix, ..Selection::default() }, None).await {
+                    Err(again) if is_bad_name(&again) => Ok(empty),
+                    alone => alone.and(Err(error)),
+                }
             }
             page => page,
         }
     }
+}
+
+fn is_bad_name(error: &Error) -> bool {
+    let codes = ["XMinioInvalidObjectName", "XMinioInvalidResourceName"];
+    matches!(error, Error::Refused { status: 400, code } if codes.contains(&&**code))
 }
 
 impl Stretch {

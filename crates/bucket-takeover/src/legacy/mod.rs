@@ -48,6 +48,14 @@ pub enum Error {
 }
 
 impl Error {
+    /// Adds the key that was being read, if damage to that key could be the cause.
+    pub(crate) fn naming(self, key: &str) -> Self {
+        match self {
+            Self::NoAnswer(cause) => Self::NoAnswer(format!("{key:?}: {cause}")),
+            error => error,
+        }
+    }
+
     /// What the caller of a read should do next.
     pub fn kind(&self) -> ErrorKind {
         match self {

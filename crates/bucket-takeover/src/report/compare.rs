@@ -2,7 +2,8 @@
 //!
 //! Every key in the bucket needs a record, every imported record must match the bucket, and every
 //! other must be later than any object that came after the freeze. A noted key that differs is only
-//! reported, since its writer was told that the outcome was unknown.
+//! reported, since its writer was told that the outcome was unknown. That does not excuse the lack of an
+//! object from before the freeze.
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
@@ -27,6 +28,7 @@ const KEYS_AT_ONCE: usize = 8;
 /// Findings of one kind beyond these are dropped. The repository has failed either way.
 const MOST_FINDINGS: usize = 1000;
 const ONLY_THERE: &str = "is only in the legacy bucket, and `tessera migrate start` would fetch it";
+const LEFT_BEHIND: &str = "was left behind, unless you write or delete it through a gateway";
 
 pub(super) struct Comparison<'a> {
     pub(super) files: ReadBack<'a>,
@@ -168,6 +170,14 @@ impl Comparison<'_> {
         let is_same = |one: &Object, other: &Object| {
             (&one.etag, one.size, one.modified) == (&other.etag, other.size, other.modified)
         };
+        let left_behind =
+            || Outcome::Blocked(Reason::UnreadableKey, format!("{key:?} {LEFT_BEHIND}"));
+        // No client has deleted it here. Only a late write explains that the legacy bucket has it.
+        let absent_here =
+            |theirs: &Object| match noted.contains(&key) && Some(theirs.modified) >= frozen_at {
+                true => differs("is only in the legacy bucket"),
+                false => left_behind(),
+            };
         Ok(match (&theirs, record) {
             (Some(theirs), Some(KeyRecord(copy, Provenance::Copied))) if !is_switched => {
                 match with_bytes_of(theirs, copy.as_ref()) {
@@ -212,15 +222,17 @@ impl Comparison<'_> {
                     _ => differs("has gone from the legacy bucket since its import"),
                 }
             }
-            (Some(_), Some(KeyRecord(None, Provenance::Imported))) if !noted.contains(&key) => {
-                Outcome::Blocked(Reason::UnreadableKey, format!("{key:?} was left behind"))
+            (Some(theirs), Some(KeyRecord(None, Provenance::Imported))) => absent_here(theirs),
+            (None, Some(KeyRecord(None, Provenance::Imported))) if !is_dotted(&key) => {
+                match self.legacy.server.head(&self.place.0.bucket, &key).await {
+                    Err(LegacyError::Refused { status: 400 | 403, .. }) => Outcome::Fine,
+                    theirs => theirs?.map_or(Outcome::Fine, |it| absent_here(&it.object)),
+                }
             }
             (Some(_), _) => differs(ONLY_THERE),
             (None, Some(KeyRecord(_, Provenance::Copied))) if is_switched && !is_dotted(&key) => {
                 match self.legacy.server.head(&self.place.0.bucket, &key).await {
-                    Err(LegacyError::Refused { status: 400 | 403, .. }) => {
-                        Outcome::Blocked(Reason::UnreadableKey, format!("{key:?} was left behind"))
-                    }
+                    Err(LegacyError::Refused { status: 400 | 403, .. }) => left_behind(),
                     theirs => theirs?.map_or(Outcome::Fine, |_| differs(ONLY_THERE)),
                 }
             }
@@ -251,7 +263,7 @@ impl Comparison<'_> {
             Err(LegacyError::Changed) => {
                 Outcome::Note(format!("{key:?} changed while it was compared"))
             }
-            Err(error) => return Err(error.into()),
+            Err(error) => return Err(error.naming(key).into()),
         })
     }
 }

@@ -48,7 +48,7 @@ impl Planner {
                 match self.legacy.read((&bucket, &key), &object, range).await {
                     Ok(pieces) => pieces.try_collect().await,
                     Err(error @ (LegacyError::Unreachable(_) | LegacyError::NoAnswer(_))) => {
-                        Err(error)
+                        Err(error.naming(&key))
                     }
                     // That is the import's to report. Here it is only one sample fewer.
                     Err(_) => Ok(Vec::new()),

@@ -178,6 +178,7 @@ impl Jobs {
                     Error::Blocked(obstacles) => {
                         obstacles.iter().map(ToString::to_string).collect()
                     }
+                    Error::Unsent(lines) => lines,
                     error => vec![error.to_string()],
                 };
             }

@@ -39,3 +39,12 @@ async fn none_is_called_absent_while_the_legacy_bucket_answers_for_it() -> Resul
     assert_eq!(undo(&mut site, "give_two_of_them_up").await?, json!([]));
     site.node.operator.migrate().await
 }
+
+#[tokio::test]
+async fn verify_releases_no_bucket_that_has_a_key_which_a_restore_lost() -> Result<()> {
+    let minio = Minio::start(&["weights"]).await?;
+    let mut site = Site::in_front_of(&minio, "weights:0", Node::options()).await?;
+    site.call("troubled_keys", "import_three_keys").await?;
+    undo(&mut site, "give_two_of_them_up").await?;
+    site.call("troubled_keys", "settle_the_keys_that_the_restore_lost").await
+}

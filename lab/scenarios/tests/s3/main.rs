@@ -9,6 +9,7 @@ mod operating;
 mod slow_cells;
 mod takeover;
 mod tampered;
+mod troubled_keys;
 
 use std::path::Path;
 

@@ -92,6 +92,18 @@ async fn a_key_that_is_denied_after_a_failed_put_is_not_taken_for_deleted() -> R
 }
 
 #[tokio::test]
+async fn verify_fails_for_a_key_that_was_denied_and_unlisted_after_a_failed_put() -> Result<()> {
+    let rule = |request: &str| match request.starts_with("PUT /weights/b/doubted ") {
+        true => Treatment::Refused(503, "SlowDownWrite"),
+        false => Treatment::Passed,
+    };
+    let (minio, site) = start(Arc::new(rule)).await?;
+    std::os::unix::fs::symlink(minio.data(), site.home.path().join("drive"))?;
+    site.call("troubled_keys", "verify_fails_for_a_key_that_was_denied").await?;
+    site.call("legacy_answers", "find_three_keys_kept").await
+}
+
+#[tokio::test]
 async fn an_object_with_a_kms_key_blocks_until_that_is_waived() -> Result<()> {
     let root = "models/legacy/weights.s3";
     for (path, authority) in [(" /weights/a/first ", "legacy"), (" /weights/c/last ", "tessera")] {
