@@ -6,7 +6,7 @@
 
 **Cause.** Both claimed their buckets for the same number, and only one was listed.
 
-**Fix.** The loser takes back the claims that it has written, and says to add the bucket again. If it is killed before that, [the next addition does so](timed_out_cell_add_spoils_a_live_cell.md).
+**Fix.** The loser takes back the claims that it has written, and says to add the bucket again. If it is killed before that, the bucket must be emptied.
 
 **Test.** `of_two_cells_that_are_added_at_once_the_refused_one_can_be_added_again`.
 

@@ -39,7 +39,6 @@ impl NewCell {
         let (objects, cell) = objects.with_another_cell(bucket);
         // Once the other cells mention it, every restore asks for it.
         let bucket = objects.cell_bucket(cell)?;
-        Register::open(metadata, &objects).await?.value.withdraw_lost_claims(&bucket).await?;
         let was_unclaimed = bucket.claims_unless_foreign().await?.epoch.is_none();
         // A copy of a store shares its claims, but not its list. A cell is listed before it is written to.
         let has_been_used = bucket.has_been_used().await?;

@@ -85,27 +85,10 @@ impl Register {
             if register.cells.contains_key(&cell) {
                 return Ok(());
             }
-            register.withdraw_lost_claims(&objects.cell_bucket(cell)?).await?;
             let id = register.claim(objects, cell).await?;
             register.cells.insert(cell, id);
             let _read_again = metadata.put_if(&Self::key(), Some(version), &register).await?;
         }
-    }
-
-    /// Removes what failed additions have left in a new bucket, under numbers that other buckets have won.
-    pub(crate) async fn withdraw_lost_claims(&self, new: &CellBucket) -> Result<()> {
-        // A copy of this store may have listed it, and has then used it.
-        if CellBucket::as_claimed(new.bucket.clone()).await?.is_none()
-            || new.has_been_used().await?
-        {
-            return Ok(());
-        }
-        for (&cell, &winner) in self.cells.range(..new.cell) {
-            if let Some(winner) = winner {
-                CellBucket { cell, ..new.clone() }.give_way_to(winner).await?;
-            }
-        }
-        Ok(())
     }
 
     /// Does what must precede the listing of `cell`. Returns its bucket's id.

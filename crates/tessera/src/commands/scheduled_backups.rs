@@ -49,14 +49,19 @@ pub(super) async fn fetch(
         let fix = format!("{} exists, and may be a good backup; name a new file", path.display());
         return Err(failure(ErrorKind::Conflict, fix));
     }
-    let Found { archive, backups, doubts } = find(engines).await?;
+    let Found { archive, backups, doubts, is_partial } = find(engines).await?;
+    let chosen = backups.iter().rfind(|backup| id.is_none_or(|id| id == backup.id));
     for (kind, doubt) in doubts {
         match id {
             None => return Err(failure(kind, doubt)),
+            Some(id) if is_partial && chosen.is_none() => {
+                let fix = format!("backup {id} is in no cell that was searched, but {doubt}");
+                return Err(failure(kind, fix));
+            }
             Some(_) => warn(doubt),
         }
     }
-    let Some(chosen) = backups.iter().rfind(|backup| id.is_none_or(|id| id == backup.id)) else {
+    let Some(chosen) = chosen else {
         let fix = "the cells hold no such backup; check the settings with `tessera backup list`";
         return Err(failure(ErrorKind::NotFound, fix));
     };
@@ -86,6 +91,8 @@ struct Found {
     backups: Vec<Backup>,
     /// Why the last of them may not be the store's newest.
     doubts: Vec<(ErrorKind, String)>,
+    /// Whether a cell is down or left out. The first doubt then says so.
+    is_partial: bool,
 }
 
 /// It fails if no cell can be searched.
@@ -118,6 +125,7 @@ async fn find(engines: &Engines) -> Result<Found, AdminError> {
         }
         checked => checked?,
     }
+    let is_partial = !doubts.is_empty();
     backups.sort_by_key(|backup| backup.id);
     if let [oldest, .., newest] = backups[..]
         && oldest.id.epoch < newest.id.epoch
@@ -130,7 +138,7 @@ async fn find(engines: &Engines) -> Result<Found, AdminError> {
         );
         doubts.push((ErrorKind::Invalid, doubt));
     }
-    Ok(Found { archive, backups, doubts })
+    Ok(Found { archive, backups, doubts, is_partial })
 }
 
 /// It warns of each place in the cell where a later backup may have been.

@@ -106,6 +106,26 @@ async fn backups_are_listed_and_fetched_while_a_cell_is_down() -> Result<()> {
     refused(backup_command(&["list"], &site.config).await, "AccessDenied")
 }
 
+#[tokio::test]
+async fn a_backup_in_a_cell_that_is_down_is_not_called_missing() -> Result<()> {
+    let mut site =
+        Site::with(2, Node::options().args(OFTEN).args(&["--backup-keep", "1000"])).await?;
+    next_backup_in(&site.node, 1).await?;
+    site.node.process.kill();
+    let (backups, _) = list(&site.config).await?;
+    let mut backups = backups.as_array().into_iter().flatten();
+    let wanted = backups.find(|it| it["cell"] == 1).and_then(|it| it["id"].as_str());
+    let file = site.data.path().join("a").display().to_string();
+    let fetch = ["fetch", &file, "--id", wanted.context("no backup")?];
+
+    site.cells[1].misbehave(|_| Some(Fault::Denied));
+    let error = backup_command(&fetch, &site.config).await.err().context("it was fetched")?;
+    let error = format!("{error:#}");
+    ensure!(error.contains("AccessDenied") && !error.contains("no such backup"), "{error}");
+    site.cells[1].behave();
+    backup_command(&fetch, &site.config).await.map(drop)
+}
+
 /// Runbook: TesseraBackupTooOld
 #[tokio::test]
 async fn backups_go_to_whichever_cell_works_and_a_metric_dates_the_newest() -> Result<()> {

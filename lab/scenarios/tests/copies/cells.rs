@@ -213,21 +213,63 @@ async fn an_addition_that_stalls_until_its_bucket_is_a_later_cell_does_not_spoil
     site.neighbour("gateway").await.map(drop)
 }
 
-#[tokio::test]
-async fn a_claim_of_a_killed_addition_spoils_nothing_whenever_it_lands() -> Result<()> {
-    let (mut site, first, second) = (Site::start(1).await?, S3::start().await?, S3::start().await?);
-    let (backup, gate) = (site.back_up().await?, site.node.gates.close("cell-before-listing")?);
-    let section = Config::new("", &[&second])?;
+/// Leaves `bucket` claimed and not listed.
+async fn kill_an_addition(site: &mut Site, bucket: &S3) -> Result<()> {
+    let gate = site.node.gates.close("cell-before-listing")?;
+    let section = Config::new("", &[bucket])?;
     let mut command =
         site.node.operator.command(&["cell", "add", section.arguments()[1]])?.spawn()?;
     gate.reached().await?;
     command.kill().await?;
     site.node.process.kill();
     drop(gate);
-    let claims = second.edit(|all| Vec::from_iter(all.clone()));
+    site.node.process.restart().await?;
+    Ok(())
+}
+
+/// A copy of the store may have listed the bucket with those very claims.
+#[tokio::test]
+async fn an_addition_deletes_no_claim_that_another_wrote() -> Result<()> {
+    let (site, first, second) = (Site::start(1).await?, S3::start().await?, S3::start().await?);
+    let mut is_claimed = false;
+    second.misbehave(move |it| {
+        let fault = is_claimed.then_some(Fault::Denied);
+        is_claimed |= it.key.contains("generation");
+        fault
+    });
+    refused(add(&site, &second).await, "AccessDenied")?;
+    second.behave();
+    let names = || second.edit(|all| Vec::from_iter(all.keys().cloned()));
+    let claims = names();
     ensure!(claims.len() == 2, "{claims:?}");
 
-    site.node.process.restart().await?;
+    add(&site, &first).await?;
+    refused(add(&site, &second).await, "under another number")?;
+    assert_eq!(names(), claims);
+    Ok(())
+}
+
+#[tokio::test]
+#[should_panic = "under another number"]
+async fn known_issue_a_failed_addition_reserves_its_bucket() {
+    let addition = async {
+        let (mut site, bucket, other) =
+            (Site::start(1).await?, S3::start().await?, S3::start().await?);
+        kill_an_addition(&mut site, &bucket).await?;
+        add(&site, &other).await?;
+        add(&site, &bucket).await
+    };
+    addition.await.expect("known issue");
+}
+
+#[tokio::test]
+async fn a_late_claim_of_a_killed_addition_spoils_no_cell() -> Result<()> {
+    let (mut site, first, second) = (Site::start(1).await?, S3::start().await?, S3::start().await?);
+    let backup = site.back_up().await?;
+    kill_an_addition(&mut site, &second).await?;
+    let claims = second.edit(|all| Vec::from_iter(std::mem::take(all)));
+    ensure!(claims.len() == 2, "{claims:?}");
+
     add(&site, &first).await?;
     add(&site, &second).await?;
     site.push_files(0..6).await?;
