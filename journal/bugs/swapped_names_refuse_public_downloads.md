@@ -6,9 +6,8 @@
 
 **Cause.** A forwarded `resolve` does not compare the hub's `_id` with the record, so its URL is judged by the name's former repository.
 
-**Fix.** If the hub gives a file without a token where the record is private or gated, the record is [checked and corrected](swapped_names_give_a_private_file_a_public_url.md) before a URL is signed.
-A batch without a token is still refused by the record alone, as in 0.2, until a read by path or a worker has corrected it.
+**Fix.** Open, with no attempt. Left to try: reconcile the name before such a refusal.
 
-**Test.** `a_public_file_needs_no_token_after_a_swap_of_names_on_the_hub`.
+**Test.** The script of this name, in `lab/scenarios/known-issues/`.
 
-**Cost.** None while the record is right.
+**Cost.** None.

@@ -52,11 +52,8 @@ impl There<'_> {
             return Ok(None);
         }
         let began = Instant::now();
-        let (legacy, name) = (self.legacy(), &self.repository.name);
-        let ask =
-            |credential| async move { legacy.offer_downloads(&credential, name, objects).await };
-        let (stated, repository) =
-            self.ask_for_files(ask, |it| it.iter().any(Option::is_some)).await?;
+        let stated =
+            self.legacy().offer_downloads(&self.credential, &self.repository.name, objects).await?;
         if objects.len() <= CHEAP_OBJECTS {
             self.forwarding.migration.note_round_trip(began.elapsed());
         }
@@ -70,6 +67,6 @@ impl There<'_> {
                 .filter(|size| stated.is_some() && *size > 0)
         });
         let sizes: Option<Vec<_>> = sizes.collect();
-        Ok(sizes.filter(|_| !repository.gated).map(|sizes| (repository, sizes)))
+        Ok(sizes.map(|sizes| (self.repository, sizes)))
     }
 }

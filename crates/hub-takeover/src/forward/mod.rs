@@ -7,7 +7,7 @@
 //! A read goes out with the caller's own legacy token. One of our own tokens is replaced by the
 //! operator's if it may read the repository even when that is private, and otherwise by none. So the
 //! legacy hub checks rights in the same step as it answers, and a repository that was made again
-//! behind our back, now private, stays hidden. A public file is first asked for without a token (`visibility.rs`).
+//! behind our back, now private, stays hidden.
 
 mod announced_files;
 mod batch_download;
@@ -44,7 +44,6 @@ mod shard;
 mod traits;
 mod trees;
 mod uploads;
-mod visibility;
 mod writes;
 
 use std::sync::Arc;

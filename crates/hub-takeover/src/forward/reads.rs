@@ -115,27 +115,21 @@ impl<'a> There<'a> {
         let began = Instant::now();
         let asked = self.for_a_url(revision).await?;
         let migration = &self.forwarding.migration;
-        let (this, asked) = (&self, &*asked);
-        let ask = |credential| async move {
+        let resolve = async {
             let resolved =
-                this.legacy().resolve(&credential, &this.repository.name, asked, path).await;
+                self.legacy().resolve(&self.credential, &self.repository.name, &asked, path).await;
             resolved.inspect(|_| migration.note_round_trip(began.elapsed()))
         };
-        // A hub may show a gated repository's README to everyone.
-        let resolve = self.ask_for_files(ask, |it| {
-            !this.repository.gated || matches!(it.content, Some(Content::Large(_)))
-        });
         let note = revision
             .parse()
             .ok()
             .map(|commit| migration.pinned_commits.is_noted(self.repository.id, commit));
-        let ((resolved, repository), _) =
-            futures::try_join!(resolve, OptionFuture::from(note).map(Ok))?;
+        let (resolved, _) = futures::try_join!(resolve, OptionFuture::from(note).map(Ok))?;
         self.note_served(revision, Some(resolved.commit)).await;
         if let Some(Content::Large(object)) = resolved.content {
             self.remember_size(object).await?;
         }
-        Ok(Named { there: Self { repository, ..self }, resolved })
+        Ok(Named { there: self, resolved })
     }
 
     /// Keeps a path that exists, but that the hub cannot be asked for, from being called missing.

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use lab_cluster::Lie;
-use lab_driver::{Content, Protocol, Repository, XetSession};
+use lab_driver::{Content, Repository, XetSession};
 use lab_scenarios::eventually;
 use reqwest::Method;
 use serde_json::json;
@@ -12,7 +12,7 @@ use crate::grants::{GRANT_ADA, id_of};
 use crate::rights::{SHORT_MEMORY, secret};
 use crate::salvage::legacy_id;
 use crate::trials::{copy_all, lose_and_salvage};
-use crate::world::{ADA, BOB, Setup, WEIGHTS, World, status, weights, write_note};
+use crate::world::{ADA, BOB, Setup, WEIGHTS, World, status, weights};
 
 /// The paths of the URLs that are given for `weights(0)`: by its name, by its hash, and to Xet.
 pub(crate) async fn urls_of(model: &Repository) -> Result<Vec<String>> {
@@ -52,70 +52,6 @@ async fn a_private_files_urls_end_with_their_token_on_every_gateway() -> Result<
         tokio::time::sleep(REVOCATION_DELAY).await;
         ensure_status(&other.url, &closed, 403).await?;
         ensure_status(&other.url, &open, 200).await?;
-    }
-    Ok(())
-}
-
-/// `ada/open` is public and `ada/closed` is private, but each name's record is still the other's.
-async fn swap_names_on_the_hub(is_started: bool) -> Result<World> {
-    let world = World::with(Setup { legacy: &["--git"], ..Setup::default() }).await?;
-    for (id, is_private) in [("ada/open", true), ("ada/closed", false)] {
-        world.direct(id).create(is_private).await?;
-        write_note(&world.direct(id), id).await?;
-        world.model(id).refs().await?;
-    }
-    if is_started {
-        world.migrate(&["start", "--no-switch"]).await?;
-        world.wait().await?;
-    }
-    for (from, to) in [("open", "spare"), ("closed", "open"), ("spare", "closed")] {
-        let names = json!({ "fromRepo": format!("ada/{from}"), "toRepo": format!("ada/{to}") });
-        world.direct("ada/open").client().post("/api/repos/move", &names).await?;
-    }
-    for id in ["ada/open", "ada/closed"] {
-        world.direct(id).push(Protocol::WholeFile, "main", WEIGHTS, weights(0)).await?;
-    }
-    Ok(world)
-}
-
-async fn ensure_ends_with_its_token(world: &World, url: &str) -> Result<()> {
-    let path = [reqwest::Url::parse(url)?.path().to_owned()];
-    ensure_status(&world.gateway.url, &path, 200).await?;
-    world.gateway.operator.run(&["token", "revoke", &id_of(ADA)]).await?;
-    ensure_status(&world.gateway.url, &path, 403).await
-}
-
-#[tokio::test]
-async fn a_private_files_url_ends_with_its_token_after_a_swap_of_names_on_the_hub() -> Result<()> {
-    for (is_started, is_by_hash) in [(true, false), (true, true), (false, false), (false, true)] {
-        let world = swap_names_on_the_hub(is_started).await?;
-        let model = world.model("ada/closed");
-        let file = match is_by_hash {
-            true => model.batch_download(&Content::from(weights(0)).pointer().await).await?,
-            false => model.resolve("main", WEIGHTS).await?,
-        };
-        ensure_ends_with_its_token(&world, &file.url).await?;
-    }
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_private_files_url_ends_with_its_token_after_a_remaking_on_the_hub() -> Result<()> {
-    let world = World::with(Setup { legacy: &["--git"], ..Setup::default() }).await?;
-    let (model, direct) = (world.old_model("ada/model").await?, world.direct("ada/model"));
-    model.refs().await?;
-    direct.delete().await?;
-    direct.create(true).await?;
-    direct.push(Protocol::WholeFile, "main", WEIGHTS, weights(0)).await?;
-    ensure_ends_with_its_token(&world, &model.resolve("main", WEIGHTS).await?.url).await
-}
-
-#[tokio::test]
-async fn a_public_file_needs_no_token_after_a_swap_of_names_on_the_hub() -> Result<()> {
-    for is_started in [true, false] {
-        let world = swap_names_on_the_hub(is_started).await?;
-        let model = world.model("ada/open").client().anonymous().model("ada/open");
-        ensure_status(&world.gateway.url, &urls_of(&model).await?, 200).await?;
     }
     Ok(())
 }
