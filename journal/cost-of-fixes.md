@@ -120,3 +120,28 @@ That of a shared push is higher (1.16, against 0.96), but the runs of cf40f67 fe
 though cf40f67 and 3200dbb did not run side by side.
 
 A few small fixes after cf40f67, to `verify`, to the client's errors and to wget's HEAD, were not timed.
+
+## From 0.2 to 0.3
+
+f4b1c68b and 10fab394 each ran `tessera-lab bench --seconds 10 --unscaled` three times, embedded at 24 Gb/s and then on the cluster at 14. These are medians.
+
+| | f4b1c68b | 10fab394 |
+|---|---|---|
+| Embedded: Gb/s for each busy core | 3.13 | 3.15 |
+| Cluster: the same | 0.85 | 0.77 |
+| etcd's busy cores | 3.3 | 4.4 |
+| Processor seconds of both runs, with their preparation | 999 | **1,902** |
+
+No run of the cluster was on time. Five transfers failed on the older build, and one on the newer.
+
+**The processor time goes to one fix.** Sampling each process showed etcd busy while the benchmark presents its 4,096 tokens, before the load. The nodes' counters then named a scan of `member-removals`.
+On a hub without ids, [a new member's token](bugs/renamed_member_with_a_new_token.md) is compared with all limited members, who lie in all 4,096 partitions. A trial build left that scan out:
+
+| On the cluster | f3817bfc | Without the scan |
+|---|---|---|
+| Processor seconds | 1,483, 1,435, 1,457 | 769, 755, 743 |
+| Seconds to present the tokens | 30.2, 29.0, 28.9 | 9.4, 8.7, 8.3 |
+| A new token's private pull at p50, ms | 160, 130, 198 | 53, 53, 91 |
+| Pulls on time by the worse protocol, % | 97.6, 97.0, 69.7 | 93.0, 99.0, 96.3 |
+
+In the third run of f3817bfc, 14 pulls and 9 pushes timed out. We did not trace that. We kept the scan, since it closes a hole. An index of limits by organisation would replace it.

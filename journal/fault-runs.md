@@ -2671,3 +2671,16 @@ The judge calls every waiver known, whatever its cause. A separate checker sampl
 - 52771311 (embedded) restores: PASSED: 4447 requests, 9 faults, 0 new breaches, 0 known; caught 3 of 3 planted
 - 52771308 (embedded) undeletes: PASSED: 21599 requests, 19 faults, 0 new breaches, 0 known; caught 4 of 4 planted
 - 52771312 (embedded) rescues: FAILED AS KNOWN: 8639 requests, 5 faults, 0 new breaches, 9 known (P10: 9); caught 3 of 3 planted
+
+### Leads that were not followed
+
+- Copying may borrow 64 MiB from a full etcd group, which passes etcd's own quota if the group's is under 256 MiB.
+- A repeated prune may skip a file whose bytes another repository has purged.
+- A commit to a bucket may starve while an S3 client keeps overwriting one of its keys.
+- An upload that is listed as unused, and then committed and superseded, is still purged.
+- Before a freeze, `Expires: 0` was dropped, and a batch deletion with one invalid key got a 503.
+- After a restore, ListParts showed parts that had been collected, and the completion got a 503.
+- One restore named three files as lost, and `check` then passed. Two random runs left an object or two after everything was collected.
+- One blocked file kept `undelete --purged-within` from bringing back any of 130.
+- Most waivers go by name, so a repository that is renamed onto that name may inherit them.
+- One random series of renames and restores ended in `went-backwards`, and two did not end in 150 s.
