@@ -2684,3 +2684,51 @@ The judge calls every waiver known, whatever its cause. A separate checker sampl
 - One blocked file kept `undelete --purged-within` from bringing back any of 130.
 - Most waivers go by name, so a repository that is renamed onto that name may inherit them.
 - One random series of renames and restores ended in `went-backwards`, and two did not end in 150 s.
+
+## 98f69ffb, after the last fix
+
+The recorder made 42 runs of 38 acts, 7 of them on the cluster: 19 passed, 23 failed on known breaches alone, and 0 on anything else.
+234 of 249 reproductions held. Upgrades from f4b1c68b passed on both stores; those from 020d30f were not run again.
+
+- 42454404 (embedded) lies: FAILED AS KNOWN: 2658 requests, 2 faults, 0 new breaches, 3 known (P10: 3); caught 3 of 3 planted
+- 42454402 (embedded) names: FAILED AS KNOWN: 5420 requests, 11 faults, 0 new breaches, 47 known (P10: 47); caught 4 of 4 planted
+- 42454403 (embedded) oddities: FAILED AS KNOWN: 10776 requests, 4 faults, 0 new breaches, 6 known (P10: 6); caught 4 of 4 planted
+- 42454406 (embedded) rights: FAILED AS KNOWN: 3622 requests, 7 faults, 0 new breaches, 2 known (P10: 2); caught 3 of 3 planted
+- 42454405 (embedded) rescues: FAILED AS KNOWN: 8215 requests, 5 faults, 0 new breaches, 9 known (P10: 9); caught 3 of 3 planted
+- 42454407 (embedded) damage: FAILED AS KNOWN: 3531 requests, 9 faults, 0 new breaches, 3 known (P10: 3); caught 3 of 3 planted
+- 42454411 (embedded) mistakes: PASSED: 954 requests, 1 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 42454409 (embedded) power: FAILED AS KNOWN: 6374 requests, 7 faults, 0 new breaches, 6 known (P10: 6); caught 3 of 3 planted
+- 42454401 (embedded) load: FAILED AS KNOWN: 95458 requests, 24 faults, 0 new breaches, 941 known (P10: 938, P27: 3); caught 13 of 13 planted
+- 42454408 (embedded) cuts: FAILED AS KNOWN: 9388 requests, 2 faults, 0 new breaches, 2 known (P10: 2); caught 2 of 2 planted
+- 42454410 (embedded) restores: PASSED: 3853 requests, 8 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 42454413 (embedded) full: PASSED: 3327 requests, 4 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 42454414 (embedded) attacks: PASSED: 2791 requests, 1 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+- 42454412 (embedded) clones: PASSED: 1796 requests, 1 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 42454416 (embedded) upgrade: FAILED AS KNOWN: 4731 requests, 5 faults, 0 new breaches, 12 known (P10: 12); caught 3 of 3 planted
+- 42454417 (embedded) mixed: FAILED AS KNOWN: 5345 requests, 6 faults, 0 new breaches, 47 known (P10: 47); caught 3 of 3 planted
+- 42454420 (embedded) refusals: PASSED: 1977 requests, 1 faults, 0 new breaches, 0 known; caught 6 of 6 planted
+- 42454418 (embedded) markers: PASSED: 1808 requests, 1 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+- 42454415 (embedded) memory: PASSED: 5706 requests, 1 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 42454421 (embedded) space: PASSED: 1689 requests, 4 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 42454424 (embedded) newcomers: FAILED AS KNOWN: 3314 requests, 5 faults, 0 new breaches, 35 known (P10: 3, P56: 32); caught 3 of 3 planted
+- 42454422 (embedded) members: PASSED: 31519 requests, 10 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 42454426 (embedded) pushes: FAILED AS KNOWN: 4517 requests, 6 faults, 0 new breaches, 14 known (P10: 14); caught 4 of 4 planted
+- 42454419 (embedded) copies: FAILED AS KNOWN: 12289 requests, 12 faults, 0 new breaches, 53 known (P10: 53); caught 3 of 3 planted
+- 42454425 (embedded) buckets: PASSED: 18323 requests, 12 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+- 42454429 (embedded) crowds: PASSED: 2942 requests, 1 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 42454427 (embedded) takeover: PASSED: 3795 requests, 16 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+- 42454430 (embedded) parts: FAILED AS KNOWN: 9346 requests, 10 faults, 0 new breaches, 29 known (P10: 29); caught 4 of 4 planted
+- 42454423 (embedded) readings: FAILED AS KNOWN: 15606 requests, 18 faults, 0 new breaches, 69 known (P10: 69); caught 4 of 4 planted
+- 42454432 (embedded) prunes: FAILED AS KNOWN: 16163 requests, 11 faults, 0 new breaches, 5 known (P65: 5); caught 3 of 3 planted
+- 42454434 (embedded) renames: FAILED AS KNOWN: 15431 requests, 11 faults, 0 new breaches, 1 known (P10: 1); caught 5 of 5 planted
+- 42454435 (embedded) splits: FAILED AS KNOWN: 9784 requests, 5 faults, 0 new breaches, 22 known (P10: 22); caught 5 of 5 planted
+- 42454433 (embedded) undeletes: PASSED: 21947 requests, 19 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+- 42454436 (cluster) rejoins: PASSED: 12699 requests, 9 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 42454431 (embedded) resumes: FAILED AS KNOWN: 3602 requests, 5 faults, 0 new breaches, 18 known (P10: 18); caught 4 of 4 planted
+- 42454438 (cluster) addresses: PASSED: 17924 requests, 12 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 42454428 (embedded) cells: PASSED: 46913 requests, 25 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+- 42454437 (cluster) regroups: FAILED AS KNOWN: 15313 requests, 25 faults, 0 new breaches, 5 known (P10: 5); caught 4 of 4 planted
+- 42454441 (cluster) members: PASSED: 29673 requests, 10 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+- 42454440 (cluster) power: FAILED AS KNOWN: 10649 requests, 8 faults, 0 new breaches, 7 known (P10: 7); caught 3 of 3 planted
+- 42454442 (cluster) restores: PASSED: 4399 requests, 8 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 42454439 (cluster) load: FAILED AS KNOWN: 68785 requests, 32 faults, 0 new breaches, 640 known (P10: 632, P27: 8); caught 13 of 13 planted
