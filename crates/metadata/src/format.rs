@@ -58,8 +58,12 @@ impl FormatLevel {
     /// - links that stand for URLs which the legacy hub has signed
     pub const FOUR: Self = Self(4);
 
+    /// It adds:
+    /// - stricter rules for removals, restores, switches and rights, which an older node would not keep
+    pub const FIVE: Self = Self(5);
+
     /// The highest level that this release knows.
-    pub const NEWEST: Self = Self::FOUR;
+    pub const NEWEST: Self = Self::FIVE;
 
     /// Fails if this release does not know the level.
     pub(crate) fn known(self) -> Result<Self> {
