@@ -16,7 +16,7 @@ const ID_PREFIX: &str = "TSRA";
 struct KeyCeiling(Option<Scope>);
 
 impl Record for KeyCeiling {
-    const TABLE: &'static str = "key-ceiling";
+    const TABLE: &'static str = tessera_metadata::table!("key-ceiling", ByKey);
 }
 
 impl TokenId {

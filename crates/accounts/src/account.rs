@@ -56,7 +56,8 @@ impl Account {
 }
 
 impl Record for Account {
-    const TABLE: &'static str = "account";
+    // A user is recorded before any token of theirs.
+    const TABLE: &'static str = tessera_metadata::table!("account", ByKey, copied_last = 110);
 }
 
 impl Accounts {

@@ -40,7 +40,7 @@ pub struct AuditEntry {
 }
 
 impl Record for AuditEntry {
-    const TABLE: &'static str = "audit";
+    const TABLE: &'static str = tessera_metadata::table!("audit", ByFirstBytes(8));
     const REPEATABLE: bool = true;
 }
 

@@ -29,7 +29,7 @@ mod unverified_scope;
 use std::sync::Arc;
 
 use tessera_chunking::Sha256;
-use tessera_metadata::{Metadata, Record};
+use tessera_metadata::Metadata;
 
 pub use account::Account;
 pub use adoption::{Adoption, ReportedRights, RightsAccuracy, SecondLooks};
@@ -59,20 +59,6 @@ pub struct Accounts {
 }
 
 impl Accounts {
-    /// The table of tokens, and then those whose records are written before a token's, or a repository's,
-    /// relies on them. A backup copies them last, and in this order.
-    pub const TABLES: [&str; 8] = [
-        Token::TABLE,
-        token_limits::TokenCeiling::TABLE,
-        name_owners::Holder::TABLE,
-        names::KeptName::TABLE,
-        names::SharedName::TABLE,
-        Account::TABLE,
-        role_overrides::LastName::TABLE,
-        // A removal is written before the role leaves the account, and before its user's new name.
-        role_overrides::RoleOverrides::TABLE,
-    ];
-
     /// `operator_tokens` may do anything. They come from a node's settings, and are never stored.
     pub fn new<'a>(metadata: Metadata, operator_tokens: impl IntoIterator<Item = &'a str>) -> Self {
         let operators = operator_tokens.into_iter().filter(|secret| !secret.is_empty());

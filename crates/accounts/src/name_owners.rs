@@ -18,7 +18,8 @@ pub(crate) struct Holder {
 }
 
 impl Record for Holder {
-    const TABLE: &'static str = "name-holder";
+    // It is written before a token or a repository relies on it.
+    const TABLE: &'static str = tessera_metadata::table!("name-holder", ByKey, copied_last = 80);
     const REPEATABLE: bool = true;
 }
 

@@ -30,7 +30,8 @@ use crate::{Account, Accounts, Error, MAX_ATTEMPTS, ReportedRights, Result, Toke
 pub(crate) struct SharedName;
 
 impl Record for SharedName {
-    const TABLE: &'static str = "shared-name";
+    // It is written before a token or a repository relies on it.
+    const TABLE: &'static str = tessera_metadata::table!("shared-name", ByKey, copied_last = 100);
     const REPEATABLE: bool = true;
 }
 
@@ -39,7 +40,8 @@ impl Record for SharedName {
 pub(crate) struct KeptName;
 
 impl Record for KeptName {
-    const TABLE: &'static str = "kept-name";
+    // It is written before a token or a repository relies on it.
+    const TABLE: &'static str = tessera_metadata::table!("kept-name", ByKey, copied_last = 90);
     const REPEATABLE: bool = true;
 }
 

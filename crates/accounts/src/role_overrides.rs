@@ -44,7 +44,9 @@ pub(crate) struct RoleOverrides {
 }
 
 impl Record for RoleOverrides {
-    const TABLE: &'static str = "member-removals";
+    // A removal is written before the role leaves the account, and before its user's new name.
+    const TABLE: &'static str =
+        tessera_metadata::table!("member-removals", ByKey, copied_last = 130);
 }
 
 impl RoleOverrides {
@@ -88,7 +90,8 @@ impl RoleOverrides {
 pub(crate) struct LastName(String);
 
 impl Record for LastName {
-    const TABLE: &'static str = "last-name";
+    // It is written before a token relies on it.
+    const TABLE: &'static str = tessera_metadata::table!("last-name", ByKey, copied_last = 120);
     const REPEATABLE: bool = true;
 }
 

@@ -17,7 +17,7 @@ const FORMAT: u8 = 1;
 struct Secret([u8; 32]);
 
 impl Record for Secret {
-    const TABLE: &'static str = "signing-secret";
+    const TABLE: &'static str = tessera_metadata::table!("signing-secret", First);
     const REPEATABLE: bool = true;
 }
 

@@ -81,7 +81,8 @@ pub struct Token {
 }
 
 impl Record for Token {
-    const TABLE: &'static str = "token";
+    // A token's trial is recorded before the switch.
+    const TABLE: &'static str = tessera_metadata::table!("token", ByKey, copied_last = 60);
 }
 
 impl Token {

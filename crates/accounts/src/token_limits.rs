@@ -24,7 +24,8 @@ pub(crate) struct TokenCeiling {
 }
 
 impl Record for TokenCeiling {
-    const TABLE: &'static str = "token-ceiling";
+    // It is written before its token.
+    const TABLE: &'static str = tessera_metadata::table!("token-ceiling", ByKey, copied_last = 70);
 }
 
 impl TokenCeiling {

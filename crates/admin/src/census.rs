@@ -112,7 +112,7 @@ struct Count {
 struct SavedCensus(String);
 
 impl Record for SavedCensus {
-    const TABLE: &'static str = "census";
+    const TABLE: &'static str = tessera_metadata::table!("census", First);
     const REPEATABLE: bool = true;
 }
 

@@ -95,7 +95,7 @@ fn or_default<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(
 }
 
 impl Record for Node {
-    const TABLE: &'static str = "presence";
+    const TABLE: &'static str = tessera_metadata::table!("presence", Anywhere);
     const REPEATABLE: bool = true;
 }
 

@@ -106,7 +106,7 @@ pub(crate) struct Edition {
 }
 
 impl Record for Edition {
-    const TABLE: &'static str = "members-edition";
+    const TABLE: &'static str = tessera_metadata::table!("members-edition", Anywhere);
     const REPEATABLE: bool = true;
 }
 
@@ -115,7 +115,7 @@ impl Record for Edition {
 struct StoredMembers(Vec<u8>);
 
 impl Record for StoredMembers {
-    const TABLE: &'static str = "members";
+    const TABLE: &'static str = tessera_metadata::table!("members", Anywhere);
     const REPEATABLE: bool = true;
 }
 

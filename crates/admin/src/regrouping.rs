@@ -33,7 +33,7 @@ struct LastRound {
 }
 
 impl Record for LastRound {
-    const TABLE: &'static str = "etcd-regrouping";
+    const TABLE: &'static str = tessera_metadata::table!("etcd-regrouping", Dropped);
     const REPEATABLE: bool = true;
 }
 

@@ -66,7 +66,7 @@ struct Attached {
 }
 
 impl Record for Attached {
-    const TABLE: &'static str = "s3-attached";
+    const TABLE: &'static str = tessera_metadata::table!("s3-attached", First);
     const REPEATABLE: bool = true;
 }
 

@@ -25,7 +25,7 @@ const HEALTH_PATIENCE: Duration = Duration::from_secs(3);
 struct LastStart(u64);
 
 impl Record for LastStart {
-    const TABLE: &'static str = "s3-start";
+    const TABLE: &'static str = tessera_metadata::table!("s3-start", First);
 }
 
 pub(crate) async fn last_start(metadata: &Metadata) -> Result<u64> {

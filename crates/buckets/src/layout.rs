@@ -37,7 +37,7 @@ pub enum Stage {
 }
 
 impl Record for Stage {
-    const TABLE: &'static str = "s3-stage";
+    const TABLE: &'static str = tessera_metadata::table!("s3-stage", WithRepository);
     const REPEATABLE: bool = true;
 }
 
@@ -49,7 +49,7 @@ pub(crate) struct Indexed {
 }
 
 impl Record for Indexed {
-    const TABLE: &'static str = "s3-prefix";
+    const TABLE: &'static str = tessera_metadata::table!("s3-prefix", WithRepository);
     const REPEATABLE: bool = true;
 }
 

@@ -22,7 +22,7 @@ pub(crate) struct LegacyKey {
 }
 
 impl Record for LegacyKey {
-    const TABLE: &'static str = "s3-legacy-key";
+    const TABLE: &'static str = tessera_metadata::table!("s3-legacy-key", ByKey);
     const REPEATABLE: bool = true;
 }
 

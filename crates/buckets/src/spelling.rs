@@ -12,7 +12,7 @@ use crate::{Bucket, Error, Layout, Result, Stage, hold};
 struct DropsLeadingSlashes(bool);
 
 impl Record for DropsLeadingSlashes {
-    const TABLE: &'static str = "s3-spelling";
+    const TABLE: &'static str = tessera_metadata::table!("s3-spelling", WithRepository);
     const REPEATABLE: bool = true;
 }
 

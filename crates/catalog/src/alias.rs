@@ -5,6 +5,7 @@
 
 use futures::{Stream, TryStreamExt};
 use serde::{Deserialize, Serialize};
+use tessera_metadata::tables::Place;
 use tessera_metadata::{Key, Partition, Record, Transaction, Versioned};
 
 use crate::{Catalog, Error, MAX_ATTEMPTS, RepositoryName, Result};
@@ -34,9 +35,15 @@ pub enum AliasState {
 }
 
 impl Record for Alias {
-    const TABLE: &'static str = "name-alias";
+    // An old name is recorded before the switch.
+    const TABLE: &'static str = tessera_metadata::table!("name-alias", By(place), copied_last = 30);
     /// Each write is on condition of the versions that were read before it was decided on.
     const REPEATABLE: bool = true;
+}
+
+/// The key is `=NAME` or `~name`.
+fn place<'a>(key: &'a [u8], _: &'a [u8]) -> Option<Place<'a>> {
+    Some(Place::Hashed(key.get(1..)?.to_ascii_lowercase().into()))
 }
 
 /// Which spellings of a name an alias covers.

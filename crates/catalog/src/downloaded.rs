@@ -24,7 +24,7 @@ pub(crate) enum Downloaded {
 }
 
 impl Record for Downloaded {
-    const TABLE: &'static str = "downloaded";
+    const TABLE: &'static str = tessera_metadata::table!("downloaded", ByKeyAfterSplit);
     const REPEATABLE: bool = true;
 }
 

@@ -11,7 +11,7 @@ use crate::{Catalog, IndexedFromStart, Result};
 struct Gateways;
 
 impl Record for Gateways {
-    const TABLE: &'static str = "gateways";
+    const TABLE: &'static str = tessera_metadata::table!("gateways", First);
 }
 
 fn key() -> Key<Gateways> {

@@ -19,7 +19,7 @@ use crate::{BlobId, CommitId, Head, RefName};
 pub struct ImportedRef(pub RefName, pub Head, pub u64, pub u64);
 
 impl Record for ImportedRef {
-    const TABLE: &'static str = "imported-ref";
+    const TABLE: &'static str = tessera_metadata::table!("imported-ref", WithRepository);
 }
 
 impl ImportedRef {
@@ -38,7 +38,7 @@ pub struct RefsWritten {
 }
 
 impl Record for RefsWritten {
-    const TABLE: &'static str = "refs-written";
+    const TABLE: &'static str = tessera_metadata::table!("refs-written", WithRepository);
 }
 
 /// Marks a legacy commit that the switch missed, and that a gateway then made again here.
@@ -46,7 +46,7 @@ impl Record for RefsWritten {
 pub struct AppliedAnew;
 
 impl Record for AppliedAnew {
-    const TABLE: &'static str = "applied-anew";
+    const TABLE: &'static str = tessera_metadata::table!("applied-anew", WithRepository);
 }
 
 impl AppliedAnew {
@@ -67,7 +67,7 @@ pub enum LateCommit {
 }
 
 impl Record for LateCommit {
-    const TABLE: &'static str = "late-commit";
+    const TABLE: &'static str = tessera_metadata::table!("late-commit", WithRepository);
     const REPEATABLE: bool = true;
 }
 
@@ -83,7 +83,7 @@ impl LateCommit {
 pub struct ForwardedCommit;
 
 impl Record for ForwardedCommit {
-    const TABLE: &'static str = "forwarded-commit";
+    const TABLE: &'static str = tessera_metadata::table!("forwarded-commit", WithRepository);
 }
 
 impl ForwardedCommit {
@@ -112,7 +112,7 @@ pub struct Place {
 }
 
 impl Record for BranchQueue {
-    const TABLE: &'static str = "branch-queue";
+    const TABLE: &'static str = tessera_metadata::table!("branch-queue", WithRepository);
     const REPEATABLE: bool = true;
 }
 
@@ -146,7 +146,7 @@ pub struct ExpectedReturn {
 }
 
 impl Record for ExpectedReturn {
-    const TABLE: &'static str = "expected-return";
+    const TABLE: &'static str = tessera_metadata::table!("expected-return", WithRepository);
 }
 
 /// Marks a large file that the legacy hub could not give, and that the operator has given up.
@@ -154,7 +154,7 @@ impl Record for ExpectedReturn {
 pub struct MissingFile(pub Sha256);
 
 impl Record for MissingFile {
-    const TABLE: &'static str = "missing-file";
+    const TABLE: &'static str = tessera_metadata::table!("missing-file", WithRepository);
     const REPEATABLE: bool = true;
 }
 
@@ -181,7 +181,7 @@ pub struct Acknowledged {
 }
 
 impl Record for Acknowledged {
-    const TABLE: &'static str = "acknowledged";
+    const TABLE: &'static str = tessera_metadata::table!("acknowledged", WithRepository);
 }
 
 /// A legacy commit that a gateway has served to a client who named it by its id.
@@ -189,7 +189,7 @@ impl Record for Acknowledged {
 pub struct PinnedCommit(pub CommitId);
 
 impl Record for PinnedCommit {
-    const TABLE: &'static str = "pinned-commit";
+    const TABLE: &'static str = tessera_metadata::table!("pinned-commit", WithRepository);
     const REPEATABLE: bool = true;
 }
 
@@ -211,7 +211,7 @@ pub struct RefChange {
 }
 
 impl Record for RefChange {
-    const TABLE: &'static str = "ref-change";
+    const TABLE: &'static str = tessera_metadata::table!("ref-change", WithRepository);
 }
 
 impl RefChange {
@@ -226,7 +226,7 @@ impl RefChange {
 pub struct DroppedCommit(pub RefName, pub CommitId);
 
 impl Record for DroppedCommit {
-    const TABLE: &'static str = "dropped-commit";
+    const TABLE: &'static str = tessera_metadata::table!("dropped-commit", WithRepository);
 }
 
 /// A ref that was deleted before a restore, and that was thought to have been made again.
@@ -234,7 +234,7 @@ impl Record for DroppedCommit {
 pub struct RevivedRef(pub RefName);
 
 impl Record for RevivedRef {
-    const TABLE: &'static str = "revived-ref";
+    const TABLE: &'static str = tessera_metadata::table!("revived-ref", WithRepository);
 }
 
 /// Where the legacy hub's refs stood when a file was purged, if that was before `migrate start`.
@@ -243,7 +243,7 @@ impl Record for RevivedRef {
 pub struct EarlyPurge(pub Option<Vec<CommitId>>);
 
 impl Record for EarlyPurge {
-    const TABLE: &'static str = "early-purge";
+    const TABLE: &'static str = tessera_metadata::table!("early-purge", WithRepository);
 }
 
 impl EarlyPurge {
@@ -285,7 +285,7 @@ pub enum ReadProgress {
 }
 
 impl Record for ReadBack {
-    const TABLE: &'static str = "read-back";
+    const TABLE: &'static str = tessera_metadata::table!("read-back", WithRepository);
     const REPEATABLE: bool = true;
 }
 
@@ -301,7 +301,7 @@ impl ReadBack {
 pub struct CarriedChange(pub RefChange);
 
 impl Record for CarriedChange {
-    const TABLE: &'static str = "carried-change";
+    const TABLE: &'static str = tessera_metadata::table!("carried-change", WithRepository);
 }
 
 /// A branch that the legacy hub must list before the switch, to show that its list is not stale.
@@ -309,5 +309,5 @@ impl Record for CarriedChange {
 pub struct PlannedMarker(pub RefName);
 
 impl Record for PlannedMarker {
-    const TABLE: &'static str = "planned-marker";
+    const TABLE: &'static str = tessera_metadata::table!("planned-marker", WithRepository);
 }

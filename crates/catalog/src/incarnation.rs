@@ -26,7 +26,7 @@ use crate::{
 pub(crate) struct Incarnation(pub(crate) RepositoryName);
 
 impl Record for Incarnation {
-    const TABLE: &'static str = "incarnation";
+    const TABLE: &'static str = tessera_metadata::table!("incarnation", WithRepository);
 }
 
 /// Declares tables that a store may hold, and that are only ever cleared.

@@ -17,7 +17,7 @@ struct KeptPrivate {
 }
 
 impl Record for KeptPrivate {
-    const TABLE: &'static str = "kept-private";
+    const TABLE: &'static str = tessera_metadata::table!("kept-private", First);
     const REPEATABLE: bool = true;
 }
 

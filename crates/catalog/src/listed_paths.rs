@@ -69,7 +69,7 @@ impl ListedPaths {
 }
 
 impl Record for ListedPaths {
-    const TABLE: &'static str = "listed-paths";
+    const TABLE: &'static str = tessera_metadata::table!("listed-paths", WithRepository);
     const REPEATABLE: bool = true;
 }
 

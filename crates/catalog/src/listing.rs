@@ -17,14 +17,13 @@ const PARTITIONS_AT_ONCE: usize = 8;
 struct Listed;
 
 impl Record for Listed {
-    const TABLE: &'static str = "listed";
+    // A name enters its owner's index before its repository is made.
+    const TABLE: &'static str =
+        tessera_metadata::table!("listed", ByField(b'/', 1), copied_last = 20);
     const REPEATABLE: bool = true;
 }
 
 impl Catalog {
-    /// The table of the index. A backup copies it after the repositories, so that it lists them all.
-    pub const NAME_INDEX: &str = Listed::TABLE;
-
     /// Puts a name in its owner's index.
     pub async fn list_name(&self, name: &RepositoryName) -> Result<()> {
         let key = self.index(name.kind(), name.owner()).with(name.name());

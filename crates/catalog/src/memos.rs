@@ -92,7 +92,7 @@ pub(crate) struct Memo {
 struct Board(Vec<Memo>);
 
 impl Record for Board {
-    const TABLE: &'static str = "memos";
+    const TABLE: &'static str = tessera_metadata::table!("memos", Anywhere);
     const REPEATABLE: bool = true;
 }
 

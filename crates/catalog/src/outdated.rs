@@ -41,7 +41,7 @@ pub(crate) struct DeletedHead {
 }
 
 impl Record for DeletedHead {
-    const TABLE: &'static str = "deleted-head";
+    const TABLE: &'static str = tessera_metadata::table!("deleted-head", WithRepository);
     const REPEATABLE: bool = true;
 }
 

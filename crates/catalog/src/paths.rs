@@ -36,7 +36,7 @@ pub(crate) struct LastAdded {
 }
 
 impl Record for LastAdded {
-    const TABLE: &'static str = "added";
+    const TABLE: &'static str = tessera_metadata::table!("added", WithRepository);
     const REPEATABLE: bool = true;
 }
 
@@ -51,7 +51,7 @@ impl LastAdded {
 pub(crate) struct LastForwarded(Timestamp);
 
 impl Record for LastForwarded {
-    const TABLE: &'static str = "last-forwarded";
+    const TABLE: &'static str = tessera_metadata::table!("last-forwarded", WithRepository);
     const REPEATABLE: bool = true;
 }
 
@@ -62,7 +62,7 @@ impl Record for LastForwarded {
 pub struct IndexedFromStart;
 
 impl Record for IndexedFromStart {
-    const TABLE: &'static str = "indexed";
+    const TABLE: &'static str = tessera_metadata::table!("indexed", WithRepository);
     const REPEATABLE: bool = true;
 }
 

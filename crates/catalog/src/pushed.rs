@@ -20,7 +20,7 @@ pub(crate) struct Pushed {
 }
 
 impl Record for Pushed {
-    const TABLE: &'static str = "pushed";
+    const TABLE: &'static str = tessera_metadata::table!("pushed", WithRepository);
     const REPEATABLE: bool = true;
 }
 

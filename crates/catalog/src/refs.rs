@@ -33,7 +33,7 @@ pub struct Head {
 pub struct Ref(pub Option<Head>);
 
 impl Record for Ref {
-    const TABLE: &'static str = "ref";
+    const TABLE: &'static str = tessera_metadata::table!("ref", WithRepository);
     const VISIBLE: bool = true;
 }
 

@@ -98,7 +98,7 @@ pub struct RepositoryRecord {
 }
 
 impl Record for RepositoryRecord {
-    const TABLE: &'static str = "repository";
+    const TABLE: &'static str = tessera_metadata::table!("repository", WithName);
     const VISIBLE: bool = true;
 }
 
@@ -120,7 +120,7 @@ impl RepositoryRecord {
 pub struct ProbablyDeleted;
 
 impl Record for ProbablyDeleted {
-    const TABLE: &'static str = "probably-deleted";
+    const TABLE: &'static str = tessera_metadata::table!("probably-deleted", WithRepository);
 }
 
 /// A name's record as it was read. The record's fields can be used directly.

@@ -39,7 +39,7 @@ impl Retention {
 pub struct StandingRule(pub Option<Retention>);
 
 impl Record for StandingRule {
-    const TABLE: &'static str = "prune-rule";
+    const TABLE: &'static str = tessera_metadata::table!("prune-rule", WithRepository);
     const VISIBLE: bool = true;
 }
 

@@ -16,7 +16,7 @@ use crate::{Catalog, Commit, CommitId, Error, MAX_ATTEMPTS, RefName, Repository,
 pub(crate) struct Squashed;
 
 impl Record for Squashed {
-    const TABLE: &'static str = "squashed";
+    const TABLE: &'static str = tessera_metadata::table!("squashed", WithRepository);
 }
 
 fn key(repository: RepositoryId, commit: CommitId) -> Key<Squashed> {

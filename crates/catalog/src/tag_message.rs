@@ -36,7 +36,7 @@ pub(crate) enum Event {
 }
 
 impl Record for TagMessage {
-    const TABLE: &'static str = "tag-message";
+    const TABLE: &'static str = tessera_metadata::table!("tag-message", WithRepository);
 }
 
 impl TagMessage {

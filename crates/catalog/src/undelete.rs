@@ -23,7 +23,7 @@ use crate::{
 struct UndeletedAs(RepositoryId);
 
 impl Record for UndeletedAs {
-    const TABLE: &'static str = "undeleted-as";
+    const TABLE: &'static str = tessera_metadata::table!("undeleted-as", WithRepository);
 }
 
 /// A deleted repository that could be brought back when it was read.

@@ -29,7 +29,7 @@ use crate::Result;
 struct SettledBefore(u64);
 
 impl Record for SettledBefore {
-    const TABLE: &'static str = "settled-before";
+    const TABLE: &'static str = tessera_metadata::table!("settled-before", First);
 }
 
 fn key() -> Key<SettledBefore> {

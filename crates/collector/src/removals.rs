@@ -26,7 +26,7 @@ const SLACK: Duration = Duration::from_secs(600);
 struct LoggedUntil(Timestamp);
 
 impl Record for LoggedUntil {
-    const TABLE: &'static str = "logged-until";
+    const TABLE: &'static str = tessera_metadata::table!("logged-until", First);
     const REPEATABLE: bool = true;
 }
 

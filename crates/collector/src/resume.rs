@@ -147,7 +147,7 @@ pub(crate) struct SavedRun {
 }
 
 impl Record for SavedRun {
-    const TABLE: &'static str = "saved-collection";
+    const TABLE: &'static str = tessera_metadata::table!("saved-collection", First);
     const REPEATABLE: bool = true;
 }
 

@@ -53,7 +53,7 @@ struct NodeReport {
 }
 
 impl Record for NodeReport {
-    const TABLE: &'static str = "running-collections";
+    const TABLE: &'static str = tessera_metadata::table!("running-collections", Dropped);
     const REPEATABLE: bool = true;
 }
 

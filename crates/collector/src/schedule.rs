@@ -16,7 +16,7 @@ use crate::{Collector, Error, Options, Report, Result, Start};
 struct Turn(Timestamp);
 
 impl Record for Turn {
-    const TABLE: &'static str = "collection-turn";
+    const TABLE: &'static str = tessera_metadata::table!("collection-turn", First);
 }
 
 impl Timestamped for Turn {
@@ -45,7 +45,7 @@ pub struct LastRun {
 struct StoredRun(String);
 
 impl Record for StoredRun {
-    const TABLE: &'static str = "last-collection-json";
+    const TABLE: &'static str = tessera_metadata::table!("last-collection-json", First);
 }
 
 impl Collector {

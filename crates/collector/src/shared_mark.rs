@@ -44,7 +44,7 @@ enum State {
 }
 
 impl Record for Offer {
-    const TABLE: &'static str = "mark-offer";
+    const TABLE: &'static str = tessera_metadata::table!("mark-offer", Dropped);
 }
 
 /// A mark that is under way.

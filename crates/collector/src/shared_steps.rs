@@ -59,7 +59,7 @@ struct Offer {
 }
 
 impl Record for Offer {
-    const TABLE: &'static str = "step-offer";
+    const TABLE: &'static str = tessera_metadata::table!("step-offer", Dropped);
     const REPEATABLE: bool = true;
 }
 
@@ -72,7 +72,7 @@ struct Taken {
 }
 
 impl Record for Taken {
-    const TABLE: &'static str = "step-stretch";
+    const TABLE: &'static str = tessera_metadata::table!("step-stretch", Dropped);
 }
 
 /// What a helper did in one stretch.

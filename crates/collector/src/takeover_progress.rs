@@ -38,7 +38,7 @@ pub(crate) struct Done {
 }
 
 impl Record for Done {
-    const TABLE: &'static str = "saved-takeover";
+    const TABLE: &'static str = tessera_metadata::table!("saved-takeover", First);
     const REPEATABLE: bool = true;
 }
 

@@ -22,7 +22,7 @@ async fn worker(interval: Duration) -> (Backups, Arc<MemoryBucket>) {
     let bucket = Arc::new(MemoryBucket::default());
     let objects = Objects::new(Owner::default(), vec![bucket.clone()]);
     let redaction = backup::Redaction::default().redacting::<StoredLayout>();
-    let settings = BackupSettings { interval, keep: 2, copied_last: vec![], redaction };
+    let settings = BackupSettings { interval, keep: 2, redaction };
     (Backups { metadata, archive: BackupArchive(objects.without_deleting()), settings }, bucket)
 }
 
@@ -71,7 +71,7 @@ impl Record for Attempt {
 async fn back_up_unredacted(worker: &Backups, bucket: &MemoryBucket, number: u64) {
     let (id, mut file) = (format!("0-{number}").parse().unwrap(), Vec::new());
     let engine = worker.metadata.clone().into_engine();
-    let contents = backup::create(engine, &[], &mut file).await.unwrap();
+    let contents = backup::create(engine, &mut file).await.unwrap();
     let (date, records, bytes) = (contents.label.date, contents.records, file.len() as u64);
     let made = Backup { id, cell: Cell(0), date, records, bytes };
     bucket.put(&format!("markers/backup-parts/{id}.000000"), file.into()).await.unwrap();

@@ -33,7 +33,7 @@ pub(crate) struct Round {
 }
 
 impl Record for Round {
-    const TABLE: &'static str = "copies-round";
+    const TABLE: &'static str = tessera_metadata::table!("copies-round", First);
     const REPEATABLE: bool = true;
 }
 

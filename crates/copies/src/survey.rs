@@ -45,7 +45,7 @@ struct Survey {
 }
 
 impl Record for Survey {
-    const TABLE: &'static str = "copies-survey";
+    const TABLE: &'static str = tessera_metadata::table!("copies-survey", First);
     const REPEATABLE: bool = true;
 }
 

@@ -61,7 +61,7 @@ struct Share {
 }
 
 impl Record for Share {
-    const TABLE: &'static str = "copies-share";
+    const TABLE: &'static str = tessera_metadata::table!("copies-share", First);
     const REPEATABLE: bool = true;
 }
 

@@ -3,9 +3,7 @@
 use tessera_accounts::{Grants, ReportedRights};
 use tessera_catalog::{Repository, RepositoryName};
 use tessera_legacy as legacy;
-use tessera_metadata::Record;
 
-use crate::purge::index::PurgedIn;
 use crate::{
     Migration, Plan, Remaining, RepositoryStatus, Reread, Result, Salvaged, Selection, SetAside,
     Status, SwitchOutcome, Verification,
@@ -17,9 +15,6 @@ impl Migration {
     pub async fn is_ours_first(&self, name: &str) -> Result<bool> {
         self.rights.is_ours_first(name).await
     }
-
-    /// The table of the index. A backup must copy it after the repositories, so that it names every successor.
-    pub const PURGE_INDEX: &str = PurgedIn::TABLE;
 
     /// Gives a copy that is set aside its name, as a repository that the legacy hub has no say over.
     /// Unless `accept_loss` is set, it fails if the copy is, or may be, incomplete.

@@ -56,7 +56,7 @@ use std::time::Duration;
 
 use tessera_catalog::Catalog;
 use tessera_legacy::{LegacyHub, Window};
-use tessera_metadata::{Metadata, Record};
+use tessera_metadata::Metadata;
 use tessera_migration::{MAX_ATTEMPTS, Orders, Seals, Waivers};
 use tessera_store::Store;
 use tokio::sync::Notify;
@@ -199,10 +199,6 @@ impl Deref for Migration {
 }
 
 impl Migration {
-    /// The tables in which a token is noted under its owners, before its own record is written.
-    pub const TOKEN_NOTES: [&str; 2] =
-        [rights::stored_tokens::Entry::TABLE, rights::unsupported_scopes::Exception::TABLE];
-
     /// What the operator has asked for.
     pub fn orders(&self) -> &Orders {
         &self.orders

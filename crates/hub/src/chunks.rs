@@ -82,7 +82,7 @@ pub struct IssuedPass {
 struct Epoch(u32, Timestamp);
 
 impl Record for Epoch {
-    const TABLE: &'static str = "epoch";
+    const TABLE: &'static str = tessera_metadata::table!("epoch", ByKey);
     const REPEATABLE: bool = true;
 }
 

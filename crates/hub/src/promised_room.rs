@@ -26,7 +26,7 @@ const MOST_FILES: usize = 8192;
 struct Promised(BTreeMap<RepositoryId, BTreeMap<Sha256, (u64, Timestamp)>>);
 
 impl Record for Promised {
-    const TABLE: &'static str = "promised-room";
+    const TABLE: &'static str = tessera_metadata::table!("promised-room", ByKey);
     const REPEATABLE: bool = true;
 }
 

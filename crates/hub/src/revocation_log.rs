@@ -12,6 +12,7 @@ use tessera_accounts::{Access, Account, Accounts, Grant, Limit, Scope};
 use tessera_accounts::{ReportedRights, TokenId};
 use tessera_catalog::{Catalog, Repository, RepositoryName};
 use tessera_chunking::Sha256;
+use tessera_metadata::tables::Place;
 use tessera_metadata::{Key, Metadata, Partition, Record};
 use tessera_objects::{DurableLog, Markers};
 use tessera_runtime::Timestamp;
@@ -66,8 +67,13 @@ enum Repetition {
 struct Made;
 
 impl Record for Made {
-    const TABLE: &'static str = "narrowing-made";
+    const TABLE: &'static str = tessera_metadata::table!("narrowing-made", By(place));
     const REPEATABLE: bool = true;
+}
+
+/// The key is `EPOCH-TIME-PARTITION-HASH`.
+fn place<'a>(key: &'a [u8], _: &'a [u8]) -> Option<Place<'a>> {
+    Some(Place::Numbered(str::from_utf8(key).ok()?.split('-').nth(2)?.parse().ok()?))
 }
 
 impl Made {

@@ -27,7 +27,7 @@ pub struct Pace {
 }
 
 impl Record for Pace {
-    const TABLE: &'static str = "pace";
+    const TABLE: &'static str = tessera_metadata::table!("pace", First);
 }
 
 /// One kind of repeated work.

@@ -48,7 +48,7 @@ struct Raised {
 }
 
 impl Record for Raised {
-    const TABLE: &'static str = "signal";
+    const TABLE: &'static str = tessera_metadata::table!("signal", Anywhere);
     const REPEATABLE: bool = true;
 }
 

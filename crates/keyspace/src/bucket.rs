@@ -18,7 +18,7 @@ pub struct BucketRecord {
 }
 
 impl Record for BucketRecord {
-    const TABLE: &'static str = "s3-bucket";
+    const TABLE: &'static str = tessera_metadata::table!("s3-bucket", ByKey);
     const VISIBLE: bool = true;
 }
 

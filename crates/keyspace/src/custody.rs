@@ -30,7 +30,7 @@ pub enum Custody {
 }
 
 impl Record for Custody {
-    const TABLE: &'static str = "key-custody";
+    const TABLE: &'static str = tessera_metadata::table!("key-custody", WithRepository);
     const REPEATABLE: bool = true;
 }
 
@@ -45,7 +45,7 @@ impl Custody {
 struct FrozenAt(Timestamp);
 
 impl Record for FrozenAt {
-    const TABLE: &'static str = "key-frozen-at";
+    const TABLE: &'static str = tessera_metadata::table!("key-frozen-at", WithRepository);
 }
 
 /// When a client last left a key's tombstone.
@@ -53,7 +53,7 @@ impl Record for FrozenAt {
 pub(crate) struct DeletedAt(pub(crate) Timestamp);
 
 impl Record for DeletedAt {
-    const TABLE: &'static str = "key-deleted-at";
+    const TABLE: &'static str = tessera_metadata::table!("key-deleted-at", WithRepository);
 }
 
 impl DeletedAt {

@@ -47,7 +47,7 @@ pub struct OpenEpoch {
 }
 
 impl Record for OpenEpoch {
-    const TABLE: &'static str = "key-epoch";
+    const TABLE: &'static str = tessera_metadata::table!("key-epoch", WithRepository);
     const REPEATABLE: bool = true;
 }
 
@@ -62,7 +62,7 @@ impl OpenEpoch {
 pub(crate) struct SkippedEpochs(Vec<Range<u64>>);
 
 impl Record for SkippedEpochs {
-    const TABLE: &'static str = "key-epochs-skipped";
+    const TABLE: &'static str = tessera_metadata::table!("key-epochs-skipped", WithRepository);
     const REPEATABLE: bool = true;
 }
 
@@ -103,7 +103,7 @@ pub struct KeyEpochs {
 pub struct LastWrite(pub [u8; 20]);
 
 impl Record for LastWrite {
-    const TABLE: &'static str = "last-key-write";
+    const TABLE: &'static str = tessera_metadata::table!("last-key-write", WithRepository);
 }
 
 impl LastWrite {

@@ -52,7 +52,7 @@ impl From<Identity> for Stamp {
 }
 
 impl Record for Stamp {
-    const TABLE: &'static str = "stamp";
+    const TABLE: &'static str = crate::table!("stamp", Dropped);
     const REPEATABLE: bool = true;
 }
 
@@ -82,7 +82,7 @@ pub(crate) enum Phase {
 }
 
 impl Record for Origin {
-    const TABLE: &'static str = "origin";
+    const TABLE: &'static str = crate::table!("origin", Dropped);
     const REPEATABLE: bool = true;
 }
 

@@ -9,7 +9,7 @@
 //! struct Visits(u64);
 //!
 //! impl Record for Visits {
-//!     const TABLE: &'static str = "visits";
+//!     const TABLE: &'static str = tessera_metadata::table!("visits", ByKey);
 //! }
 //!
 //! # #[tokio::main] async fn main() -> Result<(), tessera_metadata::Error> {
@@ -55,6 +55,7 @@ mod witness;
 pub mod backup;
 pub mod conformance;
 pub mod engine;
+pub mod tables;
 
 /// Direct calls to one member of an etcd group, for its guard.
 pub mod etcd_member {

@@ -12,7 +12,7 @@ use crate::{Key, Metadata, Partition, Record, Result};
 pub(crate) struct Loss(Timestamp);
 
 impl Record for Loss {
-    const TABLE: &'static str = "loss";
+    const TABLE: &'static str = crate::table!("loss", First);
     const REPEATABLE: bool = true;
 }
 

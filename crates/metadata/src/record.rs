@@ -14,7 +14,8 @@ const MOST_ADDED_FIELDS: usize = 16;
 
 /// A type that is kept in the metadata store.
 pub trait Record: Serialize + DeserializeOwned {
-    /// Leads every key of this type. It is short, unique, and has no slash.
+    /// Leads every key of this type. It is short, unique, and has no slash. Declare it with
+    /// [`table!`](crate::table!).
     const TABLE: &'static str;
 
     /// Postcard does not describe itself, so a change to the fields needs a new number here. The

@@ -14,7 +14,7 @@ use crate::{Key, Metadata, Record, Result, Transaction};
 struct LastTurn;
 
 impl Record for LastTurn {
-    const TABLE: &'static str = "last-turn";
+    const TABLE: &'static str = crate::table!("last-turn", Anywhere);
     const REPEATABLE: bool = true;
 }
 

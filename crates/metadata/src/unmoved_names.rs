@@ -26,7 +26,7 @@ pub(crate) struct UnmovedNames(BTreeMap<Fingerprint, Partition>);
 pub(crate) struct NamesPage(Vec<(Fingerprint, Partition)>);
 
 impl Record for NamesPage {
-    const TABLE: &'static str = "unmoved-names";
+    const TABLE: &'static str = crate::table!("unmoved-names", Dropped);
 }
 
 impl UnmovedNames {

@@ -22,7 +22,7 @@ const PARTITIONS: u16 = 4;
 struct Target;
 
 impl Record for Target {
-    const TABLE: &'static str = "target";
+    const TABLE: &'static str = tessera_metadata::table!("target", Anywhere, copied_last = 1);
 }
 
 #[derive(Serialize, Deserialize)]
@@ -81,7 +81,7 @@ async fn backup_of(records: u32) -> Vec<u8> {
     for number in 0..records {
         put(&metadata, 1, number, Reference).await;
     }
-    backup::create(engine, &[Target::TABLE], &mut file).await.unwrap();
+    backup::create(engine, &mut file).await.unwrap();
     file
 }
 
@@ -143,7 +143,7 @@ async fn a_backup_that_is_cut_short_or_changed_is_refused() {
 
 #[tokio::test]
 async fn an_empty_engine_is_not_mistaken_for_a_store_to_back_up() {
-    assert!(backup::create(Arc::new(MemoryEngine::default()), &[], Vec::new()).await.is_err());
+    assert!(backup::create(Arc::new(MemoryEngine::default()), Vec::new()).await.is_err());
 }
 
 /// Remembers every change, so that a test can apply them again as attempts that land late.
@@ -209,7 +209,7 @@ impl Engine for Groups {
 async fn old_and_new_groups() -> ([Arc<MemoryEngine>; 2], Vec<u8>, [Arc<MemoryEngine>; 2]) {
     let (old, mut file): ([Arc<MemoryEngine>; 2], _) = Default::default();
     Metadata::open(groups(&old[0], &old[1]), PARTITIONS).await.unwrap();
-    backup::create(groups(&old[0], &old[1]), &[], &mut file).await.unwrap();
+    backup::create(groups(&old[0], &old[1]), &mut file).await.unwrap();
     (old, file, Default::default())
 }
 
@@ -311,7 +311,7 @@ async fn a_backup_under_renames_has_each_record_under_one_name() -> Result<()> {
         }
         engine.steps_left.store(seed as u32 % 40, Relaxed);
         let (mut file, new) = (Vec::new(), Arc::new(MemoryEngine::default()));
-        let contents = backup::create(engine, &[], &mut file).await?;
+        let contents = backup::create(engine, &mut file).await?;
         assert_eq!(backup::verify(&file[..]).await?, contents);
         restore(new.clone(), &file).await;
         let restored = Metadata::new(new, Renaming::PARTITIONS);
@@ -367,10 +367,10 @@ async fn refusal_of_backup(level: FormatLevel, renames: u32) -> Result<Option<St
     let (metadata, _) = Metadata::open(engine.clone(), PARTITIONS).await?;
     metadata.put(&Key::new(Partition(1)), &Renamed(false)).await?;
     let mut file = Vec::new();
-    let refusal = backup::create(engine.clone(), &[], &mut file).await.err();
+    let refusal = backup::create(engine.clone(), &mut file).await.err();
     assert_eq!(engine.renames_left.load(Relaxed), 0);
     assert_eq!(backup::verify(&file[..]).await.is_err(), refusal.is_some());
-    backup::create(engine, &[], &mut Vec::new()).await?;
+    backup::create(engine, &mut Vec::new()).await?;
     Ok(refusal.map(|error| error.to_string()))
 }
 

@@ -84,7 +84,7 @@ async fn no_flipped_bit_hides_or_changes_a_record_and_whatever_fails_a_read_fail
         if read_everything(&metadata, &notes).await.is_err() {
             failed_reads += 1;
             assert!(check(&metadata).await.is_err(), "byte {place}");
-            assert!(backup::create(engine, &[], Vec::new()).await.is_err(), "byte {place}");
+            assert!(backup::create(engine, Vec::new()).await.is_err(), "byte {place}");
         }
     }
     assert!(failed_reads > 100, "only {failed_reads} flips hit anything");
@@ -131,7 +131,7 @@ async fn a_backup_that_faithfully_holds_a_damaged_record_fails_verification() {
     let folder = tempfile::tempdir().unwrap();
     let (path, mut file) = (folder.path().join("metadata.sqlite"), Vec::new());
     write_store(&path).await;
-    backup::create(Arc::new(SqliteEngine::open(&path).unwrap()), &[], &mut file).await.unwrap();
+    backup::create(Arc::new(SqliteEngine::open(&path).unwrap()), &mut file).await.unwrap();
     let key = file.windows(5).position(|window| window == b"note/").unwrap();
     file[key + 3] ^= 1;
 

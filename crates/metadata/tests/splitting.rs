@@ -11,14 +11,14 @@ use tessera_metadata::{Key, MemoryEngine, Metadata, Partition, Record, Result, b
 struct Account;
 
 impl Record for Account {
-    const TABLE: &'static str = "account";
+    const TABLE: &'static str = tessera_metadata::table!("account", ByKey);
 }
 
 #[derive(Serialize, Deserialize)]
 struct Repository;
 
 impl Record for Repository {
-    const TABLE: &'static str = "repository";
+    const TABLE: &'static str = tessera_metadata::table!("repository", WithName);
 }
 
 fn key<R: Record>(metadata: &Metadata, number: u32) -> Key<R> {
@@ -32,7 +32,7 @@ async fn small_store() -> Result<Metadata> {
 
 async fn split(old: &Metadata, engine: Arc<MemoryEngine>, partitions: u16) -> Result<Metadata> {
     let mut file = Vec::new();
-    let contents = backup::create(old.clone().into_engine(), &[], &mut file).await?;
+    let contents = backup::create(old.clone().into_engine(), &mut file).await?;
     let candidate = backup::split(engine.clone(), Cursor::new(file), &contents, partitions).await?;
     candidate.enter_epoch(contents.label.identity.epoch + 1).await?.finish().await?;
     Ok(Metadata::open(engine, partitions).await?.0)

@@ -1,42 +1,48 @@
-//! Two record types with one table would read each other's bytes, and no compiler would notice.
+//! No compiler would notice two record types with one table, or a table that a split cannot place.
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use tessera_metadata::backup::can_split;
-
-fn find_tables(path: &Path, tables: &mut BTreeMap<String, Vec<PathBuf>>) {
+/// What follows `TABLE: &'static str =` in the product, with its file.
+fn definitions(path: &Path) -> Vec<(String, PathBuf)> {
     if path.is_dir() && !path.ends_with("tests") {
-        fs::read_dir(path).unwrap().for_each(|entry| find_tables(&entry.unwrap().path(), tables));
-    } else if path.extension().is_some_and(|extension| extension == "rs") {
-        for line in fs::read_to_string(path).unwrap().lines() {
-            if let Some((_, name)) = line
-                .strip_prefix("    const ")
-                .and_then(|it| it.split_once("TABLE: &'static str = \""))
-            {
-                tables
-                    .entry(name.trim_end_matches("\";").to_owned())
-                    .or_default()
-                    .push(path.to_owned());
-            }
-        }
+        return fs::read_dir(path)
+            .unwrap()
+            .flat_map(|it| definitions(&it.unwrap().path()))
+            .collect();
     }
+    if path.extension().is_none_or(|extension| extension != "rs") {
+        return Vec::new();
+    }
+    let source = fs::read_to_string(path).unwrap();
+    let constants = source.split("\n    const ").skip(1).filter_map(|rest| rest.split(';').next());
+    let tables = constants.filter_map(|constant| constant.split_once("TABLE: &'static str ="));
+    tables.map(|(_, definition)| (definition.trim().to_owned(), path.to_owned())).collect()
+}
+
+fn product() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap()
 }
 
 #[test]
 fn every_record_type_in_the_product_has_a_table_of_its_own() {
-    let mut tables = BTreeMap::new();
-    find_tables(Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap(), &mut tables);
-    assert!(tables.len() > 20, "the search has stopped finding them");
+    let mut tables = BTreeMap::<_, Vec<_>>::new();
+    for (definition, file) in definitions(product()) {
+        if let Some(name) = definition.split('"').nth(1) {
+            tables.entry(name.to_owned()).or_default().push(file);
+        }
+    }
+    assert!(tables.len() > 150, "the search has stopped finding them");
     tables.retain(|_, files| files.len() > 1);
     assert!(tables.is_empty(), "{tables:#?}");
 }
 
 #[test]
 fn a_split_knows_where_every_table_belongs() {
-    let mut tables = BTreeMap::new();
-    find_tables(Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap(), &mut tables);
-    tables.retain(|name, files| !can_split(name) && !files[0].ends_with("conformance.rs"));
-    assert!(tables.is_empty(), "give these a rule in src/backup/placement.rs: {tables:#?}");
+    let mut bare = definitions(product());
+    bare.retain(|(definition, file)| {
+        definition.starts_with('"') && !file.ends_with("conformance.rs")
+    });
+    assert!(bare.is_empty(), "declare these with `table!`: {bare:#?}");
 }

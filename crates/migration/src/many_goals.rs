@@ -26,7 +26,7 @@ struct ManyGoals {
 }
 
 impl Record for ManyGoals {
-    const TABLE: &'static str = "migration-goals";
+    const TABLE: &'static str = tessera_metadata::table!("migration-goals", First);
 }
 
 /// What turned the goals of one revision into those of the next.
@@ -39,7 +39,7 @@ struct LastOrder {
 }
 
 impl Record for LastOrder {
-    const TABLE: &'static str = "migration-order";
+    const TABLE: &'static str = tessera_metadata::table!("migration-order", First);
 }
 
 /// Moves the goals between a [`Control`] in memory and the records that hold them.

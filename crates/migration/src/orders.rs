@@ -62,7 +62,7 @@ pub struct Control {
 }
 
 impl Record for Control {
-    const TABLE: &'static str = "migration";
+    const TABLE: &'static str = tessera_metadata::table!("migration", First);
 }
 
 impl Control {

@@ -8,7 +8,7 @@ use crate::{Error, Orders, Result};
 pub type Rates = tessera_jobs::Rates<Orders>;
 
 impl LimitsSource for Orders {
-    const BOOKINGS_TABLE: &'static str = "migration-pace";
+    const BOOKINGS_TABLE: &'static str = tessera_metadata::table!("migration-pace", ByKey);
     type Error = Error;
 
     async fn limits(&self) -> Result<Limits> {

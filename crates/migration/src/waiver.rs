@@ -6,6 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Catalog, Repository};
+use tessera_metadata::tables::{Place, Placement};
 use tessera_metadata::{Key, Metadata, Record};
 
 use crate::{Extent, HOME, Obstacle, Result, Waivable};
@@ -24,7 +25,15 @@ pub struct Waiver {
 }
 
 impl Record for Waiver {
-    const TABLE: &'static str = "migration-waiver";
+    const TABLE: &'static str = tessera_metadata::table!("migration-waiver", By(place));
+}
+
+/// The key is `REASON\0NAME`.
+fn place<'a>(key: &'a [u8], value: &'a [u8]) -> Option<Place<'a>> {
+    match key.split(|byte| *byte == 0).nth(1)? {
+        b"*" => Placement::First.of(key, value),
+        name => Some(Place::Hashed(name.into())),
+    }
 }
 
 impl Waiver {

@@ -28,7 +28,7 @@ pub(crate) struct Register {
 }
 
 impl Record for Register {
-    const TABLE: &'static str = "cells";
+    const TABLE: &'static str = tessera_metadata::table!("cells", First);
     const REPEATABLE: bool = true;
 }
 

@@ -25,7 +25,7 @@ const AFTER_A_FAILURE: Duration = Duration::from_secs(5);
 struct RulesExist;
 
 impl Record for RulesExist {
-    const TABLE: &'static str = "prune-rules-exist";
+    const TABLE: &'static str = tessera_metadata::table!("prune-rules-exist", First);
     const REPEATABLE: bool = true;
 }
 
@@ -34,7 +34,7 @@ impl Record for RulesExist {
 struct Round(Timestamp);
 
 impl Record for Round {
-    const TABLE: &'static str = "prune-round";
+    const TABLE: &'static str = tessera_metadata::table!("prune-round", First);
     const REPEATABLE: bool = true;
 }
 

@@ -18,7 +18,7 @@ use crate::{FileId, RepositoryId};
 pub struct FileAdded;
 
 impl Record for FileAdded {
-    const TABLE: &'static str = "inline-added";
+    const TABLE: &'static str = tessera_metadata::table!("inline-added", WithRepository);
 }
 
 impl FileAdded {
@@ -59,7 +59,7 @@ pub struct UploadedAgain {
 }
 
 impl Record for UploadedAgain {
-    const TABLE: &'static str = "uploaded-again";
+    const TABLE: &'static str = tessera_metadata::table!("uploaded-again", WithRepository);
     const REPEATABLE: bool = true;
 }
 

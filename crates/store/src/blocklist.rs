@@ -27,7 +27,7 @@ pub struct Blocked {
 }
 
 impl Record for Blocked {
-    const TABLE: &'static str = "blocked";
+    const TABLE: &'static str = tessera_metadata::table!("blocked", Everywhere);
 }
 
 impl Blocked {
@@ -43,7 +43,7 @@ impl Blocked {
 pub struct BlocklistChanged;
 
 impl Record for BlocklistChanged {
-    const TABLE: &'static str = "blocklist-changed";
+    const TABLE: &'static str = tessera_metadata::table!("blocklist-changed", Everywhere);
 }
 
 /// The list in all the partitions of one store.

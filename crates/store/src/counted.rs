@@ -30,7 +30,7 @@ use crate::{
 pub struct Counted;
 
 impl Record for Counted {
-    const TABLE: &'static str = "counted";
+    const TABLE: &'static str = tessera_metadata::table!("counted", WithRepository);
 }
 
 /// A root's reference count: its keys, and its uploads that have no key yet. It outlasts a purge, as the keys
@@ -48,7 +48,7 @@ pub struct Count {
 }
 
 impl Record for Count {
-    const TABLE: &'static str = "root-count";
+    const TABLE: &'static str = tessera_metadata::table!("root-count", WithRepository);
 }
 
 impl Count {
@@ -115,7 +115,7 @@ pub struct Dropped {
 }
 
 impl Record for Dropped {
-    const TABLE: &'static str = "dropped-root";
+    const TABLE: &'static str = tessera_metadata::table!("dropped-root", WithRepository);
     const REPEATABLE: bool = true;
 }
 

@@ -47,7 +47,7 @@ pub struct Hint {
 }
 
 impl Record for Hint {
-    const TABLE: &'static str = "hint";
+    const TABLE: &'static str = tessera_metadata::table!("hint", ByKeyAfterSplit);
     const REPEATABLE: bool = true;
 }
 

@@ -33,7 +33,9 @@ pub struct PackRecord {
 }
 
 impl Record for PackRecord {
-    const TABLE: &'static str = "pack";
+    // A pack is recorded before any root relies on it.
+    const TABLE: &'static str =
+        tessera_metadata::table!("pack", ByFirstBytes(32), copied_last = 10);
     const REPEATABLE: bool = true;
 }
 

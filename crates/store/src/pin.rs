@@ -46,7 +46,7 @@ pub enum Pinned {
 }
 
 impl Record for Pin {
-    const TABLE: &'static str = "pin";
+    const TABLE: &'static str = tessera_metadata::table!("pin", WithRepository);
     const REPEATABLE: bool = true;
 }
 

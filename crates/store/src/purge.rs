@@ -22,7 +22,7 @@ use crate::{Claimed, Error, FileHashAlias, FileId, RepositoryId, Result, Retired
 pub struct Purges;
 
 impl Record for Purges {
-    const TABLE: &'static str = "purges";
+    const TABLE: &'static str = tessera_metadata::table!("purges", WithRepository);
 }
 
 /// The tombstone of a purged file. It keeps migration from importing the file again, and goes when
@@ -34,7 +34,7 @@ pub struct Purged {
 }
 
 impl Record for Purged {
-    const TABLE: &'static str = "purged";
+    const TABLE: &'static str = tessera_metadata::table!("purged", WithRepository);
     const VISIBLE: bool = true;
 }
 
@@ -59,7 +59,7 @@ impl Purged {
 pub struct Returned;
 
 impl Record for Returned {
-    const TABLE: &'static str = "returned";
+    const TABLE: &'static str = tessera_metadata::table!("returned", WithRepository);
     const REPEATABLE: bool = true;
 }
 

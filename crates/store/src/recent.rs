@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Hash;
+use tessera_metadata::tables::{Place, Placement};
 use tessera_metadata::{Key, Record, Transaction, Versioned};
 use tessera_runtime::Timestamp;
 
@@ -91,8 +92,18 @@ impl Recent {
 }
 
 impl Record for Recent {
-    const TABLE: &'static str = "recent";
+    const TABLE: &'static str = tessera_metadata::table!("recent", By(place));
     const REPEATABLE: bool = true;
+}
+
+/// A repository has one of these, and so has an account.
+fn place<'a>(key: &'a [u8], value: &'a [u8]) -> Option<Place<'a>> {
+    if key.len() >= size_of::<RepositoryId>() {
+        Placement::WithRepository
+    } else {
+        Placement::ByKey
+    }
+    .of(key, value)
 }
 
 impl Store {

@@ -34,7 +34,7 @@ pub struct Remains {
 }
 
 impl Record for Remains {
-    const TABLE: &'static str = "remains";
+    const TABLE: &'static str = tessera_metadata::table!("remains", WithRepository);
     const REPEATABLE: bool = true;
 }
 
@@ -54,7 +54,7 @@ impl Remains {
 pub struct CanBeUndeleted;
 
 impl Record for CanBeUndeleted {
-    const TABLE: &'static str = "recallable";
+    const TABLE: &'static str = tessera_metadata::table!("recallable", WithRepository);
     const REPEATABLE: bool = true;
 }
 

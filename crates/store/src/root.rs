@@ -33,7 +33,7 @@ pub struct Root {
 }
 
 impl Record for Root {
-    const TABLE: &'static str = "root";
+    const TABLE: &'static str = tessera_metadata::table!("root", WithRepository);
 }
 
 impl Root {

@@ -60,7 +60,7 @@ pub enum Reason {
 }
 
 impl Record for Trashed {
-    const TABLE: &'static str = "trash";
+    const TABLE: &'static str = tessera_metadata::table!("trash", ByFirstBytes(32));
     const REPEATABLE: bool = true;
 }
 

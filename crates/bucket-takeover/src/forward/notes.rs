@@ -36,7 +36,7 @@ pub(crate) struct Note {
 }
 
 impl Record for Note {
-    const TABLE: &'static str = "s3-note";
+    const TABLE: &'static str = tessera_metadata::table!("s3-note", WithRepository);
     const REPEATABLE: bool = true;
 }
 

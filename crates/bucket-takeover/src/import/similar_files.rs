@@ -37,7 +37,7 @@ const LONGEST_POLL: Duration = Duration::from_secs(1);
 struct Turn(Timestamp);
 
 impl Record for Turn {
-    const TABLE: &'static str = "s3-turn";
+    const TABLE: &'static str = tessera_metadata::table!("s3-turn", WithRepository);
     const REPEATABLE: bool = true;
 }
 

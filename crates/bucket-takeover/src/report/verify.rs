@@ -38,7 +38,7 @@ pub(crate) struct Round {
 }
 
 impl Record for Round {
-    const TABLE: &'static str = "s3-round";
+    const TABLE: &'static str = tessera_metadata::table!("s3-round", First);
 }
 
 pub(crate) struct Verifier {

@@ -61,7 +61,7 @@ pub(crate) struct Job {
 }
 
 impl Record for Job {
-    const TABLE: &'static str = "s3-job";
+    const TABLE: &'static str = tessera_metadata::table!("s3-job", WithRepository);
 }
 
 /// What `verify` found, apart from problems.

@@ -27,7 +27,7 @@ pub(crate) enum Node {
 }
 
 impl Record for Node {
-    const TABLE: &'static str = "node";
+    const TABLE: &'static str = tessera_metadata::table!("node", WithRepository);
     const REPEATABLE: bool = true;
 }
 

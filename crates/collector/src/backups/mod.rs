@@ -45,8 +45,6 @@ pub struct BackupSettings {
     pub interval: Duration,
     /// How many are kept.
     pub keep: usize,
-    /// The tables to copy last, as [`backup::create`] explains.
-    pub copied_last: Vec<&'static str>,
     /// What whoever can read a cell must not see.
     pub redaction: Redaction,
 }
@@ -73,7 +71,7 @@ struct Attempt {
 }
 
 impl Record for Attempt {
-    const TABLE: &'static str = "backup-attempt";
+    const TABLE: &'static str = tessera_metadata::table!("backup-attempt", First);
 }
 
 impl Attempt {
@@ -302,11 +300,11 @@ impl Backups {
     /// Writes a backup's parts, and proves them and the store.
     async fn make(&self, id: BackupId, cell: Cell) -> Result<Backup, Failure> {
         self.tidy(id, &[cell]).await;
-        let BackupSettings { copied_last, redaction, .. } = &self.settings;
         let of_store = |error: MetadataError| Failure::OfStore(error.into());
         let (file, pipe) = tokio::io::duplex(PIPE_BYTES);
         let engine = self.metadata.clone().into_engine();
-        let copy = backup::create_redacted(engine, copied_last, redaction, file).map_err(of_store);
+        let copy =
+            backup::create_redacted(engine, &self.settings.redaction, file).map_err(of_store);
         let write = self.archive.write(cell, id, pipe).map_err(Failure::OfCell);
         let (bytes, contents) = futures::try_join!(write, copy)?;
 

@@ -117,7 +117,7 @@ pub struct DamagedFile {
 
 /// Each partition keeps what the last check or scrub found among its roots.
 impl Record for Damage {
-    const TABLE: &'static str = "damage";
+    const TABLE: &'static str = tessera_metadata::table!("damage", Anywhere);
 }
 
 impl Damage {

@@ -31,7 +31,7 @@ pub(super) struct Progress {
 }
 
 impl Record for Progress {
-    const TABLE: &'static str = "saved-check";
+    const TABLE: &'static str = tessera_metadata::table!("saved-check", First);
     const REPEATABLE: bool = true;
 }
 

@@ -37,7 +37,7 @@ enum Progress {
 }
 
 impl Record for Progress {
-    const TABLE: &'static str = "scrub";
+    const TABLE: &'static str = tessera_metadata::table!("scrub", Dropped);
 }
 
 /// When the scrub first found damage that no pass over the roots has begun after.
@@ -45,7 +45,7 @@ impl Record for Progress {
 struct DamageFound(Timestamp);
 
 impl Record for DamageFound {
-    const TABLE: &'static str = "scrub-damage";
+    const TABLE: &'static str = tessera_metadata::table!("scrub-damage", First);
 }
 
 /// The latest pass over all the roots.
@@ -59,7 +59,7 @@ struct RootPass {
 }
 
 impl Record for RootPass {
-    const TABLE: &'static str = "scrub-roots";
+    const TABLE: &'static str = tessera_metadata::table!("scrub-roots", First);
 }
 
 /// When a worker first looked for something to scrub. It stands for every partition that has no
@@ -68,7 +68,7 @@ impl Record for RootPass {
 struct FirstLook(Timestamp);
 
 impl Record for FirstLook {
-    const TABLE: &'static str = "scrub-first-look";
+    const TABLE: &'static str = tessera_metadata::table!("scrub-first-look", First);
 }
 
 impl Collector {

@@ -46,7 +46,7 @@ struct Attached {
 }
 
 impl Record for Attached {
-    const TABLE: &'static str = "migration-attached";
+    const TABLE: &'static str = tessera_metadata::table!("migration-attached", First);
 }
 
 impl Attached {

@@ -43,7 +43,7 @@ pub(crate) struct UnderWay {
 }
 
 impl Record for UnderWay {
-    const TABLE: &'static str = "migration-under-way";
+    const TABLE: &'static str = tessera_metadata::table!("migration-under-way", WithHashedName);
 }
 
 /// The key of a note, and the version that its gateway wrote. The key alone would not identify it, since an

@@ -35,7 +35,7 @@ use crate::refs::listing_check::label;
 struct Withdrawals;
 
 impl Record for Withdrawals {
-    const TABLE: &'static str = "migration-withdrawals";
+    const TABLE: &'static str = tessera_metadata::table!("migration-withdrawals", WithHashedName);
 }
 
 /// The records of one attempt to forward one write.

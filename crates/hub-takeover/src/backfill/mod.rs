@@ -25,7 +25,7 @@ const RETRY: Duration = Duration::from_secs(30);
 struct Backfilled;
 
 impl Record for Backfilled {
-    const TABLE: &'static str = "migration-backfilled";
+    const TABLE: &'static str = tessera_metadata::table!("migration-backfilled", First);
     const REPEATABLE: bool = true;
 }
 

@@ -62,7 +62,7 @@ struct ImportLease {
 }
 
 impl Record for ImportLease {
-    const TABLE: &'static str = "migration-reading";
+    const TABLE: &'static str = tessera_metadata::table!("migration-reading", WithRepository);
 }
 
 /// Whether a file is stored already, and otherwise which node, if any, has claimed its import.

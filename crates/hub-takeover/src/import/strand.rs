@@ -53,7 +53,7 @@ pub(crate) struct Strand {
 }
 
 impl Record for Strand {
-    const TABLE: &'static str = "migration-strand";
+    const TABLE: &'static str = tessera_metadata::table!("migration-strand", WithRepository);
 }
 
 /// A hash of a strand's files, so that a key always stands for the same work.

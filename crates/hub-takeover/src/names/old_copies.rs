@@ -23,7 +23,9 @@ use crate::{Error, Result};
 struct KnownAs(RepositoryName);
 
 impl Record for KnownAs {
-    const TABLE: &'static str = "migration-known-as";
+    // A name is filed under its legacy id before its repository is made.
+    const TABLE: &'static str =
+        tessera_metadata::table!("migration-known-as", ByFirstBytes(32), copied_last = 40);
     const REPEATABLE: bool = true;
 }
 
@@ -38,7 +40,7 @@ pub(crate) async fn was_ever_adopted(metadata: &Metadata, name: &RepositoryName)
 struct SwitchedAs(RepositoryId);
 
 impl Record for SwitchedAs {
-    const TABLE: &'static str = "migration-switched-as";
+    const TABLE: &'static str = tessera_metadata::table!("migration-switched-as", ByFirstBytes(32));
     const REPEATABLE: bool = true;
 }
 
@@ -49,9 +51,6 @@ pub struct OldCopies<'a> {
 }
 
 impl<'a> OldCopies<'a> {
-    /// The table in which names are filed. A backup must copy it after the repositories' records.
-    pub const NAME_INDEX: &'static str = KnownAs::TABLE;
-
     /// Those of this store.
     pub fn new(store: &'a Store, catalog: &'a Catalog) -> Self {
         Self { store, catalog }

@@ -34,7 +34,7 @@ pub(crate) enum SeenRepository {
 }
 
 impl Record for SeenRepository {
-    const TABLE: &'static str = "migration-sighting";
+    const TABLE: &'static str = tessera_metadata::table!("migration-sighting", First);
     const REPEATABLE: bool = true;
 }
 

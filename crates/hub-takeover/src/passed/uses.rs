@@ -31,7 +31,7 @@ struct GitUse {
 }
 
 impl Record for GitUse {
-    const TABLE: &'static str = "migration-git-use";
+    const TABLE: &'static str = tessera_metadata::table!("migration-git-use", First);
     const REPEATABLE: bool = true;
 }
 
@@ -40,7 +40,7 @@ impl Record for GitUse {
 struct RouteUse(Timestamp);
 
 impl Record for RouteUse {
-    const TABLE: &'static str = "migration-route-use";
+    const TABLE: &'static str = tessera_metadata::table!("migration-route-use", First);
     const REPEATABLE: bool = true;
 }
 

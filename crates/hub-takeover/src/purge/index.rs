@@ -38,7 +38,9 @@ const FILES_AT_ONCE: usize = MAX_OPERATIONS / 5;
 pub(crate) struct PurgedIn(Vec<RepositoryId>);
 
 impl Record for PurgedIn {
-    const TABLE: &'static str = "migration-purged-in";
+    // An heir is among the holders of a purge before it is named, or its forerunner is dropped.
+    const TABLE: &'static str =
+        tessera_metadata::table!("migration-purged-in", ByFirstBytes(32), copied_last = 50);
 }
 
 /// Stands while a new successor has been given only some of its tombstones. A backup may copy the successor
@@ -47,7 +49,7 @@ impl Record for PurgedIn {
 struct Inheriting;
 
 impl Record for Inheriting {
-    const TABLE: &'static str = "migration-inheriting";
+    const TABLE: &'static str = tessera_metadata::table!("migration-inheriting", WithRepository);
 }
 
 impl Tombstones {}

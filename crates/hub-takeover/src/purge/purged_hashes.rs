@@ -27,7 +27,7 @@ const MARKS_AT_ONCE: usize = 32;
 struct PurgedHash;
 
 impl Record for PurgedHash {
-    const TABLE: &'static str = "migration-purged-hash";
+    const TABLE: &'static str = tessera_metadata::table!("migration-purged-hash", ByFirstBytes(32));
     const REPEATABLE: bool = true;
 }
 

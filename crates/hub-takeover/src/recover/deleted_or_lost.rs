@@ -30,7 +30,7 @@ const NEIGHBOURS: usize = 4;
 struct SeenWith(Vec<(RepositoryName, String)>);
 
 impl Record for SeenWith {
-    const TABLE: &'static str = "migration-seen-with";
+    const TABLE: &'static str = tessera_metadata::table!("migration-seen-with", ByFirstBytes(32));
     const REPEATABLE: bool = true;
 }
 

@@ -51,5 +51,5 @@ pub(crate) struct Deletion {
 }
 
 impl Record for Deletion {
-    const TABLE: &'static str = "migration-deletion";
+    const TABLE: &'static str = tessera_metadata::table!("migration-deletion", WithHashedName);
 }

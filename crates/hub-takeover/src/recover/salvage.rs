@@ -62,7 +62,7 @@ pub(crate) struct SalvagedFrom {
 }
 
 impl Record for SalvagedFrom {
-    const TABLE: &'static str = "migration-salvaged-from";
+    const TABLE: &'static str = tessera_metadata::table!("migration-salvaged-from", WithRepository);
 }
 
 impl SalvagedFrom {

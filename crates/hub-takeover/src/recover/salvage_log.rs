@@ -23,7 +23,7 @@ use crate::{Error, MAX_ATTEMPTS, Result};
 struct SalvageBegun(Former);
 
 impl Record for SalvageBegun {
-    const TABLE: &'static str = "migration-salvage-begun";
+    const TABLE: &'static str = tessera_metadata::table!("migration-salvage-begun", ByField(0, 0));
     const REPEATABLE: bool = true;
 }
 

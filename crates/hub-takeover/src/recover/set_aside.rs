@@ -100,7 +100,7 @@ impl From<StoredFormer> for Former {
 }
 
 impl Record for Former {
-    const TABLE: &'static str = "migration-former";
+    const TABLE: &'static str = tessera_metadata::table!("migration-former", WithHashedName);
 }
 
 impl Former {

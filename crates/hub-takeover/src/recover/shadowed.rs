@@ -33,7 +33,8 @@ struct RecoveredAs {
 }
 
 impl Record for RecoveredAs {
-    const TABLE: &'static str = "migration-recovered-as";
+    const TABLE: &'static str =
+        tessera_metadata::table!("migration-recovered-as", ByFirstBytes(32));
 }
 
 /// Where a shadowed repository is copied to.

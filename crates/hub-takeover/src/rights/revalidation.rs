@@ -34,7 +34,7 @@ struct RevalidationLap {
 }
 
 impl Record for RevalidationLap {
-    const TABLE: &'static str = "migration-patrol";
+    const TABLE: &'static str = tessera_metadata::table!("migration-patrol", First);
     const REPEATABLE: bool = true;
 }
 

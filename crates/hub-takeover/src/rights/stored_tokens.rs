@@ -23,7 +23,9 @@ pub(crate) struct Entry {
 
 impl Record for Entry {
     /// Earlier releases kept only the tokens that were untried.
-    const TABLE: &'static str = "migration-untried-token";
+    // A token is noted under its owners before its own record is written.
+    const TABLE: &'static str =
+        tessera_metadata::table!("migration-untried-token", ByField(0, 0), copied_last = 140);
     const REPEATABLE: bool = true;
 }
 

@@ -29,7 +29,7 @@ struct Admitted {
 }
 
 impl Record for Admitted {
-    const TABLE: &'static str = "migration-admitted";
+    const TABLE: &'static str = tessera_metadata::table!("migration-admitted", ByKey);
     const REPEATABLE: bool = true;
 }
 
@@ -38,7 +38,7 @@ impl Record for Admitted {
 struct OperatorNamed;
 
 impl Record for OperatorNamed {
-    const TABLE: &'static str = "migration-operator-named";
+    const TABLE: &'static str = tessera_metadata::table!("migration-operator-named", First);
     const REPEATABLE: bool = true;
 }
 

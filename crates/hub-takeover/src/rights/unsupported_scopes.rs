@@ -21,7 +21,9 @@ pub(crate) struct Exception {
 }
 
 impl Record for Exception {
-    const TABLE: &'static str = "migration-exception";
+    // A token is noted under its owners before its own record is written.
+    const TABLE: &'static str =
+        tessera_metadata::table!("migration-exception", ByField(0, 0), copied_last = 150);
     const REPEATABLE: bool = true;
 }
 

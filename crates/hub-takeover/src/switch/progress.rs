@@ -28,7 +28,7 @@ pub(crate) struct Progress {
 }
 
 impl Record for Progress {
-    const TABLE: &'static str = "migration-progress";
+    const TABLE: &'static str = tessera_metadata::table!("migration-progress", WithName);
 }
 
 /// Reads and writes [`Progress`].

@@ -47,7 +47,7 @@ struct Impostor {
 }
 
 impl Record for Impostor {
-    const TABLE: &'static str = "migration-impostor";
+    const TABLE: &'static str = tessera_metadata::table!("migration-impostor", First);
 }
 
 /// The proof in favour of one token. It is kept, since that repository may be deleted later.
@@ -57,7 +57,7 @@ struct Proved {
 }
 
 impl Record for Proved {
-    const TABLE: &'static str = "migration-proved";
+    const TABLE: &'static str = tessera_metadata::table!("migration-proved", First);
 }
 
 /// Whether a token's holder acts for this owner, and so needs no operator's rights there.

@@ -46,7 +46,7 @@ pub(super) struct Verdict {
 }
 
 impl Record for Verdict {
-    const TABLE: &'static str = "migration-verdict";
+    const TABLE: &'static str = tessera_metadata::table!("migration-verdict", ByKey);
 }
 
 impl Verdict {
@@ -91,7 +91,7 @@ pub(super) struct Round {
 }
 
 impl Record for Round {
-    const TABLE: &'static str = "migration-round";
+    const TABLE: &'static str = tessera_metadata::table!("migration-round", First);
 }
 
 impl Round {

@@ -13,6 +13,7 @@ use tessera_catalog::{Catalog, File, Kind, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_jobs::queue::{SHORTEST_POLL, Task as _};
 use tessera_legacy::{Cursor, Window};
+use tessera_metadata::tables::{Place, Placement};
 use tessera_metadata::{Key, Metadata, Partition, Transaction};
 use tessera_migration::{HOME, Orders};
 use tessera_store::RepositoryId;
@@ -77,8 +78,8 @@ impl Task {
 }
 
 impl tessera_jobs::queue::Task for Task {
-    const JOB_TABLE: &'static str = "migration-job";
-    const NOTICE_TABLE: &'static str = "migration-notice";
+    const JOB_TABLE: &'static str = tessera_metadata::table!("migration-job", By(place));
+    const NOTICE_TABLE: &'static str = tessera_metadata::table!("migration-notice", Anywhere);
     type Subject = RepositoryName;
     type Part = Sha256;
 
@@ -94,6 +95,17 @@ impl tessera_jobs::queue::Task for Task {
     fn bytes_left(&self) -> u64 {
         if let Self::Strand { bytes_left, .. } = self { *bytes_left } else { 0 }
     }
+}
+
+/// The key is `OWNER\0KIND/NAME\0`, with no owner for a job of the whole migration.
+fn place<'a>(key: &'a [u8], value: &'a [u8]) -> Option<Place<'a>> {
+    let mut fields = key.split(|byte| *byte == 0);
+    let (owner, rest) = (fields.next()?, fields.next()?);
+    if owner.is_empty() {
+        return Placement::First.of(key, value);
+    }
+    let mut rest = rest.split(|byte| *byte == b'/');
+    Some(Place::WithName([rest.next()?, owner, rest.next()?].join(&b'/').into()))
 }
 
 pub(crate) type Job = tessera_jobs::queue::Job<Task>;

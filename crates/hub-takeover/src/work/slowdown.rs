@@ -42,7 +42,7 @@ const TOLERATED_ROUNDS: u32 = 600;
 struct Slowdown(Timestamp);
 
 impl Record for Slowdown {
-    const TABLE: &'static str = "migration-slowdown";
+    const TABLE: &'static str = tessera_metadata::table!("migration-slowdown", First);
     const REPEATABLE: bool = true;
 }
 

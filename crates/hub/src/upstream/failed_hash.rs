@@ -10,7 +10,7 @@ use tessera_store::RepositoryId;
 pub struct FailedHash;
 
 impl Record for FailedHash {
-    const TABLE: &'static str = "migration-failed-hash";
+    const TABLE: &'static str = tessera_metadata::table!("migration-failed-hash", WithRepository);
 }
 
 impl FailedHash {

@@ -7,7 +7,6 @@
 //! taken the cells over at a new epoch.
 
 mod frames;
-mod placement;
 mod redaction;
 mod renames;
 mod splitting;
@@ -24,7 +23,6 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use self::frames::Superseded;
 use self::frames::{Frame, FrameReader, FrameWriter};
-pub use self::placement::can_split;
 pub use self::redaction::{Redact, Redaction};
 use self::renames::Renames;
 pub use self::renames::{note_rename, unless_renamed};
@@ -68,24 +66,17 @@ pub struct Contents {
 /// Writes a backup of the store in `engine`, which may be in use. It is for the caller to prove that
 /// the store owns its cells and has lost no writes.
 ///
-/// Partitions are copied at different instants. `targets` are the tables whose records are written
-/// before records in other partitions come to rely on them. They are copied after all the rest, in
-/// the order given, so the backup never holds a record without its target.
+/// Partitions are copied at different instants, so some tables [ask](crate::table!) to be copied last.
 ///
 /// The first partition is copied before any other. So what it says of work that has been finished
 /// in the others, such as a listing of the legacy hub, is true of them in the backup too.
-pub async fn create(
-    engine: Arc<dyn Engine>,
-    targets: &[&str],
-    file: impl AsyncWrite + Unpin,
-) -> Result<Contents> {
-    create_redacted(engine, targets, &Redaction::default(), file).await
+pub async fn create(engine: Arc<dyn Engine>, file: impl AsyncWrite + Unpin) -> Result<Contents> {
+    create_redacted(engine, &Redaction::default(), file).await
 }
 
 /// Like [`create`], but without what `redaction` takes out.
 pub async fn create_redacted(
     engine: Arc<dyn Engine>,
-    targets: &[&str],
     redaction: &Redaction,
     file: impl AsyncWrite + Unpin,
 ) -> Result<Contents> {
@@ -99,7 +90,8 @@ pub async fn create_redacted(
     let mut renames = Renames::read(Metadata::new(engine.clone(), 1)).await?;
     let mut writer = FrameWriter::new(file, label, level).await?;
     let everything = Bytes::new()..Bytes::from_static(&[u8::MAX]);
-    let set_apart = [&[Origin::TABLE, Stamp::TABLE], crate::etcd::OWN_TABLES, targets].concat();
+    let last = crate::tables::copied_last();
+    let set_apart = [&[Origin::TABLE, Stamp::TABLE], crate::etcd::OWN_TABLES, &last].concat();
     let all = BTreeSet::from_iter(0..identity.partitions);
     let mut due = all.clone();
     for round in 0.. {
@@ -129,7 +121,7 @@ pub async fn create_redacted(
             break;
         }
     }
-    for table in targets {
+    for table in last {
         copy(&*engine, all.clone(), &range_of(table), &[], redaction, &mut writer).await?;
     }
     // An older release must not be able to restore records that it does not know.

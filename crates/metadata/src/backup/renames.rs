@@ -17,7 +17,7 @@ use crate::{Error, FormatLevel, Key, Metadata, Partition, Record, Result, Versio
 struct RenameBetween([u16; 2]);
 
 impl Record for RenameBetween {
-    const TABLE: &'static str = "rename-between";
+    const TABLE: &'static str = crate::table!("rename-between", First);
     const REPEATABLE: bool = true;
 }
 
@@ -26,7 +26,7 @@ impl Record for RenameBetween {
 struct AnyRename;
 
 impl Record for AnyRename {
-    const TABLE: &'static str = "record-moves";
+    const TABLE: &'static str = crate::table!("record-moves", First);
     const REPEATABLE: bool = true;
 }
 

@@ -15,10 +15,10 @@ use tessera_chunking::Sha256;
 use tokio::io::{AsyncRead, AsyncSeek, AsyncSeekExt};
 
 use super::frames::{FrameReader, unusable};
-use super::placement::Place;
 use super::{Contents, Entries, Label, Superseded, is_in, load};
 use crate::engine::{Engine, Entry};
 use crate::partitioning::Partitioning;
+use crate::tables::Place;
 use crate::unmoved_names::{NamesPage, UnmovedNames};
 use crate::{Candidate, Error, Identity, Key, Partition, Record, Result, Version, record};
 

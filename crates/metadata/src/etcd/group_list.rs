@@ -37,7 +37,7 @@ pub(super) struct Listed {
 }
 
 impl Record for GroupList {
-    const TABLE: &'static str = "etcd-groups";
+    const TABLE: &'static str = crate::table!("etcd-groups", Dropped);
     const REPEATABLE: bool = true;
 }
 
@@ -71,7 +71,7 @@ impl GroupList {
 pub(crate) struct RetiredRun(pub(super) u64);
 
 impl Record for RetiredRun {
-    const TABLE: &'static str = "etcd-retired-run";
+    const TABLE: &'static str = crate::table!("etcd-retired-run", Dropped);
     const REPEATABLE: bool = true;
 }
 

@@ -27,7 +27,7 @@ pub struct Expected {
 }
 
 impl Record for Expected {
-    const TABLE: &'static str = "expected";
+    const TABLE: &'static str = tessera_metadata::table!("expected", WithRepository);
     const REPEATABLE: bool = true;
 }
 

@@ -34,7 +34,7 @@ pub struct PackGrant {
 }
 
 impl Record for PackGrant {
-    const TABLE: &'static str = "grant";
+    const TABLE: &'static str = tessera_metadata::table!("grant", ByFirstBytes(32));
     const REPEATABLE: bool = true;
 }
 

@@ -117,7 +117,7 @@ pub struct FileHashAlias {
 }
 
 impl Record for FileHashAlias {
-    const TABLE: &'static str = "alias";
+    const TABLE: &'static str = tessera_metadata::table!("alias", WithRepository);
 }
 
 impl FileHashAlias {

@@ -34,7 +34,7 @@ pub struct SentPack {
 }
 
 impl Record for SentPack {
-    const TABLE: &'static str = "sent-pack";
+    const TABLE: &'static str = tessera_metadata::table!("sent-pack", WithRepository);
     const REPEATABLE: bool = true;
 }
 

@@ -38,7 +38,7 @@ pub struct Wanted {
 }
 
 impl Record for Wanted {
-    const TABLE: &'static str = "wanted";
+    const TABLE: &'static str = tessera_metadata::table!("wanted", ByFirstBytes(32));
     const REPEATABLE: bool = true;
 }
 

@@ -14,7 +14,7 @@ use tessera_objects::{Cell, Layout, Objects};
 pub struct StoredLayout(String);
 
 impl Record for StoredLayout {
-    const TABLE: &'static str = "layout";
+    const TABLE: &'static str = tessera_metadata::table!("layout", First);
 }
 
 /// A restore takes every cell from its settings.
@@ -67,7 +67,7 @@ impl StoredLayout {
 pub struct ClosedCell;
 
 impl Record for ClosedCell {
-    const TABLE: &'static str = "closed-cell";
+    const TABLE: &'static str = tessera_metadata::table!("closed-cell", Everywhere);
     const REPEATABLE: bool = true;
 }
 

@@ -16,7 +16,7 @@ struct ShownLoss {
 }
 
 impl Record for ShownLoss {
-    const TABLE: &'static str = "shown-loss";
+    const TABLE: &'static str = tessera_metadata::table!("shown-loss", ByFirstBytes(32));
     const REPEATABLE: bool = true;
 }
 

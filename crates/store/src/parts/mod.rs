@@ -55,7 +55,7 @@ pub struct Part {
 }
 
 impl Record for Part {
-    const TABLE: &'static str = "part";
+    const TABLE: &'static str = tessera_metadata::table!("part", WithRepository);
     const VISIBLE: bool = true;
 }
 

@@ -55,7 +55,7 @@ pub struct Quota {
 }
 
 impl Record for Quota {
-    const TABLE: &'static str = "quota";
+    const TABLE: &'static str = tessera_metadata::table!("quota", ByKey);
     const REPEATABLE: bool = true;
 }
 

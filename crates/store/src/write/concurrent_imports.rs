@@ -36,7 +36,7 @@ pub struct Importing {
 }
 
 impl Record for Importing {
-    const TABLE: &'static str = "importing";
+    const TABLE: &'static str = tessera_metadata::table!("importing", WithRepository);
     const REPEATABLE: bool = true;
 }
 

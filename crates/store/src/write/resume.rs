@@ -53,7 +53,7 @@ pub struct PartialImport {
 }
 
 impl Record for PartialImport {
-    const TABLE: &'static str = "partial-import";
+    const TABLE: &'static str = tessera_metadata::table!("partial-import", WithRepository);
     const REPEATABLE: bool = true;
 }
 

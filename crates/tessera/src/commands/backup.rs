@@ -6,15 +6,11 @@ use std::{fs, io};
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use tessera_accounts::Accounts;
 use tessera_admin::Error as AdminError;
-use tessera_catalog::{Alias, Catalog};
 use tessera_collector::BackupId;
-use tessera_hub_takeover::{Migration, OldCopies};
 use tessera_metadata::backup::{self, Contents};
-use tessera_metadata::{Candidate, Identity, Key, Metadata, Record};
+use tessera_metadata::{Candidate, Identity, Key, Metadata};
 use tessera_runtime::ErrorKind;
-use tessera_store::PackRecord;
 use tokio::fs::File;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::watch;
@@ -27,17 +23,6 @@ use crate::node::Engines;
 use crate::output::Output;
 use crate::settings::Settings;
 use crate::units;
-
-/// The tables whose records are written before a record in another partition relies on them: a
-/// pack before a root, a name in its owner's index and under its legacy id before the repository,
-/// an heir among the holders of a purge before it is named or its forerunner is dropped,
-/// an old name and a token's trial before the switch, and a user and the notes of a token before it.
-pub(crate) const WRITTEN_FIRST: [&[&str]; 4] = [
-    &[PackRecord::TABLE, Catalog::NAME_INDEX, Alias::TABLE, OldCopies::NAME_INDEX],
-    &[Migration::PURGE_INDEX],
-    &Accounts::TABLES,
-    &Migration::TOKEN_NOTES,
-];
 
 /// A node waits for ever for its cells, but a backup that hung would hold up the next one.
 const PROOF_PATIENCE: Duration = Duration::from_secs(60);
@@ -247,8 +232,7 @@ async fn write(
                    that its disk is mounted, or move that backup away";
         return Err(failure(ErrorKind::Invalid, fix));
     }
-    let last = WRITTEN_FIRST.concat();
-    let contents = backup::create(metadata.into_engine(), &last, &mut draft).await;
+    let contents = backup::create(metadata.into_engine(), &mut draft).await;
     let contents = contents.map_err(AdminError::from)?;
     draft.flush().await.with_context(|| format!("cannot write {}", path.display()))?;
     Ok((contents, aside))

@@ -8,7 +8,6 @@ use tessera_collector::BackupSettings;
 use tessera_metadata::backup::Redaction;
 use tessera_store::StoredLayout;
 
-use crate::commands::backup::WRITTEN_FIRST;
 use crate::units::parse_duration;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -29,7 +28,6 @@ impl Backups {
         BackupSettings {
             interval: self.backup_interval,
             keep: self.backup_keep.into(),
-            copied_last: WRITTEN_FIRST.concat(),
             // `tests/credentials.rs` in the crate `metadata` finds the records that belong here.
             redaction: Redaction::default()
                 .omitting(Signer::TABLE)

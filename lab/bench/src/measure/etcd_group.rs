@@ -99,7 +99,7 @@ pub(super) async fn run(Args { records, bucketed, seconds, etcd_flags }: Args) -
     table.add("the leader killed", "seconds to restart it", began.elapsed().as_secs_f64());
 
     let (file, began) = (tempfile::NamedTempFile::new()?, Instant::now());
-    backup::create(engine, &[PackRecord::TABLE], File::create(&file).await?).await?;
+    backup::create(engine, File::create(&file).await?).await?;
     table.add("backup", "seconds to make", began.elapsed().as_secs_f64());
     table.add("backup", "GiB", file.as_file().metadata()?.len() as f64 / GIB);
     drop(cluster);

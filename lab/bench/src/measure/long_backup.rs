@@ -7,9 +7,9 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
 use tessera_catalog::{Catalog, Change, CommitId, File, Proposal, Repository};
-use tessera_metadata::{Metadata, Record, backup};
+use tessera_metadata::{Metadata, backup};
 use tessera_objects::Objects;
-use tessera_store::{DeclaredFile, PackRecord, Store, WriteOptions};
+use tessera_store::{DeclaredFile, Store, WriteOptions};
 use tokio::time::{Instant, sleep};
 
 use super::etcd::EtcdGroup;
@@ -47,7 +47,7 @@ pub(super) async fn run(Args { commits, folders }: Args) -> Result<Table> {
         group.reset_peak_memory()?;
         let (memory_before, mut longest_wait) = (group.peak_memory_bytes()?, Duration::ZERO);
         let began = Instant::now();
-        let copy = backup::create(group.engine.clone(), &[PackRecord::TABLE], tokio::io::sink());
+        let copy = backup::create(group.engine.clone(), tokio::io::sink());
         let contents = tokio::select! {
             contents = copy => contents?,
             Err(error) = keep_resolving(&catalog, &repository, &mut longest_wait) => return Err(error),

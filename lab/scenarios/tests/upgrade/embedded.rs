@@ -30,7 +30,7 @@ pub(crate) fn metadata_of(node: &Node) -> Result<Metadata> {
 
 async fn backup_of(node: &Node) -> Result<Vec<u8>> {
     let mut file = Vec::new();
-    backup::create(metadata_of(node)?.into_engine(), &[], &mut file).await?;
+    backup::create(metadata_of(node)?.into_engine(), &mut file).await?;
     Ok(file)
 }
 

@@ -12,9 +12,9 @@ use std::time::Duration;
 use futures::future::{join, join_all, join4};
 use tessera_catalog::Catalog;
 use tessera_collector::{Collector, relink};
-use tessera_metadata::{Metadata, Record, backup};
+use tessera_metadata::{Metadata, backup};
 use tessera_ownership::Takeover;
-use tessera_store::{PackRecord, Store};
+use tessera_store::Store;
 use tokio::time::sleep;
 
 use super::history::{History, Place};
@@ -105,7 +105,7 @@ pub(super) async fn take_backup(
 ) -> Option<(Vec<u8>, u64)> {
     let create = async |link: Arc<Link>| {
         let (mut file, began) = (Vec::new(), history.now());
-        backup::create(link, &[PackRecord::TABLE, Catalog::NAME_INDEX], &mut file).await?;
+        backup::create(link, &mut file).await?;
         Ok((file, began))
     };
     command(world, site, "a backup", create).await
