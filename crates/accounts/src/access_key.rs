@@ -51,6 +51,7 @@ impl Signer {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Accounts {
     /// Makes an access key, and its user if need be.
     pub async fn create_access_key(&self, user: &str, scope: Scope) -> Result<TokenId> {

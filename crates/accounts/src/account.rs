@@ -60,6 +60,7 @@ impl Record for Account {
     const TABLE: &'static str = tessera_metadata::table!("account", ByKey, copied_last = 110);
 }
 
+#[tessera_runtime::boxed]
 impl Accounts {
     /// The user or organisation of that name.
     pub async fn account(&self, name: &str) -> Result<Option<Account>> {

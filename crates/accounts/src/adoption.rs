@@ -222,6 +222,7 @@ fn keep_losses(new: &mut Token, before: Option<&Token>, now: Option<&Token>) -> 
     Some(())
 }
 
+#[tessera_runtime::boxed]
 impl Accounts {
     /// Records what the legacy hub says of the token with this hash.
     pub async fn adopt(&self, hash: Sha256, vouched: &ReportedRights) -> Result<()> {

@@ -57,6 +57,7 @@ pub struct AuditLog {
     keeps_refusals: bool,
 }
 
+#[tessera_runtime::boxed]
 impl AuditLog {
     /// The log in this metadata store, for the node of this name.
     pub fn new(metadata: Metadata, node: &str) -> Self {

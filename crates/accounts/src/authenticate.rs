@@ -59,6 +59,7 @@ impl Recent {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Accounts {
     /// Who holds this token: `None` if it is unknown, revoked or expired.
     pub async fn authenticate(&self, secret: &str) -> Result<Option<Caller>> {

@@ -7,6 +7,7 @@ use tessera_chunking::Sha256;
 
 use crate::{Accounts, ReportedRights, Result, Token, TokenId};
 
+#[tessera_runtime::boxed]
 impl Accounts {
     /// Records what the operator says of the token with this hash.
     pub async fn import(&self, hash: Sha256, stated: &ReportedRights) -> Result<()> {

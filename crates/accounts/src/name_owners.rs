@@ -31,6 +31,7 @@ impl Token {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Accounts {
     /// The legacy hub's id for the account that this name means here, if that is known.
     pub async fn holder_of(&self, name: &str) -> Result<Option<String>> {

@@ -55,6 +55,7 @@ impl Token {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Accounts {
     /// Whether this name means an account here, and is not left to whoever registers it on the legacy hub.
     pub async fn is_our_name(&self, name: &str) -> Result<bool> {

@@ -40,6 +40,7 @@ impl Token {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Accounts {
     /// Leaves a token no more than the legacy hub had `left` it at this time, unless its record is as new.
     pub async fn narrow_if_older(

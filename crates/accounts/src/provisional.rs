@@ -16,6 +16,7 @@ use crate::{
     TokenId,
 };
 
+#[tessera_runtime::boxed]
 impl Accounts {
     /// The holder of a token of which the legacy hub has `stated` this, and to which it has given this
     /// access in `repository`, since `asked_at`. `None` if the token has a record after all, or no role there.

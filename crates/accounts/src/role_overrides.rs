@@ -95,6 +95,7 @@ impl Record for LastName {
     const REPEATABLE: bool = true;
 }
 
+#[tessera_runtime::boxed]
 impl Accounts {
     /// Records that the operator has given a user this role in an organisation, or none.
     pub(crate) async fn note_ruling(

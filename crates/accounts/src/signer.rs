@@ -27,6 +27,7 @@ pub struct Signer {
     secret: [u8; 32],
 }
 
+#[tessera_runtime::boxed]
 impl Signer {
     /// The table of the secret. A store that is restored without it makes a new one.
     pub const TABLE: &str = Secret::TABLE;

@@ -109,6 +109,7 @@ impl Token {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Accounts {
     /// Makes a token, and its user if need be. This is the only time that its text is known.
     pub async fn create_token(&self, user: &str, scope: Scope) -> Result<(TokenId, String)> {

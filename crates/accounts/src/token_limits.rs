@@ -44,6 +44,7 @@ impl TokenCeiling {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Accounts {
     /// Makes it last wherever the operator says of a token that it may only read, or may work at all.
     pub async fn lower_ceiling(&self, id: TokenId, stated: &ReportedRights) -> Result<()> {

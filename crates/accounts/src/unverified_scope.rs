@@ -104,6 +104,7 @@ impl Token {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Accounts {
     /// Records what trials have shown of a token, when its record was as `tried`.
     ///

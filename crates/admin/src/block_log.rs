@@ -16,6 +16,7 @@ use crate::{Error, Result};
 /// The log in this store's cells.
 pub struct BlockLog<'a>(pub &'a Store);
 
+#[tessera_runtime::boxed]
 impl BlockLog<'_> {
     /// Logs a file that has been blocked, in every cell that takes the entry. One must.
     pub(crate) async fn add(&self, sha256: Sha256, reason: &str) -> Result<()> {

@@ -123,6 +123,7 @@ pub struct CensusTaker {
     turn: Arc<tokio::sync::Mutex<()>>,
 }
 
+#[tessera_runtime::boxed]
 impl CensusTaker {
     /// One that has counted nothing yet.
     pub fn new(metadata: Metadata) -> Arc<Self> {

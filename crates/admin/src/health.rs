@@ -116,6 +116,7 @@ fn refusal(reason: impl std::fmt::Display) -> (StatusCode, String) {
     (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n"))
 }
 
+#[tessera_runtime::boxed]
 impl Admin {
     /// Why clients should not be sent to this node, as far as it knows without asking an engine.
     pub fn objection(&self) -> Option<String> {

@@ -187,6 +187,7 @@ impl Presence {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Admin {
     /// Sends heartbeats, and keeps the history of traffic, until it is dropped.
     pub async fn beat(self) {

@@ -52,6 +52,7 @@ fn choose(partitions: &[Partition], name: &str) -> Partition {
     partitions[hash as usize % partitions.len()]
 }
 
+#[tessera_runtime::boxed]
 impl Admin {
     /// Every node that has been heard from lately, by name.
     pub async fn nodes(&self) -> Result<Vec<Node>> {

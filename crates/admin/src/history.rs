@@ -86,6 +86,7 @@ impl History {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Admin {
     pub(crate) fn history(&self) -> Vec<Point> {
         let mut state = self.0.history.0.lock();

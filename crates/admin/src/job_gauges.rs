@@ -35,6 +35,7 @@ impl JobGauges {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Admin {
     pub(crate) async fn update_job_gauges(&self) {
         let gauges = &self.0.job_gauges;

@@ -126,6 +126,7 @@ pub(crate) struct Published {
     pub(crate) members: Arc<Members>,
 }
 
+#[tessera_runtime::boxed]
 impl Published {
     /// The copy that one control partition has, or had a moment ago.
     pub(crate) async fn read(metadata: &Metadata, partition: Partition) -> Result<Self> {

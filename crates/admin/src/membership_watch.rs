@@ -84,6 +84,7 @@ impl MembershipWatch {
 /// Waits for new lists.
 pub struct MemberUpdates(watch::Receiver<Published>);
 
+#[tessera_runtime::boxed]
 impl MemberUpdates {
     /// The list, once it is another than this last returned.
     pub async fn next(&mut self) -> Arc<Members> {
@@ -92,6 +93,7 @@ impl MemberUpdates {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Admin {
     /// The running nodes, as this one last heard.
     pub fn members(&self) -> Arc<Members> {

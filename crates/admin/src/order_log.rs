@@ -20,6 +20,7 @@ pub(crate) const PARK: &str = "park";
 /// The log in this store's cells.
 pub struct OrderLog<'a>(pub &'a Store);
 
+#[tessera_runtime::boxed]
 impl OrderLog<'_> {
     /// Logs an order that has changed the orders `at` that time. It stands even if no cell takes this, since that is a reason to pause.
     pub(crate) async fn add(&self, to: &Orders, order: &str, of: &Selection, at: Timestamp) {

@@ -38,6 +38,7 @@ impl Record for LastRound {
 }
 
 /// Keeps this node connected to the store's etcd groups. A worker also moves the partitions.
+#[tessera_runtime::boxed]
 pub async fn keep_regrouping(metadata: Metadata, is_worker: bool, mut signal: Signal) {
     let Some(groups) = metadata.regrouping() else { return std::future::pending().await };
     let mut seen = None;

@@ -12,6 +12,7 @@ use crate::{Error, Result};
 /// The log in these cells.
 pub struct RevocationLog<'a>(pub &'a Objects<NoDeleting>);
 
+#[tessera_runtime::boxed]
 impl RevocationLog<'_> {
     /// Logs a token that has been revoked, in every cell that takes the entry. One must.
     pub(crate) async fn add(&self, token: &Token) -> Result<()> {

@@ -28,6 +28,7 @@ pub struct Upgrade {
     unchanged_since: Instant,
 }
 
+#[tessera_runtime::boxed]
 impl Upgrade {
     /// Raises the level if the node called `name`, which is starting, has nobody to wait for.
     pub async fn begin(metadata: &Metadata, objects: &Objects, name: &str) -> Result<Self> {

@@ -180,6 +180,7 @@ pub(crate) async fn set_released(
 
 /// Call it after a restore or a loss of writes, while no node runs. `files_are_lost` if any were given
 /// up. Returns the legacy buckets that the store needs, or that may have those files.
+#[tessera_runtime::boxed]
 pub async fn mend_after_restore(
     store: &Store,
     catalog: &Catalog,
@@ -202,6 +203,7 @@ pub async fn mend_after_restore(
 
 /// Ends the takeover of each verified bucket that is not among those that this node was `given`, and
 /// removes the tombstones and copies that only the takeover needed.
+#[tessera_runtime::boxed]
 pub async fn detach_released(
     metadata: &Metadata,
     buckets: &Buckets,

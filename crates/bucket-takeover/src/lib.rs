@@ -98,6 +98,7 @@ pub struct BucketTakeover {
     worker: Arc<Worker>,
 }
 
+#[tessera_runtime::boxed]
 impl Unattached {
     /// Makes no request.
     pub fn new(
@@ -187,6 +188,7 @@ impl Unattached {
     }
 }
 
+#[tessera_runtime::boxed]
 impl BucketTakeover {
     /// Takes jobs until it is dropped. It survives that at any point.
     pub async fn work_on(&self, signal: Signal) {

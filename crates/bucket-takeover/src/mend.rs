@@ -32,6 +32,7 @@ pub(crate) struct Mender {
     for_readers: Mutex<Attempts>,
 }
 
+#[tessera_runtime::boxed]
 impl Mender {
     pub(crate) fn new(buckets: Arc<[String]>, legacy: Legacy) -> Self {
         let turns = Semaphore::new(FILES_AT_ONCE);

@@ -37,6 +37,7 @@ pub(crate) fn concerns(selection: &Selection, root: &RepositoryName) -> bool {
     selection.covers(root) || selection.repositories.iter().any(|it| it.without_prefix() == *root)
 }
 
+#[tessera_runtime::boxed]
 impl BucketTakeover {
     /// Pausing, and the limits.
     pub fn orders(&self) -> &Orders {

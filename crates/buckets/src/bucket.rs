@@ -29,6 +29,7 @@ pub struct Bucket {
     pub(crate) layout: Layout,
 }
 
+#[tessera_runtime::boxed]
 impl Buckets {
     /// The bucket of this name, if the requester has this access to it.
     pub async fn open(&self, requester: &Requester, name: &str, access: Access) -> Result<Bucket> {
@@ -186,6 +187,7 @@ impl Buckets {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Bucket {
     /// Deletes it, and with it any open uploads, unless it has a key.
     pub async fn delete(&self) -> Result<()> {

@@ -21,6 +21,7 @@ const LARGEST_HASHED_BYTES: u64 = 5 << 30;
 /// It leaves the rest of the copy about half of the time for which a request may be held.
 const LONGEST_HASHING: Duration = Duration::from_secs(10);
 
+#[tessera_runtime::boxed]
 impl Bucket {
     /// Makes `key` name the file of `source`, whose chunks are shared. Its headers and its kind of
     /// checksum are the source's unless others are given.

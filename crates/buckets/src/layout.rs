@@ -80,6 +80,7 @@ pub struct Layout {
     pub root: Portion,
 }
 
+#[tessera_runtime::boxed]
 impl Layout {
     pub(crate) fn new(
         (store, catalog): (&Store, &Catalog),

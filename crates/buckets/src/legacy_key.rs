@@ -26,6 +26,7 @@ impl Record for LegacyKey {
     const REPEATABLE: bool = true;
 }
 
+#[tessera_runtime::boxed]
 impl Buckets {
     /// The table of these keys. Its records are of no use without the signing secret.
     pub const LEGACY_KEYS: &str = LegacyKey::TABLE;

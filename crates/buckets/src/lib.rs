@@ -77,6 +77,7 @@ pub struct Requester {
     pub caller: Caller,
 }
 
+#[tessera_runtime::boxed]
 impl Buckets {
     /// The buckets of this store, whose bytes are read through `hub`.
     pub fn new(

@@ -95,6 +95,7 @@ impl PartInfo {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Buckets {
     /// An upload to a key of a bucket.
     pub async fn upload(
@@ -119,6 +120,7 @@ impl Buckets {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Bucket {
     /// Opens an upload. With an algorithm comes whether its object's checksum is to be one of its
     /// parts' checksums.
@@ -195,6 +197,7 @@ impl Bucket {
     }
 }
 
+#[tessera_runtime::boxed]
 impl OpenUpload {
     /// Stores a part, whose number is from 1 to [`MAX_PARTS`].
     pub async fn put_part(&self, number: u32, body: Body) -> Result<PartInfo> {
@@ -427,6 +430,7 @@ impl<P> Completing<P> {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Completing<Chosen> {
     /// The second step. It waits for nothing if the parts came in order, and is long only if many
     /// came long before an earlier one.
@@ -440,6 +444,7 @@ impl Completing<Chosen> {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Completing<Hashed> {
     /// The last step, and the only one that changes anything: it makes the object.
     pub async fn finish(self) -> Result<Completion> {

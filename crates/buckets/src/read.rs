@@ -67,6 +67,7 @@ pub struct Reading {
     pub pieces: Pieces,
 }
 
+#[tessera_runtime::boxed]
 impl Buckets {
     /// An object, and the range that `choose` picks for it. Without `wants_bytes`, none is fetched.
     pub async fn read(
@@ -110,6 +111,7 @@ impl Buckets {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Bucket {
     pub(crate) async fn find(&self, key: &str) -> Result<Option<Found>> {
         let recorded = || async {

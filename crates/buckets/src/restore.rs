@@ -11,6 +11,7 @@ use tessera_store::Store;
 use crate::layout::{Indexed, make_for_legacy};
 use crate::{BucketRecord, Layout, Portion, Result, Stage};
 
+#[tessera_runtime::boxed]
 impl Layout {
     /// Every bucket that came from a legacy bucket.
     pub async fn taken_over(store: &Store, catalog: &Catalog) -> Result<Vec<Self>> {

@@ -36,6 +36,7 @@ impl Layout {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Bucket {
     /// The key that a request means by `key`.
     pub(crate) async fn spelled<'k>(&self, key: &'k str) -> Result<&'k str> {

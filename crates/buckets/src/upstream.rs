@@ -4,7 +4,6 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use async_trait::async_trait;
 use futures::future::BoxFuture;
 use tessera_keyspace::{
     Algorithm, Condition, Headers, Keyspace, Listed, Object, Selection, Upload,
@@ -14,7 +13,7 @@ use tessera_metadata::Transaction;
 use crate::{BodyPieces, Digests, Layout, Pieces, Portion, Result};
 
 /// The takeover of some legacy buckets. The caller has been admitted already.
-#[async_trait]
+#[tessera_runtime::boxed]
 pub trait Upstream: Send + Sync {
     /// Whether it takes the bucket of this name over.
     fn has(&self, bucket: &str) -> bool;
@@ -83,7 +82,7 @@ pub trait Upstream: Send + Sync {
 }
 
 /// A write that has not yet changed anything. To drop it is to give it up.
-#[async_trait]
+#[tessera_runtime::boxed]
 pub trait Forward: Send {
     /// Makes it, once its body has ended well, and commits `also` with its acknowledgement. Returns
     /// the ETag or the upload's id. After `None` nothing has changed, and the repository is frozen.

@@ -37,6 +37,7 @@ pub(crate) struct Target {
     pub(crate) held: Held,
 }
 
+#[tessera_runtime::boxed]
 impl Buckets {
     /// Stores an object under a key of a bucket.
     pub async fn put(
@@ -56,6 +57,7 @@ impl Buckets {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Bucket {
     pub(crate) async fn target(&self, key: &str) -> Result<Target> {
         let portion = self.layout.make(key).await?;

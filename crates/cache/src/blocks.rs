@@ -91,6 +91,7 @@ struct Shared {
     from_objects: Counter,
 }
 
+#[tessera_runtime::boxed]
 impl BlockCache {
     /// A cache in front of `objects`. With no memory and no disk it only passes reads on.
     pub fn new(objects: Objects<NoDeleting>, memory_bytes: u64, disk: Option<DiskCache>) -> Self {

@@ -76,6 +76,7 @@ impl StoredAliases {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Catalog {
     /// What is stored of where this name leads.
     pub async fn aliases(&self, from: &RepositoryName) -> Result<StoredAliases> {

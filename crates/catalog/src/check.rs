@@ -46,6 +46,7 @@ struct Stored {
     nodes: BTreeMap<Key<Node>, Outline>,
 }
 
+#[tessera_runtime::boxed]
 impl Catalog {
     /// The flaws of every repository in a partition, each with its repository's name and a ref that
     /// leads to it.

@@ -72,6 +72,7 @@ pub struct Proposal {
     pub inline: Unrooted,
 }
 
+#[tessera_runtime::boxed]
 impl Catalog {
     /// Makes a commit. Safe to repeat with the same proposal, whatever became of the last try.
     pub async fn commit(&self, repository: &Repository, proposal: &Proposal) -> Result<Head> {

@@ -28,6 +28,7 @@ pub(crate) struct Race<'a> {
     began: Instant,
 }
 
+#[tessera_runtime::boxed]
 impl<'a> Race<'a> {
     pub(crate) fn new(
         catalog: &'a Catalog,

@@ -28,6 +28,7 @@ pub struct CopiedRefs {
     messages: Vec<(String, TagMessage)>,
 }
 
+#[tessera_runtime::boxed]
 impl Catalog {
     /// Reads what [`Self::seed_copied_refs`] writes.
     pub async fn refs_to_copy(&self, from: RepositoryId) -> Result<CopiedRefs> {

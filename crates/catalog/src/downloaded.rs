@@ -45,6 +45,7 @@ pub struct Download<'a> {
     pub resumes: bool,
 }
 
+#[tessera_runtime::boxed]
 impl Catalog {
     /// Records that a download is about to be served. Returns whether it resumes one that may have
     /// been of other content. A download from the start of a file costs a read only the first time

@@ -18,6 +18,7 @@ fn key() -> Key<Gateways> {
     Key::new(Partition(0))
 }
 
+#[tessera_runtime::boxed]
 impl Catalog {
     /// Whether version 0.1 stored this repository's first commit, if it has any.
     pub async fn was_made_by_first_release(&self, repository: RepositoryId) -> Result<bool> {

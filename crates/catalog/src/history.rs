@@ -146,6 +146,7 @@ impl Commit {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Catalog {
     /// One commit, whether or not a ref reaches it.
     pub async fn commit_by_id(

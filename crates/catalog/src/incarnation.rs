@@ -43,6 +43,7 @@ macro_rules! unused_tables {
 
 unused_tables!(SentCommit = "sent-commit", CommitUnderWay = "commit-under-way");
 
+#[tessera_runtime::boxed]
 impl Catalog {
     /// The name that an incarnation has, or had until it was cleared.
     pub async fn name_of(&self, id: RepositoryId) -> Result<Option<RepositoryName>> {

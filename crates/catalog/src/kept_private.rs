@@ -25,6 +25,7 @@ fn table() -> Key<KeptPrivate> {
     Key::new(Partition(0))
 }
 
+#[tessera_runtime::boxed]
 impl Catalog {
     /// Notes such a repository, in a store that no node has opened yet.
     pub async fn keep_private(&self, name: RepositoryName, legacy_id: String) -> Result<()> {

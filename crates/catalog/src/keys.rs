@@ -64,6 +64,7 @@ impl RepositoryName {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Catalog {
     /// Makes a private repository that has keys in place of commits. Safe to repeat with the same `id`.
     pub async fn create_for_keys(

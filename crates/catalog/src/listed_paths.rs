@@ -77,6 +77,7 @@ fn key(repository: RepositoryId, sha256: &Sha256) -> Key<ListedPaths> {
     repository.key().with(sha256.as_bytes())
 }
 
+#[tessera_runtime::boxed]
 impl Catalog {
     /// Call it before `token` is `shown` these objects, each with a ref's short name and a path, which may be
     /// empty. A use that is left out will count as a new one. It writes only what has changed.

@@ -23,6 +23,7 @@ impl Record for Listed {
     const REPEATABLE: bool = true;
 }
 
+#[tessera_runtime::boxed]
 impl Catalog {
     /// Puts a name in its owner's index.
     pub async fn list_name(&self, name: &RepositoryName) -> Result<()> {

@@ -70,6 +70,7 @@ impl XetFile {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Catalog {
     /// Reads `name` and `revision`: a commit id, a branch, a tag, `refs/heads/...`, `refs/tags/...`,
     /// or [`DEFAULT_BRANCH`]. This takes one call, or two the first time that a node meets the

@@ -108,6 +108,7 @@ impl Board {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Catalog {
     /// What was last said of `subject`, if that was in the last ten minutes.
     pub async fn memo(&self, subject: Subject) -> Result<Option<u64>> {

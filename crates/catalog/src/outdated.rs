@@ -75,6 +75,7 @@ impl Outdated {
     pub const RESPITE: Duration = Duration::from_hours(24);
 }
 
+#[tessera_runtime::boxed]
 impl Catalog {
     /// Begins a search. With `only_reached`, a commit that no ref reaches does not count as naming its files.
     pub async fn find_outdated(

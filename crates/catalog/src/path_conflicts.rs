@@ -9,6 +9,7 @@ use crate::{Catalog, Edit, Error, File, Result, Tree};
 
 const FILES_AT_ONCE: usize = 1000;
 
+#[tessera_runtime::boxed]
 impl Catalog {
     /// The purged files that are in the way of what `edit` has put in `tree`. Any other is an error.
     pub(crate) async fn purged_in_the_way(

@@ -81,6 +81,7 @@ pub struct Twin {
     pub is_listed_now: bool,
 }
 
+#[tessera_runtime::boxed]
 impl Catalog {
     /// Adds the files that a commit puts to the index. The last writes are left in `batch`, which
     /// stays less than half full, as after [`Tree::save`](crate::Tree::save).

@@ -40,6 +40,7 @@ impl Record for Pending {
     const REPEATABLE: bool = true;
 }
 
+#[tessera_runtime::boxed]
 impl Catalog {
     /// Begins the incarnation `id`, which is to be called `name`, or notes that it is still being
     /// filled. It must not be called once [`Self::name_pending`] has been.

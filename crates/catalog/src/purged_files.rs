@@ -29,6 +29,7 @@ impl PurgedFiles {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Catalog {
     /// The files to hide in a snapshot that has just been taken. If it is out of date, this fails at once.
     pub async fn purged_files(&self, snapshot: &Snapshot) -> Result<PurgedFiles> {

@@ -30,6 +30,7 @@ impl Pushed {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Catalog {
     /// When each of these files was pushed.
     pub async fn push_dates(

@@ -27,6 +27,7 @@ impl Reached {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Catalog {
     /// Adds what these refs reach, and also returns the files that are new. It reads nothing twice.
     pub async fn reach(

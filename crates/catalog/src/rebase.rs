@@ -19,6 +19,7 @@ pub struct Rebase {
     pub kept: Vec<String>,
 }
 
+#[tessera_runtime::boxed]
 impl Rebase {
     /// A commit is refused if its branch has had more than this many since its base.
     pub const MAX_COMMITS: usize = 4096;

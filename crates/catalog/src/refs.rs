@@ -64,6 +64,7 @@ impl RefName {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Catalog {
     /// A repository's branches, then its tags and then its other refs, each by name.
     pub async fn refs(&self, repository: RepositoryId) -> Result<Vec<(RefName, Head)>> {

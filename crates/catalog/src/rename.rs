@@ -43,6 +43,7 @@ impl Repository {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Catalog {
     /// Stops all writes to a repository, for the pending `heir`. Returns `false` if its record has changed.
     pub async fn fence(&self, seen: &Repository, heir: RepositoryId) -> Result<bool> {

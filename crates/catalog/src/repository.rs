@@ -163,6 +163,7 @@ impl Repository {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Catalog {
     /// Where a name's record is.
     pub fn name_key(&self, name: &RepositoryName) -> Key<RepositoryRecord> {

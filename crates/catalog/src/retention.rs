@@ -43,6 +43,7 @@ impl Record for StandingRule {
     const VISIBLE: bool = true;
 }
 
+#[tessera_runtime::boxed]
 impl Catalog {
     /// A repository's standing rule.
     pub async fn standing_rule(&self, repository: RepositoryId) -> Result<Option<Retention>> {

@@ -77,6 +77,7 @@ impl TagObject {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Catalog {
     /// How revisions are read in this repository.
     pub async fn conventions(&self, repository: RepositoryId) -> Result<Conventions> {

@@ -23,6 +23,7 @@ fn key(repository: RepositoryId, commit: CommitId) -> Key<Squashed> {
     repository.key().with(commit.0)
 }
 
+#[tessera_runtime::boxed]
 impl Catalog {
     /// Squashes a branch into the new commit `new`. Safe to repeat with the same id.
     pub async fn squash(

@@ -63,6 +63,7 @@ fn tag_in(key: &Key<TagMessage>) -> RefName {
     RefName::Tag(String::from_utf8_lossy(&key.suffix()[size_of::<RepositoryId>()..]).into_owned())
 }
 
+#[tessera_runtime::boxed]
 impl Catalog {
     /// Every message in a repository, by its tag.
     pub async fn tag_messages(&self, id: RepositoryId) -> Result<BTreeMap<RefName, TagMessage>> {

@@ -45,6 +45,7 @@ impl Deleted {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Catalog {
     /// Makes a `deletion` leave the repository's records for the grace. A collector of format level one
     /// would clear them all the same.

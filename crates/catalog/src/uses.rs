@@ -35,6 +35,7 @@ impl Uses {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Catalog {
     pub(crate) async fn uses_of(
         &self,

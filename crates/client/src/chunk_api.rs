@@ -55,6 +55,7 @@ pub(crate) struct ChunkApi {
     access: Mutex<Access>,
 }
 
+#[tessera_runtime::boxed]
 impl ChunkApi {
     /// Gets a token from the hub's `xet-read-token` or `xet-write-token` route.
     pub(crate) async fn open(client: &Client, token_url: Url) -> Result<Self> {

@@ -83,6 +83,7 @@ impl Entry {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Client {
     /// The newest `limit` commits that lead to `revision`, newest first.
     pub async fn log(

@@ -52,6 +52,7 @@ pub(crate) struct Transport {
     hub: Url,
 }
 
+#[tessera_runtime::boxed]
 impl Transport {
     pub(crate) fn new(mut settings: Settings) -> Result<Self> {
         let hub =

@@ -18,6 +18,7 @@ use tessera_store::{Error as StoreError, PackRecord, Published, Staged, Trashed}
 use crate::run::Run;
 use crate::{Error, Result};
 
+#[tessera_runtime::boxed]
 impl Run<'_> {
     pub(crate) async fn compact(
         &self,

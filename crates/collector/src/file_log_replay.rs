@@ -52,6 +52,7 @@ pub(crate) struct FileEvents {
     date_of_records: Timestamp,
 }
 
+#[tessera_runtime::boxed]
 impl FileEvents {
     pub(crate) async fn read(store: &Store) -> Result<Self> {
         let settled_before = store.metadata().get(&key()).await?.map_or(0, |it| it.value.0);

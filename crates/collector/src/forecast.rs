@@ -27,6 +27,7 @@ impl Spared {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Run<'_> {
     pub(crate) async fn forecast(&self) -> Result<Marks> {
         let marker = Marker::new(self.id, self.settings.marked_packs);

@@ -21,6 +21,7 @@ const REPOSITORIES_AT_ONCE: usize = 8;
 /// A pack's table is about this much smaller than its chunks.
 const BYTES_PER_TABLE_BYTE: u64 = 1024;
 
+#[tessera_runtime::boxed]
 impl Run<'_> {
     /// Removes files that have gone from all hints, if this run found that any had.
     pub(crate) async fn forget_missing_files(&self) -> Result<()> {
@@ -119,6 +120,7 @@ impl Run<'_> {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Collector {
     /// Writes the hints of every sound file anew, from tables alone. Returns how many files that was.
     pub async fn rebuild_hints(&self, throttle: &Throttle) -> Result<u64> {

@@ -126,6 +126,7 @@ pub(crate) struct Marks {
     pub(crate) cost: MarkCost,
 }
 
+#[tessera_runtime::boxed]
 impl Marks {
     /// All the marks on one partition's packs.
     pub(crate) async fn load(
@@ -181,6 +182,7 @@ pub(crate) struct Marker {
     run: RunId,
 }
 
+#[tessera_runtime::boxed]
 impl Marker {
     pub(crate) fn new(run: RunId, capacity_packs: usize) -> Self {
         Self { marks: Mutex::default(), capacity_packs, run }

@@ -32,6 +32,7 @@ const FEWEST_STRETCHES: usize = 8;
 /// A run that has proved long asks for help with each later phase so many times sooner.
 const SOONER: u32 = 10;
 
+#[tessera_runtime::boxed]
 impl Run<'_> {
     /// Takes as many partitions at once as hold enough packs to keep it busy. Packs are spread by
     /// hash, so any partition is a fair sample.

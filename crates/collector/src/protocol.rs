@@ -47,6 +47,7 @@ struct Marked {
     marks: Arc<Marks>,
 }
 
+#[tessera_runtime::boxed]
 impl Run<'_> {
     /// Sweeps what earlier runs condemned, and condemns what a later run may sweep. Returns the
     /// latest marks.

@@ -53,6 +53,7 @@ struct Relinking<'a> {
 }
 
 /// Lists every cell once and reads every pack record three times. It deletes no object.
+#[tessera_runtime::boxed]
 pub async fn relink(store: &Store, progress: &TakeoverProgress) -> Result<Relinked> {
     let metadata = store.metadata();
     remove_damaged_records(metadata, progress).await?;

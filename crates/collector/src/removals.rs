@@ -30,6 +30,7 @@ impl Record for LoggedUntil {
     const REPEATABLE: bool = true;
 }
 
+#[tessera_runtime::boxed]
 impl Run<'_> {
     /// If no cell takes the entry, the run goes on, because a full store needs its sweep.
     pub(crate) async fn log_removals(&self) -> Result<()> {

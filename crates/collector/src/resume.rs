@@ -163,6 +163,7 @@ fn key() -> Key<SavedRun> {
     Key::new(Partition(0))
 }
 
+#[tessera_runtime::boxed]
 impl Run<'_> {
     /// Takes up the saved run if the options ask for that and it fits them, and otherwise discards it.
     pub(crate) async fn resume_or_discard(&mut self) -> Result<()> {

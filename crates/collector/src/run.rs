@@ -69,6 +69,7 @@ pub(crate) struct RunId {
     pub(crate) nonce: u64,
 }
 
+#[tessera_runtime::boxed]
 impl Collector {
     /// One whole collection. It may be dropped at any point, and any number may run at once.
     pub async fn collect(&self, options: &Options, throttle: &Throttle) -> Result<Report> {
@@ -87,6 +88,7 @@ impl Collector {
     }
 }
 
+#[tessera_runtime::boxed]
 impl<'a> Run<'a> {
     pub(crate) fn new(
         collector: &'a Collector,

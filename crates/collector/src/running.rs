@@ -110,6 +110,7 @@ impl Drop for Tracker {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Collector {
     /// The collections that are running on any node, the oldest first. Dry runs are left out.
     pub async fn running(&self) -> Result<Vec<Running>> {
@@ -147,6 +148,7 @@ impl Collector {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Run<'_> {
     /// Shows that the present phase is finished in so many partitions.
     pub(crate) fn show_partitions_done(&self, done: usize) {

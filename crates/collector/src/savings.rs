@@ -35,6 +35,7 @@ pub struct Unshared {
     pub plain_bytes: u64,
 }
 
+#[tessera_runtime::boxed]
 impl Collector {
     /// Reads every manifest of the repository.
     pub async fn unshared(

@@ -48,6 +48,7 @@ impl Record for StoredRun {
     const TABLE: &'static str = tessera_metadata::table!("last-collection-json", First);
 }
 
+#[tessera_runtime::boxed]
 impl Collector {
     /// Collects, if no worker has begun to within `interval`. A new store waits one interval.
     pub(crate) async fn collect_if_due(

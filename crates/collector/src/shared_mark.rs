@@ -55,6 +55,7 @@ struct Mark {
     marker: Marker,
 }
 
+#[tessera_runtime::boxed]
 impl Collector {
     /// Does some of the work of a collection that is running elsewhere. Says whether there was any.
     pub async fn help(&self, throttle: &Throttle) -> Result<bool> {
@@ -91,6 +92,7 @@ impl Offer {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Run<'_> {
     /// The helper's side. It does nothing if another has taken the stretch.
     async fn mark_offered_stretch(&self, key: &Key<Offer>, seen: Versioned<Offer>) -> Result<()> {

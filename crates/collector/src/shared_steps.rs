@@ -96,6 +96,7 @@ fn key_of(offer: &Key<Offer>, stretch: &Range<u16>) -> Key<Taken> {
     Key::new(OFFERS).with(offer.suffix()).with(stretch.start.to_be_bytes())
 }
 
+#[tessera_runtime::boxed]
 impl Collector {
     /// Does stretches of a step for a collection that is running elsewhere. Says whether there were any.
     pub(crate) async fn help_with_a_step(&self, throttle: &Throttle) -> Result<bool> {
@@ -197,6 +198,7 @@ impl Run<'_> {
 }
 
 /// The run's side.
+#[tessera_runtime::boxed]
 impl Run<'_> {
     /// Whether other workers could take a part of this step.
     pub(crate) async fn may_share(&self, step: Step) -> bool {

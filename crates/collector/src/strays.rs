@@ -25,6 +25,7 @@ const FOLDERS: usize = 256;
 /// An intent covers one PUT, and cancelling it only makes a live writer send that again.
 const LONGEST_PUT: Duration = Duration::from_secs(600);
 
+#[tessera_runtime::boxed]
 impl Run<'_> {
     /// Turns the objects of writers who have gone quiet into strays.
     pub(crate) async fn cancel_old_intents(&self, partition: Partition) -> Result<()> {

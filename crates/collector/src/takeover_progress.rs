@@ -69,6 +69,7 @@ fn key() -> Key<Done> {
     Key::new(Partition(0))
 }
 
+#[tessera_runtime::boxed]
 impl TakeoverProgress {
     /// Progress that starts from nothing and is never saved.
     pub fn unsaved() -> Self {

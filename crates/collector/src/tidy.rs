@@ -17,6 +17,7 @@ use crate::partitions::RECORDS_AT_ONCE;
 use crate::references::{Reference, repository_of};
 use crate::run::Run;
 
+#[tessera_runtime::boxed]
 impl Run<'_> {
     /// The deleted repositories of a partition that still have records.
     async fn uncleared(&self, partition: Partition) -> Result<Vec<(RepositoryId, Retired)>> {

@@ -22,6 +22,7 @@ pub(crate) const BATCH_OBJECTS: usize = 256;
 
 const CELLS_AT_ONCE: usize = 4;
 
+#[tessera_runtime::boxed]
 impl Run<'_> {
     /// Deletes what has had its grace, unless `marks` show that a file may still need it.
     pub(crate) async fn empty_trash(&self, partition: Partition, marks: &Marks) -> Result<()> {

@@ -15,6 +15,7 @@ use crate::partitions::RECORDS_AT_ONCE;
 use crate::protocol::Noted;
 use crate::run::Run;
 
+#[tessera_runtime::boxed]
 impl Run<'_> {
     /// Takes out of the note each pack with a condemned chunk that remains need. Call it after the
     /// mark: a file gets its remains before it loses its root, so it is met as one or the other.

@@ -13,6 +13,7 @@ use tessera_store::{FileId, Purged};
 use crate::file_log_replay::FileEvents;
 use crate::{Collector, Result};
 
+#[tessera_runtime::boxed]
 impl Collector {
     pub(crate) async fn doubt_undone_purges(&self, fates: &FileEvents) -> Result<()> {
         let metadata = self.store.metadata();

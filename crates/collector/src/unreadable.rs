@@ -67,6 +67,7 @@ struct Search<'a> {
     unread: [Mutex<HashMap<ObjectKey, ChunkSet>>; PACKS_AT_ONCE],
 }
 
+#[tessera_runtime::boxed]
 impl Collector {
     /// Reads every root and manifest, and recovers what it can. Of the other packs it reads only
     /// those that are `doubtful` or marked as damaged, and those of files that were healed since.

@@ -36,6 +36,7 @@ pub struct JobSchedule {
     pub bytes_per_second: u64,
 }
 
+#[tessera_runtime::boxed]
 impl Collector {
     /// Collects when that is due, and helps with others' collections, until it is dropped.
     pub async fn keep_collecting(self, rhythm: JobSchedule, options: Options, signal: Signal) {
@@ -96,6 +97,7 @@ impl Collector {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Run<'_> {
     /// Call it just before each step that destroys something. The throttle learns of a pause only
     /// seconds later, and has admitted whole batches by then.

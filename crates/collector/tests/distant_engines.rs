@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -37,7 +36,7 @@ struct DistantEngine {
     scans: Vec<Semaphore>,
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Engine for DistantEngine {
     async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Answer<Vec<Option<Entry>>> {
         sleep(ROUND_TRIP).await;
@@ -76,7 +75,7 @@ struct DistantBucket {
     reads_of_marks: AtomicU64,
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Bucket for DistantBucket {
     async fn put(&self, name: &str, payload: Payload) -> Reply<()> {
         sleep(2 * ROUND_TRIP).await;

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
 use rand::rngs::SmallRng;
@@ -27,7 +26,7 @@ const FILES_PER_PARTITION: u64 = 6;
 #[derive(Default)]
 struct Yielding(MemoryEngine);
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Engine for Yielding {
     async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Answer<Vec<Option<Entry>>> {
         yield_now().await;

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use tessera_catalog::Catalog;
 use tessera_chunking::Hash;
@@ -26,7 +25,7 @@ struct Counting {
     commits: AtomicUsize,
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Engine for Counting {
     async fn get_many(&self, at: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
         self.reads.fetch_add(1, Relaxed);

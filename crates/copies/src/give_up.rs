@@ -10,6 +10,7 @@ use tessera_store::{Error as StoreError, PackRecord, StoredLayout};
 
 use crate::{Copies, Error, Result};
 
+#[tessera_runtime::boxed]
 impl Copies {
     /// Returns how much it wrote. `before` is the pack's record as the walk found it.
     pub(crate) async fn move_pack(

@@ -25,6 +25,7 @@ pub(crate) struct LogReport {
     pub(crate) short_since: Option<Timestamp>,
 }
 
+#[tessera_runtime::boxed]
 impl Copies {
     /// The entries that have one copy where packs are to have two. If the logs are long, it is the
     /// last round's count, unless `recount` is true.

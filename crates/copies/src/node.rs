@@ -19,6 +19,7 @@ const PACKS_AT_ONCE: usize = 4;
 /// How often the layout is read where the signal cannot be relied on, or after a failure.
 const POLL: Duration = Duration::from_secs(5);
 
+#[tessera_runtime::boxed]
 impl Copies {
     /// Does a node's part until it is dropped. A worker also surveys the store and walks its packs.
     pub async fn run(self, is_worker: bool, signal: Signal) {

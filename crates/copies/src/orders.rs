@@ -38,6 +38,7 @@ pub enum Order {
     Rate { bytes_per_second: u64 },
 }
 
+#[tessera_runtime::boxed]
 impl Copies {
     /// Changes the layout. Any copying that this calls for goes on afterwards.
     pub async fn obey(&self, order: Order) -> Result<()> {

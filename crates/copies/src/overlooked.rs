@@ -9,6 +9,7 @@ use tessera_store::{PackRecord, StoredLayout};
 
 use crate::{Copies, Result};
 
+#[tessera_runtime::boxed]
 impl Copies {
     /// Reads every pack's record, and asks for those to be mended that the walk has left behind.
     /// Returns how many it read.

@@ -43,6 +43,7 @@ impl Round {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Copies {
     /// It makes no call in a store that has only ever had one cell.
     pub(crate) async fn keep_making_rounds(&self, subject: Subject) {

@@ -53,6 +53,7 @@ fn key() -> Key<Survey> {
     Key::new(Partition(0))
 }
 
+#[tessera_runtime::boxed]
 impl Copies {
     /// What the last survey found.
     pub async fn waiting(&self) -> Result<Waiting> {

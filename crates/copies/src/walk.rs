@@ -69,6 +69,7 @@ fn key(number: usize) -> Key<Share> {
     Key::new(Partition(0)).with([number as u8])
 }
 
+#[tessera_runtime::boxed]
 impl Copies {
     /// How far the walk has come that `layout` calls for.
     pub async fn progress(&self, layout: &Layout) -> Result<Progress> {

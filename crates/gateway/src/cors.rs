@@ -33,6 +33,7 @@ enum Rule {
     AsOn(Arc<dyn FallbackServer>, Cache<Vec<u8>, (bool, Instant)>),
 }
 
+#[tessera_runtime::boxed]
 impl Cors {
     /// Those of one origin, which may be `*`.
     pub fn of(origin: HeaderValue) -> Self {

@@ -1,6 +1,5 @@
 //! Requests for which a gateway has no route.
 
-use async_trait::async_trait;
 use axum::extract::{FromRequestParts, Request, State};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::Response;
@@ -17,7 +16,7 @@ use crate::{Shared, renamed};
 const OURS_ALONE: [&str; 4] = ["/-/cas/", "/~/", "/content/", "/upload/"];
 
 /// A server to which requests are passed on if the gateway has no route for them.
-#[async_trait]
+#[tessera_runtime::boxed]
 pub trait FallbackServer: Send + Sync {
     /// Whether it takes requests at present.
     async fn is_open(&self) -> Result<bool>;
@@ -35,6 +34,7 @@ pub trait FallbackServer: Send + Sync {
 /// The way to a [`FallbackServer`] that is open. Every request that is passed on takes it.
 pub(crate) struct Elsewhere<'a>(&'a Shared, &'a dyn FallbackServer);
 
+#[tessera_runtime::boxed]
 impl<'a> Elsewhere<'a> {
     pub(crate) async fn if_open(gateway: &'a Shared) -> Result<Option<Self>> {
         Ok(match &gateway.settings.elsewhere {

@@ -79,6 +79,7 @@ pub(crate) enum Reader {
     New { token: Option<String> },
 }
 
+#[tessera_runtime::boxed]
 impl Reader {
     pub(crate) async fn of(
         hub: &Hub,

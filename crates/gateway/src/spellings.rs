@@ -15,6 +15,7 @@ use crate::error::{Error, Result};
 #[derive(Clone)]
 pub(crate) struct Patterns(Router);
 
+#[tessera_runtime::boxed]
 impl Patterns {
     pub(crate) fn of(routes: Router) -> Self {
         let tell = async |pattern: MatchedPath, _: Request, _: Next| axum::Extension(pattern);

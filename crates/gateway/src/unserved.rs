@@ -163,6 +163,7 @@ pub(crate) struct Whole {
     pub(crate) body: Bytes,
 }
 
+#[tessera_runtime::boxed]
 impl Whole {
     pub(crate) async fn read(request: Request, gateway: &Shared) -> Result<Self> {
         let (head, body) = request.into_parts();

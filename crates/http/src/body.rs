@@ -32,6 +32,7 @@ pub struct Incoming {
     ended: bool,
 }
 
+#[tessera_runtime::boxed]
 impl Incoming {
     /// Nothing is read until a piece is asked for.
     pub fn new(body: Body) -> Self {

@@ -50,6 +50,7 @@ pub struct Limits {
     decoding_turns: Pool,
 }
 
+#[tessera_runtime::boxed]
 impl Limits {
     /// With so much memory for all bodies and replies together.
     pub fn new(memory_bytes: u64) -> Self {
@@ -128,6 +129,7 @@ pub fn meter_for(request: &Extensions, memory: &Budget) -> Meter {
 }
 
 /// Like [`charge`], but a refusal is returned to the caller.
+#[tessera_runtime::boxed]
 pub async fn try_charge(bytes: usize) -> Result<()> {
     let Some(meter) = Meter::current() else { return Ok(()) };
     Ok(meter.add(bytes as u64).await?)

@@ -9,6 +9,7 @@ use crate::{
     Status, SwitchOutcome, Verification,
 };
 
+#[tessera_runtime::boxed]
 impl Migration {
     /// Whether this name has yet to be kept. Accounts must be made while the hub is down too, and our
     /// catalog then decides.

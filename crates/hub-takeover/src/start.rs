@@ -8,6 +8,7 @@ use crate::keys::partition_of;
 use crate::work::{Purpose, QUEUED_AT_ONCE, Task};
 use crate::{Migration, Result};
 
+#[tessera_runtime::boxed]
 impl Migration {
     /// Gives the selected repositories a goal, and leaves the others theirs.
     ///

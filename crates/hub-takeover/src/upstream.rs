@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use tessera_catalog::{Catalog, Repository, RepositoryName};
 use tessera_hub::upstream::{TakeoverRecords, Whereabouts};
 use tessera_hub::{Error as HubError, Hub, Result};
@@ -38,7 +37,7 @@ impl StoredRecords {
     }
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl TakeoverRecords for StoredRecords {
     async fn needs_upstream(&self) -> Result<bool> {
         Ok(Attachment::is_needed(self.store.metadata()).await?)

@@ -29,6 +29,7 @@ pub type RequestedAccess<'a> = (&'a RepositoryName, Access);
 #[derive(Clone, Copy)]
 pub(crate) struct Holder<'a>(pub(crate) TokenId, pub(crate) &'a EncryptedToken);
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// Who is asking. A token that does not work counts as none, so that a stale one left in a
     /// user's home directory does not keep them from public files.

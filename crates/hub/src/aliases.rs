@@ -11,6 +11,7 @@ use crate::{Hub, Result, hold};
 /// How many renames in a row are followed.
 const MAX_RENAMES: usize = 8;
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// The present name of the repository that `old` is an alias of, if the caller may see it.
     pub async fn new_name(

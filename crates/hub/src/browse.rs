@@ -31,6 +31,7 @@ struct Tries {
     charged_bytes: AtomicUsize,
 }
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// A repository at `revision`, with all its files if `with_files`.
     pub async fn info(

@@ -86,6 +86,7 @@ impl Record for Epoch {
     const REPEATABLE: bool = true;
 }
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// Gives a pass to read a repository, or to make one upload to it.
     pub async fn issue_pass(

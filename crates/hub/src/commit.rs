@@ -90,6 +90,7 @@ pub struct Draft {
     paths_bytes: usize,
 }
 
+#[tessera_runtime::boxed]
 impl Draft {
     /// How many files it adds.
     pub fn additions(&self) -> usize {
@@ -139,6 +140,7 @@ impl Draft {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// Starts a commit on `branch`. Nothing happens until [`Self::finish_commit`].
     pub async fn begin_commit(

@@ -14,6 +14,7 @@ use tessera_store::{Error as StoreError, RepositoryId};
 use crate::upstream::Whereabouts;
 use crate::{Error, Hub, Result, hold};
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// Fails if the repository was deleted while `answer` was read, since anything may then be missing from it.
     pub(crate) async fn fail_if_deleted<T>(

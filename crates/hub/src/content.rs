@@ -26,6 +26,7 @@ pub struct Frames {
 
 pub(crate) type Mend = Box<dyn Fn(FileId) -> BoxFuture<'static, bool> + Send + Sync>;
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// Has each download that meets damage wait for `mend`, which says whether it has fetched the file
     /// again from a legacy bucket. That holds for every clone but the one that this returns.

@@ -16,6 +16,7 @@ use crate::{Error, Hub, Result, hold};
 const COPIES_AT_ONCE: usize = 16;
 const ROOTS_AT_ONCE: usize = 500;
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// Gives `to` these objects of `from`, ready to be committed. Returns those that `from` lacks.
     pub async fn copy_objects(

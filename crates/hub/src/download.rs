@@ -115,6 +115,7 @@ pub struct Resolved {
     pub receipt: Option<String>,
 }
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// Finds a file. On a node that has met its tree this is one linearizable read, and it never reads an object.
     pub async fn resolve(

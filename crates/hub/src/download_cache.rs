@@ -108,6 +108,7 @@ pub struct ReadStart {
     deletions: u64,
 }
 
+#[tessera_runtime::boxed]
 impl DownloadCache {
     pub(crate) fn new(is_only_gateway: impl Fn() -> bool + Send + Sync + 'static) -> Self {
         Self {
@@ -222,6 +223,7 @@ impl DownloadCache {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// Blocks a file in every repository, and returns once no gateway starts to serve it.
     pub async fn block(&self, sha256: Sha256, reason: String) -> Result<(), tessera_store::Error> {

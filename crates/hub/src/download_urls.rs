@@ -21,6 +21,7 @@ fn id_of(file: Sha256, token: Option<TokenId>, expires: Timestamp) -> UploadId {
     UploadId(*hash.0.first_chunk().expect("a hash is longer"))
 }
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// Refuses a URL that is past its own time, unless it has been moving.
     pub(crate) async fn admit_late(

@@ -35,6 +35,7 @@ use crate::{Error, Hub, Result, hold};
 /// How often a copy is begun, if the settings of its source keep changing or collections keep ending it.
 const ATTEMPTS: usize = 3;
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// Makes `to` a copy of `from`. Unless `private` says otherwise it is as visible as its source.
     pub async fn duplicate(

@@ -25,6 +25,7 @@ struct Progress {
     lacking: BTreeSet<Sha256>,
 }
 
+#[tessera_runtime::boxed]
 impl PendingCopy<'_> {
     /// Returns the refs and the commits to copy. Unless it `takes_all`, it takes only what refs reach.
     pub(crate) async fn catch_up(&self, takes_all: bool) -> Result<(CopiedRefs, Vec<Key<Commit>>)> {

@@ -27,6 +27,7 @@ pub(crate) struct Fences {
     counts: BTreeMap<Sha256, Option<Version>>,
 }
 
+#[tessera_runtime::boxed]
 impl Fences {
     pub(crate) async fn read(
         store: &Store,

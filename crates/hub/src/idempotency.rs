@@ -59,6 +59,7 @@ pub enum Effect {
 /// A path, and the file that a commit leaves there.
 pub(crate) type Outcome<'a> = (&'a str, Option<File>);
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// The commit at which a branch stands, unless it has none.
     pub async fn branch_head(

@@ -28,6 +28,7 @@ const RULE_BYTES: usize = 128;
 /// A client chooses both the rules and the paths, and the work is their product.
 const LONGEST_MATCHING: Duration = Duration::from_secs(5);
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// Like [`Self::preupload`], with `None` for each file that is to be left out. The rules are
     /// those that the client has `given`, or else the branch's own.

@@ -46,6 +46,7 @@ pub(crate) struct KeyCommit<'a> {
     pub(crate) keys: Keyspace,
 }
 
+#[tessera_runtime::boxed]
 impl KeyCommit<'_> {
     pub(crate) async fn make(self) -> Result<CommitId> {
         let proposal = &self.draft.proposal;

@@ -14,6 +14,7 @@ use crate::idempotency::{
 };
 use crate::{Draft, EarlierTry, Effect, Error, Hub, Result};
 
+#[tessera_runtime::boxed]
 impl Hub {
     pub(crate) async fn effect_on_keys(
         &self,
@@ -86,6 +87,7 @@ pub(crate) struct OtherTries<'a> {
     is_only_recent: bool,
 }
 
+#[tessera_runtime::boxed]
 impl OtherTries<'_> {
     /// The condition under which a step brings back nothing that they have made, and a later write has changed.
     pub(crate) async fn on_no_repeat(

@@ -16,6 +16,7 @@ use crate::{Error, Result};
 /// The log in these cells.
 pub struct LegacyRightsLog<'a>(pub &'a Objects<NoDeleting>);
 
+#[tessera_runtime::boxed]
 impl LegacyRightsLog<'_> {
     /// Logs a token's present rights. To repeat that adds no entry.
     pub async fn add(&self, token: &Token) -> Result<()> {

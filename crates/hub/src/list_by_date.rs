@@ -43,6 +43,7 @@ impl Order {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// Like [`Self::list_repositories`], in this order. A cursor is the last place that was shown.
     pub async fn list_sorted(

@@ -25,6 +25,7 @@ pub struct Purge<'a> {
     searched: Unshared,
 }
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// Objects in order of hash, committed or not. A cursor is the last hash that was read.
     ///

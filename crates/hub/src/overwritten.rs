@@ -35,6 +35,7 @@ impl Overwrites {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// Whether any ancestor of the resolved commit has another file at `path`, purged or not. If
     /// none has, that takes a read for each of them.

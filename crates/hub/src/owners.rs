@@ -9,6 +9,7 @@ use tessera_accounts::{Account, Caller, Error as AccountsError};
 
 use crate::{Hub, Result, hold};
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// To be called before a repository is born here.
     pub(crate) async fn settle_owner(&self, caller: &Caller, owner: &str) -> Result<()> {

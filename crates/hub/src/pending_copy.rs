@@ -30,6 +30,7 @@ pub(crate) struct PendingCopy<'a> {
     pub(crate) keeps_damage: bool,
 }
 
+#[tessera_runtime::boxed]
 impl<'a> PendingCopy<'a> {
     pub(crate) fn new(hub: &'a Hub, source: RepositoryId, name: &'a RepositoryName) -> Self {
         let id = hub.catalog.new_id(name);

@@ -30,6 +30,7 @@ impl Record for Promised {
     const REPEATABLE: bool = true;
 }
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// Takes room for files that a stranger is to send to the legacy hub. Returns false if they do not fit.
     pub async fn promise_room(&self, repository: &Repository, objects: &[Object]) -> Result<bool> {

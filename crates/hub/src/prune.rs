@@ -47,6 +47,7 @@ impl Prune {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// Opens a repository that the caller may prune.
     pub async fn open_to_prune(

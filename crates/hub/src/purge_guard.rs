@@ -44,6 +44,7 @@ enum Stage {
     AtLateUploads,
 }
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// Refuses the purge of `files` if any is an object whose bytes another file has.
     pub(crate) async fn refuse_if_shared(

@@ -17,6 +17,7 @@ use crate::{Hub, LogEntry, Page, Result, hold};
 /// A page of history has fewer commits than were asked for, if their messages are long.
 const PAGE_TEXT_BYTES: usize = 4 << 20;
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// Every branch, then every tag.
     pub async fn refs(

@@ -22,6 +22,7 @@ use crate::{Error, Hub, Result, hold};
 const ATTEMPTS: usize = 3;
 const RENEWAL: Duration = Duration::from_secs(1);
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// Gives a repository another name, perhaps under another owner. The old name then leads to it.
     pub async fn rename(

@@ -31,6 +31,7 @@ impl Filter {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// Makes a repository, whose `main` has one empty commit.
     ///

@@ -43,6 +43,7 @@ impl EarlyLookup {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// Begins a read of `path`, which may be empty. A failure is left for the read itself to meet.
     pub async fn look_ahead(

@@ -86,6 +86,7 @@ impl Made {
 /// The log of revocations in this store's cells.
 pub struct RevokedRightsLog<'a>(pub &'a Store);
 
+#[tessera_runtime::boxed]
 impl RevokedRightsLog<'_> {
     /// Logs these revocations in every cell that takes them, and then has them made. So a node that dies in
     /// between leaves none in force that a restore would undo. The caller has judged them.

@@ -19,6 +19,7 @@ use crate::{Error, Hub, Result, hold};
 
 const FILES_AT_ONCE: usize = 8;
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// A repository, and the files that were purged from it and are not yet forgotten.
     pub async fn purged_files(&self, name: &RepositoryName) -> Result<(Repository, Vec<Remains>)> {

@@ -10,6 +10,7 @@ use tessera_store::{FileId, Form};
 use crate::upstream::{Body, Sending};
 use crate::{ContentTicket, Error, Hub, Result, hold};
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// What [`Self::read`] does for such a file.
     pub(crate) async fn read_rootless(

@@ -113,6 +113,7 @@ impl UploadTicket {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// Says how to send each file, and notes their likely predecessors for deduplication.
     pub async fn preupload(

@@ -33,6 +33,7 @@ impl UploadTicket {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// The length of the parts in which these objects had better be sent, if any of them is long.
     pub async fn part_bytes_for(&self, objects: &[Object]) -> Option<u64> {

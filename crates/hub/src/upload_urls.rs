@@ -24,6 +24,7 @@ impl UploadBatch {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Hub {
     pub(crate) fn new_batch(&self) -> UploadBatch {
         UploadBatch { expires: Timestamp::now() + self.settings.url_lifetime }

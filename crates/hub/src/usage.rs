@@ -40,6 +40,7 @@ pub struct RepositoryUsage {
     pub used_bytes: u64,
 }
 
+#[tessera_runtime::boxed]
 impl Hub {
     /// Counts it now.
     pub async fn usage(&self, caller: &Caller, account: &str) -> Result<Usage> {

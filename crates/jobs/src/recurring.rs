@@ -40,6 +40,7 @@ pub struct RecurringJob<'a> {
     pub number: u8,
 }
 
+#[tessera_runtime::boxed]
 impl RecurringJob<'_> {
     /// The operator's last word on it.
     pub async fn pace(&self) -> Result<Pace> {

@@ -56,6 +56,7 @@ impl Record for Raised {
 #[derive(Clone, Default)]
 pub struct Signal(Option<watch::Receiver<bool>>);
 
+#[tessera_runtime::boxed]
 impl Signal {
     /// Commits a transaction of the first partition, and has every node read its orders again.
     pub async fn commit(metadata: &Metadata, mut transaction: Transaction) -> Result<Outcome> {
@@ -187,7 +188,7 @@ mod tests {
         is_confirmed: AtomicBool,
     }
 
-    #[async_trait::async_trait]
+    #[tessera_runtime::boxed]
     impl Engine for Unconfirmed {
         async fn get_many(&self, of: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
             let found = self.leader.get_many(of, keys).await?.into_iter();

@@ -132,6 +132,7 @@ impl Author<'_> {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Keyspace {
     /// Makes at most [`Change::AT_ONCE`] changes of distinct keys, and with them the writes of `also`.
     /// After [`Error::Contended`] nothing has changed, and the caller tries again.

@@ -21,6 +21,7 @@ pub enum Flaw {
     Undercounted,
 }
 
+#[tessera_runtime::boxed]
 impl Keyspace {
     /// Each flawed file, with one of its keys. A repository that has commits has none.
     pub async fn check(&self) -> tessera_metadata::Result<Vec<(String, Sha256, Flaw)>> {

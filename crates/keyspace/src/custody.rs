@@ -71,6 +71,7 @@ pub enum Held {
     Unknown(Option<Object>),
 }
 
+#[tessera_runtime::boxed]
 impl Keyspace {
     /// Where its custody is recorded.
     pub fn custody_key(&self) -> Key<Custody> {

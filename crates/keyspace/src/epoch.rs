@@ -67,6 +67,7 @@ impl Record for SkippedEpochs {
 }
 
 /// Keeps the ids that a restore has forgotten from meaning anything again. Call it while no node runs.
+#[tessera_runtime::boxed]
 pub async fn skip_forgotten_epochs(store: &Store) -> tessera_metadata::Result<()> {
     let metadata = store.metadata();
     let mut all = metadata.scan_table::<OpenEpoch>();
@@ -146,6 +147,7 @@ fn number_in(bytes: &[u8]) -> u64 {
     bytes.iter().fold(0, |number, byte| number << 8 | u64::from(*byte))
 }
 
+#[tessera_runtime::boxed]
 impl Keyspace {
     /// Whether `id` can have been given out for these keys, by the time that `open` was read.
     pub async fn has_commit(&self, id: LastWrite, open: OpenEpoch) -> Result<bool> {

@@ -88,6 +88,7 @@ pub struct Stretch {
     pub through: Option<String>,
 }
 
+#[tessera_runtime::boxed]
 impl Keyspace {
     /// What a key named at a closed `epoch`. One whose deletion has been forgotten is absent.
     pub async fn get_at(&self, epoch: u64, key: &str) -> Result<Option<AtEpoch>> {

@@ -53,6 +53,7 @@ pub struct Keyspace {
     repository: RepositoryId,
 }
 
+#[tessera_runtime::boxed]
 impl Keyspace {
     /// Those of this repository.
     pub fn new(store: &Store, repository: RepositoryId) -> Self {

@@ -14,6 +14,7 @@ use tessera_store::{Count, FileId, Purged, Recount};
 use crate::change::Author;
 use crate::{Change, Condition, Error, Keyspace, Result};
 
+#[tessera_runtime::boxed]
 impl Keyspace {
     /// Deletes those of these keys whose files are purged, which no answer shows anyway.
     pub fn delete_purged<'a>(&'a self, keys: &'a [String]) -> BoxFuture<'a, Result<()>> {

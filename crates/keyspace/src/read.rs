@@ -98,6 +98,7 @@ impl State {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Keyspace {
     /// What a key names.
     pub async fn get(&self, key: &str) -> Result<Option<Object>> {

@@ -83,6 +83,7 @@ impl KeyOutcome {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Keyspace {
     /// The conditions under which at most [`Change::AT_ONCE`] keys are still unchanged since the commit
     /// `base`. `None` if one may have changed, or that is no commit of this repository.

@@ -47,6 +47,7 @@ impl Record for Upload {
     const VISIBLE: bool = true;
 }
 
+#[tessera_runtime::boxed]
 impl Upload {
     /// They sort by key, and then by id.
     fn key(repository: RepositoryId, key: &str, id: UploadId) -> Key<Self> {
@@ -79,6 +80,7 @@ impl Upload {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Keyspace {
     /// Opens an upload. Its id begins with the time, so that a key's uploads are listed oldest first.
     pub async fn open_upload(&self, key: &str, upload: &Upload) -> Result<UploadId> {

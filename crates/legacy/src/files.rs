@@ -40,6 +40,7 @@ pub struct Listing {
 }
 
 /// Lists a commit in the operator's name. `similar` must be sorted by path, and may be empty.
+#[tessera_runtime::boxed]
 pub async fn list_files(
     hub: &dyn LegacyHub,
     repository: &RepositoryName,
@@ -66,6 +67,7 @@ pub enum ListingCrossCheck {
 /// The second comes from another route if it can, since one route may be wrong for a while. That
 /// route always sends every file, so `is_worth_whole_reply` may be false for a large tree. The commit
 /// is then only listed again, which skips the folders whose ids prove that they are right.
+#[tessera_runtime::boxed]
 pub async fn confirm_files(
     hub: &dyn LegacyHub,
     repository: &RepositoryName,
@@ -93,6 +95,7 @@ pub async fn confirm_files(
 
 /// Compares the files that were `listed` in a folder with the commit's `siblings`. Those may be cut
 /// short, so where the two differ the hub is asked about the paths themselves.
+#[tessera_runtime::boxed]
 pub async fn second_opinion(
     hub: &dyn LegacyHub,
     repository: &RepositoryName,

@@ -12,7 +12,6 @@ mod window;
 
 use std::ops::Range;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -58,7 +57,7 @@ pub type Body = BoxStream<'static, Result<Bytes>>;
 ///
 /// A name that the hub redirects to another, because it is an old name or is in the wrong case, is
 /// [`Absent::Repository`] to every call but [`Self::moved_to`]. So a repository has only one name.
-#[async_trait]
+#[tessera_runtime::boxed]
 pub trait LegacyHub: Send + Sync + 'static {
     /// Whose token this is, or `None` if the hub rejects it.
     async fn whoami(&self, token: &str) -> Result<Option<Identity>>;

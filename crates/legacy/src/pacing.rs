@@ -50,6 +50,7 @@ pub fn unpaced<F: Future>(work: F) -> impl Future<Output = F::Output> {
 /// Waits now, on behalf of about so many requests that must not wait once they have begun. The
 /// caller makes them [`unpaced`], and keeps the result until they are done. Where the hub is
 /// not reached over HTTP, no request has ever taken a turn, and this does not wait either.
+#[tessera_runtime::boxed]
 pub async fn reserve(requests: usize) -> Option<Turn> {
     Some(current().filter(|pacing| pacing.window.turns_given() > 0)?.turn(requests).await)
 }

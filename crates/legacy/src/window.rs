@@ -67,6 +67,7 @@ impl Default for Window {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Window {
     /// Says how many nodes have a window, and how often this one hears of the hub's speed. However
     /// slow the hub is, together they keep one request with it for half of the time, since only the

@@ -12,7 +12,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, future};
@@ -119,7 +118,7 @@ impl BucketedEngine {
     }
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Engine for BucketedEngine {
     async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
         if keys.iter().all(|key| self.hash_offset(key).is_none()) {

@@ -51,6 +51,7 @@ impl Outcome {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Metadata {
     /// Applies all of a transaction or none of it.
     ///

@@ -10,7 +10,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, future};
@@ -94,7 +93,7 @@ pub enum Verdict {
 /// A transactional, ordered map of bytes for each partition.
 ///
 /// Callers keep within [`MAX_OPERATIONS`] and [`MAX_BYTES`]. Dropping a call does not cancel it.
-#[async_trait]
+#[tessera_runtime::boxed]
 pub trait Engine: Send + Sync + 'static {
     /// The entries under `keys`, in the same order, all as of one instant.
     async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>>;

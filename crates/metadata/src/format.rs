@@ -83,6 +83,7 @@ impl fmt::Display for FormatLevel {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Metadata {
     /// The store's level. It costs a read only until the newest has been seen.
     pub async fn format_level(&self) -> Result<FormatLevel> {

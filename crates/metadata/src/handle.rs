@@ -36,6 +36,7 @@ pub struct Metadata {
     pub(crate) seen_level: Arc<AtomicU8>,
 }
 
+#[tessera_runtime::boxed]
 impl Metadata {
     /// Takes an engine on trust, as a simulation does. A node calls [`Self::open`] instead.
     pub fn new(engine: Arc<dyn Engine>, partitions: u16) -> Self {

@@ -106,6 +106,7 @@ impl Origin {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Metadata {
     /// Opens the store in `engine`, creating it if the engine is empty. Many nodes may do so at
     /// once. It refuses a store with another number of partitions, or with any of them missing.

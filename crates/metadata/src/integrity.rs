@@ -14,6 +14,7 @@ use crate::{
 /// A scan costs etcd its whole range whatever the limit, so pages of a whole partition are large.
 const PAGE_RECORDS: usize = 20 * MAX_OPERATIONS;
 
+#[tessera_runtime::boxed]
 impl Metadata {
     /// Fails if the store is behind what `witness` has seen of it, and from then on keeps the
     /// witness informed. A node calls this once, before its first commit.

@@ -22,6 +22,7 @@ impl Loss {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Metadata {
     /// Records that acknowledged writes have been lost. A takeover must follow.
     pub async fn note_loss(&self) -> Result<()> {

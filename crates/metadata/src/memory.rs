@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
@@ -16,7 +15,7 @@ pub struct MemoryEngine {
     entries: Mutex<BTreeMap<(Partition, Bytes), Entry>>,
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Engine for MemoryEngine {
     async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
         let entries = self.entries.lock();

@@ -31,6 +31,7 @@ impl Position {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Metadata {
     /// This process's position, which covers every commit of its own that put a record in
     /// `partition` and has been reported. It sends no request. `None` if the engine keeps none.

@@ -31,6 +31,7 @@ pub struct TakingOver {
     origin: Versioned<Origin>,
 }
 
+#[tessera_runtime::boxed]
 impl Candidate {
     /// The store that `engine` already holds. Nothing in it is changed yet.
     pub async fn existing(engine: Arc<dyn Engine>) -> Result<Self> {
@@ -97,6 +98,7 @@ impl Candidate {
     }
 }
 
+#[tessera_runtime::boxed]
 impl TakingOver {
     /// Opens the store to nodes, with collection on hold.
     pub async fn finish(self) -> Result<()> {
@@ -114,6 +116,7 @@ impl TakingOver {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Metadata {
     /// During a takeover, the date up to which the records are assumed to have every write.
     pub async fn date_of_records(&self) -> Result<Option<Timestamp>> {

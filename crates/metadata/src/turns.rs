@@ -18,6 +18,7 @@ impl Record for LastTurn {
     const REPEATABLE: bool = true;
 }
 
+#[tessera_runtime::boxed]
 impl Metadata {
     /// Makes `transaction` one of these writes. In one partition they go one at a time, and the
     /// others conflict, so this is only for rare ones.

@@ -29,6 +29,7 @@ impl Record for NamesPage {
     const TABLE: &'static str = crate::table!("unmoved-names", Dropped);
 }
 
+#[tessera_runtime::boxed]
 impl UnmovedNames {
     pub(crate) fn get(&self, name: &[u8]) -> Option<Partition> {
         self.0.get(&fingerprint(Sha256::of(name))).copied()

@@ -5,7 +5,6 @@
 
 use std::path::Path;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 
 use crate::{Error, Result};
@@ -13,7 +12,7 @@ use crate::{Error, Result};
 /// Keeps a few small named values, apart from the disks of the metadata store.
 ///
 /// A write may land late and put an older value back. The newer one still has its [imprint](Self::imprints).
-#[async_trait]
+#[tessera_runtime::boxed]
 pub trait ProgressWitness: Send + Sync + 'static {
     /// The copies of a value, of which there are none if it was never written. It is an error, and
     /// not an absence, if no place that keeps copies can be reached.
@@ -60,6 +59,7 @@ pub(crate) struct Checkpoint {
     pub(crate) token: u64,
 }
 
+#[tessera_runtime::boxed]
 impl Checkpoint {
     /// The latest checkpoint that the witness has under `name`. If every copy is damaged, it cannot
     /// tell, and that is an error unless the witness is local.

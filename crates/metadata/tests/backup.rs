@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use rand::rngs::StdRng;
@@ -51,7 +50,7 @@ async fn count<R: Record + Send + 'static>(metadata: &Metadata, partition: u16) 
 #[derive(Default)]
 struct Busy(Arc<MemoryEngine>, AtomicU32);
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Engine for Busy {
     async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
         self.0.get_many(partition, keys).await
@@ -150,7 +149,7 @@ async fn an_empty_engine_is_not_mistaken_for_a_store_to_back_up() {
 #[derive(Default)]
 struct Recording(MemoryEngine, std::sync::Mutex<Vec<(Partition, Change)>>);
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Engine for Recording {
     async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
         self.0.get_many(partition, keys).await
@@ -190,7 +189,7 @@ fn groups(first: &Arc<MemoryEngine>, second: &Arc<MemoryEngine>) -> Arc<dyn Engi
     Arc::new(Groups([first.clone(), second.clone()]))
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Engine for Groups {
     async fn get_many(&self, at: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
         self.0[usize::from(at.0 % 2)].get_many(at, keys).await
@@ -282,7 +281,7 @@ impl Renaming {
     }
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Engine for Renaming {
     async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
         self.store.get_many(partition, keys).await
@@ -333,7 +332,7 @@ struct Overtaken {
     renames_left: AtomicU32,
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Engine for Overtaken {
     async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
         self.store.get_many(partition, keys).await

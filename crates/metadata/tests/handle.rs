@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -37,7 +36,7 @@ struct Unreliable {
     delayed: Mutex<Option<Change>>,
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Engine for Unreliable {
     async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
         self.engine.get_many(partition, keys).await

@@ -49,6 +49,7 @@ pub(crate) struct GoalRecords {
     cached: Mutex<Option<ManyGoals>>,
 }
 
+#[tessera_runtime::boxed]
 impl GoalRecords {
     pub(crate) fn new(name: &'static str, metadata: Metadata) -> Self {
         Self { name, metadata, cached: Mutex::new(None) }

@@ -211,6 +211,7 @@ pub struct Orders {
     news: Arc<Notify>,
 }
 
+#[tessera_runtime::boxed]
 impl Orders {
     /// Makes no request. `news` is notified of each change that is made through this node.
     pub fn new(metadata: Metadata, news: Arc<Notify>) -> Self {

@@ -44,6 +44,7 @@ pub struct Seals {
     wait_seconds: Histogram,
 }
 
+#[tessera_runtime::boxed]
 impl Seals {
     /// `patience` is how long anyone waits for a repository's first seal before breaking it.
     pub fn new(metadata: Metadata, catalog: Catalog, patience: Duration) -> Self {

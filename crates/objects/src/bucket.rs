@@ -5,7 +5,6 @@
 
 use std::ops::Range;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 
@@ -19,7 +18,7 @@ pub type Payload = object_store::PutPayload;
 /// A name is a relative path whose parts are letters, digits, `-`, `_` and `.`, and do not start
 /// with a dot. No name is a folder of another. A `put` or `delete` that failed or was dropped may
 /// still take effect at any later time, which is why callers use each name once.
-#[async_trait]
+#[tessera_runtime::boxed]
 pub trait Bucket: Send + Sync + 'static {
     /// Stores an object. Repeating the call with the same bytes is harmless.
     async fn put(&self, name: &str, payload: Payload) -> Result<()>;

@@ -25,6 +25,7 @@ impl Counts {
     }
 }
 
+#[tessera_runtime::boxed]
 impl CellBucket {
     /// The store has at least this many cells.
     pub async fn cell_count(&self) -> Result<u16> {

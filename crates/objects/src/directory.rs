@@ -14,7 +14,6 @@ use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -77,7 +76,7 @@ impl DirectoryBucket {
     }
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Bucket for DirectoryBucket {
     async fn put(&self, name: &str, payload: Payload) -> Result<()> {
         let admitted = self.0.reserve.admit(payload.content_length() as u64);

@@ -24,6 +24,7 @@ pub(crate) struct Disk {
     has_caught_up: Condvar,
 }
 
+#[tessera_runtime::boxed]
 impl Disk {
     pub(crate) fn new() -> Self {
         let (reading_bytes, has_caught_up) = Default::default();

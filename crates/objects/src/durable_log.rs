@@ -19,6 +19,7 @@ pub struct DurableLog<'a> {
     pub topic: &'static str,
 }
 
+#[tessera_runtime::boxed]
 impl DurableLog<'_> {
     /// Writes an entry to every writable cell, and to the closed ones too if it would otherwise lack
     /// a copy. If no cell takes it, the error says why.

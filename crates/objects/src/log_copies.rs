@@ -70,6 +70,7 @@ struct Entry {
     bytes: BTreeMap<Cell, u64>,
 }
 
+#[tessera_runtime::boxed]
 impl Objects<NoDeleting> {
     /// Tries to give an entry that has just been written to `first` as many copies as a pack has.
     pub(crate) async fn copy_new_entry(&self, first: Cell, name: &str, content: Bytes) {
@@ -123,6 +124,7 @@ impl Objects<NoDeleting> {
     }
 }
 
+#[tessera_runtime::boxed]
 impl LogInventory {
     /// How many entries there are.
     pub fn count(&self) -> u64 {

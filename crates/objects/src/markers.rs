@@ -37,6 +37,7 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Markers {
     /// Stores a marker, durably by the time that it returns.
     pub async fn put(&self, name: &str, content: Bytes) -> Result<()> {

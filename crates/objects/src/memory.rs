@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hasher};
 use std::ops::Range;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
@@ -19,7 +18,7 @@ pub struct MemoryBucket {
     objects: Mutex<BTreeMap<String, Bytes>>,
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Bucket for MemoryBucket {
     async fn put(&self, name: &str, payload: Payload) -> Result<()> {
         check_name(name)?;

@@ -83,6 +83,7 @@ pub struct CellBucket {
     pub bucket: Arc<dyn Bucket>,
 }
 
+#[tessera_runtime::boxed]
 impl CellBucket {
     /// The store and the number that a bucket's own claims give it, if it has any.
     pub async fn as_claimed(bucket: Arc<dyn Bucket>) -> Result<Option<Self>> {

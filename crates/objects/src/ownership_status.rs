@@ -20,6 +20,7 @@ pub(crate) struct OwnershipStatus {
     taken_over: AtomicBool,
 }
 
+#[tessera_runtime::boxed]
 impl OwnershipStatus {
     pub(crate) fn expect(&self, id: Option<BucketId>) {
         self.expected.get_or_init(|| id);

@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use tessera_objects::{
@@ -20,7 +19,7 @@ struct Stalling {
     stall: RwLock<()>,
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Bucket for Stalling {
     async fn put(&self, name: &str, payload: Payload) -> Result<()> {
         let _flowing = self.stall.read().await;

@@ -29,6 +29,7 @@ pub struct NewCell {
     was_unclaimed: bool,
 }
 
+#[tessera_runtime::boxed]
 impl NewCell {
     /// It can be repeated, with the same bucket or another.
     pub async fn claim<Rights: Clone + Send + Sync + 'static>(

@@ -16,6 +16,7 @@ use crate::{Error, Result};
 const PAUSE: Duration = Duration::from_secs(60);
 
 /// Fails if any of these buckets says that its store has more cells than these.
+#[tessera_runtime::boxed]
 pub async fn check_all_named(buckets: &[Arc<dyn Bucket>]) -> Result<()> {
     check_count(buckets.len(), count_cells(buckets).await?)
 }

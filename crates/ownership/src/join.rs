@@ -26,6 +26,7 @@ const STRAGGLERS: Duration = Duration::from_secs(5);
 
 /// Proves that the store in `metadata` owns the cells of `objects`, claims any that are new, and
 /// returns the handle to use. An error of the kind `Retry` means that it cannot tell yet.
+#[tessera_runtime::boxed]
 pub async fn join(
     metadata: &Metadata,
     objects: Objects,

@@ -32,6 +32,7 @@ impl Record for Register {
     const REPEATABLE: bool = true;
 }
 
+#[tessera_runtime::boxed]
 impl Register {
     pub(crate) fn key() -> Key<Self> {
         Key::new(Partition(0))

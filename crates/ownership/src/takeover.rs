@@ -70,6 +70,7 @@ pub(crate) struct Survey {
     used: u16,
 }
 
+#[tessera_runtime::boxed]
 impl Takeover {
     /// Fails if the buckets alone show that `store` cannot take them over. A restore asks this before
     /// it loads any record.
@@ -271,6 +272,7 @@ impl Takeover {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Claimed {
     /// Opens the store to nodes, with collection on hold. Only this makes final what the operator has
     /// said of the cells: that one is retired, has been replaced, or has moved.

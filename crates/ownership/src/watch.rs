@@ -56,6 +56,7 @@ pub struct Watch {
     answered_at: Sender<BTreeMap<Cell, Instant>>,
 }
 
+#[tessera_runtime::boxed]
 impl Watch {
     /// `objects` is the handle that [`join`](crate::join) returned.
     pub fn new(metadata: Metadata, objects: Objects) -> Self {

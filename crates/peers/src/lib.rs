@@ -64,6 +64,7 @@ pub struct Peers {
     http: reqwest::Client,
 }
 
+#[tessera_runtime::boxed]
 impl Peers {
     /// No peers yet, for the node called `name`.
     pub fn new(name: &str, signer: Signer) -> reqwest::Result<Self> {

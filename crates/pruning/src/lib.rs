@@ -52,6 +52,7 @@ pub struct Pruner {
     audit_log: Option<AuditLog>,
 }
 
+#[tessera_runtime::boxed]
 impl Pruner {
     /// Prunes this hub's repositories.
     pub fn new(hub: Hub, audit_log: Option<AuditLog>) -> Self {

@@ -48,6 +48,7 @@ impl Timestamped for Round {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Pruner {
     /// Gives a repository a standing rule, or with none removes it. This takes no file yet.
     pub async fn set_rule(

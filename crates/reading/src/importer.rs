@@ -7,7 +7,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tessera_chunking::{HashedBlock, Prefix};
@@ -29,7 +28,7 @@ const FIRST_PATIENCE: Duration = Duration::from_millis(500);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(30);
 
 /// The operator's orders for one import.
-#[async_trait]
+#[tessera_runtime::boxed]
 pub trait Pace: Send + Sync {
     /// Whether it may fetch bytes that no pull has asked for.
     async fn may_lead(&self) -> bool;

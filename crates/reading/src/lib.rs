@@ -29,7 +29,6 @@ pub mod wire;
 use std::ops::Range;
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
@@ -44,7 +43,7 @@ pub use crate::parts::first_part;
 pub use crate::readings::{Readings, Reserved};
 
 /// Where a file's bytes come from.
-#[async_trait]
+#[tessera_runtime::boxed]
 pub trait Origin: Send + Sync {
     /// A range of the file. It ends early only with an error. `is_imported` is false if only
     /// pulls will be given it.

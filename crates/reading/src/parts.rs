@@ -79,6 +79,7 @@ struct Part {
     _memory: Option<Charge>,
 }
 
+#[tessera_runtime::boxed]
 impl Parts {
     pub(crate) fn new(file: File, from: u64, memory: Option<Budget>) -> Self {
         let (under_way, arrived) = Default::default();

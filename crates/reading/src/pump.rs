@@ -42,6 +42,7 @@ pub(crate) struct Pump {
     patience: Duration,
 }
 
+#[tessera_runtime::boxed]
 impl Pump {
     pub(crate) fn new(reading: Arc<Reading>, file: File) -> Self {
         Self { reading, file, patience: LONGEST_WAIT }

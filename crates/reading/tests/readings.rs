@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_chunking::{Prefix, Sha256Hasher};
@@ -50,7 +49,7 @@ impl Drop for Piece {
 
 struct Link(Arc<Hub>);
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Origin for Link {
     fn download(&self, range: Range<u64>, _: bool) -> Body {
         let (hub, end) = (self.0.clone(), range.end);
@@ -82,7 +81,7 @@ impl Origin for Link {
 /// An import that takes this long for each block.
 struct Store(Duration);
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Pace for Store {
     async fn may_lead(&self) -> bool {
         true

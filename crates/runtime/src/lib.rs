@@ -31,6 +31,7 @@ pub use meter::{Meter, OverBudget, charge, identify, unless_short_of_memory};
 pub use pool::{Pool, Share};
 pub use reserve::Reserve;
 pub use retry::{now_or_later, patiently};
+pub use tessera_macros::boxed;
 pub use threads::{
     background, background_threads, compute, in_place, in_place_giving_way, look_up,
     set_background_niceness,

@@ -17,6 +17,7 @@ use tessera_legacy::LegacyHub;
 use crate::route::Action;
 use crate::{Result, Visit, failed};
 
+#[tessera_runtime::boxed]
 impl Visit {
     pub(crate) async fn remove_forbidden_credentials(
         &self,

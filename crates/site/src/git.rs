@@ -55,6 +55,7 @@ pub(crate) struct Push {
     commands: Vec<(String, Option<CommitId>, Option<CommitId>)>,
 }
 
+#[tessera_runtime::boxed]
 impl Push {
     /// Reads a body as far as the end of its commands.
     pub(crate) async fn read(body: &mut Incoming) -> Result<Self> {

@@ -38,6 +38,7 @@ const OVERRIDES: [&str; 5] = [
 
 const MAX_BATCH_BYTES: usize = 2 << 20;
 
+#[tessera_runtime::boxed]
 impl Site {
     /// Who is asking. They may have a password or a cookie instead, which only the hub can judge.
     pub(crate) async fn identify(&self, request: &Parts) -> Result<Caller> {
@@ -46,6 +47,7 @@ impl Site {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Visit {
     /// The request as the hub is to get it, with `start` before the rest of its body.
     pub(crate) async fn onward(

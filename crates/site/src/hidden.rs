@@ -13,6 +13,7 @@ use tessera_legacy::PassedRequest;
 
 use crate::{Result, Visit};
 
+#[tessera_runtime::boxed]
 impl Visit {
     pub(crate) async fn may_not_see(&self, of: &Repository) -> Result<bool> {
         if !of.private && !of.deleted {

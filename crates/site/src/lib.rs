@@ -36,7 +36,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use async_trait::async_trait;
 use axum::extract::Request;
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode};
@@ -91,7 +90,7 @@ impl Site {
     }
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl FallbackServer for Site {
     async fn is_open(&self) -> Result<bool> {
         Ok(hold(|| self.passing.is_open()).await?)

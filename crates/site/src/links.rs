@@ -49,6 +49,7 @@ impl Site {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Visit {
     /// Puts links in the place of the signed URLs in a reply about this repository, or about a space.
     pub(crate) async fn tie_urls(

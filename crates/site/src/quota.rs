@@ -22,6 +22,7 @@ const FREE_BYTES: usize = 64 << 10;
 #[derive(Clone, Default)]
 pub(crate) struct Overflow(Arc<Mutex<Option<Error>>>);
 
+#[tessera_runtime::boxed]
 impl Overflow {
     pub(crate) async fn refusal(&self) -> Option<Error> {
         self.0.lock().await.take()

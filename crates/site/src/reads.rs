@@ -19,6 +19,7 @@ use tessera_runtime::fault;
 use crate::route::Action;
 use crate::{Result, Visit, failed, git, ids};
 
+#[tessera_runtime::boxed]
 impl Visit {
     pub(crate) async fn read(
         mut self,

@@ -9,6 +9,7 @@ use tessera_hub::hold;
 use crate::writes::{Outcome, to_the_end, unacknowledged};
 use crate::{Result, Visit, failed};
 
+#[tessera_runtime::boxed]
 impl Visit {
     /// `text` is all of its body.
     pub(crate) async fn rename(mut self, text: Bytes, body: Incoming) -> Result<Response> {

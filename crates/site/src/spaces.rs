@@ -12,6 +12,7 @@ use crate::{Result, Visit};
 
 const MAX_BODY_BYTES: usize = 2 << 20;
 
+#[tessera_runtime::boxed]
 impl Visit {
     /// Answers a write under `/api/repos`, which names what it is about in its body.
     pub(crate) async fn change_space_or_rename(mut self, mut body: Incoming) -> Result<Response> {

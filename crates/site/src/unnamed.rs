@@ -19,6 +19,7 @@ use crate::{Result, Visit, failed};
 
 const MAX_BODY_BYTES: usize = 16 << 20;
 
+#[tessera_runtime::boxed]
 impl Visit {
     pub(crate) async fn write_unnamed(mut self, mut body: Incoming) -> Result<Response> {
         if !self.route.spaces.is_empty() || self.is_an_upload() {

@@ -31,6 +31,7 @@ pub(crate) enum Outcome {
     Unknown(Result<PassedReply>),
 }
 
+#[tessera_runtime::boxed]
 impl Visit {
     pub(crate) async fn push(self, to: Repository, mut body: Incoming) -> Result<Response> {
         if self.head.headers.contains_key(CONTENT_ENCODING) {

@@ -29,6 +29,7 @@ impl Novelty {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// Lets later files find this one. This runs beside the commit of its root, so that they can
     /// find it at once.

@@ -49,6 +49,7 @@ impl Record for BlocklistChanged {
 /// The list in all the partitions of one store.
 pub struct Blocklist<'a>(pub &'a Metadata);
 
+#[tessera_runtime::boxed]
 impl Blocklist<'_> {
     /// Blocks a file for a reason, or with none unblocks it. A partition that fails keeps no other from
     /// being changed, and the call must then be repeated.

@@ -63,6 +63,7 @@ pub(crate) enum Way {
     Forced,
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// Waits until a claim has ended or been renewed, or else breaks it.
     pub async fn give_way(

@@ -166,6 +166,7 @@ pub struct CountedRoots {
     repository: RepositoryId,
 }
 
+#[tessera_runtime::boxed]
 impl CountedRoots {
     /// Those of this repository.
     pub fn new(store: &Store, repository: RepositoryId) -> Self {

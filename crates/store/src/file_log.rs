@@ -86,6 +86,7 @@ impl Moment {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// Writes one entry, to the first cell that takes it.
     pub async fn log_file_events(&self, events: &[FileEvent]) -> Result<(), ObjectsError> {

@@ -19,6 +19,7 @@ use crate::{Result, Root, Store};
 /// The manifest is walked once for each so many damaged packs.
 const PACKS_AT_ONCE: usize = 32;
 
+#[tessera_runtime::boxed]
 impl Store {
     /// Whether no pack of a file is known, or now found, to be damaged. Only then may an upload be
     /// skipped.

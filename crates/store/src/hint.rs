@@ -127,6 +127,7 @@ impl Samples {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// The hints for some chunks, in the order asked. A failure counts as having none.
     pub(crate) async fn hints(&self, chunks: &[Hash]) -> Vec<SeenHint> {

@@ -77,6 +77,7 @@ pub(crate) struct Holders<'a> {
     is_public: Mutex<BTreeMap<RepositoryId, bool>>,
 }
 
+#[tessera_runtime::boxed]
 impl<'a> Holders<'a> {
     pub(crate) fn new(store: &'a Store) -> Self {
         Self { store, created: Mutex::default(), is_public: Mutex::default() }

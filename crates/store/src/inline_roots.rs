@@ -37,6 +37,7 @@ impl PinnedInlineFiles {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// Prepares the roots of at most [`PinnedInlineFiles::MAX_FILES`] `files` of `unrooted`, whose chunks are stored already.
     pub async fn prepare_roots(

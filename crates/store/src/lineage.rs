@@ -7,6 +7,7 @@ use tessera_formats::ChunkSet;
 
 use crate::{Result, Root, Store};
 
+#[tessera_runtime::boxed]
 impl Store {
     /// For each file, and each of `samples` evenly spaced places in it, the position in `files` of
     /// the first file that has the chunk there.

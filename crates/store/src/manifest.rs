@@ -117,6 +117,7 @@ pub(crate) fn chunks_of(runs: &[PlacedRun], chunks: &mut BTreeMap<Hash, ChunkSet
     }
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// The runs that overlap a byte range. Only the pages that hold them are loaded.
     pub(crate) async fn runs(

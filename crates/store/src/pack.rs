@@ -99,6 +99,7 @@ impl PackRecord {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// Packs' records, in the order asked, by linearizable reads.
     pub(crate) async fn pack_records(

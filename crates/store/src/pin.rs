@@ -100,6 +100,7 @@ impl Pin {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// Notes that an upload is moving, with a pin of nothing.
     pub async fn note_movement(&self, repository: RepositoryId, upload: UploadId) -> Result<()> {

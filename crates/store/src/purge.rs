@@ -102,6 +102,7 @@ impl ObservedRoots {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// Reads the roots that a commit is about to name.
     pub async fn witness_roots(

@@ -106,6 +106,7 @@ fn place<'a>(key: &'a [u8], value: &'a [u8]) -> Option<Place<'a>> {
     .of(key, value)
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     fn account_key(&self, repository: RepositoryId) -> Key<Recent> {
         Key::new(self.metadata().partition_of(repository.account())).with(repository.account())

@@ -135,6 +135,7 @@ pub(crate) struct Ending {
     pub(crate) tidying: Option<Transaction>,
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// Steps 1 and 2 for a whole file: pins its manifest, stores its last packs, and checks every
     /// other. Packs that the upload has `checked` already need no new pin. They are checked again

@@ -62,6 +62,7 @@ fn is_full(batch: &Transaction) -> bool {
     batch.bytes() >= BATCH_BYTES || batch.operations() >= MAX_OPERATIONS / 2
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// Keeps the roots of files that are about to be purged, unless the metadata store is full.
     pub async fn keep_remains(&self, repository: RepositoryId, files: &[Sha256]) -> Result<()> {

@@ -41,6 +41,7 @@ pub(crate) enum Unread {
     IsGivenUp,
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// Puts back what the trash and the strays hold of a pack: the chunks that its record promises,
     /// and those that are `needed` although it lacks them or there is no record. Returns whether

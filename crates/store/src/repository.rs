@@ -106,6 +106,7 @@ impl Record for Retired {
     const TABLE: &'static str = tessera_metadata::table!("retired", WithRepository);
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// Makes `transaction` delete an incarnation, and so give up all its roots and pins.
     pub fn retire(&self, transaction: &mut Transaction, repository: RepositoryId) {

@@ -6,6 +6,7 @@ use tessera_runtime::{ErrorKind, patiently};
 
 use crate::{Error, Result, Store};
 
+#[tessera_runtime::boxed]
 impl Store {
     /// Repeats a step, which must be safe to repeat, for as long as an engine is unavailable.
     pub(crate) async fn patiently<T, E, F>(&self, mut step: impl FnMut() -> F) -> Result<T>

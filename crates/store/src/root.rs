@@ -70,6 +70,7 @@ impl Root {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// A file's root, by a linearizable read.
     pub async fn root(&self, repository: RepositoryId, sha256: &Sha256) -> Result<Option<Root>> {

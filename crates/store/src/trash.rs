@@ -135,6 +135,7 @@ struct Approved {
     entry: Option<(Trashed, Version)>,
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// Deletes those objects of a batch that may go, and returns the entries that left the trash.
     /// It is safe to call at any time, with any garbage. A failure leaves the rest where it is.

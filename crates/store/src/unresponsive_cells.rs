@@ -66,6 +66,7 @@ pub(crate) enum Waiting {
     ForWritableCells,
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// Runs `work`, which reads `pack` if there is one, unless that pack's cell is silent.
     pub(crate) async fn unless_silent<T>(

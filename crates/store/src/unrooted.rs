@@ -62,6 +62,7 @@ impl Unrooted {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// Stores `files`, and adds them to `unrooted`. One that has a root is healed if need be.
     pub async fn write_unrooted(

@@ -28,6 +28,7 @@ pub(crate) struct Operator {
     admin_token_file: Option<PathBuf>,
 }
 
+#[tessera_runtime::boxed]
 impl Operator {
     pub(crate) async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         self.json(self.request(Method::GET, path)?).await

@@ -5,7 +5,6 @@
 
 use std::ops::Range;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
@@ -17,7 +16,7 @@ use crate::dice::{below, chance};
 use crate::link::{Failure, Kind, Link};
 use crate::wrong_answers::Falsehood;
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Engine for Link {
     async fn get_many(
         &self,
@@ -71,7 +70,7 @@ impl Engine for Link {
     }
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Bucket for Link {
     async fn put(&self, name: &str, payload: objects::Payload) -> objects::Result<()> {
         let (bucket, owned) = (self.site.bucket.clone(), name.to_owned());

@@ -229,6 +229,7 @@ impl Selected {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Admin {
     fn migrating(&self) -> Result<&Migration> {
         if let Some(objection) = self.attachment.objection() {

@@ -113,6 +113,7 @@ fn keep_slowest(found: &mut OfOneNode, wanted: &Wanted) {
     found.truncate(wanted.limit.unwrap_or(20).min(MOST_SHOWN));
 }
 
+#[tessera_runtime::boxed]
 impl Admin {
     /// Lets this node list the slow requests of the others too. Only the first call counts.
     pub fn reach_other_nodes(&self, ask: AskNode) {

@@ -34,6 +34,7 @@ pub(crate) struct Blocks {
     turns: Arc<Semaphore>,
 }
 
+#[tessera_runtime::boxed]
 impl Blocks {
     pub(crate) fn new(metadata: Metadata, legacy: Legacy) -> Self {
         let (hashes, turns) = (Cache::new(HASHES_KEPT), Semaphore::new(HASHED_AT_ONCE).into());

@@ -9,6 +9,7 @@ use tessera_keyspace::{Headers, KeyRecord, Keyspace, METADATA, Object, Provenanc
 
 use super::{Gateway, Notes};
 
+#[tessera_runtime::boxed]
 impl Gateway {
     pub(super) async fn was_completed(
         &self,
@@ -38,6 +39,7 @@ impl Gateway {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Notes {
     /// Aborts the uploads of which only the legacy bucket could tell whether they have been completed.
     pub(crate) async fn end_doubtful_uploads(&self, keys: &Keyspace) -> Result<()> {

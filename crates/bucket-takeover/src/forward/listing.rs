@@ -20,6 +20,7 @@ const PREFIXES_AT_ONCE: usize = 16;
 
 type Place<'a> = (&'a Layout, &'a Portion);
 
+#[tessera_runtime::boxed]
 impl Gateway {
     pub(super) async fn list_bucket(
         &self,

@@ -15,6 +15,7 @@ use crate::hidden::folders_of;
 /// For a server that `verify` has released, and that may be off.
 const PATIENCE: Duration = Duration::from_secs(5);
 
+#[tessera_runtime::boxed]
 impl Gateway {
     /// Whether the legacy bucket has a key. One that has been released and does not answer has none.
     pub(super) async fn has_there(&self, layout: &Layout, key: &str) -> Result<bool> {

@@ -18,7 +18,6 @@ mod writes;
 use std::ops::Range;
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use tessera_buckets::{
@@ -47,7 +46,7 @@ pub(crate) struct Gateway {
     pub(crate) importer: Arc<Importer>,
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Upstream for Gateway {
     fn has(&self, bucket: &str) -> bool {
         self.buckets.iter().any(|it| it == bucket)

@@ -47,6 +47,7 @@ pub(crate) struct Notes {
     pub(crate) patience: Duration,
 }
 
+#[tessera_runtime::boxed]
 impl Notes {
     /// Notes a write. If it is too late for that, this returns `None` once the repository is frozen.
     pub(super) async fn take(&self, keys: &Keyspace, key: &str) -> Result<Option<Key<Note>>> {

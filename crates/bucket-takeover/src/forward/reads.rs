@@ -39,6 +39,7 @@ impl Standing {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Gateway {
     pub(super) async fn find_key(&self, layout: &Layout, key: &str) -> Result<Option<Found>> {
         let mut before = Standing::read(layout, key).await?;

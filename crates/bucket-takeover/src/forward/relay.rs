@@ -32,6 +32,7 @@ struct State {
     unsent_bytes: u64,
 }
 
+#[tessera_runtime::boxed]
 impl Relay {
     /// Makes `body` feed a `request`.
     pub(super) fn new((size, body): (u64, &mut BodyPieces), request: Request) -> Self {

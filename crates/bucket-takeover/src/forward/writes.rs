@@ -6,7 +6,6 @@
 
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use futures::FutureExt;
 use tessera_buckets::{BodyPieces, Error, Forward, Layout, Portion, Result, Write, hold};
 use tessera_keyspace::Keyspace;
@@ -93,7 +92,7 @@ impl Forwarding {
     }
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Forward for Forwarding {
     async fn finish(mut self: Box<Self>, also: Option<Transaction>) -> Result<Option<String>> {
         if let Write::Open { .. } | Write::Part { .. } | Write::Abort { .. } = self.write {

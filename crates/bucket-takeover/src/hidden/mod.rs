@@ -35,6 +35,7 @@ pub(crate) fn folders_of(key: &str) -> Vec<&str> {
     key.match_indices('/').map(|(at, _)| &key[..at]).collect()
 }
 
+#[tessera_runtime::boxed]
 impl HiddenKeys {
     pub(crate) fn new(store: Store, legacy: Legacy) -> Self {
         Self { store, legacy, plain_folders: Cache::new(FOLDERS_KEPT) }

@@ -25,6 +25,7 @@ pub(super) struct AwaitedImports {
     pub(super) fetched_bytes: Arc<AtomicU64>,
 }
 
+#[tessera_runtime::boxed]
 impl Importer {
     /// Imports noted keys of a frozen repository for a client.
     pub(crate) async fn settle(

@@ -11,6 +11,7 @@ use crate::legacy::{Download, Result};
 
 const BURST_BYTES: u64 = 8 << 20;
 
+#[tessera_runtime::boxed]
 impl Importer {
     /// Takes the place of `whole`, an unread answer with all of an object's bytes.
     pub(super) async fn in_bursts(

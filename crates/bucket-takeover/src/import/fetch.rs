@@ -27,6 +27,7 @@ pub(super) enum Fetched {
     Stored(Object, Box<PinnedFile>),
 }
 
+#[tessera_runtime::boxed]
 impl Fetched {
     pub(super) async fn abandon(self, keys: &Keyspace) {
         if let Self::Stored(_, file) = self {
@@ -47,6 +48,7 @@ pub(crate) fn with_bytes_of(theirs: &Object, copy: Option<&Object>) -> Option<Ob
     is_as_old.then(|| Object { sha256: copy.sha256, checksum, ..theirs.clone() })
 }
 
+#[tessera_runtime::boxed]
 impl Importer {
     /// The key's object, and what would be lost if it were imported as that.
     pub(super) async fn fetch(

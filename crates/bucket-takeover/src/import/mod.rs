@@ -87,6 +87,7 @@ struct Pass<'a> {
     committing: tokio::sync::Mutex<()>,
 }
 
+#[tessera_runtime::boxed]
 impl Importer {
     pub(crate) fn new(
         metadata: Metadata,

@@ -42,6 +42,7 @@ pub(super) struct Cursor {
     page_entries: usize,
 }
 
+#[tessera_runtime::boxed]
 impl Cursor {
     /// About `wanted` entries are asked for at first.
     pub(super) fn new(

@@ -13,6 +13,7 @@ use super::{Described, Download, Error, Legacy, Result, patiently};
 /// How many answers in a row may break off before their first byte.
 const FRUITLESS_ANSWERS: u32 = 3;
 
+#[tessera_runtime::boxed]
 impl Legacy {
     /// An object and all its bytes, as of one request.
     pub(crate) async fn fetch(

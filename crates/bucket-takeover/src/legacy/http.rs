@@ -5,7 +5,6 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::{StreamExt, TryStreamExt, stream};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
@@ -257,7 +256,7 @@ fn length(headers: &HeaderMap) -> Option<u64> {
     text(headers, "content-length")?.parse().ok()
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl LegacyS3 for HttpS3 {
     async fn head(&self, bucket: &str, key: &str) -> Result<Option<Described>> {
         let request =

@@ -11,6 +11,7 @@ use super::{Error, Legacy, Result};
 
 pub(crate) type Entries = BoxStream<'static, Result<Listed>>;
 
+#[tessera_runtime::boxed]
 impl Legacy {
     /// A selection of a whole bucket. About `wanted` entries are asked for at first.
     pub(crate) fn entries(&self, bucket: &str, selection: Selection<'_>, wanted: usize) -> Entries {

@@ -12,7 +12,6 @@ mod wire;
 use std::ops::Range;
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use tessera_buckets::{BodyPieces, Write};
@@ -95,7 +94,7 @@ pub struct Page {
 }
 
 /// A server that speaks S3. No call is ever sent twice.
-#[async_trait]
+#[tessera_runtime::boxed]
 pub trait LegacyS3: Send + Sync {
     /// HEAD. `None` only if the server names the key as what is missing.
     async fn head(&self, bucket: &str, key: &str) -> Result<Option<Described>>;
@@ -146,6 +145,7 @@ pub(crate) struct Legacy {
     pub(crate) server: Arc<dyn LegacyS3>,
 }
 
+#[tessera_runtime::boxed]
 impl Legacy {
     pub(crate) fn new(server: Arc<dyn LegacyS3>) -> Self {
         Self { server }

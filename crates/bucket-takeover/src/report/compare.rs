@@ -59,6 +59,7 @@ pub(super) enum Outcome {
     Lossy(Vec<Obstacle>, Box<Outcome>),
 }
 
+#[tessera_runtime::boxed]
 impl Findings {
     pub(super) async fn add_the_rest_of(&mut self, files: &ReadBack<'_>) -> Result<()> {
         let mut outcomes = files.of_the_rest();
@@ -91,6 +92,7 @@ impl Findings {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Comparison<'_> {
     pub(super) async fn run(&self, goal: Option<Goal>) -> Result<Findings> {
         let keys = &self.place.1.keys;

@@ -26,6 +26,7 @@ pub(crate) struct Planner {
     pub(crate) inspector: Arc<Inspector>,
 }
 
+#[tessera_runtime::boxed]
 impl Planner {
     pub(crate) async fn plan(&self, selection: &Selection, limit: Option<u64>) -> Result<Plan> {
         let (mut plan, mut sample) = (Plan::default(), PrioritySample::default());

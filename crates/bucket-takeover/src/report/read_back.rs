@@ -37,6 +37,7 @@ pub(super) enum Read {
     Failed(String),
 }
 
+#[tessera_runtime::boxed]
 impl<'a> ReadBack<'a> {
     pub(super) fn new(verifier: &'a Verifier, keys: Keyspace) -> Self {
         Self { verifier, keys, cold: ColdReader::new(&verifier.store), judged: Mutex::default() }

@@ -17,6 +17,7 @@ const KEYS_AT_ONCE: usize = 256;
 #[derive(Default)]
 pub(super) struct Unrecorded(BTreeSet<String>);
 
+#[tessera_runtime::boxed]
 impl Unrecorded {
     /// Returns whether it is new.
     pub(super) fn add(&mut self, key: &str) -> bool {

@@ -41,6 +41,7 @@ struct Census {
     repositories: Vec<(Portion, Option<Job>)>,
 }
 
+#[tessera_runtime::boxed]
 impl Reporter {
     pub(crate) fn new(
         layouts: Arc<[Layout]>,

@@ -53,6 +53,7 @@ pub(crate) struct Verifier {
     pub(crate) jobs: Jobs,
 }
 
+#[tessera_runtime::boxed]
 impl Verifier {
     pub(crate) async fn round(&self) -> Result<Option<Round>> {
         Ok(self.store.metadata().get(&Key::<Round>::new(HOME)).await?.map(|it| it.value))

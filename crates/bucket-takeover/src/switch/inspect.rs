@@ -30,6 +30,7 @@ struct Look {
     standing: Vec<Obstacle>,
 }
 
+#[tessera_runtime::boxed]
 impl Inspector {
     pub(crate) fn new(legacy: Legacy, notes: Notes, waivers: Arc<Waivers>) -> Self {
         Self { legacy, notes, waivers, looks: Mutex::default() }

@@ -13,6 +13,7 @@ use crate::import::Place;
 use crate::work::Progress;
 use crate::{Error, Obstacle, Reason, Result};
 
+#[tessera_runtime::boxed]
 impl Switcher {
     /// Whether to look for missed keys, in a job that was last done for the order `done_for`. A waiver
     /// asks for none, and a bucket that `verify` has released may be off.

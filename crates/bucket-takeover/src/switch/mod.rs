@@ -40,6 +40,7 @@ pub(crate) struct Switcher {
     pub(crate) waivers: Arc<Waivers>,
 }
 
+#[tessera_runtime::boxed]
 impl Switcher {
     /// Gives each prefix of the legacy bucket a repository. Gateways do so for those that come later.
     pub(crate) async fn index(&self, layout: &Layout, turn: Turn) -> Result<()> {

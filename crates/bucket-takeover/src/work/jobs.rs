@@ -119,6 +119,7 @@ pub(crate) struct Jobs {
     pub(crate) lease: Duration,
 }
 
+#[tessera_runtime::boxed]
 impl Jobs {
     /// A bucket's jobs of one kind, by their prefixes.
     pub(crate) async fn all(&self, layout: &Layout, kind: Kind) -> Result<BTreeMap<String, Job>> {

@@ -50,6 +50,7 @@ struct Search {
     is_unfinished: bool,
 }
 
+#[tessera_runtime::boxed]
 impl Worker {
     pub(crate) async fn work_on(self: Arc<Self>, mut signal: Signal) {
         let (mut running, mut ours) = (JoinSet::new(), BTreeSet::new());

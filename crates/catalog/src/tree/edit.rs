@@ -101,6 +101,7 @@ impl<'a> Span<'a> {
 
 type Children = Vec<(String, NodeId)>;
 
+#[tessera_runtime::boxed]
 impl Tree<'_> {
     /// Becomes the edited tree. The new nodes are drafts, readable here and nowhere else.
     pub async fn apply(&mut self, edit: &Edit) -> Result<()> {

@@ -105,6 +105,7 @@ impl Catalog {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Tree<'_> {
     /// Which tree this is.
     pub fn id(&self) -> TreeId {

@@ -8,6 +8,7 @@ use tessera_metadata::{MAX_BYTES, MAX_OPERATIONS, Transaction};
 use super::{Node, Tree};
 use crate::Result;
 
+#[tessera_runtime::boxed]
 impl Tree<'_> {
     /// Stores all but the last of the drafts. The transaction that holds those is less than half
     /// full, so that a commit and its ref can join them.

@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -68,7 +67,7 @@ impl Watched {
     }
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Engine for Watched {
     async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
         self.read().await?;

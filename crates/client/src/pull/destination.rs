@@ -111,6 +111,7 @@ pub(super) struct Target {
     before: Option<Stamp>,
 }
 
+#[tessera_runtime::boxed]
 impl Target {
     /// Whether a regular file is there, which may be the right one.
     pub(super) fn has_file(&self) -> bool {

@@ -75,6 +75,7 @@ struct Session<'a> {
     large_files: Semaphore,
 }
 
+#[tessera_runtime::boxed]
 impl Client {
     /// Brings files into a folder, fetching only the chunks that are not on disk already.
     pub async fn pull(&self, repository: &Repository, pull: &Pull) -> Result<Summary> {

@@ -35,6 +35,7 @@ pub(super) struct Nearby {
     pulled: HashMap<(String, u64), Mutex<Option<PathBuf>>>,
 }
 
+#[tessera_runtime::boxed]
 impl Nearby {
     pub(super) async fn survey(pull: &Pull, files: &[Entry]) -> Result<Self> {
         let large = files.iter().filter(|file| file.size >= SMALLEST_CHUNKED_BYTES);

@@ -26,6 +26,7 @@ impl Received {
     }
 }
 
+#[tessera_runtime::boxed]
 impl<'a> Reader<'a> {
     pub(super) fn new(client: &'a Client, answer: Response) -> Self {
         let kind = answer.headers().get(CONTENT_TYPE);

@@ -24,6 +24,7 @@ pub(super) struct Source<'a> {
     shortcut: Mutex<Option<Url>>,
 }
 
+#[tessera_runtime::boxed]
 impl<'a> Source<'a> {
     pub(super) fn new(
         client: &'a Client,

@@ -45,6 +45,7 @@ pub(super) struct Change {
     inline_bytes: usize,
 }
 
+#[tessera_runtime::boxed]
 impl Change {
     pub(super) fn large(file: &LocalFile, sha256: Sha256) -> Self {
         let value =

@@ -95,6 +95,7 @@ enum Trust {
     Nothing,
 }
 
+#[tessera_runtime::boxed]
 impl Client {
     /// Commits a file or a folder, sending only the chunks that the hub lacks. It creates the
     /// repository if need be, and makes no commit if nothing has changed.

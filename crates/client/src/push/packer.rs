@@ -51,6 +51,7 @@ pub(super) struct Upload {
     first_asked: OnceCell<Hash>,
 }
 
+#[tessera_runtime::boxed]
 impl Upload {
     pub(super) async fn new(
         client: &Client,
@@ -153,6 +154,7 @@ pub(super) struct Packer {
     sends: JoinSet<Result<()>>,
 }
 
+#[tessera_runtime::boxed]
 impl Packer {
     pub(super) fn new(upload: Arc<Upload>) -> Self {
         Self { upload, open: None, sends: JoinSet::new() }

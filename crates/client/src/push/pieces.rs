@@ -20,6 +20,7 @@ const ARRIVALS_BEFORE_GROWING: u32 = 32;
 /// The longest body that one upload's packs may have, and how many have arrived since it changed.
 pub(super) struct PackLimit(Mutex<(usize, u32)>);
 
+#[tessera_runtime::boxed]
 impl PackLimit {
     pub(super) fn none() -> Self {
         Self(Mutex::new((usize::MAX, 0)))

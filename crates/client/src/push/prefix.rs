@@ -47,6 +47,7 @@ pub(super) struct Follower {
     task: AbortOnDropHandle<Option<String>>,
 }
 
+#[tessera_runtime::boxed]
 impl Follower {
     pub(super) fn start(upload: Arc<Upload>, file_bytes: u64, states: HashStates) -> Self {
         let (placed, receiver) = mpsc::unbounded_channel();

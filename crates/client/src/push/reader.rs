@@ -31,6 +31,7 @@ pub(super) struct Reader {
     sha256: JoinHandle<Result<Sha256>>,
 }
 
+#[tessera_runtime::boxed]
 impl Reader {
     /// Starts reading. Dropping the reader stops it.
     pub(super) fn start(file: &LocalFile, states: HashStates) -> Self {

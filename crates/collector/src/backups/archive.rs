@@ -87,6 +87,7 @@ pub(super) struct Entry {
 #[derive(Clone)]
 pub struct BackupArchive(pub Objects<NoDeleting>);
 
+#[tessera_runtime::boxed]
 impl BackupArchive {
     /// The backups in one cell, apart from any whose entry is damaged.
     pub async fn list(&self, cell: Cell) -> Result<Vec<Backup>> {

@@ -105,6 +105,7 @@ pub(crate) async fn disown_unfinished_backup(metadata: &Metadata) -> Result<()> 
     Ok(())
 }
 
+#[tessera_runtime::boxed]
 impl BackupStatus {
     /// What the store has recorded.
     pub async fn read(metadata: &Metadata) -> Result<Self> {
@@ -129,6 +130,7 @@ pub struct Backups {
     pub settings: BackupSettings,
 }
 
+#[tessera_runtime::boxed]
 impl Backups {
     /// Makes backups until it is dropped. Between two, it reads one record, unless the store is on hold.
     pub async fn keep_making(self) {

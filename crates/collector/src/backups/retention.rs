@@ -8,6 +8,7 @@ use super::archive::Entry;
 use super::{BackupId, Backups};
 use crate::Result;
 
+#[tessera_runtime::boxed]
 impl Backups {
     /// Withdraws the backups before `newest` that there is no need to keep, or that hold a credential.
     pub(super) async fn withdraw_older(&self, newest: BackupId, cells: &[Cell]) -> Result<()> {

@@ -26,6 +26,7 @@ pub struct LostWrites {
     pub objects: Vec<String>,
 }
 
+#[tessera_runtime::boxed]
 impl LostWrites {
     /// Lists every cell, but only if a loss has been noted.
     pub(super) async fn find(store: &Store) -> Result<Option<Self>> {

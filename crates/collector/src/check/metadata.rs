@@ -8,6 +8,7 @@ use super::{Check, CheckReport, Damage, DamagedFile, NAMED_FILES, PARTITIONS_AT_
 use crate::Result;
 use crate::steps::patiently;
 
+#[tessera_runtime::boxed]
 impl Check<'_> {
     /// Damage to the engine or to a record is an error, because nothing read afterwards could be
     /// trusted. What the catalog lacks is reported.

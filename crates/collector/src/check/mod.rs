@@ -142,6 +142,7 @@ struct Check<'a> {
     effort: ReadCount,
 }
 
+#[tessera_runtime::boxed]
 impl Collector {
     /// Checks every pack and every root. Damage is recorded, so that a new upload can heal it.
     pub async fn check(&self, depth: Depth, throttle: &Throttle) -> Result<CheckReport> {

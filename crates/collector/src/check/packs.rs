@@ -14,6 +14,7 @@ use super::{Check, Depth};
 use crate::steps::REQUEST_BYTES;
 use crate::{Error, Result};
 
+#[tessera_runtime::boxed]
 impl Check<'_> {
     /// Whether a pack is damaged, even after a repair with what the trash holds of it.
     pub(super) async fn pack(

@@ -51,6 +51,7 @@ pub(super) struct Saving {
     version: Option<Version>,
 }
 
+#[tessera_runtime::boxed]
 impl Check<'_> {
     /// Makes this check save its progress. With `resume` it takes up that of the last check of this
     /// depth, and returns when that began. Otherwise it discards it.

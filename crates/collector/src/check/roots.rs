@@ -29,6 +29,7 @@ struct Problem {
     lacking: Option<(Hash, ChunkSet)>,
 }
 
+#[tessera_runtime::boxed]
 impl Check<'_> {
     /// Checks a partition's roots, and records the result. Returns how many there were, too.
     pub(super) async fn roots_in(&self, partition: Partition) -> Result<(u64, Damage)> {

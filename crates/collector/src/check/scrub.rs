@@ -71,6 +71,7 @@ impl Record for FirstLook {
     const TABLE: &'static str = tessera_metadata::table!("scrub-first-look", First);
 }
 
+#[tessera_runtime::boxed]
 impl Collector {
     /// Scrubs one partition that has not been scrubbed within `interval`, or makes the pass over
     /// the roots that damage calls for. Says whether there was work. A new store waits one interval.

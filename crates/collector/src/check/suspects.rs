@@ -18,6 +18,7 @@ use crate::steps::patiently;
 /// Each is read whole, so this is at most 256 GiB in a run. `tessera check` has no such limit.
 const MOST_SUSPECTS: usize = 4096;
 
+#[tessera_runtime::boxed]
 impl Run<'_> {
     pub(crate) fn note_if_damaged(&self, pack: Hash, record: &PackRecord) {
         let suspects = &mut self.progress.lock().suspects;

@@ -48,6 +48,7 @@ impl Weighter<Key, Option<Card>> for ByBytes {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Cards {
     pub(crate) fn new() -> Self {
         Self(Cache::with_weighter(10_000, CACHE_BYTES, ByBytes))

@@ -31,6 +31,7 @@ pub(super) struct Lines<'a> {
     line: Vec<u8>,
 }
 
+#[tessera_runtime::boxed]
 impl<'a> Lines<'a> {
     pub(super) fn new(body: &'a mut Incoming) -> Self {
         Self { body, unread: Bytes::new(), line: Vec::new() }

@@ -22,6 +22,7 @@ pub(super) struct Paging {
     url: String,
 }
 
+#[tessera_runtime::boxed]
 impl Paging {
     pub(super) fn cursor(&self) -> Option<&str> {
         self.query.get("cursor")

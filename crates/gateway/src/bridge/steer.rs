@@ -70,6 +70,7 @@ pub(crate) enum Served {
     Elsewhere(Response),
 }
 
+#[tessera_runtime::boxed]
 impl Steerable {
     /// The same request, known to be a Xet fetch. hf_xet up to 1.2 does not name itself in one. It
     /// waits for ever on a silent connection, so it needs a load balancer to leave a frozen node.

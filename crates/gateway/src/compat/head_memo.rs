@@ -23,6 +23,7 @@ pub(super) struct LastHead<'a> {
     pub(super) target: &'a Target,
 }
 
+#[tessera_runtime::boxed]
 impl LastHead<'_> {
     pub(super) async fn note(&self, etag: &str) {
         self.set(Some(number_of(etag))).await;

@@ -25,6 +25,7 @@ type Answer = Shared<BoxFuture<'static, Option<(StatusCode, HeaderMap)>>>;
 /// The answers that came too late for their round, each with the time at which work on it began.
 pub(super) struct LateAnswers(Cache<Sha256, (Instant, Answer)>);
 
+#[tessera_runtime::boxed]
 impl LateAnswers {
     pub(super) fn new() -> Self {
         Self(Cache::new(KEPT_ANSWERS))

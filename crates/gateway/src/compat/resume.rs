@@ -45,6 +45,7 @@ pub(crate) enum Verdict {
     Refuse(Response),
 }
 
+#[tessera_runtime::boxed]
 impl ResolveRequest<'_> {
     pub(crate) async fn check(&self) -> Result<Verdict> {
         let revision = movable_name(&self.target.revision, self.resolved.commit);

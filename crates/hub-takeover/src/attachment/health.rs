@@ -20,6 +20,7 @@ pub struct LegacyHealth {
     pub denies: Option<String>,
 }
 
+#[tessera_runtime::boxed]
 impl Migration {
     /// Asks the legacy hub, unless the store no longer needs it. Looking for denials reads the
     /// catalog, so it is done only if `thorough`.

@@ -99,6 +99,7 @@ pub struct Attachment {
     objection: watch::Sender<Option<String>>,
 }
 
+#[tessera_runtime::boxed]
 impl Attachment {
     /// Makes no request. The node may not serve until [`Self::check`] has succeeded.
     pub fn new(store: Store, catalog: Catalog, own: Option<(&str, Arc<dyn LegacyHub>)>) -> Self {

@@ -22,6 +22,7 @@ pub struct OrphanedCopies<'a> {
     pub(crate) catalog: &'a Catalog,
 }
 
+#[tessera_runtime::boxed]
 impl OrphanedCopies<'_> {
     /// Frees the name of every repository that has not switched.
     pub(crate) async fn set_all_aside(&self) -> Result<()> {

@@ -9,6 +9,7 @@ use crate::{Error, Migration, Result};
 /// The search for a repository that has a file stops after this many.
 const REPOSITORIES_TRIED: usize = 8;
 
+#[tessera_runtime::boxed]
 impl Migration {
     /// Fails unless the legacy hub has the routes that the import needs, and takes our token for
     /// its operator's.

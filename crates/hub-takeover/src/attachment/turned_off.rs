@@ -39,6 +39,7 @@ pub(crate) struct Availability {
     pub(crate) backlog: Arc<Backlog>,
 }
 
+#[tessera_runtime::boxed]
 impl Availability {
     /// The answer to `question`, or `None` if none comes soon and every repository has switched.
     pub(crate) async fn unless_off<T>(

@@ -112,6 +112,7 @@ pub(crate) struct ForwardingRule {
     pub(crate) uses: Arc<Uses>,
 }
 
+#[tessera_runtime::boxed]
 impl ForwardingRule {
     /// Whether a request that has found this record must go through [`Self::read`].
     pub(crate) fn must_ask(&self, record: Option<&Repository>) -> bool {

@@ -27,6 +27,7 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// The stand-ins that this node has made for records, which it uses until the real ones are stored.
 pub(crate) type Unrecorded = Mutex<BTreeMap<RepositoryName, Repository>>;
 
+#[tessera_runtime::boxed]
 impl ForwardingRule {
     /// A stand-in for the record of the hub's repository of this name, if one will do.
     pub(crate) async fn stand_in(&self, name: &RepositoryName) -> Result<Option<Repository>> {

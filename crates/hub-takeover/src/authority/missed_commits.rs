@@ -42,6 +42,7 @@ pub(crate) struct MissedCommits {
     pub(crate) ref_records: Arc<RefRecords>,
 }
 
+#[tessera_runtime::boxed]
 impl MissedCommits {
     /// Tells `verify` that this legacy commit needs no branch of its own.
     pub(crate) async fn note_applied_anew(

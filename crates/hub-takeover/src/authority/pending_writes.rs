@@ -64,6 +64,7 @@ pub(crate) struct PendingWrites {
     pub(crate) catalog: Catalog,
 }
 
+#[tessera_runtime::boxed]
 impl PendingWrites {
     /// Waits until no write to this tag is noted, and returns the key for the next.
     pub(crate) async fn await_tag(&self, of: &Repository, tag: &str) -> Result<Key<UnderWay>> {

@@ -64,6 +64,7 @@ pub(crate) struct WriteLog {
     pub(crate) formers: Arc<PreviousIncarnations>,
 }
 
+#[tessera_runtime::boxed]
 impl WriteLog {
     /// Reads what the records of a write need. It must be called before the write is sent.
     pub(crate) async fn log_entry(&self, to: &Repository, write: &Write) -> Result<LogEntry> {

@@ -35,6 +35,7 @@ pub struct Backfill {
     attachment: Arc<Attachment>,
 }
 
+#[tessera_runtime::boxed]
 impl Backfill {
     /// Makes no request.
     pub fn new(migration: Migration, attachment: Arc<Attachment>) -> Self {

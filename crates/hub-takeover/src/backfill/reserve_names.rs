@@ -16,6 +16,7 @@ use crate::Result;
 use crate::attachment::turned_off::CLAIM_TIMEOUT;
 use crate::rights::TokenRights;
 
+#[tessera_runtime::boxed]
 impl TokenRights {
     /// Keeps every name that was ours first. Returns whether that is done for all.
     pub(crate) async fn keep_earlier_names(&self) -> Result<bool> {

@@ -15,6 +15,7 @@ use tessera_store::{Purges, RepositoryId};
 use crate::purge::index::PurgeIndex;
 use crate::{Error, Migration, Result};
 
+#[tessera_runtime::boxed]
 impl Migration {
     /// Makes the purges of version 0.1 outlast a rename. Returns whether that is done for all.
     pub(crate) async fn index_earlier_purges(&self) -> Result<bool> {

@@ -77,6 +77,7 @@ impl Fetches {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Forwarding {
     /// Tries to give roots to those of these objects that only the legacy hub has, so that
     /// [`Hub::offer_uploads`] need not ask for them. Fails with [`Error::StillCopying`] if that takes long.

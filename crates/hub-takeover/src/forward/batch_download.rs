@@ -22,6 +22,7 @@ const CHEAP_OBJECTS: usize = 4;
 /// A repository, and the size of each file that was asked for.
 type Allowed = (Repository, Vec<u64>);
 
+#[tessera_runtime::boxed]
 impl Forwarding {
     /// `Some` if the legacy hub lets this caller download all of these files.
     pub(crate) async fn ask_to_download(

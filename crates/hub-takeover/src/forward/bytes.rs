@@ -63,6 +63,7 @@ impl Arriving {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Forwarding {
     /// A range of a large file that has no root and no tombstone.
     pub(crate) async fn read_rootless(

@@ -42,6 +42,7 @@ const STALE_PAUSE: Duration = Duration::from_secs(1);
 /// How long a commit waits for the hub's head between its first checks that it need do so.
 const SWITCH_POLL: Duration = Duration::from_secs(1);
 
+#[tessera_runtime::boxed]
 impl Forwarding {
     /// Sends a commit that [fits](Forwarding::fitting_head) on `head`, which is kept up to date.
     /// An attempt may be `ready`, if there is a head and no commit has just been seen to queue.
@@ -123,6 +124,7 @@ impl Forwarding {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Forwarding {
     /// Whether a commit may be sent on a guess at the head. That may be of another incarnation.
     async fn fits_on(&self, draft: &Draft, head: CommitId) -> bool {

@@ -5,6 +5,7 @@ use tessera_catalog::{DEFAULT_BRANCH, Error as CatalogError, RefName};
 use super::There;
 use tessera_hub::Result;
 
+#[tessera_runtime::boxed]
 impl There<'_> {
     /// Only git states it. The API shows no more than the commit at which it stands.
     pub(crate) async fn default_branch(self) -> Result<RefName> {

@@ -33,6 +33,7 @@ pub(crate) struct DetachedCopy {
     units: u64,
 }
 
+#[tessera_runtime::boxed]
 impl DetachedCopies {
     pub(super) fn new() -> Arc<Self> {
         Arc::new(Self { shards: KeyedMutex::default(), budget: Budget::new(MAX_COPIES) })

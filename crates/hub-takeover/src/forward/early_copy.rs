@@ -25,6 +25,7 @@ pub(crate) struct EarlyCopy {
     task: AbortOnDropHandle<Result<()>>,
 }
 
+#[tessera_runtime::boxed]
 impl EarlyCopy {
     /// Begins to send the chunks that `unverified` lists, as the file that is said to have `sha256`.
     pub(crate) fn begin(

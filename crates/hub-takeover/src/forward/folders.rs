@@ -19,6 +19,7 @@ type Replaced = BTreeMap<String, FileInfo>;
 /// A branch head with which a commit's paths do not conflict, and what the commit would replace there.
 pub(super) type Fit = (CommitId, Replaced);
 
+#[tessera_runtime::boxed]
 impl Forwarding {
     /// `head` is the commit that these changes are to follow, which the hub has just shown.
     pub(super) async fn refuse_file_and_folder(

@@ -19,6 +19,7 @@ use tessera_hub::{Error, Result};
 
 const READS_AT_ONCE: usize = 8;
 
+#[tessera_runtime::boxed]
 impl Forwarding {
     /// Whether anything has ever been purged from a repository.
     pub(super) async fn has_purges(&self, repository: RepositoryId) -> Result<bool> {

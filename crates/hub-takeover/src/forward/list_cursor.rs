@@ -35,6 +35,7 @@ enum Resume {
     AtPage(Option<Cursor>),
 }
 
+#[tessera_runtime::boxed]
 impl ListCursor {
     /// Whether the place after the first `passed` repositories has neighbours in the next page.
     pub(super) fn reaches_beyond(page: &LegacyPage, passed: usize) -> bool {

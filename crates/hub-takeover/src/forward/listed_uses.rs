@@ -12,6 +12,7 @@ use super::There;
 const MOST_REFS: usize = 64;
 const HEADS_AT_ONCE: usize = 8;
 
+#[tessera_runtime::boxed]
 impl There<'_> {
     pub(super) async fn note_listing(&self, token: Digest, files: &[LfsFile]) -> Result<()> {
         // Hubs give a ref by its short name or by its full one.

@@ -55,6 +55,7 @@ impl After {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Forwarding {
     /// `None` if the catalog's own list is the one to give.
     pub(crate) async fn list_both(

@@ -26,6 +26,7 @@ type Mending = Shared<BoxFuture<'static, bool>>;
 #[derive(Default)]
 pub(super) struct Mendings(Mutex<BTreeMap<(RepositoryId, Sha256), Mending>>);
 
+#[tessera_runtime::boxed]
 impl Mendings {
     /// Whether the file is sound again. Its readers share one fetch, which goes on if they leave.
     pub(super) async fn mend(

@@ -17,6 +17,7 @@ const ROOTS_AT_ONCE: usize = 1000;
 
 type Objects = BTreeMap<Sha256, StoredObject>;
 
+#[tessera_runtime::boxed]
 impl There<'_> {
     /// This is asked in the operator's name, so the caller must have been admitted already.
     pub(crate) async fn lfs_files(

@@ -36,6 +36,7 @@ impl BusyHeads {
     }
 }
 
+#[tessera_runtime::boxed]
 impl There<'_> {
     pub(crate) async fn fresh_paths_info(
         self,

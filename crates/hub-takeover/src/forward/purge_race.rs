@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use super::There;
 
+#[tessera_runtime::boxed]
 impl There<'_> {
     /// Fails, to be asked again, unless the files of `commit` that have just been found purged, or
     /// present (`shown`), were so while `revision` stood there.

@@ -43,6 +43,7 @@ impl Turn {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Queues {
     pub(super) fn new(metadata: Metadata) -> Self {
         Self { metadata, own: Arc::default() }

@@ -39,6 +39,7 @@ pub(crate) struct Named<'a> {
     resolved: legacy::Resolved,
 }
 
+#[tessera_runtime::boxed]
 impl Forwarding {
     /// Adds what only we know: whether the file was purged, and its root if it has one.
     pub(crate) async fn complete(
@@ -109,6 +110,7 @@ impl Forwarding {
     }
 }
 
+#[tessera_runtime::boxed]
 impl<'a> There<'a> {
     pub(crate) async fn resolve(self, revision: &str, path: &str) -> Result<Named<'a>> {
         self.refuse_out_of_reach(revision, path).await?;

@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
@@ -35,6 +34,7 @@ pub(super) struct Origin {
     pub(super) is_recorded: bool,
 }
 
+#[tessera_runtime::boxed]
 impl Origin {
     /// Whether the file is read whole before any range of it is sent, however slow the hub is.
     pub(super) fn is_always_checked(&self) -> bool {
@@ -99,7 +99,7 @@ struct Source {
     expects_root: bool,
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl tessera_reading::Origin for Source {
     fn download(&self, range: Range<u64>, is_imported: bool) -> legacy::Body {
         let (origin, part) = (self.origin.clone(), range.clone());

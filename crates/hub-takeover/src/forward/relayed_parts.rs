@@ -21,6 +21,7 @@ pub(super) enum Parts {
 /// The counts for one file.
 pub(super) struct Tally<'a>(pub(super) &'a Origin);
 
+#[tessera_runtime::boxed]
 impl Tally<'_> {
     pub(super) async fn add(&self, parts: Parts) -> Result<()> {
         hold(|| self.0.hub.catalog().count_in_memo(self.subject(parts), self.enough(parts))).await

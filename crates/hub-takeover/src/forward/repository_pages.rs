@@ -20,6 +20,7 @@ pub(super) struct LegacyPage {
     pub(super) next: Option<Cursor>,
 }
 
+#[tessera_runtime::boxed]
 impl LegacyList<'_> {
     pub(super) async fn read(&self, cursor: Option<Cursor>) -> Result<LegacyPage> {
         let Filter { kind, owner, .. } = self.filter;

@@ -2,7 +2,6 @@
 
 use std::sync::OnceLock;
 
-use async_trait::async_trait;
 use futures::future::BoxFuture;
 use tessera_accounts::TokenId;
 use tessera_catalog::Repository;
@@ -24,6 +23,7 @@ pub(super) struct Shard {
     early_copy: OnceLock<Option<EarlyCopy>>,
 }
 
+#[tessera_runtime::boxed]
 impl Shard {
     /// Waits until no earlier attempt is busy with this shard.
     pub(super) async fn take_turn(
@@ -42,7 +42,7 @@ impl Shard {
     }
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl ShardCopy for Shard {
     fn begin_early(&self, sha256: Sha256, unverified: &Root) {
         if self.may_begin_early {

@@ -3,7 +3,6 @@
 use std::future::ready;
 use std::ops::Range;
 
-use async_trait::async_trait;
 use futures::TryStreamExt;
 use tessera_accounts::{Access, Caller, EncryptedText, TokenId};
 use tessera_catalog::{Alias, BlobId, CommitId, Digest, RefName, Repository, RepositoryName};
@@ -26,7 +25,7 @@ use crate::{Condition, Forwarded};
 
 impl Upstream for Forwarding {}
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Rights for Forwarding {
     async fn authenticate(
         &self,
@@ -87,7 +86,7 @@ impl Rights for Forwarding {
     }
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Names for Forwarding {
     fn must_ask(&self, record: Option<&Repository>) -> bool {
         self.migration.rule.must_ask(record)
@@ -162,7 +161,7 @@ impl Names for Forwarding {
     }
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Reads for Forwarding {
     async fn resolve(
         &self,
@@ -310,7 +309,7 @@ impl Reads for Forwarding {
     }
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Files for Forwarding {
     async fn read_large(
         &self,
@@ -400,7 +399,7 @@ impl Files for Forwarding {
     }
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Writes for Forwarding {
     async fn is_started(&self) -> Result<bool> {
         Ok(self.migration.orders.is_started().await.map_err(crate::Error::from)?)

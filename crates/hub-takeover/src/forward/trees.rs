@@ -56,6 +56,7 @@ impl Weighter<Key, Cached> for BySize {
 
 pub(super) struct Trees(Cache<Key, Cached, BySize>);
 
+#[tessera_runtime::boxed]
 impl Trees {
     pub(super) fn new() -> Self {
         Self(Cache::with_weighter(CACHED_LISTINGS, CACHED_BYTES, BySize))

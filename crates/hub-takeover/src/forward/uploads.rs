@@ -31,6 +31,7 @@ use crate::Error as MigrationError;
 const QUEUED_PIECES: usize = 16;
 const COPIES_AT_ONCE: usize = 8;
 
+#[tessera_runtime::boxed]
 impl Forwarding {
     /// Uploads a file to the legacy hub, but only into this incarnation.
     ///
@@ -88,6 +89,7 @@ impl Forwarding {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Forwarding {
     /// Streams a body to the store and to the legacy hub at once, since git-lfs allows only 30 s
     /// after its last byte. The legacy hub gets the last piece only once there is a root.

@@ -28,6 +28,7 @@ const IMPORTS_AT_ONCE: usize = 8;
 const LONGEST_BUSY: Duration = Duration::from_secs(10);
 const BUSY_PAUSE: Duration = Duration::from_millis(250);
 
+#[tessera_runtime::boxed]
 impl Forwarding {
     /// The caller must have been admitted to `to` already.
     pub(super) async fn write(
@@ -145,6 +146,7 @@ fn to_user_error(caller: &Caller, to: &Repository, error: MigrationError) -> Err
     }
 }
 
+#[tessera_runtime::boxed]
 impl Forwarding {
     /// Returns the repository if it was made on the legacy hub.
     pub(crate) async fn create_there(

@@ -75,6 +75,7 @@ pub(super) struct Ancestry<'a> {
     ignores_stored: bool,
 }
 
+#[tessera_runtime::boxed]
 impl<'a> Ancestry<'a> {
     pub(super) fn new(
         legacy: &'a dyn LegacyHub,

@@ -86,6 +86,7 @@ pub(crate) struct Claims<'a> {
     pub(crate) file: FileId,
 }
 
+#[tessera_runtime::boxed]
 impl Claims<'_> {
     /// Whether a file of this size is claimed by whoever imports it.
     pub(crate) async fn are_used(&self, size: u64) -> Result<bool> {

@@ -39,6 +39,7 @@ pub(crate) enum IfRooted {
     Heal,
 }
 
+#[tessera_runtime::boxed]
 impl RepositoryImporter {
     /// Copies small files side by side and then the rest, newest first, going on past those that are bad.
     pub(crate) async fn copy_files(

@@ -11,6 +11,7 @@ use tessera_store::{FileId, RepositoryId};
 use super::{Claims, FileCopier};
 use crate::Result;
 
+#[tessera_runtime::boxed]
 impl FileCopier {
     /// Marks a file that was read whole from the legacy hub, or unmarks a marked one if its hash
     /// was right.

@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use async_trait::async_trait;
 use futures::{StreamExt, stream};
 use tessera_catalog::RepositoryName;
 use tessera_chunking::Sha256;
@@ -62,6 +61,7 @@ pub(crate) struct FileCopy<'a> {
     pub(crate) cause: Cause<'a>,
 }
 
+#[tessera_runtime::boxed]
 impl FileCopy<'_> {
     /// Reads and stores the rest of the file. Pulls can share that reading if it is `reserved`.
     pub(crate) async fn run(
@@ -136,7 +136,7 @@ impl FileCopy<'_> {
     }
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Pace for FileCopy<'_> {
     async fn may_lead(&self) -> bool {
         !matches!(self.cause, Cause::Pull)
@@ -197,7 +197,7 @@ pub(crate) struct LegacyFile {
     pub(crate) size: u64,
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Origin for LegacyFile {
     fn download(&self, range: Range<u64>, is_imported: bool) -> Body {
         let object = Object { sha256: self.id.sha256, size: self.size };

@@ -70,6 +70,7 @@ struct Stored {
     has_no_commit: bool,
 }
 
+#[tessera_runtime::boxed]
 impl Import<'_> {
     /// Imports every commit that these refs reach, and secures every file that is wanted.
     pub(crate) async fn history(mut self, refs: &[(RefName, CommitId)]) -> Result<Imported> {

@@ -15,6 +15,7 @@ use super::RepositoryImporter;
 use super::ancestry::{Ancestry, Lineage};
 use crate::Result;
 
+#[tessera_runtime::boxed]
 impl RepositoryImporter {
     /// Whether the hub lists another history than ours for a commit that the imported refs reach.
     pub(crate) async fn is_flattened(&self, ours: &Repository) -> Result<bool> {

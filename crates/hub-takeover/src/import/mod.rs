@@ -91,6 +91,7 @@ pub(crate) struct Import<'a> {
     secured: BTreeSet<Sha256>,
 }
 
+#[tessera_runtime::boxed]
 impl<'a> Import<'a> {
     pub(crate) fn new(
         importer: &'a RepositoryImporter,
@@ -169,6 +170,7 @@ pub(crate) struct RepositoryImporter {
     pub(crate) lookups: Arc<Lookups>,
 }
 
+#[tessera_runtime::boxed]
 impl RepositoryImporter {
     /// A repository's large files on the legacy hub, in order of upload.
     pub(crate) async fn legacy_objects(&self, name: &RepositoryName) -> Result<Vec<StoredObject>> {

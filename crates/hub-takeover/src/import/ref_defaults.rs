@@ -14,6 +14,7 @@ use crate::{Error, Obstacle, Reason, Result};
 /// Where several branches stand at the default commit, these are the likeliest to be the default.
 const USUAL_DEFAULTS: [&str; 2] = ["main", "master"];
 
+#[tessera_runtime::boxed]
 impl RepositoryImporter {
     /// Stores the conventions of a copy that may go live without a switch, by `salvage` or `recover`.
     pub(crate) async fn keep_conventions_so_far(

@@ -28,6 +28,7 @@ pub(crate) struct RefRecords {
     pub(crate) catalog: Catalog,
 }
 
+#[tessera_runtime::boxed]
 impl RefRecords {
     /// Makes these the repository's only refs. `seen` must have been read before they were listed,
     /// and the listing must have been checked (`RefChecks::check_listing`).

@@ -7,6 +7,7 @@ use tessera_metadata::Transaction;
 use super::RepositoryImporter;
 use crate::{Error, Result};
 
+#[tessera_runtime::boxed]
 impl RepositoryImporter {
     /// Most hubs take no fewer than the usual number, which one request shows.
     pub(crate) async fn keep_short_ids(&self, repository: &Repository) -> Result<()> {

@@ -20,6 +20,7 @@ pub(super) struct AnnotatedTags {
     pub(super) broken: BTreeSet<CommitId>,
 }
 
+#[tessera_runtime::boxed]
 impl AnnotatedTags {
     /// Asks the hub about each ref whose id is neither a known commit nor a stored tag object. Call
     /// it once the branches are known, since most tags that name commits lie on them.

@@ -40,6 +40,7 @@ pub(super) struct Trees<'a> {
     disappointments: usize,
 }
 
+#[tessera_runtime::boxed]
 impl<'a> Trees<'a> {
     /// Each of `commits` comes with its parent, which is earlier in the list or is `stored`.
     pub(super) fn new(

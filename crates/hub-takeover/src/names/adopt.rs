@@ -30,6 +30,7 @@ use crate::{Cause, Error, MAX_ATTEMPTS, OldCopies, Result};
 
 const NEIGHBOURS_TIMEOUT: Duration = Duration::from_secs(1);
 
+#[tessera_runtime::boxed]
 impl NameRecords {
     /// A name's record, which may be a tombstone, with its incarnation and visibility confirmed.
     /// `seen` is what a read since the request began has found.

@@ -40,6 +40,7 @@ pub(crate) struct Aliases {
     last_silence: Mutex<Option<Instant>>,
 }
 
+#[tessera_runtime::boxed]
 impl Aliases {
     pub(crate) fn new(
         catalog: Catalog,
@@ -174,6 +175,7 @@ impl Aliases {
     }
 }
 
+#[tessera_runtime::boxed]
 impl NameRecords {
     /// Asks the hub about every old name. The migration must have started.
     pub(crate) async fn learn_old_names_again(&self) -> Result<()> {

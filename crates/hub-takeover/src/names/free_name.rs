@@ -35,6 +35,7 @@ struct Trial<'a> {
     is_outdated: bool,
 }
 
+#[tessera_runtime::boxed]
 impl NameRecords {
     /// Fails unless a name that the legacy hub has just denied is really free there.
     pub(crate) async fn require_free_name(

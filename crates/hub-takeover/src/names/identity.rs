@@ -14,6 +14,7 @@ use super::NameRecords;
 use crate::names::listing::lists_id;
 use crate::{Error, Result};
 
+#[tessera_runtime::boxed]
 impl NameRecords {
     /// Whether the legacy hub needs nothing more of an incarnation, because it has switched or been
     /// deleted. One that is set aside counts as deleted only if the hub has it under no name.

@@ -33,6 +33,7 @@ pub(crate) struct WholeListing {
     pub(crate) is_steady: bool,
 }
 
+#[tessera_runtime::boxed]
 impl WholeListing {
     /// Lists models, datasets and spaces until two passes agree.
     pub(crate) async fn take(lookups: &Lookups) -> Result<Self> {

@@ -20,6 +20,7 @@ pub(crate) struct Lookups {
     pub(crate) orders: Arc<Orders>,
 }
 
+#[tessera_runtime::boxed]
 impl Lookups {
     /// `None` only if the legacy hub denies the name in so many words.
     pub(crate) async fn incarnation_there(

@@ -50,6 +50,7 @@ pub struct OldCopies<'a> {
     catalog: &'a Catalog,
 }
 
+#[tessera_runtime::boxed]
 impl<'a> OldCopies<'a> {
     /// Those of this store.
     pub fn new(store: &'a Store, catalog: &'a Catalog) -> Self {

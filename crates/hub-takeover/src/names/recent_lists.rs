@@ -42,6 +42,7 @@ pub(crate) struct RecentLists {
     readings: Mutex<Cache<Subject, Reading>>,
 }
 
+#[tessera_runtime::boxed]
 impl RecentLists {
     pub(crate) fn new(
         legacy: Arc<dyn LegacyHub>,

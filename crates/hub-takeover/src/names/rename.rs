@@ -28,6 +28,7 @@ use crate::refs::marker::plan_marker;
 use crate::switch::progress::ProgressRecords;
 use crate::{Error, OldCopies, Result};
 
+#[tessera_runtime::boxed]
 impl NameRecords {
     /// Sets aside each copy that still has one of this repository's old names, because nobody has
     /// asked for that name since the rename. Returns all the copies that are set aside under those.

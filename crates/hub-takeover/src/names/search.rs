@@ -22,6 +22,7 @@ const LONGEST_SEARCH: Duration = Duration::from_secs(8);
 const BETWEEN_SEARCHES: Duration = Duration::from_secs(10);
 const ATTEMPTS: usize = 4;
 
+#[tessera_runtime::boxed]
 impl NameRecords {
     /// Looks for the repositories that have left a name without explanation, which `theirs` has now.
     /// Returns whether it has found any.

@@ -65,6 +65,7 @@ pub(crate) struct SeenRepositories {
     catalog: Catalog,
 }
 
+#[tessera_runtime::boxed]
 impl SeenRepositories {
     pub(crate) fn new(metadata: Metadata, catalog: Catalog) -> Self {
         Self { metadata, catalog }
@@ -125,6 +126,7 @@ impl SeenRepositories {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Lookups {
     /// One page of the legacy hub's repositories. `verify` will miss none of them.
     pub(crate) async fn list_page(

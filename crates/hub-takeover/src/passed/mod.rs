@@ -54,6 +54,7 @@ pub struct ProxyRules {
     pub(crate) withheld: Withheld,
 }
 
+#[tessera_runtime::boxed]
 impl ProxyRules {
     /// Whether anything may be passed on. Once `verify` has released the hub, nothing would notice a
     /// write to it. And an older worker would switch a repository without asking who uses git.

@@ -21,6 +21,7 @@ pub struct Renaming {
     note: Option<Note>,
 }
 
+#[tessera_runtime::boxed]
 impl ProxyRules {
     /// To be called before a rename is sent. `None` if the repository is no longer the legacy hub's.
     ///

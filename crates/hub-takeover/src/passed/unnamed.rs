@@ -30,6 +30,7 @@ type LateRefs = BTreeSet<(RefName, Option<CommitId>)>;
 /// The repositories that the legacy hub had modified last at some moment, with their late refs if it said.
 pub struct LastModified(Vec<(legacy::Repository, Option<LateRefs>)>);
 
+#[tessera_runtime::boxed]
 impl ProxyRules {
     /// To be called before such a write is sent.
     pub async fn last_modified(&self) -> Result<LastModified> {

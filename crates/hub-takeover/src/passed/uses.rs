@@ -52,6 +52,7 @@ pub(crate) struct Uses {
     recorded: Cache<String, Timestamp>,
 }
 
+#[tessera_runtime::boxed]
 impl Uses {
     pub(crate) fn new(metadata: Metadata, catalog: Catalog) -> Self {
         Self { metadata, catalog, recorded: Cache::new(CACHED_ITEMS) }
@@ -124,6 +125,7 @@ fn git_key(of: &Repository) -> Key<GitUse> {
     Key::new(HOME).with(of.authority.legacy_id().unwrap_or_default())
 }
 
+#[tessera_runtime::boxed]
 impl ProxyRules {
     /// Notes that the hub has answered git for this repository. Call it before [`Self::still_counts`].
     pub async fn note_git(&self, of: &Repository) -> Result<()> {

@@ -153,6 +153,7 @@ impl Withheld {
     }
 }
 
+#[tessera_runtime::boxed]
 impl ProxyRules {
     /// Whether a request could reach a file that may not be served. `ids` are those of its words that may
     /// stand for git's objects.

@@ -52,6 +52,7 @@ pub struct PassedWrite {
     refs: Refs,
 }
 
+#[tessera_runtime::boxed]
 impl ProxyRules {
     /// To be called before a push is sent. `None` if the repository is no longer the legacy hub's.
     pub async fn begin_push(&self, to: &Repository) -> Result<Option<PassedWrite>> {

@@ -60,6 +60,7 @@ pub(crate) struct PurgeIndex<'a> {
     prefix: Key<PurgedIn>,
 }
 
+#[tessera_runtime::boxed]
 impl<'a> PurgeIndex<'a> {
     pub(crate) fn of(store: &'a Store, legacy_id: &str) -> Self {
         Self { store, prefix: by_legacy_id(store, legacy_id) }

@@ -31,6 +31,7 @@ impl Record for PurgedHash {
     const REPEATABLE: bool = true;
 }
 
+#[tessera_runtime::boxed]
 impl NameRecords {
     /// Fails if a purge may concern one of these files, which the legacy hub has just shown, and the
     /// name now stands for another repository. The record has then been corrected for the next try.

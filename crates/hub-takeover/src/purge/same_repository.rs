@@ -8,6 +8,7 @@ use tessera_store::RepositoryId;
 use super::Tombstones;
 use crate::Result;
 
+#[tessera_runtime::boxed]
 impl Tombstones {
     /// Whether these two copies under one name are of the same repository.
     pub(crate) async fn are_one_repository(

@@ -53,6 +53,7 @@ impl Before {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Tombstones {
     /// Makes a purge hold under any name that the legacy hub gives the repository later. Call it
     /// after the purge, which has also been made in `old_copies`.

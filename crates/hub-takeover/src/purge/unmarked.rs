@@ -25,6 +25,7 @@ struct Found {
     files: BTreeSet<Sha256>,
 }
 
+#[tessera_runtime::boxed]
 impl UnmarkedPurges {
     pub(crate) async fn include(&self, names: &Arc<NameRecords>, file: Sha256) -> Result<bool> {
         let at_level = names.metadata.format_level().await?;

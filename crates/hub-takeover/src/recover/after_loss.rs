@@ -16,6 +16,7 @@ const PAGE_RECORDS: usize = 1024;
 const NAMES_AT_ONCE: usize = 64;
 
 /// Call it while no node runs. Returns whether the store had done with its legacy hub until now.
+#[tessera_runtime::boxed]
 pub async fn mend_after_loss(store: &Store, catalog: &Catalog) -> Result<bool> {
     for kind in Kind::ALL {
         let mut after = None;
@@ -34,6 +35,7 @@ pub async fn mend_after_loss(store: &Store, catalog: &Catalog) -> Result<bool> {
 
 /// Stops saying that the legacy hub can be turned off, since it may have the only copy of a file that
 /// is given up. Nodes may still go without it. Call it while none runs. Returns whether it was said.
+#[tessera_runtime::boxed]
 pub async fn withdraw_release(metadata: &Metadata) -> Result<bool> {
     let (key, mut was_released) = (Key::<Control>::new(HOME), false);
     while let Some(seen) = metadata.get(&key).await?.filter(|it| it.value.hub_is_released()) {

@@ -52,6 +52,7 @@ pub(crate) struct Neighbours {
     pub(crate) first_pages: FirstPages,
 }
 
+#[tessera_runtime::boxed]
 impl Neighbours {
     pub(crate) fn new(metadata: Metadata, legacy: Arc<dyn LegacyHub>) -> Self {
         Self { metadata, first_pages: FirstPages::new(legacy.clone()), legacy }

@@ -17,6 +17,7 @@ pub(crate) struct PreviousIncarnations {
     pub(crate) catalog: Catalog,
 }
 
+#[tessera_runtime::boxed]
 impl PreviousIncarnations {
     /// The incarnations that this name stood for earlier, both deleted and set aside.
     pub(crate) async fn of(&self, name: &RepositoryName) -> Result<Vec<Versioned<Former>>> {

@@ -80,6 +80,7 @@ pub(crate) async fn legacy_id_of(store: &Store, repository: &Repository) -> Resu
     Ok(origin.map(|it| it.value.legacy_id))
 }
 
+#[tessera_runtime::boxed]
 impl Recoverer {
     /// Gives a copy that is set aside its name, as a repository that the legacy hub has no say over.
     /// Unless `accept_loss` is set, it fails if the copy is, or may be, incomplete.

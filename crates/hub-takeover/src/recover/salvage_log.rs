@@ -27,6 +27,7 @@ impl Record for SalvageBegun {
     const REPEATABLE: bool = true;
 }
 
+#[tessera_runtime::boxed]
 impl TokenRights {
     pub(crate) async fn note_salvage(&self, lost: &Former) -> Result<()> {
         let key = self.salvages_key(lost.name.owner()).with(lost.record.id.to_string());

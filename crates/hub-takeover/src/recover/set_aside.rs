@@ -103,6 +103,7 @@ impl Record for Former {
     const TABLE: &'static str = tessera_metadata::table!("migration-former", WithHashedName);
 }
 
+#[tessera_runtime::boxed]
 impl Former {
     pub(crate) fn key(catalog: &Catalog, name: &RepositoryName, legacy_id: &str) -> Key<Self> {
         by_name(catalog, name).with(Sha256::of(legacy_id.as_bytes()).as_bytes())
@@ -192,6 +193,7 @@ pub enum Cause {
     Unexplained,
 }
 
+#[tessera_runtime::boxed]
 impl NameRecords {
     /// Every repository that is set aside.
     pub(crate) async fn set_aside(&self) -> Result<Vec<SetAside>> {

@@ -56,6 +56,7 @@ pub(crate) fn shadowed(name: &RepositoryName) -> Obstacle {
     Obstacle::new(Reason::Shadowed, detail)
 }
 
+#[tessera_runtime::boxed]
 impl Recoverer {
     /// The legacy hub's repository of this name. Fails unless it is shadowed, and can be recovered.
     pub(crate) async fn find_shadowed(&self, name: &RepositoryName) -> Result<legacy::Repository> {

@@ -38,6 +38,7 @@ const CELL_PATIENCE: Duration = Duration::from_secs(1);
 /// The logged writes of a repository that have no record. They are read only once they are needed.
 pub(crate) type Forgotten = OnceCell<Vec<Entry>>;
 
+#[tessera_runtime::boxed]
 impl RefChecks {
     /// The forgotten writes to a ref that may have come after a record of this epoch.
     async fn forgotten_since<'a>(

@@ -25,6 +25,7 @@ enum Objection {
     Other,
 }
 
+#[tessera_runtime::boxed]
 impl RefChecks {
     /// Whether the hub would refuse any commit to this branch, because it has no such branch.
     pub(crate) async fn truly_lacks(&self, name: &RepositoryName, branch: &str) -> Result<bool> {

@@ -18,6 +18,7 @@ use super::RefChecks;
 use crate::Result;
 use crate::refs::listing_check::{Heads, revision_for};
 
+#[tessera_runtime::boxed]
 impl RefChecks {
     /// What a listing has wrong about a tag, which gateways saw at these `commits` before the start.
     pub(crate) async fn doubt_early_tag(

@@ -113,6 +113,7 @@ impl Listing {
     }
 }
 
+#[tessera_runtime::boxed]
 impl RefChecks {
     /// Reads our records first, so that the listing must show all that they describe.
     pub(crate) async fn list_refs(&self, seen: &Repository) -> Result<Listing> {

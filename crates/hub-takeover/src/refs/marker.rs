@@ -47,6 +47,7 @@ pub(crate) async fn plan_marker(store: &Store, repository: RepositoryId) -> Resu
     Ok(())
 }
 
+#[tessera_runtime::boxed]
 impl RefChecks {
     /// The markers that have been planned under any of a repository's names.
     pub(crate) async fn planned_markers(&self, of: &Repository) -> Result<Vec<RefName>> {

@@ -13,6 +13,7 @@ use crate::names::lookups::Lookups;
 use crate::switch::unsupported::{broken_refs, replacing_refs, unservable_refs};
 use crate::{Obstacle, Result};
 
+#[tessera_runtime::boxed]
 impl Lookups {
     pub(crate) async fn unlisted_refs(
         &self,
@@ -36,6 +37,7 @@ impl Lookups {
     }
 }
 
+#[tessera_runtime::boxed]
 impl RefChecks {
     /// What cannot be kept of such refs. Given an `occasion`, it imports their commits.
     pub(crate) async fn keep_unlisted(

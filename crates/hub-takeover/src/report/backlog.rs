@@ -21,6 +21,7 @@ pub(crate) struct Backlog {
     pub(crate) queue: Arc<Queue>,
 }
 
+#[tessera_runtime::boxed]
 impl Backlog {
     /// Whether workers have anything left to do for the selected repositories.
     pub(crate) async fn remaining(&self, selection: &Selection) -> Result<Remaining> {

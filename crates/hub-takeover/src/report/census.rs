@@ -95,6 +95,7 @@ impl Facts {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Reporter {
     /// With `recount`, this is a count that began after the call.
     pub(super) async fn census(

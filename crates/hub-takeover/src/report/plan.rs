@@ -23,6 +23,7 @@ const REQUESTS_AT_ONCE: usize = 16;
 type Place = (RepositoryName, Object);
 type Candidate = Sampled<Place>;
 
+#[tessera_runtime::boxed]
 impl Reporter {
     /// Samples the selected repositories. `limit` is the rate that the operator has in mind.
     pub(crate) async fn plan(&self, selection: &Selection, limit: Option<u64>) -> Result<Plan> {

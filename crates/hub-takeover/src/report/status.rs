@@ -10,6 +10,7 @@ use crate::{Goal, Result, Selection};
 
 const ACCOUNTS_SHOWN: usize = 50;
 
+#[tessera_runtime::boxed]
 impl Reporter {
     /// The whole migration, with the share of one account or of those with the most left to do.
     /// A large estate is counted afresh only with `recount`.

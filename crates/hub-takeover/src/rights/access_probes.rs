@@ -73,6 +73,7 @@ enum Occasion {
     Verify,
 }
 
+#[tessera_runtime::boxed]
 impl TokenRights {
     /// Tries every token that is kept under its owner on this repository again. A limit that this shows
     /// is recorded with the token. Returns an obstacle if a token's rights stay in doubt.

@@ -40,6 +40,7 @@ pub(crate) struct Confirmations {
     confirmed: Cache<Fact, Stopwatch>,
 }
 
+#[tessera_runtime::boxed]
 impl Confirmations {
     pub(crate) fn new(legacy: Arc<dyn LegacyHub>, lifetime: Duration) -> Self {
         Self { legacy, lifetime, confirmed: Cache::new(CACHED_ITEMS) }

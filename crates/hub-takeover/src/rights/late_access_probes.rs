@@ -61,6 +61,7 @@ impl Default for Rounds {
     }
 }
 
+#[tessera_runtime::boxed]
 impl TokenRights {
     /// The caller, once the trials of rights that their token has just gained have ended or are overdue.
     pub(crate) async fn after_trials(&self, caller: Option<Caller>) -> Result<Option<Caller>> {

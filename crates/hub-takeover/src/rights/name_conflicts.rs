@@ -27,6 +27,7 @@ use crate::recover::set_aside::Former;
 const MOST_PAGES: usize = 16;
 const COPIES_AT_ONCE: usize = 16;
 
+#[tessera_runtime::boxed]
 impl TokenRights {
     /// For each of a token's names, its id if it is another account's. That is empty if the hub gives none.
     pub(crate) async fn find_name_conflicts(

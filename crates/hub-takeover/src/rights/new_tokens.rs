@@ -85,6 +85,7 @@ impl NewTokens {
     }
 }
 
+#[tessera_runtime::boxed]
 impl TokenRights {
     /// Examines a token for a request that is waiting. A client sends many at once, and they share
     /// one examination if that adopts the token.

@@ -65,6 +65,7 @@ impl PermissionChecks {
     }
 }
 
+#[tessera_runtime::boxed]
 impl TokenRights {
     /// Whether the caller's legacy token has this access to a repository that has not switched.
     pub(crate) async fn permit(

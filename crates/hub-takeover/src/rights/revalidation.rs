@@ -48,6 +48,7 @@ impl Timestamped for RevalidationLap {
     }
 }
 
+#[tessera_runtime::boxed]
 impl TokenRights {
     /// Takes part in asking about every kept token, again and again, until the future is dropped.
     pub(crate) async fn watch_tokens(&self) {

@@ -61,6 +61,7 @@ impl Default for Questions {
     }
 }
 
+#[tessera_runtime::boxed]
 impl TokenRights {
     /// Whether the caller has a legacy token whose last examination is too old.
     pub(crate) fn is_due(&self, caller: &Caller) -> bool {

@@ -34,6 +34,7 @@ pub(crate) struct StoredTokens {
     accounts: Accounts,
 }
 
+#[tessera_runtime::boxed]
 impl StoredTokens {
     pub(crate) fn new(metadata: Metadata, accounts: Accounts) -> Self {
         Self { metadata, accounts }

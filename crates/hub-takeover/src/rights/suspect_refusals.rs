@@ -47,6 +47,7 @@ pub(crate) struct Refusals {
     legacy: Arc<dyn LegacyHub>,
 }
 
+#[tessera_runtime::boxed]
 impl Refusals {
     pub(crate) fn new(metadata: Metadata, legacy: Arc<dyn LegacyHub>) -> Self {
         Self { metadata, legacy }

@@ -31,6 +31,7 @@ const SECOND_CHANCES: usize = 2;
 /// How many of an owner's records are looked through for one that came from the legacy hub.
 const RECORDS_TRIED: usize = 100;
 
+#[tessera_runtime::boxed]
 impl TokenRights {
     /// Who holds this token, whichever side issued it. `None` if nobody does. If the request's `intent` is
     /// given, only that right is brought up to date.

@@ -35,6 +35,7 @@ pub(crate) struct Exceptions {
 /// The tokens that would lose rights in one repository, with the most that each might lose.
 pub(crate) struct Affected(Vec<(Token, Access)>);
 
+#[tessera_runtime::boxed]
 impl Exceptions {
     pub(crate) fn new(metadata: Metadata, accounts: Accounts) -> Self {
         Self { metadata, accounts }

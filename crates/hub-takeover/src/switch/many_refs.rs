@@ -26,6 +26,7 @@ pub(crate) struct EarlyRefs {
     written: Option<Version>,
 }
 
+#[tessera_runtime::boxed]
 impl EarlyRefs {
     pub(crate) async fn read(metadata: &Metadata, id: RepositoryId) -> Result<Self> {
         let written = version_written(metadata, id).await?;

@@ -20,6 +20,7 @@ pub(crate) struct MissingFiles<'a> {
     repository: RepositoryId,
 }
 
+#[tessera_runtime::boxed]
 impl<'a> MissingFiles<'a> {
     pub(crate) fn of(importer: &'a RepositoryImporter, repository: RepositoryId) -> Self {
         Self { importer, repository }

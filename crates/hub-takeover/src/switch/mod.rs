@@ -97,6 +97,7 @@ pub(crate) struct Switcher {
     pub(crate) rescue: Arc<Recoverer>,
 }
 
+#[tessera_runtime::boxed]
 impl Switcher {
     /// Takes a repository towards its goal. It needs no lease: any number of workers may be at it.
     pub(crate) async fn advance(&self, name: &RepositoryName) -> Result<SwitchOutcome> {

@@ -37,6 +37,7 @@ pub(crate) struct ProgressRecords {
     pub(crate) catalog: Catalog,
 }
 
+#[tessera_runtime::boxed]
 impl ProgressRecords {
     pub(crate) fn key(&self, name: &RepositoryName) -> Key<Progress> {
         Key::new(partition_of(&self.catalog, name)).with(name.to_string())

@@ -30,6 +30,7 @@ pub(crate) struct RequestedCommits {
     pub(crate) formers: Arc<PreviousIncarnations>,
 }
 
+#[tessera_runtime::boxed]
 impl RequestedCommits {
     /// Notes that the legacy hub has served this commit, if `revision` named it by its id.
     ///

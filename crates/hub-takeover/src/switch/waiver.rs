@@ -25,6 +25,7 @@ pub(crate) async fn require_waived(
     if standing.is_empty() { Ok(()) } else { Err(Error::Blocked(standing)) }
 }
 
+#[tessera_runtime::boxed]
 impl Migration {
     /// Waives a reason for one repository, named as reports name it, or with `*` for all.
     pub async fn waive(&self, repository: &str, reason: Reason) -> Result<()> {

@@ -35,6 +35,7 @@ const PAGE_COMMITS: usize = 1000;
 /// A stored commit's files, sorted by their paths.
 type Tree = Vec<(String, File)>;
 
+#[tessera_runtime::boxed]
 impl Verifier {
     pub(super) async fn compare(&self, name: &RepositoryName, verdict: &mut Verdict) -> Result<()> {
         let Some(theirs) = self.lookups.incarnation_there(name).await? else {

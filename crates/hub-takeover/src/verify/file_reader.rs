@@ -45,6 +45,7 @@ struct Attempt {
     is_recorded: bool,
 }
 
+#[tessera_runtime::boxed]
 impl<'a> FileReader<'a> {
     pub(super) fn new(verifier: &'a Verifier, repository: RepositoryId, round: &'a Round) -> Self {
         Self { verifier, repository, round, cold: ColdReader::new(&verifier.store) }

@@ -26,6 +26,7 @@ use crate::{Result, Selection};
 /// ones are read: an upload, a copy and an undelete each read back the chunks that they reuse.
 const MAX_CATCH_UPS: u32 = 4;
 
+#[tessera_runtime::boxed]
 impl Verifier {
     /// Whether workers have yet to finish the latest round.
     pub(super) async fn is_round_going_on(&self, control: &Control) -> Result<bool> {

@@ -9,6 +9,7 @@ use super::Verifier;
 use super::verdict::Verdict;
 use crate::{Obstacle, Reason, Result};
 
+#[tessera_runtime::boxed]
 impl Verifier {
     /// `head` is the commit in the hub's description, and `refs` are those that it lists now.
     pub(super) async fn check_first_release(

@@ -17,6 +17,7 @@ use crate::{Error, Obstacle, Reason, Result, Selection};
 const MAX_FINDINGS: usize = 100;
 const MAX_NAME_BYTES: usize = 512;
 
+#[tessera_runtime::boxed]
 impl Verifier {
     /// How many distinct names are selected, and the first of them that nothing accounts for.
     pub(super) async fn check_inventory(

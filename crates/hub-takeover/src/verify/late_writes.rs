@@ -16,6 +16,7 @@ use crate::import::{Import, Occasion, Wanted};
 use crate::refs::listing_check::{Heads, by_name, is_both_branch_and_tag, lost};
 use crate::{Obstacle, Reason, Result};
 
+#[tessera_runtime::boxed]
 impl Verifier {
     /// Takes the refused commits off `refs`. Returns the refs for which the legacy hub shows no commit.
     pub(super) async fn take_in_late(

@@ -117,6 +117,7 @@ pub(crate) struct Verifier {
     pub(crate) reporter: Arc<Reporter>,
 }
 
+#[tessera_runtime::boxed]
 impl Verifier {
     /// Makes workers compare the selected repositories with the legacy hub's. Returns the round.
     ///

@@ -91,6 +91,7 @@ pub(crate) struct OperatorToken {
     pub(crate) formers: Arc<PreviousIncarnations>,
 }
 
+#[tessera_runtime::boxed]
 impl OperatorToken {
     /// Records that a user sees this repository, and this node's operator's token does not.
     pub(crate) async fn note_hidden(&self, hidden: RepositoryName) -> Result<()> {

@@ -51,6 +51,7 @@ pub(super) type Contents = BTreeMap<Sha256, Content>;
 /// What is wrong with each of some files.
 pub(super) type Faults = BTreeMap<Sha256, String>;
 
+#[tessera_runtime::boxed]
 impl Verifier {
     /// A file that fails is copied again, while the legacy hub still has it.
     pub(super) async fn read_all_back(

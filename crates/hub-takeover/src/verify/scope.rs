@@ -19,6 +19,7 @@ use crate::recover::set_aside::Former;
 use crate::work::{QUEUED_AT_ONCE, Task};
 use crate::{Obstacle, Reason, Result, Selection, SetAside};
 
+#[tessera_runtime::boxed]
 impl Verifier {
     /// Queues the jobs of a round, and records what the round's listing rests on.
     pub(crate) async fn list_round(&self, round: u64, selection: &Selection) -> Result<()> {

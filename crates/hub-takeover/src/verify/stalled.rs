@@ -44,6 +44,7 @@ struct Queues {
     sum_of_leases: u64,
 }
 
+#[tessera_runtime::boxed]
 impl Verifier {
     /// What an unfinished round still waits for, if it has stood still for too long.
     pub(super) async fn standstill(&self, round: u64, is_paused: bool) -> Result<Vec<Finding>> {

@@ -10,6 +10,7 @@ use crate::import::{Import, Occasion, keep_missing_conventions};
 use crate::switch::waiver::require_waived;
 use crate::{Error, Obstacle, Result};
 
+#[tessera_runtime::boxed]
 impl Verifier {
     /// Tries the owner's tokens on the copy. Returns the obstacles of those that would lose rights.
     pub(super) async fn rehearse_trials(

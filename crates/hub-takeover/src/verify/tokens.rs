@@ -19,6 +19,7 @@ const THE_TOKENS: &str = "the tokens of the legacy hub";
 const MADE_UP_TOKEN: &str = "hf_tessera_made_this_up";
 const TOKENS_NAMED: usize = 1000;
 
+#[tessera_runtime::boxed]
 impl Verifier {
     pub(crate) async fn verify_tokens(&self, round: u64) -> Result<()> {
         self.tokens_probed.clear();

@@ -8,6 +8,7 @@ use crate::verify::operator_token::OperatorToken;
 use crate::verify::scope::unservable;
 use crate::{Obstacle, Reason, Result};
 
+#[tessera_runtime::boxed]
 impl OperatorToken {
     /// A finding, unless Tessera has had this repository from the hub or the operator has waived it.
     /// `source` says how we know that the hub had it.

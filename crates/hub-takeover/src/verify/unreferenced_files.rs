@@ -12,6 +12,7 @@ use super::Verifier;
 use super::read_back::{Content, Contents};
 use crate::Result;
 
+#[tessera_runtime::boxed]
 impl Verifier {
     /// Adds the inline files of each stored commit that the hub has, and that is not among the `compared`.
     pub(super) async fn add_unreached(

@@ -19,6 +19,7 @@ use crate::switch::obstacle::denial_of;
 use crate::work::QUEUED_AT_ONCE;
 use crate::{Cause, Obstacle, OldCopies, Reason, Result, Selection};
 
+#[tessera_runtime::boxed]
 impl Verifier {
     /// The first selected `SeenRepository` that nothing accounts for. It is meant for a round that
     /// has found no problem, and so has dealt with all that the hub shows now.

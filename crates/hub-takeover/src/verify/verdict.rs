@@ -136,6 +136,7 @@ impl Verdict {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Verifier {
     pub(super) fn verdict_key(&self, name: &str) -> Key<Verdict> {
         Key::new(self.metadata.partition_of(name.as_bytes())).with(name)

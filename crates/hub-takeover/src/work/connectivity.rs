@@ -27,6 +27,7 @@ pub(crate) struct Reach {
     silences: Notify,
 }
 
+#[tessera_runtime::boxed]
 impl Reach {
     pub(super) fn is_doubted(&self) -> bool {
         self.is_doubted.load(Ordering::Relaxed)
@@ -63,6 +64,7 @@ impl Error {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Migration {
     pub(super) async fn settle_doubts(&self) -> ! {
         loop {

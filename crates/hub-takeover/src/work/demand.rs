@@ -44,6 +44,7 @@ pub(crate) struct DemandNotes {
     pub(crate) queue: Arc<Queue>,
 }
 
+#[tessera_runtime::boxed]
 impl DemandNotes {
     /// Part of a large file from the legacy hub, for a user.
     pub(crate) fn relay(&self, name: &RepositoryName, object: Object, range: Range<u64>) -> Body {

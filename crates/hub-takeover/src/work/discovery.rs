@@ -23,6 +23,7 @@ pub(crate) enum Purpose {
     Verify { round: u64, selection: Selection },
 }
 
+#[tessera_runtime::boxed]
 impl Migration {
     pub(super) async fn discover(
         &self,

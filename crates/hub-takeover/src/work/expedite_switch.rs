@@ -14,6 +14,7 @@ use crate::{Goal, Migration, Result};
 
 const POLL: Duration = Duration::from_millis(100);
 
+#[tessera_runtime::boxed]
 impl Migration {
     /// Returns once the repository has switched or gone, or is blocked. It never goes beyond
     /// the operator's orders.

@@ -52,6 +52,7 @@ const FAILURES_WORTH_TELLING: u32 = 2;
 /// A repository's last strand wakes it. This is only in case, since a whole estate may be waiting.
 const STRAND_POLL: Duration = Duration::from_secs(300);
 
+#[tessera_runtime::boxed]
 impl Migration {
     /// Runs this node's worker until the future is dropped.
     pub async fn work(&self) {

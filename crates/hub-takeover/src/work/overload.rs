@@ -11,6 +11,7 @@ const BYTES_PER_SECOND_IN_OVERLOAD: u64 = 4_000_000;
 #[derive(Default)]
 pub(crate) struct OverloadLimit(Throttle);
 
+#[tessera_runtime::boxed]
 impl OverloadLimit {
     pub(crate) async fn admit(&self, bytes: u64) {
         self.0.admit(bytes).await

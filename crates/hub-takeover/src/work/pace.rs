@@ -21,6 +21,7 @@ pub(crate) struct Pacer {
     pub(crate) window: Arc<Window>,
 }
 
+#[tessera_runtime::boxed]
 impl Pacer {
     /// Waits until the migration is not paused, and `bytes` more fit within its rate.
     pub(crate) async fn pace(&self, bytes: u64, haste: Urgency) {

@@ -133,6 +133,7 @@ impl Deref for Queue {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Queue {
     /// Tells this node how many workers there are, itself included.
     pub(crate) fn set_workers(&self, count: usize) {

@@ -25,6 +25,7 @@ pub(super) struct Ramp {
     most_at_once: usize,
 }
 
+#[tessera_runtime::boxed]
 impl Ramp {
     /// For a cluster with so many boards, which has that much more use for records and room for commits.
     pub(super) fn new(boards: u16) -> Self {

@@ -10,6 +10,7 @@ use super::pace::Pacer;
 const LONGEST_DEBT_SECONDS: u64 = 2;
 const INSTALMENT_BYTES: u64 = 1 << 20;
 
+#[tessera_runtime::boxed]
 impl Pacer {
     pub(crate) async fn owe(&self, bytes: u64) {
         let Ok(control) = self.orders.recent().await else { return };

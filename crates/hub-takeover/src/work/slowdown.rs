@@ -109,6 +109,7 @@ impl RoundTrips {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Migration {
     /// Tells the migration how long a user waited for one cheap read of the legacy hub.
     pub fn note_round_trip(&self, took: Duration) {

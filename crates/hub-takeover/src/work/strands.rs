@@ -19,6 +19,7 @@ const WORTH_DIVIDING: Duration = Duration::from_secs(4);
 /// A job says how many bytes it has left after a file, but no more often than this.
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 
+#[tessera_runtime::boxed]
 impl Migration {
     pub(super) async fn copy_strand(
         &self,

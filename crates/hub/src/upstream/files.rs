@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
@@ -30,7 +29,7 @@ pub enum Sending {
 }
 
 /// Serves files that have no root yet, and gives the upstream a copy of each upload.
-#[async_trait]
+#[tessera_runtime::boxed]
 pub trait Files: Send + Sync {
     /// A range of a large file. `failed_hash` says whether its last whole reading had the wrong hash.
     async fn read_large(
@@ -108,7 +107,7 @@ pub trait Files: Send + Sync {
 }
 
 /// The copy to the upstream of files that arrive as chunks. Dropping it before the end breaks it off.
-#[async_trait]
+#[tessera_runtime::boxed]
 pub trait ShardCopy: Send + Sync {
     /// May begin to send a file whose SHA-256 is still being checked.
     fn begin_early(&self, sha256: Sha256, unverified: &Root);

@@ -11,7 +11,6 @@ mod receipt;
 mod rights;
 mod writes;
 
-use async_trait::async_trait;
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{Repository, RepositoryName};
 use tessera_chunking::Sha256;
@@ -40,7 +39,7 @@ use crate::{Hub, Result};
 pub trait Upstream: Rights + Names + Reads + Files + Writes {}
 
 /// The records that a takeover leaves in the store. They outlive the upstream, and no method here calls it.
-#[async_trait]
+#[tessera_runtime::boxed]
 pub trait TakeoverRecords: Send + Sync {
     /// Whether a node without an upstream must not serve this store.
     async fn needs_upstream(&self) -> Result<bool>;
@@ -83,6 +82,7 @@ pub(crate) enum Side<T, H> {
     Here(H),
 }
 
+#[tessera_runtime::boxed]
 impl Hub {
     pub(crate) fn upstream(&self) -> Option<&dyn Upstream> {
         self.upstream.as_deref()

@@ -1,6 +1,5 @@
 //! Which repository a name stands for.
 
-use async_trait::async_trait;
 use tessera_accounts::Caller;
 use tessera_catalog::{Alias, Repository, RepositoryName};
 use tessera_store::RepositoryId;
@@ -8,7 +7,7 @@ use tessera_store::RepositoryId;
 use crate::{Filter, Hub, Page, Result, Summary};
 
 /// Keeps the catalog's names in step with the upstream's.
-#[async_trait]
+#[tessera_runtime::boxed]
 pub trait Names: Send + Sync {
     /// Whether the upstream may have authority over a name with this record. It makes no request.
     fn must_ask(&self, record: Option<&Repository>) -> bool;

@@ -1,6 +1,5 @@
 //! The reads of one repository that are forwarded to the upstream.
 
-use async_trait::async_trait;
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{CommitId, Digest, RefName, Repository, RepositoryName};
 use tessera_chunking::Sha256;
@@ -25,7 +24,7 @@ pub struct Request<'a> {
 
 /// Forwarded reads. Each checks the caller's rights, and gives its answer the shape of a local one. `None`
 /// means that the upstream has no authority, and the catalog has the answer after all.
-#[async_trait]
+#[tessera_runtime::boxed]
 pub trait Reads: Send + Sync {
     /// See [`Hub::resolve`]. `sighting` is from before the request began.
     async fn resolve(

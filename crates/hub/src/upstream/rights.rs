@@ -1,6 +1,5 @@
 //! What the upstream's tokens may do.
 
-use async_trait::async_trait;
 use tessera_accounts::{Access, Caller, TokenId};
 use tessera_catalog::Repository;
 use tessera_store::RepositoryId;
@@ -8,7 +7,7 @@ use tessera_store::RepositoryId;
 use crate::{RequestedAccess, Result};
 
 /// Until a repository switches, the upstream decides what its own tokens may do there.
-#[async_trait]
+#[tessera_runtime::boxed]
 pub trait Rights: Send + Sync {
     /// Who has this token, which may be ours or the upstream's. If an `intent` is given, the caller must be
     /// used for nothing more.

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use async_trait::async_trait;
 use tessera_accounts::Caller;
 use tessera_catalog::{CommitId, RefName, Repository, RepositoryName};
 use tessera_chunking::Sha256;
@@ -22,7 +21,7 @@ pub struct Creation {
 }
 
 /// Before the switch, a write that the upstream can make goes to it.
-#[async_trait]
+#[tessera_runtime::boxed]
 pub trait Writes: Send + Sync {
     /// Whether the migration has started, after which new repositories are made here.
     async fn is_started(&self) -> Result<bool>;

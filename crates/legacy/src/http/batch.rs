@@ -74,6 +74,7 @@ impl From<Complaint> for Error {
     }
 }
 
+#[tessera_runtime::boxed]
 impl HttpHub {
     /// One result for each object, in order. The call changes nothing, so it may be repeated.
     pub(super) async fn batch(

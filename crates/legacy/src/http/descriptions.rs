@@ -13,6 +13,7 @@ use crate::{Credential, LARGE_TREE_FILES, Repository, Result};
 /// The hub always adds `_id` and `id`.
 const FIELDS: &str = "expand=sha&expand=private&expand=gated&expand=createdAt&expand=lastModified";
 
+#[tessera_runtime::boxed]
 impl HttpHub {
     pub(super) async fn describe(&self, name: &RepositoryName) -> Result<Repository> {
         let (operator, plain) = (&Credential::Operator, self.api(name, &[]));

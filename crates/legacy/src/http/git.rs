@@ -17,6 +17,7 @@ const START_BYTES: usize = 8 << 10;
 const MOST_BYTES: usize = 256 << 20;
 const HEAD_IS: &str = "symref=HEAD:refs/heads/";
 
+#[tessera_runtime::boxed]
 impl HttpHub {
     pub(super) async fn head_in_git(&self, repository: &RepositoryName) -> Result<Option<String>> {
         let start = self.advertisement(repository, "git-upload-pack", START_BYTES).await?;

@@ -28,6 +28,7 @@ pub enum Fetched {
     Unknown,
 }
 
+#[tessera_runtime::boxed]
 impl HttpHub {
     pub(super) async fn fetch_pack(
         &self,

@@ -12,6 +12,7 @@ use crate::{Commit, Credential, Cursor, Page, Result};
 
 const LARGEST_PAGE: usize = 1000;
 
+#[tessera_runtime::boxed]
 impl HttpHub {
     pub(super) async fn commit_page(
         &self,

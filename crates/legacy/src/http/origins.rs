@@ -17,6 +17,7 @@ struct Listed {
     id: String,
 }
 
+#[tessera_runtime::boxed]
 impl HttpHub {
     /// Whether a page of `origin` may read both the list of public models and a file of the first.
     /// `None` if the hub fails.

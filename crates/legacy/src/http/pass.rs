@@ -40,6 +40,7 @@ pub struct PassedReply {
     pub body: Body,
 }
 
+#[tessera_runtime::boxed]
 impl HttpHub {
     /// The hub's own address, with no `/` at its end.
     pub fn address(&self) -> &str {

@@ -21,6 +21,7 @@ async fn always<F: Future<Output = Result<bool>>>(question: impl Fn() -> F) -> R
     Ok(try_join_all((0..TRIES).map(|_| question())).await?.into_iter().all(|yes| yes))
 }
 
+#[tessera_runtime::boxed]
 impl HttpHub {
     /// Two repositories are enough to expose a token that is for only one. A private repository
     /// that is missing from the token's own listing is the likeliest to be refused, so it is tried too.

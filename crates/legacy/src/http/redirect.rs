@@ -15,6 +15,7 @@ use crate::{Absent, Credential, Error, Listed, Repository, Result};
 /// How many redirects in a row are followed.
 pub(super) const MAX_REDIRECTS: usize = 8;
 
+#[tessera_runtime::boxed]
 impl HttpHub {
     /// Turns a redirect to another repository's name into the absence of the one asked for.
     pub(super) fn unless_moved(&self, reply: Response) -> Result<Response> {

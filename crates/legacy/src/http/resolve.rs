@@ -16,6 +16,7 @@ use super::transport::{self, header};
 use super::{HttpHub, blame_setting, download, wire};
 use crate::{Absent, Content, Credential, Error, Object, Resolved, Result};
 
+#[tessera_runtime::boxed]
 impl HttpHub {
     pub(super) async fn resolve_once(
         &self,

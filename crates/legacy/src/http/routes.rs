@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use reqwest::RequestBuilder;
 use reqwest::header::CONTENT_TYPE;
@@ -28,7 +27,7 @@ const COMMIT_PAGE_ITEMS: usize = 100;
 /// The first goes on beside it, since the hub may only be slow.
 const FIRST_RESOLVE_SILENCE: Duration = Duration::from_secs(3);
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl LegacyHub for HttpHub {
     async fn whoami(&self, token: &str) -> Result<Option<Identity>> {
         if !token.bytes().all(|byte| byte.is_ascii_graphic()) {
@@ -363,6 +362,7 @@ impl LegacyHub for HttpHub {
     }
 }
 
+#[tessera_runtime::boxed]
 impl HttpHub {
     pub(super) async fn list(
         &self,

@@ -85,6 +85,7 @@ pub(super) struct Attempts {
     pause: Duration,
 }
 
+#[tessera_runtime::boxed]
 impl Attempts {
     pub(super) fn new(deadlines: Deadlines) -> Self {
         Self { allowed: deadlines.retry, failing_since: None, pause: Duration::from_millis(5) }

@@ -35,6 +35,7 @@ impl Source {
     }
 }
 
+#[tessera_runtime::boxed]
 impl HttpHub {
     pub(super) async fn upload_object(
         &self,

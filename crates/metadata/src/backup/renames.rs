@@ -31,6 +31,7 @@ impl Record for AnyRename {
 }
 
 /// Tells any backup that is running that a repository is passing from one partition to another.
+#[tessera_runtime::boxed]
 pub async fn note_rename(metadata: &Metadata, from: Partition, to: Partition) -> Result<()> {
     if from == to {
         return Ok(());
@@ -61,6 +62,7 @@ pub(super) struct Renames {
     copied_after: BTreeMap<RenameBetween, Version>,
 }
 
+#[tessera_runtime::boxed]
 impl Renames {
     /// Those so far. Call it before anything is copied.
     pub(super) async fn read(metadata: Metadata) -> Result<Self> {

@@ -18,6 +18,7 @@ use super::{DEADLINE, EtcdEngine, EtcdSettings, too_slow};
 use crate::identity::Origin;
 use crate::{Error, Metadata, Result};
 
+#[tessera_runtime::boxed]
 impl EtcdEngine {
     /// Lets the group with this `number`, counted from 1, answer again although it has lost writes.
     /// Nodes that are running can no longer use it. A node that starts will stop it again, unless the

@@ -12,7 +12,6 @@ use std::fmt::Debug;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, future};
 use tessera_chunking::Sha256;
@@ -31,7 +30,7 @@ const LONGEST_INTERVAL: Duration = Duration::from_secs(10);
 const BOOK_INTERVAL: Duration = Duration::from_secs(30);
 
 /// A place outside etcd, where nodes note the present URLs of each group whose members have moved.
-#[async_trait]
+#[tessera_runtime::boxed]
 pub trait AddressBook: Debug + Send + Sync + 'static {
     /// The URLs in all copies of an entry that can be read soon.
     async fn read(&self, entry: &str) -> Vec<String>;
@@ -55,6 +54,7 @@ struct Listing {
     voter_urls: Vec<String>,
 }
 
+#[tessera_runtime::boxed]
 impl Addresses {
     /// Gives the book up if it would lead from a copy of a group to the original, which no answer could show.
     pub(super) async fn apart_from_any_twin(mut self) -> Self {

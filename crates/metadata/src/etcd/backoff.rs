@@ -44,6 +44,7 @@ struct Recent {
     debt: u32,
 }
 
+#[tessera_runtime::boxed]
 impl Hedging {
     /// Notes a request to members' own copies that has been answered.
     pub(super) fn note(&self, took: Duration) {

@@ -83,6 +83,7 @@ pub(super) struct Checkpoints {
     pub(super) witness: Arc<dyn ProgressWitness>,
 }
 
+#[tessera_runtime::boxed]
 impl Checkpoints {
     /// Fails unless the group's history includes the witness's checkpoint.
     pub(super) async fn compare(&self) -> Result<()> {

@@ -47,11 +47,13 @@ impl Pace {
 /// How many records in a member's own copy fail their checksums. `None` if it stops answering.
 ///
 /// It reads the whole database, since a record whose key is damaged can be anywhere in it.
+#[tessera_runtime::boxed]
 pub async fn count_failures(member: &Member) -> Option<usize> {
     count_failures_at(Pace::Full, member).await
 }
 
 /// The same at any pace.
+#[tessera_runtime::boxed]
 pub async fn count_failures_at(pace: Pace, member: &Member) -> Option<usize> {
     let everything = Bytes::from_static(&[0])..Bytes::from_static(&[u8::MAX; 2]);
     let (mut next, mut failures) = (Some(Cursor::new(everything)), 0);

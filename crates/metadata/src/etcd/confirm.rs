@@ -41,6 +41,7 @@ pub(super) struct Confirmation<'a> {
     pub(super) heard: &'a [Answer],
 }
 
+#[tessera_runtime::boxed]
 impl Confirmation<'_> {
     pub(super) async fn of(&self, answer: &Answer, patience: Duration) -> Opinion {
         let others = (0..self.members.len()).filter(|place| *place != answer.place);

@@ -32,6 +32,7 @@ pub(super) struct Fence {
     sending: RwLock<u64>,
 }
 
+#[tessera_runtime::boxed]
 impl Fence {
     pub(super) fn of_run(run: u64) -> Self {
         let key = format!("fences/{run:016x}").into();

@@ -109,6 +109,7 @@ struct Passed {
     leader: Option<(usize, u64, Instant)>,
 }
 
+#[tessera_runtime::boxed]
 impl Group {
     pub(super) fn new(
         members: Vec<Member>,

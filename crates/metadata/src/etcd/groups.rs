@@ -38,6 +38,7 @@ pub(super) struct Groups {
     doubted_at: RwLock<Option<Instant>>,
 }
 
+#[tessera_runtime::boxed]
 impl Groups {
     /// Reaches the first group. [`Self::refresh`] reaches the others.
     pub(super) async fn of_first(settings: EtcdSettings) -> Result<Self> {

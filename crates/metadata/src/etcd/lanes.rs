@@ -32,6 +32,7 @@ pub(super) struct Lanes {
     background: Mutex<JoinSet<Infallible>>,
 }
 
+#[tessera_runtime::boxed]
 impl Lanes {
     /// Checks that this one of so many `groups` has no more than three members, and is all that its
     /// URLs lead to.

@@ -162,6 +162,7 @@ impl Drop for Waiting<'_> {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Member {
     /// Checks the URL and the TLS files. It sends nothing.
     pub fn new(url: &str, tls: Option<&EtcdTls>) -> Result<Self> {

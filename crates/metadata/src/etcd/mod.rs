@@ -62,7 +62,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future;
 use futures::stream::BoxStream;
@@ -106,6 +105,7 @@ pub struct EtcdEngine {
     _refreshing: Arc<JoinSet<Infallible>>,
 }
 
+#[tessera_runtime::boxed]
 impl EtcdEngine {
     /// Reaches every group, and checks that each has the place and the format that it had at first,
     /// has no more than three members, and is all that its URLs lead to.
@@ -136,7 +136,7 @@ impl EtcdEngine {
     }
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Engine for EtcdEngine {
     async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
         let get = |lanes: Arc<Lanes>, freshness| {

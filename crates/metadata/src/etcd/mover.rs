@@ -54,6 +54,7 @@ pub(super) struct Replica {
     pub(super) assignment: Assignment,
 }
 
+#[tessera_runtime::boxed]
 impl<'a> Mover<'a> {
     pub(super) fn new(router: &'a Router) -> Self {
         Self { router, bulk: Semaphore::new(BATCH_KEYS) }
@@ -174,6 +175,7 @@ impl<'a> Mover<'a> {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Replica {
     /// Keeps the partition out of this group for ever, whatever movers are still to wake.
     pub(super) async fn close(lanes: Arc<Lanes>, partition: Partition) -> Result<()> {

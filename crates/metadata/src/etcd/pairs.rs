@@ -66,6 +66,7 @@ impl Default for Pairs {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Pairs {
     /// What two members agree on, as of the earlier of their revisions. `None` if members answer and
     /// cannot agree, which is for the log to explain. Members that are only late never cause that.

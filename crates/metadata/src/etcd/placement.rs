@@ -22,6 +22,7 @@ use crate::{Error, Partition, Result};
 /// Each group's assignment for each partition that has ever begun to move. They are not of one instant.
 pub(super) struct Placement(BTreeMap<Partition, Vec<(Arc<Lanes>, Assignment)>>);
 
+#[tessera_runtime::boxed]
 impl Placement {
     /// It also brings the router's routes up to date.
     pub(super) async fn read(router: &Router) -> Result<Self> {

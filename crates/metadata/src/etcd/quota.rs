@@ -36,6 +36,7 @@ pub(super) struct Quota {
     overdrawn: AtomicUsize,
 }
 
+#[tessera_runtime::boxed]
 impl Quota {
     /// Whether so many more bytes may be sent on the overdraft.
     pub(super) fn overdraw(&self, bytes: usize) -> bool {
@@ -75,6 +76,7 @@ async fn is_over_quota_by(group: &Group, bytes: i64) -> Result<bool> {
 }
 
 /// Marks the group with the `quota` that it has exceeded, or clears the mark, unless it is already so.
+#[tessera_runtime::boxed]
 pub async fn mark_full(member: &Member, quota: Option<i64>) -> Result<(), Failure> {
     let request = |operation| TxnRequest { success: vec![operation], ..TxnRequest::default() };
     let shown = member.txn(request(RequestOp::get(FULL_KEY).of_own_copy())).await?;

@@ -55,6 +55,7 @@ impl Receipts {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Receipt<'_> {
     /// Operations that run `commits`, each on condition of its [assignment](super::assignments), and write the receipt.
     pub(super) fn around(&self, commits: Vec<(Compare, TxnRequest)>) -> Vec<RequestOp> {

@@ -84,6 +84,7 @@ impl Metadata {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Regrouping {
     /// Lists the empty group at `urls`, unless it is listed already.
     pub async fn add(&self, urls: Vec<String>) -> Result<()> {

@@ -70,6 +70,7 @@ impl Roster {
 }
 
 /// Brings a group's roster, if it has one, into line with etcd's own list of members.
+#[tessera_runtime::boxed]
 pub async fn renew_roster(members: &[Member]) {
     renew(members, None).await;
 }

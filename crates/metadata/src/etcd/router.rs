@@ -38,6 +38,7 @@ pub(super) struct Router {
     routes: RwLock<HashMap<Partition, (usize, Assignment)>>,
 }
 
+#[tessera_runtime::boxed]
 impl Router {
     pub(super) fn new(groups: Groups) -> Self {
         Self { groups, routes: RwLock::default() }

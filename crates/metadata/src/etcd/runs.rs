@@ -129,6 +129,7 @@ pub(super) struct RunFile {
     path: PathBuf,
 }
 
+#[tessera_runtime::boxed]
 impl RunFile {
     /// The name is the group's label, so the file no longer counts once a loss has been accepted.
     pub(super) fn of(group: Arc<Group>, folder: &Path) -> Self {

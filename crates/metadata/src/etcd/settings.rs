@@ -36,6 +36,7 @@ pub struct EtcdSettings {
     pub address_book: Option<Arc<dyn AddressBook>>,
 }
 
+#[tessera_runtime::boxed]
 impl EtcdSettings {
     /// Fails if a group is empty, a URL is repeated, or a URL or a TLS file cannot be used. It sends nothing.
     pub fn check(&self) -> Result<()> {

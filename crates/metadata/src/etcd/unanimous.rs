@@ -41,6 +41,7 @@ pub(super) struct UnanimousReads {
     suspended_until: Mutex<Option<Instant>>,
 }
 
+#[tessera_runtime::boxed]
 impl UnanimousReads {
     /// Every member's answer from its own copy, or none at all if any member is missing.
     pub(super) async fn ask(&self, members: &[Member], request: &TxnRequest) -> Vec<Answer> {

@@ -67,6 +67,7 @@ pub(super) struct Reading<'a> {
     keys_of_runs: usize,
 }
 
+#[tessera_runtime::boxed]
 impl<'a> Reading<'a> {
     /// Passes all the watermarks in `group` to `note`, except for damaged ones.
     pub(super) async fn of(group: &'a Group, note: impl Fn(Vec<Watermark>)) -> Result<Self> {

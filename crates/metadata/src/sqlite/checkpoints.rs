@@ -43,6 +43,7 @@ pub(super) struct Checkpoints {
     pub(super) clones: Clones,
 }
 
+#[tessera_runtime::boxed]
 impl Checkpoints {
     /// Fails unless the database includes all that the witness has seen. A process that is refused
     /// here has served nobody, so it posts no notice, and the right database goes on undisturbed.

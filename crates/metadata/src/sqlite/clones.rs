@@ -36,6 +36,7 @@ pub(super) struct Clones {
     has_diverged: AtomicBool,
 }
 
+#[tessera_runtime::boxed]
 impl Clones {
     pub(super) fn new(witness: Arc<dyn ProgressWitness>, readers: Readers) -> Self {
         let (excluded_until, obsolete, has_diverged) = Default::default();

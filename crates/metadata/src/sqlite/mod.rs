@@ -26,7 +26,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -168,7 +167,7 @@ impl SqliteEngine {
     }
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Engine for SqliteEngine {
     async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
         let is_short = keys.len() <= MAX_KEYS_IN_BATCH;

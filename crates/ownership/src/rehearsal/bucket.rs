@@ -4,7 +4,6 @@ use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, future};
@@ -30,7 +29,7 @@ impl DraftBucket {
     }
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Bucket for DraftBucket {
     async fn put(&self, name: &str, payload: Payload) -> Result<()> {
         self.written_bytes.send_modify(|bytes| *bytes += payload.content_length());

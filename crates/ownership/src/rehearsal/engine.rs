@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use tessera_metadata::engine::{Change, Engine, Entry, Page, Verdict};
 use tessera_metadata::{Partition, Result};
@@ -24,7 +23,7 @@ impl DraftEngine {
     }
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Engine for DraftEngine {
     async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
         let originals = self.original.get_many(partition, keys.clone()).await?;

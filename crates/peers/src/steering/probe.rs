@@ -72,6 +72,7 @@ pub(super) struct Round<'a> {
     asked: Vec<usize>,
 }
 
+#[tessera_runtime::boxed]
 impl<'a> Round<'a> {
     /// Asks each candidate about its load and about `content`.
     pub(super) async fn begin(

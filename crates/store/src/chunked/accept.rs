@@ -130,6 +130,7 @@ impl<'a> Shard<'a> {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// Verifies files and makes roots of them. If any is wrong, none becomes a root.
     ///

@@ -111,6 +111,7 @@ fn select(parts: &[Part], chunks: &Range<u32>) -> Vec<Part> {
     selected
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// The root that a short name stands for: the first of the repository's that fits it.
     pub(super) async fn source_root(&self, source: Source) -> Result<Option<(FileId, Root)>> {

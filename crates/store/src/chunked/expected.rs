@@ -39,6 +39,7 @@ pub struct Expectation {
     recent: Recent,
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// Reads what [`Self::expect_after`] needs, if a file of this size is worth announcing.
     pub async fn expectation(&self, repository: RepositoryId, size: u64) -> Option<Expectation> {

@@ -18,6 +18,7 @@ pub(crate) struct FairShare {
     repetitive: Pool,
 }
 
+#[tessera_runtime::boxed]
 impl FairShare {
     pub(crate) fn new(memory_bytes: u64) -> Self {
         let threads = background_threads() as u32;

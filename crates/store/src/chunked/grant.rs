@@ -56,6 +56,7 @@ impl PackGrant {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// A write that grants a whole pack. No earlier grant can be of more, so it needs no condition.
     pub(super) fn granting(&self, grantee: Grantee, pack: &Pack) -> Transaction {

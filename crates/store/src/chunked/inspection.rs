@@ -76,6 +76,7 @@ pub(super) struct Inspection<'a> {
     marks: Mutex<BTreeSet<Key<Pin>>>,
 }
 
+#[tessera_runtime::boxed]
 impl<'a> Inspection<'a> {
     pub(super) fn new(store: &'a Store, upload: &'a Upload, pins: &'a BTreeSet<Key<Pin>>) -> Self {
         let reader = upload.repository;

@@ -126,6 +126,7 @@ impl FileHashAlias {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// The SHA-256 of the file that has, or had, this file hash in this repository.
     pub async fn sha256_of(

@@ -46,6 +46,7 @@ pub(super) struct Rest {
     pub(super) chunks: BTreeMap<Hash, ChunkSet>,
 }
 
+#[tessera_runtime::boxed]
 impl VerifiedPrefix {
     /// The prefix that `stretch` names, if it names one, followed by its chunks.
     ///

@@ -56,6 +56,7 @@ impl Upload {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// A write that notes a pack, in the partition of the upload's pins.
     pub(super) async fn noting(&self, upload: &Upload, pack: &Pack) -> Transaction {

@@ -67,6 +67,7 @@ struct State {
     elsewhere: Duration,
 }
 
+#[tessera_runtime::boxed]
 impl Backlog {
     /// Adds a pack, unless it is there or there is no room.
     pub fn add(&self, pack: Hash) {
@@ -128,6 +129,7 @@ impl Backlog {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// The packs that this node is to mend.
     pub fn backlog(&self) -> &Backlog {

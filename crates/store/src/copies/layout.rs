@@ -27,6 +27,7 @@ impl Redact for StoredLayout {
     }
 }
 
+#[tessera_runtime::boxed]
 impl StoredLayout {
     /// The key of the only one.
     pub fn key() -> Key<Self> {

@@ -39,6 +39,7 @@ struct Findings {
     unblamed: Vec<ObjectKey>,
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// Adds, replaces or drops copies of a pack until it has those that the layout asks for. If it is
     /// damaged, or was reported as suspect, each copy is read first.

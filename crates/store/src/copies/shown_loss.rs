@@ -20,6 +20,7 @@ impl Record for ShownLoss {
     const REPEATABLE: bool = true;
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// The chunks of a pack that were last reported as lost.
     pub async fn shown_loss(&self, pack: &Hash, record: &PackRecord) -> Result<ChunkSet> {

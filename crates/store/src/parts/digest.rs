@@ -68,6 +68,7 @@ impl Digest {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Parts {
     /// Hashes whatever the arrival of `part` allows. That goes on after this returns, and what fails
     /// is left to the next part, or to the end.

@@ -35,6 +35,7 @@ pub(super) enum End {
     Replaced(Listing),
 }
 
+#[tessera_runtime::boxed]
 impl Parts {
     /// Decides both ends of each part, and stores the few remnants that this needs.
     pub(super) async fn settle_ends(&self, parts: &[Part]) -> Result<Vec<[End; 2]>> {

@@ -12,6 +12,7 @@ const USUAL_PART_BYTES: u64 = 8 * MIB;
 /// Besides the first parts, one in so many is compared with the recent files. The rest follow those.
 const PARTS_PER_SEARCH: u32 = 16;
 
+#[tessera_runtime::boxed]
 impl Parts {
     /// `nearest` is the last part before this one that has been stored.
     pub(super) async fn guess(

@@ -31,6 +31,7 @@ pub struct Hashed {
     sha256: Sha256,
 }
 
+#[tessera_runtime::boxed]
 impl Parts {
     /// The parts whose numbers `choose` returns, in order, when it is shown them all.
     pub async fn choose<E: From<Error>>(

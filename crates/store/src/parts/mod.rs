@@ -59,6 +59,7 @@ impl Record for Part {
     const VISIBLE: bool = true;
 }
 
+#[tessera_runtime::boxed]
 impl Part {
     /// Its length in bytes.
     pub fn size(&self) -> u64 {
@@ -112,6 +113,7 @@ pub struct Parts {
     upload: UploadId,
 }
 
+#[tessera_runtime::boxed]
 impl Parts {
     /// The upload with this id.
     pub fn new(store: &Store, repository: RepositoryId, upload: UploadId) -> Self {

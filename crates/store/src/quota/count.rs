@@ -69,6 +69,7 @@ impl Quota {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// Tells this handle how to find out whose repositories are. Until then their ids alone say so.
     pub fn learn_tenures(&self, read: ReadTenures) {

@@ -85,6 +85,7 @@ impl Store {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Ledger {
     pub(super) fn key(&self) -> Key<Quota> {
         Key::new(self.metadata.partition_of(&self.account)).with(&self.account)

@@ -59,6 +59,7 @@ impl Record for Quota {
     const REPEATABLE: bool = true;
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// Takes room for all of these files, or for none. Every root that a user makes must have a
     /// reservation. Files that the repository has need no room, and nor does one that comes twice.

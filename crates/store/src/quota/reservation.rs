@@ -63,6 +63,7 @@ pub struct Reservation {
     is_at_stake: bool,
 }
 
+#[tessera_runtime::boxed]
 impl Reservation {
     /// Takes room by the estimate, which may be too high.
     pub(super) fn take(

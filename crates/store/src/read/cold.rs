@@ -32,6 +32,7 @@ pub struct ColdReader {
     packs: Mutex<BTreeMap<Hash, Seen>>,
 }
 
+#[tessera_runtime::boxed]
 impl ColdReader {
     /// Reads from the same engines as `store`.
     pub fn new(store: &Store) -> Self {

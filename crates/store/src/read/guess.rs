@@ -27,6 +27,7 @@ pub(super) struct Guess {
     _task: AbortOnDropHandle<()>,
 }
 
+#[tessera_runtime::boxed]
 impl Guess {
     /// `None` if no memory is free. A guess keeps its memory while it waits for a table, so if it
     /// queued, the guesses of one read could wait for each other.

@@ -31,6 +31,7 @@ impl Locations {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// Brings these tables into the cache, as far as that is quick and needs no record. Returns those of
     /// their cells that have answered.

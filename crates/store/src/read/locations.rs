@@ -85,6 +85,7 @@ pub struct Locations {
     runs: Vec<Option<(u8, Range<u32>)>>,
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// The locations that this node knows without asking an engine.
     pub(crate) fn locate_runs(&self, manifest: &Manifest) -> Locations {

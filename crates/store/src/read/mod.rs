@@ -94,6 +94,7 @@ impl Reading {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// The bytes of a file in `range`, which must lie within it.
     ///

@@ -103,6 +103,7 @@ impl OpenPacks {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// A pack's table, from the cache if it is there.
     pub(crate) async fn open_pack(&self, pack: &Hash) -> Result<Arc<OpenPack>> {

@@ -29,6 +29,7 @@ impl Piece {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// The pieces that, in order, are exactly `range` of the file, or else the first of them: at most
     /// [`MAX_PIECES`], in at most [`MAX_PACKS`] packs.

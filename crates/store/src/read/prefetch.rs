@@ -12,6 +12,7 @@ use crate::{Manifest, Result, Root, Store};
 /// As much as a new stream asks for in one request, so that the first bytes come as soon.
 const STEP_BYTES: u64 = 2 << 20;
 
+#[tessera_runtime::boxed]
 impl Store {
     /// Returns once `range`, which must lie within the file, has been fetched. All of it is asked for at once.
     pub async fn prefetch(&self, root: &Root, range: Range<u64>) -> Result<()> {

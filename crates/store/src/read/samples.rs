@@ -14,6 +14,7 @@ const SAMPLES: u64 = 12;
 /// Only so much of a long read is sampled, so that a page or two of its manifest are enough.
 const SAMPLED_BYTES: u64 = 256 << 20;
 
+#[tessera_runtime::boxed]
 impl Store {
     /// Some chunks, as a pack and a number each, that are spread evenly over the start of `range`.
     pub async fn sample_chunks(&self, root: &Root, range: Range<u64>) -> Result<Vec<(Hash, u32)>> {

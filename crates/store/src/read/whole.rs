@@ -31,6 +31,7 @@ impl UnreadablePack {
     }
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// What `parse` makes of any copy of a pack outside lost cells, or `None` if none was found or
     /// `parse` refused each on every attempt. That means "cannot be read now", and never "is empty" or "is lost".

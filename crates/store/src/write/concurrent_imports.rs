@@ -61,6 +61,7 @@ pub(super) struct ConcurrentImports<'a> {
 /// The imports that have been seen to be over.
 pub(super) type Ended = BTreeSet<FileId>;
 
+#[tessera_runtime::boxed]
 impl<'a> ConcurrentImports<'a> {
     pub(super) fn new(store: &'a Store, file: FileId) -> Self {
         Self { store, file, record: Mutex::new(None) }

@@ -45,6 +45,7 @@ pub(super) struct ConcurrentUploads<'a> {
     has_given_up: bool,
 }
 
+#[tessera_runtime::boxed]
 impl<'a> ConcurrentUploads<'a> {
     pub(super) fn new(leads: &'a Leads, stored: &Stored) -> Self {
         let (claims, waited, has_given_up) = Default::default();

@@ -68,6 +68,7 @@ struct Source {
 /// The chunks that a part of a source uses, by pack.
 pub(super) type Stretch = BTreeMap<Hash, ChunkSet>;
 
+#[tessera_runtime::boxed]
 impl<'a> Finder<'a> {
     pub(super) fn new(
         store: &'a Store,

@@ -27,6 +27,7 @@ pub(super) struct InheritedChunks {
     next_offset: u64,
 }
 
+#[tessera_runtime::boxed]
 impl InheritedChunks {
     pub(super) fn new(predecessors: Vec<Root>) -> Self {
         Self { predecessors, chunks: HashSet::new(), next_offset: 0 }

@@ -40,6 +40,7 @@ struct Inspected {
     under_way: Vec<(ChunkSet, AbortOnDropHandle<bool>)>,
 }
 
+#[tessera_runtime::boxed]
 impl Inspector {
     pub(super) fn new(pins: &Pins) -> Self {
         Self { checked: pins.checked.clone(), ..Self::default() }

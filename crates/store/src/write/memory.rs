@@ -50,6 +50,7 @@ pub(crate) struct Memory {
     stored_packs: AtomicU64,
 }
 
+#[tessera_runtime::boxed]
 impl Memory {
     pub(crate) fn new(bytes: u64, disk_bytes: u64) -> Self {
         let eighth = (bytes as usize / 8).max(1);

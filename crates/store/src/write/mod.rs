@@ -106,6 +106,7 @@ pub struct WriteOptions {
     pub inline: bool,
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// Stores a file, and makes it a root. Writing one that is there already does no harm, and
     /// heals it if it is damaged.

@@ -32,6 +32,7 @@ pub(crate) struct Held {
     _loading: Option<Share>,
 }
 
+#[tessera_runtime::boxed]
 impl PackBuffer {
     pub(crate) fn new(store: &Store, repository: RepositoryId) -> Self {
         Self {

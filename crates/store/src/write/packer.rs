@@ -34,6 +34,7 @@ pub(super) struct Packer<'a> {
     stored: &'a Stored,
 }
 
+#[tessera_runtime::boxed]
 impl<'a> Packer<'a> {
     pub(super) fn new(store: &'a Store, pins: &'a Pins, stored: &'a Stored) -> Self {
         let runs = ManifestBuilder::new();

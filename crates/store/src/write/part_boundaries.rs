@@ -59,6 +59,7 @@ struct Stretch {
     chunks: Vec<(Hash, Range<u64>)>,
 }
 
+#[tessera_runtime::boxed]
 impl PartBoundaries {
     pub(super) fn new(part_bytes: u64) -> Self {
         Self {

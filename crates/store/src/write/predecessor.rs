@@ -19,6 +19,7 @@ pub(super) struct Predecessor<'a> {
     next_offset: u64,
 }
 
+#[tessera_runtime::boxed]
 impl<'a> Predecessor<'a> {
     pub(super) fn new(store: &'a Store, root: Option<Root>) -> Self {
         Self { store, root: root.filter(|root| root.is_cut_here), next_offset: 0 }

@@ -78,6 +78,7 @@ pub struct Resumable {
     saved: Option<(u64, Secured)>,
 }
 
+#[tessera_runtime::boxed]
 impl Store {
     /// Prepares to import a file, from where an earlier import stopped if there was one.
     pub async fn resume(&self, file: FileId, size: u64) -> Result<Resumable> {

@@ -42,6 +42,7 @@ impl Store {
     }
 }
 
+#[tessera_runtime::boxed]
 impl StagedFiles {
     /// Adds all of these files, or none.
     pub async fn put(&mut self, mut files: BTreeMap<Sha256, Bytes>) -> Result<()> {

@@ -25,6 +25,7 @@ pub(super) struct Windows {
     filling: Window,
 }
 
+#[tessera_runtime::boxed]
 impl Windows {
     pub(super) fn new(cut: mpsc::Receiver<Cut>) -> Self {
         Self { cut, full: VecDeque::new(), filling: Window::default() }

@@ -25,7 +25,7 @@ struct Freezing {
     sent_bytes: AtomicUsize,
 }
 
-#[async_trait::async_trait]
+#[tessera_runtime::boxed]
 impl Bucket for Freezing {
     async fn put(&self, name: &str, payload: Payload) -> Result<()> {
         self.bucket.put(name, payload).await

@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use tessera_metadata::engine::{Change, Engine, Entry, Verdict};
 use tessera_metadata::{MemoryEngine, Metadata, Partition, Result};
@@ -20,7 +19,7 @@ struct Lagging {
     sees_nothing: bool,
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Engine for Lagging {
     async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
         self.now.get_many(partition, keys).await

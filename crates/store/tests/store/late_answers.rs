@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use tessera_metadata::engine::{Change, Engine, Entry, Verdict};
 use tessera_metadata::{MemoryEngine, Metadata, Partition, Result};
@@ -20,7 +19,7 @@ const DELAY: Duration = Duration::from_secs(1);
 #[derive(Default)]
 struct SlowToDeny(MemoryEngine);
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Engine for SlowToDeny {
     async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
         let is_of_a_pack = keys[0].starts_with(b"pack/");

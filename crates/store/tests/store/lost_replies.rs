@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -34,7 +33,7 @@ pub(crate) struct LosesAReply {
     pub(crate) pin_counts: Mutex<Vec<usize>>,
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Engine for LosesAReply {
     async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
         self.engine.get_many(partition, keys).await

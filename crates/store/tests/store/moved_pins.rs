@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use tessera_metadata::engine::{Change, Engine, Entry, Page, Verdict};
 use tessera_metadata::{MemoryEngine, Metadata, Partition, Position, Result};
@@ -20,7 +19,7 @@ struct Moving {
     has_moved: AtomicBool,
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Engine for Moving {
     async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
         self.inner.get_many(partition, keys).await

@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use parking_lot::Mutex;
@@ -41,7 +40,7 @@ struct Faulty {
     failing: Mutex<Option<String>>,
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Bucket for Faulty {
     async fn put(&self, name: &str, payload: Payload) -> Result<()> {
         let harm = self.next_put.lock().take().unwrap_or(Some);

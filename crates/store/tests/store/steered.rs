@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::{self, BoxFuture, try_join_all};
 use futures::stream::BoxStream;
@@ -40,7 +39,7 @@ struct Hanging {
     delay: OnceLock<Duration>,
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Bucket for Hanging {
     async fn put(&self, name: &str, payload: Payload) -> Result<()> {
         self.bucket.put(name, payload).await

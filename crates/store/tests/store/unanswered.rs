@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
@@ -40,7 +39,7 @@ impl Failing {
     }
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Bucket for Failing {
     async fn put(&self, name: &str, payload: Payload) -> Result<()> {
         self.admit(name).await?.put(name, payload).await

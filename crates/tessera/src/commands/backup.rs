@@ -11,6 +11,7 @@ use tessera_collector::BackupId;
 use tessera_metadata::backup::{self, Contents};
 use tessera_metadata::{Candidate, Identity, Key, Metadata};
 use tessera_runtime::ErrorKind;
+use tessera_store::PackRecord;
 use tokio::fs::File;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::watch;

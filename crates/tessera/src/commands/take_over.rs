@@ -51,6 +51,7 @@ pub(super) struct Options {
     resume: bool,
 }
 
+#[tessera_runtime::boxed]
 impl Options {
     /// The takeover that is asked for, unless the buckets alone show that `store` cannot make it.
     pub(super) async fn checked(&self, engines: &Engines, store: Identity) -> Result<Takeover> {

@@ -6,7 +6,6 @@
 use std::fmt;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
@@ -48,7 +47,7 @@ impl CellAddressBook {
     }
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl AddressBook for CellAddressBook {
     async fn read(&self, entry: &str) -> Vec<String> {
         let (name, mut urls) = (format!("markers/{ETCD_ADDRESSES}/{entry}"), Vec::new());

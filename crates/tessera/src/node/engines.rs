@@ -49,6 +49,7 @@ pub(crate) struct Engines {
     pub(crate) partitions: u16,
 }
 
+#[tessera_runtime::boxed]
 impl Engines {
     /// From here on, a process of root's acts as the owner of the data directory.
     pub(crate) fn configured(settings: &Settings) -> Result<Self> {

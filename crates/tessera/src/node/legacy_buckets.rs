@@ -41,6 +41,7 @@ pub(super) struct LegacyBuckets {
     key: [String; 2],
 }
 
+#[tessera_runtime::boxed]
 impl LegacyBuckets {
     pub(super) fn configured(given: &Migration) -> Result<Option<Self>> {
         let invalid = |fix: &str| failure(ErrorKind::Invalid, fix);

@@ -69,6 +69,7 @@ pub(super) struct Listener {
     pub(super) address: SocketAddr,
 }
 
+#[tessera_runtime::boxed]
 impl Listener {
     /// Takes the address. Connections wait in the kernel until [`Self::serve`].
     pub(super) async fn bind(

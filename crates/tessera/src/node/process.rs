@@ -114,6 +114,7 @@ pub(super) fn host_name() -> String {
 /// SIGTERM and SIGINT, which mean the same.
 pub(crate) struct StopSignals(Signal, Signal);
 
+#[tessera_runtime::boxed]
 impl StopSignals {
     pub(crate) fn new() -> Result<Self> {
         Ok(Self(signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?))

@@ -54,6 +54,7 @@ pub(super) struct Assembly {
     pub(super) watch: Watch,
 }
 
+#[tessera_runtime::boxed]
 impl Assembly {
     pub(super) async fn new(
         settings: &Settings,

@@ -25,6 +25,7 @@ pub(super) struct Unread(Option<oneshot::Receiver<Draining>>);
 /// It is closed once the answer may go.
 type Draining = oneshot::Receiver<()>;
 
+#[tessera_runtime::boxed]
 impl Unread {
     /// Gives a request a body that is drained when it is dropped.
     pub(super) fn of(request: Request<Incoming>) -> (Request<axum::body::Body>, Self) {

@@ -29,6 +29,7 @@ pub(super) struct WarmUp {
     pub(super) is_gateway: bool,
 }
 
+#[tessera_runtime::boxed]
 impl WarmUp {
     /// Returns what keeps the peers up to date afterwards.
     pub(super) async fn run(self) -> Follower {

@@ -8,7 +8,6 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, future};
@@ -114,7 +113,7 @@ impl CellWitness {
     }
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl ProgressWitness for CellWitness {
     async fn read(&self, name: &str) -> Result<Vec<Bytes>> {
         let (asked, own) = ((self.objects.writable_cells(), name.to_owned()), self.own(PROGRESS));

@@ -128,7 +128,7 @@ async fn a_node_keeps_to_the_proxies_that_its_list_names() -> Result<()> {
 #[derive(Debug, Default)]
 pub(crate) struct OneEntry(pub(crate) Mutex<Vec<String>>);
 
-#[async_trait::async_trait]
+#[tessera_runtime::boxed]
 impl AddressBook for OneEntry {
     async fn read(&self, _: &str) -> Vec<String> {
         self.0.lock().clone()

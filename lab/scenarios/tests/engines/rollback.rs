@@ -226,7 +226,7 @@ async fn start_without_memory(cluster: &Cluster) -> Result<Metadata, Error> {
 
 pub(crate) struct Forgetful;
 
-#[async_trait::async_trait]
+#[tessera_runtime::boxed]
 impl ProgressWitness for Forgetful {
     async fn read(&self, _name: &str) -> Result<Vec<Bytes>, Error> {
         Ok(Vec::new())

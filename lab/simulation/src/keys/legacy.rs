@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::ops::Range;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use md5::{Digest, Md5};
@@ -180,7 +179,7 @@ impl Link {
     }
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl LegacyS3 for Link {
     async fn head(&self, _: &str, key: &str) -> Result<Option<Described>> {
         let name = key.to_owned();

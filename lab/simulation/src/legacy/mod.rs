@@ -8,7 +8,6 @@ use std::fmt::Debug;
 use std::iter::successors;
 use std::ops::Range;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use tessera_accounts::Access;
@@ -90,7 +89,7 @@ fn identity_of(user: &str) -> Identity {
     Identity { user: user.to_owned(), organisations, reads_only: false, is_limited: false, ids }
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl LegacyHub for Link {
     async fn whoami(&self, token: &str) -> Result<Option<Identity>> {
         self.ask(Kind::Read("whoami", b"legacy"), |_| Ok(())).await?;

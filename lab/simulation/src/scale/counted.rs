@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::stream::{self, BoxStream};
@@ -144,7 +143,7 @@ pub(super) async fn write(store: &Store, repository: RepositoryId, content: Byte
     store.write(repository, claim, WriteOptions::default(), body).await.expect("no faults").0
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Engine for Counted {
     async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
         sleep(READ_TIME).await;
@@ -171,7 +170,7 @@ impl Engine for Counted {
     }
 }
 
-#[async_trait]
+#[tessera_runtime::boxed]
 impl Bucket for Counted {
     async fn put(&self, name: &str, payload: Payload) -> ObjectsResult<()> {
         self.bucket.put(name, payload).await
