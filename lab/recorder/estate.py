@@ -46,7 +46,7 @@ class Estate:
         self.tessera, self.lab, self.folder, self.embedded = f"{binaries}/tessera", f"{binaries}/tessera-lab", folder, embedded
         self.legacy, self.cluster = f"http://127.0.0.1:{LEGACY_PORT}", f"{folder}/cluster"
         self.hub_for_nodes = self.legacy  # or a proxy in front of it
-        self.env, self.own_env = {**os.environ, **SETTINGS, "TESSERA_ADMIN_TOKEN": ADMIN_TOKEN}, collections.defaultdict(dict)
+        self.env, self.own_env = {**os.environ, **SETTINGS, "TESSERA_ADMIN_TOKEN": ADMIN_TOKEN, "TESSERA_CREATE_STORE": "true"}, collections.defaultdict(dict)
         self.store_flags = []  # for the embedded store
         self.others = {}  # an act's own processes, each with its command and the URL that shows it ready
         self.s3_port_offset = None  # from each gateway's port, if the nodes are to speak S3

@@ -97,6 +97,7 @@ impl NodeOptions {
         .arg(data.path())
         .args(self.arguments)
         .env("TESSERA_ADMIN_TOKEN", ADMIN_TOKEN)
+        .env("TESSERA_CREATE_STORE", "true")
         .env("TESSERA_GATES", gates.folder())
         .envs(self.environment)
         .ready_when(Ready::Answering(format!("{url}/health/{health}")))

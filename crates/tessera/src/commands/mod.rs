@@ -11,6 +11,7 @@ mod default_branch;
 mod etcd;
 mod etcd_groups;
 mod gc;
+mod init;
 mod key;
 mod log;
 mod ls;
@@ -45,6 +46,7 @@ pub(crate) enum Command {
     DefaultBranch(default_branch::Args),
     Prune(prune::Args),
     Usage(usage::Args),
+    Init(init::Args),
     Serve(serve::Args),
     Config(config::Args),
     Status(status::Args),
@@ -76,6 +78,7 @@ impl Command {
             Self::DefaultBranch(args) => default_branch::run(args, output).await,
             Self::Prune(args) => prune::run(args, output).await,
             Self::Usage(args) => usage::run(args, output).await,
+            Self::Init(args) => init::run(args, output).await,
             Self::Serve(args) => serve::run(args, output).await,
             Self::Config(args) => config::run(args, output, matches),
             Self::Status(args) => status::run(args, output).await,

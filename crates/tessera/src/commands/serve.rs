@@ -14,6 +14,8 @@ Examples:
 
 /// Run a node. With no settings, it is the whole store
 ///
+/// With a configuration file or a legacy store, `tessera init` must have made the store.
+///
 /// It prints its addresses once it is ready. SIGTERM lets requests in progress finish; a second
 /// signal stops it at once, which loses nothing that was acknowledged.
 #[derive(clap::Args)]

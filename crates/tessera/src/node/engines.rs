@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::os::unix::fs::MetadataExt;
+use std::fs::DirBuilder;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tessera_admin::Error as AdminError;
 use tessera_metadata::engine::Engine;
@@ -62,14 +63,17 @@ impl Engines {
             return Err(failure(ErrorKind::Invalid, fix));
         }
         let address_book = Arc::new(CellAddressBook::new(cells.clone()));
-        let etcd =
-            etcd.map(|etcd| EtcdSettings { address_book: Some(address_book.clone()), ..etcd });
+        let etcd = etcd.map(|etcd| EtcdSettings {
+            address_book: Some(address_book.clone()),
+            cell_addresses: cells.iter().filter(|it| !it.retired).flat_map(addresses_of).collect(),
+            ..etcd
+        });
         let usual = if etcd.is_some() { CLUSTER_PARTITIONS } else { EMBEDDED_PARTITIONS };
         Ok(Self {
             data: settings.data.clone(),
             partitions: settings.partitions.unwrap_or(usual),
             write_cells: settings.write_cells.iter().copied().map(Cell).collect(),
-            expect_store: settings.expect_store,
+            expect_store: expects_store(settings),
             opened: Mutex::default(),
             has_directory: cells.is_empty(),
             etcd,
@@ -145,8 +149,27 @@ impl Engines {
     }
 
     fn no_store(&self) -> AdminError {
-        let fix = "is its disk mounted? To make one, start once with --expect-store=false";
+        let fix = "is its disk mounted? To make a new one, run `tessera init` with these settings";
         AdminError::new(ErrorKind::NotFound, format!("there is no store in {self}; {fix}"))
+    }
+
+    /// Makes the data directory, which may come to hold users' private files.
+    pub(crate) fn make_directory(&self) -> Result<()> {
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(&self.data);
+        let data = self.data.display();
+        made.with_context(|| format!("cannot create {data}; choose another with --data"))
+    }
+
+    /// Makes a store and claims its cells, unless there is one.
+    pub(crate) async fn create(&mut self) -> Result<()> {
+        self.expect_store = false;
+        self.check()?;
+        self.make_directory()?;
+        if until_answered(log_wait, || self.has_store()).await? {
+            let fix = format!("there is a store in {self} already; start it with `tessera serve`");
+            return Err(failure(ErrorKind::Conflict, fix));
+        }
+        Ok(self.open().await.map(drop)?)
     }
 
     async fn has_store(&self) -> Result<bool, AdminError> {
@@ -277,6 +300,23 @@ impl Engines {
             .await?;
         Ok((metadata, objects))
     }
+}
+
+/// An empty store in the place of the real one would serve the legacy store's outdated files, and take
+/// writes that the real one never sees. So only a node with next to no settings makes one unasked.
+fn expects_store(settings: &Settings) -> bool {
+    let has_legacy = settings.migration.legacy.is_some() || settings.migration.legacy_s3.is_some();
+    let by_default = (has_legacy || settings.config.is_some()) && !settings.create_store;
+    settings.expect_store.unwrap_or(by_default)
+}
+
+fn addresses_of(cell: &S3Settings) -> Vec<String> {
+    let endpoints = [cell.endpoint.as_deref().or(Some("")), cell.standby_endpoint.as_deref()];
+    endpoints
+        .iter()
+        .flatten()
+        .map(|it| format!("{}/{}", it.trim_end_matches('/'), cell.bucket))
+        .collect()
 }
 
 pub(super) fn log_wait(cause: String) {

@@ -27,7 +27,6 @@ mod witness;
 
 use std::io::Write;
 use std::net::UdpSocket;
-use std::os::unix::fs::DirBuilderExt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -63,14 +62,9 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
     process::make_room_for_files(settings.limits.max_connections);
     process::arrange_memory(&settings.limits);
     tessera_runtime::set_background_niceness(settings.limits.upload_niceness);
-    let (network, data) = (&settings.network, &settings.data);
-    Engines::configured(settings)?.check_mounted()?;
-    // It may come to hold users' private files, in objects and in the disk cache.
-    std::fs::DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(data)
-        .with_context(|| format!("cannot create {}; choose another with --data", data.display()))?;
+    let (network, engines) = (&settings.network, Engines::configured(settings)?);
+    engines.check_mounted()?;
+    engines.make_directory()?;
     let admin_token = admin_token(settings, output)?;
 
     let direct_url = direct_url(settings)?;

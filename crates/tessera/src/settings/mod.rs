@@ -40,13 +40,16 @@ pub(crate) struct Settings {
     #[arg(long, env = "TESSERA_DATA", value_name = "DIR")]
     #[arg(default_value = default_of(DEFAULT_DATA, "/var/lib/tessera"))]
     pub(crate) data: PathBuf,
-    /// Stop if there is no store, instead of making an empty one, as on a disk that is not mounted
-    // It keeps a node from answering that every file is absent; there is no gain to measure. It is
-    // off because the first start must make the store. Turn it on from then on
-    // (journal/typed-input.md).
-    #[arg(long, env = "TESSERA_EXPECT_STORE", value_name = "BOOL", default_value_t = false)]
+    /// Stop if there is no store, whatever else is set [default: only with --config or a legacy store]
+    #[arg(long, env = "TESSERA_EXPECT_STORE", value_name = "BOOL")]
     #[arg(action = clap::ArgAction::Set, num_args = 0..=1, default_missing_value = "true")]
-    pub(crate) expect_store: bool,
+    pub(crate) expect_store: Option<bool>,
+    /// Make a store if there is none, as `tessera init` does. It is meant for scripts and tests
+    // It saves a script one command; there is no gain to measure. It is off because a node whose disk
+    // is not mounted would make a store too (journal/bugs/unmounted_disk_serves_old_files.md).
+    #[arg(long, env = "TESSERA_CREATE_STORE", value_name = "BOOL", default_value_t = false)]
+    #[arg(action = clap::ArgAction::Set, num_args = 0..=1, default_missing_value = "true")]
+    pub(crate) create_store: bool,
     /// What the node does: serve clients, or migrate and collect, or both
     #[arg(long, env = "TESSERA_ROLES", value_delimiter = ',', default_value = "gateway,worker")]
     #[arg(value_parser = PossibleValuesParser::new(["gateway", "worker"]).map(role))]

@@ -178,6 +178,7 @@ impl Site {
             .args(self.config.arguments())
             .arg("--data")
             .arg(folder.join(&name))
+            .env("TESSERA_CREATE_STORE", "true")
             .env("TESSERA_ADMIN_TOKEN", ADMIN_TOKEN)
             .env("TESSERA_LEGACY_TOKEN", LEGACY_TOKEN)
             .spawn()?;

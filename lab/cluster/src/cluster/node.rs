@@ -55,6 +55,7 @@ impl Cluster {
             .arg(file)
             .arg("--data")
             .arg(self.data(&daemon.name))
+            .env("TESSERA_CREATE_STORE", "true")
             .env("TESSERA_ADMIN_TOKEN", self.admin_token());
         // A variable and not a flag, since older builds are started in the same way.
         if number < self.plan.options.fronts {

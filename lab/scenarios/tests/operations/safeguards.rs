@@ -1,9 +1,11 @@
 //! What keeps an operator from doing harm by a slip.
 
 use std::process::{Output, Stdio};
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use lab_cluster::{Node, binary};
+use lab_cluster::{LEGACY_TOKEN, LegacyHub, Node, binary};
 use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 
@@ -64,6 +66,38 @@ async fn collecting_without_grace_asks_on_a_terminal() -> Result<()> {
     for unasked in ["gc run --grace 0s --yes", "gc run --grace 0s --dry-run", "gc run"] {
         let (is_done, shown) = on_a_terminal(&node, unasked, "no\n").await?;
         ensure!(is_done, "{shown}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_node_with_a_legacy_store_or_a_file_serves_only_a_store_that_init_has_made() -> Result<()>
+{
+    let (legacy, file) = (LegacyHub::start_with(&[]).await?, tempfile::NamedTempFile::new()?);
+    let (bucket, file) =
+        (["--legacy-s3", &legacy.url, "--legacy-bucket=old"], file.path().to_str());
+    for settings in [&["--legacy", &legacy.url][..], &bucket, &["--config", file.unwrap()]] {
+        let disk = Arc::new(tempfile::tempdir()?);
+        let run = async |words: &[&str]| {
+            let mut command = Command::new(binary("tessera")?);
+            command.env_clear().args(words).args(settings).arg("--data").arg(disk.path());
+            for secret in ["TOKEN", "ACCESS_KEY_ID", "SECRET_ACCESS_KEY"] {
+                command.env(format!("TESSERA_LEGACY_{secret}"), LEGACY_TOKEN);
+            }
+            let ending = command.kill_on_drop(true).output();
+            let output = tokio::time::timeout(Duration::from_secs(60), ending).await??;
+            anyhow::Ok((output.status.code(), String::from_utf8(output.stderr)?))
+        };
+        let (code, said) =
+            run(&["serve", "--listen=127.0.0.1:0", "--admin-listen=127.0.0.1:0"]).await?;
+        ensure!(code == Some(3) && said.contains("`tessera init`"), "{said}");
+        assert_eq!(disk.path().read_dir()?.count(), 0);
+
+        assert_eq!(run(&["init", "--expect-store"]).await?.0, Some(0));
+        let (code, said) = run(&["init"]).await?;
+        ensure!(code != Some(0) && said.contains("already"), "{said}");
+        let options = Node::options().data(disk).legacy(&legacy.url);
+        options.env("TESSERA_CREATE_STORE", "false").start().await?;
     }
     Ok(())
 }

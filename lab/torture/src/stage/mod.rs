@@ -179,6 +179,7 @@ impl Stage {
         let launch = self
             .launch(name, "tessera")?
             .args(["serve", "--listen", &address, "--admin-listen", &admin_address])
+            .env("TESSERA_CREATE_STORE", "true")
             .envs(self.legacy_settings())
             .envs(settings(self.seed))
             .ready_when(Ready::Answering(format!("http://{address}/health/ready")));
