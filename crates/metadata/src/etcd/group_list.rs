@@ -36,6 +36,9 @@ pub(super) struct Listed {
     pub(super) state: GroupState,
 }
 
+/// Among the first group's URLs, this marks the address of a cell. Earlier releases pass those over.
+pub(super) const CELL: &str = "cell:";
+
 impl Record for GroupList {
     const TABLE: &'static str = crate::table!("etcd-groups", Dropped);
     const REPEATABLE: bool = true;
@@ -59,6 +62,20 @@ impl GroupList {
                 self.0[0].urls.push(url);
             }
         }
+    }
+
+    /// Whether a node that uses the stored URLs has had one of these cells. `None` if there is no telling.
+    pub(super) fn knows_cells(&self, addresses: &[String]) -> Option<bool> {
+        let known = Vec::from_iter(self.0[0].urls.iter().filter_map(|it| it.strip_prefix(CELL)));
+        (!known.is_empty() && !addresses.is_empty())
+            .then(|| addresses.iter().any(|it| known.contains(&it.as_str())))
+    }
+
+    /// Lets nodes with any of these cells follow the stored URLs. Returns whether that is new.
+    pub(super) fn trust_with(&mut self, addresses: &[String]) -> bool {
+        let is_new = !addresses.is_empty() && self.knows_cells(addresses) != Some(true);
+        self.0[0].urls.extend(addresses.iter().filter(|_| is_new).map(|it| format!("{CELL}{it}")));
+        is_new
     }
 
     pub(super) fn is_changing(&self) -> bool {

@@ -94,6 +94,10 @@ impl Groups {
         }
         let first = &self.first.group;
         self.settings.check_not_copied(number, list, (&first.members, &first.joined)).await?;
+        // A node that runs already has seen the group added to its own store.
+        if self.witness.get().is_none() {
+            self.settings.check_same_cells(number, list)?;
+        }
         let joined = self.settings.join(number, listed, first.joined.founders).await?;
         let lanes = Lanes::open(joined, of, &self.settings, &self.metrics).await?;
         if let Some(witness) = self.witness.get() {

@@ -20,7 +20,7 @@ use super::batches::RECORD_KEYS;
 use super::checkpoints::Checkpoints;
 use super::group::Freshness;
 use super::group_identity::identify_within;
-use super::group_list::{GroupList, GroupState, Listed, RetiredRun};
+use super::group_list::{CELL, GroupList, GroupState, Listed, RetiredRun};
 use super::label::Label;
 use super::lanes::Lanes;
 use super::mover::{Mover, Replica};
@@ -142,6 +142,7 @@ impl Regrouping {
         }
         list.0.push(Listed { place, ..listed });
         list.trust_from(&first.members);
+        list.trust_with(&groups.settings.cell_addresses);
         fault::gate("group-before-listing").await;
         self.store(&list, seen).await
     }
@@ -174,6 +175,7 @@ impl Regrouping {
         let (holders, done) = (self.holders(), !list.is_changing());
         let partitions_to_move = if done { 0 } else { plan(&holders, &staying(&list)).len() };
         let describe = |(number, Listed { mut urls, state, .. })| {
+            urls.retain(|url: &String| !url.starts_with(CELL));
             urls.truncate(GROUP_SIZE);
             let partitions = holders.iter().filter(|it| **it == number).count();
             GroupStatus { number, urls, state, partitions }
@@ -186,9 +188,16 @@ impl Regrouping {
     /// Calls would find all that out by themselves, more slowly. Returns whether an order is unfinished,
     /// or `None` if none was ever given.
     pub async fn follow(&self, seen: &mut Option<Version>) -> Result<Option<bool>> {
-        let Some(Versioned { value, version }) = self.router.groups.refresh().await? else {
+        let Some(Versioned { mut value, version }) = self.router.groups.refresh().await? else {
             return Ok(None);
         };
+        // Nodes may reach the same cells by different names, and each must be able to start again.
+        let settings = &self.router.groups.settings;
+        if value.0.iter().skip(settings.groups.len()).any(|it| it.state != GroupState::Retired)
+            && value.trust_with(&settings.cell_addresses)
+        {
+            self.store(&value, Some(version)).await.ok();
+        }
         if *seen != Some(version) {
             Placement::read(&self.router).await?;
             *seen = Some(version);

@@ -34,6 +34,9 @@ pub struct EtcdSettings {
     /// Without one, a group is found only while one of its URLs leads to a member.
     #[serde(skip)]
     pub address_book: Option<Arc<dyn AddressBook>>,
+    /// Where this node reaches its cells. Nothing else tells a store from a whole copy of it.
+    #[serde(skip)]
+    pub cell_addresses: Vec<String>,
 }
 
 #[tessera_runtime::boxed]
@@ -112,6 +115,20 @@ impl EtcdSettings {
         let cause = format!(
             "etcd group 1 is at new addresses, so it may be a copy, and the stored URLs of group \
              {number} may lead to the original; name all {} groups in `[etcd] groups`",
+            list.0.len()
+        );
+        Err(Error::Misconfigured { cause })
+    }
+
+    /// Fails if group `number` would be reached by its stored URLs, although the nodes that use those have
+    /// other cells than ours. We may be a copy's, at the very addresses of the original's first group.
+    pub(super) fn check_same_cells(&self, number: usize, list: &GroupList) -> Result<()> {
+        if number <= self.groups.len() || list.knows_cells(&self.cell_addresses) != Some(false) {
+            return Ok(());
+        }
+        let cause = format!(
+            "this node's cells are at new addresses, so its store may be a copy, and the stored URLs of \
+             etcd group {number} may lead to the original; name all {} groups in `[etcd] groups`",
             list.0.len()
         );
         Err(Error::Misconfigured { cause })

@@ -45,6 +45,21 @@ async fn a_group_that_is_added_to_a_copy_opens_no_way_to_the_originals_groups() 
     Ok(())
 }
 
+/// Every disk of a copy is as the original's, so the same first group can stand for it.
+#[tokio::test]
+async fn a_node_with_other_cells_follows_no_stored_urls() -> Result<()> {
+    let cluster = groups(2).await?;
+    let with_cell = |count, cell: &str| {
+        let named = naming((0..count).map(|it| cluster.etcd_urls(it)));
+        connect_with(EtcdSettings { cell_addresses: vec![cell.to_owned()], ..named })
+    };
+    with_cell(1, "original").await?.1.add(urls(&cluster, 2)).await?;
+    with_cell(2, "copy").await?.1.follow(&mut None).await?;
+    let refusal = with_cell(1, "copy").await.err().map(|it| it.to_string()).unwrap_or_default();
+    ensure!(refusal.contains("name all 2 groups"), "{refusal}");
+    Ok(with_cell(1, "original").await.map(drop)?)
+}
+
 #[tokio::test]
 async fn a_node_of_a_copy_does_not_go_over_to_the_original_when_its_members_stop() -> Result<()> {
     let (original, first) = (groups(1).await?, Partition(0));
