@@ -24,7 +24,7 @@ Checkpoints all have one size, so each push does break the fence. To read the wh
 
 `models/prune.pml` has 1,464,629 states, and each of its eight planted bugs is caught. The simulation halts a prune at each of its calls while one of seven writes passes, and each of those writes while a prune passes, with and without a lost answer.
 
-**A tag that comes just too late** succeeds, and lacks the file. To refuse it would take a walk of its tree, and would also forbid tagging a commit from which a secret was purged. It shows what a read of that commit shows, as if the prune had come first, which it did. It is left so, and an undelete mends it.
+**A tag that comes just too late** at first succeeded, and lacked the file. That gave users half a model, and [it is now refused](exact-removals.md#a-pruned-file).
 
 **Imports** write commits first and refs later, and a recovery writes its refs one by one. A prune in between would take the files of a head that is about to exist. So until the legacy hub is released, commits that no ref reaches name nothing in a migrated repository, and a recovered one is refused.
 

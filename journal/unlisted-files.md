@@ -27,9 +27,9 @@ An old checkpoint is listed, someone commits it as `best`, and the purge of its 
 |---|---|
 | Put the path into the id that the client sends back | No. Scripts compare that id with a SHA-256. |
 | Refuse files that were committed lately | No. A leaked secret is such a file, and must go at once. |
-| Keep the refs of each listing, and work it out again | No. A squash removes those commits, and a bucket has none. |
+| Keep the refs of each listing, and work it out again | Rejected, because a squash removes those commits, and a bucket has none. The first was wrong, and [it is now the rule](exact-removals.md#a-cleanup), beside the path that was shown. |
 | A cookie | No. It cannot hold a page's paths, and is gone if one command lists and another purges. |
 | Record the path and ref that each token is shown | Not enough. [A second ref](bugs/purge_takes_bytes_released_since_the_listing.md) can gain the bytes while those stay the same. |
-| **Record those, and every branch and tag that has the object** | **Chosen.** |
+| Record those, and every branch and tag that has the object | Chosen at first. It missed a commit that was replaced again, and made a listing quadratic. |
 
 Processes that share a token share its last listing, since one may list for another. No new record is made while the metadata is full, and then the present listing decides alone.

@@ -1,4 +1,4 @@
-/* A prune against uploads, commits, new tags and the removal of its rule (hub/src/prune.rs, catalog/src/outdated.rs).
+/* A prune against uploads, skipped uploads, commits, new tags and the removal of its rule (hub/src/prune.rs, catalog/src/outdated.rs, pruned.rs).
  * A set of files is a mask, and each file has a size of its own. At first old commits name files 1 and 2,
  * the head holds file 4, and file 8 is an object that no commit names. The prune takes one file at a time.
  * Each -DBUG_* removes one rule, and must break an assertion. */
@@ -31,12 +31,36 @@ proctype user(byte u) {
 #endif
        :: else
        fi }
-  :: atomic {                                                                 /* a tag, at any commit */
-       choose(file); tagged = tagged | (file & named);
-#ifndef BUG_TAG_KEEPS_FENCE
-       rewritten = 15
+  :: atomic { choose(file); file = file & named & stored; unpurged = unpurged | u };   /* a tag looks at its commit */
+     atomic {
+       if
+#ifdef BUG_TAG_IGNORES_PRUNES
+       :: file ->
+#else
+       :: file && (unpurged & u) ->
 #endif
-     }
+          assert(stored & file);
+          tagged = tagged | file;
+#ifndef BUG_TAG_KEEPS_FENCE
+          rewritten = 15
+#endif
+       :: else
+       fi }
+  :: atomic { choose(file); file = file & stored };                           /* "already exists" sees a root */
+     atomic {
+       if
+#ifdef BUG_SKIP_IGNORES_ROOT
+       :: file ->
+#else
+       :: stored & file ->
+#endif
+          assert(stored & file);
+          waiting = waiting | file;
+#ifndef BUG_SKIP_UNNOTED
+          uploaded = uploaded | file; rewritten = rewritten | file
+#endif
+       :: else
+       fi }
   :: atomic {                                                                 /* an upload */
        choose(file); stored = stored | file; waiting = waiting | file; uploaded = uploaded | file;
 #ifndef BUG_UPLOAD_KEEPS_FENCE

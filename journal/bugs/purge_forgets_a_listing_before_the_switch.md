@@ -9,8 +9,7 @@
 **Fix.** It is recorded like any other. The hub is asked which branches and tags have the listed paths (`hub-takeover/src/forward/listed_uses.rs`).
 To record only what was shown would have missed a revert, or refused the purge of every file that is in use.
 
-**What remains.** The record belongs to our copy. A rename before the switch makes a new copy, so a listing under the old name is forgotten.
-`known_issue_a_rename_before_the_switch_forgets_a_listing` is expected to fail. Left to try: merge the records in `carry_over`.
+**Later.** [A rename no longer forgets it](a_rename_before_the_switch_forgets_a_listing.md), and [only the refs are asked for](cleanup_takes_a_committed_checkpoint.md).
 
 **Test.** `a_listing_from_before_the_switch_keeps_a_purge_from_bytes_that_gain_a_use`.
 

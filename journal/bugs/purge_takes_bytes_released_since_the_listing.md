@@ -14,3 +14,5 @@ One digest of all the uses would have refused a cleanup that deletes a tag betwe
 `bytes_that_have_gained_no_use_are_purged_without_a_new_listing` is their control.
 
 **Cost.** Such a purge needs a new listing. Each page of a listing reads the trees of all branches and tags. An object's record grows by 16 bytes for each use and token, to at most 2.4 KB. Not timed.
+
+**Later.** [The heads of the refs replaced these digests](cleanup_takes_a_committed_checkpoint.md).

@@ -1,5 +1,6 @@
 //! What can go wrong in the catalog.
 
+use tessera_chunking::Sha256;
 use tessera_metadata::Error as MetadataError;
 use tessera_runtime::ErrorKind;
 use tessera_store::Error as StoreError;
@@ -80,6 +81,10 @@ pub enum Error {
     UndeleteOvertaken,
     #[error("{0} already exists")]
     RefExists(RefName),
+    #[error(
+        "this commit cannot be tagged, because {path:?} (object {sha256}) has been pruned: upload that file again, or ask an operator to undelete it, or make a branch here and delete the file there"
+    )]
+    TagOfPruned { path: String, sha256: Sha256 },
     #[error("the branch has moved on to {0}: commit again with that as the parent")]
     StaleParent(CommitId),
     #[error("this commit has lost both its client and its turn: send it again")]
@@ -121,6 +126,7 @@ impl Error {
             }
             Self::RepositoryExists(_)
             | Self::RefExists(_)
+            | Self::TagOfPruned { .. }
             | Self::StaleParent(_)
             | Self::Abandoned => ErrorKind::Conflict,
             Self::BeyondRecall(_) => ErrorKind::NotFound,

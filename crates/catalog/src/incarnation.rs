@@ -4,14 +4,16 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Metadata, Record, Transaction};
 use tessera_store::{
-    Claimed, CommitPriority, RepositoryId, RepositoryOwner, Retired, Returned, UploadedAgain,
+    Claimed, CommitPriority, Prunes, RepositoryId, RepositoryOwner, Retired, Returned,
+    UploadedAgain,
 };
 
 use crate::listed_paths::ListedPaths;
+use crate::listed_refs::ListedRefs;
 use crate::outdated::DeletedHead;
 use crate::paths::{IndexedFromStart, LastAdded, LastForwarded};
 use crate::pushed::Pushed;
-use crate::squash::Squashed;
+use crate::squash::{MayHaveDropped, Squashed};
 use crate::tree::{Node, is_half_full};
 use crate::{
     Acknowledged, AppliedAnew, BranchQueue, CarriedChange, Catalog, Commit, Conventions,
@@ -83,6 +85,7 @@ impl Catalog {
         self.copy_table::<LastAdded>(from, to, |_| true).await?;
         self.copy_table::<DeletedHead>(from, to, |_| true).await?;
         self.copy_table::<Squashed>(from, to, |_| true).await?;
+        self.copy_table::<MayHaveDropped>(from, to, |_| true).await?;
         self.copy_table::<Node>(from, to, |_| true).await?;
         self.copy_table::<Commit>(from, to, |key| commits.binary_search(key).is_ok()).await
     }
@@ -103,6 +106,7 @@ impl Catalog {
         self.copy_table::<UploadedAgain>(from, to, |_| true).await?;
         self.copy_table::<CorruptPartial>(from, to, |_| true).await?;
         self.copy_table::<ListedPaths>(from, to, |_| true).await?;
+        self.copy_table::<ListedRefs>(from, to, |_| true).await?;
         self.copy_table::<MissingFile>(from, to, |_| true).await?;
         let refs = self.versioned_refs(from).await?.into_iter().map(|(name, head, _)| (name, head));
         let others = refs.filter(|(name, _)| matches!(name, RefName::Other(_)));
@@ -146,6 +150,7 @@ impl Catalog {
         self.metadata.delete_all(id.key::<FileAdded>()).await?;
         self.metadata.delete_all(id.key::<IndexedFromStart>()).await?;
         self.metadata.delete_all(id.key::<ListedPaths>()).await?;
+        self.metadata.delete_all(id.key::<ListedRefs>()).await?;
         self.metadata.delete_all(id.key::<LastAdded>()).await?;
         self.metadata.delete_all(id.key::<LastForwarded>()).await?;
         self.metadata.delete_all(id.key::<CommitPriority>()).await?;
@@ -153,6 +158,8 @@ impl Catalog {
         self.metadata.delete_all(id.key::<Pushed>()).await?;
         self.metadata.delete_all(id.key::<DeletedHead>()).await?;
         self.metadata.delete_all(id.key::<Squashed>()).await?;
+        self.metadata.delete_all(id.key::<MayHaveDropped>()).await?;
+        self.metadata.delete_all(id.key::<Prunes>()).await?;
         self.metadata.delete_all(id.key::<StandingRule>()).await?;
         self.metadata.delete_all(id.key::<Commit>()).await?;
         self.metadata.delete_all(id.key::<Node>()).await?;

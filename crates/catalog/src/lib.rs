@@ -24,6 +24,7 @@ mod incarnation;
 mod kept_private;
 mod keys;
 mod listed_paths;
+mod listed_refs;
 mod listing;
 mod locate;
 mod memos;
@@ -33,6 +34,7 @@ mod path_conflicts;
 mod paths;
 mod pending;
 mod pointer;
+mod pruned;
 mod purged_files;
 mod pushed;
 mod reach;
@@ -46,7 +48,6 @@ mod squash;
 mod tag_message;
 mod tree;
 mod undelete;
-mod uses;
 
 use std::collections::HashSet;
 use std::sync::{Arc, OnceLock};
@@ -72,6 +73,7 @@ pub use imported::{
     PlannedMarker, ReadBack, ReadProgress, RefChange, RefsWritten, RevivedRef,
 };
 pub use listed_paths::Digest;
+pub use listed_refs::SinceListing;
 pub use locate::{Located, Snapshot, XetFile};
 pub use memos::{Subject, Topic};
 pub use name::{Kind, MAX_PATH_BYTES, RefName, RepositoryName, check_path};
@@ -90,12 +92,12 @@ pub use tag_message::TagMessage;
 pub use tessera_store::FileAdded;
 pub use tree::{Edit, Entry, File, Tree, TreeId};
 pub use undelete::Deleted;
-pub use uses::Uses;
 
 /// How often a read-then-write is tried while others keep getting in between.
 const MAX_ATTEMPTS: u32 = 32;
 
 const NODE_CACHE_BYTES: u64 = 64 << 20;
+const DROPPED_CACHE_BYTES: u64 = 32 << 20;
 
 /// The size of each cache of small things.
 const CACHED_ITEMS: usize = 100_000;
@@ -113,6 +115,8 @@ pub struct Catalog {
 struct Memory {
     nodes: tree::NodeCache,
     heads: Cache<(RepositoryId, Option<Version>, CommitId), Head>,
+    /// The commits that squashes have dropped, in order.
+    dropped: Cache<(RepositoryId, Version), Arc<[CommitId]>, squash::ByCommits>,
     names: Cache<RepositoryId, RepositoryName>,
     conventions: Cache<(RepositoryId, Option<Version>), Conventions>,
     /// The id that a name had when last read. Only ever a guess, checked by the read that uses it.
@@ -139,6 +143,8 @@ impl Catalog {
         let memory = Memory {
             nodes: Cache::with_weighter(CACHED_ITEMS / 4, NODE_CACHE_BYTES, tree::ByWeight),
             heads: Cache::new(CACHED_ITEMS),
+            // With so few expected items it has one shard, and the longest history fits.
+            dropped: Cache::with_weighter(32, DROPPED_CACHE_BYTES, squash::ByCommits),
             names: Cache::new(CACHED_ITEMS),
             conventions: Cache::new(CACHED_ITEMS),
             likely_ids: Cache::new(CACHED_ITEMS),

@@ -10,6 +10,7 @@ use tessera_store::{BlocklistChanged, FileId, Purged, Purges, RepositoryId, Root
 use tokio::time::Instant;
 
 use crate::keys::head_at;
+use crate::squash::MayHaveDropped;
 use crate::{
     Catalog, Commit, CommitId, DEFAULT_BRANCH, Error, Head, MAX_ATTEMPTS, RefName, Repository,
     RepositoryName, Result,
@@ -37,6 +38,8 @@ pub struct Snapshot {
     pub blocklist: Option<Version>,
     /// Whether a record's absence at a later instant may have decided what the revision means.
     pub rests_on_absence: bool,
+    /// The version of [`MayHaveDropped`], unless a branch or a tag led to the commit.
+    pub(crate) may_have_dropped: Option<Version>,
     /// If a branch or a tag led to the commit, its [`fingerprint`] and a moment before it was read.
     via: Option<(Sha256, Instant)>,
 }
@@ -45,6 +48,11 @@ impl Snapshot {
     /// Whether any file in its tree can have lost its root.
     pub fn may_hide_files(&self) -> bool {
         self.purges.is_some()
+    }
+
+    /// Whether [`Catalog::is_dropped`] has anything to look for.
+    pub fn may_be_dropped(&self) -> bool {
+        self.may_have_dropped.is_some()
     }
 }
 
@@ -106,6 +114,7 @@ impl Catalog {
     ) -> Result<Option<Located>> {
         let (began, (commit, [mut first, mut second])) = (Instant::now(), meanings(revision));
         let mut means_default = revision == DEFAULT_BRANCH;
+        let may_be_an_id = !means_default && revision.bytes().all(|it| it.is_ascii_hexdigit());
         let name_key = self.name_key(name);
         let mut guess = self.memory.likely_ids.get(name);
         for _ in 0..MAX_ATTEMPTS {
@@ -125,8 +134,10 @@ impl Catalog {
             let unmet =
                 commit.filter(|commit| !self.memory.heads.contains_key(&(id, None, *commit)));
             let unmet = unmet.map(|commit| Commit::key(id, commit));
-            let ((record, first_found, second_found, purges), of_bucket, blocklist, stored, read) =
-                self.metadata.get_together((keys, of_bucket, blocklist, unmet, &others)).await?;
+            let by_id = (unmet, may_be_an_id.then(|| id.key::<MayHaveDropped>()));
+            let ((record, first_found, second_found, purges), of_bucket, blocklist, by_id, read) =
+                self.metadata.get_together((keys, of_bucket, blocklist, by_id, &others)).await?;
+            let (stored, may_have_dropped) = by_id;
             *records = read;
             let blocklist = blocklist.map(|changed| changed.version);
             let Some(repository) = record.map(|record| Repository::read(name, record)) else {
@@ -153,6 +164,7 @@ impl Catalog {
                     purges,
                     blocklist,
                     rests_on_absence: true,
+                    may_have_dropped: None,
                     via: None,
                 });
                 return Ok(Some(Located { repository, snapshot }));
@@ -199,12 +211,15 @@ impl Catalog {
             let needed_conventions = means_default || named.iter().all(Option::is_some);
             let rests_on_absence = pinned.is_none()
                 && (commit.is_some() || !is_by_ref || needed_conventions && !knew_conventions);
+            let may_have_dropped = may_have_dropped.flatten().filter(|_| !is_by_ref);
+            let may_have_dropped = may_have_dropped.map(|found| found.version);
             let snapshot = head.map(|head| Snapshot {
                 repository: id,
                 head,
                 purges,
                 blocklist,
                 rests_on_absence,
+                may_have_dropped,
                 via,
             });
             if let Some(Head { tree, .. }) = head

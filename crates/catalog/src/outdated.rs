@@ -77,6 +77,20 @@ impl Outdated {
 
 #[tessera_runtime::boxed]
 impl Catalog {
+    /// Where branches stood when they were deleted or squashed.
+    pub(crate) async fn deleted_heads(
+        &self,
+        repository: RepositoryId,
+    ) -> Result<Vec<(CommitId, TreeId)>> {
+        let (mut records, mut heads) =
+            (self.metadata.scan_all(repository.key::<DeletedHead>()), Vec::new());
+        while let Some((key, head)) = records.try_next().await? {
+            let id = String::from_utf8_lossy(&key.suffix()[size_of::<RepositoryId>()..]).parse()?;
+            heads.push((id, head.value.tree));
+        }
+        Ok(heads)
+    }
+
     /// Begins a search. With `only_reached`, a commit that no ref reaches does not count as naming its files.
     pub async fn find_outdated(
         &self,

@@ -1,9 +1,9 @@
 //! What is in the way of a commit's files: a file where one needs a folder, or a folder in its place.
 //!
 //! A purged file stays in the tree, since it comes back with its bytes. But no listing shows it, so
-//! its owner cannot be asked to delete it.
+//! its owner cannot be asked to delete it. A pruned file is listed, and so is in the way like any other.
 
-use tessera_store::RepositoryId;
+use tessera_store::{PurgeKind, RepositoryId};
 
 use crate::{Catalog, Edit, Error, File, Result, Tree};
 
@@ -55,7 +55,8 @@ impl Catalog {
         let (paths, hashes): (Vec<_>, Vec<_>) =
             files.into_iter().map(|(path, file)| (path, file.sha256)).unzip();
         if paths.iter().any(|path| edit.mentions(path))
-            || self.store.purged(repository, &hashes).await?.contains(&false)
+            || (self.store.purge_kinds(repository, &hashes).await?.iter())
+                .any(|kind| kind.is_none_or(|it| it == PurgeKind::Prune))
         {
             return Err(Error::FileAndFolder(both.to_owned()));
         }

@@ -16,9 +16,9 @@ use tessera_metadata::{Key, Record, Transaction};
 use tessera_runtime::Timestamp;
 use tessera_store::RepositoryId;
 
+use crate::listed_refs::with_refs;
 use crate::tree::is_half_full;
-use crate::uses::Use;
-use crate::{Catalog, CommitId, Digest, Edit, Head, RefName, Result, check_path};
+use crate::{Catalog, CommitId, Digest, Edit, Head, RefName, Result, SinceListing, check_path};
 
 /// How many commits and tree nodes the short search reads.
 const SHORT_SEARCH_RECORDS: usize = 128;
@@ -66,13 +66,12 @@ impl Record for IndexedFromStart {
     const REPEATABLE: bool = true;
 }
 
-/// A file at the head of a branch or at a tag, which has the bytes of an object and is not what
-/// `lfs-files` shows for it, or showed.
+/// A file that has the bytes of an object, and is not what `lfs-files` shows for it, or showed.
 pub struct Twin {
     /// The hash of both.
     pub sha256: Sha256,
-    /// The branch or tag.
-    pub reference: RefName,
+    /// The short name of its branch or tag.
+    pub reference: String,
     /// Where it is there.
     pub path: String,
     /// Whether a commit carried its bytes.
@@ -117,16 +116,19 @@ impl Catalog {
         &self,
         repository: RepositoryId,
         files: &[Sha256],
-        token: Digest,
+        (token, is_first_page): (Digest, bool),
     ) -> Result<Paths> {
+        // Before the refs, or a branch that gets a commit and is deleted in between would count as seen.
+        let unnamed = self.unnamed_heads(repository).await?;
         let refs = self.refs_default_first(repository).await?;
-        let paths = self.paths_or_keys(repository, refs.clone(), files).await?;
-        let uses = self.uses_of(repository, &refs, &paths.keys().copied().collect()).await?;
+        let heads = with_refs(unnamed, &refs);
+        let paths = self.paths_or_keys(repository, refs, files).await?;
         let shown = Vec::from_iter(files.iter().map(|sha256| match paths.get(sha256) {
             Some((name, path)) => (*sha256, name.short(), path.as_str()),
             None => (*sha256, "", ""),
         }));
-        self.note_listing(repository, token, &shown, &uses).await?;
+        self.note_listing(repository, token, &shown).await?;
+        self.note_listed_refs(repository, token, (&heads, is_first_page)).await?;
         Ok(paths)
     }
 
@@ -177,19 +179,20 @@ impl Catalog {
     }
 
     /// The twins of these objects: files at another path than [`Self::paths_of`] gives, inline files of a branch, and every
-    /// place that an object has gained since `token` was last shown it. A key that is no valid path is always one, since no
+    /// place at which an object has been named `since` a token was shown it. A key that is no valid path is always one, since no
     /// listing of files shows it.
     pub async fn find_twins(
         &self,
         repository: RepositoryId,
         objects: &BTreeSet<Sha256>,
-        token: Digest,
+        since: &mut SinceListing,
     ) -> Result<Vec<Twin>> {
         let refs = self.refs_default_first(repository).await?;
         let (keys, mut shown) = (self.keys_of(repository, &refs, objects).await?, BTreeSet::new());
         let keys = keys.into_iter().map(|(path, sha256)| {
             let is_listed_now = shown.insert(sha256) && check_path(&path).is_ok();
-            Twin { sha256, reference: branch_of_keys(), path, is_inline: false, is_listed_now }
+            let reference = branch_of_keys().short().to_owned();
+            Twin { sha256, reference, path, is_inline: false, is_listed_now }
         });
         let keys = Vec::from_iter(keys);
         let (mut seen, mut held) = (BTreeSet::new(), BTreeMap::new());
@@ -207,28 +210,19 @@ impl Catalog {
         let files = held.into_iter().map(|((sha256, path, is_inline), reference)| {
             let is_listed_now = listed.get(&sha256).is_some_and(|(_, listed)| *listed == path)
                 && !(is_inline && matches!(reference, RefName::Branch(_)));
-            let reference = if is_listed_now { listed[&sha256].0.clone() } else { reference };
+            let reference = if is_listed_now { &listed[&sha256].0 } else { &reference };
+            let reference = reference.short().to_owned();
             Twin { sha256, reference, path, is_inline, is_listed_now }
         });
         let (listed, mut twins): (Vec<_>, _) = files.chain(keys).partition(|it| it.is_listed_now);
-        let shared = BTreeSet::from_iter(twins.iter().map(|it| it.sha256));
-        let hashes = listed.iter().map(|it| it.sha256).collect();
-        let earlier = self.listed_paths(repository, token, hashes).await?;
-        let is_new = |sha256, place| earlier.get(&sha256).is_some_and(|it| !it.contains(&place));
-        let has_moved =
-            |it: &Twin| is_new(it.sha256, Digest::of_place(it.reference.short(), &it.path));
-        twins.extend(listed.into_iter().filter(has_moved));
-        let unshared = earlier.keys().copied().filter(|it| !shared.contains(it)).collect();
-        for (sha256, uses) in self.uses_of(repository, &refs, &unshared).await?.0 {
-            let gained = uses.into_iter().filter(|it| is_new(sha256, it.digest));
-            twins.extend(gained.map(|Use { reference, path, .. }| Twin {
-                sha256,
-                reference,
-                path,
-                is_inline: false,
-                is_listed_now: true,
-            }));
-        }
+        let earlier = Vec::from_iter(objects.iter().copied());
+        let earlier = self.listed_paths(repository, since.token, earlier).await?;
+        twins.extend(listed.into_iter().filter(|it| {
+            let place = Digest::of_place(&it.reference, &it.path);
+            earlier.get(&it.sha256).is_some_and(|shown| !shown.places.contains(&place))
+        }));
+        let shown = earlier.into_iter().map(|(sha256, shown)| (sha256, shown.is_own)).collect();
+        twins.extend(self.named_since(repository, &refs, &shown, since).await?);
         Ok(twins)
     }
 

@@ -64,23 +64,33 @@ impl Catalog {
     }
 
     /// Each commit that these refs reach, with its tree and the first of them that reaches it.
-    ///
-    /// The commits are scanned, since to follow their parents would take a round trip for each.
     pub(crate) async fn reached_commits<'a>(
         &self,
         repository: RepositoryId,
         refs: &'a [(RefName, Head)],
     ) -> Result<BTreeMap<CommitId, (&'a RefName, TreeId)>> {
+        let starts = Vec::from_iter(refs.iter().map(|(name, head)| (name, head.commit)));
+        self.reached_from(repository, starts).await
+    }
+
+    /// The same from any commits, each with a label.
+    ///
+    /// The commits are scanned, since to follow their parents would take a round trip for each.
+    pub(crate) async fn reached_from<L: Copy>(
+        &self,
+        repository: RepositoryId,
+        starts: Vec<(L, CommitId)>,
+    ) -> Result<BTreeMap<CommitId, (L, TreeId)>> {
         let commits = self.metadata.scan_all(repository.key::<Commit>()).map_ok(|(key, commit)| {
             (Commit::id_in(&key), (commit.value.tree, Vec::from_iter(commit.value.ancestors())))
         });
         let mut unreached: BTreeMap<_, _> = commits.try_collect().await?;
         let mut reached = BTreeMap::new();
-        for (name, head) in refs {
-            let mut to_visit = vec![head.commit];
+        for (label, start) in starts {
+            let mut to_visit = vec![start];
             while let Some(id) = to_visit.pop() {
                 if let Some((tree, ancestors)) = unreached.remove(&id) {
-                    reached.insert(id, (name, tree));
+                    reached.insert(id, (label, tree));
                     to_visit.extend(ancestors);
                 }
             }

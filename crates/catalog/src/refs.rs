@@ -6,10 +6,11 @@
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record, Transaction, Version};
-use tessera_runtime::Timestamp;
-use tessera_store::{CommitPriority, RepositoryId, Retired};
+use tessera_runtime::{Timestamp, fault};
+use tessera_store::{CommitPriority, Prunes, RepositoryId, Retired};
 
 use crate::outdated::DeletedHead;
+use crate::squash::MayHaveDropped;
 use crate::{
     Catalog, CommitId, Conventions, Error, FileAdded, MAX_ATTEMPTS, RefName, Repository, Result,
     TagMessage, TreeId,
@@ -127,10 +128,14 @@ impl Catalog {
         let is_branch = matches!(name, RefName::Branch(_));
         let claim_key = is_branch.then(|| CommitPriority::key(repository.id, name.short()));
         let conventions_key = repository.id.key::<Conventions>();
+        let (prunes_key, dropped_key) =
+            (repository.id.key::<Prunes>(), repository.id.key::<MayHaveDropped>());
         let mut conflicts = 0;
         while conflicts < MAX_ATTEMPTS {
             let keys = (&key, &retired, claim_key.clone(), &conventions_key);
-            let (seen, None, claim, conventions) = self.metadata.get_together(keys).await? else {
+            let ((seen, None, claim, conventions), prunes, dropped) =
+                self.metadata.get_together((keys, &prunes_key, &dropped_key)).await?
+            else {
                 return Err(repository.not_found());
             };
             let default =
@@ -154,6 +159,18 @@ impl Catalog {
             self.store.require_alive(&mut transaction, repository.id);
             transaction.require(&key, seen.map(|seen| seen.version));
             transaction.require(&conventions_key, conventions.map(|seen| seen.version));
+            if let (RefName::Tag(_), Some(head)) = (name, head) {
+                if prunes.is_some() {
+                    self.require_unpruned(repository.id, head.tree).await?;
+                }
+                if !fault::planted("BUG_TAG_IGNORES_PRUNES") {
+                    transaction.require(&prunes_key, prunes.map(|seen| seen.version));
+                }
+            }
+            match dropped {
+                Some(_) => transaction.put(&dropped_key, &MayHaveDropped),
+                None => transaction.require(&dropped_key, None),
+            }
             name.put(&mut transaction, repository.id, head);
             if let RefName::Tag(tag) = name {
                 TagMessage::set(&mut transaction, repository.id, tag, at.commit, message);

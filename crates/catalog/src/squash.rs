@@ -1,15 +1,24 @@
 //! Gives a branch a history of one commit, which has the files of its head.
 //!
 //! Invariant (saved): the branch moves on condition of the head whose files were taken, so no commit's
-//! files are dropped. The earlier commits stay, and can still be read by their ids.
+//! files are dropped.
+//!
+//! The earlier commits stay. Those that no ref reaches are *dropped*, and only writers are shown them.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use quick_cache::Weighter;
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{FormatLevel, Key, Record, Transaction};
+use tessera_metadata::{FormatLevel, Key, Record, Transaction, Version};
 use tessera_runtime::Timestamp;
 use tessera_store::{CommitPriority, RepositoryId, Retired};
 
 use crate::outdated::DeletedHead;
-use crate::{Catalog, Commit, CommitId, Error, MAX_ATTEMPTS, RefName, Repository, Result};
+use crate::{
+    Catalog, Commit, CommitId, Error, MAX_ATTEMPTS, RefName, Repository, Result, Snapshot,
+};
 
 /// Marks a commit that has no parent, although its branch had earlier versions.
 #[derive(Serialize, Deserialize)]
@@ -17,6 +26,25 @@ pub(crate) struct Squashed;
 
 impl Record for Squashed {
     const TABLE: &'static str = tessera_metadata::table!("squashed", WithRepository);
+}
+
+/// Written by a squash, and from then on rewritten whenever a ref is made or deleted. While its version
+/// stands, the same commits are dropped.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct MayHaveDropped;
+
+impl Record for MayHaveDropped {
+    const TABLE: &'static str = tessera_metadata::table!("may-have-dropped", WithRepository);
+}
+
+/// Weighs a repository's dropped commits in the cache.
+#[derive(Clone)]
+pub(crate) struct ByCommits;
+
+impl Weighter<(RepositoryId, Version), Arc<[CommitId]>> for ByCommits {
+    fn weight(&self, _: &(RepositoryId, Version), commits: &Arc<[CommitId]>) -> u64 {
+        size_of_val(&**commits) as u64 + 128
+    }
 }
 
 fn key(repository: RepositoryId, commit: CommitId) -> Key<Squashed> {
@@ -33,7 +61,7 @@ impl Catalog {
         text: &str,
         author: &str,
     ) -> Result<()> {
-        self.metadata.require_format(FormatLevel::TWO).await?;
+        self.metadata.require_format(FormatLevel::FIVE).await?;
         let (id, name) = (repository.id, RefName::Branch(branch.to_owned()));
         let missing = || Error::RevisionNotFound(branch.to_owned());
         let ref_key = name.fits_a_key().then(|| name.key(id)).ok_or_else(missing)?;
@@ -70,6 +98,7 @@ impl Catalog {
             transaction.require(&ref_key, Some(version));
             transaction.require(&claim_key, None);
             transaction.put(&mark, &Squashed);
+            transaction.put(&id.key(), &MayHaveDropped);
             DeletedHead::note(&mut transaction, id, head);
             let head = commit.put(&mut transaction, id, new);
             name.put(&mut transaction, id, Some(head));
@@ -78,6 +107,37 @@ impl Catalog {
             }
         }
         Err(Error::Contended)
+    }
+
+    /// Whether a commit of a snapshot's repository is dropped. Only a snapshot that was named by its id can tell.
+    pub async fn is_dropped(&self, snapshot: &Snapshot, commit: CommitId) -> Result<bool> {
+        let Some(version) = snapshot.may_have_dropped else { return Ok(false) };
+        let (key, find) = ((snapshot.repository, version), self.find_dropped(snapshot.repository));
+        let dropped = self.memory.dropped.get_or_insert_async(&key, find).await?;
+        Ok(dropped.binary_search(&commit).is_ok())
+    }
+
+    async fn find_dropped(&self, repository: RepositoryId) -> Result<Arc<[CommitId]>> {
+        let refs = self.refs(repository).await?;
+        let marks = self.metadata.scan_all(repository.key::<Squashed>());
+        let squashes = marks.map_ok(|(mark, _)| {
+            Commit::key(
+                repository,
+                CommitId(*mark.suffix().last_chunk().expect("it ends in an id")),
+            )
+        });
+        let squashes = self.metadata.get_many(&squashes.try_collect::<Vec<_>>().await?).await?;
+        let trees = BTreeSet::from_iter(squashes.iter().flatten().map(|it| it.value.tree.0));
+        // A squash takes the tree of the head that it replaces.
+        let replaced = self.deleted_heads(repository).await?.into_iter();
+        let replaced = replaced.filter_map(|(head, tree)| trees.contains(&tree.0).then_some(head));
+        let heads = refs.iter().map(|(_, head)| (false, head.commit));
+        let starts = Vec::from_iter(heads.chain(replaced.map(|head| (true, head))));
+        let reached = self.reached_from(repository, starts).await?;
+        Ok(reached
+            .into_iter()
+            .filter_map(|(id, (is_dropped, _))| is_dropped.then_some(id))
+            .collect())
     }
 
     /// Whether a squash made this commit.

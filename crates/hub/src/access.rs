@@ -587,7 +587,13 @@ impl Hub {
             )
             .await?;
         let missing = || CatalogError::RevisionNotFound(revision.chars().take(255).collect());
-        let snapshot = snapshot.flatten().ok_or_else(|| missing().into());
+        let mut snapshot = snapshot.flatten();
+        if let Some(by_id) = snapshot.filter(|it| access == Access::Read && it.may_be_dropped())
+            && !self.may_see(caller, &repository, &by_id).await?
+        {
+            snapshot = None;
+        }
+        let snapshot = snapshot.ok_or_else(|| missing().into());
         let snapshot = self.explain_by_deletion(&repository, snapshot).await?;
         Ok(Side::Here((repository, snapshot)))
     }

@@ -1,6 +1,6 @@
-//! Lists and describes a revision's files. A purged file is left out of every answer.
+//! Lists and describes a revision's files. A purged file is left out of every answer, unless a prune took it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use tessera_accounts::{Access, Caller, Origin};
@@ -119,13 +119,19 @@ impl Hub {
             files.extend(page);
         }
         fault::gate("listing-after-tree").await;
+        let mut absent = Vec::new();
         if let Some(purged) = &purged {
-            files.retain(|(_, file)| !purged.contains(&file.sha256));
+            absent.extend(files.iter().map(|it| it.1).filter(|it| purged.contains(&it.sha256)));
         } else if snapshot.may_hide_files() {
             tries.is_long.store(files.len() > MAX_OPERATIONS, Relaxed);
             let contents: Vec<_> = files.iter().map(|(_, file)| file.sha256).collect();
-            let mut hashes = self.catalog.file_hashes(&snapshot, &contents).await?.into_iter();
-            files.retain(|_| hashes.next().flatten().is_some());
+            let hashes = self.catalog.file_hashes(&snapshot, &contents).await?;
+            absent = without_hashes(files.iter().map(|it| it.1), &hashes);
+        }
+        if !absent.is_empty() {
+            let hidden = BTreeSet::from_iter(absent.iter().map(|file| file.sha256));
+            let pruned = self.catalog.pruned_among(&snapshot, absent).await?;
+            files.retain(|(_, it)| !hidden.contains(&it.sha256) || pruned.contains(&it.sha256));
         }
         let listed = files.iter().map(|(_, file)| *file);
         let pointers = self.catalog.pointer_lengths(snapshot.repository, listed).await?;
@@ -225,7 +231,7 @@ impl Hub {
         self.describe(&snapshot, entries).await
     }
 
-    /// The file at each path, unless there is none or it was purged.
+    /// The file at each path, unless there is none or it was purged or pruned.
     pub(crate) async fn files_at(
         &self,
         snapshot: &Snapshot,
@@ -245,12 +251,18 @@ impl Hub {
     async fn describe(&self, snapshot: &Snapshot, entries: Vec<Entry>) -> Result<Vec<TreeEntry>> {
         let contents: Vec<_> =
             entries.iter().filter_map(|entry| Some(entry.file?.sha256)).collect();
-        let mut hashes = self.catalog.file_hashes(snapshot, &contents).await?.into_iter();
+        let hashes = self.catalog.file_hashes(snapshot, &contents).await?;
         let files = entries.iter().filter_map(|entry| entry.file);
+        let absent = without_hashes(files.clone(), &hashes);
+        let pruned = self.catalog.pruned_among(snapshot, absent).await?;
+        let mut hashes = hashes.into_iter();
         let pointers = self.catalog.pointer_lengths(snapshot.repository, files).await?;
         let described = entries.into_iter().filter_map(|Entry { path, file }| {
             let item = match file {
-                Some(file) => Item::File(as_listed(file, Some(hashes.next()??), &pointers)),
+                Some(file) => match hashes.next()? {
+                    None if !pruned.contains(&file.sha256) => return None,
+                    hash => Item::File(as_listed(file, hash, &pointers)),
+                },
                 None => {
                     Item::Folder(BlobId::of(format!("{}:{path}", snapshot.head.commit).as_bytes()))
                 }
@@ -259,6 +271,10 @@ impl Hub {
         });
         Ok(described.collect())
     }
+}
+
+fn without_hashes(files: impl Iterator<Item = File>, hashes: &[Option<XetFile>]) -> Vec<File> {
+    files.zip(hashes).filter_map(|(file, hash)| hash.is_none().then_some(file)).collect()
 }
 
 fn as_listed(file: File, chunked: Option<XetFile>, pointers: &BTreeMap<BlobId, u64>) -> FileInfo {

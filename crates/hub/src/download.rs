@@ -167,6 +167,10 @@ impl Hub {
             let tree = self.catalog.tree(snapshot.repository, snapshot.head.tree);
             let file = tree.get(path).await?.ok_or_else(missing)?;
             let hash = self.expect_download(&snapshot, (file.sha256, records), sighting).await?;
+            if hash.is_none() && !self.catalog.pruned_among(&snapshot, vec![file]).await?.is_empty()
+            {
+                return Err(Error::Pruned(path.to_owned()));
+            }
             Ok((file, FileInfo::new(file, Some(hash.ok_or_else(missing)?))))
         };
         let (file, info) = self.explain_by_deletion(&repository, found.await).await?;

@@ -39,7 +39,10 @@ impl PendingCopy<'_> {
             self.purge(purged.all()).await?;
             // A commit that no ref reaches may name a file that has been purged since.
             let later = self.not_yet_purged(&self.purged_in_source().await?).await?;
-            Ok(store.purge_unless_stored(self.id, &later).await?)
+            store.purge_unless_stored(self.id, &later).await?;
+            // Those tombstones have yet to get their kinds.
+            let stored = BTreeSet::from_iter(self.not_yet_purged(&later).await?);
+            self.purge(&Vec::from_iter(later.into_iter().filter(|it| !stored.contains(it)))).await
         })
         .await?;
         Ok((refs, commits))

@@ -59,6 +59,10 @@ pub enum Error {
     TokenUnrecorded,
     #[error("{path:?} not found at this revision")]
     EntryNotFound { path: String, commit: CommitId },
+    #[error(
+        "{0:?} has been pruned from this revision: use a newer one, or upload the file again, or ask an operator whether it can be undeleted"
+    )]
+    Pruned(String),
     #[error("object {0} is not in this repository")]
     ObjectNotFound(Sha256),
     #[error("object {sha256} has {stored} bytes, not {claimed}")]
@@ -80,7 +84,7 @@ pub enum Error {
     )]
     SharesBytes { reference: String, path: String, sha256: Sha256 },
     #[error(
-        "nothing was deleted, because the uses of object {sha256} have changed since you listed it, and it is now {path:?} on {reference}: list the large files (lfs-files) again first"
+        "nothing was deleted, because the uses of object {sha256} have changed since you listed it, and it has become {path:?} on {reference}: list the large files (lfs-files) again first"
     )]
     MovedSinceListed { reference: String, path: String, sha256: Sha256 },
     #[error(
@@ -165,7 +169,9 @@ impl Error {
             | Self::Gated { .. }
             | Self::NoLongerPublic
             | Self::RightsEnded => ErrorKind::Denied,
-            Self::EntryNotFound { .. } | Self::ObjectNotFound(_) => ErrorKind::NotFound,
+            Self::EntryNotFound { .. } | Self::Pruned(_) | Self::ObjectNotFound(_) => {
+                ErrorKind::NotFound
+            }
             Self::WrongObjectSize { .. }
             | Self::MissingPart(_)
             | Self::InvalidParent

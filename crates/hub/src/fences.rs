@@ -12,7 +12,7 @@ use tessera_catalog::{Error as CatalogError, FileAdded};
 use tessera_chunking::Sha256;
 use tessera_metadata::Version;
 use tessera_runtime::fault;
-use tessera_store::{Count, Counted, FileId, Purged, Queue, RepositoryId, Store};
+use tessera_store::{Count, Counted, FileId, PurgeKind, Purged, Queue, RepositoryId, Store};
 
 use crate::{Result, hold};
 
@@ -69,7 +69,7 @@ impl Fences {
     pub(crate) async fn purge(
         &self,
         store: &Store,
-        batch: &[(Sha256, u64)],
+        (batch, kind): (&[(Sha256, u64)], PurgeKind),
         queue: &Queue,
     ) -> Result<bool> {
         assert!(batch.len() <= Purged::AT_ONCE, "one transaction has room for no more");
@@ -78,11 +78,11 @@ impl Fences {
             let repository = self.repository;
             let fence = |&sha256| (Count::key(FileId { repository, sha256 }), self.counts[&sha256]);
             let fences = Vec::from_iter(files.iter().map(fence));
-            return Ok(store.purge_behind(repository, &files, &fences, queue).await?);
+            return Ok(store.purge_behind(repository, (&files, kind), &fences, queue).await?);
         }
         let sizes = sizes.into_iter().map(Some).chain([None]);
         let fences = sizes.map(|it| (FileAdded::key(self.repository, it), self.versions[&it]));
         let fences = Vec::from_iter(fences.filter(|_| !fault::planted("BUG_PURGE_UNFENCED")));
-        Ok(store.purge_behind(self.repository, &files, &fences, queue).await?)
+        Ok(store.purge_behind(self.repository, (&files, kind), &fences, queue).await?)
     }
 }

@@ -20,6 +20,7 @@ mod copy;
 mod download;
 mod download_cache;
 mod download_urls;
+mod dropped;
 mod duplicate;
 mod duplicate_catch_up;
 mod error;

@@ -84,7 +84,9 @@ impl Hub {
         let dates = self.catalog.push_dates(repository, &roots).await?;
         // This comes last, so that a listing which fails does not count as shown.
         let mut paths = match shown_to {
-            Some(token) => self.catalog.paths_to_show(repository, &hashes, token).await?,
+            Some(token) => {
+                self.catalog.paths_to_show(repository, &hashes, (token, after.is_none())).await?
+            }
             None => self.catalog.paths_of(repository, &hashes).await?,
         };
         let mut dated = Vec::from_iter(roots.into_iter().zip(dates));
@@ -166,7 +168,7 @@ impl Hub {
             "nothing orders a purge among an upstream's commits"
         );
         let others = files.iter().copied().filter(|it| !searched.objects.contains_key(it));
-        let (others, token) = (Vec::from_iter(others), searched.token);
+        let (others, token) = (Vec::from_iter(others), searched.since.token());
         fault::gate("purge-before-remains").await;
         let keep = || self.store.keep_remains(repository.id, files).err_into();
         let kept = self.past_lifted_fences(repository.id, keep).await;

@@ -92,7 +92,7 @@ impl<'a> PendingCopy<'a> {
     }
 
     pub(crate) async fn purge(&self, files: &[Sha256]) -> Result<()> {
-        Ok(self.hub.store.purge(self.id, &self.not_yet_purged(files).await?).await?)
+        Ok(self.hub.store.purge_like(self.source, self.id, files).await?)
     }
 
     pub(crate) async fn not_yet_purged(&self, files: &[Sha256]) -> Result<Vec<Sha256>> {

@@ -13,7 +13,7 @@ use tessera_catalog::{
 use tessera_chunking::Sha256;
 use tessera_metadata::FormatLevel;
 use tessera_runtime::fault;
-use tessera_store::{Purged, Queue, RepositoryId};
+use tessera_store::{PurgeKind, Purged, Queue, RepositoryId};
 use tokio::time::Instant;
 
 use crate::fences::{Fences, LONGEST_RACING};
@@ -64,8 +64,8 @@ impl Hub {
         if hold(|| self.catalog.has_keys(name, repository.id)).await? {
             return Err(CatalogError::OnlyKeys.into());
         }
-        // The commits of older nodes do not rewrite the fences.
-        let is_upgraded = self.store.metadata().require_format(FormatLevel::TWO);
+        // Older nodes would hide the pruned files, and tag their commits.
+        let is_upgraded = self.store.metadata().require_format(FormatLevel::FIVE);
         is_upgraded.err_into::<CatalogError>().await?;
         Ok(repository)
     }
@@ -171,6 +171,9 @@ impl Hub {
     ) -> Result<Vec<OutdatedFile>> {
         let (repository, mut taken) = (prune.repository.clone(), Vec::new());
         self.finish_interrupted(&prune).await?;
+        // However these went, this prune would have taken them.
+        let restated = hold(|| self.store.restate_as_pruned(repository.id, &prune.absent)).await;
+        self.explain_by_deletion(&repository, restated).await?;
         let outcome = self.purge_outdated(prune, is_paused, &mut taken).await;
         if !taken.is_empty() {
             fault::gate("prune-before-spreading").await;
@@ -222,7 +225,7 @@ impl Hub {
                 if standing_rule.is_some() && is_paused().await {
                     return Ok(());
                 }
-                if !fences.purge(&self.store, &batch, &queue).await? {
+                if !fences.purge(&self.store, (&batch, PurgeKind::Prune), &queue).await? {
                     break;
                 }
                 taken.extend(batch.iter().filter_map(|(sha256, _)| outdated.files.remove(sha256)));

@@ -3,7 +3,7 @@
 //! A purge goes by content, and `lfs-files` gives each object one path. So a purge is refused if the
 //! head of a branch, or a tag, has the same bytes at another path, or if a branch has them inline.
 //! That goes for the present listing, and for the last one that the purge's token was given. Nor may any
-//! branch or tag have gained the bytes since that one.
+//! commit, branch or tag have named the bytes since that one.
 //!
 //! Invariant (saved): an object is purged behind [`Fences`] that were read before the search. And a file
 //! that was no object, and so needed no search, is purged only if it still is none.
@@ -11,9 +11,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryFutureExt;
-use tessera_catalog::{Digest, Error as CatalogError, Twin};
+use tessera_catalog::{Digest, Error as CatalogError, SinceListing, Twin};
 use tessera_chunking::Sha256;
-use tessera_store::{Purged, Queue, RepositoryId};
+use tessera_store::{PurgeKind, Purged, Queue, RepositoryId};
 use tokio::time::Instant;
 
 use crate::fences::{Fences, LONGEST_RACING};
@@ -27,8 +27,8 @@ type Sizes = BTreeMap<Sha256, u64>;
 /// Objects whose bytes a search found in no other file, with the fences that were read before that search.
 pub(crate) struct Unshared {
     pub(crate) objects: Sizes,
-    /// Whose purge it is.
-    pub(crate) token: Digest,
+    /// How far that search has come from its token's listing.
+    pub(crate) since: SinceListing,
     fences: Fences,
 }
 
@@ -60,7 +60,8 @@ impl Hub {
                 roots.filter_map(|(it, root)| Some((*it, root.filter(|it| !it.inline)?.size))),
             );
         }
-        self.search_other_paths(repository, objects, token, Stage::Untouched).await
+        self.search_other_paths(repository, objects, SinceListing::of(token), Stage::Untouched)
+            .await
     }
 
     /// Purges objects in which [`Self::refuse_if_shared`] found no shared bytes.
@@ -86,8 +87,9 @@ impl Hub {
             let left = self.past_lifted_fences(repository, purge).await?;
             objects.extend(left.into_iter().map(|(sha256, root)| (sha256, root.size)));
         }
-        let objects =
-            self.search_other_paths(repository, objects, token, Stage::AtLateUploads).await?;
+        let objects = self
+            .search_other_paths(repository, objects, SinceListing::of(token), Stage::AtLateUploads)
+            .await?;
         self.purge_objects(repository, objects, Stage::AtLateUploads).await
     }
 
@@ -101,12 +103,13 @@ impl Hub {
         while !left.objects.is_empty() {
             let batch = left.objects.iter().take(Purged::AT_ONCE);
             let batch = Vec::from_iter(batch.map(|(sha256, size)| (*sha256, *size)));
-            let purge = || left.fences.purge(&self.store, &batch, &queue).err_into();
+            let purge =
+                || left.fences.purge(&self.store, (&batch, PurgeKind::ByHash), &queue).err_into();
             if self.past_lifted_fences(repository, purge).await? {
                 batch.iter().for_each(|(sha256, _)| _ = left.objects.remove(sha256));
                 (stage, queue) = (stage.max(Stage::Begun), Queue::default());
             } else if began.elapsed() < LONGEST_RACING {
-                left = self.search_other_paths(repository, left.objects, left.token, stage).await?;
+                left = self.search_other_paths(repository, left.objects, left.since, stage).await?;
             } else {
                 return Err(CatalogError::Contended.into());
             }
@@ -118,12 +121,12 @@ impl Hub {
         &self,
         repository: RepositoryId,
         mut objects: Sizes,
-        token: Digest,
+        since: SinceListing,
         stage: Stage,
     ) -> Result<Unshared> {
         let fences = Fences::of_files(&self.store, repository, &objects).await?;
         if objects.is_empty() {
-            return Ok(Unshared { objects, token, fences });
+            return Ok(Unshared { objects, since, fences });
         }
         // A file with the bytes of an object that has been purged already is gone too.
         let hashes = Vec::from_iter(objects.keys().copied());
@@ -131,9 +134,13 @@ impl Hub {
         let live =
             hashes.into_iter().zip(purged).filter_map(|(it, purged)| (!purged).then_some(it));
         let live = BTreeSet::from_iter(live);
-        for twin in hold(|| self.catalog.find_twins(repository, &live, token)).await? {
-            let Twin { sha256, reference, path, is_inline, is_listed_now } = twin;
-            let reference = reference.short().to_owned();
+        let search = || async {
+            let mut since = since.clone();
+            let twins = self.catalog.find_twins(repository, &live, &mut since).await?;
+            Ok::<_, Error>((twins, since))
+        };
+        let (twins, since) = hold(search).await?;
+        for Twin { sha256, reference, path, is_inline, is_listed_now } in twins {
             match stage {
                 Stage::Untouched if is_listed_now => {
                     return Err(Error::MovedSinceListed { reference, path, sha256 });
@@ -143,6 +150,6 @@ impl Hub {
                 Stage::Begun | Stage::AtLateUploads => _ = objects.remove(&sha256),
             }
         }
-        Ok(Unshared { objects, token, fences })
+        Ok(Unshared { objects, since, fences })
     }
 }

@@ -135,7 +135,11 @@ impl Hub {
             return Err(CatalogError::OnlyKeys.into());
         }
         // Outside `hold`, which would keep the client waiting for the upgrade.
-        self.store.metadata().require_format(FormatLevel::TWO).await.map_err(CatalogError::from)?;
+        self.store
+            .metadata()
+            .require_format(FormatLevel::FIVE)
+            .await
+            .map_err(CatalogError::from)?;
         let new = (branch.strip_prefix("refs/heads/").unwrap_or(branch), CommitId::random());
         hold(|| self.catalog.squash(&repository, new, message, caller.name())).await
     }
@@ -210,7 +214,13 @@ impl Hub {
             let only = LogEntry { id: commit, title, message, authors: Vec::new(), date };
             return Ok(Page { items: vec![only], next: None });
         }
-        let from = cursor.map_or(commit.into(), |cursor| HistoryCursor { commit, ..cursor });
+        let mut from = cursor.map_or(commit.into(), |cursor| HistoryCursor { commit, ..cursor });
+        // The client may have chosen this shortcut, and it is not needed.
+        if let Some(next) = from.next
+            && self.catalog.is_dropped(&snapshot, next).await?
+        {
+            from.next = None;
+        }
         let (commits, next) =
             self.catalog.history_within(snapshot.repository, from, limit, PAGE_TEXT_BYTES).await?;
         let next = next.map(|next| next.to_string());

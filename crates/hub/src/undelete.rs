@@ -62,7 +62,8 @@ impl Hub {
         self.explain_by_deletion(&repository, undelete.await).await
     }
 
-    async fn blocked_among(&self, id: RepositoryId, files: &[Sha256]) -> Result<Vec<Sha256>> {
+    /// Which of these files of a repository are blocked.
+    pub async fn blocked_among(&self, id: RepositoryId, files: &[Sha256]) -> Result<Vec<Sha256>> {
         let keys = Vec::from_iter(files.iter().map(|file| Blocked::key(id.partition(), file)));
         let entries = self.store.metadata().get_many(&keys).err_into::<StoreError>().await?;
         Ok(entries.into_iter().flatten().map(|entry| entry.value.sha256).collect())
@@ -123,7 +124,7 @@ impl Hub {
             .keep_push_dates(id, &Vec::from_iter(roots.iter().map(|it| it.0).zip(dates)))
             .await?;
         store.put_remains(id, &remains).await?;
-        store.purge(id, &purged).await?;
+        store.purge_like(old, id, &purged).await?;
         if let Some(upstream) = self.upstream() {
             let (theirs, holders) = (deleted.tombstone.as_on_the_hub(), [id]);
             hold(|| upstream.index_purge(&theirs, &holders, &purged)).await?;

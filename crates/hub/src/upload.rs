@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{OptionFuture, join};
-use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Caller, EncryptedToken, TokenId};
 use tessera_catalog::{
@@ -261,11 +261,16 @@ impl Hub {
         let (opened, first) = self.open_to_upload(caller, name, keys).await?;
         let repository = opened.id;
         let sizes: Vec<_> = objects.iter().map(|it| (it.size, Some(it.sha256))).collect();
+        let rest = Vec::from_iter(rest.iter().map(|sha256| Root::key(repository, sha256)));
         let (rest, ()) = futures::try_join!(
-            self.store.roots(repository, rest),
+            self.store.metadata().get_many(&rest).err_into(),
             self.store.require_room(repository, &sizes)
         )?;
-        let roots: Vec<_> = first.into_iter().map(|root| Some(root?.value)).chain(rest).collect();
+        let (roots, versions): (Vec<_>, Vec<_>) = first
+            .into_iter()
+            .chain(rest)
+            .map(|root| root.map(|it| (it.value, it.version)).unzip())
+            .unzip();
         // A root that only keys keep may go at any moment. To be sent again makes it count the upload.
         let may_skip = roots.iter().any(Option::is_some)
             && !self.catalog.has_keys(&opened.name, opened.id).await?;
@@ -289,7 +294,7 @@ impl Hub {
                         .unwrap_or(Ok(false))?
                 {
                     self.store.exclude_clones().await?;
-                    return Ok(Ok(None));
+                    return Ok::<_, Error>(Ok(None));
                 }
             }
             Ok(Ok(Some(self.sign_upload(
@@ -303,7 +308,20 @@ impl Hub {
                 batch,
             ))))
         });
-        stream::iter(offers).buffered(CHECKS_AT_ONCE).boxed().try_collect().await
+        let offers: Vec<_> =
+            stream::iter(offers).buffered(CHECKS_AT_ONCE).boxed().try_collect().await?;
+        // "Already exists" is an acknowledgement, so a prune must leave the file for its commit.
+        let skipped = objects
+            .iter()
+            .zip(versions)
+            .zip(&offers)
+            .filter(|(_, offer)| matches!(offer, Ok(None)));
+        let skipped = skipped.filter_map(|((it, version), _)| Some((it.sha256, it.size, version?)));
+        let skipped = Vec::from_iter(skipped);
+        match self.store.note_skipped_uploads(repository, &skipped).await? {
+            true => Ok(offers),
+            false => Err(CatalogError::Contended.into()),
+        }
     }
 
     /// Tries to give roots to those of these objects that only the upstream has, so that

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
-use tessera_metadata::{Key, Record, Transaction};
-use tessera_runtime::Timestamp;
+use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction, Version};
+use tessera_runtime::{ErrorKind, Timestamp};
 
-use crate::{FileId, RepositoryId};
+use crate::{FileId, RepositoryId, Result, Root, Store};
 
 /// Rewritten by every commit that adds a file, for every new branch or tag, and with [`UploadedAgain`].
 /// A purge that has searched for twins is made on condition of its version, and so is a prune.
@@ -49,7 +49,7 @@ impl FileAdded {
     }
 }
 
-/// The last upload of a large file that its repository had, or had had, already.
+/// The last upload of a large file that its repository had, or had had, already. One that was skipped counts.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct UploadedAgain {
     /// The file.
@@ -68,5 +68,33 @@ impl UploadedAgain {
         let FileId { repository, sha256 } = file;
         transaction.put(&repository.key().with(sha256), &Self { sha256, at: Timestamp::now() });
         FileAdded::note(transaction, repository, [size].into_iter());
+    }
+}
+
+#[tessera_runtime::boxed]
+impl Store {
+    /// Call it before a client is told that it need not upload these files, each with its size and the version of its root.
+    /// Returns `false` if one of the roots has changed, as by a prune.
+    pub async fn note_skipped_uploads(
+        &self,
+        repository: RepositoryId,
+        files: &[(Sha256, u64, Version)],
+    ) -> Result<bool> {
+        for batch in files.chunks(MAX_OPERATIONS / 2) {
+            let mut transaction = Transaction::new(repository.partition());
+            self.require_alive(&mut transaction, repository);
+            for &(sha256, size, version) in batch {
+                transaction.require(&Root::key(repository, &sha256), Some(version));
+                UploadedAgain::note(&mut transaction, FileId { repository, sha256 }, size);
+            }
+            match self.metadata().commit(transaction).await {
+                Ok(outcome) if outcome.is_committed() => {}
+                Ok(_) => return Ok(false),
+                // Then no commit can follow either, and an upload would be refused.
+                Err(error) if error.kind() == ErrorKind::Full => break,
+                Err(error) => return Err(error.repeatable().into()),
+            }
+        }
+        Ok(true)
     }
 }

@@ -8,7 +8,7 @@
 
 use futures::future::{join_all, try_join_all};
 use tessera_chunking::Sha256;
-use tessera_metadata::{Effects, Key, MAX_OPERATIONS, Transaction, Version};
+use tessera_metadata::{Effects, Key, MAX_OPERATIONS, Transaction, Versioned};
 use tessera_runtime::Timestamp;
 
 use crate::checked_pins::Checked;
@@ -24,7 +24,7 @@ pub struct PinnedInlineFiles {
     pins: Vec<Key<Pin>>,
     rooms: Vec<Reservation>,
     /// The tombstones of the files that the file log already shows as brought back.
-    logged: Vec<(Key<Purged>, Version)>,
+    logged: Vec<(Key<Purged>, Versioned<Purged>)>,
 }
 
 impl PinnedInlineFiles {
@@ -59,7 +59,7 @@ impl Store {
                 returning
                     .logged
                     .iter()
-                    .map(|(key, seen)| Effects::ignoring(self.renew_tombstone(key, *seen))),
+                    .map(|(key, seen)| Effects::ignoring(self.renew_tombstone(key, seen))),
             )
             .await;
             self.unpin(&returning.pins).await;
@@ -68,8 +68,9 @@ impl Store {
 
     /// Dates a purge anew, so that the collector logs it after a return that did not happen. If this
     /// fails, a restore asks the operator about the file.
-    async fn renew_tombstone(&self, key: &Key<Purged>, seen: Version) {
-        self.metadata().put_if(key, Some(seen), &Purged { at: Timestamp::now() }).await.ok();
+    async fn renew_tombstone(&self, key: &Key<Purged>, seen: &Versioned<Purged>) {
+        let renewed = Purged { at: Timestamp::now(), ..seen.value };
+        self.metadata().put_if(key, Some(seen.version), &renewed).await.ok();
     }
 
     async fn prepare_file(&self, file: FileId, written: &Written) -> Result<PinnedInlineFiles> {
@@ -107,7 +108,7 @@ impl Store {
             self.mark_return(file).await?;
             self.log_replacement(file, &root, Some(&purged.value)).await?;
             if !root.manifest.is_embedded() {
-                one.logged.push((tombstone.clone(), purged.version));
+                one.logged.push((tombstone.clone(), purged));
             }
             one.transaction.delete(&tombstone);
             one.transaction.put(&repository.key(), &Purges);

@@ -83,7 +83,7 @@ pub use pack::PackRecord;
 pub use parts::{Chosen, Hashed, Part, Parts, StoredPart};
 pub use pin::{Pin, Pinned, UploadId};
 pub use publish::{Intent, Published, Staged};
-pub use purge::{ObservedRoots, Purged, Purges, Returned};
+pub use purge::{ObservedRoots, Prunes, PurgeKind, Purged, Purges, Returned};
 pub use quota::{Quota, ReadTenures, RepositoryOwner, Reservation};
 pub use read::{ColdReader, Form, Locations, UnreadablePack};
 pub use recent::Recent;

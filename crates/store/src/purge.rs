@@ -25,12 +25,33 @@ impl Record for Purges {
     const TABLE: &'static str = tessera_metadata::table!("purges", WithRepository);
 }
 
+/// Rewritten by every prune. A tag is made on condition of its version (`models/prune.pml`).
+#[derive(Serialize, Deserialize)]
+pub struct Prunes;
+
+impl Record for Prunes {
+    const TABLE: &'static str = tessera_metadata::table!("prunes", WithRepository);
+}
+
+/// Why a file was purged, which decides what its commits show.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PurgeKind {
+    /// A tombstone from before format level five does not say. No listing shows its file.
+    Unstated,
+    /// Somebody named the file, so that it would vanish. No listing shows it.
+    ByHash,
+    /// A rule took it to make room. Its commits still list it, and a download says why it fails.
+    Prune,
+}
+
 /// The tombstone of a purged file. It keeps migration from importing the file again, and goes when
 /// a user uploads the file anew, or the operator undeletes it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Purged {
     /// When the file was purged.
     pub at: Timestamp,
+    /// Why.
+    pub kind: PurgeKind,
 }
 
 impl Record for Purged {
@@ -119,11 +140,41 @@ impl Store {
 
     /// Removes files for good, whether or not they have roots yet. The collector frees their space.
     pub async fn purge(&self, repository: RepositoryId, files: &[Sha256]) -> Result<()> {
+        self.purge_as(repository, files, PurgeKind::ByHash).await
+    }
+
+    /// The same, with tombstones of this kind.
+    pub async fn purge_as(
+        &self,
+        repository: RepositoryId,
+        files: &[Sha256],
+        kind: PurgeKind,
+    ) -> Result<()> {
         let mut files = files.to_vec();
         files.sort_unstable();
         files.dedup();
         for batch in files.chunks(Purged::AT_ONCE) {
-            self.patiently(|| self.purge_batch(repository, batch)).await?;
+            self.patiently(|| self.purge_batch(repository, batch, kind)).await?;
+        }
+        Ok(())
+    }
+
+    /// Purges these files in a copy, each with the kind of tombstone that its `source` has.
+    pub async fn purge_like(
+        &self,
+        source: RepositoryId,
+        copy: RepositoryId,
+        files: &[Sha256],
+    ) -> Result<()> {
+        let (theirs, ours) =
+            (self.purge_kinds(source, files).await?, self.purge_kinds(copy, files).await?);
+        for kind in [PurgeKind::Unstated, PurgeKind::ByHash, PurgeKind::Prune] {
+            let is_due = |&at: &usize| {
+                ours[at] != Some(kind)
+                    && theirs[at].or(ours[at]).unwrap_or(PurgeKind::ByHash) == kind
+            };
+            let due = Vec::from_iter((0..files.len()).filter(is_due).map(|at| files[at]));
+            self.purge_as(copy, &due, kind).await?;
         }
         Ok(())
     }
@@ -136,13 +187,15 @@ impl Store {
     pub async fn purge_behind<R: Record>(
         &self,
         repository: RepositoryId,
-        files: &[Sha256],
+        (files, kind): (&[Sha256], PurgeKind),
         fences: &[(Key<R>, Option<Version>)],
         queue: &Queue,
     ) -> Result<bool> {
         let (keys, versions): (Vec<_>, Vec<_>) = fences.iter().cloned().unzip();
         self.patiently(|| async {
-            while let Some(mut transaction) = self.purging_from(queue, repository, files).await? {
+            while let Some(mut transaction) =
+                self.purging_from(queue, repository, files, kind).await?
+            {
                 fences.iter().for_each(|(key, version)| transaction.require(key, *version));
                 if self.commit(transaction).await?.is_some() {
                     return Ok(true);
@@ -157,6 +210,33 @@ impl Store {
         .await
     }
 
+    /// Makes those of these files' tombstones that are [`PurgeKind::Unstated`] say that a prune took them.
+    pub async fn restate_as_pruned(
+        &self,
+        repository: RepositoryId,
+        files: &[Sha256],
+    ) -> Result<()> {
+        for batch in files.chunks(MAX_OPERATIONS) {
+            let keys = Vec::from_iter(batch.iter().map(|sha256| Purged::key(repository, sha256)));
+            let unstated = keys.iter().zip(self.metadata().get_many(&keys).await?).filter_map(
+                |(key, found)| {
+                    Some((key, found.filter(|it| it.value.kind == PurgeKind::Unstated)?))
+                },
+            );
+            for some in Vec::from_iter(unstated).chunks(Purged::AT_ONCE) {
+                let mut transaction = Transaction::new(repository.partition());
+                self.require_alive(&mut transaction, repository);
+                transaction.put(&repository.key(), &Prunes);
+                for (key, seen) in some {
+                    transaction.require(key, Some(seen.version));
+                    transaction.put(key, &Purged { kind: PurgeKind::Prune, ..seen.value });
+                }
+                let _left_to_the_next_prune_if_it_conflicts = self.commit(transaction).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Gives a tombstone to each of these files that has no root. One that is uploaded meanwhile stays.
     pub async fn purge_unless_stored(
         &self,
@@ -169,7 +249,14 @@ impl Store {
                 let roots = batch.iter().zip(self.roots(repository, batch).await?);
                 let absent = Vec::from_iter(roots.filter(|it| it.1.is_none()).map(|it| *it.0));
                 let fences = absent.iter().map(|sha256| (Root::key(repository, sha256), None));
-                match self.purge_behind(repository, &absent, &Vec::from_iter(fences), &queue).await
+                match self
+                    .purge_behind(
+                        repository,
+                        (&absent, PurgeKind::ByHash),
+                        &Vec::from_iter(fences),
+                        &queue,
+                    )
+                    .await
                 {
                     Ok(true) => break,
                     Ok(false) => {}
@@ -208,7 +295,9 @@ impl Store {
                     }
                 }
                 if going.is_empty()
-                    || self.purge_behind(repository, &going, &fences, &queue).await?
+                    || self
+                        .purge_behind(repository, (&going, PurgeKind::ByHash), &fences, &queue)
+                        .await?
                 {
                     left.extend(staying);
                     break;
@@ -218,9 +307,16 @@ impl Store {
         Ok(left)
     }
 
-    async fn purge_batch(&self, repository: RepositoryId, files: &[Sha256]) -> Result<()> {
+    async fn purge_batch(
+        &self,
+        repository: RepositoryId,
+        files: &[Sha256],
+        kind: PurgeKind,
+    ) -> Result<()> {
         // If it has been deleted, that has done it, and tombstones would never be cleared.
-        while let Some(transaction) = self.purging(repository, files).await? {
+        while let Some(transaction) =
+            self.purging_from(&Queue::default(), repository, files, kind).await?
+        {
             if self.commit(transaction).await?.is_some() {
                 break;
             }
@@ -235,7 +331,7 @@ impl Store {
         repository: RepositoryId,
         files: &[Sha256],
     ) -> Result<Option<Transaction>> {
-        self.purging_from(&Queue::default(), repository, files).await
+        self.purging_from(&Queue::default(), repository, files, PurgeKind::ByHash).await
     }
 
     async fn purging_from(
@@ -243,6 +339,7 @@ impl Store {
         queue: &Queue,
         repository: RepositoryId,
         files: &[Sha256],
+        kind: PurgeKind,
     ) -> Result<Option<Transaction>> {
         let (fence, retired) = (repository.key::<Purges>(), repository.key::<Retired>());
         let claims = repository.key::<Claimed>();
@@ -267,13 +364,17 @@ impl Store {
         // Conditional, so that a lost attempt cannot land later and take a new upload with it.
         transaction.require(&fence, seen.map(|purges| purges.version));
         transaction.put(&fence, &Purges);
+        if kind == PurgeKind::Prune {
+            transaction.put(&repository.key(), &Prunes);
+        }
         let roots = self.roots(repository, files).await?.into_iter().flatten();
         for file_hash in roots.map(|root| root.file_hash).collect::<BTreeSet<_>>() {
             transaction.delete(&FileHashAlias::key(repository, &file_hash));
         }
         for sha256 in files {
             transaction.delete(&Root::key(repository, sha256));
-            transaction.put(&Purged::key(repository, sha256), &Purged { at: Timestamp::now() });
+            transaction
+                .put(&Purged::key(repository, sha256), &Purged { at: Timestamp::now(), kind });
         }
         Ok(Some(transaction))
     }
@@ -324,10 +425,20 @@ impl Store {
         Ok(versions)
     }
 
+    /// The kind of each file's tombstone, if it has one.
+    pub async fn purge_kinds(
+        &self,
+        repository: RepositoryId,
+        files: &[Sha256],
+    ) -> Result<Vec<Option<PurgeKind>>> {
+        let keys: Vec<_> = files.iter().map(|sha256| Purged::key(repository, sha256)).collect();
+        let tombstones = self.metadata().get_many(&keys).await?;
+        Ok(tombstones.into_iter().map(|found| Some(found?.value.kind)).collect())
+    }
+
     /// Which of these files have been purged, and not uploaded again since.
     pub async fn purged(&self, repository: RepositoryId, files: &[Sha256]) -> Result<Vec<bool>> {
-        let keys: Vec<_> = files.iter().map(|sha256| Purged::key(repository, sha256)).collect();
-        Ok(self.metadata().get_many(&keys).await?.iter().map(Option::is_some).collect())
+        Ok(self.purge_kinds(repository, files).await?.iter().map(Option::is_some).collect())
     }
 
     /// The same, but as of one instant however many they are.

@@ -11,7 +11,6 @@ from wire import File
 KEPT, SECONDS = 2, 40
 RULE = {"keep_last": KEPT}
 LINES = {"Content-Type": "application/x-ndjson"}
-TAKEN = "a prune took a file that a push had just been told it had saved"
 Commit = tuple[str, dict[str, File]]
 
 
@@ -49,21 +48,18 @@ class Training:
         self.read(rng.sample(held := self.held(), min(2, len(held))))
 
     def push(self, branch: str, path: str, file: File) -> None:
-        """The file is mostly one that only old commits have, so a prune may take it just before it is verified or committed."""
-        may_go = all(saved.file != file for saved in self.held())
-        with self.owner.noting(tolerated=[404] * may_go, known=TAKEN):
-            if not self.owner.upload(self.repo, file):
-                return
+        """The file is mostly one that only old commits have, so a prune wants it just before it is verified or committed."""
+        if not self.owner.upload(self.repo, file):
+            return
         lines = [("header", {"summary": path}), ("lfsFile", {"path": path, "algo": "sha256", "oid": file.etag, "size": len(file.data)})]
         body = "\n".join(json.dumps({"key": key, "value": value}) for key, value in lines).encode()
-        fair = [400] * may_go
-        with self.owner.op("commit", repo=self.repo, changes={path: file.etag}, tolerated=fair, known=TAKEN) as entry:
+        with self.owner.op("commit", repo=self.repo, changes={path: file.etag}) as entry:
             reply = self.owner.json(entry, "POST", f"/api/models/{self.repo}/commit/{branch}", body, LINES)
             if reply:
                 entry["commit"], history = reply["commitOid"], self.refs[branch]
                 if not history or history[-1][0] != entry["commit"]:
                     history.append((entry["commit"], {**(history[-1][1] if history else {}), path: file}))
-        if entry["status"] not in (200, *fair):
+        if entry["status"] != 200:
             self.is_known, self.refs[branch] = False, self.refs[branch][-1:]
 
     def held(self) -> list[Saved]:

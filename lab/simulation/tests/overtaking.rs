@@ -74,6 +74,12 @@ fn a_prune_without_its_fences_is_caught() {
 }
 
 #[test]
+fn a_tag_that_does_not_depend_on_prunes_is_caught() {
+    let wrong = wrong_prunes(Some("BUG_TAG_IGNORES_PRUNES"));
+    assert!(wrong.iter().any(|race| race.contains("TagTheOldest")), "{wrong:?}");
+}
+
+#[test]
 fn a_prune_by_days_keeps_whatever_a_branch_had_in_those_days() {
     assert_eq!(versions_kept_for_a_week(), [vec![0, 1, 2, 3], vec![3], vec![]]);
 }

@@ -7,7 +7,8 @@ mod edit;
 mod node;
 mod save;
 
-use std::collections::{BTreeMap, BTreeSet, btree_map};
+use std::collections::BTreeSet;
+use std::mem::take;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -259,33 +260,34 @@ impl Tree<'_> {
         Ok(())
     }
 
-    /// Visits every path that has one of these `files`. What each leaf has of them is kept in `leaves`,
-    /// so that it is not searched again for the next tree that shares it.
-    pub(crate) async fn visit_each_of(
+    /// Visits the files that the tree `before` does not have at their paths. It skips the nodes that both share.
+    pub(crate) async fn visit_gained(
         &self,
-        files: &BTreeSet<Sha256>,
-        leaves: &mut BTreeMap<NodeId, Vec<(String, Sha256)>>,
-        mut visit: impl FnMut(&str, Sha256),
+        before: TreeId,
+        mut visit: impl FnMut(&str, &File),
     ) -> Result<()> {
-        let mut to_visit = Vec::from_iter(self.id.0);
-        while let Some(id) = to_visit.pop() {
-            let found = match leaves.entry(id) {
-                btree_map::Entry::Occupied(known) => known.into_mut(),
-                btree_map::Entry::Vacant(unknown) => match &*self.node(id).await? {
-                    Node::Leaf(all) => {
-                        let found = all.iter().filter(|(_, file)| files.contains(&file.sha256));
-                        unknown.insert(found.map(|(path, it)| (path.clone(), it.sha256)).collect())
+        let (mut ours, mut theirs) = (Vec::from_iter(self.id.0), BTreeSet::from_iter(before.0));
+        let before = self.catalog.tree(self.repository, before);
+        while !ours.is_empty() {
+            ours.retain(|id| !theirs.remove(id));
+            self.prefetch(&Vec::from_iter(ours.iter().chain(&theirs).copied())).await?;
+            for id in take(&mut theirs) {
+                if let Node::Branch(children) = &*self.node(id).await? {
+                    theirs.extend(children.iter().map(|(_, id)| *id));
+                }
+            }
+            for id in take(&mut ours) {
+                match &*self.node(id).await? {
+                    Node::Branch(children) => ours.extend(children.iter().map(|(_, id)| *id)),
+                    Node::Leaf(files) => {
+                        for (path, file) in files {
+                            if before.get(path).await? != Some(*file) {
+                                visit(path, file);
+                            }
+                        }
                     }
-                    Node::Branch(children) => {
-                        let ids = children.iter().rev().map(|(_, id)| *id);
-                        let new = Vec::from_iter(ids.clone().filter(|id| !leaves.contains_key(id)));
-                        to_visit.extend(ids);
-                        self.prefetch(&new).await?;
-                        continue;
-                    }
-                },
-            };
-            found.iter().for_each(|(path, sha256)| visit(path, *sha256));
+                }
+            }
         }
         Ok(())
     }

@@ -345,7 +345,12 @@ async fn a_purge_ends_although_each_commit_that_it_waits_for_breaks_its_fence() 
         loop {
             let seen = world.store.metadata().get(&fence).await.unwrap().map(|seen| seen.version);
             let fences = [(fence.clone(), seen)];
-            if world.store.purge_behind(id, &files, &fences, &queue).await.unwrap() {
+            if world
+                .store
+                .purge_behind(id, (&files, tessera_store::PurgeKind::ByHash), &fences, &queue)
+                .await
+                .unwrap()
+            {
                 break;
             }
         }

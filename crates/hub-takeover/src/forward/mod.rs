@@ -24,7 +24,6 @@ mod folders;
 mod inline_purges;
 mod last_part;
 mod list_cursor;
-mod listed_uses;
 mod listing;
 mod mend;
 mod objects;

@@ -26,6 +26,9 @@ impl There<'_> {
         limit: usize,
         shown_to: Option<Digest>,
     ) -> Result<Page<LfsFile>> {
+        let shown_to = shown_to.filter(|_| self.repository.is_recorded());
+        // They are read first, so that a commit which the hub's list has missed counts as a later one.
+        let heads = if shown_to.is_some() { self.clone().refs().await? } else { Vec::new() };
         // Our pages go by hash and the hub's need not, so each takes all of its list.
         let mut all = all_pages(|cursor| self.legacy().objects(&self.repository.name, cursor));
         let (mut page, mut names_refs) = (BTreeMap::new(), false);
@@ -62,8 +65,16 @@ impl There<'_> {
             LfsFile { sha256, size, path, reached_by: reference, pushed_at: pushed }
         });
         let items = Vec::from_iter(items);
-        if let Some(token) = shown_to.filter(|_| self.repository.is_recorded()) {
-            self.note_listing(token, &items).await?;
+        if let Some(token) = shown_to {
+            let (catalog, id) = (&self.forwarding.catalog, self.repository.id);
+            // Hubs give a ref by its short name or by its full one.
+            let names = items.iter().map(|it| it.reached_by.as_deref().unwrap_or_default());
+            let names = Vec::from_iter(names.map(RefName::in_git));
+            let shown =
+                items.iter().zip(&names).map(|(it, name)| (it.sha256, name.short(), &*it.path));
+            catalog.note_listing(id, token, &Vec::from_iter(shown)).await?;
+            let heads = Vec::from_iter(heads.into_iter().map(|(name, head)| (Some(name), head)));
+            catalog.note_listed_refs(id, token, (&heads, after.is_none())).await?;
         }
         Ok(Page { items, next })
     }

@@ -148,9 +148,10 @@ impl NameRecords {
         Ok(None)
     }
 
-    /// Makes the import of `new` take in the commits and tags' messages of a copy that it has left under an old name.
+    /// Makes the import of `new` take in the commits, tags' messages and listings of a copy that it has left under an old name.
     pub(crate) async fn carry_over(&self, old: RepositoryId, new: &Repository) -> Result<()> {
         self.catalog.inherit_tag_messages(old, new.id).await?;
+        self.catalog.inherit_listings(old, new.id).await?;
         self.pinned_commits.inherit_pins(old, new.id).await?;
         let commits = BTreeSet::from_iter(self.commits_to_carry(old, new).await?);
         // A commit keeps the refs that had it, so that a stale listing cannot take it from them.

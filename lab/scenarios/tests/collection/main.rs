@@ -9,6 +9,7 @@ mod popular_base;
 mod pruning;
 mod races;
 mod reclaiming;
+mod removals;
 mod runbooks;
 mod sharing;
 mod small_files;

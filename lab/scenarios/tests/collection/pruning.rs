@@ -29,7 +29,8 @@ pub(crate) async fn checkpoints(model: &Repository, count: u64) -> Result<Vec<Pu
 pub(crate) async fn served(model: &Repository, pushed: &[Pushed]) -> Result<Vec<u64>> {
     let mut served = Vec::new();
     for (seed, Pushed { commit, .. }) in (0..).zip(pushed) {
-        if !model.resolve(commit, PATH).await.is_err_and(|error| error.status() == Some(404)) {
+        let found = model.resolve(commit, PATH).await;
+        if !found.is_err_and(|error| matches!(error.status(), Some(404 | 410))) {
             ensure_file(model, commit, PATH, &noise(seed, MIB)).await?;
             served.push(seed);
         }
@@ -300,15 +301,18 @@ async fn a_prune_by_days_keeps_a_branch_whose_deletion_has_no_date() -> Result<(
 }
 
 #[tokio::test]
-#[should_panic = "known issue"]
-async fn known_issue_a_prune_fails_a_push_that_skipped_its_upload() {
-    let push = async {
-        let site = Site::start().await?;
-        let model = site.model("model").await?;
-        let old = checkpoints(&model, 2).await?.remove(0).pointer;
-        ensure!(model.batch_upload(&old).await?.is_none());
-        site.node.operator.run(&KEEP_ONE).await?;
-        Ok(model.commit("main", &[Edit::Large("best", &old)]).await)
+async fn a_prune_leaves_a_file_that_a_push_was_told_not_to_upload() -> Result<()> {
+    let site = Site::start().await?;
+    let model = site.model("model").await?;
+    let pushed = checkpoints(&model, 4).await?;
+    let skip = async |at: usize| {
+        ensure!(model.batch_upload(&pushed[at].pointer).await?.is_none());
+        Ok(())
     };
-    push.await.unwrap().expect("known issue");
+    skip(0).await?;
+    let gate = site.node.gates.close("prune-before-tombstones")?;
+    overtake(gate, site.node.operator.run(&KEEP_ONE), skip(1)).await?.0?;
+    assert_eq!(served(&model, &pushed).await?, [0, 1, 3]);
+    model.commit("main", &[Edit::Large("best", &pushed[0].pointer)]).await?;
+    ensure_file(&model, "main", "best", &noise(0, MIB)).await
 }

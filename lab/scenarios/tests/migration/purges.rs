@@ -283,19 +283,43 @@ async fn a_listing_from_before_the_switch_keeps_a_purge_from_bytes_that_gain_a_u
 }
 
 #[tokio::test]
-#[should_panic = "known issue"]
-async fn known_issue_a_rename_before_the_switch_forgets_a_listing() {
-    let purge = async {
-        let world = World::with(Setup { legacy: &["--git"], ..Setup::default() }).await?;
-        let (model, renamed) = (world.old_model(ID).await?, world.model("ada/renamed"));
-        model.push(Protocol::WholeFile, "main", WEIGHTS, weights(1)).await?;
-        model.large_files().await?;
-        let names = serde_json::json!({ "fromRepo": ID, "toRepo": "ada/renamed" });
-        model.client().post("/api/repos/move", &names).await?;
-        world.switch_all().await?;
-        let old = Content::from(weights(0)).pointer().await;
-        renamed.commit("main", &[Edit::Large("best.safetensors", &old)]).await?;
-        anyhow::Ok(renamed.purge(&old.sha256).await)
-    };
-    assert!(purge.await.unwrap().is_err(), "known issue");
+async fn a_listing_still_counts_after_a_rename_before_the_switch() -> Result<()> {
+    let world = World::with(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+    let (model, renamed) = (world.old_model(ID).await?, world.model("ada/renamed"));
+    let replaced = model.push(Protocol::WholeFile, "main", WEIGHTS, weights(1)).await?.pointer;
+    model.push(Protocol::WholeFile, "main", WEIGHTS, weights(2)).await?;
+    model.large_files().await?;
+    let names = serde_json::json!({ "fromRepo": ID, "toRepo": "ada/renamed" });
+    model.client().post("/api/repos/move", &names).await?;
+    let old = Content::from(weights(0)).pointer().await;
+    renamed.commit("main", &[Edit::Large("best.safetensors", &old)]).await?;
+    world.switch_all().await?;
+    renamed.purge(&replaced.sha256).await?;
+    assert_eq!(status(renamed.purge(&old.sha256).await), 409);
+    renamed.large_files().await?;
+    Ok(renamed.purge(&old.sha256).await?)
+}
+
+#[tokio::test]
+async fn a_purge_outlives_its_copy_if_the_hub_shows_the_repository_under_another_name() -> Result<()>
+{
+    let world = World::with(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+    let rename = |from: &str, to: &str| serde_json::json!({ "fromRepo": from, "toRepo": to });
+    for id in ["ada/deleted", "ada/renamed"] {
+        let model = world.old_model(id).await?;
+        world.migrate(&["start", "--repository", id]).await?;
+        model.purge(&first_large_file(&model).await?).await?;
+        match id {
+            "ada/deleted" => model.delete().await?,
+            _ => drop(model.client().post("/api/repos/move", &rename(id, "ada/here")).await?),
+        }
+        world.gateway.operator.run(&["gc", "run", "--grace", "0s"]).await?;
+
+        let there = format!("{id}-v1");
+        world.direct(id).client().post("/api/repos/move", &rename(id, &there)).await?;
+        let there = world.model(&there);
+        there.info("main").await?;
+        assert_eq!(status(there.resolve("main", WEIGHTS).await), 404, "{id}");
+    }
+    Ok(())
 }

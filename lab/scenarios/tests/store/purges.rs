@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use lab_cluster::Node;
-use lab_driver::{Edit, Pointer, Protocol, Repository};
+use lab_driver::{Content, Edit, Pointer, Protocol, Repository};
 use lab_scenarios::ensure_file;
 use lab_scenarios::files::noise;
 use reqwest::Method;
@@ -178,6 +178,59 @@ async fn so_are_bytes_that_a_revert_has_brought_back() -> Result<()> {
     model.large_files().await?;
     model.commit("exp", &[Edit::Large("weights", &tried)]).await?;
     ensure_purged_only_after_a_listing(model, &tried.sha256).await
+}
+
+#[tokio::test]
+async fn so_is_an_upload_that_was_committed_and_replaced_since_its_listing() -> Result<()> {
+    for ending in ["", "squash", "delete"] {
+        let scene = start().await?;
+        let (model, content) = (&scene.model, Content::from(version(2)));
+        let pointer = content.pointer().await;
+        let offer = model.batch_upload(&pointer).await?.context("it is new")?;
+        scene.ada.put(&offer, &pointer, &content).await?;
+        model.create_branch("run", "main").await?;
+        model.large_files().await?;
+        model.commit("run", &[Edit::Large("weights", &pointer)]).await?;
+        model.push(Protocol::WholeFile, "run", "weights", version(3)).await?;
+        match ending {
+            "squash" => drop(scene.ada.post(&model.api("super-squash/run"), &json!({})).await?),
+            "delete" => model.delete_branch("run").await?,
+            _ => {}
+        }
+        ensure_purged_only_after_a_listing(model, &pointer.sha256).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn so_are_bytes_that_a_commit_of_many_files_has_had_for_a_while() -> Result<()> {
+    let (scene, tried) = list_an_experiment(0).await?;
+    let (model, paths) = (&scene.model, Vec::from_iter((0..1500).map(|it| format!("{it}.txt"))));
+    let mut edits = Vec::from_iter(paths.iter().map(|path| Edit::Inline(path, b"text")));
+    edits.push(Edit::Large("777.bin", &tried));
+    model.commit("main", &edits).await?;
+    model.commit("main", &[Edit::Delete("777.bin")]).await?;
+    ensure_purged_only_after_a_listing(model, &tried.sha256).await
+}
+
+#[tokio::test]
+async fn old_checkpoints_are_purged_by_a_listing_whatever_else_has_been_done_since() -> Result<()> {
+    let scene = start().await?;
+    let (model, mut pushed) = (&scene.model, Vec::new());
+    model.create_branch("run", "main").await?;
+    for number in 2..6 {
+        pushed.push(model.push(Protocol::WholeFile, "run", "weights", version(number)).await?);
+    }
+    model.large_files().await?;
+    model.create_tag("v1", &pushed[2].commit).await?;
+    model.commit("run", &[Edit::Inline("notes", b"text")]).await?;
+    scene.ada.post(&model.api("super-squash/run"), &json!({})).await?;
+    let unlisted = model.push(Protocol::WholeFile, "run", "weights", version(6)).await?;
+    model.delete_branch("run").await?;
+    for old in [&pushed[0], &pushed[1], &pushed[3], &unlisted] {
+        model.purge(&old.pointer.sha256).await?;
+    }
+    ensure_purged_only_after_a_listing(model, &pushed[2].pointer.sha256).await
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use tessera_catalog::{RefName, Retention};
-use tessera_hub::Operation;
+use tessera_hub::{Object, Operation, hold};
 use tessera_pruning::{Pruner, Request};
 use tokio::time::sleep;
 
@@ -26,17 +26,19 @@ enum Write {
     CommitTheOldest,
     CommitTheOldestInline,
     UploadAndCommitANewFile,
+    SkipTheOldest,
     Squash,
     RemoveTheRule,
 }
 
 impl Write {
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 8] = [
         Self::TagTheOldest,
         Self::BranchAtTheSecond,
         Self::CommitTheOldest,
         Self::CommitTheOldestInline,
         Self::UploadAndCommitANewFile,
+        Self::SkipTheOldest,
         Self::Squash,
         Self::RemoveTheRule,
     ];
@@ -58,9 +60,19 @@ impl Write {
             Self::UploadAndCommitANewFile => {
                 upload(node, name, file).await.is_ok() && history.commit(node, file).await.is_ok()
             }
+            Self::SkipTheOldest => {
+                let oldest = &versions[0].1;
+                let objects = [Object { sha256: oldest.sha256, size: oldest.size() }];
+                let offers = hold(|| hub.offer_uploads(caller, name, &objects)).await;
+                offers.is_ok_and(|offers| matches!(offers[..], [Ok(None)]))
+            }
             Self::Squash => hub.squash(caller, name, "main", "squashed").await.is_ok(),
             Self::RemoveTheRule => pruner(node).set_rule(caller, name, None).await.is_ok(),
         }
+    }
+
+    fn needs_the_oldest(self) -> bool {
+        matches!(self, Self::TagTheOldest | Self::CommitTheOldest | Self::SkipTheOldest)
     }
 
     fn file_at_the_head(self) -> Content {
@@ -74,7 +86,7 @@ impl Write {
     /// The versions that no prune may take once it has been acknowledged.
     fn protects(self) -> &'static [usize] {
         match self {
-            Self::TagTheOldest => &[0, 2, 3],
+            Self::TagTheOldest | Self::SkipTheOldest => &[0, 2, 3],
             Self::BranchAtTheSecond | Self::RemoveTheRule => &[0, 1, 2, 3],
             Self::CommitTheOldest | Self::CommitTheOldestInline => &[0, 3],
             Self::UploadAndCommitANewFile | Self::Squash => &[3],
@@ -114,8 +126,10 @@ async fn race(write: Write, halts_the_prune: bool, plan: Plan) -> (usize, Option
     let fault = if let Some(violation) = history.world.violation() {
         Some(violation.to_string())
     } else if !is_acknowledged {
-        let has_cause = is_lost || write == Write::CommitTheOldest && !then.contains(&0);
+        let has_cause = is_lost || write.needs_the_oldest() && !then.contains(&0);
         (!has_cause).then(|| "the write was refused".to_owned())
+    } else if write.needs_the_oldest() && !now.contains(&0) {
+        Some("it was acknowledged, and its file has gone".to_owned())
     } else if !history.serves("main", &write.file_at_the_head()).await {
         Some("the head has lost its file".to_owned())
     } else if !now.is_superset(&(&then & &protected)) {
