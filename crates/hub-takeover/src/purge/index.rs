@@ -26,7 +26,6 @@ use tessera_metadata::{Effects, Key, MAX_OPERATIONS, Record, Transaction, Versio
 use tessera_runtime::fault;
 use tessera_store::{Purged, Purges, RepositoryId, Retired, Store};
 
-use super::Tombstones;
 use crate::{Error, Result};
 
 /// A file takes up to four writes in its successor's transaction.
@@ -51,8 +50,6 @@ struct Inheriting;
 impl Record for Inheriting {
     const TABLE: &'static str = tessera_metadata::table!("migration-inheriting", WithRepository);
 }
-
-impl Tombstones {}
 
 /// The purges of one of the legacy hub's repositories, under all the names that it has had.
 pub(crate) struct PurgeIndex<'a> {
@@ -167,16 +164,17 @@ impl<'a> PurgeIndex<'a> {
         Ok(files)
     }
 
-    /// The first holder that has the tombstone, if the purge still stands. An upload removes a
-    /// tombstone, and so ends the purge. One that was cleared with its incarnation says nothing.
-    /// Nor does a successor that has never purged anything, or is still inheriting: a restore may have lost
-    /// what it was given.
+    /// A holder that shows the purge to stand. An upload removes a tombstone, and so ends the purge.
+    ///
+    /// The collector removes them too, so a holder that has been deleted or renamed cannot show an upload, and
+    /// the purge outlives it. A dropped copy says nothing, since its successor speaks for it. Nor does a
+    /// successor that has never purged anything, or is still inheriting: a restore may have lost what it was given.
     async fn witness_to(
         &self,
         sha256: Sha256,
         holders: &[RepositoryId],
     ) -> Result<Option<RepositoryId>> {
-        let mut witness = None;
+        let (mut witness, mut ended) = (None, None);
         for holder in holders {
             let tombstone = Purged::key(*holder, &sha256);
             let keys = (
@@ -188,10 +186,11 @@ impl<'a> PurgeIndex<'a> {
             match self.store.metadata().get_together(keys).await? {
                 (Some(_), ..) => witness = witness.or(Some(*holder)),
                 (None, Some(_), None, None) => return Ok(None),
+                (None, _, Some(retired), _) if !retired.value.was_a_copy => ended = Some(*holder),
                 (None, ..) => {}
             }
         }
-        Ok(witness)
+        Ok(witness.or(ended))
     }
 }
 
