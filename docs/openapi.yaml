@@ -311,7 +311,7 @@ paths:
                     type: array
                     items:
                       type: object
-                      properties: { sha256: { type: string }, size: { type: integer }, path: { type: [string, "null"] }, purged_at: { type: integer } }
+                      properties: { sha256: { type: string }, size: { type: integer }, path: { type: [string, "null"] }, purged_at: { type: integer }, is_blocked: { type: boolean } }
         default: { $ref: "#/components/responses/Error" }
     post:
       summary: Bring back these files, or without `files` the repository

@@ -30,6 +30,9 @@ pub struct PurgedFile {
     pub path: Option<String>,
     /// When it went.
     pub purged_at: Timestamp,
+    /// Whether a block keeps it from coming back.
+    #[serde(default)]
+    pub is_blocked: bool,
 }
 
 /// What to bring back.
@@ -66,11 +69,13 @@ async fn list(State(admin): State<Admin>, Path(name): Path<String>) -> Result<Js
     remains.sort_by_key(|it| it.purged_at);
     let hashes = Vec::from_iter(remains.iter().map(|it| it.sha256));
     let mut paths = hold(|| admin.catalog.paths_of(repository.id, &hashes)).await?;
+    let blocked = hold(|| admin.hub.blocked_among(repository.id, &hashes)).await?;
     let files = remains.into_iter().map(|it| PurgedFile {
         sha256: it.sha256,
         size: it.root.size,
         path: paths.remove(&it.sha256).map(|(_, path)| path),
         purged_at: it.purged_at.unwrap_or_default(),
+        is_blocked: blocked.contains(&it.sha256),
     });
     Ok(Json(Recoverable { deleted_at: None, files: files.collect() }))
 }

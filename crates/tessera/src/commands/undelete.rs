@@ -50,14 +50,15 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
         output.result(&found, describe(&name, &found));
         return Ok(());
     }
+    let mut blocked = Vec::new();
     if let Some(span) = purged_within {
         let found: Recoverable = operator.get(&route).await?;
-        files
-            .extend(found.files.iter().filter(|it| it.purged_at.age() <= span).map(|it| it.sha256));
+        for file in found.files.iter().filter(|it| it.purged_at.age() <= span) {
+            if file.is_blocked { &mut blocked } else { &mut files }.push(file.sha256);
+        }
     } else if files.is_empty() {
         let done: Undeleted = operator.post(&route, &NewUndelete::default()).await?;
-        let blocked = done.blocked.iter().map(|it| format!("\n{it} is blocked, and stays purged."));
-        output.result(&done, format!("{name} is back.{}", String::from_iter(blocked)));
+        output.result(&done, format!("{name} is back.{}", stay_purged(&done.blocked)));
         return Ok(());
     }
     let bring_back = async |files: &[Sha256]| {
@@ -81,12 +82,17 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
         }
     }
     if !gone.is_empty() {
-        let (back, others) = (files.len() - gone.len(), gone.concat());
+        let (back, others) = (files.len() - gone.len(), gone.concat() + &stay_purged(&blocked));
         let message = format!("{back} of {} files of {name} are back, but:{others}", files.len());
         return Err(failure(ErrorKind::NotFound, message));
     }
-    output.result(&json!({ "files": files }), format!("{} files of {name} are back.", files.len()));
+    let text = format!("{} files of {name} are back.{}", files.len(), stay_purged(&blocked));
+    output.result(&json!({ "files": files, "blocked": blocked }), text);
     Ok(())
+}
+
+fn stay_purged(blocked: &[Sha256]) -> String {
+    blocked.iter().map(|file| format!("\n{file} is blocked, and stays purged.")).collect()
 }
 
 fn is_not_found(error: &anyhow::Error) -> bool {

@@ -133,6 +133,20 @@ async fn an_undelete_brings_back_no_blocked_file_and_obeys_the_quota() -> Result
 }
 
 #[tokio::test]
+async fn a_blocked_file_keeps_no_other_recent_file_from_coming_back() -> Result<()> {
+    let site = Site::start().await?;
+    let (model, operator) = (site.model("model").await?, &site.node.operator);
+    let pushed = checkpoints(&model, 4).await?;
+    let blocked = &*pushed[1].pointer.sha256;
+    operator.run(&["prune", "ada/model", "--keep-last", "1"]).await?;
+    operator.run(&["block", "add", blocked]).await?;
+    assert_eq!(site.undelete(&["--purged-within", "1d"]).await?["blocked"], json!([blocked]));
+    operator.run(&["block", "remove", blocked]).await?;
+    assert_eq!(served(&model, &pushed).await?, [0, 2, 3]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_file_that_has_rotted_is_not_undeleted() -> Result<()> {
     let site = Site::start().await?;
     let (model, pointer) = site.model_with("model", &noise(1, MIB)).await?;
