@@ -8,12 +8,11 @@
 //! The survivors keep their numbers, so no manifest changes, and a reader who
 //! finds the old object gone reloads the record.
 
-use bytes::Bytes;
 use tessera_chunking::Hash;
-use tessera_formats::{ChunkSet, Entry, Pack, Table};
+use tessera_formats::{ChunkSet, Pack};
 use tessera_metadata::Versioned;
 use tessera_runtime::{ErrorKind, fault};
-use tessera_store::{Error as StoreError, PackRecord, Published, Staged, Trashed};
+use tessera_store::{Error as StoreError, PackReader, PackRecord, Published, Staged, Trashed};
 
 use crate::run::Run;
 use crate::{Error, Result};
@@ -31,9 +30,8 @@ impl Run<'_> {
         self.throttle.admit(record.object_bytes).await;
         let survivors = &record.present.difference(&dead);
         let read = || async {
-            let survivors = survivors.clone();
-            let rewrite = move |object: &Bytes| rewrite(pack, object, &survivors);
-            Ok(self.store.parse_pack(record, rewrite).await?)
+            let compact = |table, object| PackReader::compact(table, object, survivors.clone());
+            Ok(self.store.parse_pack(pack, record, compact).await?)
         };
         let Some(compacted) = self.in_cell(self.cell_to_read(record), read).await? else {
             return Ok(());
@@ -84,11 +82,4 @@ impl Run<'_> {
             }
         }
     }
-}
-
-/// `None` if any survivor is damaged.
-fn rewrite(pack: Hash, object: &Bytes, survivors: &ChunkSet) -> Option<Pack> {
-    let table = Table::of_pack(pack, object)?;
-    let stored = |entry: &Entry| object.get(entry.span()).map(|found| object.slice_ref(found));
-    Pack::compact(&table, survivors, |entry| stored(entry).unwrap_or_default()).ok()
 }

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tessera_chunking::Hash;
 use tessera_formats::{ChunkSet, Index, Page, Table};
-use tessera_runtime::Throttle;
-use tessera_store::{Manifest, PackRecord, Store};
+use tessera_runtime::{Throttle, background};
+use tessera_store::{Manifest, PackReader, PackRecord, Store};
 
 use crate::steps::REQUEST_BYTES;
 use crate::{MarkCost, Result};
@@ -74,8 +74,8 @@ async fn fetch(store: &Store, pack: Hash, throttle: &Throttle) -> Result<Result<
             return Ok(Err(Lacking::Damaged(pack)));
         }
         throttle.admit(record.object_bytes.max(REQUEST_BYTES)).await;
-        let parse = move |object: &Bytes| parse(pack, object);
-        if let Some(needs) = store.parse_pack(&record, parse).await? {
+        let parse = |table, object| parse(pack, table, object);
+        if let Some(needs) = store.parse_pack(pack, &record, parse).await? {
             return Ok(Ok(needs));
         }
         failed = Some(record);
@@ -86,13 +86,16 @@ fn has_every_chunk(record: &PackRecord) -> bool {
     record.present == record.all_chunks()
 }
 
-fn parse(pack: Hash, object: &Bytes) -> Option<Needs> {
-    let table = Table::of_pack(pack, object)?;
-    let chunk = |number: u32| table.entries().get(number as usize)?.read_from(object);
-    let mut needs = Needs::default();
-    for (number, _) in Index::parse(&chunk(Index::CHUNK)?).ok()?.pages() {
-        needs.add(&Page::parse(&chunk(number)?).ok()?);
-    }
+async fn parse(pack: Hash, table: Table, object: Bytes) -> Option<Needs> {
+    let chunks = PackReader::of_object(&table, &object, &table.present()).sound_chunks().await;
+    let mut needs = background(move || {
+        let mut needs = Needs::default();
+        for (number, _) in Index::parse(chunks.get(&Index::CHUNK)?).ok()?.pages() {
+            needs.add(&Page::parse(chunks.get(&number)?).ok()?);
+        }
+        Some(needs)
+    })
+    .await?;
     needs.chunks.insert(pack, table.present());
     (needs.cost.manifests, needs.cost.manifest_bytes) = (1, object.len() as u64);
     Some(needs)

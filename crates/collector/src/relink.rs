@@ -171,7 +171,8 @@ impl Relinking<'_> {
                 break;
             }
             let Some(kept) = self.keep(&pack, &object, bytes).await? else { break };
-            let mut relinked = PackRecord::new(kept, &table);
+            let mut relinked = record.clone();
+            relinked.move_to(&PackRecord::new(kept, &table));
             // It may have been replaced because it was rotten. The verdict goes into the record, since
             // the next attempt will find that in order.
             relinked.damaged = !self.store.unreadable_chunks(&pack, &relinked).await?.is_empty();
@@ -195,7 +196,7 @@ impl Relinking<'_> {
         key: &Key<PackRecord>,
         mut seen: Versioned<PackRecord>,
     ) -> Result<Versioned<PackRecord>> {
-        while let Some(second) = seen.value.second.clone()
+        while let Some(second) = { seen.value.copies().nth(1).cloned() }
             && !self.settled.lock().contains(&fingerprint(&pack_of(key)))
         {
             let first = seen.value.object.clone();
@@ -204,7 +205,8 @@ impl Relinking<'_> {
                 (false, true) => second,
                 (_, false) => first,
             };
-            let record = PackRecord { object, second: None, ..seen.value };
+            let mut record = seen.value;
+            record.set_copies([object]);
             let _read_again = self.metadata().put_if(key, Some(seen.version), &record).await?;
             let now = self.metadata().get(key).await?;
             seen = now.expect("a record is removed only after it has been here");

@@ -179,7 +179,9 @@ async fn other_workers_clear_the_marks_of_packs_that_are_sound_again() -> Result
     let store = half_purged().await?;
     let records = || store.metadata().scan_table::<PackRecord>().try_collect::<Vec<_>>();
     for (key, record) in records().await? {
-        store.metadata().put(&key, &PackRecord { damaged: true, ..record.value }).await?;
+        let mut damaged = record.value;
+        damaged.damaged = true;
+        store.metadata().put(&key, &damaged).await?;
     }
     let report = collect_with_helpers(&store, &no_grace(), usize::MAX).await?;
     assert_eq!(report.helped_stretches, 13 * u64::from(PARTITIONS), "{report:?}");

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tessera_catalog::Catalog;
 use tessera_chunking::Hash;
 use tessera_collector::Collector;
-use tessera_formats::ChunkSet;
+use tessera_formats::PackBuilder;
 use tessera_metadata::engine::{Change, Engine, Entry, Verdict};
 use tessera_metadata::{Key, MemoryEngine, Metadata, Partition, Record, Result};
 use tessera_objects::{Cell, ObjectKey, Objects};
@@ -79,17 +79,11 @@ async fn a_scrub_goes_as_fast_as_its_interval_requires_unless_it_is_given_a_rate
         // These would take a day at 20 MB/s. Their objects are missing, which shows what has been read.
         let keys = (0..20).map(|number| PackRecord::key(&metadata, &Hash::of_chunk(&[number])));
         let keys = Vec::from_iter(keys);
-        let record = PackRecord {
-            object: ObjectKey { cell: Cell(0), name: "missing".into() },
-            object_bytes: 100_000_000_000,
-            table_bytes: 1,
-            plain_bytes: 1,
-            present: ChunkSet::all(1),
-            condemned: ChunkSet::new(),
-            condemned_at: Default::default(),
-            damaged: false,
-            second: None,
-        };
+        let mut pack = PackBuilder::new();
+        pack.push(Hash::of_chunk(b"a"), b"a");
+        let missing = ObjectKey { cell: Cell(0), name: "missing".into() };
+        let mut record = PackRecord::new(missing, &pack.finish().table);
+        record.object_bytes = 100_000_000_000;
         for key in &keys {
             metadata.put(key, &record).await.unwrap();
         }

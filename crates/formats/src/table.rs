@@ -96,6 +96,11 @@ impl Table {
         (HEADER_BYTES + TRAILER_BYTES) as u32 + ENTRY_BYTES as u32 * chunks
     }
 
+    /// How many chunks a table of this length has, if it is of the first version.
+    pub fn chunks_in_version_one(table_bytes: u32) -> u32 {
+        table_bytes.saturating_sub(Self::bytes_for(0)) / ENTRY_BYTES as u32
+    }
+
     /// Places entries back to back after the table, keeping only the lengths of their ranges.
     pub(crate) fn lay_out(mut entries: Vec<Entry>) -> Self {
         let mut end = u64::from(Self::bytes_for(entries.len() as u32));

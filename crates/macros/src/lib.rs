@@ -45,7 +45,7 @@ pub fn boxed(_: TokenStream, item: TokenStream) -> TokenStream {
         }
         _ => return quote!(compile_error!("this belongs on a function, trait or `impl`");).into(),
     }
-    quote!(#[allow(clippy::type_complexity)] #item).into()
+    quote!(#[allow(clippy::type_complexity, clippy::diverging_sub_expression)] #item).into()
 }
 
 fn box_future(signature: &mut Signature, body: Option<&mut Block>, self_borrows: bool) {

@@ -111,18 +111,10 @@ async fn a_store_of_version_0_1_keeps_its_bucket_and_refuses_an_empty_one() {
     let (site, used) = (Site::default(), bucket());
     let (metadata, claim) = (site.open().await.0, site.old_claim().await);
     used.put(&claim, Payload::new()).await.unwrap();
-    let record = PackRecord {
-        object: key("pack"),
-        object_bytes: 1,
-        table_bytes: 1,
-        plain_bytes: 1,
-        present: Default::default(),
-        condemned: Default::default(),
-        condemned_at: Default::default(),
-        damaged: false,
-        second: None,
-    };
     let pack = tessera_chunking::Hash::of_chunk(b"pack");
+    let mut builder = tessera_formats::PackBuilder::new();
+    builder.push(pack, b"pack");
+    let record = PackRecord::new(key("pack"), &builder.finish().table);
     metadata.put(&PackRecord::key(&metadata, &pack), &record).await.unwrap();
 
     let refusal = site.join(&[&bucket()]).await;

@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tessera_chunking::Hash;
-use tessera_formats::{ChunkSet, Entry, Pack, PackBuilder, Table};
+use tessera_formats::{ChunkSet, Pack, PackBuilder, Table};
+use tessera_runtime::background;
 
-use crate::read::whole::sound_chunk;
+use crate::read::reader::{PackReader, table_of};
 
 /// Enough for a table that has lost a disk's whole sector.
 const MOST_SPLICES: usize = 4096;
@@ -24,45 +25,49 @@ pub(crate) struct Found {
     plain: BTreeMap<u32, Bytes>,
 }
 
+#[tessera_runtime::boxed]
 impl Found {
     /// Takes those of the `wanted` chunks that an object has.
-    pub(crate) fn take_from(&mut self, pack: Hash, object: Bytes, wanted: &ChunkSet) {
-        if let Some(table) = Table::of_pack(pack, &object) {
-            self.take_by(&table, &object, wanted);
-            self.add_table(table, wanted);
+    pub(crate) async fn take_from(&mut self, pack: Hash, object: Bytes, wanted: &ChunkSet) {
+        if let Some(table) = table_of(pack, &object).await {
+            self.take_by(&table, &object, wanted).await;
+            self.add_table(table, wanted).await;
         } else if !self.tableless.contains(&object) {
             for table in self.tables.clone() {
-                self.take_by(&table, &object, wanted);
+                self.take_by(&table, &object, wanted).await;
             }
-            let spliced = self.tableless.iter().find_map(|it| spliced_table(pack, it, &object));
-            self.tableless.push(object);
-            if let Some(table) = spliced {
-                self.add_table(table, wanted);
+            let others = self.tableless.clone();
+            self.tableless.push(object.clone());
+            let splice = move || others.iter().find_map(|it| spliced_table(pack, it, &object));
+            if let Some(table) = background(splice).await {
+                self.add_table(table, wanted).await;
             }
         }
     }
 
     /// Takes the `wanted` chunks that a sound table finds in the objects that have none.
-    pub(crate) fn add_table(&mut self, table: Table, wanted: &ChunkSet) {
+    pub(crate) async fn add_table(&mut self, table: Table, wanted: &ChunkSet) {
         if !self.tables.contains(&table) {
             for object in self.tableless.clone() {
-                self.take_by(&table, &object, wanted);
+                self.take_by(&table, &object, wanted).await;
             }
             self.tables.push(table);
         }
     }
 
-    fn take_by(&mut self, table: &Table, object: &Bytes, wanted: &ChunkSet) {
-        for (number, entry) in self.missing(table, wanted) {
-            self.plain.extend(sound_chunk(&entry, object).map(|plain| (number, plain)));
-        }
+    async fn take_by(&mut self, table: &Table, object: &Bytes, wanted: &ChunkSet) {
+        let missing = self.missing(table, wanted);
+        self.take(PackReader::of_object(table, object, &missing)).await;
+    }
+
+    /// Takes the sound chunks that a reader has.
+    pub(crate) async fn take(&mut self, reader: PackReader) {
+        self.plain.extend(reader.sound_chunks().await);
     }
 
     /// The `wanted` chunks that `table` has a place for, and that have not been found.
-    pub(crate) fn missing(&self, table: &Table, wanted: &ChunkSet) -> Vec<(u32, Entry)> {
-        let is_missing = |number| wanted.contains(number) && !self.plain.contains_key(&number);
-        let entries = (0..).zip(table.entries().iter().cloned());
-        entries.filter(|(number, entry)| entry.is_present() && is_missing(*number)).collect()
+    pub(crate) fn missing(&self, table: &Table, wanted: &ChunkSet) -> ChunkSet {
+        table.present().intersection(wanted).difference(&self.chunks())
     }
 
     /// The table of an object of this length, if it has been found.

@@ -85,7 +85,7 @@ pub use pin::{Pin, Pinned, UploadId};
 pub use publish::{Intent, Published, Staged};
 pub use purge::{ObservedRoots, Prunes, PurgeKind, Purged, Purges, Returned};
 pub use quota::{Quota, ReadTenures, RepositoryOwner, Reservation};
-pub use read::{ColdReader, Form, Locations, UnreadablePack};
+pub use read::{ColdReader, Form, Locations, PackReader, UnreadablePack};
 pub use recent::Recent;
 pub use rely::Origin;
 pub use remains::{CanBeUndeleted, Remains};

@@ -9,10 +9,11 @@ use tessera_runtime::{Timestamp, fault};
 
 use crate::{Result, Store};
 
-/// Where a pack is. Every change to it is conditional on its version.
+/// Where a pack is. Every change to it is conditional on its version, and edits what was read, so that
+/// no writer drops a field that it knows nothing of.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PackRecord {
-    /// The object that holds the pack's table and its present chunks.
+    /// The first of the [copies](Self::copies) of the pack's table and present chunks.
     pub object: ObjectKey,
     /// The length of that object.
     pub object_bytes: u64,
@@ -29,7 +30,9 @@ pub struct PackRecord {
     /// Whether chunks were found missing or corrupt in every copy. Nothing new may rely on a damaged pack.
     pub damaged: bool,
     /// An object with the same bytes in another cell. A release before format level two would drop it.
-    pub second: Option<ObjectKey>,
+    second: Option<ObjectKey>,
+    /// Zero if an earlier release wrote the record last. Use [`Self::chunk_count`].
+    chunk_count: u32,
 }
 
 impl Record for PackRecord {
@@ -40,7 +43,7 @@ impl Record for PackRecord {
 }
 
 impl PackRecord {
-    /// The record of a sound object that starts with `table`.
+    /// The first record of a pack, whose one sound object starts with `table`.
     pub fn new(object: ObjectKey, table: &Table) -> Self {
         let present = table.entries().iter().filter(|entry| entry.is_present());
         Self {
@@ -53,7 +56,37 @@ impl PackRecord {
             condemned_at: Timestamp::default(),
             damaged: false,
             second: None,
+            chunk_count: table.entries().len() as u32,
         }
+    }
+
+    /// Moves the pack to the objects that `written` describes. Nothing is condemned in those.
+    pub fn move_to(&mut self, written: &Self) {
+        self.set_copies(written.copies().cloned());
+        (self.object_bytes, self.table_bytes) = (written.object_bytes, written.table_bytes);
+        (self.plain_bytes, self.chunk_count) = (written.plain_bytes, written.chunk_count);
+        (self.present, self.damaged) = (written.present.clone(), written.damaged);
+        (self.condemned, self.condemned_at) = Default::default();
+    }
+
+    /// Replaces the list of copies with one or two objects that have the same bytes.
+    pub fn set_copies(&mut self, copies: impl IntoIterator<Item = ObjectKey>) {
+        let mut copies = copies.into_iter();
+        self.object = copies.next().expect("a pack has a copy");
+        self.second = copies.next();
+        assert!(copies.next().is_none(), "a record holds two copies at most");
+    }
+
+    /// Puts the next copy first, if there is another.
+    pub(crate) fn rotate_copies(&mut self) {
+        if let Some(second) = &mut self.second {
+            std::mem::swap(&mut self.object, second);
+        }
+    }
+
+    /// Whether it has more than one copy.
+    pub fn has_spare_copy(&self) -> bool {
+        self.second.is_some()
     }
 
     /// The key of a pack's record. Its suffix is the pack's hash.
@@ -87,10 +120,17 @@ impl PackRecord {
             || self.copies().any(|copy| !layout.of(copy.cell).keeps_packs())
     }
 
-    /// Every chunk that the pack has ever had, swept or not.
+    /// How many chunks the pack has ever had, swept or not.
+    pub fn chunk_count(&self) -> u32 {
+        match self.chunk_count {
+            0 => Table::chunks_in_version_one(self.table_bytes),
+            count => count,
+        }
+    }
+
+    /// All of those.
     pub fn all_chunks(&self) -> ChunkSet {
-        let entry_bytes = Table::bytes_for(1) - Table::bytes_for(0);
-        ChunkSet::all((self.table_bytes - Table::bytes_for(0)) / entry_bytes)
+        ChunkSet::all(self.chunk_count())
     }
 
     /// The chunks that a writer who has pinned the pack may use without rescuing anything.
@@ -114,10 +154,10 @@ impl Store {
 
     /// The same record with the copy first that is better to read.
     pub(crate) fn better_first(&self, mut record: PackRecord) -> PackRecord {
-        if let Some(second) = &mut record.second
-            && self.objects().is_better(second.cell, record.object.cell)
-        {
-            std::mem::swap(&mut record.object, second);
+        let is_better =
+            |other: &ObjectKey| self.objects().is_better(other.cell, record.object.cell);
+        if record.copies().skip(1).any(is_better) {
+            record.rotate_copies();
         }
         record
     }
@@ -135,11 +175,30 @@ impl Store {
             transaction.require(&key, Some(record.version));
             transaction.put(&key, &record.value);
             // Each copy may have the chunks that the other lacks.
-            if record.value.second.is_some() {
+            if record.value.has_spare_copy() {
                 self.want_in(&mut transaction, pack, &record.value, true);
             }
             self.commit(transaction).await?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessera_formats::PackBuilder;
+    use tessera_objects::Cell;
+
+    use super::*;
+
+    #[test]
+    fn a_record_of_an_earlier_release_knows_its_chunks_by_its_table() {
+        let mut pack = PackBuilder::new();
+        pack.push(Hash::of_chunk(b"a"), b"a");
+        pack.push_absent(Hash::of_chunk(b"b"), 1);
+        let object = ObjectKey { cell: Cell(0), name: String::new() };
+        let record = PackRecord::new(object, &pack.finish().table);
+        assert_eq!(record.all_chunks(), ChunkSet::all(2));
+        assert_eq!(PackRecord { chunk_count: 0, ..record }.all_chunks(), ChunkSet::all(2));
     }
 }

@@ -16,6 +16,7 @@ use tessera_objects::{CellState, ObjectKey};
 use tessera_runtime::{background, fault};
 
 use crate::found::Found;
+use crate::read::PackReader;
 use crate::read::whole::{ATTEMPTS, if_found};
 use crate::{Error, Intent, PackRecord, Published, Result, Store};
 
@@ -48,7 +49,7 @@ impl Store {
     /// any chunk came back.
     pub async fn recover(&self, pack: &Hash, needed: &ChunkSet) -> Result<bool> {
         let record = self.metadata().get(&PackRecord::key(self.metadata(), pack)).await?;
-        let has_two_copies = record.is_some_and(|record| record.value.second.is_some());
+        let has_two_copies = record.is_some_and(|record| record.value.has_spare_copy());
         if !has_two_copies && self.other_objects(pack).await.is_empty() {
             return Ok(false);
         }
@@ -160,18 +161,15 @@ impl Store {
         wanted: &ChunkSet,
     ) -> Result<(Found, Option<u64>)> {
         if let Some(table) = self.remembered_table(pack, object) {
-            found.add_table(table, wanted);
+            found.add_table(table, wanted).await;
         }
         let mut lengths = Vec::new();
         while lengths.len() < ATTEMPTS && !found.has_all(wanted) {
             let answer = self.fetch_object(object).await?;
             lengths.push(answer.as_ref().map(|bytes| bytes.len() as u64));
-            let (Some(bytes), pack, wanted) = (answer, *pack, wanted.clone()) else { continue };
-            found = background(move || {
-                found.take_from(pack, bytes, &wanted);
-                found
-            })
-            .await;
+            if let Some(bytes) = answer {
+                found.take_from(*pack, bytes, wanted).await;
+            }
         }
         lengths.dedup();
         Ok((found, if let [length] = lengths[..] { length } else { None }))
@@ -188,18 +186,19 @@ impl Store {
     ) -> Result<()> {
         let front = if_found(self.objects().get(object, 0..record.table_bytes.into()).await)?;
         if let Some(table) = front.and_then(|front| Table::of_pack(*pack, &front)) {
-            found.add_table(table, wanted);
+            found.add_table(table, wanted).await;
         }
-        let Some(table) = found.table_for(record.object_bytes) else { return Ok(()) };
-        let reads = Vec::from_iter(found.missing(table, wanted).into_iter().map(
-            |(number, entry)| async move {
-                let stored = if_found(self.objects().get(object, entry.stored.clone()).await)?;
-                Ok::<_, Error>((number, stored.and_then(|stored| entry.decode(stored).ok())))
-            },
-        ));
+        let Some(table) = &found.table_for(record.object_bytes).cloned() else { return Ok(()) };
+        let reads = Vec::from_iter(found.missing(table, wanted).iter().map(|number| async move {
+            let span = table.entries()[number as usize].stored.clone();
+            let stored = if_found(self.objects().get(object, span).await)?;
+            Ok::<_, Error>(stored.map(|stored| PackReader::of_span(table, &[number], vec![stored])))
+        }));
         let mut reads = stream::iter(reads).buffer_unordered(CHUNKS_AT_ONCE);
-        while let Some((number, plain)) = reads.try_next().await? {
-            found.take_run(number, plain.unwrap_or_default());
+        while let Some(fetched) = reads.try_next().await? {
+            if let Some(reader) = fetched {
+                found.take(reader).await;
+            }
         }
         Ok(())
     }

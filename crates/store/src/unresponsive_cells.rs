@@ -117,8 +117,9 @@ impl Store {
         };
         let mut answers = Vec::new();
         for record in records.values() {
-            let PackRecord { object, second, .. } = self.better_first(record.clone());
-            let (first, second) = (ask(object), second.map(&mut ask));
+            let record = self.better_first(record.clone());
+            let mut questions = record.copies().cloned().map(&mut ask);
+            let (first, second) = (questions.next().expect("a pack has a copy"), questions.next());
             answers.push(async move {
                 timeout(USUAL_ANSWER, first.clone()).await == Ok(true)
                     || FuturesUnordered::from_iter(second.into_iter().chain([first]))

@@ -65,7 +65,8 @@ impl Check<'_> {
             if !damaged {
                 self.collector.store.forget_shown_loss(&pack).await?;
             }
-            let judged = PackRecord { damaged, ..record.value.clone() };
+            let mut judged = record.value.clone();
+            judged.damaged = damaged;
             if self.metadata().put_if(&key, Some(record.version), &judged).await?.is_committed() {
                 let object = &record.value.object;
                 match damaged {

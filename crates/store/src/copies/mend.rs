@@ -12,7 +12,7 @@ use tessera_metadata::Versioned;
 use tessera_objects::{Layout, ObjectKey};
 use tessera_runtime::fault;
 
-use crate::read::whole::sound_chunk;
+use crate::read::PackReader;
 use crate::repair::{Repaired, Unread};
 use crate::{PackRecord, Published, Result, Staged, Store, Wanted};
 
@@ -91,7 +91,8 @@ impl Store {
         for copy in copies {
             if !layout.of(copy.cell).is_gone() && (reads_all || source.is_none()) {
                 let (pack, length) = (*pack, record.object_bytes);
-                match self.parse_object(&copy, move |it| sound_object(pack, length, it)).await {
+                let parse = |table, object| sound_object(pack, length, table, object);
+                match self.parse_object(pack, &copy, parse).await {
                     Ok(Some(sound)) => _ = source.get_or_insert((sound, copy.clone())),
                     Ok(None) => {
                         // If its bucket has been emptied, this keeps the new copy out of it.
@@ -159,8 +160,9 @@ impl Store {
             return Ok(true);
         }
         loop {
-            let (object, second) = (copies[0].clone(), copies.get(1).cloned());
-            let new = PackRecord { object, second, damaged, ..seen.value.clone() };
+            let mut new = seen.value.clone();
+            new.set_copies(copies.clone());
+            new.damaged = damaged;
             let transaction = self.replacement(*pack, Some(&seen), &new);
             let outcome = match staged {
                 Some(staged) => self.commit_staged(transaction, staged).await?,
@@ -209,10 +211,13 @@ enum Step {
 }
 
 /// An object as a pack that can be stored again, if it has its length and each chunk has its hash.
-fn sound_object(hash: Hash, length: u64, object: &Bytes) -> Option<Pack> {
-    let table = Table::of_pack(hash, object).filter(|_| object.len() as u64 == length)?;
-    let mut present = table.entries().iter().filter(|entry| entry.is_present());
-    let is_sound = present.all(|entry| sound_chunk(entry, object).is_some());
+async fn sound_object(hash: Hash, length: u64, table: Table, object: Bytes) -> Option<Pack> {
+    if object.len() as u64 != length {
+        return None;
+    }
+    let present = table.present();
+    let is_sound =
+        PackReader::of_object(&table, &object, &present).sound_numbers().await == present;
     let starts = (0..object.len()).step_by(PART_BYTES);
     let parts = starts.map(|start| object.slice(start..object.len().min(start + PART_BYTES)));
     (is_sound || fault::planted("BUG_SOURCE_UNVERIFIED")).then(|| Pack {

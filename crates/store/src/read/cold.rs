@@ -78,7 +78,7 @@ impl ColdReader {
         while let Some(seen) = packs.try_next().await? {
             let Some((record, stamp)) = seen.as_deref() else { return Ok(None) };
             hasher.update(&encode(&(&record.object, stamp)));
-            record.second.iter().for_each(|second| hasher.update(&encode(second)));
+            record.copies().skip(1).for_each(|copy| hasher.update(&encode(copy)));
         }
         Ok(Some(hasher.finish()))
     }

@@ -28,7 +28,7 @@ use super::fetch::neighbours;
 use super::guess::{Guess, estimate};
 use super::open::Route;
 use super::plan::{MAX_PIECES, keep_few_packs};
-use super::{Form, OpenPack};
+use super::{Form, OpenPack, PackReader};
 use crate::manifest::PlacedRun;
 use crate::{Manifest, PackRecord, Result, Root, Store};
 
@@ -56,7 +56,7 @@ fn place_by_record(record: &PackRecord, run: &Run) -> Option<Range<u32>> {
     let all_stored = u64::from(end.checked_sub(table_bytes)?);
     let length = (all_stored * u64::from(run.bytes)).checked_div(plain_bytes)?.min(all_stored);
     match run.chunks() {
-        _ if Table::bytes_for(chunks) != table_bytes => None,
+        _ if chunks != record.chunk_count() => None,
         Range { start: 0, .. } => Some(table_bytes..table_bytes + length as u32),
         numbers if numbers.end == chunks => Some(end - length as u32..end),
         _ => None,
@@ -158,7 +158,7 @@ impl Store {
                         }
                     }
                 };
-                let table = table_of(pack, &timeout(PATIENCE, table).await.ok()??)?;
+                let table = Table::of_pack(pack, &timeout(PATIENCE, table).await.ok()??)?;
                 guesses = begun;
                 Some(OpenPack::new(pack, object, table).with_guesses(&guesses))
             };
@@ -216,21 +216,18 @@ impl Store {
             };
             let range = 0..(u64::from(table_bytes) + MANIFEST_START_BYTES).min(object_bytes);
             let span = Span { object, object_bytes, range };
-            let bytes =
-                timeout(PATIENCE, self.fetch_span(&span, Route::Cached)).await.ok()?.ok()?.concat();
-            let table = table_of(*pack, &bytes)?;
-            for entry in table.entries().iter().filter(|entry| entry.is_present()) {
-                let Some(stored) = bytes.get(entry.span()) else { break };
+            let pieces =
+                timeout(PATIENCE, self.fetch_span(&span, Route::Cached)).await.ok()?.ok()?;
+            let start = bytes::Bytes::from(pieces.concat());
+            let table = Table::of_pack(*pack, &start)?;
+            let reader = PackReader::of_object(&table, &start, &table.present());
+            for (number, chunk) in reader.for_cache(Form::Plain).await {
+                let entry = &table.entries()[number as usize];
                 self.0.metrics.missed_bytes.inc_by(entry.plain_bytes.into());
-                self.0.reading.chunks.insert(entry.hash, Form::Plain.keep(entry, stored).ok()?);
+                self.0.reading.chunks.insert(entry.hash, chunk.ok()?);
             }
             Some(OpenPack::new(*pack, span.object, table))
         };
         timed(Phase::Table, self.open_by(pack, shortcut)).await.map(drop)
     }
-}
-
-/// The table at the start of `bytes`, if it is that of `pack`.
-fn table_of(pack: Hash, bytes: &[u8]) -> Option<Table> {
-    Table::parse(bytes).ok().filter(|table| table.pack_hash() == pack)
 }

@@ -24,6 +24,7 @@ mod open;
 mod plan;
 mod prefetch;
 mod readahead_limit;
+pub(crate) mod reader;
 mod samples;
 pub(crate) mod whole;
 
@@ -57,6 +58,7 @@ pub use self::locations::Locations;
 pub(crate) use self::open::OpenPack;
 use self::open::{OpenPacks, Route};
 use self::plan::Piece;
+pub use self::reader::PackReader;
 pub use self::whole::UnreadablePack;
 use crate::{Error, Manifest, Result, Root, Settings, Store};
 

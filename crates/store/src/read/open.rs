@@ -262,9 +262,8 @@ impl Store {
                 _ => 0,
             };
             // The first attempt may have been misled by a cache, so the better copy gets two.
-            let is_others_turn = matches!(attempts, 2 | 4 | 5);
-            if let Some(second) = record.second.as_mut().filter(|_| is_others_turn) {
-                std::mem::swap(&mut record.object, second);
+            if matches!(attempts, 2 | 4 | 5) {
+                record.rotate_copies();
             }
             let route = if attempts == 0 { Route::Cached } else { Route::Direct };
             match self.patiently(|| read(record.clone(), route)).await {
@@ -272,7 +271,7 @@ impl Store {
                     failed = Some((record, attempts + 1, error));
                 }
                 outcome => {
-                    if attempts > 0 && record.second.is_some() {
+                    if attempts > 0 && record.has_spare_copy() {
                         Box::pin(self.suspect(pack, &record)).await;
                     }
                     return outcome;

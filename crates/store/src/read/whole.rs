@@ -6,10 +6,11 @@
 
 use bytes::Bytes;
 use tessera_chunking::Hash;
-use tessera_formats::{ChunkSet, Entry, Table};
+use tessera_formats::{ChunkSet, Table};
 use tessera_objects::{Error as ObjectsError, ObjectKey};
-use tessera_runtime::{ErrorKind, background};
+use tessera_runtime::ErrorKind;
 
+use super::reader::{PackReader, table_of};
 use crate::{PackRecord, Result, Store};
 
 /// How often an object is asked for.
@@ -33,17 +34,18 @@ impl UnreadablePack {
 
 #[tessera_runtime::boxed]
 impl Store {
-    /// What `parse` makes of any copy of a pack outside lost cells, or `None` if none was found or
+    /// What `parse` makes of any copy of a pack outside lost cells, with its table. It is `None` if none was found or
     /// `parse` refused each on every attempt. That means "cannot be read now", and never "is empty" or "is lost".
-    pub async fn parse_pack<T: Send + 'static>(
+    pub async fn parse_pack<T, F: Future<Output = Option<T>>>(
         &self,
+        pack: Hash,
         record: &PackRecord,
-        parse: impl Fn(&Bytes) -> Option<T> + Clone + Send + 'static,
+        parse: impl Fn(Table, Bytes) -> F,
     ) -> Result<Option<T>> {
         let (layout, record) = (self.objects().layout(), self.better_first(record.clone()));
         let mut outcome = Ok(None);
         for object in record.copies().filter(|it| !layout.of(it.cell).is_gone()) {
-            match self.parse_object(object, parse.clone()).await {
+            match self.parse_object(pack, object, &parse).await {
                 Ok(None) => {}
                 Err(error) => outcome = Err(error),
                 parsed => return parsed,
@@ -53,15 +55,16 @@ impl Store {
     }
 
     /// The same for one object.
-    pub(crate) async fn parse_object<T: Send + 'static>(
+    pub(crate) async fn parse_object<T, F: Future<Output = Option<T>>>(
         &self,
+        pack: Hash,
         object: &ObjectKey,
-        parse: impl Fn(&Bytes) -> Option<T> + Clone + Send + 'static,
+        parse: impl Fn(Table, Bytes) -> F,
     ) -> Result<Option<T>> {
         for _ in 0..ATTEMPTS {
             let Some(bytes) = self.fetch_object(object).await? else { continue };
-            let parse = parse.clone();
-            if let Some(parsed) = background(move || parse(&bytes)).await {
+            let Some(table) = table_of(pack, &bytes).await else { continue };
+            if let Some(parsed) = parse(table, bytes).await {
                 return Ok(Some(parsed));
             }
         }
@@ -94,7 +97,7 @@ impl Store {
                 }
             }
         }
-        if unread.damaged_copies > 0 && record.second.is_some() {
+        if unread.damaged_copies > 0 && record.has_spare_copy() {
             self.suspect(pack, record).await;
         }
         failure.filter(|_| !unread.chunks.is_empty()).map_or(Ok(unread), Err)
@@ -113,7 +116,10 @@ impl Store {
                 break;
             }
             let Some(bytes) = if_found(answer)? else { continue };
-            unread = unread.difference(&background(move || sound_chunks(pack, &bytes)).await);
+            if let Some(table) = table_of(pack, &bytes).await {
+                let sound = PackReader::of_object(&table, &bytes, &unread).sound_numbers().await;
+                unread = unread.difference(&sound);
+            }
             if unread.is_empty() {
                 break;
             }
@@ -132,16 +138,4 @@ pub(crate) fn if_found(answer: Result<Bytes, ObjectsError>) -> Result<Option<Byt
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Corrupt) => Ok(None),
         answer => Ok(Some(answer?)),
     }
-}
-
-/// A chunk's plain bytes, if `object` has them and they have the chunk's hash.
-pub(crate) fn sound_chunk(entry: &Entry, object: &Bytes) -> Option<Bytes> {
-    entry.read_from(object).filter(|plain| Hash::of_chunk(plain) == entry.hash)
-}
-
-/// The pack's name vouches for its table, and the table's hashes for its chunks.
-fn sound_chunks(pack: Hash, object: &Bytes) -> ChunkSet {
-    let Some(table) = Table::of_pack(pack, object) else { return ChunkSet::new() };
-    let entries = (0..).zip(table.entries());
-    entries.filter(|(_, entry)| sound_chunk(entry, object).is_some()).map(|(n, _)| n).collect()
 }

@@ -36,6 +36,11 @@ async fn change_pack(store: &Store, change: impl FnOnce(PackRecord) -> Option<Pa
     assert!(store.metadata().commit(transaction).await.unwrap().is_committed());
 }
 
+fn condemning(chunks: ChunkSet, mut record: PackRecord) -> PackRecord {
+    record.condemned = chunks;
+    record
+}
+
 async fn drop_pins(store: &Store, repository: RepositoryId) {
     store.metadata().delete_all::<Pin>(Key::new(repository.partition())).await.unwrap();
 }
@@ -61,9 +66,10 @@ async fn a_write_whose_pin_has_gone_succeeds_only_if_its_chunks_have_not() {
         let collect = async {
             assert_eq!(records::<Pin>(&store).await.len(), 1);
             drop_pins(&store, owner).await;
-            let condemned =
-                |record: PackRecord| PackRecord { condemned: record.all_chunks(), ..record };
-            change_pack(&store, |record| (!is_swept).then(|| condemned(record))).await;
+            change_pack(&store, |record| {
+                (!is_swept).then(|| condemning(record.all_chunks(), record))
+            })
+            .await;
         };
         let (next, written) = write_next((&store, owner), &noise(1, 4 * MIB), collect).await;
         match written {
@@ -96,7 +102,7 @@ async fn a_write_that_has_lost_one_pin_keeps_the_other_until_it_has_pinned_again
 async fn a_long_write_notices_damage_that_was_found_after_its_check() {
     let (store, owner) = (store_with(settings()), repository("a"));
     let find_damage = async {
-        change_pack(&store, |record| Some(PackRecord { damaged: true, ..record })).await;
+        change_pack(&store, |record| Some(crate::fixture::with_damage(record, true))).await;
         tokio::time::sleep(Duration::from_secs(11)).await;
     };
     let (_, written) = write_next((&store, owner), &noise(1, 4 * MIB), find_damage).await;
@@ -106,7 +112,7 @@ async fn a_long_write_notices_damage_that_was_found_after_its_check() {
 #[tokio::test(start_paused = true)]
 async fn a_quick_write_notices_damage_that_was_found_after_its_check() {
     let (store, owner) = (store_with(settings()), repository("a"));
-    let find_damage = change_pack(&store, |record| Some(PackRecord { damaged: true, ..record }));
+    let find_damage = change_pack(&store, |record| Some(crate::fixture::with_damage(record, true)));
     let (_, written) = write_next((&store, owner), &noise(1, 4 * MIB), find_damage).await;
     assert!(matches!(written, Err(Error::Gone { .. })));
 }
@@ -116,7 +122,7 @@ async fn a_shard_that_names_a_chunk_which_its_offer_left_out_rescues_it() {
     let (store, owner, file) = (store_with(settings()), repository("a"), noise(1, 2 * MIB));
     write(&store, owner, &file).await;
     let condemned = ChunkSet::from_iter([3]);
-    change_pack(&store, |record| Some(PackRecord { condemned, ..record })).await;
+    change_pack(&store, |record| Some(condemning(condemned, record))).await;
 
     let (upload, chunks) = (upload(owner, 1), chunks(&file));
     let offered = store.offer(&upload, &Hash::of_chunk(&chunks[0]), async |_| false).await.unwrap();

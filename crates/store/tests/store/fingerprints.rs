@@ -40,7 +40,7 @@ async fn a_file_has_no_fingerprint_while_a_pack_is_marked_as_damaged_and_another
         for (key, pack) in
             store.metadata().scan(&Key::<PackRecord>::new(partition), None, 9).await.unwrap()
         {
-            let damaged = PackRecord { damaged: true, ..pack.value };
+            let damaged = crate::fixture::with_damage(pack.value, true);
             store.metadata().put(&key, &damaged).await.unwrap();
         }
     }

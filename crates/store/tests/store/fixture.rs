@@ -94,7 +94,8 @@ pub(crate) async fn moved(store: &Store, old: &PackRecord) -> PackRecord {
     let bytes = store.objects().get_whole(&old.object).await.unwrap();
     store.objects().put(&object, bytes.into()).await.unwrap();
     let key = PackRecord::key(store.metadata(), &Intent::pack_of(&object).unwrap());
-    let new = PackRecord { object, ..old.clone() };
+    let mut new = old.clone();
+    new.object = object;
     store.metadata().put(&key, &new).await.unwrap();
     new
 }
@@ -110,4 +111,9 @@ pub(crate) fn counter(store: &Store, name: &str) -> usize {
     prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();
     let prefix = format!("store_{name}_total ");
     text.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
+}
+
+pub(crate) fn with_damage(mut record: PackRecord, is_damaged: bool) -> PackRecord {
+    record.damaged = is_damaged;
+    record
 }

@@ -109,7 +109,8 @@ async fn a_file_with_a_failing_pack_is_soon_healed() {
             let bucket = Arc::default();
             let store = on_cells(&[&bucket]);
             write(&store, owner, &old).await;
-            let record = PackRecord { damaged, ..records::<PackRecord>(&store).await.remove(0) };
+            let record =
+                crate::fixture::with_damage(records::<PackRecord>(&store).await.remove(0), damaged);
             write(&store, owner, &file).await;
             let key = PackRecord::key(store.metadata(), &Intent::pack_of(&record.object).unwrap());
             store.metadata().put(&key, &record).await.unwrap();

@@ -15,7 +15,6 @@ use tessera_formats::ChunkSet;
 use tessera_metadata::engine::Engine;
 use tessera_metadata::{EtcdEngine, Key, Metadata, Partition, Record, Transaction, backup};
 use tessera_objects::{Cell, ObjectKey};
-use tessera_runtime::Timestamp;
 use tessera_store::{FileId, Hint, PackRecord, RepositoryId};
 use tokio::fs::File;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -269,18 +268,11 @@ pub(super) fn hint() -> Hint {
 
 pub(super) fn pack_record() -> PackRecord {
     let text = random_hash().to_string();
-    PackRecord {
-        object: ObjectKey {
-            cell: Cell(3),
-            name: format!("{}/{text}-{:032x}", &text[..2], rand::random::<u128>()),
-        },
-        object_bytes: 45 << 20,
-        table_bytes: 48 << 10,
-        plain_bytes: 64 << 20,
-        present: ChunkSet::all(1000),
-        condemned: ChunkSet::new(),
-        condemned_at: Timestamp::default(),
-        damaged: false,
-        second: None,
-    }
+    let name = format!("{}/{text}-{:032x}", &text[..2], rand::random::<u128>());
+    let mut pack = tessera_formats::PackBuilder::new();
+    pack.push(random_hash(), b"a");
+    let mut record = PackRecord::new(ObjectKey { cell: Cell(3), name }, &pack.finish().table);
+    (record.object_bytes, record.table_bytes, record.plain_bytes) = (45 << 20, 48 << 10, 64 << 20);
+    record.present = ChunkSet::all(1000);
+    record
 }

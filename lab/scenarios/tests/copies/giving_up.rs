@@ -116,7 +116,9 @@ async fn damage_that_a_reader_finds_after_the_check_is_not_given_up() -> Result<
         let engine = SqliteEngine::open(site.node.data().join("metadata.sqlite"))?;
         let metadata = Metadata::open(Arc::new(engine), 16).await?.0;
         for (key, record) in metadata.glance().table::<PackRecord>().await? {
-            metadata.put(&key, &PackRecord { damaged: true, ..record.value }).await?;
+            let mut damaged = record.value;
+            damaged.damaged = true;
+            metadata.put(&key, &damaged).await?;
         }
     }
     site.cells[0].misbehave(|it| it.is_for_pack(Verb::Get).then_some(Fault::NotFound));

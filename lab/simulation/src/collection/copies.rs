@@ -104,7 +104,7 @@ async fn operator(world: &Arc<World>) {
 async fn rot(world: &Arc<World>) {
     sleep(world.climate.rest() + world.climate.rest()).await;
     let records = all::<PackRecord>(world).into_iter().map(|(_, record)| record.value);
-    let doubles = records.filter(|record| record.second.is_some());
+    let doubles = records.filter(|record| record.has_spare_copy());
     let copies = Vec::from_iter(doubles.flat_map(|it| Vec::from_iter(it.copies().cloned())));
     if !copies.is_empty() && chance(0.6) {
         world.rot.strike_copy(world, &one_of(&copies), chance(0.3));

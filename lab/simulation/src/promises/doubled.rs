@@ -43,7 +43,7 @@ impl Doubled {
                 };
                 return Err(format!("a record names {copy}, which {problem}"));
             }
-            match (&record.second, earlier.get(&pack)) {
+            match (record.copies().nth(1), earlier.get(&pack)) {
                 (Some(second), _) if second.cell == record.object.cell => {
                     return Err(format!("both copies of pack {pack} are in one cell"));
                 }

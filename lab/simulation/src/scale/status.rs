@@ -4,9 +4,8 @@ use std::sync::Arc;
 
 use tessera_admin::{Census, CensusTaker};
 use tessera_chunking::Hash;
-use tessera_formats::ChunkSet;
+use tessera_formats::PackBuilder;
 use tessera_objects::{Cell, ObjectKey};
-use tessera_runtime::Timestamp;
 use tessera_store::PackRecord;
 
 use super::counted::Counted;
@@ -25,17 +24,11 @@ pub fn first_status(packs: u32) -> FirstStatus {
     simulate(async {
         let engines = Arc::new(Counted::default());
         let metadata = engines.open().metadata().clone();
-        let record = PackRecord {
-            object: ObjectKey { cell: Cell(0), name: String::new() },
-            object_bytes: 1,
-            table_bytes: 1,
-            plain_bytes: 1,
-            present: ChunkSet::all(1),
-            condemned: ChunkSet::new(),
-            condemned_at: Timestamp::default(),
-            damaged: false,
-            second: None,
-        };
+        let mut pack = PackBuilder::new();
+        pack.push(Hash::of_chunk(b"a"), b"a");
+        let object = ObjectKey { cell: Cell(0), name: String::new() };
+        let mut record = PackRecord::new(object, &pack.finish().table);
+        record.object_bytes = 1;
         for number in 0..packs {
             let key = PackRecord::key(&metadata, &Hash::of_chunk(&number.to_le_bytes()));
             metadata.put(&key, &record).await.expect("no faults");
