@@ -164,18 +164,21 @@ async fn reads_and_commits_are_right_from_one_group_to_three_and_back_to_two() -
         }
         check(&asleep).await?;
         asleep.put(&Key::new(Partition(1)).with([0, 0]), &crate::Note).await?;
+        // Any slow call makes a client read the list of groups, and it then forgets a retired one.
+        let seen = asleep.position(Partition(1));
         groups.retire(2).await?;
         finish(&groups).await?;
         is_over.store(true, SeqCst);
-        Ok(())
+        Ok(seen)
     };
-    tokio::try_join!(future::try_join_all(metadata.partitions().map(write)), read, regroup)?;
+    let (_, (), seen) =
+        tokio::try_join!(future::try_join_all(metadata.partitions().map(write)), read, regroup)?;
 
     let shares = Vec::from_iter(groups.status().await?.groups.iter().map(|it| it.partitions));
     ensure!(shares == [4, 0, 4], "{shares:?}");
     ensure!(count_keys(&cluster, 2, "p")? == 0 && count_keys(&cluster, 3, "p")? == 4 * 769);
     ensure!((1..=3).all(|number| count_keys(&cluster, number, "dirty/").is_ok_and(|it| it == 0)));
-    let position = last_position(&cluster, 2, asleep.position(Partition(1)))?;
+    let position = last_position(&cluster, 2, seen)?;
     shut_down(&cluster, 2).await?;
     for client in [asleep, connect(&cluster).await?.0] {
         check(&client).await?;
