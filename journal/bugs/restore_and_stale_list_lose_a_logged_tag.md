@@ -10,11 +10,8 @@
 The marker's rule is unchanged (`models/passed.pml`); no model has this reason for planning one.
 To demand the logged ref itself would block an honest hub: entries have no order, and a write with an unknown outcome has one too.
 
-**What remains.** Commits are not logged, so a stale list can still hide a forgotten one from the switch. No marker is made below format level 4.
-A marker that the backup had already planned is used again, although a forgotten attempt at the switch may have made it before the tag. Only the first has a test.
+Every switch after a restore now plans a marker of its own, since [commits were lost in the same way](restore_and_stale_list_lose_a_commit.md).
 
 **Test.** `a_stale_list_loses_no_tag_that_a_restore_has_forgotten` in `lab/scenarios/tests/migration/forgotten.rs`.
 
 **Cost.** Such a switch takes a second seal, and makes and deletes a branch on the hub. If the hub refuses that, or does not list it within 20 seconds, the switch is blocked as `went-backwards`.
-
-**Still open.** The script `restore_and_stale_list_lose_a_commit` shows a case that remains, and is expected to fail.

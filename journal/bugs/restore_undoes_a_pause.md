@@ -15,4 +15,4 @@ To repeat the orders themselves would take a transaction for each, and a restore
 
 **Cost.** Those orders wait up to ten seconds for frozen cells. After such a restore, the operator must run `migrate resume`.
 
-**Still open.** The script `restore_forgets_an_unlogged_pause` shows a case that remains, and is expected to fail.
+That log has since been [replaced by a rule](restore_forgets_an_unlogged_pause.md).

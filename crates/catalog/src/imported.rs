@@ -306,7 +306,11 @@ impl Record for CarriedChange {
 
 /// A branch that the legacy hub must list before the switch, to show that its list is not stale.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PlannedMarker(pub RefName);
+pub struct PlannedMarker(
+    pub RefName,
+    /// The epoch in which that hub confirmed each branch's head just before, or zero.
+    pub u64,
+);
 
 impl Record for PlannedMarker {
     const TABLE: &'static str = tessera_metadata::table!("planned-marker", WithRepository);

@@ -58,6 +58,10 @@ pub enum Error {
     NameOfMarker(tessera_catalog::RefName),
     #[error("no cell gives its log of the writes that went to the legacy hub")]
     LogUnread,
+    #[error(
+        "this has taken effect, but no cell has logged it yet, so restoring an earlier backup could lose the commits that it dropped: tell an operator"
+    )]
+    Unlogged,
     #[error("the repository's history is still being searched for blocked files: try again")]
     StillSearching,
     #[error("no repository can be made just now, because the legacy hub {0}: tell the operator")]
@@ -125,7 +129,7 @@ impl Error {
             Self::CrossedTheSwitch | Self::Overtaken | Self::LeaseLost | Self::Contended => {
                 ErrorKind::Retry
             }
-            Self::TagUnrecorded => ErrorKind::OutcomeUnknown,
+            Self::TagUnrecorded | Self::Unlogged => ErrorKind::OutcomeUnknown,
             Self::BadFiles(_) | Self::BrokenHistory(_) | Self::MergeTooLarge(_) => {
                 ErrorKind::Corrupt
             }

@@ -49,6 +49,15 @@ pub trait ProgressWitness: Send + Sync + 'static {
     fn own_folder(&self) -> &Path;
 }
 
+const DAMAGED: &str = "the record of its progress is damaged";
+
+impl Error {
+    /// Whether every copy of the witness's record was damaged. That passes only if the answers were false.
+    pub fn is_damaged_progress(&self) -> bool {
+        matches!(self, Self::Unavailable { cause } if cause.contains(DAMAGED))
+    }
+}
+
 /// A point in the history of a store, or of one etcd group.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Checkpoint {
@@ -68,8 +77,7 @@ impl Checkpoint {
         match Self::latest(&copies) {
             None if !copies.is_empty() && !witness.is_local() => Err(Error::Unavailable {
                 cause: format!(
-                    "the record of its progress is damaged; if that lasts, remove the objects \
-                     markers/progress/*/{name}"
+                    "{DAMAGED}; if that lasts, remove the objects markers/progress/*/{name}"
                 ),
             }),
             latest => Ok(latest.unwrap_or_default()),

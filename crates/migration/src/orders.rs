@@ -59,6 +59,8 @@ pub struct Control {
     pub is_released: bool,
     /// Set once the goals are stored apart. [`Orders`] then fills them in.
     pub goals_revision: Option<Timestamp>,
+    /// Whether it is paused only because a restore may have forgotten an order that held it back.
+    pub is_paused_by_restore: bool,
 }
 
 impl Record for Control {
@@ -118,18 +120,12 @@ impl Goals {
         self.everything == Some(Goal::Switch) && narrow.all(|goal| *goal == Goal::Switch)
     }
 
-    /// Whether any of the selected repositories may be switched.
-    pub fn switch_any_of(&self, selection: &Selection) -> bool {
-        let is_switch = |goal| goal == Some(Goal::Switch);
-        let of_account = |it| self.accounts.get(it).copied().or(self.everything);
-        let all = self.accounts.values().copied().chain(self.everything);
-        let named = self.repositories.keys().filter(|it| {
-            selection.is_everything()
-                || selection.accounts.iter().any(|account| account == it.owner())
-        });
-        selection.is_everything() && all.map(Some).any(is_switch)
-            || selection.accounts.iter().map(of_account).any(is_switch)
-            || named.chain(&selection.repositories).any(|it| is_switch(self.of(it)))
+    /// Whether any repository may be switched that `selection` does not name.
+    fn switch_more_than(&self, selection: &Selection) -> bool {
+        let mut others = self.clone();
+        others.set(selection, Goal::Convert);
+        let narrow = others.accounts.into_values().chain(others.repositories.into_values());
+        narrow.chain(others.everything).any(|goal| goal == Goal::Switch)
     }
 
     /// Whether some order concerns each account and repository that `selection` names.
@@ -244,7 +240,17 @@ impl Orders {
 
     /// Stops or resumes all copying and switching. Clients are served as before.
     pub async fn set_paused(&self, paused: bool) -> Result<()> {
-        self.change(|control, _| control.paused = paused).await.map(drop)
+        self.change(|it, _| (it.paused, it.is_paused_by_restore) = (paused, false)).await.map(drop)
+    }
+
+    /// Pauses a restored store's migration, unless it has not begun or has ended. A switch is final,
+    /// and the order that stopped one may be forgotten. Returns whether it is paused.
+    pub async fn pause_after_restore(&self) -> Result<bool> {
+        let control = self.current().await?;
+        if !control.is_working() || control.verified.is_some() {
+            return Ok(control.paused);
+        }
+        self.change(|it, _| (it.paused, it.is_paused_by_restore) = (true, true)).await.map(|_| true)
     }
 
     /// Limits what all workers together read from the legacy hub, at once. `None` is no limit.
@@ -333,6 +339,10 @@ impl Orders {
             let mut control = self.goals.fill(seen.map(|it| it.value).unwrap_or_default()).await?;
             if let Some(order) = order {
                 self.goals.give(order, &mut control, &mut transaction).await?;
+                // Every switch that is still ordered has then been ordered since the restore.
+                if control.is_paused_by_restore && !control.goals.switch_more_than(order.0) {
+                    (control.paused, control.is_paused_by_restore) = (false, false);
+                }
             }
             let started = control.started;
             change(&mut control, &mut transaction);

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future;
-use tessera_runtime::Reserve;
 use tokio::time::timeout;
 
 use crate::log_copies::{COPIES, LASTING_LOGS};
@@ -24,17 +24,22 @@ impl DurableLog<'_> {
     /// Writes an entry to every writable cell, and to the closed ones too if it would otherwise lack
     /// a copy. If no cell takes it, the error says why.
     pub async fn add(&self, name: &str, note: &str) -> Result<(), String> {
+        self.add_bytes(name, note.to_owned().into()).await
+    }
+
+    /// The same, for a topic whose entries are not text.
+    pub async fn add_bytes(&self, name: &str, entry: Bytes) -> Result<(), String> {
         assert!(LASTING_LOGS.contains(&self.topic), "nothing would copy the log of {}", self.topic);
+        let entry = &entry;
         let write = |cell| async move {
             let log = self.objects.lasting_markers(cell, self.topic);
-            match timeout(PATIENCE, log.put(name, note.to_owned().into())).await {
+            match timeout(PATIENCE, log.put_even_if_full(name, entry.clone())).await {
                 Ok(written) => written.map_err(|error| error.to_string()),
                 Err(_) => Err("no answer came".to_owned()),
             }
         };
         let writable = self.objects.writable_cells();
-        let write_to =
-            |cells: Vec<_>| Reserve::open_to(future::join_all(cells.into_iter().map(write)));
+        let write_to = |cells: Vec<_>| future::join_all(cells.into_iter().map(write));
         let mut outcomes = write_to(writable.clone()).await;
         if outcomes.iter().flatten().count() < COPIES {
             let mut closed = self.objects.log_keepers();

@@ -29,7 +29,6 @@ pub(crate) const LASTING_LOGS: &[&str] = &[
     "narrowings",
     "hidden-keys",
     "hub-writes",
-    "orders",
     ETCD_ADDRESSES,
 ];
 /// The topic under which nodes note where the members of etcd have moved.

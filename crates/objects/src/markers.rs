@@ -8,6 +8,7 @@
 use bytes::Bytes;
 use futures::TryStreamExt;
 
+use crate::spare_room::put_even_if_full;
 use crate::{Cell, Error, NoDeleting, ObjectKey, Objects, Result};
 
 /// No caller's object has a name that starts like this.
@@ -43,6 +44,12 @@ impl Markers {
     pub async fn put(&self, name: &str, content: Bytes) -> Result<()> {
         let bucket = self.objects.owned_bucket(self.cell).await?;
         bucket.put(&format!("{}{name}", self.folder), content.into()).await
+    }
+
+    /// Like [`Self::put`], for an entry that takes something away. It may use the cell's spare room.
+    pub async fn put_even_if_full(&self, name: &str, content: Bytes) -> Result<()> {
+        let bucket = self.objects.owned_bucket(self.cell).await?;
+        put_even_if_full(&*bucket, &format!("{}{name}", self.folder), content).await
     }
 
     /// Stores an entry of a lasting log. Where packs have two copies, it tries another cell too.

@@ -18,8 +18,7 @@ use tessera_migration::Orders;
 use tessera_runtime::{ErrorKind, Timestamp};
 
 use super::grants::first_grants;
-use crate::order_log::{PARK, PAUSE, RESUME};
-use crate::{Admin, Error, OrderLog, Repositories, Result};
+use crate::{Admin, Error, Repositories, Result};
 
 /// Some repositories. Naming none means all of them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -329,23 +328,11 @@ async fn plan(State(admin): State<Admin>, Json(request): Json<PlanRequest>) -> R
 }
 
 async fn start(State(admin): State<Admin>, Json(start): Json<Start>) -> Result<Json<()>> {
-    let (selection, orders) = (start.selected.parse()?, orders_of(&admin)?);
-    let control = async || orders.current().await.map_err(tessera_hub_takeover::Error::from);
-    // Even one that changes nothing is logged, since it may repeat one whose node died before that.
-    let parks = start.goal == Goal::Convert && control().await?.started.is_some();
-    let started: Result<_> = either!(admin, start(&selection, start.goal));
-    if parks {
-        OrderLog(&admin.store).add(orders, PARK, &selection, control().await?.changed).await;
-    }
-    started
+    either!(admin, start(&start.selected.parse()?, start.goal))
 }
 
 async fn set_paused(State(admin): State<Admin>, paused: bool) -> Result<Json<()>> {
-    let orders = orders_of(&admin)?;
-    let changed = orders.change(|control, _| control.paused = paused).await;
-    let at = changed.map_err(tessera_hub_takeover::Error::from)?.changed;
-    let order = if paused { PAUSE } else { RESUME };
-    OrderLog(&admin.store).add(orders, order, &Selection::default(), at).await;
+    orders_of(&admin)?.set_paused(paused).await.map_err(tessera_hub_takeover::Error::from)?;
     Ok(Json(()))
 }
 

@@ -323,8 +323,8 @@ impl ForwardingRule {
         let logged = attempt.entry.lasting(&self.store).filter(|_| may_have_landed);
         let to = attempt.to.clone();
         let outcome = self.take_answer(attempt, write, condition, answer).await;
-        lasting_log::add(&self.store, &to, Vec::from_iter(logged)).await;
-        outcome
+        let logged = lasting_log::add(&self.store, &to, Vec::from_iter(logged)).await;
+        outcome.and_then(|outcome| logged.map(|()| outcome))
     }
 
     async fn take_answer(

@@ -1,7 +1,8 @@
 //! What gateways have done to the legacy hub's refs, logged in the cells so that it outlasts a restore.
 //!
-//! An entry is written before its write is answered, and is all in its name. No write fails for the lack of
-//! one: without its entry, a change that a restore forgets waits for the operator (`refs/after_restore.rs`).
+//! An entry is written before its write is answered, and is all in its name. Without its entry, a change
+//! that a restore forgets waits for the operator (`refs/after_restore.rs`). But nothing else leads to a commit
+//! that a write has dropped, so such a write is acknowledged only with its entry.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,15 +13,16 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use tessera_catalog::{CommitId, RefName, Repository};
 use tessera_chunking::Sha256;
-use tessera_runtime::Reserve;
+use tessera_runtime::now_or_later;
 use tessera_store::Store;
 use tokio::time::timeout;
 
 use crate::keys::epoch;
 use crate::{Error, Result};
 
-/// A write to a ref needs no cell, so it waits no longer than this for one.
+/// How long a write waits for a cell, if it can do without its entry, and if it cannot.
 const PATIENCE: Duration = Duration::from_secs(4);
+const LONG_PATIENCE: Duration = Duration::from_secs(20);
 /// Each entry is sent to every cell, so a reader waits long only for the first.
 const FIRST_LIST: Duration = Duration::from_secs(30);
 const LATER_LIST: Duration = Duration::from_secs(2);
@@ -103,26 +105,38 @@ fn topic(of: &Repository) -> String {
 }
 
 /// Returns once some cell has the entries, or that has taken long. The other cells get them in the background.
-pub(crate) async fn add(store: &Store, to: &Repository, entries: Vec<Entry>) {
+/// It fails if none has, and one of them is of a commit that was dropped.
+pub(crate) async fn add(store: &Store, to: &Repository, entries: Vec<Entry>) -> Result<()> {
     if entries.is_empty() {
-        return;
+        return Ok(());
     }
+    let drops =
+        |it: &Entry| matches!(it.event, Event::Deleted | Event::Left) && it.commit.is_some();
+    let is_needed = entries.iter().any(drops);
     let (objects, names) = (store.objects(), Vec::from_iter(entries.iter().map(Entry::spell)));
     let write_to = |cell| {
-        let log = objects.lasting_markers(cell, &topic(to));
-        let (names, repository) = (names.clone(), to.name.clone());
-        tokio::spawn(async move {
-            let puts = Vec::from_iter(names.iter().map(|name| log.put(name, Bytes::new())));
-            let puts = stream::iter(puts).buffer_unordered(ENTRIES_AT_ONCE);
-            let outcome = Reserve::open_to(puts.fold(Ok(()), |all, one| ready(all.and(one)))).await;
-            if let Err(error) = &outcome {
-                tracing::warn!(cell = cell.0, %error, %repository, "a cell has not logged a write to a ref");
+        let (log, names) = (objects.lasting_markers(cell, &topic(to)), names.clone());
+        move || {
+            let (log, names) = (log.clone(), names.clone());
+            async move {
+                let puts =
+                    Vec::from_iter(names.iter().map(|it| log.put_even_if_full(it, Bytes::new())));
+                let puts = stream::iter(puts).buffer_unordered(ENTRIES_AT_ONCE);
+                puts.fold(Ok(()), |all, one| ready(all.and(one))).await
             }
-            outcome
-        })
+        }
     };
-    let writes = FuturesUnordered::from_iter(objects.writable_cells().into_iter().map(write_to));
-    timeout(PATIENCE, writes.any(|written| ready(matches!(written, Ok(Ok(())))))).await.ok();
+    let cells = objects.writable_cells();
+    let writes = FuturesUnordered::from_iter(cells.iter().map(|it| tokio::spawn(write_to(*it)())));
+    let any = writes.any(|written| ready(matches!(written, Ok(Ok(())))));
+    if timeout(if is_needed { LONG_PATIENCE } else { PATIENCE }, any).await == Ok(true) {
+        return Ok(());
+    }
+    // A client that tries again finds nothing left to change.
+    for cell in cells {
+        tokio::spawn(now_or_later(format!("log a write to a ref of {}", to.name), write_to(cell)));
+    }
+    if is_needed { Err(Error::Unlogged) } else { Ok(()) }
 }
 
 /// A repository's entries in the cells that answer. One must.

@@ -67,7 +67,7 @@ impl MissedCommits {
         let Ok(LateCommit::Refused) = decided else { return Err(Error::CrossedTheSwitch) };
         let key = LateCommit::key(to.id, commit);
         let entry = Entry::new(&self.store, Event::Refused, key.suffix(), (branch, Some(commit)));
-        lasting_log::add(&self.store, to, vec![entry]).await;
+        lasting_log::add(&self.store, to, vec![entry]).await.ok();
         Ok(())
     }
 

@@ -215,8 +215,7 @@ impl ProxyRules {
     async fn record(&self, write: &PassedWrite, moves: Vec<RefMove>) -> Result<()> {
         let records = stream::iter(moves).map(|it| self.record_move(write, it));
         let logged = records.buffer_unordered(MOVES_AT_ONCE).boxed().try_concat().await?;
-        lasting_log::add(&self.store, &write.to, logged).await;
-        Ok(())
+        lasting_log::add(&self.store, &write.to, logged).await
     }
 
     async fn record_move(&self, write: &PassedWrite, moved: RefMove) -> Result<Vec<Entry>> {

@@ -14,10 +14,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::TryStreamExt;
 use futures::future::{OptionFuture, select_ok};
-use tessera_catalog::{CommitId, DroppedCommit, RefChange, RefName, Repository, RevivedRef};
+use futures::{StreamExt, TryStreamExt, stream};
+use tessera_catalog::{
+    CommitId, DroppedCommit, PlannedMarker, RefChange, RefName, Repository, RevivedRef,
+};
 use tessera_chunking::Sha256;
+use tessera_legacy::new_marker;
 use tessera_metadata::{MAX_OPERATIONS, Transaction};
 use tessera_runtime::fault;
 use tessera_store::{Error as StoreError, RepositoryId};
@@ -29,11 +32,12 @@ use crate::authority::lasting_log::{self, Entry, Event, digest};
 use crate::keys::{FIRST_EPOCH, epoch};
 use crate::names::rename::known_changes;
 use crate::refs::listing_check::{Heads, label};
-use crate::refs::marker::plan_marker;
-use crate::{Obstacle, OldCopies, Reason, Result};
+use crate::{Error, Obstacle, OldCopies, Reason, Result};
 
 /// A write to a ref needs no cell, so it waits no longer than this for one.
 const CELL_PATIENCE: Duration = Duration::from_secs(1);
+
+const BRANCHES_AT_ONCE: usize = 8;
 
 /// The logged writes of a repository that have no record. They are read only once they are needed.
 pub(crate) type Forgotten = OnceCell<Vec<Entry>>;
@@ -80,21 +84,14 @@ impl RefChecks {
         self.write_log.want_commits(seen.id, wanted).await
     }
 
-    /// Prepares a switch for the logged writes that a restore has forgotten. Returns what blocks it.
+    /// What blocks a switch, among the logged writes that a restore has forgotten.
     pub(crate) async fn allow_for_forgotten(&self, seen: &Repository) -> Result<Vec<Obstacle>> {
         if epoch(&self.store) == FIRST_EPOCH {
             return Ok(Vec::new());
         }
         let mut logged = lasting_log::read(&self.store, seen).await?;
-        logged.retain(|it| it.event != Event::Left);
-        let (refused, changes) = logged.into_iter().partition(|it| it.event == Event::Refused);
-        // No record obliges a listing to show such a change, so it must show a newer one (`marker.rs`).
-        if self.unrecorded(seen, changes).await?.iter().any(|it| self.is_restored(it.epoch))
-            && self.planned_markers(seen).await?.is_empty()
-        {
-            plan_marker(&self.store, seen.id).await?;
-        }
-        self.refused_commits(seen, refused).await
+        logged.retain(|it| it.event == Event::Refused);
+        self.refused_commits(seen, logged).await
     }
 
     /// The commits that were refused after a switch which a restore has forgotten. The hub has them all the same.
@@ -116,6 +113,42 @@ impl RefChecks {
             }
         }
         Ok(obstacles)
+    }
+
+    /// Holds a switch to a listing that is newer than the restore. Commits are not logged, so no record
+    /// obliges a listing to show a forgotten one. It must have a new marker (`marker.rs`), and since routes
+    /// may lag apart, also the head of each branch that the hub confirms by refusing a commit.
+    pub(crate) async fn require_newer_than_restore(&self, seen: &Repository) -> Result<()> {
+        let (key, epoch) = (seen.id.key::<PlannedMarker>(), epoch(&self.store));
+        if epoch == FIRST_EPOCH
+            || self.metadata.get(&key).await?.is_some_and(|it| it.value.1 == epoch)
+            || fault::planted("BUG_RESTORE_EXCUSES_ALL")
+        {
+            return Ok(());
+        }
+        let changes = &self.write_log.ref_changes(seen.id, None).await?;
+        let record = |(name, listed): (RefName, CommitId)| async move {
+            let RefName::Branch(branch) = &name else { return Ok(()) };
+            let head = match self.true_head(&seen.name, branch, listed).await {
+                Err(Error::Contended) => {
+                    let stale =
+                        format!("the legacy hub lists {name} at {listed}, which it has left");
+                    return self.refuse_going_backwards(&seen.name, vec![stale]).await;
+                }
+                head => head?,
+            };
+            let mut records = Transaction::new(seen.id.partition());
+            self.store.require_alive(&mut records, seen.id);
+            let log = self.write_log.of_ref(seen.id, &name, changes, true);
+            log.reached(&mut records, head, false, false);
+            Result::<()>::Ok(self.metadata.commit(records).await.map(drop)?)
+        };
+        let records = stream::iter(self.lookups.legacy_refs(&seen.name).await?).map(record);
+        records.buffer_unordered(BRANCHES_AT_ONCE).boxed().try_collect::<()>().await?;
+        let mut done = Transaction::new(seen.id.partition());
+        self.store.require_alive(&mut done, seen.id);
+        done.put(&key, &PlannedMarker(new_marker(), epoch));
+        Ok(self.metadata.commit(done).await.map(drop)?)
     }
 
     /// Whether writes may have been forgotten since a record of this epoch was made.

@@ -523,7 +523,7 @@ impl RefChecks {
         Ok(missing)
     }
 
-    async fn refuse_going_backwards(
+    pub(super) async fn refuse_going_backwards(
         &self,
         name: &RepositoryName,
         details: Vec<String>,

@@ -41,7 +41,7 @@ pub(crate) async fn plan_marker(store: &Store, repository: RepositoryId) -> Resu
     if store.metadata().has_format(FormatLevel::FOUR).await? {
         let mut transaction = Transaction::new(repository.partition());
         store.require_alive(&mut transaction, repository);
-        transaction.put(&repository.key(), &PlannedMarker(new_marker()));
+        transaction.put(&repository.key(), &PlannedMarker(new_marker(), 0));
         let _deleted_if_it_conflicts = store.metadata().commit(transaction).await?;
     }
     Ok(())

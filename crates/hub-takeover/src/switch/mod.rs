@@ -171,6 +171,7 @@ impl Switcher {
             .await?;
             let refused = Box::pin(self.ref_checks.allow_for_forgotten(&seen)).await?;
             require_waived(&self.waivers, name, refused).await?;
+            self.ref_checks.require_newer_than_restore(&seen).await?;
             self.aliases.keep_any_case(&seen).await?;
             self.importer.keep_short_ids(&seen).await?;
             let mut marking = Marking::default();

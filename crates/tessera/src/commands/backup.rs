@@ -27,6 +27,7 @@ use crate::units;
 
 /// A node waits for ever for its cells, but a backup that hung would hold up the next one.
 const PROOF_PATIENCE: Duration = Duration::from_secs(60);
+const DAMAGE_PATIENCE: Duration = Duration::from_secs(2);
 
 const EXAMPLES: &str = "\
 Examples:
@@ -246,7 +247,7 @@ async fn prove(engines: &mut Engines) -> Result<(Metadata, Identity)> {
     let identity = found.map_err(AdminError::from)?.identity();
     engines.partitions = identity.partitions;
     let (tell, cause) = watch::channel("no answer came; try again".to_owned());
-    let opening = engines.open_telling(|cause| drop(tell.send_replace(cause)));
+    let opening = engines.open_telling(|cause| drop(tell.send_replace(cause)), DAMAGE_PATIENCE);
     let opened = timeout(PROOF_PATIENCE, opening).await.map_err(|_| {
         let unproved = "the cells did not confirm in time that this store is current";
         failure(ErrorKind::Retry, format!("{unproved}: {}", *cause.borrow()))

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde_json::{Value, json};
 use tessera_accounts::Accounts;
-use tessera_admin::{BlockLog, Error, OrderLog, Result, RevocationLog};
+use tessera_admin::{BlockLog, Error, Result, RevocationLog};
 use tessera_bucket_takeover::mend_after_restore;
 use tessera_catalog::{Catalog, RepositoryName};
 use tessera_chunking::Sha256;
@@ -14,6 +14,7 @@ use tessera_collector::{Collector, DamagedFile, Relinked, TakeoverProgress, Unre
 use tessera_hub::RevokedRightsLog;
 use tessera_hub_takeover::{mend_after_loss, withdraw_release};
 use tessera_metadata::{Candidate, Identity};
+use tessera_migration::Orders;
 use tessera_objects::{Bucket, Cell, DirectoryBucket};
 use tessera_ownership::{Rehearsal, Takeover};
 use tessera_runtime::{ErrorKind, fault};
@@ -149,9 +150,6 @@ async fn settle(
     require_consent(lost, &narrowed.unknown, give_up, state)?;
 
     RevokedRightsLog(store).give_up(&narrowed).await?;
-    if OrderLog(store).replay().await? {
-        output.note("The migration had been held back since, so it is paused. Repeat any `tessera migrate start --no-switch`, and then run `tessera migrate resume`.");
-    }
     if !lost.is_empty() && withdraw_release(store.metadata()).await? {
         output.note("The legacy hub may have these files. Keep it until `tessera migrate verify` has passed again, or start the nodes without it if it is gone.");
     }
@@ -173,6 +171,12 @@ async fn settle(
         output.note(format!(
             "Keep the legacy bucket {bucket}, and give it to the nodes, until `tessera migrate verify` has passed again."
         ));
+    }
+    for name in ["", tessera_bucket_takeover::ORDERS] {
+        let orders = Orders::named(name, store.metadata().clone(), Default::default());
+        if orders.pause_after_restore().await.map_err(tessera_hub_takeover::Error::from)? {
+            output.note("The migration is paused. Repeat any `tessera migrate start --no-switch` that was given since the backup, and then run `tessera migrate resume`.");
+        }
     }
     tessera_keyspace::skip_forgotten_epochs(store).await?;
     let public_on_the_hub = catalog.unswitched_kept_private().await?;

@@ -6,7 +6,7 @@ use std::fs::DirBuilder;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
@@ -269,13 +269,15 @@ impl Engines {
     /// Opens the store, and proves that it owns its cells and has lost no writes. It waits for as
     /// long as either engine leaves that in doubt.
     pub(crate) async fn open(&self) -> Result<(Metadata, Objects), AdminError> {
-        self.open_telling(log_wait).await
+        self.open_telling(log_wait, Duration::MAX).await
     }
 
     /// The same, for a caller who gives up in the end, and must then say what it has waited for.
+    /// It waits only for `damage_patience` if the cells' record of the store's progress is damaged.
     pub(crate) async fn open_telling(
         &self,
         tell: impl Fn(String),
+        damage_patience: Duration,
     ) -> Result<(Metadata, Objects), AdminError> {
         let (metadata, identity) = until_answered(&tell, || async {
             if self.expect_store && !self.has_store().await? {
@@ -296,8 +298,16 @@ impl Engines {
         self.address_book.follow(&objects);
         let witness =
             Arc::new(CellWitness::new(&objects, self.place_of_objects(), self.data.clone()));
-        until_answered(&tell, || async { Ok(metadata.use_witness(witness.clone()).await?) })
-            .await?;
+        let began = Instant::now();
+        until_answered(&tell, || async {
+            match metadata.use_witness(witness.clone()).await {
+                Err(error) if error.is_damaged_progress() && began.elapsed() > damage_patience => {
+                    Err(AdminError::new(ErrorKind::Corrupt, error.to_string()))
+                }
+                outcome => Ok(outcome?),
+            }
+        })
+        .await?;
         Ok((metadata, objects))
     }
 }

@@ -147,6 +147,9 @@ impl Assembly {
             workers.spawn(super::cell_keys::keep_reloading(config, engines.opened_buckets()));
         }
         if settings.roles.contains(&Role::Worker) {
+            if engines.has_cells() {
+                workers.spawn(objects.without_deleting().keep_spare_room());
+            }
             let interval = settings.collection.prune_interval;
             workers.spawn(pruner.clone().keep_pruning(interval, signals.signal()));
             let rhythm = settings.collection.collecting();

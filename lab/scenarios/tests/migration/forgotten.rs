@@ -212,51 +212,70 @@ async fn a_refused_commit_is_not_switched_unasked_after_a_restore() -> Result<()
 }
 
 #[tokio::test]
-async fn a_pause_that_no_cell_took_is_logged_once_one_does() -> Result<()> {
-    let mut world = World::start().await?;
-    world.old_model(ID).await?;
-    world.worker.process.kill();
-    world.migrate(&["start"]).await?;
+async fn a_stale_list_loses_no_commit_that_a_restore_has_forgotten() -> Result<()> {
+    let (mut world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    park(&world).await?;
     back_up(&world).await?;
-    let log = world.gateway.data().join("objects/markers/orders");
-    std::fs::write(&log, "not a folder")?;
-    world.migrate(&["pause"]).await?;
-    std::fs::remove_file(&log)?;
-    let has_entry = async || Ok(std::fs::read_dir(&log).is_ok_and(|mut it| it.next().is_some()));
-    eventually("the pause is logged", has_entry).await?;
+    let before = direct.refs().await?;
+    write_note(&model, "forgotten").await?;
     restore(&mut world).await?;
-    assert_eq!(world.migrate(&["status"]).await?["phase"], "paused");
-    Ok(())
+
+    let stale = liar.tell(Lie::refs(ID, before));
+    start(&mut world).await?;
+    world.blocked_by("went-backwards").await?;
+    stale.end();
+    world.switch_all().await?;
+    ensure_file(&model, "main", NOTE, b"forgotten").await
 }
 
 #[tokio::test]
-async fn a_restore_lets_no_switch_go_ahead_that_was_stopped_since() -> Result<()> {
-    let other = "start --no-switch --account bob";
+async fn a_forced_push_is_acknowledged_only_once_a_cell_has_logged_what_it_dropped() -> Result<()> {
+    let (mut world, _liar) = world_with_git(Setup::default()).await?;
+    let (checkout, model) = (Checkout::of(&world, ID, ADA).await?, world.model(ID));
+    back_up(&world).await?;
+    let dropped = checkout.push_note("dropped", "").await?;
+    let log = world.gateway.data().join("objects/markers/hub-writes");
+    std::fs::create_dir_all(world.gateway.data().join("objects/markers"))?;
+    std::fs::write(&log, "not a folder")?;
+    ensure!(checkout.run("git reset -q --hard HEAD~ && git push -qf").await.is_err());
+    std::fs::remove_file(&log)?;
+    let has_entry =
+        |it: std::fs::DirEntry| it.path().read_dir().is_ok_and(|mut it| it.next().is_some());
+    let is_logged = async || Ok(log.read_dir().is_ok_and(|it| it.flatten().any(has_entry)));
+    eventually("the push is logged", is_logged).await?;
+    restore(&mut world).await?;
+    world.worker.process.restart().await?;
+    switch_with_the_word(&world).await?;
+    world.turn_off().await?;
+    ensure_file(&model, &dropped, NOTE, b"dropped").await
+}
+
+#[tokio::test]
+async fn a_restore_lets_no_switch_go_ahead_until_it_is_ordered_again() -> Result<()> {
     for (before, after, is_paused) in [
-        (&["start"][..], &["pause"][..], true),
-        (&["start"], &["start --no-switch"], true),
-        (&["start"], &["start --no-switch", "unlog", "start --no-switch"], true),
-        (&["start"], &[other, "unlog", other], true),
-        (&["start"], &["pause", "resume"], false),
-        (&["start", other], &[other], false),
-        (&["start --no-switch"], &["start", "start --no-switch"], false),
+        (&["start"][..], &[][..], true),
+        (&["start --no-switch"], &[], true),
+        (&["start"], &["start --account bob"], true),
+        (&["start", "pause"], &["start"], true),
+        (&["start"], &["pause", "start"], true),
+        (&["start"], &["resume"], false),
+        (&["start"], &["start"], false),
+        (&["start --no-switch"], &["start --account ada"], false),
     ] {
         let mut world = World::start().await?;
         world.old_model(ID).await?;
         world.worker.process.kill();
-        for order in before.iter().chain(&["backup"]).chain(after) {
-            match *order {
-                "backup" => back_up(&world).await?,
-                // As if the node had died before a cell had its entry.
-                "unlog" => {
-                    std::fs::remove_dir_all(world.gateway.data().join("objects/markers/orders"))?
-                }
-                _ => drop(world.migrate(&Vec::from_iter(order.split(' '))).await?),
+        for order in before.iter().chain(&["restore"]).chain(after) {
+            if *order == "restore" {
+                back_up(&world).await?;
+                restore(&mut world).await?;
+            } else {
+                world.migrate(&Vec::from_iter(order.split(' '))).await?;
             }
         }
-        restore(&mut world).await?;
         let status = world.migrate(&["status"]).await?;
-        ensure!((status["phase"] == "paused") == is_paused, "after {after:?}: {status}");
+        ensure!((status["phase"] == "paused") == is_paused, "{before:?}, {after:?}: {status}");
     }
     Ok(())
 }
