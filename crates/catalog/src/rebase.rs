@@ -1,8 +1,8 @@
 //! A condition on a commit's own paths, in place of one on its branch's head.
 //!
-//! Invariant (fresh): such a commit lands only on a descendant of its base that has the same files at
-//! those paths. One path that it changes must also have stayed the same in every commit between the
-//! two. So a copy of it that arrives late cannot land again, even if the first has been reverted.
+//! Invariant (fresh): such a commit lands only on a descendant of its base, and only if every commit
+//! since has had the base's files at those paths. So a copy of it that arrives late cannot land again,
+//! even if the first has been reverted.
 
 use std::collections::BTreeSet;
 
@@ -43,32 +43,25 @@ impl Rebase {
         let stale = || Error::StaleParent(head.commit);
         let base = catalog.commit_by_id(id, self.base).await?.ok_or_else(stale)?;
         let (then, mut later) = (catalog.tree(id, base.tree), catalog.tree(id, head.tree));
+        let mut expected = Vec::new();
         for path in self.paths(changes) {
-            if then.get(path).await? != later.get(path).await? {
-                return Err(stale());
-            }
+            expected.push((path, then.get(path).await?));
         }
-        let (mut changed, mut carries_bytes) = (None, false);
+        let (mut changes_a_file, mut carries_bytes) = (false, false);
         for change in changes {
             let Change::Put(path, file) = change else { continue };
-            let before = then.get(path).await?;
             carries_bytes |= !file.lfs;
-            if before != Some(*file) {
-                changed = Some((path, before));
-                break;
-            }
+            changes_a_file = changes_a_file || then.get(path).await? != Some(*file);
         }
         // No tree would show that it has landed, and a second copy could bring back a purged file.
-        if changed.is_none() && carries_bytes {
+        if !changes_a_file && carries_bytes {
             return Err(stale());
         }
-        let mut next = head.commit;
+        let (mut next, mut compared) = (head.commit, BTreeSet::new());
         for _ in (base.height..head.height).take(Self::MAX_COMMITS) {
             let commit = catalog.stored_commit(id, next).await?;
             later.turn_to(commit.tree);
-            if let Some((path, before)) = changed
-                && later.get(path).await? != before
-            {
+            if !later.has_exactly(&expected, &mut compared).await? {
                 break;
             }
             next = commit.parent.ok_or_else(stale)?;

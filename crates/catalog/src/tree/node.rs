@@ -1,6 +1,6 @@
-//! The nodes of a tree, and where they are kept.
+//! The nodes of a tree, where they are kept, and how trees that share them are compared.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use quick_cache::Weighter;
@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record};
 use tessera_store::RepositoryId;
 
-use super::File;
+use super::{File, Tree, at_or_after};
+use crate::Result;
 
 /// The most files in a leaf, and the most children of a branch. See `journal/trees.md`.
 pub(super) const FANOUT: usize = 32;
@@ -54,6 +55,56 @@ impl Node {
             Self::Leaf(files) => files.iter().map(|(path, _)| path.len() + 96).sum(),
             Self::Branch(children) => children.iter().map(|(path, _)| path.len() + 64).sum(),
         }
+    }
+}
+
+#[tessera_runtime::boxed]
+impl Tree<'_> {
+    /// Whether it has these files, or none, at these paths, which are in order.
+    ///
+    /// `compared` has the nodes that were asked about a range of the same list, and is of use while the
+    /// answer is yes. So a commit costs only the nodes in which it differs from the last one.
+    pub(crate) async fn has_exactly(
+        &self,
+        expected: &[(&str, Option<File>)],
+        compared: &mut BTreeSet<(NodeId, usize, usize)>,
+    ) -> Result<bool> {
+        let Some(root) = self.id.0.filter(|_| !self.id.is_of_keys()) else {
+            for (path, file) in expected {
+                if self.get(path).await? != *file {
+                    return Ok(false);
+                }
+            }
+            return Ok(true);
+        };
+        let mut to_visit = vec![(root, 0, expected.len())];
+        while let Some((id, mut start, end)) = to_visit.pop() {
+            if start == end || !compared.insert((id, start, end)) {
+                continue;
+            }
+            tokio::task::coop::consume_budget().await;
+            match &*self.node(id).await? {
+                Node::Leaf(files) => {
+                    for (path, file) in &expected[start..end] {
+                        let found = at_or_after(files, path).first().filter(|it| it.0 == *path);
+                        if found.map(|it| it.1) != *file {
+                            return Ok(false);
+                        }
+                    }
+                }
+                Node::Branch(children) => {
+                    for (last, child) in children {
+                        let within = expected[start..end].partition_point(|it| it.0 <= &**last);
+                        to_visit.push((*child, start, start + within));
+                        start += within;
+                    }
+                    if expected[start..end].iter().any(|(_, file)| file.is_some()) {
+                        return Ok(false);
+                    }
+                }
+            }
+        }
+        Ok(true)
     }
 }
 

@@ -132,3 +132,34 @@ proptest! {
         runtime.block_on(check(edits, probes, limit));
     }
 }
+
+#[tokio::test]
+async fn a_rebase_sees_each_of_its_paths_that_was_changed_and_put_back_in_a_large_tree() {
+    use tessera_catalog::{Change, Error, Proposal, Rebase};
+
+    use crate::{proposal, put};
+
+    let world = World::new().await;
+    let (old, new) = (world.upload("old").await, world.upload("new").await);
+    let commit = async |proposal| world.catalog.commit(&world.repository, &proposal).await;
+    let paths = Vec::from_iter((1000..3000).map(|it| it.to_string()));
+    commit(proposal(paths.iter().map(|path| put(path, old)))).await.unwrap();
+    let delete = |path: &str| Change::DeleteFile(path.to_owned());
+    for (there, back, lands) in [
+        (put("2000", new), put("2000", old), false),
+        (delete("2999"), put("2999", old), false),
+        (put("absent", new), delete("absent"), false),
+        (put("2001", new), delete("2001"), true),
+    ] {
+        let base = world.at("main").await.unwrap().head.commit;
+        for change in [there, back] {
+            commit(proposal([change])).await.unwrap();
+        }
+        let rebase =
+            Some(Rebase { base, kept: ["2000", "2999", "absent"].map(String::from).into() });
+        match commit(Proposal { rebase, ..proposal([put("1000", new)]) }).await {
+            Ok(_) => assert!(lands),
+            Err(error) => assert!(!lands && matches!(error, Error::StaleParent(_)), "{error}"),
+        }
+    }
+}

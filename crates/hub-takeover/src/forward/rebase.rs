@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tessera_catalog::{BlobId, Change, CommitId, Error as CatalogError, Rebase, RepositoryName};
+use tessera_catalog::{BlobId, CommitId, Error as CatalogError, Rebase, RepositoryName};
 use tessera_legacy::{Credential, LegacyHub, all_commits};
 
 use tessera_hub::{Draft, Result};
@@ -27,13 +27,6 @@ pub(super) async fn check_rebase(
     let head = head.ok_or_else(|| CatalogError::RevisionNotFound(rebase.base.to_string()))?;
     let (name, stale) = (&repository.name, || Err(CatalogError::StaleParent(head).into()));
     let paths = Vec::from_iter(rebase.paths(&proposal.changes).into_iter().map(str::to_owned));
-    let (then, now) = tokio::try_join!(biased;
-        blobs(hub, name, rebase.base, &paths),
-        blobs(hub, name, head, &paths),
-    )?;
-    if then != now {
-        return stale();
-    }
     let mut log = all_commits(hub, &Credential::Operator, name, head, 1, PAGE_COMMITS);
     let mut between = Vec::new();
     loop {
@@ -43,15 +36,12 @@ pub(super) async fn check_rebase(
             _ => return stale(),
         }
     }
-    let changed = proposal.changes.iter().find_map(|change| match change {
-        Change::Put(path, file) if then.get(path) != Some(&file.blob) => Some(path),
-        _ => None,
-    });
-    let Some(changed) = changed else { return Ok(()) };
-    let looks = stream::iter(between).map(|at| blobs(hub, name, at, std::slice::from_ref(changed)));
-    let mut looks = looks.buffered(REQUESTS_AT_ONCE).boxed();
-    while let Some(found) = looks.try_next().await? {
-        if found.get(changed) != then.get(changed) {
+    let looks =
+        [rebase.base, head].into_iter().chain(between).map(|at| blobs(hub, name, at, &paths));
+    let mut looks = stream::iter(Vec::from_iter(looks)).buffered(REQUESTS_AT_ONCE).boxed();
+    let then = looks.try_next().await?;
+    while let later @ Some(_) = looks.try_next().await? {
+        if later != then {
             return stale();
         }
     }

@@ -257,8 +257,16 @@ async fn a_commit_is_rebased_only_past_commits_to_other_paths() -> Result<()> {
             ensure_file(&model, "main", "note.txt", side.as_bytes()).await?;
 
             // A copy that arrives late does not undo a revert.
-            put_back().await?;
+            let reverted = put_back().await?;
             assert_eq!(rebase(&model, &base, &[("file", &own)]).await?, 412);
+
+            // Nor is any other of its paths overlooked, if that was changed and put back.
+            write_note(&model, "for a moment").await?;
+            write_note(&model, side).await?;
+            let second = json!({ "path": "note.txt", "content": "new" });
+            for other in [("keptFile", &note), ("file", &second)] {
+                assert_eq!(rebase(&model, &reverted, &[("file", &own), other]).await?, 412);
+            }
             world.switch_all().await?;
         }
     }
