@@ -1,17 +1,18 @@
 //! The refs that a duplicate takes from its source, and the messages of the tags among them.
 //!
-//! Invariant (saved): all heads come from one scan, and a message counts only if it was read together
+//! Invariant (saved): all heads come from a scan of one instant, and a message counts only if it was read together
 //! with the version of its tag that this scan saw. So the copy has no tag that its source never had.
 
 use std::collections::BTreeMap;
 
+use futures::TryStreamExt;
 use tessera_metadata::{Transaction, Version};
 use tessera_runtime::{charge, fault};
 use tessera_store::RepositoryId;
 
 use crate::tag_message::key;
 use crate::tree::is_half_full;
-use crate::{Catalog, Error, Head, MAX_ATTEMPTS, RefName, Result, TagMessage};
+use crate::{Catalog, Error, Head, MAX_ATTEMPTS, Ref, RefName, Result, TagMessage};
 
 /// A message may have 128 KiB.
 const TAGS_AT_ONCE: usize = 16;
@@ -58,8 +59,15 @@ impl Catalog {
         &self,
         from: RepositoryId,
     ) -> Result<Vec<(RefName, Head, Version)>> {
-        let mut refs = self.versioned_refs(from).await?;
-        refs.retain(|(name, ..)| !matches!(name, RefName::Other(_)));
+        let mut records = self.metadata.records_at_one_instant(&from.key::<Ref>());
+        let mut refs = Vec::new();
+        while let Some((key, record)) = records.try_next().await? {
+            charge(key.suffix().len() + 2 * size_of::<(RefName, Head)>()).await;
+            match (RefName::in_key(&key), record.value.0) {
+                (RefName::Other(_), _) | (_, None) => {}
+                (name, Some(head)) => refs.push((name, head, record.version)),
+            }
+        }
         Ok(refs)
     }
 

@@ -54,7 +54,7 @@ impl RefName {
         transaction.put(&self.key(repository), &Ref(head));
     }
 
-    fn in_key(key: &Key<Ref>) -> Self {
+    pub(crate) fn in_key(key: &Key<Ref>) -> Self {
         let (kind, name) = key.suffix()[size_of::<RepositoryId>()..].split_at(1);
         let name = String::from_utf8_lossy(name).into_owned();
         match kind {

@@ -199,6 +199,25 @@ impl Metadata {
         pages.boxed()
     }
 
+    /// The same with their records.
+    pub fn records_at_one_instant<R: Record + Send + 'static>(
+        &self,
+        prefix: &Key<R>,
+    ) -> BoxStream<'_, Result<(Key<R>, Versioned<R>)>> {
+        let partition = prefix.partition();
+        if !self.has(partition) {
+            return stream::empty().boxed();
+        }
+        self.calls.count("scan", prefix.as_bytes());
+        let pages = self.engine.scan_pages(partition, prefix.range(None)).map_ok(move |page| {
+            stream::iter(page).map(move |(key, entry)| {
+                let key = Key::from_bytes(partition, key.to_vec());
+                decode(&key, &entry).map(|record| (key, record))
+            })
+        });
+        pages.try_flatten().boxed()
+    }
+
     /// Cheaper reads, which are not linearizable.
     pub fn glance(&self) -> StaleView {
         StaleView {

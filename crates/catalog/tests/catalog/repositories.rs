@@ -126,3 +126,25 @@ async fn a_name_that_was_chosen_to_match_anothers_takes_none_of_its_share_of_the
         shelves.push(shelf);
     }
 }
+
+#[tokio::test]
+async fn the_refs_of_a_duplicate_are_of_one_instant_however_many_there_are() {
+    let world = World::new().await;
+    let (id, head) = (world.repository.id, world.at("main").await.unwrap().head);
+    let branch = |name: &str| tessera_catalog::RefName::Branch(name.to_owned());
+    let between = Vec::from_iter((0..1200).map(|it| (branch(&format!("b{it}")), head)));
+    world.catalog.seed_refs(id, &between).await.unwrap();
+    // The first ref and the last are always made together, at any point of the reading.
+    for polls in 0..4 {
+        let ends = ["a", "z"].map(|end| (branch(&format!("{end}{polls}")), head));
+        let mut reading =
+            std::pin::pin!(futures::future::maybe_done(world.catalog.refs_to_copy(id)));
+        for _ in 0..polls {
+            let _ = futures::poll!(&mut reading);
+        }
+        world.catalog.seed_refs(id, &ends).await.unwrap();
+        (&mut reading).await;
+        let heads = reading.take_output().unwrap().unwrap().heads;
+        assert_eq!(heads.contains(&ends[0]), heads.contains(&ends[1]), "after {polls} polls");
+    }
+}
