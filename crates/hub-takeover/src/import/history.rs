@@ -115,10 +115,23 @@ impl Import<'_> {
 
         for objects in tags.new.chunks(COMMITS_TOGETHER) {
             let mut writes = Transaction::new(repository.id.partition());
-            for (id, object) in objects {
-                writes.put(&TagObject::key(repository.id, *id), object);
+            for (id, object, version) in objects {
+                let key = TagObject::key(repository.id, *id);
+                writes.require(&key, *version);
+                writes.put(&key, object);
             }
-            self.store(writes, &mut stored).await?;
+            tessera_runtime::fault::gate("worker-before-tag-objects").await;
+            // They say what the listing showed, so like refs they may not land once a seal has been made.
+            match repository.authority.is_switched() {
+                true => importer.store.require_alive(&mut writes, repository.id),
+                false => {
+                    let name = importer.catalog.name_key(&repository.name);
+                    writes.require(&name, Some(repository.version));
+                }
+            }
+            if !importer.metadata.commit(writes).await?.is_committed() {
+                return Err(Error::Overtaken);
+            }
         }
 
         let (broken, refs): (Vec<_>, Vec<_>) =

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessera_catalog::{CommitId, RefName, TagObject};
-use tessera_metadata::Metadata;
+use tessera_metadata::{Metadata, Version};
 use tessera_store::RepositoryId;
 
 use super::ancestry::Ancestry;
@@ -14,8 +14,8 @@ use crate::Result;
 #[derive(Default)]
 pub(super) struct AnnotatedTags {
     commits: BTreeMap<CommitId, CommitId>,
-    /// The records that have yet to be stored.
-    pub(super) new: Vec<(CommitId, TagObject)>,
+    /// The records that have yet to be stored, each with the version of the one that it replaces.
+    pub(super) new: Vec<(CommitId, TagObject, Option<Version>)>,
     /// The ids for which the hub shows no commit.
     pub(super) broken: BTreeSet<CommitId>,
 }
@@ -36,8 +36,9 @@ impl AnnotatedTags {
         }
         let unknown = ancestry.unknown(&names.keys().copied().collect::<Vec<_>>()).await?;
         let keys: Vec<_> = unknown.iter().map(|id| TagObject::key(repository, *id)).collect();
-        let (mut found, mut to_ask) = (Self::default(), Vec::new());
+        let (mut found, mut to_ask, mut versions) = (Self::default(), Vec::new(), BTreeMap::new());
         for (id, stored) in unknown.into_iter().zip(metadata.get_many(&keys).await?) {
+            versions.insert(id, stored.as_ref().map(|stored| stored.version));
             match stored.filter(|stored| stored.value.tags == names[&id]) {
                 Some(stored) => drop(found.commits.insert(id, stored.value.commit)),
                 None => to_ask.push(id),
@@ -50,7 +51,7 @@ impl AnnotatedTags {
             };
             if id != commit {
                 found.commits.insert(id, commit);
-                found.new.push((id, TagObject { commit, tags: names[&id].clone() }));
+                found.new.push((id, TagObject { commit, tags: names[&id].clone() }, versions[&id]));
             }
         }
         Ok(found)

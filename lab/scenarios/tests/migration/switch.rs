@@ -346,6 +346,35 @@ async fn a_stalled_worker_cannot_put_older_refs_under_a_seal(world: World) -> Re
     ensure_head(&model, &commit, "second").await
 }
 
+#[tokio::test]
+async fn a_stalled_worker_cannot_give_a_tag_the_object_of_an_earlier_one() -> Result<()> {
+    let legacy = &["--git", "--tag-object-ids"];
+    let world = World::with(Setup { legacy, nodes: ONE_JOB_EACH, ..Setup::default() }).await?;
+    let model = world.old_model(ID).await?;
+    let checkout = crate::git::Checkout::of(&world, ID, crate::world::ADA).await?;
+    checkout.run("git tag -am Old v1; git push -q --tags").await?;
+    world.migrate(&["waive", "*", "git"]).await?;
+    let stalled = world.worker.gates.close("worker-before-tag-objects")?;
+    world.migrate(&["start"]).await?;
+    stalled.reached().await?;
+    let commit = checkout.run("git tag -f v1; git push -qf --tags; git rev-parse HEAD").await?;
+
+    let other = world.another_worker().await?;
+    let sealed = other.gates.close("worker-before-switch")?;
+    hand_to_another_worker(&world).await?;
+    sealed.reached().await?;
+    stalled.open();
+    // Only the stalled worker can switch this one, and only once it has ended its turn.
+    world.direct("ada/next").create(false).await?;
+    world.migrate(&["start", "--repository=ada/next"]).await?;
+    let has_gone_on = async || Ok(world.stage("ada/next").await.is_ok_and(|it| it == "switched"));
+    eventually("the stalled worker has gone on", has_gone_on).await?;
+    sealed.open();
+    world.wait().await?;
+    assert_eq!(texts(&model.refs().await?["tags"], "targetCommit"), [commit]);
+    Ok(())
+}
+
 scenario!(a_commit_that_a_stalled_worker_stored_has_not_been_switched, ONE_JOB_EACH, catches_trusting_it: "BUG_STORED_MEANS_IMPORTED");
 async fn a_commit_that_a_stalled_worker_stored_has_not_been_switched(world: World) -> Result<()> {
     let model = world.old_model(ID).await?;
