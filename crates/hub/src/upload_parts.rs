@@ -4,21 +4,35 @@
 //! Invariant (saved): a part acknowledges nothing. Completing does, and only once the parts have been
 //! seen to have the ticket's SHA-256, they are a root, and until the switch the legacy hub has the file.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::Stream;
+use serde::{Deserialize, Serialize};
 use tessera_catalog::Repository;
 use tessera_chunking::Sha256;
-use tessera_metadata::FormatLevel;
+use tessera_metadata::{FormatLevel, Key, Partition, Record};
 use tessera_store::{DeclaredFile, Error as StoreError, Part, Parts, UploadId};
 
 use crate::{Error, Hub, Object, Result, UploadTicket, hold};
 
-/// Each part costs a few round trips, and is cut at its ends, so a file of up to this many is sent whole.
-const LEAST_PARTS: u64 = 4;
 /// Parts grow so that a file has about this many at most.
 const MOST_PARTS_OF_A_FILE: u64 = 4096;
 /// The same for a batch, whose answer has a URL for each.
 const MOST_PARTS_OF_A_BATCH: u64 = 32_768;
+
+/// No store behind a hub takes shorter parts, so the upstream is not asked for the sake of shorter files.
+const SHORTEST_UPSTREAM_PART_BYTES: u64 = 4 << 20;
+const UPSTREAM_PATIENCE: Duration = Duration::from_secs(2);
+
+/// The length of the parts that the upstream asked for, or zero if it took our own length whole. A proxy
+/// in front of it may take no more, and may outlive it.
+#[derive(Serialize, Deserialize)]
+struct UpstreamParts(u64);
+
+impl Record for UpstreamParts {
+    const TABLE: &'static str = tessera_metadata::table!("upstream-parts", First);
+}
 
 impl UploadTicket {
     /// How many parts it comes in: none if it comes whole.
@@ -37,14 +51,31 @@ impl UploadTicket {
 impl Hub {
     /// The length of the parts in which these objects had better be sent, if any of them is long.
     pub async fn part_bytes_for(&self, objects: &[Object]) -> Option<u64> {
-        let least = self.settings.upload_part_bytes;
+        let mut least = self.settings.upload_part_bytes;
         let all = objects.iter().fold(0, |all: u64, object| all.saturating_add(object.size));
         let longest = objects.iter().map(|it| it.size).max().unwrap_or(0);
+        if least > 0 && longest > SHORTEST_UPSTREAM_PART_BYTES {
+            let theirs = tokio::time::timeout(UPSTREAM_PATIENCE, self.upstream_part_bytes(least));
+            least =
+                theirs.await.ok().flatten().filter(|it| (1..least).contains(it)).unwrap_or(least);
+        }
         let grown = (longest / MOST_PARTS_OF_A_FILE).max(all / MOST_PARTS_OF_A_BATCH);
-        let is_long = least > 0 && longest.div_ceil(least) > LEAST_PARTS;
+        let is_long = least > 0 && longest > least;
         // Until that level, a part may reach a gateway that takes none.
         (is_long && self.store.metadata().has_format(FormatLevel::TWO).await.unwrap_or(false))
-            .then(|| least.max(grown.next_multiple_of(1 << 20)))
+            .then(|| if grown > least { grown.next_multiple_of(1 << 20) } else { least })
+    }
+
+    async fn upstream_part_bytes(&self, own: u64) -> Option<u64> {
+        let (metadata, key) = (self.store.metadata(), Key::<UpstreamParts>::new(Partition(0)));
+        if let Some(known) = metadata.glance().get(&key).await.ok()? {
+            return Some(known.value.0);
+        }
+        let theirs = UpstreamParts(self.upstream()?.part_bytes(own).await?);
+        if metadata.has_format(FormatLevel::FIVE).await.ok()? {
+            metadata.put(&key, &theirs).await.ok();
+        }
+        Some(theirs.0)
     }
 
     /// A repeated upload has the same id, so its parts replace the earlier ones and take no more room.

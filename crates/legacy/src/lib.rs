@@ -8,6 +8,7 @@ mod http;
 mod marker;
 mod model;
 pub mod pacing;
+mod trial;
 mod window;
 
 use std::ops::Range;
@@ -38,6 +39,7 @@ pub use model::{
     OtherRefs, Page, Probe, Repository, Resolved, Role, StoredObject, Write,
 };
 pub use pacing::Pacing;
+pub use trial::{Flaw, Objection, is_scratch, objection_to};
 pub use window::{Turn, Window};
 
 /// The bytes of a file, on their way in or out.
@@ -284,6 +286,16 @@ pub trait LegacyHub: Send + Sync + 'static {
     /// False if the hub last answered a request for a part of a file with all of that file.
     fn serves_ranges(&self) -> bool {
         true
+    }
+
+    /// The length of the parts in which the hub asks for a file of this size, unless it takes it whole.
+    async fn part_bytes(&self, _repository: &RepositoryName, _size: u64) -> Result<Option<u64>> {
+        Ok(None)
+    }
+
+    /// Tries the hub in a [scratch repository](is_scratch), which no other call shows.
+    async fn try_out(&self) -> Result<Option<Flaw>> {
+        Ok(None)
     }
 
     /// Stores a large file. `body` is left unread if the repository has it already.

@@ -11,16 +11,23 @@ const RANDOM_DIGITS: usize = 16;
 
 /// A name that no marker has had.
 pub fn new_marker() -> RefName {
-    marker_with(&format!("{:0RANDOM_DIGITS$x}", random::<u64>()))
+    RefName::Branch(new_checked(PREFIX))
 }
 
 /// Whether [`new_marker`] could have given this name.
 pub fn is_marker(name: &RefName) -> bool {
-    let digits = name.short().strip_prefix(PREFIX).and_then(|it| it.get(..RANDOM_DIGITS));
-    digits.is_some_and(|digits| marker_with(digits) == *name)
+    matches!(name, RefName::Branch(name) if is_checked(PREFIX, name))
 }
 
-fn marker_with(digits: &str) -> RefName {
-    let stem = format!("{PREFIX}{digits}");
-    RefName::Branch(format!("{stem}{:.16}", Sha256::of(stem.as_bytes()).to_string()))
+pub(crate) fn new_checked(prefix: &str) -> String {
+    with_checksum(&format!("{prefix}{:0RANDOM_DIGITS$x}", random::<u64>()))
+}
+
+pub(crate) fn is_checked(prefix: &str, name: &str) -> bool {
+    let stem = name.get(..prefix.len() + RANDOM_DIGITS).filter(|it| it.starts_with(prefix));
+    stem.is_some_and(|stem| with_checksum(stem) == name)
+}
+
+fn with_checksum(stem: &str) -> String {
+    format!("{stem}{:.16}", Sha256::of(stem.as_bytes()).to_string())
 }

@@ -409,6 +409,21 @@ impl Writes for Forwarding {
         Ok(self.prepare_to_create(&credential_of(caller), name).await?.is_some())
     }
 
+    async fn part_bytes(&self, size: u64) -> Option<u64> {
+        let migration = &self.migration;
+        if migration.orders.recent().await.ok()?.hub_is_released() {
+            return Some(0);
+        }
+        // A repository may be closed to uploads.
+        for name in migration.lookups.first_names().await.ok()?.iter().take(4) {
+            match migration.legacy().part_bytes(name, size).await {
+                Err(legacy::Error::Refused(_)) => {}
+                asked => return Some(asked.ok()?.unwrap_or(0)),
+            }
+        }
+        None
+    }
+
     async fn all_objects(&self, name: &RepositoryName) -> Result<Vec<Object>> {
         let listed = legacy::all_pages(|cursor| self.migration.legacy().objects(name, cursor));
         Ok(listed.map_ok(|it| it.object).try_collect().await?)

@@ -29,6 +29,10 @@ pub trait Writes: Send + Sync {
     /// Whether a repository of this name would be made on the upstream.
     async fn would_create(&self, caller: &Caller, name: &RepositoryName) -> Result<bool>;
 
+    /// The length of the parts in which it asks for a file of this size, or zero if it takes that whole.
+    /// `None` if it does not say now.
+    async fn part_bytes(&self, size: u64) -> Option<u64>;
+
     /// Every large file that a repository has there, as a duplicate or a rename would take them along.
     async fn all_objects(&self, name: &RepositoryName) -> Result<Vec<Object>>;
 

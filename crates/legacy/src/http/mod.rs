@@ -14,6 +14,7 @@ mod probe;
 mod redirect;
 mod resolve;
 mod routes;
+mod scratch;
 mod transport;
 mod upload;
 mod urls;

@@ -113,6 +113,12 @@ impl LegacyHub for HttpHub {
     }
 
     async fn repository(&self, repository: &RepositoryName) -> Result<Repository> {
+        if crate::is_scratch(repository) {
+            return Err(Error::not_found(
+                crate::Absent::Repository,
+                format!("{repository} not found"),
+            ));
+        }
         self.describe(repository).await
     }
 
@@ -343,6 +349,14 @@ impl LegacyHub for HttpHub {
         download::stream(self.clone(), repository.clone(), object, range)
     }
 
+    async fn part_bytes(&self, repository: &RepositoryName, size: u64) -> Result<Option<u64>> {
+        self.ask_part_bytes(repository, size).await
+    }
+
+    async fn try_out(&self) -> Result<Option<crate::Flaw>> {
+        self.try_in_scratch().await
+    }
+
     async fn upload(&self, repository: &RepositoryName, object: Object, body: Body) -> Result<()> {
         self.upload_object(repository, object, body).await
     }
@@ -376,7 +390,10 @@ impl HttpHub {
             .chain(owner.map(|owner| ("author", owner)))
             .collect();
         let first = (self.url(&["api", kind.plural()]), &query[..]);
-        self.page(credential, first, cursor, |it: wire::Repository| it.listed(kind)).await
+        let listed = |it: wire::Repository| it.listed(kind);
+        let mut page = self.page(credential, first, cursor, listed).await?;
+        page.items.retain(|it| it.repository().is_none_or(|it| !crate::is_scratch(&it.name)));
+        Ok(page)
     }
 
     fn write_request(&self, repository: &RepositoryName, write: &Write) -> Result<RequestBuilder> {

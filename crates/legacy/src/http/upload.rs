@@ -67,6 +67,16 @@ impl HttpHub {
         Ok(())
     }
 
+    pub(super) async fn ask_part_bytes(
+        &self,
+        repository: &RepositoryName,
+        size: u64,
+    ) -> Result<Option<u64>> {
+        let made_up = Object { sha256: tessera_chunking::Sha256::of(b"?"), size };
+        let upload = self.batch_one(repository, "upload", made_up).await?.upload;
+        Ok(upload.and_then(|it| it.text("chunk_size")?.parse().ok()))
+    }
+
     fn request_for(&self, action: &Action, method: Method, url: Url) -> RequestBuilder {
         self.link(action, url).request(&self.clients.writes, method)
     }

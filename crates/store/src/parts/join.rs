@@ -19,6 +19,8 @@ use crate::rely::Ending;
 use crate::{DeclaredFile, Error, FileId, Origin, PinnedFile, Result, Root, UploadId};
 
 const PARTS_AT_ONCE: usize = 32;
+/// Bytes that repeat can keep a seam from falling into step, so all of such a file may have to be read.
+const LARGEST_RECUT_BYTES: u64 = 256 << 20;
 /// The most that a part's record takes in memory.
 const PART_BYTES: usize = 8 << 10;
 
@@ -72,10 +74,12 @@ impl Parts {
         Ok(Hashed { parts: parts.into_iter().map(|part| part.value).collect(), sha256 })
     }
 
-    /// Makes a root of the file that the parts make, if it is the one that is claimed.
+    /// Makes a root of the file that the parts make, if it is the one that is claimed. Unless it is very
+    /// long, it is cut as if it had come whole.
     pub async fn make_root(&self, hashed: Hashed, claim: DeclaredFile) -> Result<Root> {
         claim.check_sha256(hashed.sha256)?;
-        let PinnedFile { sha256, secured } = self.join(hashed).await?;
+        let recuts = claim.size <= LARGEST_RECUT_BYTES;
+        let PinnedFile { sha256, secured } = self.join_and_recut(hashed, recuts).boxed().await?;
         let root =
             self.store.make_root(secured, (&sha256, Origin::User), Ending::default()).await?;
         self.store.0.metrics.written_bytes.inc_by(root.size);
@@ -83,7 +87,12 @@ impl Parts {
     }
 
     /// Pins and checks the file that the parts make.
-    pub async fn join(&self, Hashed { parts, sha256 }: Hashed) -> Result<PinnedFile> {
+    pub async fn join(&self, hashed: Hashed) -> Result<PinnedFile> {
+        self.join_and_recut(hashed, false).await
+    }
+
+    async fn join_and_recut(&self, hashed: Hashed, recuts: bool) -> Result<PinnedFile> {
+        let Hashed { parts, sha256 } = hashed;
         let store = &self.store;
         let (ends, sent_bytes) =
             (self.settle_ends(&parts).boxed().await?, parts.iter().map(Part::size).sum::<u64>());
@@ -97,6 +106,13 @@ impl Parts {
         let mut parts = stream::iter(with_tables).buffered(PARTS_AT_ONCE).boxed();
         let (mut runs, mut tree) = (ManifestBuilder::new(), TreeHasher::new());
         let (mut samples, mut size) = (Samples::default(), 0);
+        let mut list = |chunk: Listing| {
+            runs.push(chunk.pack, chunk.number, chunk.bytes);
+            samples.consider(&chunk.hash, size, Source::Foreign);
+            tree.push(chunk.hash, chunk.bytes.into());
+            size += u64::from(chunk.bytes);
+        };
+        let (mut spans, mut to_recut) = (Vec::new(), Vec::new());
         while let Some((part, [first, last])) = parts.try_next().await? {
             let mut offset = 0;
             let listing = store.visit_chunks(&part.root.manifest, |pack, number, entry| {
@@ -108,13 +124,12 @@ impl Parts {
                         (Some(End::Replaced(chunk)), _) | (_, Some(End::Replaced(chunk))) => chunk,
                         _ => Listing { pack, number, hash, bytes },
                     };
-                runs.push(chunk.pack, chunk.number, chunk.bytes);
-                samples.consider(&chunk.hash, size, Source::Foreign);
-                tree.push(chunk.hash, chunk.bytes.into());
-                size += u64::from(chunk.bytes);
+                if recuts { to_recut.push(chunk) } else { list(chunk) }
             });
             listing.await?;
+            spans.extend(recuts.then(|| (part.root.clone(), part.span())));
         }
+        self.recut_seams(&spans, &to_recut).await?.into_iter().for_each(list);
         assert_eq!(size, sent_bytes, "every overhang is shared or cut off");
         let draft = match size {
             0 => Draft::of(Root::embedding(Default::default(), false)),

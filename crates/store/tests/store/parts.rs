@@ -93,3 +93,28 @@ proptest! {
         });
     }
 }
+
+#[tokio::test]
+async fn a_file_that_gets_its_root_from_parts_is_cut_as_if_it_had_come_whole() {
+    let base = noise(1, 3 * MIB + 5);
+    // Zeros have no boundary of their own, so cutting stays out of step for as long as they last.
+    let zeros = [noise(2, 100_001), vec![0; 2 * MIB], noise(3, MIB)].concat();
+    let shifted = [&noise(4, 777), &base[..]].concat();
+    for part_bytes in [MIB, 40_000] {
+        let (store, whole, repository) = (store(), store(), repository("ada"));
+        for file in [&base, &zeros, &shifted] {
+            let parts = Parts::new(&store, repository, UploadId::random());
+            parts.open().await.unwrap();
+            for (number, bytes) in (1..).zip(file.chunks(part_bytes)) {
+                let body = stream::iter([Ok::<_, Infallible>(Bytes::copy_from_slice(bytes))]);
+                parts.write((number, bytes.len() as u64), None, body, Vec::new).await.unwrap();
+            }
+            let all = parts
+                .choose::<tessera_store::Error>(|all| Ok(all.iter().map(|it| it.number).collect()));
+            let hashed = parts.hash(all.await.unwrap()).await.unwrap();
+            let root = parts.make_root(hashed, crate::fixture::claim(file)).await.unwrap();
+            assert_eq!(root.file_hash, write(&whole, repository, file).await.file_hash);
+            assert_reads(&store, &root, file).await;
+        }
+    }
+}

@@ -173,9 +173,8 @@ async fn the_parts_of_a_large_batch_are_no_longer_than_100_mb() -> Result<()> {
 }
 
 #[tokio::test]
-#[should_panic = "at a time"]
-async fn known_issue_whole_upload_exceeds_the_edge() {
-    ensure_requests_fit_100_mb(1, 150 << 20).await.unwrap();
+async fn a_file_of_more_than_one_part_is_asked_for_in_parts() -> Result<()> {
+    ensure_requests_fit_100_mb(1, 150 << 20).await
 }
 
 #[tokio::test]

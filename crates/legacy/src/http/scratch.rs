@@ -1,0 +1,96 @@
+//! Tries the hub in a private repository of the operator's, which is made for that and then deleted.
+//!
+//! No listing or description passes such a repository on, so one that is left behind is never shown or migrated.
+
+use tessera_catalog::{CommitId, Kind, RefName, RepositoryName};
+use tessera_hub::upstream::Creation;
+use tessera_runtime::random;
+
+use super::{HttpHub, wire};
+use crate::trial::new_scratch;
+use crate::{
+    Absent, Change, Credential, Error, Flaw, LegacyHub, Listed, NewCommit, Objection, Result,
+    Write, is_scratch, objection_to,
+};
+
+const OPERATOR: &Credential = &Credential::Operator;
+/// The owner, if the hub does not say whose the operator's token is.
+const OWNER: &str = "tessera";
+
+#[tessera_runtime::boxed]
+impl HttpHub {
+    pub(super) async fn try_in_scratch(&self) -> Result<Option<Flaw>> {
+        let owner = self.operator().await?.map_or_else(|| OWNER.to_owned(), |it| it.user);
+        let within =
+            |owner| RepositoryName::within(Kind::Model, &format!("{owner}/{}", new_scratch()));
+        let name = within(&*owner).or_else(|_| within(OWNER)).map_err(Error::unknown)?;
+        let creation = Creation { private: Some(true), options: Default::default(), copy_of: None };
+        self.write(OPERATOR, &name, &Write::Create(creation)).await?;
+        let found = match self.find_flaw(&name).await {
+            // One false answer is no flaw.
+            Ok(Some(_)) => self.find_flaw(&name).await,
+            found => found,
+        };
+        let deleted = self.write(OPERATOR, &name, &Write::Delete).await;
+        if deleted.is_err_and(|error| error.absent() == Some(Absent::Repository)) {
+            return Err(Error::NotSent { reason: "another node is trying it too".into() });
+        }
+        if found.is_ok() {
+            self.delete_leftovers(name.owner()).await.ok();
+        }
+        found
+    }
+
+    async fn find_flaw(&self, name: &RepositoryName) -> Result<Option<Flaw>> {
+        let branches = async || match self.refs(OPERATOR, name).await {
+            Err(error) if error.absent() == Some(Absent::Repository) => Ok(Vec::new()),
+            refs => refs,
+        };
+        let branch = branches().await?.pop().map_or_else(RefName::main, |(branch, _)| branch);
+        let content = random::<u64>().to_string().into();
+        let commit = Write::Commit(NewCommit {
+            branch: branch.short().to_owned(),
+            title: "Try this hub".to_owned(),
+            message: String::new(),
+            parent: None,
+            changes: vec![Change::Inline { path: "trial.txt".to_owned(), content }],
+        });
+        let head = self.write(OPERATOR, name, &commit).await?.expect("a commit has an id");
+        let (listed, described) =
+            futures::join!(branches(), self.revision(OPERATOR, name, branch.short()));
+        let is_fresh = listed?.contains(&(branch.clone(), head))
+            && match described {
+                Err(error) if error.absent().is_some() => false,
+                described => described?.commit == Some(head),
+            };
+        let to_stranger = objection_to(self, name, branch.short(), CommitId::random()).await?;
+        let to_head = objection_to(self, name, branch.short(), head).await?;
+        let again =
+            Write::CreateRef { name: branch, revision: head.to_string(), message: String::new() };
+        let is_made_again = match self.write(OPERATOR, name, &again).await {
+            Err(Error::Refused(_)) => false,
+            made => made.map(|_| true)?,
+        };
+        Ok(match (to_stranger, to_head) {
+            _ if is_made_again => Some(Flaw::MakesAnyWrite),
+            (Objection::Nothing, _) | (_, Objection::Nothing) => Some(Flaw::MakesAnyWrite),
+            (Objection::Parent, Objection::Files | Objection::Other) => {
+                (!is_fresh).then_some(Flaw::StaleReads)
+            }
+            _ => Some(Flaw::HidesParent),
+        })
+    }
+
+    /// Those of nodes that have died in a trial. One that is still at it begins again.
+    async fn delete_leftovers(&self, owner: &str) -> Result<()> {
+        let first = (self.url(&["api", "models"]), &[("author", owner)][..]);
+        let listed = |it: wire::Repository| it.listed(Kind::Model);
+        let page = self.page(OPERATOR, first, None, listed).await?;
+        for left in page.items.iter().filter_map(Listed::repository) {
+            if is_scratch(&left.name) {
+                self.write(OPERATOR, &left.name, &Write::Delete).await?;
+            }
+        }
+        Ok(())
+    }
+}
