@@ -11,10 +11,17 @@ use tessera_accounts::Caller;
 use tessera_buckets::{Buckets, Requester};
 use tessera_runtime::{Holder, identify};
 
+use crate::Hosts;
 use crate::error::refusal;
 use crate::options::{Options, query, query_names};
 
-pub(crate) struct Keys(pub(crate) Buckets);
+/// As in S3. A lifetime in the wrong unit would otherwise open an object for years.
+const LONGEST_PRESIGNED_SECONDS: u64 = 7 * 24 * 3600;
+
+pub(crate) struct Keys {
+    pub(crate) buckets: Buckets,
+    pub(crate) hosts: Hosts,
+}
 
 impl Keys {
     /// Lets in a request whose signature, if it has one, is right.
@@ -24,15 +31,18 @@ impl Keys {
             self.find(&request.credentials.as_ref().ok_or_else(unsigned)?.access_key).await?;
         identify(Holder::account(caller.name()));
         require_signed_headers(&request.headers, &request.uri)?;
+        require_short_life(&request.uri)?;
+        let requester = Requester { caller };
+        self.hosts.refuse_doubt((&self.buckets, &requester), request).await?;
         request.extensions.insert(Options::of(&request.headers, &request.uri)?);
-        request.extensions.insert(Requester { caller });
+        request.extensions.insert(requester);
         Ok(())
     }
 
     async fn find(&self, access_key_id: &str) -> S3Result<(Caller, String)> {
         let unknown =
             || s3_error!(InvalidAccessKeyId, "this access key is unknown, revoked or expired");
-        self.0.access_key(access_key_id).await.map_err(refusal)?.ok_or_else(unknown)
+        self.buckets.access_key(access_key_id).await.map_err(refusal)?.ok_or_else(unknown)
     }
 }
 
@@ -62,6 +72,17 @@ impl S3Access for Keys {
 pub(crate) fn admitted<T>(request: &mut S3Request<T>) -> (Requester, Options) {
     let extensions = &mut request.extensions;
     extensions.remove().zip(extensions.remove()).expect("every request passes `Keys::admit`")
+}
+
+fn require_short_life(uri: &Uri) -> S3Result<()> {
+    let is_short = |text: &str| text.parse().is_ok_and(|it: u64| it <= LONGEST_PRESIGNED_SECONDS);
+    match query(uri).all(|(name, seconds)| name != "X-Amz-Expires" || is_short(&seconds)) {
+        true => Ok(()),
+        false => Err(s3_error!(
+            AuthorizationQueryParametersError,
+            "X-Amz-Expires must be at most a week, which is {LONGEST_PRESIGNED_SECONDS} seconds"
+        )),
+    }
 }
 
 /// Otherwise whoever holds a presigned PUT could add `x-amz-copy-source`, and so read any object.

@@ -1,4 +1,4 @@
-//! The S3 protocol, path-style. `s3s` routes, parses and checks signatures; [`Buckets`] decides everything.
+//! The S3 protocol. `s3s` routes, parses and checks signatures; [`Buckets`] decides everything.
 //!
 //! A request passes through these files in turn:
 //!
@@ -7,6 +7,7 @@
 //! | `serve.rs` | its memory is charged, and it is not held for long |
 //! | `incoming.rs`, `frames.rs` | its body is bounded, and ends cleanly |
 //! | `access.rs` | its key works, and has signed all that it asks for |
+//! | `hosts.rs` | there is no doubt which bucket it means |
 //! | `signed.rs` | `s3s` parses it as S3 would |
 //! | `options.rs` | nothing that it asks for is ignored |
 //! | `operations.rs` | it reaches `objects.rs`, `listings.rs` or `uploads.rs` |
@@ -15,6 +16,7 @@ mod access;
 mod checksums;
 mod error;
 mod frames;
+mod hosts;
 mod incoming;
 mod listings;
 mod objects;
@@ -34,10 +36,14 @@ use tessera_admission::Admission;
 use tessera_buckets::Buckets;
 use tessera_runtime::Budget;
 
+pub use crate::hosts::Hosts;
+pub use crate::serve::pass_probes;
+
 /// Everything that S3 clients use. The bodies and replies of all their requests, apart from the bytes
 /// of objects, may take `request_memory_bytes` together.
 pub fn router(
     buckets: Buckets,
+    hosts: Hosts,
     audit_log: AuditLog,
     admission: Option<Admission>,
     request_memory_bytes: u64,
@@ -47,12 +53,14 @@ pub fn router(
         audit_log: audit_log.clone(),
         admission: admission.clone(),
     };
-    let keys = || access::Keys(buckets.clone());
+    let keys = || access::Keys { buckets: buckets.clone(), hosts: hosts.clone() };
     let [mut service, mut parser] = [operations(), operations()].map(S3ServiceBuilder::new);
     // It is shown no signature, but asks about access only if it could check one.
     parser.set_auth(keys());
     parser.set_access(keys());
+    parser.set_host(hosts.clone());
     service.set_auth(keys());
+    service.set_host(hosts.clone());
     service.set_route(signed::Signed { keys: keys(), parser: parser.build() });
     let server =
         serve::Server { service: service.build(), memory: Budget::new(request_memory_bytes) };

@@ -1,7 +1,8 @@
 //! What a request asks for beside its operation, and the list of all that we do.
 //!
 //! Invariant: an operation, a header of S3's or a parameter that is not listed here is refused. So a
-//! client that asks for encryption, a lock or a version never assumes that it got one.
+//! client that asks for encryption, a lock or a version never assumes that it got one. An option is
+//! listed if it is met already, since no object is archived, locked, encrypted, tagged or annotated.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -21,13 +22,17 @@ const BODY: &str = "x-amz-checksum-crc32 x-amz-checksum-crc32c x-amz-checksum-cr
     x-amz-checksum-sha1 x-amz-checksum-sha256 x-amz-sdk-checksum-algorithm x-amz-checksum-algorithm \
     x-amz-trailer x-amz-decoded-content-length content-md5";
 const PRIVATE: &str = "x-amz-acl=private x-amz-acl=bucket-owner-full-control";
-const NEW_OBJECT: &str = "x-amz-meta-* x-amz-storage-class=STANDARD x-amz-tagging= content-type";
+/// Clients send a copy's directives with its upload in parts too. A new object has no source to take from.
+const NEW_OBJECT: &str = "x-amz-meta-* x-amz-storage-class=STANDARD x-amz-tagging= content-type \
+    x-amz-metadata-directive=REPLACE x-amz-tagging-directive x-amz-object-annotation-directive \
+    x-amz-object-lock-legal-hold=OFF x-amz-server-side-encryption-bucket-key-enabled=false";
 const CONDITION: &str = "if-match if-none-match";
 const READ: &str = "if-* response-* versionid=null partnumber=1 x-amz-checksum-mode x-amz-te";
 const SOURCE: &str = "x-amz-copy-source x-amz-copy-source-if-*";
-const COPY: &str = "x-amz-metadata-directive=COPY x-amz-metadata-directive=REPLACE \
-    x-amz-tagging-directive x-amz-checksum-algorithm";
-const LISTING: &str = "prefix delimiter encoding-type=url";
+const COPY: &str = "x-amz-metadata-directive=COPY x-amz-checksum-algorithm";
+const LISTING: &str =
+    "prefix delimiter encoding-type=url x-amz-optional-object-attributes=RestoreStatus";
+const UNLOCKED: &str = "x-amz-bypass-governance-retention";
 const NEW_BUCKET: &str =
     "x-amz-bucket-object-lock-enabled=false x-amz-object-ownership=BucketOwnerEnforced";
 
@@ -43,8 +48,8 @@ fn options_of(operation: &str) -> Option<&'static [&'static str]> {
         "GetObject" | "HeadObject" => &[READ],
         "PutObject" => &[BODY, PRIVATE, NEW_OBJECT, CONDITION],
         "CopyObject" => &[SOURCE, COPY, PRIVATE, NEW_OBJECT, CONDITION],
-        "DeleteObject" => &["if-match versionid=null"],
-        "DeleteObjects" => &[BODY, "delete"],
+        "DeleteObject" => &[UNLOCKED, "if-match versionid=null"],
+        "DeleteObjects" => &[BODY, UNLOCKED, "delete"],
         "ListObjects" => &[LISTING, "max-keys marker"],
         "ListObjectsV2" => {
             &[LISTING, "max-keys list-type continuation-token start-after fetch-owner"]
@@ -86,7 +91,7 @@ impl Options {
         // Presigning moves headers into the query, which only version 4 signs.
         if !query_names(uri).any(|name| name == "Signature") {
             let moved = query(uri).map(|(name, value)| (name.to_lowercase(), value.into_owned()));
-            options.extend(moved.filter(|(name, _)| is_option(name)));
+            options.extend(moved.filter(|it| is_option(&it.0) && !is_placeholder(it)));
         }
         Ok(Self(options))
     }
@@ -165,6 +170,11 @@ impl Options {
             }
         }
     }
+}
+
+/// Amazon's JavaScript library presigns an upload before it has a body, and states the checksum of no bytes.
+fn is_placeholder((name, value): &(String, String)) -> bool {
+    name == "x-amz-checksum-crc32" && value == "AAAAAA=="
 }
 
 pub(crate) fn query(uri: &Uri) -> impl Iterator<Item = (Cow<'_, str>, Cow<'_, str>)> {

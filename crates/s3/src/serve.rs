@@ -8,11 +8,13 @@
 
 use std::sync::Arc;
 
+use axum::Router;
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::header::{CONNECTION, CONTENT_RANGE, CONTENT_TYPE, USER_AGENT};
+use axum::http::header::{AUTHORIZATION, CONNECTION, CONTENT_RANGE, CONTENT_TYPE, USER_AGENT};
 use axum::http::request::Parts;
-use axum::http::{HeaderValue, Method, StatusCode};
+use axum::http::{HeaderValue, Method, StatusCode, Uri};
+use axum::middleware::map_request;
 use axum::response::Response;
 use futures::StreamExt;
 use s3s::service::S3Service;
@@ -25,11 +27,32 @@ use tessera_runtime::{Budget, Meter, OverBudget};
 use tracing::Instrument;
 
 use crate::incoming::Incoming;
-use crate::options::query;
+use crate::options::{query, query_names};
 
 pub(crate) struct Server {
     pub(crate) service: S3Service,
     pub(crate) memory: Budget,
+}
+
+/// The URI of a request that has been routed by another.
+#[derive(Clone)]
+struct SentUri(Uri);
+
+/// Lets a signed request past the routes under `/health/`, since it is for a key of its host's bucket.
+pub fn pass_probes(routes: Router) -> Router {
+    let divert = async |mut request: Request| {
+        let uri = request.uri();
+        let authorization = request.headers().get(AUTHORIZATION);
+        if uri.path().starts_with("/health/")
+            && (authorization.is_some_and(|it| it.as_bytes().starts_with(b"AWS"))
+                || query_names(uri).any(|name| name.ends_with("Signature")))
+        {
+            let sent = std::mem::replace(request.uri_mut(), Uri::from_static("/"));
+            request.extensions_mut().insert(SentUri(sent));
+        }
+        request
+    };
+    Router::new().fallback_service(routes).layer(map_request(divert))
 }
 
 pub(crate) async fn serve(State(server): State<Arc<Server>>, request: Request) -> Response {
@@ -47,6 +70,9 @@ pub(crate) async fn serve(State(server): State<Arc<Server>>, request: Request) -
 impl Server {
     async fn answer(&self, request: Request, is_patient: impl Fn() -> bool) -> Response {
         let (mut head, body) = request.into_parts();
+        if let Some(SentUri(sent)) = head.extensions.remove() {
+            head.uri = sent;
+        }
         let headway = Headway::default();
         let (meter, incoming) = (
             meter_for(&head.extensions, &self.memory),
@@ -83,6 +109,7 @@ impl Server {
                     S3Result<Vec<u8>>,
                 >()));
         }
+        describe_error(&mut response);
         let mut response = keep_charged(response.map(escape_returns), meter);
         if response.status() == StatusCode::OK && response.headers().contains_key(CONTENT_RANGE) {
             *response.status_mut() = StatusCode::PARTIAL_CONTENT;
@@ -144,6 +171,17 @@ fn over_budget(refusal: OverBudget) -> S3Error {
             s3_error!(SlowDown, "there is no memory to spare for this account: try again")
         }
     }
+}
+
+/// `s3s` drops the type of an error that has headers. Amazon's common runtime reads an empty object
+/// only if its 416 has that type, and states the size.
+fn describe_error(response: &mut HttpResponse) {
+    let range = response.headers().get(CONTENT_RANGE).and_then(|it| it.to_str().ok());
+    let Some(size) = range.and_then(|it| it.strip_prefix("bytes */")) else { return };
+    let end = format!("<ActualObjectSize>{size}</ActualObjectSize></Error>");
+    let xml = response.body().bytes().unwrap_or_default();
+    *response.body_mut() = String::from_utf8_lossy(&xml).replace("</Error>", &end).into();
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
 }
 
 /// A parser would take a bare carriage return in a key for a line feed. Only XML is sent in one piece.

@@ -4,9 +4,10 @@
 //! the signature, and it has no hook in between. So one service checks, and a second one parses.
 
 use async_trait::async_trait;
-use axum::http::header::{AUTHORIZATION, CONTENT_LENGTH};
+use axum::http::header::{AUTHORIZATION, CONTENT_LENGTH, RANGE};
 use axum::http::{Extensions, HeaderMap, Method, Request, Uri};
 use quick_xml::events::Event;
+use s3s::dto::Range;
 use s3s::route::S3Route;
 use s3s::service::S3Service;
 use s3s::{Body, S3Request, S3Response, S3Result, s3_error};
@@ -37,6 +38,11 @@ impl S3Route for Signed {
         let ours = Vec::from_iter(headers.keys().filter(|it| is_ours(it.as_str())).cloned());
         for name in ours.into_iter().chain([AUTHORIZATION]) {
             headers.remove(name);
+        }
+        // S3 answers several ranges, or a malformed one, with the whole object.
+        let ranges = Vec::from_iter(headers.get_all(RANGE).iter().map(|it| it.to_str()));
+        if method.is_safe() && !matches!(ranges[..], [Ok(one)] if Range::parse(one).is_ok()) {
+            headers.remove(RANGE);
         }
         if let Some(trailers) = request.trailing_headers {
             extensions.insert(trailers);

@@ -245,8 +245,12 @@ impl Assembly {
                 workers.spawn(async move { takeover.work_on(signal).await });
             }
         }
+        let network = &settings.network;
+        let urls = [&network.public_url, &network.direct_url, &network.node_url];
+        let own_names = urls.into_iter().filter_map(|url| url.as_ref()?.host_str());
         let s3 = tessera_s3::router(
             buckets,
+            tessera_s3::Hosts::new(&network.s3_domain, own_names),
             audit_log.clone(),
             admission.clone(),
             settings.limits.request_memory,
@@ -294,7 +298,7 @@ impl Assembly {
         };
         let gateway = for_clients(gateway, &admin, &watch, Some(mark), browsers);
         let gateway = refuse_once_replaced(for_peers, &watch).merge(gateway);
-        let s3 = for_clients(s3, &admin, &watch, None, None);
+        let s3 = tessera_s3::pass_probes(for_clients(s3, &admin, &watch, None, None));
         Ok(Self { gateway, s3, admin, workers, presence, warm_up, watch })
     }
 }

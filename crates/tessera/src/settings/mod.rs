@@ -89,11 +89,17 @@ pub(crate) struct Network {
     #[arg(long, env = "TESSERA_ADMIN_LISTEN", value_name = "ADDR")]
     #[arg(default_value = default_of("127.0.0.1:8081", "0.0.0.0:8081"))]
     pub(crate) admin_listen: String,
-    /// Where S3 clients connect, path-style [default: nowhere]
+    /// Where S3 clients connect [default: nowhere]
     // It lets applications that know only S3 use the store; there is no gain to measure. It is off
     // because it opens another port. Set it on the gateways that they reach (journal/s3-bridge.md).
     #[arg(long, env = "TESSERA_S3_LISTEN", value_name = "ADDR")]
     pub(crate) s3_listen: Option<String>,
+    /// A name by which S3 clients reach this node. A bucket's name may stand before it. May be repeated
+    // It lets clients name their bucket in the host; there is no gain to measure. It is off because
+    // a node cannot know its names. Set it wherever clients use one (journal/bucket-in-the-host.md).
+    #[arg(long, env = "TESSERA_S3_DOMAIN", value_name = "NAME", value_delimiter = ',')]
+    #[arg(value_parser = parse_domain)]
+    pub(crate) s3_domain: Vec<String>,
     /// The URL that clients are sent back to [default: the one that they used]
     #[arg(long, env = "TESSERA_PUBLIC_URL", value_name = "URL")]
     #[arg(value_parser = parse_url)]
@@ -387,6 +393,17 @@ fn parse_origin(text: &str) -> Result<String, String> {
         ("*" | "none", _) => Ok(text.to_owned()),
         (_, Some(origin)) if origin.is_tuple() => Ok(origin.ascii_serialization()),
         _ => Err("write one origin, such as https://app.example.com, or `*`, or `none`".to_owned()),
+    }
+}
+
+fn parse_domain(text: &str) -> Result<String, String> {
+    let name = text.trim().split(':').next().unwrap_or_default().trim_end_matches('.');
+    let is_label = |it: &str| {
+        !it.is_empty() && it.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_".contains(&it))
+    };
+    match !text.contains('/') && name.split('.').all(is_label) {
+        true => Ok(name.to_owned()),
+        false => Err("give a name such as s3.example.com, with no scheme or wildcard".into()),
     }
 }
 

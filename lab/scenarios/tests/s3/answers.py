@@ -7,7 +7,7 @@ import boto3
 from botocore.auth import S3SigV4QueryAuth
 from botocore.awsrequest import AWSRequest
 from parts import Upload
-from site_under_test import BUCKET, ENDPOINT, MIB, at, fetch, get, keys, noise, put, s3, signed
+from site_under_test import BUCKET, ENDPOINT, MIB, at, client, fetch, get, keys, noise, put, s3, signed
 
 
 def a_copy_of_parts_has_the_etag_and_the_checksum_of_its_bytes():
@@ -115,3 +115,41 @@ def store_an_object_in_parts():
 def copy_it_to_another_bucket():
     result = s3.copy_object(**at("key", "other"), CopySource=at("parts"))["CopyObjectResult"]
     assert result["ETag"] == f'"{hashlib.md5(noise(1, MIB)).hexdigest()}"'
+
+
+def a_url_is_presigned_for_a_week_at_most():
+    put("key", b"x")
+    presign = client(signature_version="s3v4").generate_presigned_url
+    assert [fetch("GET", presign("get_object", at("key"), 7 * 86400 + more))[0] for more in (0, 1)] == [200, 400]
+
+
+def options_that_are_met_already_are_accepted():
+    put("key", b"x")
+    for method, path, headers in [
+        ("GET", "?list-type=2", {"x-amz-optional-object-attributes": "RestoreStatus"}),
+        ("GET", "?versions", {"x-amz-optional-object-attributes": "RestoreStatus"}),
+        ("PUT", "/copy", {"x-amz-copy-source": f"{BUCKET}/key", "x-amz-object-annotation-directive": "EXCLUDE"}),
+        ("POST", "/parts?uploads", {"x-amz-metadata-directive": "REPLACE"}),
+        ("PUT", "/free", {"x-amz-object-lock-legal-hold": "OFF"}),
+        ("DELETE", "/free", {"x-amz-bypass-governance-retention": "true"}),
+    ]:
+        assert signed(method, path, headers=headers)[0] in (200, 204), headers
+    assert signed("PUT", "/held", headers={"x-amz-object-lock-legal-hold": "ON"})[0] == 501
+    assert keys() == ["copy", "key"]
+
+
+def ranges_are_answered_as_clients_expect():
+    put("key", b"0123456789")
+    put("empty")
+    for span in ("bytes=0-1,8-9", "bytes=none", "bytes=5-2", "items=0-1"):
+        assert signed("GET", "/key", headers={"Range": span})[::2] == (200, b"0123456789"), span
+    status, headers, body = signed("GET", "/empty", headers={"Range": "bytes=0-99"})
+    assert (status, headers["Content-Type"]) == (416, "application/xml")
+    assert b"<ActualObjectSize>0</ActualObjectSize>" in body
+
+
+def only_a_urls_checksum_of_no_bytes_is_passed_over():
+    assert signed("PUT", "/key?x-amz-checksum-crc32=AAAAAA%3D%3D", b"first")[0] == 200
+    assert signed("PUT", "/key?x-amz-checksum-crc32=AAAAAQ%3D%3D", b"second")[0] == 400
+    assert signed("PUT", "/key", b"third", {"x-amz-checksum-crc32": "AAAAAA=="})[0] == 400
+    assert get("key") == b"first"

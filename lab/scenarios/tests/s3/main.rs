@@ -89,6 +89,12 @@ async fn create_key(node: &Node) -> Result<[String; 2]> {
     Ok([field("access_key_id")?, field("secret_access_key")?])
 }
 
+#[tokio::test]
+async fn a_domain_says_where_the_bucket_is() -> Result<()> {
+    let options = Node::options().args(&["--s3-domain", "s3.test,weights.site.test"]);
+    Site::with(options).await?.call("hosts", "a_domain_says_where_the_bucket_is").await
+}
+
 /// One after the other, they would outlast the time for which a request is held.
 #[tokio::test]
 async fn a_copy_is_read_back_while_it_is_hashed() -> Result<()> {
@@ -157,6 +163,13 @@ python_tests! {
         a_hash_in_a_presigned_url_is_checked,
         the_first_version_of_listings_escapes_its_prefix,
         a_batch_deletes_the_keys_that_it_quotes,
+        a_url_is_presigned_for_a_week_at_most,
+        options_that_are_met_already_are_accepted,
+        ranges_are_answered_as_clients_expect,
+        only_a_urls_checksum_of_no_bytes_is_passed_over,
+    }
+    hosts {
+        a_host_that_may_name_a_bucket_is_refused,
     }
     refusals {
         a_part_that_stalls_after_its_commit_is_not_called_unchanged,
