@@ -12,6 +12,7 @@ use std::sync::Arc;
 use tessera_keyspace::{Listed, Selection};
 use tessera_runtime::fault;
 
+use super::order::Addition;
 use super::{Error, LegacyS3, Page, Result, patiently};
 
 const FEWEST_ENTRIES: usize = 16;
@@ -62,7 +63,7 @@ impl Cursor {
         let page = self.ask(&stretch).await?;
         let is_first_page = self.last.is_empty() && stretch.token.is_none();
         let whole = Selection { prefix: &self.prefix, delimiter: &self.delimiter, after: "" };
-        let mut entries = Vec::new();
+        let (mut entries, before) = (Vec::new(), self.last.clone());
         for entry in stretch.accept(page)? {
             let common = whole.common_prefix(&entry.name).map(str::to_owned);
             let entry = common.map_or(entry, |name| Listed { name, item: None });
@@ -71,6 +72,15 @@ impl Cursor {
                 entries.push(entry);
             }
         }
+        let addition = Addition {
+            server: &*self.server,
+            bucket: &self.bucket,
+            listing: Selection { after: &before, ..whole },
+            asked: Selection { prefix: &stretch.prefix, after: &stretch.after, ..whole },
+            entries: &entries,
+            is_cut: stretch.token.is_some(),
+        };
+        addition.require_whole().await?;
         stretch.has_given_entries |= !entries.is_empty();
         let must_begin_anew = match stretch.token {
             // MinIO's tokens lead out of no large common prefix but a folder.
@@ -133,7 +143,9 @@ impl Stretch {
         entries.retain(|it| it.name > self.after && (it.item.is_some() || it.name != self.shown));
         for Listed { name, .. } in &entries {
             if *name <= self.shown || !name.starts_with(&self.prefix) {
-                return Err(Error::NoAnswer(format!("it lists {name:?} after {:?}", self.shown)));
+                let needed = "Tessera needs keys in the order of their bytes";
+                let what = format!("it lists {name:?} after {:?}, and {needed}", self.shown);
+                return Err(Error::NoAnswer(what));
             }
             self.shown.clone_from(name);
         }

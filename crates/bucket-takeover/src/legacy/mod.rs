@@ -1,12 +1,13 @@
 //! The legacy server: a trait with one call for each request, and its HTTP client.
 //!
-//! Its answers are not trusted. `cursor.rs`, `agreement.rs` and `download.rs` check what can be checked.
+//! Its answers are not trusted. `cursor.rs`, `order.rs`, `agreement.rs` and `download.rs` check what can be checked.
 
 mod agreement;
 mod cursor;
 mod download;
 mod http;
 mod listing;
+mod order;
 mod wire;
 
 use std::ops::Range;

@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use tessera_keyspace::{Algorithm, Checksum, Listed, Object, is_kept_header};
 use tessera_runtime::Timestamp;
 
+use super::order::disorder;
 use super::{Described, Error, Page, Result};
 
 /// The fields that are read from the server's short replies. Each reply has only a few of them.
@@ -87,6 +88,11 @@ impl Listing {
             let modified = humantime::parse_rfc3339(&last_modified).map_err(malformed)?;
             let item = Some(object(&e_tag, size, modified));
             entries.push(Listed { name: unescape(&key, &self.encoding_type)?, item });
+        }
+        // Sorting would hide the gaps in such a page, unless it is the only one.
+        let swapped = entries.windows(2).find(|pair| pair[0].name > pair[1].name);
+        if let Some(pair) = swapped.filter(|_| self.is_truncated) {
+            return Err(disorder(&pair[1].name, &pair[0].name));
         }
         for Common { prefix } in self.common_prefixes {
             entries.push(Listed { name: unescape(&prefix, &self.encoding_type)?, item: None });
