@@ -11,6 +11,7 @@
 
 byte bucket = OLD, record = NONE;
 bool noted, etagIsMd5, switched, lied, wroteDirectly;
+bool copied, deletionNoted;       /* we hold its bytes; the noted write was a deletion */
 bool unlisted, traced;            /* no listing shows it; a gateway's write of it has left a trace */
 
 inline head(seen) { atomic { if :: seen = bucket :: !lied -> lied = true; seen = ABSENT fi } }
@@ -23,7 +24,12 @@ proctype worker() {
   byte listed, got;
 again:
   if
-  :: noted ->
+  :: noted && copied && !deletionNoted ->
+     if :: get(got) :: got = ABSENT fi;          /* it may be denied and unlisted for any time */
+#ifndef BUG_VANISHED_KEY_TAKEN_FOR_DELETED
+     if :: got == ABSENT -> goto again :: else fi
+#endif
+  :: noted && (!copied || deletionNoted) ->
      get(got);
 #ifndef BUG_ABSENCE_ASKED_ONCE
      if :: got == ABSENT -> head(listed); if :: listed != ABSENT -> goto again :: else fi :: else fi
@@ -91,7 +97,7 @@ fail: skip
 
 init {
   atomic {
-    if :: noted = true :: skip fi;
+    if :: noted = true :: noted = true; copied = true :: noted = true; copied = true; deletionNoted = true :: skip fi;
     if :: etagIsMd5 = true :: skip fi;
 #ifdef BUG_WRITE_LEAVES_NO_TRACE
     if :: unlisted = true :: skip fi;

@@ -4,12 +4,15 @@
 
 **Found by.** A script with a proxy before a real MinIO.
 
-**Cause.** `verify` put every difference in such a key down to the write whose outcome was unknown.
+**Cause.** The import took any noted key that the server denied for deleted, and `verify` put every difference in such a key down to the write whose outcome was unknown.
 
-**Fix.** A late write explains no object from before the freeze, so that fails `verify` as `unreadable-key`. `verify` also asks by name for each unlisted key that was imported as absent (`models/key_verify.pml`).
+**Fix.** A forwarded deletion is recorded together with its note, and that record outlasts the note. A noted key whose bytes we hold, and that has no such record, blocks as `unreadable-key` if it has gone. Its readers get a 503.
+The record must outlast the note because a copy can outlive an acknowledged deletion.
+Each note also says [which ETag its write would make](../what-a-bucket-hides.md), so `verify` excuses no other object. It asks by name for each unlisted key that was imported as absent (`models/key_verify.pml`).
 
-**Test.** `verify_fails_for_a_key_that_was_denied_and_unlisted_after_a_failed_put`.
+**Not built.** To block for every absent key whose note is no deletion. A PUT of a new key that times out is an ordinary fault, and would then stop the switch and every listing of its folder.
+So a key of which we hold nothing, and that the server denies and leaves out throughout the import, is absent until the operator writes it. It looks exactly like that new key. `verify` fails once the server shows it.
 
-**Cost.** Two requests for each key that was imported as absent. A server that dates an object by the start of its upload can make a late write fail `verify` too, until its key is written or deleted.
+**Test.** `a_copied_key_that_is_denied_and_unlisted_after_a_failed_put_blocks` and `verify_fails_for_a_key_that_was_denied_and_unlisted_after_a_failed_put`.
 
-**Still open.** The key gets a 404 until the operator writes it, which the script of this name shows. A note does not say whether its write was a deletion, and a copy can outlive a deletion, so the import has nothing to set against the server's denials. An object from the very second of the freeze still gets only a note.
+**Cost.** One record for each key that is deleted before the freeze, until the bucket is detached. Two requests for each key that was imported as absent. A deletion that an earlier release left in doubt can block, until it is repeated.

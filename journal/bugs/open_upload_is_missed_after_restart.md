@@ -6,10 +6,9 @@
 
 **Cause.** MinIO lists a bucket's uploads from memory.
 
-**Fix.** **It still blocks nothing.** We tried no prefix, part of the key, its folder, a delimiter and a marker. Only the whole key shows the upload, and nothing tells us the key.
-MinIO itself cannot know it: on its disk the upload lies under the SHA-256 of its bucket and key, and a search of those files found the key in none. So no request can list it, and no fix is possible. No object that was acknowledged is at stake.
-`plan` and `verify` now say that they cannot see such uploads. One that is completed on MinIO after the switch is fetched by the next start.
+**Fix.** No request can list it. We tried no prefix, part of the key, its folder, a delimiter and a marker. Only the whole key shows the upload, and on MinIO's disk it lies under the SHA-256 of its bucket and key.
+A first fix only printed a warning. Now `verify` [releases no MinIO](../what-a-bucket-hides.md) until the operator has waived `hidden-open-uploads`. The switch does not wait for that: such an upload can be completed on MinIO for as long as it runs, and the next start fetches its key.
 
-**Test.** `an_upload_that_minio_no_longer_lists_is_warned_of_and_can_be_saved`. `known_issue_a_forgotten_upload_blocks_no_switch` is expected to fail.
+**Test.** `an_upload_that_minio_no_longer_lists_keeps_it_on_and_can_be_saved`.
 
-**Cost.** One more line in both reports.
+**Cost.** One waiver for every operator of a MinIO.

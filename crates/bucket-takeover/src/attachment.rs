@@ -8,7 +8,7 @@
 
 use std::str::FromStr;
 
-use futures::{StreamExt, TryStreamExt};
+use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_buckets::{Buckets, Layout, Stage, hold};
 use tessera_catalog::{Catalog, RepositoryName};
@@ -19,7 +19,8 @@ use tessera_runtime::Reserve;
 use tessera_store::Store;
 
 use crate::forward::Notes;
-use crate::legacy::Legacy;
+use crate::legacy::{Legacy, patiently};
+use crate::marks::Marks;
 use crate::work::Job;
 use crate::{Error, Obstacle, Reason, Result, Settings};
 
@@ -103,8 +104,9 @@ pub(crate) async fn attach(
             break;
         }
         let unusable = |error| refuse(format!("check --legacy-s3, the name and the key: {error}"));
-        let first = legacy.entries(name, Selection::default(), SAMPLED_KEYS).take(SAMPLED_KEYS);
-        let first: Vec<_> = first.try_collect().await.map_err(unusable)?;
+        let first =
+            patiently(|| legacy.server.list(name, Selection::default(), None, SAMPLED_KEYS));
+        let first = first.await.map_err(unusable)?.entries;
         let mut is_same = attached.sample.is_empty();
         for (key, etag) in &attached.sample {
             is_same = is_same
@@ -229,6 +231,7 @@ pub async fn detach_released(
         while let Some(portion) = portions.try_next().await? {
             Reserve::open_to(hold(|| notes.end_doubtful_uploads(&portion.keys))).await?;
             Reserve::open_to(hold(|| portion.keys.detach())).await?;
+            Reserve::open_to(hold(|| Marks(metadata, &portion.keys).clear())).await?;
         }
         let tidied = Attached { is_tidied: true, ..attached.value };
         metadata.put_if(&place, Some(attached.version), &tidied).await.map(drop)?;

@@ -13,8 +13,8 @@
 //! | `work/` | Jobs, and the workers that take them. |
 //! | `report/` | `plan`, `status` and `verify`. |
 //!
-//! `attachment.rs` begins and ends it all, `orders.rs` has the operator's commands, and `mend.rs` fetches
-//! damaged files again.
+//! `attachment.rs` begins and ends it all, `orders.rs` has the operator's commands, `marks.rs` remembers
+//! the old objects' ETags, and `mend.rs` fetches damaged files again.
 
 mod attachment;
 mod error;
@@ -22,6 +22,7 @@ mod forward;
 mod hidden;
 mod import;
 pub mod legacy;
+mod marks;
 mod mend;
 mod orders;
 mod report;
@@ -49,7 +50,7 @@ use crate::hidden::HiddenKeys;
 use crate::import::Importer;
 use crate::legacy::{Legacy, LegacyS3};
 use crate::mend::Mender;
-use crate::report::{Planner, Reporter, Verifier};
+use crate::report::{Planner, Reporter, Unseen, Verifier};
 use crate::switch::{Inspector, Switcher};
 use crate::work::{Jobs, Worker};
 
@@ -141,7 +142,15 @@ impl Unattached {
         let layouts: Arc<[Layout]> = layouts.into();
         let jobs = Jobs { metadata: store.metadata().clone(), lease: settings.lease };
         let inspector = Arc::new(Inspector::new(legacy.clone(), notes.clone(), waivers.clone()));
+        let unseen = Arc::new(Unseen {
+            metadata: store.metadata().clone(),
+            legacy: legacy.clone(),
+            hidden: self.gateway.hidden.clone(),
+            waivers: waivers.clone(),
+        });
         let verifier = Arc::new(Verifier {
+            unseen: unseen.clone(),
+            inspector: inspector.clone(),
             layouts: layouts.clone(),
             store: store.clone(),
             catalog: self.catalog.clone(),
@@ -168,7 +177,8 @@ impl Unattached {
             switcher,
             verifier: verifier.clone(),
         };
-        let planner = Planner { layouts: layouts.clone(), legacy: legacy.clone(), inspector };
+        let planner =
+            Planner { layouts: layouts.clone(), legacy: legacy.clone(), inspector, unseen };
         Ok(BucketTakeover {
             reporter: Arc::new(Reporter::new(
                 layouts.clone(),

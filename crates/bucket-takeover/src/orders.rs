@@ -54,8 +54,8 @@ impl BucketTakeover {
     ///
     /// It is the operator's word that nobody uses the legacy buckets but through gateways.
     pub async fn start(&self, selection: &Selection, goal: Goal) -> Result<()> {
-        // An older worker would switch on one listing.
-        self.metadata.require_format(FormatLevel::FOUR).await?;
+        // An older worker would freeze without trying the key, or marking the old objects.
+        self.metadata.require_format(FormatLevel::FIVE).await?;
         let begun = self.begun_by(selection).await?;
         // A released bucket that still answers is looked through again, and so is needed until the next `verify`.
         for layout in self.layouts.iter() {
@@ -143,8 +143,13 @@ impl BucketTakeover {
     }
 
     /// Makes the workers verify the selected repositories, and returns the number of that round.
-    pub async fn begin_verification(&self, selection: &Selection) -> Result<u64> {
-        self.verifier.begin(selection).await
+    /// The `inventory` names keys that must be imported, as `BUCKET/KEY`.
+    pub async fn begin_verification(
+        &self,
+        selection: &Selection,
+        inventory: &[String],
+    ) -> Result<u64> {
+        self.verifier.begin(selection, inventory).await
     }
 
     /// The outcome of a round, once it has one.

@@ -160,11 +160,12 @@ impl Bucket {
             let (bucket, etag) = (from.layout.bucket.clone(), object.etag.clone());
             let copy = Write::Copy { bucket, key: source.into(), etag, headers, algorithm };
             if wanted == object.checksum.as_ref().map(|it| it.algorithm) {
-                let etag =
-                    self.forward((&target.portion, key), copy).await?.ok_or(Error::Contended)?;
-                if !is_onto_itself {
-                    let _it_only_takes_room = target.portion.keys.keep_copy(key, None).await;
-                }
+                let place = (&target.portion, key);
+                let etag = match is_onto_itself {
+                    true => self.forward(place, copy).await?,
+                    false => Box::pin(self.forward_without_copy(place, copy)).await?,
+                };
+                let etag = etag.ok_or(Error::Contended)?;
                 return Ok(Object {
                     etag,
                     modified: Timestamp::now(),
@@ -193,7 +194,7 @@ impl Bucket {
             return Ok(false);
         }
         let is_within = from.layout.name_of(from.layout.prefix_of(source)) == portion.name;
-        Ok(!is_within || portion.keys.look(&[source]).await?.1[0] != Held::Unknown(None))
+        Ok(!is_within || portion.keys.may_count(source).await?)
     }
 }
 

@@ -9,6 +9,7 @@
 //! | which of its repositories holds a key | `layout.rs` |
 //! | a read | `read.rs` |
 //! | a PUT or a deletion | `write.rs` |
+//! | our copy of what is forwarded | `copies.rs` |
 //! | a copy | `copy.rs` |
 //! | an upload in parts | `multipart.rs` |
 //! | what is asked of a legacy bucket | `upstream.rs` |
@@ -18,6 +19,7 @@
 mod body;
 mod bucket;
 mod checksum;
+mod copies;
 mod copy;
 mod damage;
 mod error;

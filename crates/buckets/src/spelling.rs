@@ -3,10 +3,10 @@
 //! Invariant (kept): that is recorded before any of the bucket's repositories is frozen, and never changes.
 
 use serde::{Deserialize, Serialize};
-use tessera_keyspace::Held;
+use tessera_keyspace::{Held, Selection};
 use tessera_metadata::{Key, Record};
 
-use crate::{Bucket, Error, Layout, Result, Stage, hold};
+use crate::{Bucket, Error, Layout, ListingBounds, Portion, Result, Stage, hold};
 
 #[derive(Serialize, Deserialize)]
 struct DropsLeadingSlashes(bool);
@@ -25,6 +25,16 @@ impl Layout {
         let answer = DropsLeadingSlashes(asked.await?);
         self.metadata.put_if(&self.spelling_key(), None, &answer).await.map(drop)?;
         self.spelling().await?.ok_or(Error::Contended)
+    }
+
+    /// The first keys that begin with a slash, and have objects of their own.
+    pub async fn slashed_keys(&self, limit: usize) -> Result<Vec<String>> {
+        let selection = Selection { prefix: "/", ..Selection::default() };
+        let list = |portion: Portion, ListingBounds { limit, .. }| async move {
+            Ok(portion.keys.list_recorded(selection, limit).await?)
+        };
+        let entries = hold(|| self.merge(selection, limit, list)).await?;
+        Ok(entries.into_iter().map(|it| it.name).collect())
     }
 
     async fn spelling(&self) -> Result<Option<bool>> {

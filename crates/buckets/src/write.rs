@@ -2,9 +2,7 @@
 //!
 //! Invariant (saved): an object is acknowledged only once its key and its root are committed, which
 //! happens in one transaction, and its condition is judged in that transaction too. Until a repository
-//! is frozen, the legacy bucket takes the write instead, and we only keep a copy of its bytes.
-//!
-//! A quota counts those copies. So each key that a forwarded write gives a counted file gets one.
+//! is frozen, the legacy bucket takes the write instead, and we only keep a copy of its bytes (`copies.rs`).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
@@ -12,23 +10,19 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_accounts::Access;
-use tessera_keyspace::{
-    Change, Condition, Content, Custody, Error as KeyspaceError, Headers, Held, Keyspace, Object,
-};
+use tessera_keyspace::{Change, Condition, Content, Custody, Headers, Held, Keyspace, Object};
 use tessera_metadata::Transaction;
-use tessera_runtime::{Reserve, Timestamp, patiently};
+use tessera_runtime::{Reserve, Timestamp};
 use tessera_store::{Count, Error as StoreError, FileId, PinnedFile, Reservation};
 use tokio::time::{Instant, timeout_at};
 
 use crate::{
-    Body, Bucket, Buckets, Digests, Error, Forward, Portion, Requester, Result, Stage, Write, hold,
+    Body, Bucket, Buckets, Digests, Error, Portion, Requester, Result, Stage, Write, hold,
 };
 
 const FORWARDS_AT_ONCE: usize = 32;
 /// After the switch, a deletion waits no longer for the legacy bucket.
 const LONGEST_LOOK: Duration = Duration::from_secs(6);
-/// A forwarded write is acknowledged without its copy once that has lost to other writes for so long.
-const LONGEST_RACE: Duration = Duration::from_secs(5);
 
 /// A key that is about to be written, and its repository as it was a moment ago.
 pub(crate) struct Target {
@@ -158,8 +152,7 @@ impl Bucket {
             };
             if self.is_legacy(&portion).await? {
                 let delete = Write::Delete { condition: condition.clone() };
-                if self.forward((&portion, key), delete).await?.is_some() {
-                    let _it_only_takes_room = portion.keys.keep_copy(key, None).await;
+                if Box::pin(self.forward_without_copy((&portion, key), delete)).await?.is_some() {
                     return Ok(());
                 }
             }
@@ -229,37 +222,6 @@ impl Bucket {
         if is_absent { Ok(None) } else { hold(|| self.layout.make(key)).await.map(Some) }
     }
 
-    /// Makes a write that has no body in the legacy bucket. `None` if the repository is frozen.
-    pub(crate) async fn forward(
-        &self,
-        (portion, key): (&Portion, &str),
-        write: Write,
-    ) -> Result<Option<String>> {
-        hold(|| self.require_writer()).await?;
-        let forward = self.upstream()?.forward((&self.layout, portion, key), write, None);
-        forward.finish(None).await
-    }
-
-    /// Gives a stored file its key in the legacy bucket, and commits what `also` prepares. Returns the ETag,
-    /// or `None` if the repository has been frozen meanwhile.
-    pub(crate) async fn name_file_there<F: Future<Output = Result<Option<Transaction>>>>(
-        &self,
-        (keys, key): (&Keyspace, &str),
-        (object, file): (&Object, &PinnedFile),
-        forward: Box<dyn Forward>,
-        also: impl Fn() -> F,
-    ) -> Result<Option<String>> {
-        let answer = async {
-            hold(|| self.require_writer()).await?;
-            forward.finish(hold(&also).await?).await
-        };
-        let Some(answer) = answer.await.transpose() else { return Ok(None) };
-        if answer.is_err() || Box::pin(keep_copy((keys, key), object, file)).await.is_err() {
-            keys.roots().abandon(file.clone()).await;
-        }
-        answer.map(Some)
-    }
-
     /// Gives a stored file its key here, together with the writes that `also` prepares for each attempt.
     pub(crate) async fn name_file<F: Future<Output = Result<Option<Transaction>>>>(
         &self,
@@ -311,25 +273,4 @@ impl Bucket {
         })
         .await
     }
-}
-
-/// Records what the legacy bucket has taken. It is too late for a quota to refuse that.
-async fn keep_copy(
-    (keys, key): (&Keyspace, &str),
-    object: &Object,
-    file: &PinnedFile,
-) -> Result<(), KeyspaceError> {
-    // Only the legacy bucket knows the object's time.
-    let copy = &Object { modified: Timestamp::default(), ..object.clone() };
-    let keep = |file| keys.keep_copy(key, Some((copy, Content::Pinned(file))));
-    let exempt = &file.clone().beyond_any_quota();
-    // An exempt file is not added to the estimate of its account's use, so that is the second choice.
-    let attempt = || async {
-        match keep(file).await {
-            Err(KeyspaceError::Store(StoreError::OverQuota { .. })) => keep(exempt).await,
-            kept => kept,
-        }
-    };
-    let is_lost_race = |error: &KeyspaceError| matches!(error, KeyspaceError::Contended);
-    patiently(LONGEST_RACE, is_lost_race, attempt).await
 }

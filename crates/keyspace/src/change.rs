@@ -214,7 +214,8 @@ impl Keyspace {
                 files.entry(old.sha256).or_default().was_shown |= old.epochs.written < epoch;
             }
             let Some((object, content)) = change.put else {
-                let hides = custody < Custody::Detached;
+                let is_room = provenance == Provenance::Copied && crate::is_room(change.key);
+                let hides = custody < Custody::Detached && !is_room;
                 match hides && !fault::planted("BUG_DELETE_LEAVES_NO_TOMBSTONE") {
                     true => transaction.put(&key, &KeyRecord(None, provenance)),
                     false => transaction.delete(&key),

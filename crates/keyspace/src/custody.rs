@@ -40,7 +40,7 @@ impl Custody {
     }
 }
 
-/// The legacy server's own time, just after a repository's freeze, or else just before.
+/// The legacy server's own time at a repository's freeze. Only version 0.3 wrote it.
 #[derive(Serialize, Deserialize)]
 struct FrozenAt(Timestamp);
 
@@ -48,12 +48,13 @@ impl Record for FrozenAt {
     const TABLE: &'static str = tessera_metadata::table!("key-frozen-at", WithRepository);
 }
 
-/// When a client last left a key's tombstone.
+/// When a client last left a key's tombstone, or had a deletion of it forwarded.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct DeletedAt(pub(crate) Timestamp);
 
 impl Record for DeletedAt {
     const TABLE: &'static str = tessera_metadata::table!("key-deleted-at", WithRepository);
+    const REPEATABLE: bool = true;
 }
 
 impl DeletedAt {
@@ -130,8 +131,8 @@ impl Keyspace {
 
     /// Gives keys of a frozen or switched repository what they name in the legacy bucket. It passes over
     /// those that have records, and does nothing once tombstones may have gone.
-    pub async fn import(&self, changes: &[Change<'_>]) -> Result<()> {
-        self.write(changes, None, Author::Import).await.map(drop)
+    pub async fn import(&self, changes: &[Change<'_>], also: Option<Transaction>) -> Result<()> {
+        self.write(changes, also, Author::Import).await.map(drop)
     }
 
     /// Keeps the bytes that a key has in the legacy bucket for its import, or with `None` drops them
@@ -153,19 +154,27 @@ impl Keyspace {
         records.map_ok(|(place, record)| (KeyRecord::name_in(&place), record)).err_into()
     }
 
-    /// When a client deleted a key that has a tombstone. Earlier releases did not record that.
+    /// The keys that have only a trace or a copy.
+    pub fn traced(&self) -> impl Stream<Item = Result<String>> + Send + Unpin + use<> {
+        self.records().try_filter_map(|(key, record)| {
+            let is_traced = record.value.1 == Provenance::Copied && !crate::is_room(&key);
+            std::future::ready(Ok(is_traced.then_some(key)))
+        })
+    }
+
+    /// Makes `transaction` record that a deletion of this key is about to be forwarded.
+    pub fn note_deletion_in(&self, transaction: &mut Transaction, key: &str) {
+        transaction.put(&DeletedAt::key(self.repository, key), &DeletedAt(Timestamp::now()));
+    }
+
+    /// When a client last deleted a key, here or there. Earlier releases did not always record that.
     pub async fn deleted_at(&self, key: &str) -> Result<Option<Timestamp>> {
         Ok(self.metadata().get(&DeletedAt::key(self.repository, key)).await?.map(|it| it.value.0))
     }
 
-    /// When it was frozen, by the legacy server's clock. Earlier releases did not record that.
+    /// When it was frozen, by the legacy server's clock, if version 0.3 froze it.
     pub async fn frozen_at(&self) -> Result<Option<Timestamp>> {
         Ok(self.metadata().get(&self.repository.key::<FrozenAt>()).await?.map(|it| it.value.0))
-    }
-
-    /// Records that time.
-    pub async fn set_frozen_at(&self, time: Timestamp) -> Result<()> {
-        Ok(self.metadata().put(&self.repository.key(), &FrozenAt(time)).await.map(drop)?)
     }
 
     /// Ends the takeover of a switched repository, and removes its tombstones and its unused copies.

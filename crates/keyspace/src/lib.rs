@@ -26,6 +26,7 @@ mod purged;
 mod read;
 mod recent;
 mod records;
+mod room;
 mod upload;
 
 use tessera_metadata::{Metadata, Transaction};
@@ -44,6 +45,7 @@ pub use records::{
     Algorithm, Checksum, Headers, KEPT_HEADERS, KeyRecord, MAX_KEY_BYTES, METADATA, Object,
     Provenance, is_kept_header,
 };
+pub use room::{Room, is_room};
 pub use upload::{Completion, Upload};
 
 /// The keys of one repository.

@@ -60,6 +60,7 @@ impl FormatLevel {
 
     /// It adds:
     /// - stricter rules for removals, restores, switches and rights, which an older node would not keep
+    /// - the marks of a legacy bucket's objects, the trial of its key, and the rooms of forwarded writes
     pub const FIVE: Self = Self(5);
 
     /// The highest level that this release knows.

@@ -62,6 +62,9 @@ def play(stage: Any) -> None:
     # A client whose node has died leaves its upload open on MinIO. Nothing else may need this waiver.
     if not all(ok(e) for e in load(stage.record.path) if e["op"] == "key-step" or "parts" in e):
         stage.command("migrate", "waive", "*", "open-upload")
+    # No client has hidden a key or opened an upload past the gateways.
+    for reason in ("hidden-keys", "hidden-open-uploads"):
+        stage.must("P60", "migrate", "waive", "*", reason)
     elusive = add_elusive_keys(stage, seeder, clients[0])
     stage.start_migration()
     time.sleep(stage.rng.uniform(1, 4))

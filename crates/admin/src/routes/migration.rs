@@ -425,10 +425,8 @@ async fn begin_verification(
     let VerifyRequest { selected, inventory, reread_all, trust_earlier_reads } = request;
     let selection = selected.parse()?;
     if let Some(takeover) = &admin.bucket_takeover {
-        if inventory.is_some() {
-            return Err(Error::new(ErrorKind::Invalid, "an inventory is for a legacy hub"));
-        }
-        return Ok(Json(takeover.begin_verification(&selection).await?));
+        let inventory = inventory.unwrap_or_default();
+        return Ok(Json(takeover.begin_verification(&selection, &inventory).await?));
     }
     let reread = match (reread_all, trust_earlier_reads) {
         (true, _) => Reread::All,

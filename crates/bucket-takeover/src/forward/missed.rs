@@ -11,6 +11,7 @@ use tokio::time::timeout;
 use super::Gateway;
 use crate::attachment::is_released;
 use crate::hidden::folders_of;
+use crate::marks::may_lack_tombstones;
 
 /// For a server that `verify` has released, and that may be off.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -35,7 +36,10 @@ impl Gateway {
         if has_record(layout, key).await? {
             return Ok(true);
         }
-        if !self.has_there(layout, key).await? {
+        // Only the operator can say whether such a key was deleted.
+        let is_doubtful = layout.find(key).await?.is_none_or(|it| it.is_born_here)
+            && may_lack_tombstones(&self.notes.metadata, layout).await?;
+        if is_doubtful || !self.has_there(layout, key).await? {
             return Ok(false);
         }
         // If its import outlasts the request, `verify` names it and `migrate start` fetches it.

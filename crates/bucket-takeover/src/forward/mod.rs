@@ -28,7 +28,7 @@ use tessera_keyspace::{Keyspace, Listed, Object, Selection, Upload};
 use tessera_metadata::Effects;
 
 pub(crate) use self::blocks::Blocks;
-pub(crate) use self::notes::Notes;
+pub(crate) use self::notes::{ANY_ETAG, Notes};
 use self::writes::Forwarding;
 use crate::hidden::HiddenKeys;
 use crate::import::Importer;

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tessera_buckets::{Result, hold};
+use tessera_buckets::{Result, Write, hold};
 use tessera_keyspace::{Custody, Keyspace};
 use tessera_metadata::{Key, Metadata, Record, Transaction};
 use tessera_runtime::phase::{Phase, timed};
@@ -22,11 +22,16 @@ use tessera_runtime::{Timestamp, fault, random};
 use tessera_store::RepositoryId;
 use tokio::time::{Instant, sleep};
 
+use crate::marks::{Mark, Marks};
+
+/// Stands for the ETag of a copy of an object that came in parts, which only the server knows.
+pub(crate) const ANY_ETAG: &str = "*";
+
 const SHORTEST_POLL: Duration = Duration::from_millis(2);
 const LONGEST_POLL: Duration = Duration::from_millis(20);
 /// No request is held for so long, so nobody is going to remove an older note.
 const LONGEST_FORWARD: Duration = Duration::from_secs(20);
-/// What follows the key: a zero, and the id of the write.
+/// What follows the key: a zero, the mark of the object that the write would make, and its id.
 const TAIL_BYTES: usize = 17;
 
 /// Says that a write of a key may reach the legacy bucket at any time.
@@ -50,22 +55,33 @@ pub(crate) struct Notes {
 #[tessera_runtime::boxed]
 impl Notes {
     /// Notes a write. If it is too late for that, this returns `None` once the repository is frozen.
-    pub(super) async fn take(&self, keys: &Keyspace, key: &str) -> Result<Option<Key<Note>>> {
-        let place = keys.repository().key().with(key).with([0]).with(random::<[u8; 16]>());
-        if hold(|| self.write_while_legacy(keys, &place)).await? {
+    pub(super) async fn take(
+        &self,
+        keys: &Keyspace,
+        key: &str,
+        write: &Write,
+    ) -> Result<Option<Key<Note>>> {
+        let place = keys.repository().key().with(key).with([0]);
+        let place = place.with(Mark::of(key, &etag_after(write)).0).with(random::<[u8; 8]>());
+        let mut transaction = Transaction::new(place.partition());
+        transaction.put(&place, &Note { at: Timestamp::now() });
+        if let Write::Delete { .. } = write {
+            keys.note_deletion_in(&mut transaction, key);
+        }
+        if hold(|| self.commit_while_legacy(keys, &transaction)).await? {
             return Ok(Some(place));
         }
         let is_frozen = || async { Ok(keys.custody().await? >= Custody::Frozen) };
         hold(|| self.freeze_when(keys, is_frozen)).await.map(|()| None)
     }
 
-    /// Removes a note, together with a trace of any key that its write has `made`, and with the writes of
-    /// `also` if they still apply. Returns `false`, and leaves it for good, if the repository has been frozen.
+    /// Removes a note, together with a trace and a mark of any key and ETag that its write has `made`, and with
+    /// the writes of `also` if they still apply. Returns `false`, and leaves it for good, after the freeze.
     pub(super) async fn clear(
         &self,
         keys: &Keyspace,
         note: &Key<Note>,
-        made: Option<&str>,
+        made: Option<(&str, &str)>,
         mut also: Option<Transaction>,
     ) -> Result<bool> {
         loop {
@@ -76,7 +92,10 @@ impl Notes {
             let mut transaction = also.clone().unwrap_or(Transaction::new(note.partition()));
             transaction.require(&keys.custody_key(), Some(custody.version));
             transaction.delete(note);
-            let made = made.filter(|_| !fault::planted("BUG_WRITE_LEAVES_NO_TRACE"));
+            if let Some((key, etag)) = made {
+                Marks(&self.metadata, keys).add_in(&mut transaction, &[Mark::of(key, etag)]);
+            }
+            let made = made.map(|it| it.0).filter(|_| !fault::planted("BUG_WRITE_LEAVES_NO_TRACE"));
             let (is_traced, transaction) = hold(|| async {
                 let mut transaction = transaction.clone();
                 let is_traced =
@@ -115,21 +134,30 @@ impl Notes {
         Ok(notes.map_ok(|(place, _)| key_of(place)).try_collect().await?)
     }
 
+    /// The marks of the objects that the noted writes would make.
+    pub(crate) async fn marks(&self, keys: &Keyspace) -> Result<BTreeSet<Mark>> {
+        let mark_of = |place: Key<Note>| {
+            let tail = place.suffix().last_chunk::<16>().and_then(|it| it.first_chunk());
+            Mark(*tail.expect("made by `take`"))
+        };
+        let notes = self.metadata.scan_all(keys.repository().key::<Note>());
+        Ok(notes.map_ok(|(place, _)| mark_of(place)).try_collect().await?)
+    }
+
     /// Whether a key has a note.
     pub(crate) async fn has(&self, keys: &Keyspace, key: &str) -> Result<bool> {
         Ok(self.keys(keys, &format!("{key}\0")).await?.contains(key))
     }
 
-    async fn write_while_legacy(&self, keys: &Keyspace, note: &Key<Note>) -> Result<bool> {
+    async fn commit_while_legacy(&self, keys: &Keyspace, writes: &Transaction) -> Result<bool> {
         let key = keys.custody_key();
         while let Some(custody) =
             self.metadata.get(&key).await?.filter(|it| it.value == Custody::Legacy)
         {
-            let mut transaction = Transaction::new(key.partition());
+            let mut transaction = writes.clone();
             if !fault::planted("BUG_NOTE_UNCONDITIONAL") {
                 transaction.require(&key, Some(custody.version));
             }
-            transaction.put(note, &Note { at: Timestamp::now() });
             if self.metadata.commit(transaction).await?.is_committed() {
                 return Ok(true);
             }
@@ -149,5 +177,17 @@ impl Notes {
                 .await;
         }
         Ok(keys.advance(Custody::Frozen).await?)
+    }
+}
+
+/// The ETag that a write would give its key.
+fn etag_after(write: &Write) -> String {
+    match write {
+        Write::Put { digests, .. } => {
+            digests.get().map(|it| hex::encode(it.md5)).unwrap_or_default()
+        }
+        Write::Copy { etag, .. } if etag.contains('-') => ANY_ETAG.into(),
+        Write::Copy { etag, .. } | Write::Complete { etag, .. } => etag.clone(),
+        _ => String::new(),
     }
 }

@@ -111,7 +111,7 @@ impl Forward for Forwarding {
         // A trace is a key's record, but no client can see it.
         let is_hidden =
             made.is_some() && Effects::ignoring(Box::pin(hidden.before_write(layout, key))).await?;
-        let Some(note) = notes.take(keys, key).await? else {
+        let Some(note) = notes.take(keys, key, write).await? else {
             return Ok(None);
         };
         fault::gate("bucket-write-noted").await;
@@ -121,8 +121,9 @@ impl Forward for Forwarding {
             kind: ErrorKind::OutcomeUnknown,
             message: format!("{why}, so this write may or may not have taken effect"),
         };
-        match answer {
-            Ok(answer) => match self.notes.clear(&self.keys, &note, made.as_deref(), also).await {
+        let made = made.as_deref().zip(answer.as_deref().ok());
+        match answer.clone() {
+            Ok(answer) => match self.notes.clear(&self.keys, &note, made, also).await {
                 Ok(true) if is_hidden => {
                     let key = [&*self.place[1]];
                     let kept = Box::pin(hold(|| self.hidden.keep(&self.layout, &key))).await;

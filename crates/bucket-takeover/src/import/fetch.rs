@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use tessera_buckets::{Body, DeclaredBody};
+use tessera_buckets::{Body, DeclaredBody, hold};
 use tessera_keyspace::{Keyspace, Object};
 use tessera_migration::Urgency;
 use tessera_runtime::{Timestamp, fault};
@@ -18,6 +18,7 @@ use crate::legacy::{Described, Error as LegacyError};
 use crate::{Obstacle, Reason, Result};
 
 const DENIED: &str = "it is listed, but is not there";
+const VANISHED: &str = "it has gone, and no gateway has deleted it";
 
 /// What a key was found to name.
 pub(super) enum Fetched {
@@ -83,11 +84,16 @@ impl Importer {
             // It may be taken for a deletion, so a listing and a second request must bear it out.
             Ok(None) => {
                 let is_listed = self.legacy.lists(&layout.bucket, key).await?;
+                // Only a deletion explains that a key has gone whose bytes we hold.
+                let has_vanished = matches!(pass.purpose, Purpose::Noted | Purpose::Awaited)
+                    && copy.is_some()
+                    && hold(|| portion.keys.deleted_at(key)).await?.is_none();
+                let why = if is_listed { DENIED } else { VANISHED };
                 return match self.legacy.server.head(&layout.bucket, key).await? {
                     Some(_) => Err(LegacyError::Changed.into()),
-                    None if !is_listed => Ok((Fetched::Nothing, Vec::new())),
-                    None if is_paced => unreadable(&DENIED),
-                    None => Err(LegacyError::NoAnswer(format!("{key:?}: {DENIED}")).into()),
+                    None if !is_listed && !has_vanished => Ok((Fetched::Nothing, Vec::new())),
+                    None if is_paced => unreadable(&why),
+                    None => Err(LegacyError::NoAnswer(format!("{key:?}: {why}")).into()),
                 };
             }
             Err(error) if is_about_the_key(&error) => return unreadable(&error),

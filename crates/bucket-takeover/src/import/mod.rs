@@ -18,7 +18,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tessera_buckets::{Layout, Portion, hold};
 use tessera_keyspace::{Change, Condition, Content, Held, Keyspace, Object};
-use tessera_metadata::Metadata;
+use tessera_metadata::{Metadata, Transaction};
 use tessera_migration::{Rates, Urgency, Waivers};
 use tessera_store::Error as StoreError;
 use tokio::sync::Semaphore;
@@ -28,6 +28,7 @@ use self::fetch::Fetched;
 pub(crate) use self::fetch::{losses_of, with_bytes_of};
 use self::similar_files::SMALLEST_SAMPLED_BYTES;
 use crate::legacy::{Error as LegacyError, Legacy};
+use crate::marks::{Mark, Marks};
 use crate::work::Progress;
 use crate::{Error, Obstacle, Result};
 
@@ -76,6 +77,7 @@ pub(crate) struct Importer {
 
 /// One pass over some keys of a repository.
 struct Pass<'a> {
+    metadata: &'a Metadata,
     place: Place<'a>,
     purpose: Purpose,
     progress: &'a Progress,
@@ -134,7 +136,9 @@ impl Importer {
         progress: &Progress,
     ) -> Result<u64> {
         let (lacking, obstacles, unsent, committing) = Default::default();
-        let pass = &Pass { place, purpose, progress, lacking, obstacles, unsent, committing };
+        let metadata = &self.metadata;
+        let pass =
+            &Pass { metadata, place, purpose, progress, lacking, obstacles, unsent, committing };
         let pages = keys.try_chunks(KEYS_LOOKED_AT_ONCE).map_err(|error| error.1);
         let batches = pages.and_then(|page| pass.batches(page)).try_flatten().boxed();
         batches
@@ -298,7 +302,18 @@ impl Pass<'_> {
         match self.purpose {
             _ if changes.is_empty() => Ok(()),
             Purpose::Copy => keys.keep_copies(&changes).await,
-            _ => keys.import(&changes).await,
+            _ => {
+                // Under a key that has been written here meanwhile, it may be a later, direct write.
+                let held =
+                    keys.look_for_import(&Vec::from_iter(batch.iter().map(|it| it.0))).await?;
+                let lacking =
+                    changes.iter().zip(held).filter(|it| matches!(it.1, Held::Unknown(_)));
+                let objects = lacking.filter_map(|(it, _)| Some((it.key, it.put?.0)));
+                let marks = Vec::from_iter(objects.map(|(key, it)| Mark::of(key, &it.etag)));
+                let mut also = Transaction::new(keys.repository().partition());
+                Marks(self.metadata, keys).add_in(&mut also, &marks);
+                keys.import(&changes, Some(also)).await
+            }
         }
     }
 }

@@ -14,7 +14,6 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{Body, Client, Response};
 use tessera_buckets::{BodyPieces, Write};
 use tessera_keyspace::{Condition, Headers, Selection};
-use tessera_runtime::Timestamp;
 use tokio::time::timeout;
 
 use super::wire::{self, Answer, Listing, Uploads, malformed, text};
@@ -363,12 +362,6 @@ impl LegacyS3 for HttpS3 {
         };
         let result = result.ok_or_else(|| malformed("its answer lacks the result"))?;
         Ok(result.trim_matches('"').to_owned())
-    }
-
-    async fn time(&self, bucket: &str) -> Result<Option<Timestamp>> {
-        // A refusal bears the time too, and this node's own may be too far off to sign with.
-        let response = self.exchange(Request::new(Method::HEAD, bucket, "")).await?;
-        Ok(wire::time(response.headers(), "date").map(wire::whole_seconds))
     }
 
     async fn features(&self, bucket: &str) -> Result<Vec<Obstacle>> {

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use tessera_buckets::{BodyPieces, Write};
 use tessera_keyspace::{Listed, Object, Selection};
-use tessera_runtime::{ErrorKind, Timestamp};
+use tessera_runtime::ErrorKind;
 
 pub(crate) use self::agreement::Agreement;
 pub use self::http::{Credentials, HttpS3};
@@ -88,7 +88,7 @@ pub struct Described {
 /// One page of a listing.
 #[derive(Clone, Debug)]
 pub struct Page {
-    /// Keys and common prefixes, in order.
+    /// Keys and common prefixes, in order unless the server has broken that.
     pub entries: Vec<Listed>,
     /// The token of the next page, if there is one.
     pub next: Option<String>,
@@ -126,9 +126,6 @@ pub trait LegacyS3: Send + Sync {
         write: &Write,
         body: Option<(u64, BodyPieces)>,
     ) -> Result<String>;
-
-    /// The time by its clock, in whole seconds, if it tells that.
-    async fn time(&self, bucket: &str) -> Result<Option<Timestamp>>;
 
     /// Its settings that Tessera would not keep.
     async fn features(&self, bucket: &str) -> Result<Vec<Obstacle>>;
@@ -176,7 +173,9 @@ pub(crate) fn is_dotted(key: &str) -> bool {
 }
 
 /// Repeats a read through a short outage.
-async fn patiently<T, F: Future<Output = Result<T>>>(read: impl FnMut() -> F) -> Result<T> {
+pub(crate) async fn patiently<T, F: Future<Output = Result<T>>>(
+    read: impl FnMut() -> F,
+) -> Result<T> {
     let may_pass = |it: &Error| it.kind() == ErrorKind::Retry && !matches!(it, Error::Changed);
     tessera_runtime::patiently(std::time::Duration::from_secs(15), may_pass, read).await
 }

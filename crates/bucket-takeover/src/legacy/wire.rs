@@ -10,7 +10,6 @@ use serde::de::DeserializeOwned;
 use tessera_keyspace::{Algorithm, Checksum, Listed, Object, is_kept_header};
 use tessera_runtime::Timestamp;
 
-use super::order::disorder;
 use super::{Described, Error, Page, Result};
 
 /// The fields that are read from the server's short replies. Each reply has only a few of them.
@@ -90,14 +89,13 @@ impl Listing {
             entries.push(Listed { name: unescape(&key, &self.encoding_type)?, item });
         }
         // Sorting would hide the gaps in such a page, unless it is the only one.
-        let swapped = entries.windows(2).find(|pair| pair[0].name > pair[1].name);
-        if let Some(pair) = swapped.filter(|_| self.is_truncated) {
-            return Err(disorder(&pair[1].name, &pair[0].name));
-        }
+        let may_be_sorted = !self.is_truncated || entries.is_sorted_by_key(|it| &it.name);
         for Common { prefix } in self.common_prefixes {
             entries.push(Listed { name: unescape(&prefix, &self.encoding_type)?, item: None });
         }
-        entries.sort_by(|one, other| one.name.cmp(&other.name));
+        if may_be_sorted {
+            entries.sort_by(|one, other| one.name.cmp(&other.name));
+        }
         match (self.is_truncated, self.next_continuation_token) {
             (true, None) => Err(malformed("it does not know version 2 of listings")),
             (is_truncated, next) => Ok(Page { entries, next: next.filter(|_| is_truncated) }),
@@ -105,12 +103,8 @@ impl Listing {
     }
 }
 
-/// Its time is in whole seconds, since a HEAD gives no more.
-pub(super) fn time(headers: &HeaderMap, name: &str) -> Option<SystemTime> {
-    httpdate::parse_http_date(text(headers, name)?).ok()
-}
-
-pub(super) fn whole_seconds(time: SystemTime) -> Timestamp {
+/// A HEAD gives no more.
+fn whole_seconds(time: SystemTime) -> Timestamp {
     Timestamp(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() * 1000)
 }
 
@@ -130,7 +124,7 @@ pub(super) fn md5(headers: &HeaderMap) -> Option<[u8; 16]> {
 }
 
 pub(super) fn describe(headers: &HeaderMap, size: Option<u64>) -> Result<Described> {
-    let modified = time(headers, "last-modified");
+    let modified = text(headers, "last-modified").and_then(|it| httpdate::parse_http_date(it).ok());
     let etag = text(headers, "etag").filter(|it| it.bytes().all(|it| it.is_ascii_graphic()));
     let (Some(etag), Some(size), Some(modified)) = (etag, size, modified) else {
         return Err(malformed("it left out an ETag, a length or a time"));

@@ -10,6 +10,7 @@ use tessera_chunking::Sha256;
 use tessera_keyspace::{Listed, Object, Selection as KeySelection};
 use tessera_migration::{Plan, PrioritySample, Sampled, Selection};
 
+use super::Unseen;
 use crate::legacy::{Error as LegacyError, Legacy};
 use crate::switch::{Inspector, MOST_KEYS};
 use crate::{Error, Result};
@@ -24,6 +25,7 @@ pub(crate) struct Planner {
     pub(crate) layouts: Arc<[Layout]>,
     pub(crate) legacy: Legacy,
     pub(crate) inspector: Arc<Inspector>,
+    pub(crate) unseen: Arc<Unseen>,
 }
 
 #[tessera_runtime::boxed]
@@ -34,6 +36,8 @@ impl Planner {
             self.count(layout, selection, (&mut plan, &mut sample)).await?;
             let obstacles = self.inspector.standing(layout).await?;
             plan.obstacles.extend(obstacles.iter().map(|it| format!("{}: {it}", layout.root.name)));
+            let unseen = self.unseen.of(layout).await?.standing;
+            plan.unseen.extend(unseen.iter().map(|it| format!("{}: {it}", layout.root.name)));
         }
         // Keys do not say which files are alike, so each is compared with the next in size.
         let mut files: Vec<(File, f64)> = sample.finish();
@@ -58,7 +62,6 @@ impl Planner {
         };
         plan.estimate((&sampled, 1.0), limit, fetch).await?;
         plan.sampled_repositories = plan.repositories;
-        plan.unseen = super::UNSEEN.map(String::from).into();
         Ok(plan)
     }
 

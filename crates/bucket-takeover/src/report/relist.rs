@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use futures::TryStreamExt;
 use tessera_buckets::hold;
-use tessera_keyspace::Held;
+use tessera_keyspace::{Held, Object};
 
 use crate::Result;
 use crate::import::Place;
@@ -29,16 +29,16 @@ impl Unrecorded {
         mut self,
         legacy: &Legacy,
         place: Place<'_>,
-    ) -> Result<Vec<String>> {
+    ) -> Result<Vec<(String, Object)>> {
         let (mut agreement, mut added) = (Agreement::default(), Vec::new());
         while !agreement.is_reached() {
             let (mut pages, before) = (legacy.keys_of(place).try_chunks(KEYS_AT_ONCE), added.len());
             while let Some(page) = pages.try_next().await.map_err(|error| error.1)? {
                 let names = Vec::from_iter(page.iter().map(|(key, _)| &**key));
                 let held = hold(|| place.1.keys.look_for_import(&names)).await?;
-                for (key, held) in names.into_iter().zip(held) {
-                    if matches!(held, Held::Unknown(_)) && self.add(key) {
-                        added.push(key.to_owned());
+                for (entry, held) in page.into_iter().zip(held) {
+                    if matches!(held, Held::Unknown(_)) && self.add(&entry.0) {
+                        added.push(entry);
                     }
                 }
             }

@@ -2,7 +2,8 @@
 //!
 //! Invariant (kept): it says that the legacy buckets can be turned off only if each is closed, and each
 //! repository was switched when its comparison began, and passed that (`compare.rs`). A copy can have
-//! taken a file anywhere, so the files of all other repositories must have been read back too.
+//! taken a file anywhere, so the files of all other repositories must have been read back too. The
+//! operator must have spoken of all that no listing shows (`unseen.rs`).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use tessera_migration::record_limits::first_lines;
 use tessera_migration::{Finding, HOME, Orders, Selection, Verification, Waivable, Waivers};
 use tessera_store::Store;
 
+use super::Unseen;
 use super::compare::{Comparison, Findings};
 use super::read_back::ReadBack;
 use super::status::no_such_repository;
@@ -24,8 +26,9 @@ use crate::forward::Notes;
 use crate::import::Place;
 use crate::legacy::{Agreement, Legacy};
 use crate::mend::Mender;
+use crate::switch::Inspector;
 use crate::work::{Job, Jobs, Kind, Progress};
-use crate::{Error, Result};
+use crate::{Error, Obstacle, Result};
 
 const FINDINGS_SHOWN: usize = 1000;
 const REPOSITORIES_ON_A_PAGE: usize = 256;
@@ -51,6 +54,8 @@ pub(crate) struct Verifier {
     pub(crate) orders: Arc<Orders>,
     pub(crate) waivers: Arc<Waivers>,
     pub(crate) jobs: Jobs,
+    pub(crate) inspector: Arc<Inspector>,
+    pub(crate) unseen: Arc<Unseen>,
 }
 
 #[tessera_runtime::boxed]
@@ -59,7 +64,7 @@ impl Verifier {
         Ok(self.store.metadata().get(&Key::<Round>::new(HOME)).await?.map(|it| it.value))
     }
 
-    pub(crate) async fn begin(&self, selection: &Selection) -> Result<u64> {
+    pub(crate) async fn begin(&self, selection: &Selection, inventory: &[String]) -> Result<u64> {
         for layout in self.layouts.iter() {
             let fix = match layout.stage().await? {
                 Stage::Attached | Stage::Started => "run `tessera migrate start` and `wait` first",
@@ -71,8 +76,9 @@ impl Verifier {
                 layout.bucket
             )));
         }
-        // An older worker would read back less, and trust one listing.
-        self.store.metadata().require_format(FormatLevel::FOUR).await?;
+        // An older node would trust clocks, and release what it cannot see.
+        self.store.metadata().require_format(FormatLevel::FIVE).await?;
+        self.unseen.take_inventory(&self.layouts, inventory).await?;
         let begun = self.orders.change(|control, transaction| {
             control.rounds_asked += 1;
             let round = Round { number: control.rounds_asked, selection: selection.clone() };
@@ -129,10 +135,17 @@ impl Verifier {
                 other_buckets((self.store.metadata(), &self.waivers), &self.layouts).await?;
             report.problems.extend(others.iter().map(|(root, it)| Finding::new(root, it)));
         }
-        report.unseen = super::UNSEEN.map(String::from).into();
+        for layout in self.layouts.iter().filter(|_| whole) {
+            let (root, unseen) = (&layout.root.name, self.unseen.of(layout).await?);
+            report.unseen.extend(unseen.standing.iter().map(|it| format!("{root}: {it}")));
+            report.waived.extend(unseen.waived.iter().map(|it| Finding::new(root, as_waived(it))));
+        }
         report.passed = report.problems.is_empty();
-        report.legacy_can_be_turned_off =
-            report.passed && whole && is_closed && report.unswitched == 0;
+        report.legacy_can_be_turned_off = report.passed
+            && whole
+            && is_closed
+            && report.unswitched == 0
+            && report.unseen.is_empty();
         if whole || !report.passed {
             set_released(self.store.metadata(), &self.layouts, report.legacy_can_be_turned_off)
                 .await?;
@@ -157,6 +170,17 @@ impl Verifier {
                 }
                 agreement.count((compared.len() - before) as u64)?;
             }
+            // No listing shows the prefix of a hidden key.
+            let portions: Vec<_> = hold(|| layout.portions().try_collect()).await?;
+            for it in portions.iter().filter(|it| it.is_born_here && !compared.contains(&it.prefix))
+            {
+                if hold(|| async { it.keys.traced().try_next().await }).await?.is_some() {
+                    self.compare((layout, it), progress, &format!("{}: ", it.name)).await?;
+                }
+            }
+            let mut findings = Findings::default();
+            findings.add_judged(self.inspector.slashed_keys(layout).await?);
+            record(findings, progress, "");
             let is_whole = self.round().await?.is_some_and(|it| it.selection.is_everything());
             if is_whole && self.layouts.iter().all(|it| it.bucket >= layout.bucket) {
                 self.read_back_others(progress).await?;
@@ -225,14 +249,15 @@ impl Verifier {
         let files = ReadBack::new(self, place.1.keys.clone());
         let mut findings = Comparison { files, legacy, notes, place }.run(goal).await?;
         let obstacles = std::mem::take(&mut findings.obstacles);
-        let judged = self.waivers.apply(&place.1.name.to_string(), obstacles).await?;
-        findings.problems.extend(judged.standing.iter().map(ToString::to_string));
-        let waived = judged.waived.iter().map(|it| format!("{}: {}", it.reason.name(), it.detail));
-        findings.verdict.waived.extend(waived);
+        findings.add_judged(self.waivers.apply(&place.1.name.to_string(), obstacles).await?);
         progress.0.lock().is_switched = findings.is_switched;
         record(findings, progress, label);
         Ok(())
     }
+}
+
+pub(super) fn as_waived(Obstacle { reason, detail, .. }: &Obstacle) -> String {
+    format!("{}: {detail}", reason.name())
 }
 
 /// Adds a repository's findings to a job's, each after this `label`.

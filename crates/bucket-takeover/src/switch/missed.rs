@@ -1,7 +1,8 @@
 //! Fetches the keys that a switch has missed, when the operator starts again (`models/freeze.pml`).
 //!
 //! Invariant (kept): only a key that has no record is fetched, and only while deletions still leave
-//! tombstones. So this overwrites no write, and undoes no deletion.
+//! tombstones. So this overwrites no write, and undoes no deletion. Where a deletion may have left none,
+//! only the keys that the operator has named are fetched.
 
 use futures::TryStreamExt;
 use tessera_buckets::{Layout, hold};
@@ -10,6 +11,7 @@ use tessera_keyspace::Custody;
 use super::Switcher;
 use crate::attachment::is_released;
 use crate::import::Place;
+use crate::marks::may_lack_tombstones;
 use crate::work::Progress;
 use crate::{Error, Obstacle, Reason, Result};
 
@@ -34,6 +36,9 @@ impl Switcher {
             || hold(|| place.1.keys.custody()).await? == Custody::Detached
         {
             return Ok(());
+        }
+        if place.1.is_born_here && may_lack_tombstones(&self.notes.metadata, place.0).await? {
+            return self.import_traced(place).await;
         }
         self.import_all(place, &Progress::default()).await
     }

@@ -10,14 +10,15 @@
 mod inspect;
 mod missed;
 pub(crate) mod obstacle;
+mod trial;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::ready;
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt};
 use tessera_buckets::{Error as BucketsError, Layout, Stage, hold};
-use tessera_keyspace::{Custody, Provenance};
+use tessera_keyspace::Custody;
 use tessera_migration::{Goal, Orders, Waivers};
 use tessera_runtime::fault;
 
@@ -25,12 +26,19 @@ pub(crate) use self::inspect::Inspector;
 use crate::forward::Notes;
 use crate::import::{Importer, Place, Purpose};
 use crate::legacy::{Agreement, is_dotted};
+use crate::marks::{Mark, Marks};
 use crate::work::{Progress, Turn};
 use crate::{Error, Obstacle, Reason, Result};
 
 /// A partition has room for so many keys of one repository, beside its other records.
 pub(crate) const MOST_KEYS: u64 = 1_000_000;
 const PREFIXES_AT_ONCE: usize = 16;
+
+/// What a listing of a repository has shown.
+struct Survey {
+    obstacles: Vec<Obstacle>,
+    marks: Vec<Mark>,
+}
 
 pub(crate) struct Switcher {
     pub(crate) orders: Arc<Orders>,
@@ -44,7 +52,14 @@ pub(crate) struct Switcher {
 impl Switcher {
     /// Gives each prefix of the legacy bucket a repository. Gateways do so for those that come later.
     pub(crate) async fn index(&self, layout: &Layout, turn: Turn) -> Result<()> {
-        let spelling = self.importer.legacy.drops_leading_slashes(&layout.bucket).err_into();
+        let spelling = async {
+            // Until that is on record, the operator can still tell `/a` from `a`.
+            let standing = self.inspector.slashed_keys(layout).await?.standing;
+            if !standing.is_empty() {
+                return Err(Error::Blocked(standing).into());
+            }
+            Ok(self.importer.legacy.drops_leading_slashes(&layout.bucket).await?)
+        };
         if layout.stage().await? < Stage::Closed {
             layout.learn_spelling(spelling).await?;
             self.index_prefixes(layout).await?;
@@ -84,8 +99,8 @@ impl Switcher {
         let (layout, portion) = place;
         let custody = portion.keys.custody().await?;
         if custody < Custody::Switched {
-            let obstacles = self.survey(place, progress).await?;
-            if custody < Custody::Frozen && !self.freeze(place, number, obstacles).await? {
+            let survey = self.survey(place, progress).await?;
+            if custody < Custody::Frozen && !self.freeze(place, number, survey).await? {
                 self.fetch_listed(place, Purpose::Copy, progress).await?;
                 return Ok(false);
             }
@@ -96,6 +111,7 @@ impl Switcher {
         } else if self.is_asked_again(layout, done_for).await? {
             self.fetch_missed(place).await?;
         }
+        hold(|| portion.keys.release_rooms()).await?;
         let control = self.orders.current().await?;
         if portion.prefix.is_empty()
             && control.goals.switch_everything()
@@ -111,12 +127,13 @@ impl Switcher {
         Ok(true)
     }
 
-    /// Counts a repository's bytes, and returns what its listing shows to be in its way.
-    async fn survey(&self, place: Place<'_>, progress: &Progress) -> Result<Vec<Obstacle>> {
+    /// Lists a repository, and counts its bytes.
+    async fn survey(&self, place: Place<'_>, progress: &Progress) -> Result<Survey> {
         let (mut keys, mut count, mut bytes) = (self.importer.legacy.keys_of(place), 0, 0u64);
-        let mut dotted = None;
+        let (mut dotted, mut marks) = (None, Vec::new());
         while let Some((key, object)) = keys.try_next().await? {
             (count, bytes) = (count + 1, bytes.saturating_add(object.size));
+            marks.push(Mark::of(&key, &object.etag));
             dotted = dotted.or(is_dotted(&key).then_some(key));
         }
         progress.found(bytes);
@@ -125,13 +142,13 @@ impl Switcher {
         let dotted = dotted.map(|key| {
             Obstacle::new(Reason::UnreadableKey, format!("no URL can hold the key {key:?}"))
         });
-        Ok(many.into_iter().chain(dotted).collect())
+        Ok(Survey { obstacles: many.into_iter().chain(dotted).collect(), marks })
     }
 
     /// Freezes a repository, unless it is only to be copied, or a start has followed the order of this
     /// `number`. Until now the operator could go back.
-    async fn freeze(&self, place: Place<'_>, number: u64, own: Vec<Obstacle>) -> Result<bool> {
-        let (layout, portion) = place;
+    async fn freeze(&self, place: Place<'_>, number: u64, survey: Survey) -> Result<bool> {
+        let ((layout, portion), Survey { obstacles: own, marks }) = (place, survey);
         let is_ordered = async || {
             let control = self.orders.current().await?;
             let is_wanted = control.goals.of(&portion.name) == Some(Goal::Switch);
@@ -149,8 +166,7 @@ impl Switcher {
         if is_frozen().await? {
             return Ok(true);
         }
-        // If we stop in between, the earlier date stands. A later one would hide direct writes.
-        self.date_the_freeze(place).await?;
+        Marks(&self.notes.metadata, &portion.keys).add_listing(&marks).await?;
         self.importer.wait_while_paused().await;
         if !is_ordered().await? {
             return Ok(false);
@@ -160,17 +176,7 @@ impl Switcher {
             return Ok(true);
         }
         self.notes.seal_and_freeze(&portion.keys).await?;
-        fault::gate("bucket-before-dating").await;
-        self.date_the_freeze(place).await?;
         Ok(true)
-    }
-
-    /// By this time, `verify` tells the objects that were there at the freeze from later ones.
-    async fn date_the_freeze(&self, (layout, portion): Place<'_>) -> Result<()> {
-        if let Some(time) = self.importer.legacy.server.time(&layout.bucket).await? {
-            portion.keys.set_frozen_at(time).await?;
-        }
-        Ok(())
     }
 
     async fn import_all(&self, place: Place<'_>, progress: &Progress) -> Result<()> {
@@ -182,11 +188,12 @@ impl Switcher {
         while !agreement.is_reached() {
             agreement.count(self.fetch_listed(place, Purpose::Listed, progress).await?)?;
         }
-        // A listing may leave out a key that we know to have been there.
-        let copies = keys.records().try_filter_map(|(key, record)| {
-            ready(Ok((record.value.1 == Provenance::Copied).then_some(key)))
-        });
-        let unlisted: BTreeSet<_> = copies.try_collect().await?;
+        self.import_traced(place).await
+    }
+
+    /// A listing may leave out a key that we know to have been there.
+    async fn import_traced(&self, place: Place<'_>) -> Result<()> {
+        let unlisted: BTreeSet<_> = place.1.keys.traced().try_collect().await?;
         self.importer.run_on(place, Purpose::Unlisted, unlisted, &Progress::default()).await
     }
 

@@ -20,6 +20,10 @@ pub enum Reason {
     Encryption,
     Listeners,
     HiddenSettings,
+    KeyRights,
+    HiddenKeys,
+    HiddenOpenUploads,
+    LeadingSlash,
     OtherBucket,
     OpenUpload,
     ManyKeys,
@@ -31,7 +35,7 @@ pub enum Reason {
 }
 
 /// Each reason in their order, with its name and what waiving it gives up.
-const TERMS: [(Reason, &str, &str); 15] = [
+const TERMS: [(Reason, &str, &str); 19] = [
     (Reason::Versioning, "versioning", "only each key's current version is kept"),
     (Reason::Lifecycle, "lifecycle", "nothing expires or moves by itself any more"),
     (Reason::ObjectLock, "object-lock", "locked keys can be overwritten and deleted"),
@@ -39,6 +43,10 @@ const TERMS: [(Reason, &str, &str); 15] = [
     (Reason::Encryption, "encryption", "its bytes are stored as Tessera stores any others"),
     (Reason::Listeners, "listeners", "they hear of no more writes"),
     (Reason::HiddenSettings, "hidden-settings", "whatever is set there is lost"),
+    (Reason::KeyRights, "key-rights", "the key may do all that `tessera key list` shows"),
+    (Reason::HiddenKeys, "hidden-keys", "any such key that no gateway has met is left behind"),
+    (Reason::HiddenOpenUploads, "hidden-open-uploads", "any such upload is left behind"),
+    (Reason::LeadingSlash, "leading-slash", "to delete such a key shows the one without a slash"),
     (Reason::OtherBucket, "other-bucket", "the buckets that this node lacks are left behind"),
     (Reason::OpenUpload, "open-upload", "that upload can never be completed"),
     (Reason::ManyKeys, "many-keys", "one partition holds them all"),

@@ -5,7 +5,6 @@ import contextlib
 import hashlib
 import json
 import os
-import time
 
 from site_under_test import MIB, at, client, fetch, get, held, keys, noise, put, refused, s3, signed, tessera
 from taking_over import BUCKET, ROOT, failing, finish, legacy, name_of, put_there, stopped_at
@@ -181,6 +180,7 @@ def write_both_spellings():
 
 
 def delete_the_longer_spellings():
+    tessera("migrate", "waive", ROOT, "leading-slash")
     finish()
     assert len(keys()) == 12
     for name in spelled("alone"):
@@ -196,10 +196,19 @@ def delete_the_longer_spellings():
     assert [(it, get(it)) for it in keys()] == sorted(left.items())
 
 
-def find_the_longer_spelling_gone():
+def settle_the_longer_spellings():
+    tessera("migrate", "start")
+    for command in ("wait", "verify"):
+        assert '"/a/alone" begins with a slash' in failing("migrate", command)
     for name in spelled("alone", "batch", slash="/"):
-        with contextlib.suppress(s3.exceptions.NoSuchKey):
-            assert get(name) != b"old", "an older version is back"
+        s3.delete_object(**at(name))
+        with refused("NoSuchKey"):
+            get(name)
+    for name in spelled("moved"):
+        s3.copy_object(**at(name), CopySource=at(f"/{name}"))
+        s3.delete_object(**at(f"/{name}"))
+    finish()
+    assert get("/a/moved") == get("b/moved") == b"new"
 
 
 def a_direct_write_is_found_although_the_key_has_changed_here():
@@ -214,12 +223,11 @@ def a_direct_write_is_found_although_the_key_has_changed_here():
     finish()
     change_here()
     finish()
-    ours = s3.head_object(**at("rewritten"))["LastModified"]
     for name in names:
-        while legacy.head_object(**at(name))["LastModified"] <= ours:
-            put_there(name, b"direct")
-    said = failing("migrate", "verify")
-    assert all(f'"{name}" was written to the legacy bucket after' in said for name in names), said
+        put_there(name, b"direct")
+    for _ in range(2):
+        said = failing("migrate", "verify")
+        assert all(f'"{name}" was written to the legacy bucket directly' in said for name in names), said
     change_here()
     finish()
 
@@ -237,12 +245,13 @@ def old_objects_are_no_direct_writes():
     finish()
 
 
-def write_here_and_then_directly():
-    put("report", b"ours")
-    # Times are whole seconds, and must tell the two writes and the restart apart.
-    time.sleep(3)
-    put_there("report", b"direct")
-    time.sleep(2)
+def a_direct_write_just_after_the_freeze_is_found():
+    put_there("report", b"old")
+    with stopped_at("bucket-frozen"):
+        put("report", b"ours")
+        put_there("report", b"direct")
+    tessera("migrate", "wait")
+    assert '"report" was written to the legacy bucket directly' in failing("migrate", "verify")
 
 
 def a_quota_stops_a_copy_and_no_import():
@@ -314,10 +323,10 @@ def a_forwarded_write_that_loses_a_race_is_counted():
         s3.delete_object(**at("c/put"))
     write.result()
     assert used_bytes() == 2 * MIB
-    with held("bucket-write-forwarded", lambda: put("c/step", noise(2, MIB))) as write:
+    with held("bucket-write-forwarded", lambda: put("c/step", noise(2, MIB))) as write, refused("QuotaExceeded"):
         put("c/twin", noise(3, MIB))
     write.result()
-    assert used_bytes() == 3 * MIB
+    assert used_bytes() == 2 * MIB
 
 
 def a_forwarded_copy_frees_the_room_of_what_it_replaces():
@@ -338,6 +347,39 @@ def a_put_that_overtakes_a_deletion_is_counted():
     deletion.result()
     assert get("c/put") == noise(3, MIB)
     assert used_bytes() == 2 * MIB, "it is not counted"
+
+
+def overlapping_puts_count_until_the_switch():
+    forwarded_writes_share_the_quota()
+    with held("bucket-write-forwarded", lambda: put("c/put", b"small")) as overtaken:
+        put("c/put", noise(3, MIB))
+    overtaken.result()
+    assert used_bytes() == 2 * MIB + 5
+    with refused("PreconditionFailed"):
+        put("c/put", b"refused", IfNoneMatch="*")
+    assert used_bytes() == 2 * MIB + 5
+    tessera("quota", "set", "legacy", "10MB")
+    finish()
+    assert used_bytes() == 3 * MIB and keys() == ["a/old", "b/copy", "c/put"]
+
+
+def a_write_that_gets_a_503_is_counted():
+    for name in keys():
+        legacy.delete_object(**at(name))
+    forwarded_writes_share_the_quota()
+    assert signed("PUT", "/d/doubted", noise(3, 300_000))[0] == 503
+    assert used_bytes() == 2 * MIB + 300_000
+
+
+def a_key_that_may_not_delete_blocks():
+    tessera("migrate", "start")
+    assert f"key-rights: the key may not delete in {BUCKET}/b/" in failing("migrate", "wait")
+    with refused("AccessDenied"):
+        s3.delete_object(**at("b/doubted"))
+    assert tessera("status")["repositories"]["switched"] == 0
+    assert "Uploads" not in legacy.list_multipart_uploads(Bucket=BUCKET)
+    tessera("migrate", "waive", ROOT, "key-rights")
+    find_three_keys_kept()
 
 
 def a_write_with_an_opaque_etag_is_counted():

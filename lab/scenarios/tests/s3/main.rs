@@ -42,6 +42,10 @@ impl Site {
 
     async fn in_front_of(minio: &Minio, bucket: &str, options: NodeOptions) -> Result<Self> {
         let site = Self::with(options.legacy_s3(&minio.url, bucket)).await?;
+        // The scenarios of these two take the waivers back.
+        for reason in ["hidden-keys", "hidden-open-uploads"] {
+            site.node.operator.run(&["migrate", "waive", "*", reason]).await?;
+        }
         let key = [Minio::ACCESS_KEY_ID, Minio::SECRET_ACCESS_KEY].map(String::from);
         Ok(Self { key, legacy_url: Some(minio.url.clone()), ..site })
     }

@@ -1,7 +1,11 @@
 """Keys that a real MinIO's listings leave out, and how a takeover comes by them all the same."""
 
 import itertools
+import os
 import random
+import re
+import subprocess
+from pathlib import Path
 
 from botocore.exceptions import ClientError
 from site_under_test import BUCKET, at, get, keys, put, refused, s3, signed, tessera, threads
@@ -127,11 +131,19 @@ def missed_keys_are_fetched():
     # To the store, these are keys that its listings had left out.
     missed = [f"{folder}{it}" for folder in ("", "a/", "b/") for it in ("deleted", "kept", "written")]
     fill([*missed, "c/deleted", "d/kept", "e/given-up"])
-    for folder in ("", "a/", "b/"):
-        put(f"{folder}written", b"new")
-    for folder in ("", "a/", "b/", "c/"):
-        s3.delete_object(**at(f"{folder}deleted"))
-    assert failing("migrate", "verify").count("`tessera migrate start` would fetch it") == 5
+
+    def change_here():
+        for folder in ("", "a/", "b/"):
+            put(f"{folder}written", b"new")
+        for folder in ("", "a/", "b/", "c/"):
+            s3.delete_object(**at(f"{folder}deleted"))
+
+    change_here()
+    said = failing("migrate", "verify")
+    assert said.count("`tessera migrate start` would fetch it") == 5
+    # Nothing shows that these came before the changes here.
+    assert said.count("was written to the legacy bucket directly") == 7
+    change_here()
     tessera("migrate", "waive", name_of("e/"), "direct-write")
     tessera("migrate", "wait")
     with refused("NoSuchKey"):
@@ -146,7 +158,7 @@ def a_batch_deletes_missed_keys_for_good():
     switch()
     fill(["a/missed"])
     s3.delete_objects(Bucket=BUCKET, Delete={"Objects": [{"Key": "a/absent"}, {"Key": "a/missed"}]})
-    finish()
+    switch()
     assert keys() == []
 
 
@@ -155,16 +167,26 @@ def open_an_upload_there():
     assert "open-upload: " in tessera("migrate", "plan")["obstacles"][0]
 
 
-def find_the_forgotten_upload_warned_of():
+def unseen(*inventory):
+    """The reasons for which a `verify` that passes releases nothing."""
+    report = tessera("migrate", "verify", *inventory)
+    assert report["legacy_can_be_turned_off"] == (not report["unseen"]), report
+    assert (tessera("migrate", "status")["phase"] == "verified") == (not report["unseen"])
+    return [it.split(": ")[1] for it in report["unseen"]]
+
+
+def find_the_forgotten_upload_keeping_minio_on():
     shown = lambda it: "Uploads" in legacy.list_multipart_uploads(Bucket=BUCKET, Prefix=it)  # noqa: E731
     assert [it for it in ("", "a", "a/", "a/b", "a/big") if shown(it)] == ["a/big"]
-    for report in (tessera("migrate", "plan"), finish()):
-        assert [it.split(": ")[0] for it in report["unseen"]] == ["open-upload", "unlisted keys"]
-    # What the warning advises.
+    tessera("migrate", "waive", "*", "hidden-open-uploads", "--withdraw")
+    assert "hidden-open-uploads: " in tessera("migrate", "plan")["unseen"][0]
+    switch()
+    assert unseen() == ["hidden-open-uploads"]
     (upload,) = legacy.list_multipart_uploads(Bucket=BUCKET, Prefix="a/big")["Uploads"]
     upload = at("a/big") | {"UploadId": upload["UploadId"]}
     part = {"PartNumber": 1, "ETag": legacy.upload_part(**upload, PartNumber=1, Body=b"x")["ETag"]}
     legacy.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part]})
+    tessera("migrate", "waive", ROOT, "hidden-open-uploads")
     finish()
     assert get("a/big") == b"x"
 
@@ -227,14 +249,38 @@ def delete_absent_keys():
 
 
 def keys_that_were_hidden_directly_are_kept():
-    fill(["run/model.bin"])
+    hidden = ["run/folder/", "run/in/#1 model", "run/model.bin"]
+    fill(hidden)
     fill(["run"])
+    tessera("migrate", "waive", "*", "hidden-keys", "--withdraw")
+    switch()
+    assert unseen() == ["hidden-keys"] and keys() == ["run"]
+    inventory, listed = Path("keys.txt"), ("--inventory", "keys.txt")
+    for text, words in (("run/model.bin", "not BUCKET/KEY"), (f"{BUCKET}/\n{BUCKET}/run/model", "has no key")):
+        inventory.write_text(text)
+        assert words in failing("migrate", "verify", *listed)
+    assert unseen() == ["hidden-keys"]
+    guide = Path(__file__).parents[4] / "docs/buckets.md"
+    (search,) = re.findall(r"^\(find gitea .*\)", guide.read_text(), re.MULTILINE)
+    inventory.write_bytes(subprocess.check_output(search.replace("gitea", BUCKET), shell=True, cwd=os.readlink("drive")))
+    for flags in (listed, ()):
+        assert failing("migrate", "verify", *flags).count("would fetch it") == 3
+    switch()
+    assert unseen() == [] and keys() == ["run", *hidden] and get("run/model.bin") == b"old"
+
+
+def fetch_only_the_keys_that_are_picked():
+    fill(["a/deleted", "a/picked", "b/hidden"])
+    fill(["b"])
+    switch()
+    with refused("NoSuchKey"):
+        get("b/hidden")
+    assert keys() == ["b"] and failing("migrate", "verify").count("may have answered its deletion") == 2
+    s3.delete_object(**at("a/deleted"))
+    Path("keys.txt").write_text(f"{BUCKET}/a/picked")
+    assert "would fetch it" in failing("migrate", "verify", "--inventory", "keys.txt")
     finish()
-    assert "run/model.bin" in keys(), "known issue"
-
-
-def find_the_forgotten_upload_blocking():
-    assert tessera("migrate", "plan")["obstacles"], "known issue"
+    assert keys() == ["a/picked", "b"]
 
 
 def refused_writes_block_nothing():

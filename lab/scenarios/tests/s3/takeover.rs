@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use lab_cluster::{Minio, Node};
 use tessera_catalog::{Catalog, RepositoryName};
-use tessera_metadata::{Metadata, SqliteEngine};
+use tessera_metadata::{Metadata, Record, SqliteEngine};
 use tessera_objects::Objects;
 use tessera_store::Store;
 
@@ -92,20 +92,10 @@ async fn verify_passes_after_writes_by_a_node_whose_clock_is_behind() -> Result<
 }
 
 #[tokio::test]
-async fn a_freeze_that_is_found_again_after_a_restart_hides_no_direct_write() -> Result<()> {
-    let (_minio, mut site) = in_front_of_minio(0).await?;
-    let undated = site.node.gates.close("bucket-before-dating")?;
-    site.node.operator.run(&["migrate", "start"]).await?;
-    undated.reached().await?;
-    site.call("legacy_answers", "write_here_and_then_directly").await?;
-    site.node.process.kill();
-    undated.open();
-    site.node.process.restart().await?;
-    site.node.operator.run(&["migrate", "wait"]).await?;
-    let refusal =
-        site.node.operator.run(&["migrate", "verify"]).await.err().context("it passed")?;
-    ensure!(format!("{refusal:#}").contains("direct-write"), "{refusal:#}");
-    Ok(())
+async fn verify_finds_a_direct_write_behind_a_node_whose_clock_is_ahead() -> Result<()> {
+    let minio = Minio::start(&["weights"]).await?;
+    let site = Site::in_front_of(&minio, "weights:0", Node::options().clock("+10m")?).await?;
+    site.call("legacy_answers", "a_direct_write_just_after_the_freeze_is_found").await
 }
 
 /// Another node of the store, which stands in front of `logs` as well as `weights`.
@@ -205,25 +195,40 @@ async fn a_hidden_key_that_is_deleted_while_minio_is_off_stays_deleted() -> Resu
 
 #[tokio::test]
 async fn a_deletion_takes_only_the_spelling_that_it_names() -> Result<()> {
-    after_deleting_longer_spellings().await.map(drop)
+    let (_minio, site) = switched_without::<Spelling>().await?;
+    site.call("legacy_answers", "write_both_spellings").await?;
+    site.call("legacy_answers", "delete_the_longer_spellings").await
 }
 
-/// An open bug: `journal/bugs/deleted_slash_key_shows_older_version.md`.
 #[tokio::test]
-#[should_panic = "an older version is back"]
-async fn known_issue_deleted_slash_key_shows_older_version() {
-    let (_minio, site) = after_deleting_longer_spellings().await.unwrap();
-    site.call("legacy_answers", "find_the_longer_spelling_gone").await.unwrap();
+async fn two_spellings_stay_apart_until_the_operator_has_picked_one() -> Result<()> {
+    let (_minio, site) = switched_without::<Spelling>().await?;
+    site.call("legacy_answers", "write_both_spellings").await?;
+    site.call("legacy_answers", "settle_the_longer_spellings").await
 }
 
-/// Version 0.2 switched a bucket without learning its spelling.
-async fn after_deleting_longer_spellings() -> Result<(Minio, Site)> {
-    #[derive(serde::Serialize, serde::Deserialize)]
-    struct Spelling(bool);
-    impl tessera_metadata::Record for Spelling {
-        const TABLE: &'static str = "s3-spelling";
-    }
+#[tokio::test]
+async fn a_key_whose_deletion_may_have_left_no_record_is_fetched_only_by_name() -> Result<()> {
+    let (_minio, site) = switched_without::<Marked>().await?;
+    site.call("missed_keys", "fetch_only_the_keys_that_are_picked").await
+}
 
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Spelling(bool);
+
+impl Record for Spelling {
+    const TABLE: &'static str = "s3-spelling";
+}
+
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Marked;
+
+impl Record for Marked {
+    const TABLE: &'static str = "s3-marked";
+}
+
+/// A switched bucket whose root lacks a record that version 0.2 did not write.
+async fn switched_without<R: Record>() -> Result<(Minio, Site)> {
     let (minio, mut site) = in_front_of_minio(1).await?;
     for verb in ["start", "wait"] {
         site.node.operator.run(&["migrate", verb]).await?;
@@ -231,20 +236,10 @@ async fn after_deleting_longer_spellings() -> Result<(Minio, Site)> {
     {
         let (metadata, catalog) = stop_and_open(&mut site).await?;
         let root = catalog.lookup(&RepositoryName::of_bucket("legacy", "weights")?).await?;
-        metadata.delete(&root.context("it has no record")?.id.key::<Spelling>()).await?;
+        metadata.delete(&root.context("it has no record")?.id.key::<R>()).await?;
     }
     site.node.process.restart().await?;
-    site.call("legacy_answers", "write_both_spellings").await?;
-    site.call("legacy_answers", "delete_the_longer_spellings").await?;
     Ok((minio, site))
-}
-
-/// An open bug: `journal/bugs/overlapping_writes_escape_the_quota.md`.
-#[tokio::test]
-#[should_panic = "AssertionError: it is not counted"]
-async fn known_issue_overlapping_writes_escape_the_quota() {
-    let (_minio, site) = in_front_of_minio(1).await.unwrap();
-    site.call("legacy_answers", "a_put_that_overtakes_a_deletion_is_counted").await.unwrap();
 }
 
 async fn stop_and_open(site: &mut Site) -> Result<(Metadata, Catalog)> {
@@ -308,11 +303,11 @@ async fn a_restart_of_minio_cuts_no_import_short() -> Result<()> {
 }
 
 #[tokio::test]
-async fn an_upload_that_minio_no_longer_lists_is_warned_of_and_can_be_saved() -> Result<()> {
+async fn an_upload_that_minio_no_longer_lists_keeps_it_on_and_can_be_saved() -> Result<()> {
     let (mut minio, site) = in_front_of_minio(1).await?;
     site.call("missed_keys", "open_an_upload_there").await?;
     minio.process.restart().await?;
-    site.call("missed_keys", "find_the_forgotten_upload_warned_of").await
+    site.call("missed_keys", "find_the_forgotten_upload_keeping_minio_on").await
 }
 
 #[tokio::test]
@@ -328,19 +323,13 @@ async fn a_start_needs_no_server_that_verify_has_released() -> Result<()> {
 }
 
 #[tokio::test]
-#[should_panic(expected = "AssertionError: known issue")]
-async fn known_issue_a_forgotten_upload_blocks_no_switch() {
-    let (mut minio, site) = in_front_of_minio(1).await.unwrap();
-    site.call("missed_keys", "open_an_upload_there").await.unwrap();
-    minio.process.restart().await.unwrap();
-    site.call("missed_keys", "find_the_forgotten_upload_blocking").await.unwrap();
-}
-
-#[tokio::test]
-#[should_panic(expected = "AssertionError: known issue")]
-async fn known_issue_a_key_that_was_never_listed_is_not_imported() {
-    let (_minio, site) = in_front_of_minio(0).await.unwrap();
-    site.call("missed_keys", "keys_that_were_hidden_directly_are_kept").await.unwrap();
+async fn minio_is_released_only_once_the_keys_that_its_disk_shows_are_imported() -> Result<()> {
+    for depth in [0, 1] {
+        let (minio, site) = in_front_of_minio(depth).await?;
+        std::os::unix::fs::symlink(minio.data(), site.home.path().join("drive"))?;
+        site.call("missed_keys", "keys_that_were_hidden_directly_are_kept").await?;
+    }
+    Ok(())
 }
 
 #[tokio::test]
@@ -389,6 +378,8 @@ python_tests! {
     a_forwarded_copy_keeps_its_file_counted: legacy_answers.a_forwarded_copy_keeps_its_file_counted at 1,
     a_forwarded_write_that_loses_a_race_is_counted:
         legacy_answers.a_forwarded_write_that_loses_a_race_is_counted at 1,
+    a_put_that_overtakes_a_deletion_is_counted: legacy_answers.a_put_that_overtakes_a_deletion_is_counted at 1,
+    overlapping_puts_count_until_the_switch: legacy_answers.overlapping_puts_count_until_the_switch at 1,
     a_forwarded_copy_frees_the_room_of_what_it_replaces:
         legacy_answers.a_forwarded_copy_frees_the_room_of_what_it_replaces at 0,
     a_forwarded_copy_onto_itself_adds_its_checksum: legacy_answers.a_copy_onto_itself_adds_its_checksum at 0,

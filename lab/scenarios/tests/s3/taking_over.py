@@ -297,7 +297,7 @@ def direct_writes_are_found():
     assert tessera("migrate", "status")["phase"] == "switched"
     put("b/added", b"new")
     tessera("migrate", "waive", name_of("a/"), "direct-write")
-    assert len(finish()["waived"]) == 3
+    assert sum("direct-write" in it["message"] for it in finish()["waived"]) == 3
     assert tessera("migrate", "status")["phase"] == "verified"
 
 

@@ -91,16 +91,45 @@ async fn a_key_that_is_denied_after_a_failed_put_is_not_taken_for_deleted() -> R
     site.call("legacy_answers", "find_three_keys_kept").await
 }
 
-#[tokio::test]
-async fn verify_fails_for_a_key_that_was_denied_and_unlisted_after_a_failed_put() -> Result<()> {
+async fn after_a_failed_put(function: &str) -> Result<()> {
     let rule = |request: &str| match request.starts_with("PUT /weights/b/doubted ") {
         true => Treatment::Refused(503, "SlowDownWrite"),
         false => Treatment::Passed,
     };
     let (minio, site) = start(Arc::new(rule)).await?;
     std::os::unix::fs::symlink(minio.data(), site.home.path().join("drive"))?;
-    site.call("troubled_keys", "verify_fails_for_a_key_that_was_denied").await?;
+    site.call("troubled_keys", function).await?;
     site.call("legacy_answers", "find_three_keys_kept").await
+}
+
+#[tokio::test]
+async fn verify_fails_for_a_key_that_was_denied_and_unlisted_after_a_failed_put() -> Result<()> {
+    after_a_failed_put("verify_fails_for_a_key_that_was_denied").await
+}
+
+#[tokio::test]
+async fn a_copied_key_that_is_denied_and_unlisted_after_a_failed_put_blocks() -> Result<()> {
+    after_a_failed_put("a_copied_key_that_vanishes_blocks").await
+}
+
+#[tokio::test]
+async fn a_key_that_may_not_delete_blocks_until_its_rights_are_stated() -> Result<()> {
+    let rule = |request: &str| match request.starts_with("DELETE /weights/b/") {
+        true => Treatment::Refused(403, "AccessDenied"),
+        false => Treatment::Passed,
+    };
+    let (_minio, site) = start(Arc::new(rule)).await?;
+    site.call("legacy_answers", "a_key_that_may_not_delete_blocks").await
+}
+
+#[tokio::test]
+async fn a_forwarded_write_whose_outcome_is_unknown_is_counted() -> Result<()> {
+    let rule = |request: &str| match request.starts_with("PUT /weights/d/doubted ") {
+        true => Treatment::Refused(503, "SlowDownWrite"),
+        false => Treatment::Passed,
+    };
+    let (_minio, site) = start(Arc::new(rule)).await?;
+    site.call("legacy_answers", "a_write_that_gets_a_503_is_counted").await
 }
 
 #[tokio::test]

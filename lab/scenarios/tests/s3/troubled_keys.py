@@ -29,12 +29,21 @@ def settle_the_keys_that_the_restore_lost() -> None:
 
 def verify_fails_for_a_key_that_was_denied() -> None:
     assert signed("PUT", "/b/doubted", b"new")[0] == 503
-    time.sleep(1)  # The freeze must fall in a later second than the object.
     hidden = Path("drive/weights/b/doubted").rename("drive/../doubted")
     switch()
     hidden.rename("drive/weights/b/doubted")
     assert '"b/doubted" was left behind' in failing("migrate", "verify")
     put("b/doubted", get_there("b/doubted"))
+
+
+def a_copied_key_that_vanishes_blocks() -> None:
+    tessera("migrate", "start", "--no-switch")
+    tessera("migrate", "wait")
+    assert signed("PUT", "/b/doubted", b"new")[0] == 503
+    hidden = Path("drive/weights/b/doubted").rename("drive/../doubted")
+    tessera("migrate", "start")
+    assert '"b/doubted" cannot be read: it has gone' in failing("migrate", "wait")
+    hidden.rename("drive/weights/b/doubted")
 
 
 def a_rotten_object_is_named_and_holds_back_no_other() -> None:

@@ -252,6 +252,10 @@ impl LegacyS3 for Link {
         let (name, write) = (key.to_owned(), write.clone());
         let apply =
             move |bucket: &mut LegacyBucket| bucket.write(&name, write, pieces.concat().into());
+        // The trial of the key takes many writes. If those failed too, few freezes would meet a fault.
+        if key.contains("tessera-trial-") {
+            return apply(&mut self.world.legacy_bucket.lock());
+        }
         if self.world.legacy_bucket.lock().lags && !self.world.is_calm() && chance(0.4) {
             let world = self.world.clone();
             tokio::spawn(async move {
@@ -262,10 +266,6 @@ impl LegacyS3 for Link {
             return Err(Error::NoAnswer("it is slow".into()));
         }
         self.ask_bucket((Kind::Write("write", b"legacy"), key), apply).await
-    }
-
-    async fn time(&self, _: &str) -> Result<Option<Timestamp>> {
-        Ok(Some(Timestamp(Timestamp::now().seconds() * 1000)))
     }
 
     async fn features(&self, _: &str) -> Result<Vec<Obstacle>> {

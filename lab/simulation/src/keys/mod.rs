@@ -282,7 +282,7 @@ async fn wait(takeover: &BucketTakeover) -> Result<()> {
 }
 
 async fn verify(takeover: &BucketTakeover) -> Result<Verification> {
-    let round = takeover.begin_verification(&Selection::default()).await?;
+    let round = takeover.begin_verification(&Selection::default(), &[]).await?;
     loop {
         match takeover.verification(round).await? {
             Some(report) => return Ok(report),
