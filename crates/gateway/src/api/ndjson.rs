@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use serde::Deserialize;
 use tessera_chunking::Sha256;
 use tessera_http::{Incoming, try_charge};
@@ -15,6 +15,8 @@ use crate::error::{Error, Result};
 
 /// The largest inline file in base64, and room for its path.
 const MAX_LINE_BYTES: usize = MAX_INLINE_BYTES / 3 * 4 + (16 << 10);
+/// Forty for each line of the longest commit.
+const MAX_BLANK_BYTES: usize = 4 << 20;
 
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Line {
@@ -29,18 +31,28 @@ pub(super) struct Lines<'a> {
     unread: Bytes,
     /// Kept from line to line, since growing it again for each large file is dear.
     line: Vec<u8>,
+    /// Of all the white space before and between lines, which no other limit counts.
+    blank_bytes: usize,
 }
 
 #[tessera_runtime::boxed]
 impl<'a> Lines<'a> {
     pub(super) fn new(body: &'a mut Incoming) -> Self {
-        Self { body, unread: Bytes::new(), line: Vec::new() }
+        Self { body, unread: Bytes::new(), line: Vec::new(), blank_bytes: 0 }
     }
 
     pub(super) async fn next(&mut self) -> Result<Option<Line>> {
         let line = &mut self.line;
         line.clear();
         loop {
+            if line.is_empty() {
+                let blank_bytes = self.unread.len() - self.unread.trim_ascii_start().len();
+                self.unread.advance(blank_bytes);
+                self.blank_bytes += blank_bytes;
+                if self.blank_bytes > MAX_BLANK_BYTES {
+                    return Err(Error::too_large("a commit may have 4 MiB of blank lines at most"));
+                }
+            }
             let end = self.unread.iter().position(|byte| *byte == b'\n');
             let part = self.unread.split_to(end.map_or(self.unread.len(), |end| end + 1));
             let length = line.len() + part.len();
@@ -59,10 +71,8 @@ impl<'a> Lines<'a> {
                 && let Some(piece) = self.body.next_to_keep().await?
             {
                 self.unread = piece;
-            } else if !line.trim_ascii().is_empty() {
-                return parse(line).map(Some);
-            } else if end.is_none() {
-                return Ok(None);
+            } else {
+                return (!line.is_empty()).then(|| parse(line)).transpose();
             }
         }
     }
@@ -249,9 +259,18 @@ mod tests {
     fn the_largest_inline_file_fits_a_line_and_an_endless_line_does_not() {
         let largest = [Operation::Inline("a".repeat(1024), vec![0; MAX_INLINE_BYTES].into())];
         assert!(read(&spell(&largest, ""), 1 << 16, false).is_ok());
-        assert_eq!(
-            read(&vec![b' '; 2 * MAX_INLINE_BYTES], 1 << 16, false).unwrap_err().status,
-            413
-        );
+        for byte in [b' ', b'x'] {
+            let endless = vec![byte; 2 * MAX_INLINE_BYTES];
+            assert_eq!(read(&endless, 1 << 16, false).unwrap_err().status, 413);
+        }
+    }
+
+    /// It would take hours if each blank line made the earlier ones be read again.
+    #[test]
+    fn blank_lines_are_skipped_up_to_a_limit() {
+        let line = spell(&[Operation::DeleteFile("a".into())], "");
+        let after = |blank: usize| [b" \r\n\n".repeat(blank / 4), line.clone()].concat();
+        assert_eq!(read(&after(MAX_BLANK_BYTES), 1 << 16, false).unwrap().len(), 1);
+        assert_eq!(read(&after(MAX_BLANK_BYTES + 4), 1 << 16, false).unwrap_err().status, 413);
     }
 }
