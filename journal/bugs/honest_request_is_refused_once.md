@@ -15,16 +15,13 @@
 **Cause.** The guards against [a retry that undoes a commit](retried_folder_upload_undoes_commit.md), [a mixed read](file_system_read_mixes.md) and
 [a misfiled download](library_without_cookies_misfiles.md) go by cookies, and refuse when in doubt.
 
-**Fix.** 1: a preupload without cookies leaves a memo of the branch's head for its token, and no older commit is taken for an earlier try. 2: an earlier try of a deletion must have had
-the file before it. 3: a thread that has never been sent a listing is refused only a block that starts where its last one ended. 6: a commit with the title that `upload_file` or
-`delete_file` gives is never taken for a retry, since those calls make none. 5: before 1.8, [each HEAD renews the cookie](xet_holes_are_cached.md).
+**Fix.** 1, 4 and 6 came from the cookie of commits, which is gone: such a repeat is now [always refused](retried_folder_upload_undoes_commit.md), with its ways out. 2: an earlier try of a deletion must have had
+the file before it. 3: a thread that has never been sent a listing is refused only a block that starts where its last one ended. 5: before 1.8, [each HEAD renews the cookie](xet_holes_are_cached.md).
 
-**What remains, and why.** 4: a list of 256 files looks like the start of a longer upload, whose next list must not move the cookie. So does an upload that was broken off. 7: that GET is
-the same as the overtaken download of another thread. 6 remains for other titles. Each is refused once, and succeeds when it is run again. Without the guards, a commit is undone or a wrong file is cached in silence, which is worse.
+**What remains, and why.** 7: that GET is the same as the overtaken download of another thread. It is refused once, and succeeds when it is run again. Without the guard, a wrong file is cached in silence, which is worse.
 
-**Test.** `so_it_can_without_cookies`, `a_first_deletion_is_not_taken_for_a_repeat` and `nor_is_a_single_file_whose_cookie_is_old` in `lab/scenarios/tests/clients/repeats.rs`, and
+**Test.** `a_first_deletion_is_not_taken_for_a_repeat` in `lab/scenarios/tests/clients/repeats.rs`, and
 `a_pool_of_threads_reads_a_file_that_is_opened_anew_and_does_not_read_on` and `a_stream_is_served_after_downloads_of_two_versions` in `overwrites.rs` beside it.
-`nor_is_the_upload_after_one_of_256_files` is expected to fail, and so is the script `honest_request_is_refused_once`, which shows 7.
+The script `honest_request_is_refused_once` shows 7, and is expected to fail.
 
-**Cost.** One more cookie, and a write of metadata for a process's first upload. A retry that has lost its cookies is missed if its token has meanwhile begun an upload on top of the correction.
-Before 1.0, a thread that never lists can seek into another version. Not measured.
+**Cost.** One more cookie. Before 1.0, a thread that never lists can seek into another version. Not measured.

@@ -23,7 +23,7 @@ use tokio::time::Instant;
 
 use crate::concurrent_delete::leaves_doubt;
 use crate::key_commit::KeyCommit;
-use crate::{EarlierTry, Error, Hub, Result, hold};
+use crate::{Error, Hub, Result, hold};
 
 /// The largest file that a commit may carry inline.
 pub const MAX_INLINE_BYTES: usize = 10 << 20;
@@ -76,9 +76,10 @@ pub struct Draft {
     pub fits_on: Option<CommitId>,
     /// Where its deletions of a bucket's keys are recorded, and as which action.
     pub audit: Option<(AuditLog, String)>,
+    /// Whether its client sends a commit again, unasked, if it gets no reply.
+    pub is_from_retrying_client: bool,
     /// When it was admitted, and where its branch stood then if the repository had switched.
     pub(crate) opened: (Instant, Option<Snapshot>),
-    pub(crate) earlier_try: EarlierTry,
     /// A head at and before which there is no earlier try.
     pub(crate) new_up_to: parking_lot::Mutex<Option<CommitId>>,
     unstored: BTreeMap<Sha256, Bytes>,
@@ -92,11 +93,6 @@ pub struct Draft {
 
 #[tessera_runtime::boxed]
 impl Draft {
-    /// How many files it adds.
-    pub fn additions(&self) -> usize {
-        self.proposal.changes.iter().filter(|change| matches!(change, Change::Put(..))).count()
-    }
-
     /// Makes it depend on a path that it does not change.
     pub async fn keep(&mut self, path: String) -> Result<()> {
         check_path(&path)?;
@@ -189,7 +185,7 @@ impl Hub {
             fits_on: None,
             audit: None,
             opened,
-            earlier_try: EarlierTry::Nowhere,
+            is_from_retrying_client: false,
             new_up_to: None.into(),
             unstored: BTreeMap::new(),
             unstored_bytes: 0,

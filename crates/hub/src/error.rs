@@ -104,7 +104,7 @@ pub enum Error {
     )]
     Overtaken(String),
     #[error(
-        "this commit seems to have been made already, as {0}, and its files have been changed since: to undo that change, upload them again or give another message"
+        "this commit seems to have been made already, as {0}, and its files have been changed since. To undo that change on purpose, give another commit message, name the branch's head as parent_commit, or wait 15 minutes"
     )]
     MadeAlready(tessera_catalog::CommitId),
     #[error("this commit changed only some of the bucket's keys, so send it again: {0}")]

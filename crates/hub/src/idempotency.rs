@@ -1,7 +1,8 @@
 //! Finds out whether a commit has been made already.
 //!
 //! A commit carries no id, and a client that has lost the reply sends it again. If someone has
-//! changed those files in between, the second try would put the older ones back.
+//! changed those files in between, the second try would put the older ones back. Nothing in a request
+//! tells that from a repeat on purpose, so both are refused, unless they name a parent.
 //!
 //! Invariant (fresh): a commit that may be a second try lands only on a head that it has been compared with.
 
@@ -11,9 +12,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use tessera_accounts::{Access, Caller};
-use tessera_catalog::{Change, CommitId, File, Proposal, RepositoryName, Snapshot, Subject, Topic};
-use tessera_chunking::Sha256;
-use tessera_keyspace::LastWrite;
+use tessera_catalog::{Change, CommitId, File, Proposal, RepositoryName, Snapshot};
 use tessera_runtime::ErrorKind;
 
 use crate::upstream::Reads;
@@ -32,18 +31,6 @@ pub(crate) const LONGEST_RETRY: Duration = Duration::from_secs(900);
 
 /// A commit that took longer to arrive is not judged by what was seen when it began.
 const BRIEF: Duration = Duration::from_millis(250);
-
-/// Where an earlier try of a commit may be.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum EarlierTry {
-    /// Its client has not sent it before.
-    Nowhere,
-    /// After the commit whose id starts with these digits, which the client has seen on the branch.
-    After(String),
-    /// Among the commits of the last minutes, since the client has forgotten what it saw. If its
-    /// token's last upload [was noted](Hub::note_upload), then not before that.
-    Lately,
-}
 
 /// What a commit would do to its branch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,54 +66,24 @@ impl Hub {
         }
     }
 
-    /// Notes that an upload begins at `head`, for a client that may keep no cookies.
-    pub async fn note_upload(
-        &self,
-        caller: &Caller,
-        name: &RepositoryName,
-        branch: &str,
-        head: CommitId,
-    ) {
-        let subject = self.last_upload(caller, name, branch);
-        self.catalog.leave_memo_in_passing(subject, Some(number_of(name, head))).await;
-    }
-
-    pub(crate) fn last_upload(
-        &self,
-        caller: &Caller,
-        name: &RepositoryName,
-        branch: &str,
-    ) -> Subject {
-        let (token, branch) = (caller.token_id(), branch.trim_start_matches("refs/heads/"));
-        Subject {
-            topic: Topic::Requests,
-            partition: self.catalog.name_key(name).partition(),
-            name: Sha256::of(format!("upload by {token:?} to {name} {branch}").as_bytes()),
-        }
-    }
-
     /// Compares a commit with its branch, and with those that may be an earlier try of it.
-    pub async fn effect_of(&self, draft: &mut Draft, earlier: &EarlierTry) -> Result<Effect> {
-        draft.fits_on = Box::pin(self.head_if_plainly_new(draft, earlier)).await?;
+    pub async fn effect_of(&self, draft: &mut Draft) -> Result<Effect> {
+        draft.fits_on = Box::pin(self.head_if_plainly_new(draft)).await?;
         *draft.new_up_to.get_mut() = draft.fits_on;
-        let effect = match draft.fits_on {
-            Some(_) => Effect::New,
-            None => self.compare(draft, earlier).await?,
-        };
-        draft.earlier_try = earlier.clone();
-        Ok(effect)
+        match draft.fits_on {
+            Some(_) => Ok(Effect::New),
+            None => self.compare(draft).await,
+        }
     }
 
     /// Fails if a commit would be an [`Effect::Repeat`] on `head`. Its earlier try may have landed since
     /// [`Self::effect_of`], or that may have been shown a stale head.
     pub async fn refuse_repeat(&self, draft: &Draft, head: Option<CommitId>) -> Result<()> {
-        let (earlier, new_up_to) = (&draft.earlier_try, *draft.new_up_to.lock());
-        let head = head.filter(|it| *earlier != EarlierTry::Nowhere && Some(*it) != new_up_to);
+        let head =
+            head.filter(|it| may_be_sent_again(draft) && Some(*it) != *draft.new_up_to.lock());
         let Some(head) = head else { return Ok(()) };
-        let Some(outcomes) = outcomes(draft).filter(|_| may_be_sent_again(&draft.proposal)) else {
-            return Ok(());
-        };
-        match Box::pin(self.effect_at(draft, head, &outcomes, earlier)).await? {
+        let Some(outcomes) = outcomes(draft) else { return Ok(()) };
+        match Box::pin(self.effect_at(draft, head, &outcomes)).await? {
             Effect::Repeat(first_try) => Err(Error::MadeAlready(first_try)),
             Effect::New | Effect::Unchanged(_) => Ok(()),
         }
@@ -134,11 +91,7 @@ impl Hub {
 
     /// Settles the usual case from what the commit has to read anyway: it changes a file, and cannot
     /// have been tried before.
-    async fn head_if_plainly_new(
-        &self,
-        draft: &Draft,
-        earlier: &EarlierTry,
-    ) -> Result<Option<CommitId>> {
+    async fn head_if_plainly_new(&self, draft: &Draft) -> Result<Option<CommitId>> {
         let (outcomes, (opened_at, snapshot)) = (outcomes(draft).unwrap_or_default(), draft.opened);
         let puts = outcomes.into_iter().filter_map(|(path, file)| Some((path, file?)));
         let puts = Vec::from_iter(puts.take(PATHS_AT_ONCE));
@@ -162,19 +115,19 @@ impl Hub {
             (None, _) => None,
         };
         let Some(head) = head else { return Ok(None) };
-        Ok(self.possible_tries(draft, head, earlier).await?.is_empty().then_some(head))
+        Ok(self.possible_tries(draft, head).await?.is_empty().then_some(head))
     }
 
-    async fn compare(&self, draft: &Draft, earlier: &EarlierTry) -> Result<Effect> {
+    async fn compare(&self, draft: &Draft) -> Result<Effect> {
         let Some(outcomes) = outcomes(draft) else { return Ok(Effect::New) };
         if hold(|| self.catalog.has_keys(&draft.repository.name, draft.repository.id)).await? {
-            return hold(|| self.effect_on_keys(draft, &outcomes, earlier)).await;
+            return hold(|| self.effect_on_keys(draft, &outcomes)).await;
         }
         let mut unconfirmed = None;
         for _ in 0..COMPARISONS {
             let head = self.head_for(draft).await?.filter(|head| Some(*head) != unconfirmed);
             let Some(head) = head else { break };
-            match self.effect_at(draft, head, &outcomes, earlier).await? {
+            match self.effect_at(draft, head, &outcomes).await? {
                 // The commit that has moved the branch may be the very one that this would undo.
                 Effect::Unchanged(_) if !self.is_true_head(draft, head).await? => {
                     unconfirmed = Some(head)
@@ -199,7 +152,6 @@ impl Hub {
         draft: &Draft,
         head: CommitId,
         outcomes: &[Outcome<'_>],
-        earlier: &EarlierTry,
     ) -> Result<Effect> {
         if !is_at_its_parent(&draft.proposal, head) {
             return Ok(Effect::New);
@@ -219,7 +171,7 @@ impl Hub {
                     && (deletions.is_empty() || self.has_none(draft, before, deletions).await?);
                 Result::<_>::Ok(is_one.then_some(candidate))
             };
-            for tries in self.possible_tries(draft, head, earlier).await?.chunks(TRIES_AT_ONCE) {
+            for tries in self.possible_tries(draft, head).await?.chunks(TRIES_AT_ONCE) {
                 let looks = Vec::from_iter(tries.iter().copied().map(if_it_is_one));
                 if let Some(first_try) = try_join_all(looks).await?.into_iter().flatten().next() {
                     return Ok(Effect::Repeat(first_try));
@@ -230,8 +182,7 @@ impl Hub {
         }
         // To delete what is not there is an error, which the commit itself reports.
         let only_adds = outcomes.iter().all(|(_, file)| file.is_some());
-        let is_unchanged =
-            only_adds && !self.may_have_returned(draft, head, outcomes, earlier).await?;
+        let is_unchanged = only_adds && !self.may_have_returned(draft, head, outcomes).await?;
         Ok(if is_unchanged { Effect::Unchanged(head) } else { Effect::New })
     }
 
@@ -239,10 +190,9 @@ impl Hub {
     /// listing for good, so they would not see it without a new one.
     pub(crate) async fn may_have_returned(
         &self,
-        Draft { caller, repository, proposal, .. }: &Draft,
+        draft @ Draft { caller, repository, proposal, .. }: &Draft,
         head: CommitId,
         outcomes: &[Outcome<'_>],
-        earlier: &EarlierTry,
     ) -> Result<bool> {
         if hold(|| self.store.purges_version(repository.id)).await?.is_none() {
             return Ok(false);
@@ -254,8 +204,9 @@ impl Hub {
         };
         // A first try came after its uploads. But the legacy hub's dates are whole seconds, and an
         // import makes its roots later.
-        let is_unseen = matches!(earlier, EarlierTry::After(seen) if !revision.starts_with(seen));
-        let may_be_first_try = is_unseen && is_titled(&newest.title, &proposal.title);
+        let may_be_first_try = may_be_sent_again(draft)
+            && newest.date.age() < LONGEST_RETRY
+            && is_titled(&newest.title, &proposal.title);
         if may_be_first_try && !repository.authority.is_switched() {
             return Ok(false);
         }
@@ -278,49 +229,27 @@ impl Hub {
         Ok(answer.await.unwrap_or(false))
     }
 
-    /// The commits before `head` that have the draft's title, and that its client has not seen. Each
-    /// comes with the one before it.
+    /// The recent commits before `head` that have the draft's title. Each comes with the one before it.
     async fn possible_tries(
         &self,
-        Draft { caller, repository, proposal, new_up_to, .. }: &Draft,
+        draft @ Draft { caller, repository, proposal, new_up_to, .. }: &Draft,
         head: CommitId,
-        earlier: &EarlierTry,
     ) -> Result<Vec<(CommitId, Option<CommitId>)>> {
-        let (revision, mut last_upload) = (head.to_string(), None);
-        let is_settled = match earlier {
-            EarlierTry::Nowhere => true,
-            EarlierTry::After(digits) => revision.starts_with(digits),
-            EarlierTry::Lately => {
-                let subject = self.last_upload(caller, &repository.name, &proposal.branch);
-                last_upload = hold(|| self.catalog.memo(subject)).await?;
-                // A process that only deletes has never been told of the branch.
-                last_upload == Some(number_of(&repository.name, head))
-                    || !proposal.changes.iter().any(|it| matches!(it, Change::Put(..)))
-            }
-        };
-        if is_settled || !may_be_sent_again(proposal) {
+        if !may_be_sent_again(draft) {
             return Ok(Vec::new());
         }
-        let (new_up_to, mut tries) = (*new_up_to.lock(), Vec::new());
+        let (revision, new_up_to, mut tries) = (head.to_string(), *new_up_to.lock(), Vec::new());
         for length in LOG_LENGTHS {
             let read = || self.history(caller, &repository.name, &revision, None, length);
             let log = hold(read).await?;
             tries.clear();
             for (index, commit) in log.items.iter().enumerate() {
-                let is_unseen = match earlier {
-                    EarlierTry::After(digits) => !commit.id.to_string().starts_with(digits),
-                    _ => commit.date.age() < LONGEST_RETRY,
-                };
-                if !is_unseen || Some(commit.id) == new_up_to {
+                if commit.date.age() >= LONGEST_RETRY || Some(commit.id) == new_up_to {
                     return Ok(tries);
                 }
                 let before = log.items.get(index + 1).map(|before| before.id);
                 if index > 0 && is_titled(&commit.title, &proposal.title) {
                     tries.push((commit.id, before));
-                }
-                // This one still counts, since that upload may be the correction, by the same token.
-                if before.is_some() && last_upload == Some(number_of(&repository.name, commit.id)) {
-                    return Ok(tries);
                 }
             }
             if log.next.is_none() {
@@ -393,21 +322,13 @@ pub(crate) fn is_at_its_parent(Proposal { parent, rebase, .. }: &Proposal, head:
 }
 
 /// Whether a second try of it could come, and could land.
-fn may_be_sent_again(proposal: &Proposal) -> bool {
-    proposal.parent.is_none() && !is_of_one_file(proposal)
+pub(crate) fn may_be_sent_again(Draft { is_from_retrying_client, proposal, .. }: &Draft) -> bool {
+    *is_from_retrying_client && proposal.parent.is_none() && !is_of_one_file(proposal)
 }
 
 /// Whether it has the title that `upload_file` or `delete_file` gives. Neither sends a commit again.
-pub(crate) fn is_of_one_file(Proposal { title, changes, .. }: &Proposal) -> bool {
+fn is_of_one_file(Proposal { title, changes, .. }: &Proposal) -> bool {
     matches!(&changes[..], [one] if title.ends_with(&format!("{} with huggingface_hub", one.path())))
-}
-
-/// What a memo keeps of a commit. A bucket has no log to find that in, so there it is its epoch.
-fn number_of(name: &RepositoryName, commit: CommitId) -> u64 {
-    match name.bucket() {
-        Some(_) => LastWrite(commit.0).epoch(),
-        None => u64::from_le_bytes(*commit.0.first_chunk().expect("it is longer")),
-    }
 }
 
 /// When a commit has failed, `huggingface_hub` sends it again in parts, and numbers their titles.

@@ -53,8 +53,7 @@ impl KeyCommit<'_> {
         if proposal.branch != "main" {
             return Err(CatalogError::RevisionNotFound(proposal.branch.clone()).into());
         }
-        let other_tries =
-            hold(|| self.hub.tries_on_keys(self.draft, &self.draft.earlier_try)).await?;
+        let other_tries = OtherTries::of(self.draft);
         let mut edit = Vec::from_iter(hold(|| self.edit()).await?);
         hold(|| self.require_own_keys(&edit)).await?;
         edit.sort_by_key(|(_, file)| file.is_none());

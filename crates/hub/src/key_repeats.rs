@@ -10,9 +10,10 @@ use tessera_keyspace::{Held, KeyOutcome, Keyspace, LastWrite};
 use tessera_metadata::Transaction;
 
 use crate::idempotency::{
-    LONGEST_RETRY, Outcome, PATHS_AT_ONCE, is_at_its_parent, is_of_one_file, outcomes, without_part,
+    LONGEST_RETRY, Outcome, PATHS_AT_ONCE, is_at_its_parent, may_be_sent_again, outcomes,
+    without_part,
 };
-use crate::{Draft, EarlierTry, Effect, Error, Hub, Result};
+use crate::{Draft, Effect, Error, Hub, Result};
 
 #[tessera_runtime::boxed]
 impl Hub {
@@ -20,12 +21,11 @@ impl Hub {
         &self,
         draft: &Draft,
         outcomes: &[Outcome<'_>],
-        earlier: &EarlierTry,
     ) -> Result<Effect> {
         let Draft { caller, repository, proposal, .. } = draft;
         let keys = self.catalog.keys(repository.id);
         if !missing_from(&keys, outcomes, u64::MAX).await?.is_empty() {
-            let Some(tries) = self.tries_on_keys(draft, earlier).await? else {
+            let Some(tries) = OtherTries::of(draft) else {
                 return Ok(Effect::New);
             };
             return Ok(tries
@@ -51,44 +51,24 @@ impl Hub {
             return Err(CatalogError::Contended.into());
         }
         let is_unchanged = is_at_its_parent(proposal, head)
-            && !self.may_have_returned(draft, head, outcomes, earlier).await?;
+            && !self.may_have_returned(draft, head, outcomes).await?;
         Ok(if is_unchanged { Effect::Unchanged(head) } else { Effect::New })
-    }
-
-    /// The commits that may be other tries of a draft. `None` if it can have none.
-    pub(crate) async fn tries_on_keys<'a>(
-        &self,
-        draft @ Draft { caller, repository, proposal, .. }: &'a Draft,
-        earlier: &EarlierTry,
-    ) -> Result<Option<OtherTries<'a>>, CatalogError> {
-        let first_epoch = match earlier {
-            _ if proposal.parent.is_some() || is_of_one_file(proposal) => None,
-            EarlierTry::After(seen) => {
-                seen.parse().ok().map(|CommitId(id)| LastWrite(id).epoch() + 1)
-            }
-            EarlierTry::Lately if draft.additions() > 0 => {
-                let subject = self.last_upload(caller, &repository.name, &proposal.branch);
-                Some(self.catalog.memo(subject).await?.unwrap_or(0))
-            }
-            EarlierTry::Lately | EarlierTry::Nowhere => None,
-        };
-        let (title, is_only_recent) =
-            (without_part(&proposal.title), *earlier == EarlierTry::Lately);
-        let first_epoch = first_epoch.filter(|_| outcomes(draft).is_some());
-        Ok(first_epoch.map(|first_epoch| OtherTries { title, first_epoch, is_only_recent }))
     }
 }
 
-/// The commits that have a draft's title, and that its client has not seen.
+/// The recent commits that have a draft's title.
 #[derive(Clone, Copy)]
 pub(crate) struct OtherTries<'a> {
     title: &'a str,
-    first_epoch: u64,
-    is_only_recent: bool,
 }
 
-#[tessera_runtime::boxed]
-impl OtherTries<'_> {
+impl<'a> OtherTries<'a> {
+    /// `None` if the draft can have no other try.
+    pub(crate) fn of(draft: &'a Draft) -> Option<Self> {
+        let title = without_part(&draft.proposal.title);
+        (may_be_sent_again(draft) && outcomes(draft).is_some()).then_some(Self { title })
+    }
+
     /// The condition under which a step brings back nothing that they have made, and a later write has changed.
     pub(crate) async fn on_no_repeat(
         self,
@@ -110,11 +90,8 @@ impl OtherTries<'_> {
         keys: &Keyspace,
         outcomes: &[Outcome<'_>],
     ) -> Result<Option<CommitId>, CatalogError> {
-        let is_unseen = |id: LastWrite| {
-            id.epoch() >= self.first_epoch
-                && (!self.is_only_recent || id.at().age() < LONGEST_RETRY)
-        };
-        let (made, newest) = keys.committed_as(self.title, is_unseen).await?;
+        let is_recent = |id: LastWrite| id.at().age() < LONGEST_RETRY;
+        let (made, newest) = keys.committed_as(self.title, is_recent).await?;
         let was_made =
             |(path, file): &Outcome| made.contains(&KeyOutcome::of(path, file.map(|it| it.sha256)));
         // The keys are read last, or a try that lands meanwhile would seem to have been undone.

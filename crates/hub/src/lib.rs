@@ -74,7 +74,7 @@ pub use error::{Error, Result};
 pub use responses::{FileInfo, Info, Item, LfsFile, LogEntry, Object, Page, Summary, TreeEntry};
 
 pub use download_cache::RecentRoot;
-pub use idempotency::{EarlierTry, Effect};
+pub use idempotency::Effect;
 pub use legacy_rights_log::LegacyRightsLog;
 pub use list_by_date::{Order, SortBy};
 pub use objects::Purge;

@@ -16,7 +16,6 @@ use super::json::{EntryJson, RepositoryJson, Sibling, date};
 use super::paging::Paging;
 use crate::Shared;
 use crate::body::{Small, parse_json};
-use crate::compat::commit_retries::first_cookie;
 use crate::compat::cookies::set_cookies;
 use crate::compat::decoded_slashes::{lacks_revision, rejoin};
 use crate::compat::listed_folders::{folder_cookies, listed_head};
@@ -175,7 +174,6 @@ pub(super) async fn paths_info(
     let describe = |entry| EntryJson::from(entry).with_last_commit(last_commit.clone());
     let mut cookies = after_listing(&headers, &target, &entries);
     cookies.extend(folder_cookies(&headers, &target, &entries, None));
-    cookies.extend(first_cookie(&headers));
     let reply = json_reply(&entries.into_iter().map(describe).collect::<Vec<_>>()).await;
     Ok((set_cookies(cookies), reply).into_response())
 }

@@ -4,23 +4,19 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
-use axum::http::header::COOKIE;
-use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tessera_http::{Incoming, try_charge};
-use tessera_hub::{Access, Announced, Caller, Draft, EarlierTry, Effect, Error as HubError, hold};
+use tessera_hub::{Access, Announced, Caller, Draft, Effect, Error as HubError, hold};
 
 use super::detached_commit::finish_commit;
 use super::ndjson::{Line, Lines};
 use crate::audit::Audit;
 use crate::body::JsonBody;
 use crate::compat::client::is_our_client;
-use crate::compat::commit_retries::SeenHead;
-use crate::compat::cookies::set_cookies;
 use crate::compat::releases::Quirk;
 use crate::compat::web_urls::WebUrls;
 use crate::error::{Error, Result};
@@ -54,7 +50,7 @@ pub(super) async fn preupload(
     query: Query,
     headers: HeaderMap,
     JsonBody(request): JsonBody<Preupload>,
-) -> Result<Response> {
+) -> Result<Json<Value>> {
     let Target { name, revision, .. } = &target;
     refuse_pull_requests(&query)?;
     let announce = |AnnouncedJson { path, size, sample }| Announced {
@@ -66,19 +62,7 @@ pub(super) async fn preupload(
     let files: Vec<_> = request.files.into_iter().map(announce).collect();
     let (hub, rules) = (&gateway.hub, request.git_ignore.map(Bytes::from));
     let place = || hub.preupload_unless_ignored(&caller, (name, revision), &files, rules.clone());
-    let seen = SeenHead::of(&headers, &target);
-    let head = async {
-        let Some(_) = seen else { return Ok(None) };
-        let head = Box::pin(hold(|| hub.branch_head(&caller, name, revision))).await?;
-        // A proxy may be dropping the cookies, and then the commit will come without any.
-        if let Some(head) = head.filter(|_| !headers.contains_key(COOKIE) && !caller.is_anonymous())
-        {
-            hub.note_upload(&caller, name, revision, head).await;
-        }
-        Ok(head)
-    };
-    let (placements, head) = futures::try_join!(hold(place), head)?;
-    let cookie = seen.and_then(|seen| seen.after_list(head, files.len()));
+    let placements = hold(place).await?;
     // Such a client then sends every file, and `commit` sees to it that no empty commit is made.
     let drops = Quirk::DropsUnchangedFiles.applies(&headers);
     let skips = Quirk::SkipsUnchangedCommits.applies(&headers);
@@ -99,8 +83,7 @@ pub(super) async fn preupload(
         }
         answer
     });
-    let reply = Json(json!({ "files": answers.collect::<Vec<_>>() }));
-    Ok((set_cookies(cookie), reply).into_response())
+    Ok(Json(json!({ "files": answers.collect::<Vec<_>>() })))
 }
 
 pub(super) async fn commit(
@@ -111,36 +94,25 @@ pub(super) async fn commit(
     query: Query,
     headers: HeaderMap,
     body: Body,
-) -> Result<Response> {
+) -> Result<Json<Value>> {
     let mut body = Incoming::new(body);
     let draft = take_commit(&gateway, &caller, &target, &query, Lines::new(&mut body)).await;
-    let (hub, mut draft, seen) = (&gateway.hub, draft?, SeenHead::of(&headers, &target));
+    let (hub, mut draft) = (&gateway.hub, draft?);
     audit.attach_to(&mut draft);
-    let earlier = seen.as_ref().map_or(EarlierTry::Nowhere, SeenHead::earlier_try);
+    draft.is_from_retrying_client = Quirk::RetriesCommits.applies(&headers);
     let effect =
         match Quirk::SkipsUnchangedCommits.applies(&headers) || query.is_set("unless_unchanged") {
-            true => Box::pin(hub.effect_of(&mut draft, &earlier)).await?,
+            true => Box::pin(hub.effect_of(&mut draft)).await?,
             false => Effect::New,
         };
-    let additions = draft.additions();
-    let made = match effect {
-        Effect::New => finish_commit(&gateway, draft).await,
-        Effect::Unchanged(head) => Ok(head),
-        Effect::Repeat(earlier) => Err(HubError::MadeAlready(earlier)),
+    let id = match effect {
+        Effect::New => finish_commit(&gateway, draft).await?,
+        Effect::Unchanged(head) => head,
+        Effect::Repeat(earlier) => return Err(HubError::MadeAlready(earlier).into()),
     };
-    let id = match made {
-        Err(refusal @ HubError::MadeAlready(earlier)) => {
-            let cookie = seen.and_then(|seen| seen.after_refusal(earlier, additions));
-            return Ok((set_cookies(cookie), Error::from(refusal)).into_response());
-        }
-        made => made?,
-    };
-    // Otherwise the cookie stays, since this may be only the first part of a commit that is sent again.
-    let cookie = seen.filter(|_| effect == Effect::New).map(|seen| seen.after_commit(id));
     let url = format!("{}/commit/{id}", urls.of(&target.name));
     let id = id.to_string();
-    let reply = json!({ "success": true, "commitOid": id, "commitUrl": url, "hookOutput": "" });
-    Ok((set_cookies(cookie), Json(reply)).into_response())
+    Ok(Json(json!({ "success": true, "commitOid": id, "commitUrl": url, "hookOutput": "" })))
 }
 
 async fn take_commit(

@@ -9,14 +9,12 @@
 //! | `head_memo.rs` | records what a HEAD named, for a GET that has lost its cookies |
 //! | `open_files.rs` | refuses a read by `HfFileSystem` that would go on in another version |
 //! | `listed_folders.rs` | finds the size that a listing has shown for such a file |
-//! | `commit_retries.rs` | tells an automatic retry of a commit from a new upload |
 //! | `cookies.rs`, `cookie_slot.rs` | read and write the cookies that those checks use |
 //! | `stale_cache.rs`, `late_answers.rs` | keep the library from using its cache when we are slow or fail |
 //! | `web_urls.rs` | writes a repository's address so that the library can parse it under a path prefix |
 //! | `xet_damage.rs` | makes hf_xet fail on a damaged file, where it would sleep for hours |
 
 pub(crate) mod client;
-pub(crate) mod commit_retries;
 mod cookie_slot;
 pub(crate) mod cookies;
 pub(crate) mod decoded_slashes;

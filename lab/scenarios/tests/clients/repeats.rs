@@ -143,16 +143,17 @@ for files, forgets in (1, False), (2, True), (60, False):
     run_in(&RETRYING, on, &format!("{LOSSY_UPLOAD}{PROGRAM}")).await
 }
 
-/// A known issue, and expected to fail: `journal/bugs/retried_folder_upload_undoes_commit.md`.
-#[tokio::test]
-#[should_panic = "AssertionError: it was undone"]
-async fn nor_does_it_if_its_process_has_begun_another_upload() {
+pub(crate) async fn nor_does_it_if_its_process_has_begun_another_upload(
+    on: &Deployment,
+) -> Result<()> {
     const PROGRAM: &str = "\
-upload(1, lambda: commit(Add('00.txt', b'corrected')))
+try:
+    upload(1, lambda: commit(Add('00.txt', b'corrected')))
+except Exception as error:
+    assert 'made already' in str(error), error
 assert read('00.txt') == b'corrected', 'it was undone'
 ";
-    let on = Deployment::embedded().await.unwrap();
-    run_in(&[XET_1_8], &on, &format!("{LOSSY_UPLOAD}{PROGRAM}")).await.unwrap();
+    run_in(&RETRYING, on, &format!("{LOSSY_UPLOAD}{PROGRAM}")).await
 }
 
 pub(crate) async fn a_retried_upload_that_nobody_overtook_is_made_once(
@@ -198,77 +199,55 @@ assert [upload(2, let_it_be_imported).oid] == heads, 'it was made twice'
     run_with(&[XET_1_8], &on, &program, true).await
 }
 
-pub(crate) async fn the_same_commit_can_be_made_again_on_purpose(on: &Deployment) -> Result<()> {
+pub(crate) async fn a_repeat_on_purpose_is_told_to_name_a_parent_or_another_title(
+    on: &Deployment,
+) -> Result<()> {
     const PROGRAM: &str = "\
-first = commit(Add('state.txt', b'on'))
-for _ in range(2):
-    for step in Delete('state.txt'), Add('state.txt', b'on'), Add('state.txt', b'off'):
-        hub.utils.close_session()
-        commit(step)
-    hub.utils.close_session()
-    commit(hub.CommitOperationCopy('state.txt', 'state.txt', first))
-for state in b'off', b'on', b'off', b'on':
-    commit(Add('state.txt', state))
-    assert read('state.txt') == state
+import itertools
+on, off, gone = lambda: Add('state.txt', b'on'), lambda: Add('state.txt', b'off'), lambda: Delete('state.txt')
+titles = (f'Save {number}' for number in itertools.count())
+retitled = lambda step: api.create_commit(id, [step], commit_message=next(titles))
+with_parent = lambda step: api.create_commit(id, [step], commit_message='Save', parent_commit=api.repo_info(id).sha)
+for step in on, gone, off:
+    commit(step())
+for way_out in retitled, with_parent:
+    for step, state in (gone, None), (on, b'on'), (off, b'off'):
+        try:
+            commit(step())
+        except hub.utils.HfHubHTTPError as error:
+            assert 'another commit message' in str(error) and 'parent_commit' in str(error), error
+        else:
+            raise AssertionError(f'{state} was taken for new')
+        way_out(step())
+        assert state == (read('state.txt') if api.file_exists(id, 'state.txt') else None)
 ";
     run_in(&RETRYING, on, PROGRAM).await
 }
 
-/// A proxy drops every cookie.
-pub(crate) async fn so_it_can_without_cookies(on: &Deployment) -> Result<()> {
+pub(crate) async fn a_commit_with_one_new_file_is_no_repeat(on: &Deployment) -> Result<()> {
     const PROGRAM: &str = "\
-hub.utils.get_session().event_hooks['request'].append(lambda it: it.headers.pop('cookie', None))
-for state in b'off', b'on', b'off', b'on':
-    commit(Add('state.txt', state))
+for step, state in enumerate([b'on', b'off', b'on']):
+    commit(Add('state.txt', state), Add('step.txt', b'%d' % step))
     assert read('state.txt') == state
 ";
     run_in(&RETRYING, on, PROGRAM).await
 }
-
-/// `elsewhere(path, content)` commits as another process, which has its own cookies.
-const ELSEWHERE: &str = "\
-def elsewhere(path, content):
-    session = hub.utils.get_session()
-    cookies, session.cookies = type(session.cookies)(session.cookies), None
-    commit(Add(path, content))
-    session.cookies = cookies
-";
 
 pub(crate) async fn a_first_deletion_is_not_taken_for_a_repeat(on: &Deployment) -> Result<()> {
     const PROGRAM: &str = "\
-commit(Add('first.txt', b'mine'))
-elsewhere('second.txt', b'theirs')
-elsewhere('third.txt', b'theirs')
+for path in 'first.txt', 'second.txt', 'third.txt':
+    commit(Add(path, b'text'))
 commit(Delete('third.txt'))
 ";
-    run_in(&RETRYING, on, &format!("{ELSEWHERE}{PROGRAM}")).await
+    run_in(&RETRYING, on, PROGRAM).await
 }
 
-/// Another thread's late reply puts an older cookie back, just before each commit is sent.
-pub(crate) async fn nor_is_a_single_file_whose_cookie_is_old(on: &Deployment) -> Result<()> {
+pub(crate) async fn nor_is_the_upload_of_a_single_file(on: &Deployment) -> Result<()> {
     const PROGRAM: &str = "\
-commit(Add('first.txt', b'mine'))
-session = hub.utils.get_session()
-old = '; '.join(f'{it.name}={it.value}' for it in session.cookies.jar)
-session.event_hooks['request'].append(lambda it: it.headers.update({'cookie': old}))
 for state in b'on', b'off', b'on':
     api.upload_file(path_or_fileobj=state, path_in_repo='state.txt', repo_id=id)
 ";
     run_in(&RETRYING, on, PROGRAM).await
-}
-
-/// A known issue, and expected to fail: `journal/bugs/honest_request_is_refused_once.md`.
-#[tokio::test]
-#[should_panic = "made already"]
-async fn nor_is_the_upload_after_one_of_256_files() {
-    const PROGRAM: &str = "\
-commit(*[Add(f'{number}.txt', b'mine') for number in range(256)])
-elsewhere('state.txt', b'on')
-elsewhere('state.txt', b'off')
-commit(Add('state.txt', b'on'))
-";
-    let on = Deployment::embedded().await.unwrap();
-    run_in(&[XET_1_8], &on, &format!("{ELSEWHERE}{PROGRAM}")).await.unwrap();
 }
 
 #[tokio::test]

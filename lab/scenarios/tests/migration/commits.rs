@@ -286,8 +286,7 @@ async fn write_note_as_library(world: &World, base64: &str) -> Result<()> {
     let body = lines.map(|(key, value)| json!({ "key": key, "value": value }).to_string());
     let request = model.client().request(Method::POST, &format!("/api/models/{ID}/commit/main"));
     let request = request.header("user-agent", "hf_hub/1.23.0").body(body.join("\n"));
-    // Without any cookie it might be a retry, and would be sought in the log.
-    request.header("cookie", "tn=none.0").send().await?.error_for_status()?;
+    request.send().await?.error_for_status()?;
     Ok(())
 }
 
@@ -598,11 +597,23 @@ async fn the_library_is_told_of_paths_where_no_head_can_be_confirmed() -> Result
 }
 
 #[tokio::test]
-async fn a_commit_of_the_library_needs_no_log() -> Result<()> {
+async fn a_commit_of_the_library_that_cannot_be_a_retry_needs_no_log() -> Result<()> {
     let (world, liar) = World::with_liar(Setup::default()).await?;
-    world.old_model(ID).await?;
+    let model = world.old_model(ID).await?;
     let _failing = liar.tell(Lie::refuse(|_, path| path.contains("/commits/"), 500, "Down"));
-    write_note_as_library(&world, "b24=").await?;
+    let parent = write_note(&model, "off").await?;
+    for (release, base64, header) in [
+        ("1.23.0", "MQ==", json!({ "summary": "Save", "parentCommit": parent })),
+        ("1.23.0", "Mg==", json!({ "summary": format!("Upload {NOTE} with huggingface_hub") })),
+        ("1.8.0", "b24=", json!({ "summary": "Save" })),
+    ] {
+        let file = json!({ "path": NOTE, "encoding": "base64", "content": base64 });
+        let body = [("header", header), ("file", file)]
+            .map(|(key, value)| json!({ "key": key, "value": value }).to_string());
+        let request = model.client().request(Method::POST, &model.api("commit/main"));
+        let request = request.header("user-agent", format!("hf_hub/{release}"));
+        request.body(body.join("\n")).send().await?.error_for_status()?;
+    }
     ensure_file(&world.direct(ID), "main", NOTE, b"on").await
 }
 

@@ -145,27 +145,20 @@ def a_commit_ends_no_upload_but_its_own():
 
 
 def a_retried_commit_undoes_no_later_write():
-    def begin(keeps_cookies):
-        files = json.dumps({"files": [{"path": "0", "size": 4}]})
-        cookies = hub("POST", "/preupload/main", files, LIBRARY)[1].get_all("Set-Cookie")
-        cookies = {"Cookie": "; ".join(it.split(";")[0] for it in cookies)}
-        return LIBRARY | (cookies if keeps_cookies else {})
-
-    for keeps_cookies, count in ((True, 2), (False, 2), (True, 60)):
-        lines = [inline(str(n), b"mine") for n in range(count)]
+    for count in (2, 60):
+        lines = [inline(str(n), b"mine %d" % count) for n in range(count)]
         put("0", b"older")
-        headers = begin(keeps_cookies)
-        assert commit(*lines, headers=headers) == 200
+        assert commit(*lines, headers=LIBRARY) == 200
         made = head()
-        assert commit(*lines, headers=headers) == 200 and head() == made
+        assert commit(*lines, headers=LIBRARY) == 200 and head() == made
         put("0", b"later")
         s3.delete_object(**at("1"))
         collect()
-        assert commit(*lines, headers=headers) == 412
-        assert commit(lines[0], headers=headers, summary="Upload (part 1)") == 412
+        assert commit(*lines, headers=LIBRARY) == 412
+        assert commit(lines[0], headers=LIBRARY, summary="Upload (part 1)") == 412
         assert get("0") == b"later" and "1" not in keys()
-        assert commit(lines[1], headers=headers, summary="Put it back") == 200
-        assert commit(*lines, headers=begin(keeps_cookies)) == 200 and get("0") == b"mine"
+        assert commit(lines[1], headers=LIBRARY, summary="Put it back") == 200
+        assert commit(*lines, headers=LIBRARY, summary=f"Again {count}") == 200 and get("0") == b"mine %d" % count
 
 
 def the_retry_of_a_commit_that_broke_off_undoes_no_later_write():
@@ -174,10 +167,7 @@ def the_retry_of_a_commit_that_broke_off_undoes_no_later_write():
         lines = [inline(f"{folder}/{n:02}", b"mine") for n in range(48)]
         lines.append(uploaded(f"{folder}/large", large))
         put("source", large)
-        files = json.dumps({"files": [{"path": "0", "size": 4}]})
-        cookies = hub("POST", "/preupload/main", files, LIBRARY)[1].get_all("Set-Cookie")
-        headers = LIBRARY | {"Cookie": "; ".join(it.split(";")[0] for it in cookies)}
-        send = functools.partial(commit, *lines, headers=headers)
+        send = functools.partial(commit, *lines, headers=LIBRARY)
         with held("keys-before-commit", send) as first_try:
             s3.delete_object(**at("source"))
         assert first_try.result() != 200 and len(keys()) == 48
@@ -192,12 +182,9 @@ def the_retry_of_a_commit_that_broke_off_undoes_no_later_write():
 
 def a_first_try_that_lands_late_undoes_no_later_write():
     def race(folder, count, meanwhile):
-        files = json.dumps({"files": [{"path": "0", "size": 4}]})
-        cookies = hub("POST", "/preupload/main", files, LIBRARY)[1].get_all("Set-Cookie")
-        headers = LIBRARY | {"Cookie": "; ".join(it.split(";")[0] for it in cookies)}
         lines = [inline(f"{folder}/{n:02}", b"mine %d" % n) for n in range(count)]
-        with held("keys-before-commit", lambda: commit(*lines, headers=headers)) as first_try:
-            assert commit(lines[-1], headers=headers, summary="Upload (part 1)") == 200
+        with held("keys-before-commit", lambda: commit(*lines, headers=LIBRARY)) as first_try:
+            assert commit(lines[-1], headers=LIBRARY, summary="Upload (part 1)") == 200
             meanwhile(lines[-1][1]["path"])
         return first_try.result()
 
