@@ -6,27 +6,20 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tessera_client::{Client, Settings};
 
-use crate::client::HubAddress;
+use crate::client::{HubAddress, users_token};
 use crate::exit::failure;
 use crate::operator::Operator;
 
-/// A user if they have given a token, and only otherwise the operator.
+/// A user if TESSERA_TOKEN is set, and only otherwise the operator.
 #[derive(clap::Args)]
 pub(crate) struct UserOrOperator {
     #[command(flatten)]
     hub: HubAddress,
-    /// Your token. Without one, this is an operator's command
-    #[arg(long, env = "TESSERA_TOKEN", hide_env_values = true, help_heading = "Hub")]
-    token: Option<String>,
     #[command(flatten)]
     operator: Operator,
 }
 
 impl UserOrOperator {
-    pub(crate) fn users_token(&self) -> Option<String> {
-        self.token.clone().filter(|token| !token.is_empty())
-    }
-
     /// Calls one of two routes below `/api/`. The request is sent only once.
     pub(crate) async fn call<T: DeserializeOwned>(
         &self,
@@ -34,7 +27,7 @@ impl UserOrOperator {
         (users_route, operators_route): (&str, &str),
         body: Option<Value>,
     ) -> Result<T> {
-        let Some(token) = self.users_token() else {
+        let Some(token) = users_token() else {
             let request = self.operator.request(method, &format!("/api/{operators_route}"))?;
             let request = body.iter().fold(request, |request, body| request.json(body));
             return self.operator.json(request).await;

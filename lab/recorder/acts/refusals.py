@@ -75,15 +75,16 @@ def push_while_writing(stage, owner, look):
             return owner.ask(entry, "GET", url, follow=bool).body
     commits = len(json.loads(fetch(f"{API}/commits/main")))
     os.mkdir(folder := f"{stage.estate.folder}/checkpoint")
-    words = ["push", REPO, folder, "--url", stage.estate.gateways[0], "--token", "ada"]
+    words = ["push", REPO, folder, "--url", stage.estate.gateways[0]]
+    token = {"TESSERA_TOKEN": "ada"}
     with open(f"{folder}/half.bin", "wb") as file:
         for _ in range(2):
             file.write(stage.rng.randbytes(12_000_000))
             file.flush()
-            stage.must("P50", *words, expect=5)
+            stage.must("P50", *words, env=token, expect=5)
             look("after a push of a file that is open for writing", COMMITS)  # its upload stands
     for _ in range(2):
-        stage.must("P50", *words)
+        stage.must("P50", *words, env=token)
         stage.measure("P50", "the number of commits that the pushes made", len(json.loads(fetch(f"{API}/commits/main"))) - commits, least=1, most=1)
     with open(f"{folder}/half.bin", "rb") as file:
         stage.measure("P50", "the number of pushed files that read back whole", int(fetch(f"/{REPO}/resolve/main/half.bin") == file.read()), least=1)

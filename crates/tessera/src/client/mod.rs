@@ -15,7 +15,7 @@ use crate::units::parse_duration;
 
 #[derive(clap::Args)]
 pub(crate) struct HubAddress {
-    /// The hub's address
+    /// The hub's address. Your token is read from TESSERA_TOKEN
     #[arg(
         long,
         env = "TESSERA_URL",
@@ -25,6 +25,12 @@ pub(crate) struct HubAddress {
     pub(crate) url: String,
 }
 
+/// It is no flag, since other users of the machine can see those.
+pub(crate) fn users_token() -> Option<String> {
+    let token = std::env::var_os("TESSERA_TOKEN").filter(|token| !token.is_empty())?;
+    Some(token.to_string_lossy().into_owned())
+}
+
 /// A repository, and how to reach it.
 #[derive(clap::Args)]
 pub(crate) struct Remote {
@@ -32,9 +38,6 @@ pub(crate) struct Remote {
     pub(crate) repository: Repository,
     #[command(flatten)]
     hub: HubAddress,
-    /// Your token. Public repositories can be read without one
-    #[arg(long, env = "TESSERA_TOKEN", hide_env_values = true, help_heading = "Hub")]
-    token: Option<String>,
     /// Send a request again if nothing has moved for this long
     #[arg(long, value_name = "TIME", default_value = "30s", value_parser = parse_duration, help_heading = "Hub")]
     stall_timeout: Duration,
@@ -51,7 +54,7 @@ impl Remote {
     pub(crate) fn connect(&self, meter: &Meter) -> Result<Client> {
         let meter = meter.clone();
         let settings = Settings {
-            token: self.token.clone(),
+            token: users_token(),
             stall_timeout: self.stall_timeout,
             attempts: self.attempts,
             streams: self.streams,
@@ -65,9 +68,9 @@ impl Remote {
     pub(crate) fn explain(&self, error: Error) -> anyhow::Error {
         let fix = match (&error, error.kind()) {
             (Error::Answer { .. }, ErrorKind::Denied | ErrorKind::NotFound)
-                if self.token.is_none() =>
+                if users_token().is_none() =>
             {
-                "\nNo token was given: set TESSERA_TOKEN, or pass --token.".to_owned()
+                "\nNo token was given: set TESSERA_TOKEN.".to_owned()
             }
             (_, ErrorKind::Retry) => format!(
                 "\nCheck that the hub is at {} (--url), then run this again: a transfer resumes.",

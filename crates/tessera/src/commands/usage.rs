@@ -6,6 +6,7 @@ use tessera_admin::routes::quotas;
 use tessera_hub::Usage;
 
 use super::org::name;
+use crate::client::users_token;
 use crate::output::{Output, table};
 use crate::units;
 use crate::user_or_operator::UserOrOperator;
@@ -28,7 +29,7 @@ pub(crate) async fn run(Args { account, top, asker }: Args, output: Output) -> R
     let (of, top) =
         (account.map_or(String::new(), |it| format!("/{it}")), top.unwrap_or(usize::MAX));
     let routes = (&*format!("settings/usage{of}"), &*format!("usage{of}"));
-    if of.is_empty() && asker.users_token().is_none() {
+    if of.is_empty() && users_token().is_none() {
         let mut accounts: Vec<quotas::Usage> = asker.call(Method::GET, routes, None).await?;
         accounts.truncate(top);
         output.result(&accounts, super::quota::describe(&accounts));

@@ -59,7 +59,7 @@ impl Program {
         let mut command;
         if self == Self::Tessera {
             command = Command::new(binary("tessera")?);
-            command.args([verb, repository, "--json", "--url", url, "--token", token]);
+            command.args([verb, repository, "--json", "--url", url]).env("TESSERA_TOKEN", token);
             match verb {
                 "push" => command.arg(format!("out/{name}")),
                 _ => command.args([name, "--to", "in"]),

@@ -122,9 +122,10 @@ async fn our_own_client_finds_a_base_that_cannot_be_guessed() -> Result<()> {
     let (file, token) = (folder.path().join(PATH), site.node.operator.create_token("new").await?);
     std::fs::write(&file, fine_tune(20))?;
     let file = file.to_str().context("the path is not text")?;
-    let push = ["push", "new/model", file, "--json", "--url", &site.node.url, "--token", &token];
+    let push = ["push", "new/model", file, "--json", "--url", &site.node.url];
     let mut push = site.node.operator.command(&push)?;
-    let output = push.env("XDG_CACHE_HOME", folder.path()).output().await?;
+    let output =
+        push.env("TESSERA_TOKEN", token).env("XDG_CACHE_HOME", folder.path()).output().await?;
     let summary: serde_json::Value = serde_json::from_slice(&output.stdout)?;
     let sent = summary["moved_bytes"].as_u64().context("it reports no moved_bytes")?;
     ensure!(sent < NEW_BYTES_ALLOWED, "it sent {sent} bytes");

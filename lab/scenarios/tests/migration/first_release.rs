@@ -100,9 +100,8 @@ async fn follow_advice_on_default(site: &Site) -> Result<()> {
     ensure_refused(site.migrate(&["verify"]).await, &["to be master", "tessera default-branch"])?;
     ensure_file(&site.model, "HEAD", "a", b"old").await?;
     let Node { operator, url, .. } = &site.node;
-    operator
-        .run(&["default-branch", ID, "master", "--url", url, "--token", &operator.token])
-        .await?;
+    let mut command = operator.command(&["default-branch", ID, "master", "--url", url])?;
+    assert!(command.env("TESSERA_TOKEN", &operator.token).output().await?.status.success());
     site.migrate(&["verify"]).await.map(drop)
 }
 

@@ -38,6 +38,14 @@ fn every_command_is_listed_and_has_examples() -> Result<()> {
 }
 
 #[test]
+fn no_command_takes_a_token_as_a_flag() -> Result<()> {
+    for command in subcommands(&tessera(&["--help"])?) {
+        assert!(!tessera(&[command, "--help"])?.contains("--token <"), "{command} does");
+    }
+    Ok(())
+}
+
+#[test]
 fn the_help_of_a_restore_has_its_own_flags_and_not_a_nodes() -> Result<()> {
     for verb in ["restore", "take-over"] {
         let help = tessera(&["backup", verb, "--help"])?;

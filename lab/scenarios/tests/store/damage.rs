@@ -38,7 +38,8 @@ async fn a_pull_of_a_damaged_file_exits_with_the_code_for_damage() -> Result<()>
 
     let folder = tempfile::tempdir()?;
     let mut pull = tokio::process::Command::new(lab_cluster::binary("tessera")?);
-    pull.args(["pull", scene.model.id(), "--url", &scene.node.url, "--token", ADMIN_TOKEN]);
+    pull.args(["pull", scene.model.id(), "--url", &scene.node.url])
+        .env("TESSERA_TOKEN", ADMIN_TOKEN);
     let output = pull.current_dir(&folder).output().await?;
     assert_eq!(output.status.code(), Some(6), "{output:?}");
     Ok(())
@@ -60,7 +61,7 @@ async fn pushing_a_damaged_file_again_heals_it_though_there_is_nothing_to_commit
     fs::write(folder.path().join("weights"), &longer[..MIB])?;
     let mut push = tokio::process::Command::new(lab_cluster::binary("tessera")?);
     push.args(["push", scene.model.id(), "weights", "--url", &scene.node.url]);
-    push.args(["--token", ADMIN_TOKEN]).env("XDG_CACHE_HOME", folder.path());
+    push.env("TESSERA_TOKEN", ADMIN_TOKEN).env("XDG_CACHE_HOME", folder.path());
     assert!(push.current_dir(&folder).status().await?.success());
     ensure_same(&scene.model.pull(Protocol::WholeFile, "main", "weights").await?, &longer[..MIB])
 }
