@@ -78,3 +78,30 @@ The memos of HEADs therefore stay, for 0.30 to 0.36 and such files. Releases 1.3
 The trial patch ends all three bugs up to 50 GB: their script and both expected failures stopped failing. Snapshots by 0.36 of 200 MiB then took 0.23, 0.20, 0.19, 0.18, 0.25 and 0.23 s on loopback,
 against 0.46, 0.22, 0.33, 0.26, 0.46 and 0.40 s with Xet. We left it out for two reasons. Snapshots are to keep Xet, whose parallel fetches should matter on a real link. And a partial file with holes from before
 the upgrade would be finished and cached, under default settings, as the test of that bug showed. What remains now needs Xet to be off or absent.
+
+## Why that patch can have no guard
+
+We went back to it, to add a guard against partial files with holes. `snapshot_download` of 0.36 was killed five times, as soon as its partial file of 100 MiB was not empty. Each time that file had holes and
+its full length. Releases 0.36 and 1.8 then called `hf_hub_download` on `main`, each with a copy of that cache and default settings, through a proxy that played each design.
+
+| The HEAD's reply | Wrong files cached, of 10 | Requests |
+|---|---|---|
+| With Xet's headers, as today | 0 | A download by Xet |
+| Without them, as in the patch | **10** | The HEAD alone |
+| Without them, and every resume is refused at the signed URL | **10** | The HEAD alone |
+| Without them, and with `-plain` after the ETag | 0 | The HEAD and a GET |
+
+In both releases, that HEAD has exactly the headers of one from a process with Xet off and an empty cache, apart from its random trace id. No other request follows it. So the guard would have to be in the reply,
+and that reply must suit both processes. The library takes five things from it: the commit, the size, the URL, Xet's hash and the ETag. Only the last two can keep it from accepting the partial file.
+
+| Design | What goes wrong | What it takes |
+|---|---|---|
+| **Xet's headers (kept)** | A newer version is cached under an older name. | Xet off or absent, an overwrite of the same size between one download's HEAD and GET, and a second HEAD in that same moment. |
+| The patch | A file with holes is cached. | Default settings, and one killed download from before the upgrade or from another hub. |
+| The patch, only for files stored since the upgrade or in new stores | The same. | One killed download from another hub. The cache is named by repository and not by server, and to give up on a slow hub and then set `HF_ENDPOINT` is how people come to a mirror. |
+| Another ETag | `get_hf_file_metadata` and the cached file's name no longer give the file's SHA-256, as the trial showed. | Nothing: every long file on a branch. |
+| Xet's headers, and no GET is served after HEADs of two versions | Streams of `HfFileSystem` are refused, since their GET is the same. | Default settings, and a process that has downloaded two versions. Not built. |
+
+So no design is free of both faults, and we keep the one whose fault needs the most. The cookies and memos of HEADs stay with it, since they reduce that fault from any overwrite to one with a second HEAD.
+
+The patch would also have changed the main job. Of its four programs with hf_xet, 0.36 would have pulled only whole files, and so would 1.8 on a branch.

@@ -28,4 +28,4 @@ and for a second overtaken download in one process, since the first one's refusa
 last minute. One GET without cookies may be refused although it is honest: that of a new thread which reuses an `HfFileSystem`. From 1.8 on, a process that has asked about a path
 downloads its later versions without Xet, until 36 other paths have pushed the cookie out, and its next stream of that path is refused once. Not measured.
 
-**Narrowed since.** It remains before 1.0 for a file of over 16 MiB. [Withholding Xet's headers there too](../xet-on-branches.md) caches files with holes.
+**Narrowed since.** It remains before 1.0 for a file of over 16 MiB. [Withholding Xet's headers there too](../xet-on-branches.md) caches files with holes, and [no guard can prevent that](../xet-on-branches.md#why-that-patch-can-have-no-guard).

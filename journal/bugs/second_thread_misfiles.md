@@ -16,4 +16,4 @@ The second HEAD is the same request whether Xet is on or off. Name a commit, or 
 
 **Cost.** None.
 
-**Narrowed since.** It remains before 1.8 for a file of over 16 MiB. [Withholding Xet's headers there too](../xet-on-branches.md) caches files with holes.
+**Narrowed since.** It remains before 1.8 for a file of over 16 MiB. [Withholding Xet's headers there too](../xet-on-branches.md) caches files with holes, and [no guard can prevent that](../xet-on-branches.md#why-that-patch-can-have-no-guard).
