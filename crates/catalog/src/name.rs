@@ -174,7 +174,8 @@ impl RefName {
             && !name.starts_with("refs/heads/")
             && !name.starts_with("refs/tags/")
             && Self::other(name).is_none()
-            && name.parse::<crate::CommitId>().is_err();
+            // Clients take the longer for the id of a commit in git's SHA-256 format.
+            && !(matches!(name.len(), 40 | 64) && name.bytes().all(|it| it.is_ascii_hexdigit()));
         if allowed { Ok(()) } else { Err(Error::InvalidRef(name.to_owned())) }
     }
 
@@ -229,7 +230,7 @@ mod tests {
 
     #[test]
     fn a_ref_cannot_shadow_a_commit_or_another_ref() {
-        for name in ["", "a..b", "a b", "a/", "refs/tags/v1", &"a".repeat(40)] {
+        for name in ["", "a..b", "a b", "a/", "refs/tags/v1", &"a".repeat(40), &"a".repeat(64)] {
             assert!(RefName::Branch(name.to_owned()).check().is_err(), "{name:?}");
         }
         assert!(RefName::Branch("runs/2027-01.b".to_owned()).check().is_ok());
