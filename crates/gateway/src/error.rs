@@ -12,13 +12,15 @@ use tessera_catalog::{CommitId, Error as CatalogError};
 use tessera_hub::Error as HubError;
 use tessera_hub::upstream::{Absent, Error as LegacyError};
 use tessera_runtime::{ErrorKind, OverBudget};
-use tessera_store::Error::{Blocked, Retired};
+use tessera_store::Error::{Blocked, OverQuota, Retired};
 
 /// Messages quote what clients sent, and must still fit in a header.
 const MAX_MESSAGE_CHARACTERS: usize = 600;
 const RETRY_AFTER_SECONDS: u32 = 2;
 /// git-lfs asks eight more times, so it outwaits a copy that runs at an eighth of this.
 const COPIED_BYTES_PER_SECOND: u64 = 200_000_000;
+
+const OVER_QUOTA: &str = "StorageLimitReached";
 
 /// The result of a handler.
 pub(crate) type Result<T, E = Error> = std::result::Result<T, E>;
@@ -69,6 +71,11 @@ impl Error {
     /// A 413.
     pub fn too_large(message: impl ToString) -> Self {
         Self::new(StatusCode::PAYLOAD_TOO_LARGE, message)
+    }
+
+    /// A refusal for want of room, to someone who may not know how much the account stores.
+    pub fn over_quota() -> Self {
+        Self::new(StatusCode::FORBIDDEN, "storage quota exceeded").with_code(OVER_QUOTA)
     }
 
     /// For any crate's error.
@@ -142,6 +149,10 @@ impl From<HubError> for Error {
             HubError::Store(Blocked { .. })
             | HubError::Catalog(CatalogError::Store(Blocked { .. })) => {
                 reply.code = Some("Blocked")
+            }
+            HubError::Store(OverQuota { .. })
+            | HubError::Catalog(CatalogError::Store(OverQuota { .. })) => {
+                reply.code = Some(OVER_QUOTA)
             }
             HubError::WrongObjectSize { stored, .. } => reply.true_size = Some(stored),
             HubError::TokenNeeded | HubError::BadToken => reply.status = StatusCode::UNAUTHORIZED,

@@ -10,6 +10,7 @@ use tessera_chunking::Sha256;
 use tessera_gateway::Error;
 use tessera_http::Incoming;
 use tessera_hub::Repository;
+use tessera_runtime::ErrorKind;
 use tokio::sync::Mutex;
 
 use crate::route::Action;
@@ -56,7 +57,10 @@ impl Visit {
                 // Only those who write there are told how much the account stores.
                 let refusal = match is_member {
                     true => failed(refusal),
-                    false => Error::of_kind(refusal.kind(), "storage quota exceeded"),
+                    false if refusal.kind() == ErrorKind::Denied => Error::over_quota(),
+                    false => {
+                        Error::of_kind(refusal.kind(), "the storage quota could not be checked")
+                    }
                 };
                 *overflow.0.lock().await = Some(not_found.unwrap_or(refusal));
                 return Err(io::Error::other("there is no room for it"));

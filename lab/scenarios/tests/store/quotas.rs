@@ -57,6 +57,29 @@ async fn every_way_to_store_is_refused_at_the_quota_until_something_is_deleted()
 }
 
 #[tokio::test]
+async fn a_refusal_has_the_code_that_the_library_knows() -> Result<()> {
+    let legacy = LegacyHub::start().await?;
+    for options in [Node::options(), Node::options().legacy(&legacy.url)] {
+        let scene = Scene::on(options.start().await?).await?;
+        let model = &scene.model;
+        scene.node.operator.run(&["quota", "set", "ada", "1kB"]).await?;
+        let object = json!({ "oid": Sha256::of(b"large"), "size": MIB });
+        let batch = json!({ "operation": "upload", "objects": [object] });
+        let header = json!({ "key": "header", "value": { "summary": "Add" } });
+        let file = json!({ "key": "file", "value": { "path": "a", "content": "a".repeat(5000) } });
+        for (route, body) in [
+            (format!("{}.git/info/lfs/objects/batch", model.web()), batch.to_string()),
+            (model.api("commit/main"), format!("{header}\n{file}")),
+        ] {
+            let reply = scene.ada.request(Method::POST, &route).body(body).send().await?;
+            assert_eq!(reply.status(), 403, "{route}");
+            assert_eq!(reply.headers()["x-error-code"], "StorageLimitReached");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_file_whose_hash_was_purged_first_takes_room_like_any_other() -> Result<()> {
     let scene = Scene::start().await?;
     scene.node.operator.run(&["quota", "set", "ada", "2560KiB"]).await?;
