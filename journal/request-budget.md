@@ -148,7 +148,22 @@ So the target is met where the node has its cores to itself. The attackers have 
 - The bytes that a shard can have hashed are limited in rate and by the 2 TiB of a file, but not by the shard's size. Copies to the legacy hub have
   [an allowance](copy-allowance.md).
 
-## A thousand stalled bodies
+## A request that can always end
+
+A request's size is known only when it has ended, and it keeps what it has while it waits for more. So requests can [wait for each other](bugs/large_requests_deadlock.md).
+
+| Option | Outcome |
+|---|---|
+| One favourite for each holder, judged without that holder's other requests | What we had. It stops at a quarter of the budget, and sooner with several holders. |
+| Refuse the youngest when all are waiting | Not built. huggingface_hub does not repeat a commit, and one stalled sender hides the deadlock. |
+| Let one request overdraw | Not built. The setting would no longer be a bound. |
+| A reserve that one waiter takes until it ends | Not built. A small shard that is verified for an hour would keep it from everyone. |
+| **A reserve for whichever request is the largest now** | Chosen. It never waits, and when it ends, the next largest never does. |
+
+A request that overtakes the largest pushes that one into the shared half, so the rule is applied to the exchange. Otherwise one holder could fill that half with ever larger requests.
+One cycle remains, which only the limit of four minutes ends: the largest waits for its branch's turn, whose holder needs more than its free 64 KiB while its account's share is full. We have not seen it.
+
+## Strangers and small machines
 
 One address opened 1,000 connections with no token, and stalled each just before the end of a body of 2 MiB.
 
@@ -157,4 +172,13 @@ One address opened 1,000 connections with no token, and stalled each just before
 | The defaults | 1,914 MiB | 0.07 s |
 | `request_memory` and `connection_memory` of 256 MiB | 351 MiB | 0.08 s |
 
-So this is what the settings allow: half of `request_memory`, and up to 1 MiB for each connection. We changed nothing. The defaults suit a machine of 32 GiB, and a smaller one needs smaller settings.
+We first called that what the settings allow, and changed nothing. But it takes no account, and the defaults suited only a machine of 32 GiB.
+
+A smaller share of the budget for strangers would not do: about 1 MiB of each such request is its connection's buffers, which grow as soon as it is read from. So a body must wait *unread*.
+Charging its declared length would do that, but would let a stranger drain the budget without sending anything. So long bodies without a token have 32 places of their own, shared by the usual rule, and a slow
+sender loses its place when another waits. Writes need no place. They are refused from 16 KiB on, and not from the first byte, because a cookie of the legacy hub or a signed URL may stand in for the token.
+
+We guessed that a refusal would end it, but 600 refused bodies still held 495 MiB. A node reads and drops the rest of such a body, so that its sender hears the answer, and that grew the same buffers.
+It now does so 16 KiB at a time.
+
+The defaults are now fractions of the memory that the process may use, up to their earlier values. Connections get what the others leave, since they are counted for several times what they usually hold.

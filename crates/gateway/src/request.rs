@@ -1,6 +1,5 @@
 //! What handlers take from a request's head: who, which repository, and at what address.
 
-use std::convert::Infallible;
 use std::pin::pin;
 use std::task::Poll;
 
@@ -50,6 +49,10 @@ pub fn shown_token(headers: &HeaderMap) -> Option<String> {
     Some(if password.is_empty() { user } else { password }.to_owned())
 }
 
+/// Left in a request once its caller is known, for whatever reads its body.
+#[derive(Clone, Copy)]
+pub(crate) struct HasAccount(pub(crate) bool);
+
 /// The caller of a request, who may be anonymous.
 pub(crate) struct Asking(pub(crate) Caller);
 
@@ -66,6 +69,7 @@ impl FromRequestParts<Shared> for Asking {
             false => gateway.hub.authenticate(token.as_deref()).await?,
         };
         count_against(&caller);
+        parts.extensions.insert(HasAccount(!caller.is_anonymous()));
         Ok(Self(caller))
     }
 }
@@ -192,7 +196,9 @@ impl FromRequestParts<Shared> for Pusher {
         refuse_forgery(parts)?;
         let Target { name, .. } = Target::from_request_parts(parts, gateway).await?;
         let unknown = Reader::New { token: shown_token(&parts.headers) };
-        Ok(Self(unknown.identify(&gateway.hub, (&name, Access::Write)).await?))
+        let caller = unknown.identify(&gateway.hub, (&name, Access::Write)).await?;
+        parts.extensions.insert(HasAccount(!caller.is_anonymous()));
+        Ok(Self(caller))
     }
 }
 
@@ -292,11 +298,14 @@ impl Query {
 }
 
 impl FromRequestParts<Shared> for Query {
-    type Rejection = Infallible;
+    type Rejection = Error;
 
-    async fn from_request_parts(parts: &mut Parts, _: &Shared) -> Result<Self, Infallible> {
+    async fn from_request_parts(parts: &mut Parts, _: &Shared) -> Result<Self> {
         let pairs = form_urlencoded::parse(parts.uri.query().unwrap_or_default().as_bytes());
-        Ok(Self(pairs.into_owned().take(MAX_QUERY_PAIRS).collect()))
+        match pairs.count() <= MAX_QUERY_PAIRS {
+            true => Ok(Self(pairs.into_owned().collect())),
+            false => Err(Error::invalid("a query may have 256 parameters at most")),
+        }
     }
 }
 

@@ -4,7 +4,6 @@
 //! which refuses what it cannot do.
 
 use axum::extract::{FromRequest, FromRequestParts, Request, State};
-use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
@@ -150,9 +149,7 @@ pub(crate) async fn strangers_uploads(
     let Some(elsewhere) = elsewhere.filter(|_| is_a_stranger) else { return Ok(None) };
     let opened = gateway.hub.open(&caller, name, Access::Read).await?;
     if !gateway.hub.promise_room(&opened, objects).await? {
-        // Only members are told how much the account stores.
-        let refusal = "storage quota exceeded";
-        return Err(Error::new(StatusCode::FORBIDDEN, refusal));
+        return Err(Error::over_quota());
     }
     elsewhere.pass(whole.request()).await.map(Some)
 }
@@ -167,7 +164,8 @@ pub(crate) struct Whole {
 impl Whole {
     pub(crate) async fn read(request: Request, gateway: &Shared) -> Result<Self> {
         let (head, body) = request.into_parts();
-        let Small(body) = Small::from_request(Request::new(body), gateway).await?;
+        let request = Request::from_parts(head.clone(), body);
+        let Small(body) = Small::from_request(request, gateway).await?;
         Ok(Self { head, body: body.into() })
     }
 

@@ -57,7 +57,7 @@ impl Limits {
         let threads = background_threads().div_ceil(4) as u32;
         let batches = BATCHES_PER_THREAD * background_threads() as u32;
         Self {
-            memory: Budget::new(memory_bytes),
+            memory: Budget::for_growth(memory_bytes),
             heavy_turns: Pool::new(threads),
             decoding_turns: Pool::with_most_for_one(u32::MAX, batches),
         }
@@ -167,11 +167,11 @@ impl Pace {
     /// and keeps someone waiting. So on a quiet node nothing depends on a client's speed.
     pub(crate) async fn wait<T>(
         &mut self,
-        meter: &Meter,
+        is_wanted_back: impl Fn() -> bool,
         on: impl Future<Output = T>,
     ) -> Option<T> {
         let (mut on, allowed) = (pin!(on), self.bytes as f64 / PACE_BYTES);
-        while self.waited < GRACE + Duration::from_secs_f64(allowed) || !meter.is_wanted_back() {
+        while self.waited < GRACE + Duration::from_secs_f64(allowed) || !is_wanted_back() {
             let began = Instant::now();
             let outcome = timeout(Duration::from_secs(1), &mut on).await;
             self.waited += began.elapsed();
@@ -198,7 +198,10 @@ async fn keep_charged(meter: Meter, response: Response) -> Result<Response> {
     tokio::spawn(async move {
         let mut pace = Pace::default();
         for piece in whole.chunks(REPLY_PIECE_BYTES) {
-            let Some(Ok(room)) = pace.wait(&meter, sender.reserve()).await else { return };
+            let Some(Ok(room)) = pace.wait(|| meter.is_wanted_back(), sender.reserve()).await
+            else {
+                return;
+            };
             room.send(Ok::<_, io::Error>(Bytes::copy_from_slice(piece)));
             pace.bytes += piece.len();
         }

@@ -4,13 +4,15 @@
 //! half, two get at most three quarters, and a holder who asks for little is served at once. Network
 //! switches share their buffers in this way, under the name of dynamic thresholds.
 //!
-//! A charge grows while a request arrives, so a holder's charges could fill its share and then all
-//! wait for each other. To prevent that, one waiting charge of each holder is judged as if the
-//! holder had no others, until it is dropped.
+//! A charge that grows while a request arrives waits for more while it keeps what it has. Such charges
+//! could fill a budget and then all wait for each other. So a budget [for them](Budget::for_growth) sets
+//! half aside for whichever charge is the largest, and the rule divides the rest between all others.
+//! The largest then never waits, and once it has ended, the next largest never does.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::IpAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -71,22 +73,26 @@ pub struct Budget(Arc<Shared>);
 #[derive(Debug)]
 struct Shared {
     units: u64,
+    /// How many of them are set aside for the largest charge.
+    reserved_units: u64,
     state: Mutex<State>,
     released: Notify,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct State {
-    free: u64,
+    used_units: u64,
     waiting: usize,
+    opened: u64,
     holdings: HashMap<Holder, Holding>,
+    /// Every charge by its units and its number, if any units are reserved.
+    ranking: BTreeMap<(u64, u64), (Holder, Arc<Notify>)>,
 }
 
 #[derive(Debug, Default)]
 struct Holding {
     units: u64,
     charges: usize,
-    has_favourite: bool,
     /// Only the first in this queue watches for releases, so a release wakes few tasks.
     queue: Arc<tokio::sync::Mutex<()>>,
 }
@@ -95,13 +101,28 @@ impl State {
     fn holding(&mut self, holder: Holder) -> &mut Holding {
         self.holdings.get_mut(&holder).expect("a holding lasts as long as its charges")
     }
+
+    /// The units of the charge that has the reserve, and their holder.
+    fn largest(&self) -> (u64, Option<Holder>) {
+        let last = self.ranking.last_key_value();
+        last.map_or((0, None), |((units, _), (holder, _))| (*units, Some(*holder)))
+    }
 }
 
 impl Budget {
-    /// A budget of this many units.
+    /// A budget of this many units, for charges that keep nothing while they wait.
     pub fn new(units: u64) -> Self {
-        let state = Mutex::new(State { free: units, waiting: 0, holdings: HashMap::new() });
-        Self(Arc::new(Shared { units, state, released: Notify::new() }))
+        Self::with_reserve(units, 0)
+    }
+
+    /// A budget whose charges may wait again and again, up to [the most](Self::largest_charge).
+    pub fn for_growth(units: u64) -> Self {
+        Self::with_reserve(units, units / 2)
+    }
+
+    fn with_reserve(units: u64, reserved_units: u64) -> Self {
+        let (state, released) = Default::default();
+        Self(Arc::new(Shared { units, reserved_units, state, released }))
     }
 
     /// The most that one charge can ever grow to.
@@ -111,8 +132,14 @@ impl Budget {
 
     /// An empty charge to this holder.
     pub fn open(&self, holder: Holder) -> Charge {
-        self.0.state.lock().holdings.entry(holder).or_default().charges += 1;
-        Charge { budget: self.0.clone(), holder, units: 0, is_favourite: false }
+        let mut state = self.0.state.lock();
+        state.holdings.entry(holder).or_default().charges += 1;
+        state.opened += 1;
+        let (number, promoted) = (state.opened, Arc::<Notify>::default());
+        if self.0.reserved_units > 0 {
+            state.ranking.insert((0, number), (holder, promoted.clone()));
+        }
+        Charge { budget: self.0.clone(), holder, number, units: 0, promoted }
     }
 }
 
@@ -122,23 +149,58 @@ impl Budget {
 pub struct Charge {
     budget: Arc<Shared>,
     holder: Holder,
+    number: u64,
     units: u64,
-    /// Whether this is the one charge of its holder that is judged without the others.
-    is_favourite: bool,
+    /// Tells it that it has become the largest, wherever it stands in its holder's queue.
+    promoted: Arc<Notify>,
 }
 
 impl Charge {
     /// Adds units, if the rule allows that now.
     pub fn try_grow(&mut self, units: u64) -> bool {
         let mut state = self.budget.state.lock();
-        let held = if self.is_favourite { self.units } else { state.holding(self.holder).units };
-        let is_allowed = state.free.checked_sub(units).is_some_and(|left| held + units <= left);
+        let is_allowed = self.may_grow(&mut state, units);
         if is_allowed {
-            state.free -= units;
-            state.holding(self.holder).units += units;
+            self.record(&mut state, self.units + units);
             self.units += units;
         }
         is_allowed
+    }
+
+    fn may_grow(&self, state: &mut State, units: u64) -> bool {
+        let (grown, (largest, _)) = (self.units.saturating_add(units), state.largest());
+        if grown > self.budget.units / 2 {
+            return false;
+        }
+        let (held, free) = self.standing(state);
+        if self.budget.reserved_units == 0 || grown <= largest {
+            return free.checked_sub(units).is_some_and(|left| held + units <= left);
+        }
+        if self.units == largest {
+            return true;
+        }
+        // It changes places with the largest, which must then fit as well.
+        let is_own = state.largest().1 == Some(self.holder);
+        let held = held - self.units + if is_own { largest } else { 0 };
+        (free + self.units).checked_sub(largest).is_some_and(|left| held.max(largest) <= left)
+    }
+
+    /// What its holder has outside the reserve, and what is free there.
+    fn standing(&self, state: &mut State) -> (u64, u64) {
+        let (largest, holder) = state.largest();
+        let in_reserve = if holder == Some(self.holder) { largest } else { 0 };
+        let shared_units = self.budget.units - self.budget.reserved_units;
+        (state.holding(self.holder).units - in_reserve, shared_units - (state.used_units - largest))
+    }
+
+    /// Notes in `state` that this charge is about to have `units`.
+    fn record(&self, state: &mut State, units: u64) {
+        state.used_units = state.used_units - self.units + units;
+        let holding = state.holding(self.holder);
+        holding.units = holding.units - self.units + units;
+        if let Some(entry) = state.ranking.remove(&(self.units, self.number)) {
+            state.ranking.insert((units, self.number), entry);
+        }
     }
 
     /// Adds units, and waits until the rule allows that.
@@ -146,51 +208,57 @@ impl Charge {
         if self.try_grow(units) {
             return;
         }
-        let budget = self.budget.clone();
+        let (budget, promoted) = (self.budget.clone(), self.promoted.clone());
         let _waiting = Waiting::new(&budget);
         let queue = budget.state.lock().holding(self.holder).queue.clone();
-        let _first = if self.is_favourite { None } else { Some(queue.lock().await) };
+        let mut turn = pin!(queue.lock());
+        let _first = loop {
+            if self.try_grow(units) {
+                return;
+            }
+            tokio::select! {
+                biased;
+                first = &mut turn => break first,
+                () = promoted.notified() => {}
+            }
+        };
         loop {
             let released = budget.released.notified();
-            if self.try_grow(units) || self.become_favourite() && self.try_grow(units) {
+            if self.try_grow(units) {
                 return;
             }
             released.await;
         }
     }
 
-    fn become_favourite(&mut self) -> bool {
-        let mut state = self.budget.state.lock();
-        let is_vacant = !std::mem::replace(&mut state.holding(self.holder).has_favourite, true);
-        self.is_favourite |= is_vacant;
-        is_vacant
-    }
-
     /// Gives back whatever it has beyond `units`.
     pub fn shrink_to(&mut self, units: u64) {
-        let released = self.units.saturating_sub(units);
-        self.units -= released;
-        let mut state = self.budget.state.lock();
-        state.free += released;
-        let holding = state.holding(self.holder);
-        holding.units -= released;
-        holding.has_favourite &= !std::mem::take(&mut self.is_favourite);
+        let (mut state, units) = (self.budget.state.lock(), units.min(self.units));
+        self.record(&mut state, units);
+        self.units = units;
+        self.wake_others(&state);
+    }
+
+    fn wake_others(&self, state: &State) {
         if state.waiting > 0 {
             self.budget.released.notify_waiters();
+            state.ranking.values().next_back().inspect(|(_, promoted)| promoted.notify_one());
         }
     }
 
     /// Whether somebody is waiting while this charge's holder has about as much as it may.
     pub fn is_wanted_back(&self) -> bool {
         let mut state = self.budget.state.lock();
-        state.waiting > 0 && 2 * state.holding(self.holder).units > state.free
+        state.waiting > 0 && 2 * state.holding(self.holder).units > self.standing(&mut state).1
     }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.shrink_to(0);
         let mut state = self.budget.state.lock();
+        self.record(&mut state, 0);
+        state.ranking.remove(&(0, self.number));
+        self.wake_others(&state);
         state.holding(self.holder).charges -= 1;
         if state.holding(self.holder).charges == 0 {
             state.holdings.remove(&self.holder);
@@ -217,6 +285,7 @@ impl Drop for Waiting<'_> {
 #[cfg(test)]
 mod tests {
     use std::pin::pin;
+    use std::time::Duration;
 
     use futures::FutureExt;
     use futures::future::join_all;
@@ -241,18 +310,35 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn charges_that_grow_side_by_side_all_finish() {
-        let budget = Budget::new(1000);
-        let request = async |_| {
-            let mut charge = budget.open(Holder::account("busy"));
-            for _ in 0..20 {
-                charge.grow(10).await;
-                tokio::task::yield_now().await;
-            }
-        };
-        let all = join_all((0..100).map(request));
-        tokio::time::timeout(std::time::Duration::from_secs(1), all).await.unwrap();
-        let state = budget.0.state.lock();
-        assert_eq!((state.free, state.waiting, state.holdings.len()), (1000, 0, 0));
+        for (holders, step, steps) in
+            [(1, 10, 20), (1, 10, 50), (4, 7, 71), (100, 1, 500), (3, 250, 2)]
+        {
+            let budget = Budget::for_growth(1000);
+            let request = async |number: u64| {
+                let mut charge = budget.open(Holder::account((number % holders).to_le_bytes()));
+                for _ in 0..steps - number % 2 {
+                    charge.grow(step).await;
+                    assert!(budget.0.state.lock().used_units <= 1000);
+                    tokio::time::sleep(Duration::from_millis(number % 7)).await;
+                }
+            };
+            let all = join_all((0..100).map(request));
+            tokio::time::timeout(Duration::from_hours(1), all).await.unwrap();
+            let state = budget.0.state.lock();
+            assert_eq!((state.used_units, state.waiting), (0, 0));
+            assert!(state.holdings.is_empty() && state.ranking.is_empty());
+        }
+    }
+
+    #[test]
+    fn a_holder_that_takes_the_reserve_again_and_again_leaves_room_for_others() {
+        let (budget, mut greedy) = (Budget::for_growth(1000), Vec::new());
+        for units in 10..=500 {
+            greedy.push_mut(budget.open(Holder::account("greedy"))).try_grow(units);
+        }
+        greedy.iter_mut().for_each(|charge| while charge.try_grow(1) {});
+        assert_eq!(greedy.iter().map(|charge| charge.units).sum::<u64>(), 750);
+        assert!(budget.open(Holder::account("modest")).try_grow(125));
     }
 
     #[test]

@@ -14,9 +14,6 @@ use tokio::time::timeout;
 
 use crate::{Budget, Charge, Holder, SharedHolder};
 
-/// Most clients never retry a refusal, but all wait, and the first gives up after five minutes.
-const LONGEST_WAIT: Duration = Duration::from_secs(240);
-
 tokio::task_local! {
     static CURRENT: Meter;
 }
@@ -53,6 +50,9 @@ impl Meter {
     /// A request that has charged this much also takes milliseconds of a processor. It yields when it
     /// gets there, so that whoever runs it can make it wait for a turn.
     pub const HEAVY_BYTES: u64 = 4 << 20;
+
+    /// Most clients never retry a refusal, but all wait, and the first gives up after five minutes.
+    pub const LONGEST_WAIT: Duration = Duration::from_secs(240);
 
     /// A meter at zero.
     pub fn new(budget: Budget, holder: SharedHolder) -> Self {
@@ -115,7 +115,7 @@ impl Meter {
             if !charge.try_grow(owed.min(bytes)) {
                 self.0.has_waited.set(()).ok();
                 // It is boxed so that the many futures which may charge stay small.
-                let growing = Box::pin(timeout(LONGEST_WAIT, charge.grow(owed.min(bytes))));
+                let growing = Box::pin(timeout(Self::LONGEST_WAIT, charge.grow(owed.min(bytes))));
                 growing.await.map_err(|_| OverBudget::Busy)?;
             }
         }
@@ -161,7 +161,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn work_is_dropped_when_its_charge_is_refused() {
-        let budget = Budget::new(8 << 20);
+        let budget = Budget::for_growth(8 << 20);
         let meter = || Meter::new(budget.clone(), SharedHolder::default());
         assert_eq!(meter().run(charge(5 << 20)).await, Err(OverBudget::TooLarge));
         let first = meter();

@@ -58,7 +58,7 @@ impl FromRequestParts<Shared> for Paging {
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Shared) -> Result<Self> {
         let BaseUrl(base) = BaseUrl::from_request_parts(parts, gateway).await?;
-        let Ok(query) = Query::from_request_parts(parts, gateway).await;
+        let query = Query::from_request_parts(parts, gateway).await?;
         // Clients split a `Link` at these.
         let path = parts.uri.path().replace(';', "%3B").replace(',', "%2C");
         Ok(Self { query, url: format!("{base}{path}") })

@@ -17,7 +17,7 @@ use crate::Shared;
 use crate::body::parse_json;
 use crate::compat::releases::Quirk;
 use crate::error::{Error, Result};
-use crate::request::{BaseUrl, Reader, Target, shown_token};
+use crate::request::{BaseUrl, HasAccount, Reader, Target, shown_token};
 use crate::unserved::{Whole, strangers_uploads};
 
 const MAX_OBJECTS: usize = 4096;
@@ -77,7 +77,7 @@ pub(super) async fn batch(
     State(gateway): State<Shared>,
     base: BaseUrl,
     target: Target,
-    request: Request,
+    mut request: Request,
 ) -> Result<Response> {
     let agent = request.headers().get(USER_AGENT);
     let is_git_lfs = agent.is_some_and(|agent| agent.as_bytes().starts_with(b"git-lfs/"));
@@ -86,6 +86,8 @@ pub(super) async fn batch(
     let mut asked = None;
     let answering = async {
         let mut reader = Reader::of(&gateway.hub, token, &target.name).await?;
+        let has_account = matches!(&reader, Reader::Known(caller) if !caller.is_anonymous());
+        request.extensions_mut().insert(HasAccount(has_account));
         let whole = Whole::read(request, &gateway).await?;
         let (batch, _) = &*asked.insert((parse_json::<Batch>(&whole.body)?, whole));
         // `@huggingface/hub` writes `sha_256`.

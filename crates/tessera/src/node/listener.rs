@@ -3,6 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::task::{self, Poll, ready};
 use std::time::Duration;
 
@@ -30,7 +31,7 @@ use tower_service::Service;
 
 use super::connections::{Connections, Place, Transfer, client_address};
 use super::tls::Tls;
-use super::unread_bodies::Unread;
+use super::unread_bodies::{Drainable, Unread};
 
 /// The request line and all headers together.
 const MAX_HEAD_BYTES: usize = 32 << 10;
@@ -162,6 +163,8 @@ impl Connection {
         let Self { tls, peer, trusted_proxies, routers, stop } = self;
         let note_activity = |_: &[u8]| place.note_activity();
         let stream = InspectReader::new(InspectWriter::new(stream, note_activity), note_activity);
+        let is_draining = Arc::new(AtomicBool::new(false));
+        let stream = Drainable { stream, is_draining: is_draining.clone() };
         let holder = place.usage.holder.clone();
         let service = service_fn(move |mut request: Request<Incoming>| {
             // The gateway replaces the address with an account, if the request shows a token.
@@ -176,7 +179,7 @@ impl Connection {
             }
             let transfer = is_long(request.size_hint().exact()).then(|| place.begin_upload());
             let place = place.clone();
-            let (request, unread) = Unread::of(request);
+            let (request, unread) = Unread::of(request, &is_draining);
             let response = routers.choose(&request).call(request).map_ok(forbid_caching_by_default);
             response.and_then(async move |response| {
                 unread.drained().await;

@@ -1,5 +1,6 @@
 //! No request costs a node much more than it cost to send, and none keeps others waiting.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -134,6 +135,119 @@ async fn unfinished_bodies_give_way_and_are_told_why() -> Result<()> {
     let first_to_end = futures::future::select_all(unfinished);
     push_and_pull(&scene).await?;
     assert_eq!(&timeout(PATIENCE, first_to_end).await?.0??, b"HTTP/1.1 503");
+    Ok(())
+}
+
+/// Sends the head of a request without a token, whose long body is to follow once it is asked for.
+async fn offer_long_body(node: SocketAddr, request: &str) -> Result<TcpStream> {
+    let mut connection = TcpStream::connect(node).await?;
+    let fields = "Host: hub\r\nExpect: 100-continue\r\nContent-Length: 2000000";
+    connection.write_all(format!("{request} HTTP/1.1\r\n{fields}\r\n\r\n").as_bytes()).await?;
+    Ok(connection)
+}
+
+async fn first_status(connection: &mut TcpStream) -> Result<String> {
+    let mut start = [0; 12];
+    timeout(PATIENCE, connection.read_exact(&mut start)).await??;
+    Ok(str::from_utf8(&start[9..])?.to_owned())
+}
+
+#[tokio::test]
+async fn a_long_write_without_a_token_is_refused_unread() -> Result<()> {
+    const WRITES: &str = "POST preupload/main,POST commit/main,POST branch/new,POST tag/main,\
+        POST prune,PUT prune-rule,POST lfs-files/batch,\
+        POST lfs-files/duplicate,PUT settings,POST duplicate";
+    let legacy = LegacyHub::start().await?;
+    for options in [Node::options(), Node::options().legacy(&legacy.url)] {
+        let s3 = lab_cluster::free_address()?;
+        let scene =
+            Scene::on(options.env("TESSERA_S3_LISTEN", &s3.to_string()).start().await?).await?;
+        let (hub, admin) = (scene.node.address, &scene.node.operator.admin_url["http://".len()..]);
+        let writes =
+            WRITES.split(',').map(|it| it.replace(' ', &format!(" {}", scene.model.api(""))));
+        let others = [
+            (hub, "POST /api/repos/create"),
+            (hub, "POST /api/repos/move"),
+            (hub, "DELETE /api/repos/delete"),
+            (hub, "POST /upload/forged/verify"),
+            (hub, "PUT /upload/forged"),
+            (hub, "POST /-/cas/v1/shards"),
+            (s3, "PUT /bucket/key"),
+            (s3, "POST /bucket?delete"),
+            (admin.parse()?, "POST /api/tokens"),
+        ];
+        for (address, request) in
+            writes.map(|it| (hub, it)).chain(others.map(|it| (it.0, it.1.into())))
+        {
+            let status = first_status(&mut offer_long_body(address, &request).await?).await?;
+            assert!(["401", "403"].contains(&&*status), "{request} got {status}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn refused_bodies_that_never_end_hold_little_memory() -> Result<()> {
+    let (scene, _) = start(&[]).await?;
+    let peak_mebibytes = || anyhow::Ok(scene.node.process.peak_memory_bytes()? / MIB);
+    let head = "DELETE /api/repos/delete HTTP/1.1\r\nHost: hub\r\nContent-Length: 2000000\r\n\r\n";
+    let (request, before) = ([head.as_bytes(), &[b' '; 1_999_000]].concat(), peak_mebibytes()?);
+    let park = async |_| {
+        let mut connection = TcpStream::connect(scene.node.address).await?;
+        connection.write_all(&request).await?;
+        assert_eq!(first_status(&mut connection).await?, "401");
+        anyhow::Ok(connection)
+    };
+    let _parked = futures::future::try_join_all((0..300).map(park)).await?;
+    let growth = peak_mebibytes()? - before;
+    assert!(growth < 100, "they hold {growth} MiB");
+    Ok(())
+}
+
+#[tokio::test]
+async fn only_a_few_long_questions_without_a_token_are_read_at_once() -> Result<()> {
+    let (scene, den) = start(&[]).await?;
+    let batch = format!("{}.git/info/lfs/objects/batch", den.web());
+    for route in [den.api("paths-info/main"), batch] {
+        let mut stalled = Vec::new();
+        for _ in 0..17 {
+            let request = format!("POST {route}");
+            let connection = stalled.push_mut(offer_long_body(scene.node.address, &request).await?);
+            assert_eq!(first_status(connection).await?, "100");
+        }
+        // The last was asked for its body only once another had been given up as too slow.
+        let ends = stalled.iter_mut().map(|connection| {
+            Box::pin(async {
+                connection.read_exact(&mut [0; " Continue\r\n\r\n".len()]).await?;
+                first_status(connection).await
+            })
+        });
+        assert_eq!(futures::future::select_all(ends).await.0?, "503");
+    }
+    push_and_pull(&scene).await
+}
+
+#[tokio::test]
+async fn large_commits_that_each_fit_in_memory_all_end() -> Result<()> {
+    let (_scene, den) = start(&[("TESSERA_REQUEST_MEMORY", "16MiB")]).await?;
+    let pointer = den.push(Protocol::WholeFile, "main", "first", noise(1, 3000)).await?.pointer;
+    let paths = Vec::from_iter((0..7000).map(|it| format!("d{}/{it}.bin", it / 1000)));
+    let edits = Vec::from_iter(paths.iter().map(|path| Edit::Large(path, &pointer)));
+    let commits = (0..8).map(async |number| {
+        let branch = format!("b{number}");
+        den.create_branch(&branch, "main").await?;
+        den.commit(&branch, &edits).await
+    });
+    timeout(PATIENCE, futures::future::try_join_all(commits)).await??;
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_parameter_of_a_long_query_is_ignored() -> Result<()> {
+    let (_scene, den) = start(&[]).await?;
+    let route = den.api(&format!("preupload/main?{}create_pr=1", "a=1&".repeat(256)));
+    let request = den.client().request(Method::POST, &route).body(r#"{"files":[]}"#);
+    assert_eq!(Scene::status(request).await?, 400);
     Ok(())
 }
 
