@@ -62,8 +62,10 @@ pub fn router(
     service.set_auth(keys());
     service.set_host(hosts.clone());
     service.set_route(signed::Signed { keys: keys(), parser: parser.build() });
-    let server =
-        serve::Server { service: service.build(), memory: Budget::new(request_memory_bytes) };
+    let server = serve::Server {
+        service: service.build(),
+        memory: Budget::for_growth(request_memory_bytes),
+    };
     // The routes differ only in how they are counted.
     let routes = ["/", "/{bucket}", "/{bucket}/", "/{bucket}/{*key}"].into_iter();
     routes

@@ -126,7 +126,8 @@ impl FallbackServer for Site {
             route,
             base,
         };
-        match visit.answer(Incoming::new(body)).await {
+        let body = Incoming::new(body).of_stranger(visit.caller.is_anonymous());
+        match visit.answer(body).await {
             _ if let Some(refusal) = overflow.refusal().await => match action {
                 Action::Push => git::refuse_request(refusal, true),
                 _ => Err(refusal),

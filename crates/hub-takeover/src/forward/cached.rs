@@ -44,7 +44,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_reader_that_waits_for_memory_keeps_nobody_else_waiting() {
-        let (budget, cache) = (Budget::new(8 << 20), Cache::new(10));
+        let (budget, cache) = (Budget::for_growth(8 << 20), Cache::new(10));
         let meter = |name| {
             let holder = SharedHolder::default();
             holder.set(Holder::account(name));
@@ -52,7 +52,7 @@ mod tests {
         };
         let (hoard, greedy, modest) = (meter("mallory"), meter("mallory"), meter("ada"));
         hoard.add(4 << 20).await.unwrap();
-        // The first of a holder's requests to wait is allowed more, so that is used up too.
+        // That one has the reserve, so the holder's share of the rest is used up too.
         let more = meter("mallory");
         more.add(2 << 20).await.unwrap();
         let read = || async {
