@@ -4,6 +4,7 @@
 mod backups;
 pub(crate) mod collection;
 pub(crate) mod file;
+mod memory;
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -15,6 +16,7 @@ use ipnet::IpNet;
 use tessera_admin::Role;
 use tessera_runtime::ErrorKind;
 
+use self::memory::{DEFAULTS, spell};
 use crate::drop_privileges::at_named_path;
 use crate::exit::failure;
 use crate::units::{parse_bytes, parse_duration, parse_lease, parse_memory, parse_rate};
@@ -197,8 +199,8 @@ pub(crate) struct Network {
 #[command(next_help_heading = "Limits")]
 pub(crate) struct Limits {
     /// Memory for the cache
-    #[arg(long, env = "TESSERA_CACHE_MEMORY", value_name = "SIZE", default_value = "1GiB")]
-    #[arg(value_parser = parse_bytes)]
+    #[arg(long, env = "TESSERA_CACHE_MEMORY", value_name = "SIZE")]
+    #[arg(default_value = spell(DEFAULTS.cache), value_parser = parse_bytes)]
     pub(crate) cache_memory: u64,
     /// How much of that holds decoded chunks. The rest holds compressed blocks, each once in the
     /// cluster [default: 40; 85 with --direct-url; 100 with a directory, whose blocks the kernel caches]
@@ -227,8 +229,8 @@ pub(crate) struct Limits {
     #[arg(value_parser = parse_rate)]
     pub(crate) download_pace: u64,
     /// Memory for chunks that are being fetched and decoded
-    #[arg(long, env = "TESSERA_READ_MEMORY", value_name = "SIZE", default_value = "256MiB")]
-    #[arg(value_parser = parse_bytes)]
+    #[arg(long, env = "TESSERA_READ_MEMORY", value_name = "SIZE")]
+    #[arg(default_value = spell(DEFAULTS.read), value_parser = parse_bytes)]
     pub(crate) read_memory: u64,
     /// How much readers may ask of the object store at once. The rest waits, and short reads go
     /// first [default: 16MiB with a directory, and otherwise as much as each cell answers promptly]
@@ -240,17 +242,17 @@ pub(crate) struct Limits {
     pub(crate) max_connections: u32,
     /// Memory for the buffers of connections, counted at their worst: 1MiB for one that carries a
     /// file, and 192KiB for another. Beyond it, whoever has the most loses some
-    #[arg(long, env = "TESSERA_CONNECTION_MEMORY", value_name = "SIZE", default_value = "20GiB")]
-    #[arg(value_parser = parse_bytes)]
+    #[arg(long, env = "TESSERA_CONNECTION_MEMORY", value_name = "SIZE")]
+    #[arg(default_value = spell(DEFAULTS.connection), value_parser = parse_bytes)]
     pub(crate) connection_memory: u64,
     /// Memory for the bodies and replies of requests, apart from the bytes of files. One request may
     /// have half of it
-    #[arg(long, env = "TESSERA_REQUEST_MEMORY", value_name = "SIZE", default_value = "2GiB")]
-    #[arg(value_parser = parse_bytes)]
+    #[arg(long, env = "TESSERA_REQUEST_MEMORY", value_name = "SIZE")]
+    #[arg(default_value = spell(DEFAULTS.request), value_parser = parse_bytes)]
     pub(crate) request_memory: u64,
     /// Memory for all uploads together. Beyond it, packs fill in the node's directory
-    #[arg(long, env = "TESSERA_UPLOAD_MEMORY", value_name = "SIZE", default_value = "4GiB")]
-    #[arg(value_parser = parse_memory)]
+    #[arg(long, env = "TESSERA_UPLOAD_MEMORY", value_name = "SIZE")]
+    #[arg(default_value = spell(DEFAULTS.upload), value_parser = parse_memory)]
     pub(crate) upload_memory: u64,
     /// How much those packs may take there together, and one account's half of it. Beyond that,
     /// uploads are told to try again
