@@ -4,10 +4,10 @@
 
 **Found by.** An attack on a recent fix.
 
-**Cause.** A forwarded `resolve` does not compare the hub's `_id` with the record, so its URL is judged by the name's former repository.
+**Cause.** [The same](swapped_names_give_a_private_file_a_public_url.md): the URL was judged by the name's former repository.
 
-**Fix.** Open, with no attempt. Left to try: reconcile the name before such a refusal.
+**Fix.** If the hub gives a stranger a file where the record is private or gated, the record is compared and corrected before a URL is signed. A stranger's batch is still refused by the record alone, as in 0.2, until a read by path or a worker has corrected it.
 
-**Test.** The script of this name, in `lab/scenarios/known-issues/`.
+**Test.** `a_public_file_needs_no_token_after_a_swap_of_names_on_the_hub`.
 
-**Cost.** None.
+**Cost.** None while the record is right.

@@ -13,4 +13,4 @@ To store a token without the hub's word would let anybody fill the metadata with
 
 **Cost.** A token's first public read on each gateway makes one glance at its record. A new token's also waits for `whoami`, a read and a commit. All of these run beside the read itself. A token is still forgotten if the hub fails or the metadata is full at its only use, and its gateway then dies.
 
-**Still open.** The script `token_shown_once_is_forgotten` shows a case that remains, and is expected to fail.
+**What remains** is the operator's to state ([the rule](../stating-what-is-unseen.md)): `verify` fails for each token in the inventory that has no record. The test is `a_token_in_the_inventory_that_no_gateway_has_kept_fails_verify`.

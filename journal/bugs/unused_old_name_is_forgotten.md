@@ -1,4 +1,4 @@
-# An old name that nobody used is forgotten (open)
+# An old name that nobody used is forgotten (unless the inventory has it)
 
 **How it showed.** A repository is renamed on the legacy hub, and nobody asks a gateway for its old name until the hub is off. That name is
 then a 404.
@@ -7,7 +7,7 @@ then a 404.
 
 **Cause.** The hub shows an old name only to whoever asks for that very name.
 
-**Fix.** None is possible. We renamed a repository on the laboratory's hub, and searched for its old name in the headers and bodies of the
+**Fix.** No server can find it alone. We renamed a repository on the laboratory's hub, and searched for its old name in the headers and bodies of the
 routes that read: `whoami`, the listings, the description, refs, commits, the tree, `paths-info`, `lfs-files`, `resolve`, the batch API,
 git's list of refs, and every object of a mirror clone. It was in none.
 
@@ -16,9 +16,8 @@ alike every request that names neither, so Tessera stores the same for both. Onc
 for the other. Asking for every possible name is out of reach, since an owner and a name may each have 96 characters. A guess would send
 readers, and writers, to the wrong repository.
 
-What can be known is kept: every old name that was used through a gateway, or that had a record here. `verify` says that the others will be
-lost, and [the guide](../../docs/verify.md#old-names) says how to add a list of them from the hub's own database.
+So the operator states them: a name in the inventory that the hub redirects is kept, and one that it does not fails `verify` ([the rule](../stating-what-is-unseen.md)). A name that is in no inventory and was never used is still lost, and `verify` says so among its grounds.
 
-**Test.** `known-issues/limits/unused_old_name_is_forgotten.py`, which is expected to fail.
+**Test.** `an_old_name_in_the_inventory_outlives_the_hub_or_fails_verify`.
 
 **Cost.** None.

@@ -1,13 +1,13 @@
-# An incomplete inventory releases the hub (open)
+# An incomplete inventory released the hub
 
 **How it showed.** The operator's token was an ordinary user's, and the inventory named only what that token could list. `verify` released the hub, which had another private repository.
 
 **Found by.** Reading, and then a script.
 
-**Cause.** An inventory counts as whole if it is as long as the listing.
+**Cause.** An inventory counted as whole if it was as long as the listing.
 
-**Fix.** None is possible. A hub that has only those repositories gives the same answers.
+**Fix.** That guess is deleted, by [the rule](../stating-what-is-unseen.md). A token that is not shown to be an operator's needs the waiver `unproved`, which is filed under that token's hash.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** `a_token_that_sees_only_its_own_needs_a_waiver_to_end_the_migration`.
 
-**Cost.** None.
+**Cost.** One more command on a hub whose repositories all belong to the token's holder.

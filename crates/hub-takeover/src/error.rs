@@ -26,6 +26,10 @@ pub enum Error {
     NotServed(String, tessera_legacy::Error),
     #[error("{}", Vec::from_iter(.0.iter().map(ToString::to_string)).join("; "))]
     Blocked(Vec<crate::Obstacle>),
+    #[error(
+        "the legacy hub's listing kept changing, so it may have skipped this repository's new name; try again"
+    )]
+    UnsteadyListing,
     #[error("{0}")]
     BadWaiver(String),
     #[error("{0}")]
@@ -134,6 +138,7 @@ impl Error {
                 ErrorKind::Corrupt
             }
             Self::NotStarted | Self::Paused | Self::Superseded => ErrorKind::Conflict,
+            Self::UnsteadyListing => ErrorKind::Retry,
             Self::Blocked(_) | Self::StillNeeded(_) | Self::SuccessorHasNoCopy(_) => {
                 ErrorKind::Conflict
             }

@@ -73,7 +73,11 @@ impl Migration {
         let orders: Arc<Orders> = orders.into();
         let seals: Arc<Seals> =
             Seals::new(metadata.clone(), catalog.clone(), settings.seal_patience).into();
-        let waivers: Arc<Waivers> = Waivers::new(metadata.clone(), catalog.clone()).into();
+        let waivers: Arc<Waivers> = Waivers::by_identity(
+            metadata.clone(),
+            ProgressRecords { metadata: metadata.clone(), catalog: catalog.clone() },
+        )
+        .into();
         let tokens_probed = Arc::new(Cache::new(CACHED_ITEMS));
         let exceptions = Arc::new(rights::unsupported_scopes::Exceptions::new(
             store.metadata().clone(),
@@ -237,6 +241,7 @@ impl Migration {
             waivers: waivers.clone(),
             found_credible: Mutex::new(None),
             vain_searches: Cache::new(CACHED_ITEMS),
+            known_public: Cache::new(CACHED_ITEMS),
             rechecked: Cache::new(CACHED_ITEMS),
             queue: queue.clone(),
             progress: progress.clone(),

@@ -37,7 +37,7 @@ pub use status::{
 };
 pub use tessera_jobs::Urgency;
 pub use verification::{CompletenessEvidence, Finding, PreviouslyVerified, Verification};
-pub use waiver::{EVERY_REPOSITORY, Judged, Waiver, Waivers, live_legacy_id};
+pub use waiver::{EVERY_REPOSITORY, Holder, Holders, Judged, Waiver, Waivers, live_legacy_id};
 
 /// How often a read-then-write is tried while others keep getting in between.
 pub const MAX_ATTEMPTS: usize = 32;

@@ -110,8 +110,17 @@ pub struct Goals {
 impl Goals {
     /// The goal of one repository, if any order covers it.
     pub fn of(&self, name: &RepositoryName) -> Option<Goal> {
-        let narrow = self.repositories.get(name).or_else(|| self.accounts.get(name.owner()));
-        narrow.copied().or(self.everything)
+        self.repositories.get(name).copied().or_else(|| self.of_account(name.owner()))
+    }
+
+    /// The goal of those of an account's repositories that no order names.
+    pub fn of_account(&self, account: &str) -> Option<Goal> {
+        self.accounts.get(account).copied().or(self.everything)
+    }
+
+    /// Whether an order names any one repository.
+    pub fn names_any(&self) -> bool {
+        !self.repositories.is_empty()
     }
 
     /// Whether every repository is to be switched.

@@ -37,20 +37,8 @@ pub struct CompletenessEvidence {
     pub token_holder: Option<String>,
     /// Another owner's repository that the token may write to, as only an operator's token may.
     pub token_proved_on: Option<String>,
-    /// How many of the selected repositories the operator's inventory named, if there was one.
+    /// How many of the selected names and tokens the operator's inventory had, if there was one.
     pub inventory: Option<u64>,
-}
-
-impl CompletenessEvidence {
-    /// Whether there is an inventory, and it is no shorter than the listing that it should confirm.
-    pub fn has_whole_inventory(&self) -> bool {
-        self.inventory.is_some_and(|names| names >= self.listed)
-    }
-
-    /// Whether anything shows that no repository was hidden from the token.
-    pub fn covers_every_owner(&self) -> bool {
-        self.token_proved_on.is_some() || self.has_whole_inventory()
-    }
 }
 
 /// Something about one repository.
@@ -75,7 +63,7 @@ pub struct Verification {
     /// Whether there were no problems.
     pub passed: bool,
     /// Whether there were none, the round covered every repository, each has switched, and
-    /// something shows that none was hidden from the token.
+    /// the token is shown to see them all, or the operator has waived that.
     pub legacy_can_be_turned_off: bool,
     /// Whether the round covered every repository, and not a selection.
     pub whole: bool,

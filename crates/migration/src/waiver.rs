@@ -1,11 +1,11 @@
 //! The operator's word that an obstacle (`obstacle.rs`) may be ignored.
 //!
 //! Invariant (kept): an obstacle is ignored only if the operator has named its reason, and has named
-//! its repository or, where the reason allows that, all repositories. A waiver of `denied` covers no
-//! repository that takes the name later.
+//! its repository or, where the reason allows that, all repositories. A waiver covers no repository
+//! that takes the name later.
 
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Catalog, Repository};
+use tessera_catalog::{Catalog, Repository, RepositoryName};
 use tessera_metadata::tables::{Place, Placement};
 use tessera_metadata::{Key, Metadata, Record};
 
@@ -19,8 +19,8 @@ pub const EVERY_REPOSITORY: &str = "*";
 pub struct Waiver {
     /// The obstacles that it covers, as they were shown, if its reason has [`Extent::AsShown`].
     pub shown: Vec<String>,
-    /// The legacy store's ids for the repositories that it covers, if its reason is `denied`. One that an
-    /// earlier release stored has no list, and goes by the name alone.
+    /// If it is filed under a name, the legacy hub's ids for the repositories that this name meant. One
+    /// that an earlier release stored may have no list.
     pub legacy_ids: Option<Vec<String>>,
 }
 
@@ -37,16 +37,45 @@ fn place<'a>(key: &'a [u8], value: &'a [u8]) -> Option<Place<'a>> {
 }
 
 impl Waiver {
-    /// `holder` is the legacy store's id for the repository that has the name now.
-    fn covers(&self, obstacle: &Obstacle<impl Waivable>, holder: Option<&String>) -> bool {
-        match (&self.legacy_ids, obstacle.legacy_id.as_ref().or(holder)) {
-            (Some(covered), Some(denied)) => covered.contains(denied),
-            _ if obstacle.reason.extent() == Extent::AsShown => {
-                self.shown.contains(&obstacle.to_string())
+    fn covers(&self, obstacle: &Obstacle<impl Waivable>) -> bool {
+        obstacle.reason.extent() != Extent::AsShown || self.shown.contains(&obstacle.to_string())
+    }
+
+    /// Whether one that is filed under a name was given for the repository that has this obstacle.
+    fn is_meant_for(&self, obstacle: &Obstacle<impl Waivable>, holder: &Holder) -> bool {
+        match (&self.legacy_ids, obstacle.legacy_id.as_ref().or(holder.legacy_id.as_ref())) {
+            (Some(meant), Some(id)) => meant.contains(id),
+            (Some(_), None) => true,
+            (None, _) => {
+                !holder.is_successor
+                    || obstacle.legacy_id.is_some()
+                    || obstacle.reason.extent() == Extent::AsShown
             }
-            _ => true,
         }
     }
+}
+
+/// The legacy hub's repository that a name stands for.
+#[derive(Default)]
+pub struct Holder {
+    /// The hub's id for it.
+    pub legacy_id: Option<String>,
+    /// Whether it has yet to switch, and another has had the name.
+    pub is_successor: bool,
+}
+
+impl Holder {
+    /// What its waivers are filed under, so that they follow a rename.
+    pub fn subject(&self) -> Option<String> {
+        self.legacy_id.as_ref().map(|id| format!("id {id}"))
+    }
+}
+
+/// Knows who holds each name, in a legacy store whose repositories can be renamed.
+#[tessera_runtime::boxed]
+pub trait Holders: Send + Sync {
+    /// It asks the legacy store nothing.
+    async fn holder_of(&self, name: &RepositoryName) -> Result<Holder>;
 }
 
 /// Obstacles, sorted by whether the operator has waived them.
@@ -66,13 +95,26 @@ impl<R> Default for Judged<R> {
 /// The stored waivers.
 pub struct Waivers {
     metadata: Metadata,
-    catalog: Catalog,
+    holders: Option<Box<dyn Holders>>,
 }
 
 impl Waivers {
-    /// Makes no request.
-    pub fn new(metadata: Metadata, catalog: Catalog) -> Self {
-        Self { metadata, catalog }
+    /// For repositories whose names never pass to others. Makes no request.
+    pub fn new(metadata: Metadata, _: Catalog) -> Self {
+        Self { metadata, holders: None }
+    }
+
+    /// For those whose names do.
+    pub fn by_identity(metadata: Metadata, holders: impl Holders + 'static) -> Self {
+        Self { metadata, holders: Some(Box::new(holders)) }
+    }
+
+    /// The repository that a waiver of this name would be given for.
+    pub async fn holder_of(&self, repository: &str) -> Result<Holder> {
+        match self.holders.as_ref().zip(repository.parse().ok()) {
+            Some((holders, name)) => holders.holder_of(&name).await,
+            None => Ok(Holder::default()),
+        }
     }
 
     /// The waiver of a reason for a repository, or for [`EVERY_REPOSITORY`].
@@ -102,16 +144,15 @@ impl Waivers {
     ) -> Result<Judged<R>> {
         let mut judged = Judged::default();
         for same in obstacles.chunk_by(|one, next| one.reason == next.reason) {
-            let (reason, mut waivers) = (same[0].reason, Vec::new());
-            for name in [repository, EVERY_REPOSITORY] {
-                waivers.extend(self.get(name, reason).await?);
-            }
-            let mut holder = None;
-            if waivers.iter().any(|it| it.legacy_ids.is_some()) {
-                holder = self.catalog.lookup(&repository.parse()?).await?.and_then(live_legacy_id);
+            let (reason, holder) = (same[0].reason, self.holder_of(repository).await?);
+            let named = self.get(repository, reason).await?;
+            let mut others = Vec::from_iter(self.get(EVERY_REPOSITORY, reason).await?);
+            if let Some(subject) = holder.subject() {
+                others.extend(self.get(&subject, reason).await?);
             }
             let is_waived = |obstacle: &Obstacle<R>| {
-                waivers.iter().any(|it| it.covers(obstacle, holder.as_ref()))
+                let named = named.iter().filter(|it| it.is_meant_for(obstacle, &holder));
+                named.chain(&others).any(|it| it.covers(obstacle))
             };
             let (waived, mut left): (Vec<_>, Vec<_>) = same.iter().cloned().partition(is_waived);
             judged.waived.extend(waived);

@@ -147,6 +147,7 @@ async fn web(call: &Call, name: &Name, method: &str, route: &[&str], body: Bytes
         }
         ("POST", ["info", "lfs", "objects", "batch"]) => upload::batch(call, name, parse(&body)?),
         ("POST", ["info", "lfs", "objects", "verify"]) => upload::verify(call, name, parse(&body)?),
+        ("GET", ["HEAD"]) => git::transport::head(call, name),
         ("GET", ["info", "refs"]) | ("POST", ["git-upload-pack" | "git-receive-pack"]) => {
             git::transport::serve(call, name, &route.join("/"), body).await
         }

@@ -14,6 +14,7 @@ use tessera_store::FileId;
 use tokio::time::Instant;
 
 use super::{Forwarding, There};
+use crate::names::visibility::Given;
 use tessera_hub::Result;
 
 /// A request for this many files takes the hub about as long as one for a path.
@@ -68,6 +69,12 @@ impl There<'_> {
                 .filter(|size| stated.is_some() && *size > 0)
         });
         let sizes: Option<Vec<_>> = sizes.collect();
-        Ok(sizes.map(|sizes| (self.repository, sizes)))
+        let Some(sizes) = sizes else { return Ok(None) };
+        let (names, given) =
+            (&self.forwarding.migration.names, Vec::from_iter(files.into_iter().map(Given::File)));
+        let ours = names
+            .record_to_judge_by(self.repository, &self.credential, &given, given.len())
+            .await?;
+        Ok((!ours.gated).then_some((ours, sizes)))
     }
 }

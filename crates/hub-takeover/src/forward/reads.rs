@@ -32,6 +32,7 @@ use tokio::time::Instant;
 
 use super::trees::Listing;
 use super::{Forwarding, There};
+use crate::names::visibility::Given;
 
 /// A path as the legacy hub has resolved it for one caller.
 pub(crate) struct Named<'a> {
@@ -112,7 +113,7 @@ impl Forwarding {
 
 #[tessera_runtime::boxed]
 impl<'a> There<'a> {
-    pub(crate) async fn resolve(self, revision: &str, path: &str) -> Result<Named<'a>> {
+    pub(crate) async fn resolve(mut self, revision: &str, path: &str) -> Result<Named<'a>> {
         self.refuse_out_of_reach(revision, path).await?;
         let began = Instant::now();
         let asked = self.for_a_url(revision).await?;
@@ -127,6 +128,16 @@ impl<'a> There<'a> {
             .ok()
             .map(|commit| migration.pinned_commits.is_noted(self.repository.id, commit));
         let (resolved, _) = futures::try_join!(resolve, OptionFuture::from(note).map(Ok))?;
+        let mut given = vec![Given::Commit(resolved.commit)];
+        if let Some(Content::Large(object)) = resolved.content {
+            given.push(Given::File(object.sha256));
+        }
+        if resolved.content.is_some() {
+            self.repository = migration
+                .names
+                .record_to_judge_by(self.repository, &self.credential, &given, 1)
+                .await?;
+        }
         self.note_served(revision, Some(resolved.commit)).await;
         if let Some(Content::Large(object)) = resolved.content {
             self.remember_size(object).await?;

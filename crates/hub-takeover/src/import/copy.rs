@@ -52,6 +52,7 @@ impl RepositoryImporter {
         let copy = |file: Wanted| async move {
             self.copy_large(name, repository, &file, &|| Urgency::Ordinary, root).await
         };
+        let mut left = files.len();
         let (small, rest): (Vec<_>, Vec<_>) = files.into_iter().partition(Wanted::is_small);
         let strand = Strand { files: rest };
         let mut course = Course::new(&strand, strand.files.clone());
@@ -67,9 +68,16 @@ impl RepositoryImporter {
         while let Some(copied) = copies.next().await {
             match copied {
                 Err(Error::BadFiles(named)) if bad.len() < MAX_NAMED => bad.extend(named),
-                Err(Error::BadFiles(_)) => break,
+                Err(Error::BadFiles(_)) => {
+                    bad.push(format!(
+                        "up to {left} more files may be missing. They are named once these have \
+                         been mended or waived, and need a waiver of their own"
+                    ));
+                    break;
+                }
                 copied => copied?,
             }
+            left -= 1;
         }
         if bad.is_empty() { Ok(()) } else { Err(Error::BadFiles(bad)) }
     }

@@ -16,7 +16,7 @@ mod file_copy;
 mod history;
 mod linearized_merges;
 mod merge_repair;
-mod outage;
+pub(crate) mod outage;
 mod oversized;
 mod ref_defaults;
 pub(crate) mod refs;

@@ -14,7 +14,7 @@ const FILES_TRIED: usize = 16;
 const FILES_PER_REPOSITORY: usize = 8;
 
 /// False if the hub offers no download, or fails on each of some files other than the one that `failed`.
-pub(super) async fn serves_other_files(
+pub(crate) async fn serves_other_files(
     lookups: &Lookups,
     name: &RepositoryName,
     failed: Sha256,

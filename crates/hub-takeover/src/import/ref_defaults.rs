@@ -146,15 +146,12 @@ async fn choose_default<'a>(
 ) -> Result<&'a str> {
     let stated = stated_default(importer, repository).await;
     let find = |name: &str| standing.iter().copied().find(|it| *it == name);
-    let usual = Vec::from_iter(USUAL_DEFAULTS.into_iter().filter_map(find));
     match stated {
         Ok(Some(name)) if let Some(name) = find(&name) => return Ok(name),
-        // The API takes `main` for granted, so it is doubted only where something speaks against it.
-        Ok(None) if usual == [RefName::main().short()] => return Ok(usual[0]),
         Err(error) if error.absent().is_some() => return Err(error.into()),
         Ok(_) | Err(_) => {}
     }
-    let guess = usual.first().unwrap_or(&standing[0]);
+    let guess = USUAL_DEFAULTS.into_iter().find_map(find).unwrap_or(standing[0]);
     let detail = format!(
         "several branches stand at its default commit, and the legacy hub does not say which is the \
          default. A commit to the default branch would show it. Our guess is {guess}"

@@ -358,6 +358,7 @@ impl NameRecords {
             tokio::try_join!(biased; copies.add_name(&theirs.id, name), purges.pass_on(successor, unnamed))
         };
         let Some(tombstone) = tombstone else {
+            self.carry_orders(theirs, &[]).await?;
             follow_purges(record.id).await?;
             return self.replace(name, None, record).await;
         };
@@ -382,6 +383,7 @@ impl NameRecords {
             record.made_for_local = same.value.record.made_for_local;
             record.seen_since_start |= same.value.record.seen_since_start;
         }
+        self.carry_orders(theirs, &Vec::from_iter(formers.iter().map(|it| &it.value))).await?;
         follow_purges(record.id).await?;
         let mut transaction = self.catalog.replacing(name, Some(tombstone), &record);
         let key = self.formers.key(name, &theirs.id);

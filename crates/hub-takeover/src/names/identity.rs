@@ -11,7 +11,7 @@ use tessera_migration::is_switched;
 use tessera_store::{RepositoryId, Retired};
 
 use super::NameRecords;
-use crate::names::listing::lists_id;
+use crate::names::listing::{MAX_SEARCHED, Search, search};
 use crate::{Error, Result};
 
 #[tessera_runtime::boxed]
@@ -37,10 +37,11 @@ impl NameRecords {
             return Ok(false);
         }
         // It may have gone to another owner, on a hub that does not redirect old names.
-        match lists_id(&self.lookups, name.kind(), ours.legacy_id()).await? {
-            Some(is_listed) => Ok(!is_listed),
+        match search(&self.lookups, &name, ours.legacy_id(), MAX_SEARCHED).await? {
+            Search::Found(_) => Ok(false),
+            Search::Absent => Ok(true),
             // A deletion's record is withdrawn only after the incarnation has been retired.
-            None => Ok(self.has_unconfirmed_deletion(&name).await?
+            Search::Inconclusive => Ok(self.has_unconfirmed_deletion(&name).await?
                 || self.metadata.get(&id.key::<Retired>()).await?.is_some()),
         }
     }

@@ -12,14 +12,14 @@ use tessera_chunking::Sha256;
 use tessera_legacy::{Listed, Repository};
 use tessera_runtime::ErrorKind;
 
-use crate::Result;
 use crate::names::lookups::Lookups;
 use crate::names::seen::SeenRepository;
+use crate::{Error, Result};
 
 /// A busy hub may never give the same listing twice, so the passes are limited.
 const MAX_PASSES: usize = 4;
 /// A search that a client waits for, and can bring about, reads no more repositories in a pass.
-const MAX_SEARCHED: usize = 10_000;
+pub(crate) const MAX_SEARCHED: usize = 10_000;
 
 /// Every name that any pass showed.
 #[derive(Default)]
@@ -96,49 +96,65 @@ pub(crate) async fn is_listed(lookups: &Lookups, name: &RepositoryName) -> Resul
     items.try_any(|listed| std::future::ready(is_it(listed))).await
 }
 
-/// The name under which the hub lists this `_id`: among the repositories of its former owner, or
-/// else as far as a search goes.
+/// What a search of the listing for an `_id` has found.
+pub(crate) enum Search {
+    Found(RepositoryName),
+    Absent,
+    /// The listing is too long or too unsteady to tell.
+    Inconclusive,
+}
+
+/// The name under which the hub lists this `_id`, however long its listing is.
 pub(crate) async fn listed_name(
     lookups: &Lookups,
     former: &RepositoryName,
     id: &str,
 ) -> Result<Option<RepositoryName>> {
-    let anyones = lookups.list_all(former.kind(), None).take(MAX_SEARCHED);
+    match search(lookups, former, id, usize::MAX).await? {
+        Search::Found(name) => Ok(Some(name)),
+        Search::Absent => Ok(None),
+        Search::Inconclusive => Err(Error::UnsteadyListing),
+    }
+}
+
+/// Looks for an `_id` among the repositories of its former owner, and then among the first `most` of anyone's.
+pub(crate) async fn search(
+    lookups: &Lookups,
+    former: &RepositoryName,
+    id: &str,
+    most: usize,
+) -> Result<Search> {
     // That owner may have left the hub.
     let is_owner_gone = |it: &Result<_>| matches!(it, Err(it) if it.kind() == ErrorKind::NotFound);
     let owners = lookups.list_all(former.kind(), Some(former.owner()));
-    let mut items = owners.take_while(|it| std::future::ready(!is_owner_gone(it))).chain(anyones);
-    while let Some(listed) = items.try_next().await? {
+    let mut owners = owners.take_while(|it| std::future::ready(!is_owner_gone(it)));
+    while let Some(listed) = owners.try_next().await? {
         if let Listed::Repository(theirs) = listed
             && theirs.id == id
         {
-            return Ok(Some(theirs.name));
+            return Ok(Search::Found(theirs.name));
         }
     }
-    Ok(None)
-}
-
-/// Whether any owner has a repository with this `_id`. `None` if the listing is too long or too
-/// unsteady to tell.
-pub(crate) async fn lists_id(lookups: &Lookups, kind: Kind, id: &str) -> Result<Option<bool>> {
     let mut previous = None;
     for _ in 0..MAX_PASSES {
-        let mut items = lookups.list_all(kind, None);
+        let mut items = lookups.list_all(former.kind(), None);
         let (mut digest, mut searched) = (Digest::default(), 0);
         while let Some(listed) = items.try_next().await? {
             searched += 1;
             match listed {
-                Listed::Repository(theirs) if theirs.id == id => return Ok(Some(true)),
-                _ if searched > MAX_SEARCHED => return Ok(None),
+                Listed::Repository(theirs) if theirs.id == id => {
+                    return Ok(Search::Found(theirs.name));
+                }
+                _ if searched > most => return Ok(Search::Inconclusive),
                 Listed::Repository(theirs) => digest.add(&theirs.id),
                 Listed::Misnamed(name) => digest.add(&name),
             }
         }
         if previous.replace(digest) == Some(digest) {
-            return Ok(Some(false));
+            return Ok(Search::Absent);
         }
     }
-    Ok(None)
+    Ok(Search::Inconclusive)
 }
 
 /// Shows every model and dataset to `visit`.

@@ -8,10 +8,12 @@ pub(crate) mod identity;
 pub(crate) mod listing;
 pub(crate) mod lookups;
 pub(crate) mod old_copies;
+mod orders;
 pub(crate) mod recent_lists;
 pub(crate) mod rename;
 mod search;
 pub(crate) mod seen;
+pub(crate) mod visibility;
 
 use std::sync::Arc;
 
@@ -33,6 +35,7 @@ use crate::names::aliases::Aliases;
 use crate::names::lookups::Lookups;
 use crate::names::recent_lists::RecentLists;
 use crate::names::seen::SeenRepositories;
+use crate::names::visibility::Given;
 use crate::purge::Tombstones;
 use crate::recover::deleted_or_lost::Neighbours;
 use crate::recover::previous_incarnations::PreviousIncarnations;
@@ -62,6 +65,8 @@ pub(crate) struct NameRecords {
     pub(crate) vain_searches: Cache<Version, Instant>,
     /// The copies whose names the hub has confirmed to this node, in a store that has been restored.
     pub(crate) rechecked: Cache<RepositoryId, ()>,
+    /// When this node last found that something which the hub gave by a name was that record's, and public.
+    pub(crate) known_public: Cache<(RepositoryId, Given), Instant>,
     pub(crate) queue: Arc<Queue>,
     pub(crate) progress: Arc<ProgressRecords>,
     pub(crate) pending_writes: Arc<PendingWrites>,

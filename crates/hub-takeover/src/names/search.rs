@@ -12,7 +12,7 @@ use tessera_migration::is_legacy;
 use tokio::time::{Instant, timeout};
 
 use super::NameRecords;
-use crate::names::listing::listed_name;
+use crate::names::listing::{MAX_SEARCHED, Search, search};
 use crate::recover::set_aside::Former;
 use crate::work::Task;
 use crate::{Cause, Error, Result};
@@ -62,10 +62,12 @@ impl NameRecords {
         let known = self.tombstones.known_head(copy.record.id).await?;
         let revision = known.map(|it| it.to_string()).unwrap_or_default();
         for _ in 0..ATTEMPTS {
-            let name = match listed_name(&self.lookups, &copy.name, copy.legacy_id()).await? {
-                Some(name) if name != copy.name => name,
-                unmoved => return Ok(unmoved),
-            };
+            let name =
+                match search(&self.lookups, &copy.name, copy.legacy_id(), MAX_SEARCHED).await? {
+                    Search::Found(name) if name == copy.name => return Ok(Some(name)),
+                    Search::Found(name) => name,
+                    Search::Absent | Search::Inconclusive => return Ok(None),
+                };
             match self.legacy.revision(&legacy::Credential::Operator, &name, &revision).await {
                 Ok(theirs) if theirs.id == copy.legacy_id() => {
                     return Ok((theirs.created == copy.record.created_at).then_some(name));

@@ -48,12 +48,12 @@ pub(crate) enum Recovery {
 }
 
 /// What the operator is told of a shadowed repository.
-pub(crate) fn shadowed(name: &RepositoryName) -> Obstacle {
+pub(crate) fn shadowed(name: &RepositoryName, legacy_id: &str) -> Obstacle {
     let detail = format!(
         "the legacy hub has a repository of this name that was never copied, because the name had \
          become Tessera's first. Run `tessera migrate recover {name} NEW_NAME` to copy it"
     );
-    Obstacle::new(Reason::Shadowed, detail)
+    Obstacle { legacy_id: Some(legacy_id.to_owned()), ..Obstacle::new(Reason::Shadowed, detail) }
 }
 
 #[tessera_runtime::boxed]

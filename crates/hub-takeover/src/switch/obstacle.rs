@@ -28,6 +28,8 @@ pub enum Reason {
     ConvertRefs,
     /// The operator's token may not write to the repository, which may only mean that nobody may.
     Closed,
+    /// Nothing shows that `TESSERA_LEGACY_TOKEN` is an operator's, and so sees every repository.
+    Unproved,
     /// A branch or tag has a name by which Tessera could not serve it.
     RefName,
     /// An inline file has a path that cannot safely be put in a URL.
@@ -80,6 +82,7 @@ impl Reason {
         Self::PullRequests,
         Self::ConvertRefs,
         Self::Closed,
+        Self::Unproved,
         Self::RefName,
         Self::FileName,
         Self::DefaultBranch,
@@ -128,6 +131,9 @@ impl Reason {
                 AnyRepositories,
                 "it is taken to be closed, and can be written to in Tessera",
             ),
+            Self::Unproved => {
+                ("unproved", OneRepository, "whatever that token does not see is left behind")
+            }
             Self::RefName => {
                 ("ref-name", OneRepository, "such refs can be read only by their commit ids")
             }
@@ -143,7 +149,7 @@ impl Reason {
             Self::Denied => {
                 ("denied", OneRepository, "our copy is no longer compared with the legacy hub's")
             }
-            Self::NotFound => ("not-found", OneRepository, "the repository is taken to be deleted"),
+            Self::NotFound => ("not-found", OneRepository, "it is taken to be deleted"),
             Self::WentBackwards => {
                 ("went-backwards", AsShown, "the legacy hub's present refs are accepted")
             }
@@ -169,7 +175,11 @@ impl Reason {
             Self::LongMessage => {
                 ("long-message", AnyRepositories, "such messages lose their middles")
             }
-            Self::MissingFile => ("missing-file", AsShown, "the file is left behind, as if purged"),
+            Self::MissingFile => (
+                "missing-file",
+                AsShown,
+                "only the files that are named are left behind, as if purged",
+            ),
             Self::Git => ("git", AnyRepositories, "git can no longer clone, pull or push it"),
             Self::ReplacedCommit => (
                 "replaced-commit",

@@ -1,11 +1,14 @@
 //! How far the workers have come with one name.
 
+use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Catalog, Repository, RepositoryName};
 use tessera_metadata::{Key, Metadata, Record, Transaction};
+use tessera_migration::{Holder, Holders, is_legacy, live_legacy_id};
 use tessera_store::RepositoryId;
 
-use crate::keys::partition_of;
+use crate::keys::{by_name, partition_of};
+use crate::recover::set_aside::Former;
 use crate::{Error, Result};
 
 /// Written once a repository's objects have all been listed, and copied or put in strands.
@@ -68,5 +71,21 @@ impl ProgressRecords {
             .is_committed()
             .then_some(())
             .ok_or(Error::Overtaken)
+    }
+}
+
+#[tessera_runtime::boxed]
+impl Holders for ProgressRecords {
+    async fn holder_of(&self, name: &RepositoryName) -> tessera_migration::Result<Holder> {
+        let record = self.catalog.lookup(name).await?;
+        let may_switch = record.as_ref().is_some_and(is_legacy);
+        let legacy_id = match record.and_then(live_legacy_id) {
+            // It may have been renamed or deleted here since its switch.
+            None => self.metadata.get(&self.key(name)).await?.map(|it| it.value.legacy_id),
+            live => live,
+        };
+        let formers = self.metadata.scan_all(by_name::<Former>(&self.catalog, name));
+        let is_successor = may_switch && formers.try_any(|_| std::future::ready(true)).await?;
+        Ok(Holder { legacy_id, is_successor })
     }
 }

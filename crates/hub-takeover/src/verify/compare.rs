@@ -26,6 +26,7 @@ use super::verdict::Verdict;
 use crate::import::{Import, Occasion, correct_order, correct_refs, is_too_long, long_path};
 use crate::names::listing::is_listed;
 use crate::recover::shadowed::{Recovery, shadowed};
+use crate::switch::missing_files::MissingFiles;
 use crate::switch::unsupported::{broken_refs, unsupported};
 use crate::{Cause, Error, Goal, Obstacle, Reason, Result};
 
@@ -71,6 +72,7 @@ impl Verifier {
             obstacles.extend(Box::pin(self.rehearse_trials(&ours, theirs.private)).await?);
         } else {
             obstacles.extend(Box::pin(self.rights.try_tokens(name)).await?);
+            obstacles.extend(MissingFiles::of(&self.importer, ours.id).doubts(name).await?);
         }
         let mut judged = self.waivers.apply(&name.to_string(), obstacles).await?;
         if !verdict.is_unswitched {
@@ -236,9 +238,9 @@ impl Verifier {
                     return Ok(Some(copy));
                 }
                 Recovery::Deleted => {}
-                Recovery::Unplanned => {
-                    verdict.add(self.waivers.apply(&name.to_string(), vec![shadowed(name)]).await?)
-                }
+                Recovery::Unplanned => verdict.add(
+                    self.waivers.apply(&name.to_string(), vec![shadowed(name, &theirs.id)]).await?,
+                ),
             }
             return Ok(None);
         };

@@ -53,7 +53,7 @@ impl Verifier {
         }
         let doubt = match self.legacy.default_branch(&ours.name).await {
             Ok(Some(named)) if named != main.short() => format!("it seems to be {named}"),
-            Ok(_) if may_be_main => return Ok(None),
+            Ok(named) if may_be_main && (named.is_some() || standing.len() < 2) => return Ok(None),
             Ok(_) if standing.is_empty() => "no branch stands at its default commit".to_owned(),
             Ok(_) => format!("it seems to be {}", standing.join(" or ")),
             Err(error) if error.absent().is_some() => return Err(error.into()),

@@ -2,10 +2,13 @@
 //!
 //! Invariant (kept): a late object gets a root and a late commit a branch, so neither is lost with
 //! the legacy hub. No ref of the repository's users is moved. Only a commit that its gateway has
-//! refused is left out (`authority/missed_commits.rs`).
+//! refused is left out (`authority/missed_commits.rs`). A file that has been purged here stays purged,
+//! and fails the round.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
-use tessera_catalog::{CommitId, Error as CatalogError, Head, RefName, Repository};
+use tessera_catalog::{Commit, CommitId, Error as CatalogError, Head, RefName, Repository};
 use tessera_legacy::{Credential, StoredObject, all_commits};
 use tessera_store::RepositoryId;
 
@@ -105,6 +108,8 @@ impl Verifier {
                 self.rescue.remove_unused_main(ours.id).await?;
             }
         }
+        let (old_heads, mut kept) =
+            (Vec::from_iter(at_switch.values().map(|it| it.commit)), Vec::new());
         for (name, head) in &heads {
             let (before, commit) = (at_switch.remove(name), head.commit);
             if before.is_some_and(|before| before.commit == commit) {
@@ -130,6 +135,7 @@ impl Verifier {
                 ));
                 continue;
             }
+            kept.push(commit);
             let branch = branch_for(name, commit);
             // A tombstone means that the owner has seen the branch, and deleted it.
             if self.metadata.get(&branch.key(ours.id)).await?.is_none() {
@@ -151,7 +157,49 @@ impl Verifier {
                 "{name} was deleted on the legacy hub after the switch, but not here"
             ));
         }
+        let lacking = self.purged_in_late(ours.id, kept, old_heads).await?;
+        verdict.add(self.waivers.apply(&ours.name.to_string(), lacking).await?);
         Ok(())
+    }
+
+    /// An obstacle for each purged file that a late commit has added. One that it has only inherited
+    /// was its owner's to purge.
+    async fn purged_in_late(
+        &self,
+        repository: RepositoryId,
+        late: Vec<CommitId>,
+        at_switch: Vec<CommitId>,
+    ) -> Result<Vec<Obstacle>> {
+        if late.is_empty() {
+            return Ok(Vec::new());
+        }
+        let commits = self.metadata.scan_all(repository.key::<Commit>());
+        let commits = commits.map_ok(|(key, found)| (Commit::id_in(&key), found.value));
+        let mut commits: BTreeMap<_, _> = commits.try_collect().await?;
+        let trees = BTreeMap::from_iter(commits.iter().map(|(id, commit)| (*id, commit.tree)));
+        take_reached(&mut commits, at_switch);
+        let files_of = async |id: CommitId| -> Result<BTreeSet<_>> {
+            let Some(tree) = trees.get(&id) else { return Ok(BTreeSet::new()) };
+            let files = self.catalog.tree(repository, *tree).files("", "", usize::MAX).await?;
+            Ok(files.into_iter().map(|(path, file)| (path, file.sha256)).collect())
+        };
+        let mut obstacles = Vec::new();
+        for (id, ancestors) in take_reached(&mut commits, late) {
+            let mut added = files_of(id).await?;
+            for ancestor in ancestors {
+                added = &added - &files_of(ancestor).await?;
+            }
+            let hashes = Vec::from_iter(added.iter().map(|(_, sha256)| *sha256));
+            let added = added.into_iter().zip(self.store.purged(repository, &hashes).await?);
+            obstacles.extend(added.filter(|(_, is_purged)| *is_purged).map(|((path, sha256), _)| {
+                let detail = format!(
+                    "commit {id} reached the legacy hub after the switch with {path}, whose content \
+                     {sha256} is purged here. Upload it through a gateway to keep it"
+                );
+                Obstacle::new(Reason::PushedAfterPurge, detail)
+            }));
+        }
+        Ok(obstacles)
     }
 
     /// Fails, so that the refs are listed again, unless a second route agrees on where this one stands.
@@ -178,4 +226,20 @@ impl Verifier {
         let detail = format!("the legacy hub's list of refs disagrees with its answer for {name}");
         self.report_denial(&ours.name, &detail, verdict).await
     }
+}
+
+/// Removes the commits that these heads reach, and returns each with those that it points to.
+fn take_reached(
+    commits: &mut BTreeMap<CommitId, Commit>,
+    mut heads: Vec<CommitId>,
+) -> Vec<(CommitId, Vec<CommitId>)> {
+    let mut taken = Vec::new();
+    while let Some(id) = heads.pop() {
+        if let Some(commit) = commits.remove(&id) {
+            let ancestors = Vec::from_iter(commit.ancestors());
+            heads.extend(&ancestors);
+            taken.push((id, ancestors));
+        }
+    }
+    taken
 }

@@ -4,8 +4,8 @@
 //! round is shared between all nodes and survives their crashes. `compare.rs` does one repository.
 //!
 //! Invariant (kept): a round says that the legacy hub can be turned off only if it covered every
-//! repository, found no problem, had a steady listing and evidence that the listing is complete,
-//! and at its end the catalog holds no repository that has not switched.
+//! repository, found no problem, had a steady listing by a token that is an operator's or has been
+//! waived, and at its end the catalog holds no repository that has not switched.
 
 mod compare;
 mod file_reader;
@@ -69,6 +69,7 @@ use crate::rights::suspect_refusals::Refusals;
 use crate::rights::unsupported_scopes::Exceptions;
 use crate::switch::progress::ProgressRecords;
 use crate::switch::requested_commits::RequestedCommits;
+use crate::switch::waiver::{Judged, OPERATOR_TOKEN};
 use crate::verify::operator_token::OperatorToken;
 use crate::work::queue::Queue;
 use crate::work::{Purpose, Task};
@@ -121,7 +122,7 @@ pub(crate) struct Verifier {
 impl Verifier {
     /// Makes workers compare the selected repositories with the legacy hub's. Returns the round.
     ///
-    /// `inventory` is the operator's own list of the legacy hub's repositories.
+    /// `inventory` is the operator's own list of the legacy hub's repositories, old names and tokens.
     pub(crate) async fn begin_verification(
         &self,
         selection: &Selection,
@@ -195,12 +196,19 @@ impl Verifier {
             report.problems = self.vanished(&self.round_record(round).await?.selection).await?;
         }
         let is_final = report.whole && report.unswitched == 0;
+        let token = self.operator_token.judge(&report.basis).await?;
+        let (sees_everything, mut verdict) = (token.standing.is_empty(), Verdict::default());
+        // A token that was never proved leaves the hub on, but one that has replaced a better one is a fault.
+        if is_final && (sees_everything || self.operator_token.any_token_was_proved().await?) {
+            verdict.add(token);
+        }
         if is_final && report.problems.is_empty() {
             report.problems = self.last_objections(&report.basis, &set_aside).await?;
+            verdict.add_findings(&mut report, OPERATOR_TOKEN);
         }
         report.passed = report.problems.is_empty();
         let is_finished = report.passed && is_final;
-        report.legacy_can_be_turned_off = is_finished && report.basis.covers_every_owner();
+        report.legacy_can_be_turned_off = is_finished && sees_everything;
         // A finished round lets nodes go without the hub, even if its token is unproved.
         if is_finished
             && report.read_earlier.files > 0
@@ -358,11 +366,6 @@ impl Verifier {
             let standing = self.waivers.apply(&name.to_string(), vec![denial]).await?.standing;
             findings.extend(standing.iter().map(|it| Finding::new(&name, it.to_string())));
         }
-        if !basis.covers_every_owner() && self.operator_token.any_token_was_proved().await? {
-            let message = "an earlier TESSERA_LEGACY_TOKEN was shown to be an operator's, and \
-                nothing shows that this one is: correct it, or give --inventory";
-            findings.push(Finding::new(THE_LISTING, message));
-        }
         // A gateway may have found a repository since the round was listed.
         let partitions = stream::iter(self.metadata.partitions());
         let partitions = partitions.map(|each| self.unswitched_in(each, judged));
@@ -405,7 +408,7 @@ impl Verifier {
             Err(error) if error.is_unanswered() && !self.lookups.reaches_hub().await => {
                 return Err(error);
             }
-            Err(error @ Error::Blocked(_)) => verdict.problems.push(error.to_string()),
+            Err(Error::Blocked(standing)) => verdict.add(Judged { standing, waived: Vec::new() }),
             Err(error) => verdict.problems.push(format!("could not be checked: {error}")),
             Ok(()) => {}
         }

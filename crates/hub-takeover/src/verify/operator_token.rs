@@ -4,8 +4,8 @@
 //! Invariant (kept): no verification passes with a token that is forbidden to write to a repository
 //! that it sees, unless the operator says that it is closed (`compare.rs`), or that still fails to see one that a user's token saw (here).
 //! A token is *proved* once it may write to a repository that its holder has no ordinary right to.
-//! No verification passes with an unproved token that has replaced a proved one, unless an
-//! inventory vouches for the listing.
+//! No verification releases the hub with an unproved token, unless the operator has waived that for
+//! this very token.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -14,15 +14,15 @@ use serde::{Deserialize, Serialize};
 use tessera_catalog::{Catalog, RepositoryName};
 use tessera_legacy::{Error as LegacyError, Identity, LegacyHub};
 use tessera_metadata::{Key, Metadata, Record, Transaction};
-use tessera_migration::{HOME, Orders, Waivers};
+use tessera_migration::{CompletenessEvidence, HOME, Orders, Waivers};
 
-use crate::Finding;
-use crate::Result;
 use crate::names::lookups::Lookups;
 use crate::names::old_copies::was_ever_adopted;
 use crate::recover::previous_incarnations::PreviousIncarnations;
 use crate::rights::suspect_refusals::Refusals;
 use crate::switch::progress::ProgressRecords;
+use crate::switch::waiver::{Judged, OPERATOR_TOKEN};
+use crate::{Finding, Obstacle, Reason, Result};
 
 pub(super) const ADVICE: &str = "so it is not an operator's, and other repositories may be hidden \
     from it: correct it on every node, and run `tessera migrate start` again";
@@ -162,6 +162,20 @@ impl OperatorToken {
             && (was_ever_adopted(&self.metadata, name).await?
                 || self.legacy.moved_to(name).await?.is_some());
         Ok(finding.filter(|_| !is_explained))
+    }
+
+    /// Whether a round's token is in doubt. No inventory settles that, since it may have been made with the same token.
+    pub(super) async fn judge(&self, basis: &CompletenessEvidence) -> Result<Judged> {
+        let detail = "nothing shows that TESSERA_LEGACY_TOKEN is an operator's, so private \
+            repositories may be hidden from it";
+        let doubt =
+            basis.token_proved_on.is_none().then(|| Obstacle::new(Reason::Unproved, detail));
+        Ok(self.waivers.apply(&self.subject(), Vec::from_iter(doubt)).await?)
+    }
+
+    /// What this token's waiver is filed under, so that it does not cover the next one.
+    pub(crate) fn subject(&self) -> String {
+        format!("{OPERATOR_TOKEN} {}", self.legacy.operator_token_hash())
     }
 
     pub(super) async fn any_token_was_proved(&self) -> Result<bool> {

@@ -1,7 +1,7 @@
 //! Tries every kept token once more, since the legacy hub may be turned off after this round.
 //!
-//! Invariant: no round that covers everything passes while the hub could say whether a kept token
-//! still stands, and has not.
+//! Invariant: no round that covers everything passes while a legacy token works here that the hub has
+//! not been asked about, unless the operator has waived that.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_accounts::{Access, Origin, Token, TokenId};
@@ -31,12 +31,8 @@ impl Verifier {
         };
         let doubt = vec![Obstacle::new(Reason::UnknownRights, "")];
         let is_waived = self.waivers.apply(STORED_TOKENS, doubt).await?.standing.is_empty();
-        let (locked, unkept) = recorded
-            .iter()
-            .filter(is_unread)
-            .partition(|it| !is_waived && kept.contains_key(&it.id()));
-        verdict.problems.extend(locked_problem(locked));
-        verdict.notes.extend(unkept_note(unkept));
+        let unasked = unasked_finding(Vec::from_iter(recorded.iter().filter(is_unread)));
+        if is_waived { &mut verdict.waived } else { &mut verdict.problems }.extend(unasked);
         let kept = Vec::from_iter(kept.into_iter().filter_map(|(id, secret)| Some((id, secret?))));
         let tries = stream::iter(kept)
             .map(|(id, secret)| async move { self.verify_token(id, &secret).await });
@@ -52,7 +48,7 @@ impl Verifier {
         let examined = self.accounts.tokens().await?;
         verdict.notes.extend(untried_note(&examined));
         self.report_doubted(&examined, is_waived, &mut verdict).await?;
-        if verdict.problems.is_empty() && verdict.notes.is_empty() {
+        if [&verdict.problems, &verdict.notes, &verdict.waived].iter().all(|it| it.is_empty()) {
             return Ok(());
         }
         self.record_verdict(THE_TOKENS.to_owned(), verdict).await
@@ -154,31 +150,16 @@ fn doubted_finding(tokens: &[String]) -> Option<String> {
 }
 
 /// What the operator is told of tokens whose text we lack. No hub can be asked about a hash.
-fn unkept_note(tokens: Vec<&Token>) -> Option<String> {
-    (!tokens.is_empty()).then(|| {
-        format!(
-            "the legacy hub cannot be asked about {} of them, since only their hashes are known. Import \
-             the tokens themselves, or run `tessera token revoke` for any that it has ended: {}",
-            tokens.len(),
-            name_all(&tokens)
-        )
-    })
-}
-
-/// The same for tokens whose text we have, and cannot decrypt.
-fn locked_problem(tokens: Vec<&Token>) -> Option<String> {
-    (!tokens.is_empty()).then(|| {
-        format!(
-            "the legacy hub cannot be asked about {} of them, which were stored under another operator token. \
-             Set TESSERA_LEGACY_FORMER_TOKEN to that one, or import or revoke them. To keep them unasked, run \
-             `tessera migrate waive {STORED_TOKENS} unknown-rights`: {}",
-            tokens.len(),
-            name_all(&tokens)
-        )
-    })
-}
-
-fn name_all(tokens: &[&Token]) -> String {
+fn unasked_finding(tokens: Vec<&Token>) -> Option<String> {
     let named = tokens.iter().take(TOKENS_NAMED).map(|it| format!("{} of {}", it.id(), it.user));
-    Vec::from_iter(named).join(", ")
+    (!tokens.is_empty()).then(|| {
+        format!(
+            "the legacy hub cannot be asked about {} of them, since only their hashes are known, or they \
+             were stored under another operator token. Import the tokens themselves, revoke them, or set \
+             TESSERA_LEGACY_FORMER_TOKEN. To keep them unasked, run `tessera migrate waive {STORED_TOKENS} \
+             unknown-rights`: {}",
+            tokens.len(),
+            Vec::from_iter(named).join(", ")
+        )
+    })
 }

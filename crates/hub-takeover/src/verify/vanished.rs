@@ -60,7 +60,7 @@ impl Verifier {
             }
         }
         if is_switched(&self.catalog.lookup(name).await?) {
-            return Ok(Some(shadowed(name)));
+            return Ok(Some(shadowed(name, legacy_id)));
         }
         let detail = format!(
             "the legacy hub no longer shows this repository ({legacy_id}), and nobody deleted it \
@@ -69,7 +69,7 @@ impl Verifier {
         // Its job may have reported it as denied, and one waiver is enough.
         let denial = vec![denial_of(legacy_id, &detail)];
         let standing = self.waivers.apply(&name.to_string(), denial).await?.standing;
-        Ok((!standing.is_empty()).then(|| Obstacle::new(Reason::NotFound, detail)))
+        Ok(standing.into_iter().next().map(|it| Obstacle { reason: Reason::NotFound, ..it }))
     }
 
     /// Whether this incarnation has a record under this name, by which a round judges it.

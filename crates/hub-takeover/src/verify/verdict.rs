@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use tessera_catalog::RepositoryName;
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record};
 use tessera_migration::record_limits::first_lines;
@@ -140,6 +141,12 @@ impl Verdict {
 impl Verifier {
     pub(super) fn verdict_key(&self, name: &str) -> Key<Verdict> {
         Key::new(self.metadata.partition_of(name.as_bytes())).with(name)
+    }
+
+    /// What the last round that compared this repository found against it.
+    pub(crate) async fn last_problems(&self, name: &RepositoryName) -> Result<Vec<String>> {
+        let verdict = self.metadata.get(&self.verdict_key(&name.to_string())).await?;
+        Ok(verdict.map(|found| found.value.problems).unwrap_or_default())
     }
 
     pub(super) async fn record_verdict(&self, name: String, mut verdict: Verdict) -> Result<()> {

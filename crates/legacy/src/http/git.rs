@@ -21,7 +21,31 @@ const HEAD_IS: &str = "symref=HEAD:refs/heads/";
 impl HttpHub {
     pub(super) async fn head_in_git(&self, repository: &RepositoryName) -> Result<Option<String>> {
         let start = self.advertisement(repository, "git-upload-pack", START_BYTES).await?;
-        Ok(start.and_then(|start| head_in(&String::from_utf8_lossy(&start))))
+        match start.and_then(|start| head_in(&String::from_utf8_lossy(&start))) {
+            None => self.head_as_a_file(repository).await,
+            named => Ok(named),
+        }
+    }
+
+    /// Git's dumb protocol serves `HEAD` as a file, and needs no git on the server.
+    async fn head_as_a_file(&self, repository: &RepositoryName) -> Result<Option<String>> {
+        let (url, silence) = (self.web(repository, ".git", &["HEAD"]), self.deadlines.silence);
+        let file = transport::repeat(self.deadlines, || async {
+            let request = self.clients.content.get(url.clone());
+            start_of(
+                self.send(&Credential::Operator, request, silence).await?,
+                START_BYTES,
+                silence,
+            )
+            .await
+        });
+        match file.await {
+            Err(Error::Refused(_) | Error::OperatorRejected) => Ok(None),
+            file => Ok(String::from_utf8_lossy(&file?)
+                .strip_prefix("ref: refs/heads/")
+                .and_then(|rest| rest.strip_suffix('\n'))
+                .map(str::to_owned)),
+        }
     }
 
     pub(super) async fn advertised_refs(

@@ -39,6 +39,16 @@ pub(crate) async fn serve(call: &Call, name: &Name, route: &str, body: Bytes) ->
     from_cgi(blocking(move || run(&mut command, &body)).await?.into())
 }
 
+/// The file in which git names the default branch. A hub without real git has it too, since no other
+/// route says which that is.
+pub(crate) fn head(call: &Call, name: &Name) -> Reply {
+    if call.hub.options.quirks.no_git_transport {
+        return Err(no_route());
+    }
+    let branch = call.caller.readable(&call.hub.estate.read(), name)?.history.default_branch()?;
+    Ok(Response::new(format!("ref: refs/heads/{branch}\n").into()))
+}
+
 fn authorise(call: &Call, name: &Name, service: &str) -> Result<PathBuf, Refusal> {
     let estate = call.hub.estate.read();
     let repository = match service {

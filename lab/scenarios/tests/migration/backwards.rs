@@ -468,11 +468,12 @@ async fn direct_writes_before_the_start_may_undo_those_of_gateways() -> Result<(
 
 #[tokio::test]
 async fn no_ref_is_made_to_test_an_early_tag_if_the_default_is_in_doubt() -> Result<()> {
-    for legacy in [&[][..], &["--git", "--no-git-transport"]] {
+    for legacy in [&["--no-git-transport"][..], &["--git", "--no-git-transport"]] {
         for doubt in ["stale", "deleted directly", "made directly"] {
             let (world, liar) = World::with_liar(Setup { legacy, ..Setup::default() }).await?;
             let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
             direct.create_branch("trunk", "main").await?;
+            world.migrate(&["waive", ID, "default-branch"]).await?;
             for tag in ["side", "back"] {
                 model.create_tag(tag, "main").await?;
             }

@@ -36,8 +36,13 @@ async fn git_is_asked_which_of_two_branches_is_the_default() -> Result<()> {
 
 #[tokio::test]
 async fn without_git_a_doubt_blocks_the_switch_until_a_commit_settles_it() -> Result<()> {
+    ensure_blocks_without_git("backup").await?;
+    ensure_blocks_without_git("main").await
+}
+
+async fn ensure_blocks_without_git(twin: &str) -> Result<()> {
     let quirks = Quirks { no_git_transport: true, ..Quirks::default() };
-    let site = twins(quirks, "trunk", "backup").await?;
+    let site = twins(quirks, "trunk", twin).await?;
     site.migrate(&["start"]).await?;
     eventually("the switch is blocked", async || {
         let status = site.migrate(&["status"]).await?;
@@ -157,6 +162,7 @@ async fn a_default_branch_that_the_hub_cannot_name_is_set_after_the_switch() -> 
         Ok(())
     };
     ensure_refused(choose("trunk").await, &["has been migrated"])?;
+    site.migrate(&["waive", ID, "default-branch"]).await?;
     site.finish_migrating().await?;
     let on_main = site.model.info("HEAD").await?["sha"].take();
     let on_trunk = site.model.commit("trunk", &[Edit::Inline("a", b"later")]).await?;

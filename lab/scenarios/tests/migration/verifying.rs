@@ -17,7 +17,7 @@ use crate::world::{
 
 const ID: &str = "ada/model";
 
-fn inventory(names: &str) -> Result<(NamedTempFile, String)> {
+pub(crate) fn inventory(names: &str) -> Result<(NamedTempFile, String)> {
     let file = NamedTempFile::new()?;
     std::fs::write(&file, names)?;
     let flag = format!("--inventory={}", file.path().display());
@@ -85,7 +85,7 @@ async fn verify_fails_once_the_token_has_become_an_ordinary_users() -> Result<()
 }
 
 #[tokio::test]
-async fn a_token_that_sees_only_its_own_needs_an_inventory_to_end_the_migration() -> Result<()> {
+async fn a_token_that_sees_only_its_own_needs_a_waiver_to_end_the_migration() -> Result<()> {
     let legacy = LegacyHub::start_with(&["--user=ada:hf_ada", "--user=bob:hf_bob"]).await?;
     Client::new(&legacy.url).token(ADA).model("ada/secret").create(true).await?;
     Client::new(&legacy.url).token(BOB).model("bob/own").create(false).await?;
@@ -101,12 +101,14 @@ async fn a_token_that_sees_only_its_own_needs_an_inventory_to_end_the_migration(
     ensure!(node.operator.json(&["migrate", "status"]).await?["phase"] == "switched");
     let (_file, empty) = inventory("")?;
     ensure_refused(verify(&[&empty]).await, &["names no repository"])?;
-    let (_file, too_short) = inventory("bob/own\n")?;
-    ensure!(!verify(&[&too_short]).await?.contains("can be turned off"));
+    let (_file, as_listed) = inventory("bob/own\nbob/more\n")?;
+    ensure!(!verify(&[&as_listed]).await?.contains("can be turned off"));
     let (_file, whole) = inventory("# From the database.\nmodels/bob/own\nbob/more\nada/secret\n")?;
     ensure_refused(verify(&[&whole]).await, &["models/ada/secret: not-found"])?;
 
     node.operator.run(&["migrate", "waive", "ada/secret", "not-found"]).await?;
+    ensure!(!verify(&[&whole]).await?.contains("can be turned off"));
+    node.operator.run(&["migrate", "waive", "operator-token", "unproved"]).await?;
     ensure!(verify(&[&whole]).await?.contains("The legacy hub can be turned off."));
     ensure!(node.operator.json(&["migrate", "status"]).await?["phase"] == "verified");
     Ok(())
@@ -171,7 +173,7 @@ async fn an_unproved_token_that_replaces_a_proved_one_fails_verify() -> Result<(
     node.process.terminate().await?;
     let options = Node::options().legacy(&legacy.url).env("TESSERA_LEGACY_TOKEN", BOB);
     let node = options.beside(&node).start().await?;
-    ensure_refused(node.operator.run(&["migrate", "verify"]).await, &["an earlier TESSERA"])
+    ensure_refused(node.operator.run(&["migrate", "verify"]).await, &["operator-token: unproved: "])
 }
 
 #[tokio::test]

@@ -96,6 +96,10 @@ impl LegacyHub for Link {
         Ok((token == USER_TOKEN).then(|| identity_of("ada")))
     }
 
+    async fn default_branch(&self, _: &RepositoryName) -> Result<Option<String>> {
+        Ok(Some("main".to_owned()))
+    }
+
     async fn operator(&self) -> Result<Option<Identity>> {
         self.ask(Kind::Read("whoami", b"legacy"), |_| Ok(())).await?;
         Ok(Some(identity_of("operator")))

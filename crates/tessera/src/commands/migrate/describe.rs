@@ -13,8 +13,6 @@ use crate::units::{self, bytes};
 const LISTED_ACCOUNTS: usize = 10;
 const LISTED_OWNERS: usize = 20;
 const LISTED_USES: usize = 20;
-const OLD_NAMES: &str = "Old names     a renamed repository's old name is lost with the legacy hub, unless \
-    it has been used through a gateway; docs/migration.md says how to keep one";
 
 pub(super) fn limit(bytes_per_second: Option<u64>) -> String {
     bytes_per_second.map_or("none".to_owned(), |rate| format!("{}/s", bytes(rate)))
@@ -240,7 +238,6 @@ pub(super) fn verification(report: &Verification) -> String {
         ));
     }
     lines.extend(only_there(&report.only_there));
-    lines.extend((report.passed && report.whole && is_of_hub).then(|| OLD_NAMES.to_owned()));
     lines.extend(report.passed.then(|| conclusion(report)));
     lines.join("\n")
 }
@@ -260,6 +257,9 @@ fn conclusion(report: &Verification) -> String {
              repositories have not switched: `tessera migrate start` switches them.",
             report.unswitched
         )
+    } else if report.keys.is_some() && !report.unseen.is_empty() {
+        "The legacy bucket must stay on until you have dealt with all that is NOT CHECKED."
+            .to_owned()
     } else if report.whole && report.keys.is_some() {
         "New prefixes still go to the legacy bucket: run `tessera migrate start` for all."
             .to_owned()
@@ -267,7 +267,8 @@ fn conclusion(report: &Verification) -> String {
         format!(
             "The {} repositories that this token sees have been moved, but nothing shows that it \
              sees everything: an ordinary user's token, or a hub without its disk, would look the \
-             same. Before you stop the legacy hub, run this again with --inventory.",
+             same. If you know that it does, run `tessera migrate waive operator-token unproved`, \
+             and verify again.",
             report.basis.listed
         )
     } else {
@@ -291,12 +292,12 @@ fn basis(basis: &CompletenessEvidence) -> impl Iterator<Item = String> {
         None => format!("the token of {holder}, which nothing shows to be an operator's"),
     };
     let inventory = match basis.inventory {
-        None => "no inventory, so a repository that the hub has never shown would go unnoticed"
-            .to_owned(),
-        Some(names) if basis.has_whole_inventory() => format!("your inventory of {names} names"),
-        Some(names) => {
-            format!("your inventory of {names} names, which is shorter than the listing")
+        None => {
+            "no inventory, so it knows only the repositories that the hub has shown, and the old \
+                 names and tokens that gateways have seen"
+                .to_owned()
         }
+        Some(entries) => format!("your inventory of {entries} names and tokens"),
     };
     [listing, token, inventory].into_iter()
 }

@@ -159,8 +159,8 @@ enum Verb {
     Verify {
         #[command(flatten)]
         which: Which,
-        /// Your own list of the hub's repositories, one KIND/OWNER/NAME to a line. Each must be
-        /// accounted for
+        /// Your own list of the hub's repositories and their old names, one KIND/OWNER/NAME to a line, and
+        /// of its tokens, as `token TEXT` or `sha256:HASH`. For a bucket, its keys as BUCKET/KEY. Each must be accounted for
         // It catches a repository that the hub never lists; there is no gain to measure. It is off
         // because only the operator can make the list. Give it before the hub is turned off, if its
         // database can give one (journal/verifying.md).
@@ -213,7 +213,7 @@ enum Verb {
         /// The word before the colon, such as `gated`
         #[arg(value_parser = parse_reason)]
         reason: (&'static str, &'static str),
-        /// Take an earlier waiver back
+        /// Take an earlier waiver back. For `missing-file`, copy the files that the hub serves again
         #[arg(long)]
         withdraw: bool,
     },
@@ -348,7 +348,7 @@ fn parse_reason(text: &str) -> Result<(&'static str, &'static str), tessera_hub_
 /// The names in a file, without its blank lines and those that start with `#`.
 fn read_inventory(file: &Path) -> Result<Vec<String>> {
     let text = text::read(file).with_context(|| format!("cannot read {}", file.display()))?;
-    let names = Vec::from_iter(text::entries(&text).map(|(_, name)| name.to_owned()));
+    let names = Vec::from_iter(text::entries(&text).map(|(_, line)| tokens::hide_token(line)));
     // A failed export leaves such a file, and it would check nothing.
     if names.is_empty() {
         return Err(failure(ErrorKind::Invalid, format!("{} names no repository", file.display())));

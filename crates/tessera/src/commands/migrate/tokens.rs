@@ -81,6 +81,20 @@ pub(super) async fn import(
     Ok(())
 }
 
+/// A line of an inventory, with any token as its hash, since findings are stored and printed.
+pub(super) fn hide_token(line: &str) -> String {
+    let text = match line.split_whitespace().collect::<Vec<_>>()[..] {
+        ["token", text, ..] => text,
+        [text, ..] if text.starts_with("sha256:") => text,
+        [text, ..] if text.starts_with("hf_") && !text.contains('/') => text,
+        _ => return line.to_owned(),
+    };
+    match text.starts_with("sha256:") {
+        true => text.to_ascii_lowercase(),
+        false => format!("sha256:{}", Sha256::of(text.as_bytes())),
+    }
+}
+
 fn parse(line: &str, terms: &Terms) -> Result<ImportedToken, &'static str> {
     let (token, user, organisations) = match line.split_whitespace().collect::<Vec<_>>()[..] {
         [token, user] => (token, user, ""),
