@@ -52,6 +52,9 @@ impl Verifier {
             let is_known = self.accounts.token(TokenId::of(hash)).await?.is_some();
             return Ok(not_found(detail).filter(|_| !is_known));
         }
+        if entry.parse().is_ok_and(|name| tessera_legacy::is_scratch(&name)) {
+            return Ok(None);
+        }
         let lack = self.operator_token.unaccounted(entry, "it is in the inventory").await?;
         let Ok(name) = entry.parse() else { return Ok(lack) };
         let lack =

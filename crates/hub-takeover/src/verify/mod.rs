@@ -159,6 +159,7 @@ impl Verifier {
                     unmatched: Vec::new(),
                     unused: 0,
                     catch_ups: 0,
+                    last_token: None,
                 };
                 transaction.put(&Round::key(), &round);
                 let purpose = Purpose::Verify { round: number, selection: selection.clone() };
@@ -277,7 +278,10 @@ impl Verifier {
             verdict.add_findings(&mut report, &repository);
         }
         self.add_set_aside(set_aside, &record.selection, &mut report).await?;
-        report.owners_without_tokens = self.rights.without_tokens(owners).await?;
+        // This reads every token, and matters only once the hub is off.
+        if record.selection.is_everything() {
+            report.owners_without_tokens = self.rights.without_tokens(owners).await?;
+        }
         Ok((report, read))
     }
 

@@ -6,7 +6,7 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_accounts::{Access, Origin, Token, TokenId};
 use tessera_legacy::Error as LegacyError;
-use tessera_runtime::patiently;
+use tessera_runtime::{fault, patiently};
 
 use super::Verifier;
 use super::verdict::Verdict;
@@ -18,6 +18,8 @@ use crate::{Error, Obstacle, Reason, Result};
 const THE_TOKENS: &str = "the tokens of the legacy hub";
 const MADE_UP_TOKEN: &str = "hf_tessera_made_this_up";
 const TOKENS_NAMED: usize = 1000;
+/// A worker that dies costs a round no more than this many tokens.
+const TOKENS_BETWEEN_SAVES: usize = 256;
 
 #[tessera_runtime::boxed]
 impl Verifier {
@@ -34,9 +36,7 @@ impl Verifier {
         let unasked = unasked_finding(Vec::from_iter(recorded.iter().filter(is_unread)));
         if is_waived { &mut verdict.waived } else { &mut verdict.problems }.extend(unasked);
         let kept = Vec::from_iter(kept.into_iter().filter_map(|(id, secret)| Some((id, secret?))));
-        let tries = stream::iter(kept)
-            .map(|(id, secret)| async move { self.verify_token(id, &secret).await });
-        match tries.buffered(TOKENS_AT_ONCE).boxed().try_collect().await {
+        match self.verify_in_turn(round, kept).await {
             // A hub that is down is waited for, as it is by every other job.
             Err(error @ (Error::TokenUnconfirmed(_) | Error::TokenUntried(_)))
                 if !self.availability.is_silent(CONFIRMATION_TIMEOUT).await =>
@@ -52,6 +52,23 @@ impl Verifier {
             return Ok(());
         }
         self.record_verdict(THE_TOKENS.to_owned(), verdict).await
+    }
+
+    /// Goes on from where this round's last attempt stopped.
+    async fn verify_in_turn(&self, round: u64, mut kept: Vec<(TokenId, String)>) -> Result<()> {
+        let last = self.round_record(round).await?.last_token;
+        kept.retain(|(id, _)| Some(*id) > last);
+        kept.sort();
+        for batch in kept.chunks(TOKENS_BETWEEN_SAVES) {
+            let tries = stream::iter(batch.to_vec())
+                .map(|(id, secret)| async move { self.verify_token(id, &secret).await });
+            tries.buffered(TOKENS_AT_ONCE).boxed().try_collect::<()>().await?;
+            if let Some((last, _)) = batch.get(TOKENS_BETWEEN_SAVES - 1) {
+                self.amend_round(round, |record| record.last_token = Some(*last)).await?;
+                fault::gate("verify-between-tokens").await;
+            }
+        }
+        Ok(())
     }
 
     /// Names the tokens that are kept out although no id shows them to be another account's. No switch

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use tessera_accounts::TokenId;
 use tessera_catalog::RepositoryName;
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record};
@@ -89,6 +90,8 @@ pub(super) struct Round {
     pub(super) unused: u64,
     /// How often it has queued the repositories that it had not read (`final_read_back.rs`).
     pub(super) catch_ups: u32,
+    /// The hub has been asked about the kept tokens up to this one.
+    pub(super) last_token: Option<TokenId>,
 }
 
 impl Record for Round {

@@ -153,3 +153,23 @@ async fn a_hub_that_has_lost_every_file_is_released_by_a_second_waiver() -> Resu
     world.migrate(&["waive", ID, "missing-file"]).await?;
     world.turn_off().await.map(drop)
 }
+
+#[tokio::test]
+async fn a_round_goes_on_with_the_tokens_where_its_worker_died() -> Result<()> {
+    let users = Vec::from_iter((0..300).map(|number| format!("--user=user{number}:hf_{number}")));
+    let legacy = Vec::from_iter(users.iter().map(String::as_str));
+    let nodes = &["--legacy-token-lifetime=1h", "--migration-lease=2s"];
+    let mut world = World::with(Setup { legacy: &legacy, nodes, bug: None }).await?;
+    world.old_model(ID).await?;
+    world.switch_all().await?;
+    import(&world, &String::from_iter((0..300).map(|it| format!("hf_{it} user{it}\n")))).await?;
+
+    let saved = world.worker.gates.close("verify-between-tokens")?;
+    let verify = world.gateway.operator.command(&["migrate", "verify"])?.spawn()?;
+    saved.reached().await?;
+    world.worker.process.kill();
+    // A second pass would stop at this gate again.
+    world.worker.process.restart().await?;
+    ensure!(verify.wait_with_output().await?.status.success());
+    Ok(())
+}
