@@ -321,7 +321,7 @@ paths:
       responses:
         "200":
           description: Done. A repository's blocked files stay behind
-          content: { application/json: { schema: { type: object, properties: { blocked: { type: array, items: { type: string } } } } } }
+          content: { application/json: { schema: { type: object, properties: { blocked: { type: array, items: { type: string } }, doubted_tokens: { type: array, items: { type: string } } } } } }
         default: { $ref: "#/components/responses/Error" }
   /api/usage:
     get:

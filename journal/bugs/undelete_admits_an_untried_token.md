@@ -14,4 +14,6 @@ Trying tokens in the undelete would not do, since the hub may be off by then.
 
 **Cost.** A round of trials reads the metadata once more for each of the owner's migrated names that is deleted or renamed, and asks the hub about each that is still in its grace.
 One that is deleted on the hub too counts among a later token's 256 untried repositories until the collector clears it. Beyond those, the token stays untried under that owner.
-Trials that an earlier release finished are not repeated, so [`verify` after an undelete](../../docs/verify.md).
+
+**What 0.2 deleted.** Its trials are not repeated, and the hub may be off. A deletion's mark now says that tokens go on being tried. Without that word, if a token of the owner's was first seen after the deletion, the repository comes back with an empty list of grants.
+That goes by two nodes' clocks, and misses a token whose trials were under way at the deletion. The marks of 0.3 look like those of 0.2, and are doubted too. The test is `an_undelete_of_what_an_earlier_release_deleted_lets_in_only_granted_tokens`.

@@ -32,6 +32,8 @@ pub struct Deleted {
     pub tombstone: Repository,
     /// When it was deleted.
     pub at: Timestamp,
+    /// Whether the legacy tokens that have been seen since were tried on it.
+    pub is_tried: bool,
     mark: Version,
 }
 
@@ -58,7 +60,8 @@ impl Catalog {
             && self.metadata.has_format(FormatLevel::TWO).await?
             && !self.has_keys(&of.name, of.id).await?
         {
-            deletion.put(&of.id.key(), &CanBeUndeleted);
+            let is_tried = self.metadata.has_format(FormatLevel::FOUR).await?;
+            deletion.put(&of.id.key(), &CanBeUndeleted { is_tried });
         }
         Ok(())
     }
@@ -74,7 +77,12 @@ impl Catalog {
         let (Some(retired), Some(mark)) = self.metadata.get_together(keys).await? else {
             return Err(Error::BeyondRecall(tombstone.name));
         };
-        Ok(Deleted { tombstone, at: retired.value.at, mark: mark.version })
+        Ok(Deleted {
+            tombstone,
+            at: retired.value.at,
+            is_tried: mark.value.is_tried,
+            mark: mark.version,
+        })
     }
 
     /// Whether a deleted incarnation can still be undeleted, or has been.

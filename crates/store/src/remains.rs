@@ -51,7 +51,10 @@ impl Remains {
 
 /// Marks a deleted incarnation that still has all its records. Whoever clears or undeletes it removes this.
 #[derive(Serialize, Deserialize)]
-pub struct CanBeUndeleted;
+pub struct CanBeUndeleted {
+    /// Whether every node goes on trying new legacy tokens on it. Earlier releases did not say.
+    pub is_tried: bool,
+}
 
 impl Record for CanBeUndeleted {
     const TABLE: &'static str = tessera_metadata::table!("recallable", WithRepository);

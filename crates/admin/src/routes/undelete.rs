@@ -4,6 +4,8 @@ use axum::extract::{Path, State};
 use axum::routing::get;
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
+use tessera_accounts::{Grants, Token};
+use tessera_catalog::RepositoryName;
 use tessera_chunking::Sha256;
 use tessera_hub::{Error as HubError, hold};
 use tessera_runtime::{ErrorKind, Timestamp};
@@ -53,6 +55,9 @@ impl NewUndelete {
 pub struct Undeleted {
     /// The repository's blocked files, which now count as purged.
     pub blocked: Vec<Sha256>,
+    /// The legacy tokens that may never have been tried on it. If there are any, every legacy token needs a grant.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub doubted_tokens: Vec<String>,
 }
 
 pub(super) fn routes() -> Router<Admin> {
@@ -86,6 +91,10 @@ async fn undelete(
     Json(NewUndelete { files }): Json<NewUndelete>,
 ) -> Result<Json<Undeleted>> {
     let (hub, name) = (&admin.hub, name.parse()?);
+    let doubted_tokens = match files {
+        None => keep_out_untried(&admin, &name).await?,
+        Some(_) => Vec::new(),
+    };
     let outcome = match files {
         None => Box::pin(hub.undelete(&name)).await,
         Some(files) if files.len() > NewUndelete::MAX_FILES => {
@@ -99,6 +108,28 @@ async fn undelete(
         Err(HubError::Store(error)) if error.kind() == ErrorKind::Denied => {
             Err(Error::new(ErrorKind::Conflict, error))
         }
-        outcome => Ok(Json(Undeleted { blocked: outcome? })),
+        outcome => Ok(Json(Undeleted { blocked: outcome?, doubted_tokens })),
     }
+}
+
+/// Release 0.2 tried no token on a deleted repository, and yet recorded it as tried everywhere. If there may be
+/// such tokens, the repository comes back like a salvaged one, to those that the operator picks.
+async fn keep_out_untried(admin: &Admin, name: &RepositoryName) -> Result<Vec<String>> {
+    let deleted = hold(|| admin.catalog.find_deleted(name)).await?;
+    if deleted.is_tried || deleted.tombstone.authority.legacy_id().is_none() {
+        return Ok(Vec::new());
+    }
+    let is_later = |it: &&Token| {
+        it.adoption.is_some()
+            && it.is_valid()
+            && it.access_under(name.owner()).is_some()
+            && it.first_seen_under(name.owner()) >= deleted.at
+    };
+    let tokens = admin.accounts.tokens().await?;
+    let later = tokens.iter().filter(is_later);
+    let later = Vec::from_iter(later.map(|it| format!("{} of {}", it.id(), it.user)));
+    if !later.is_empty() && deleted.tombstone.grants.is_none() {
+        admin.catalog.set_grants(&deleted.tombstone, Grants::default()).await?;
+    }
+    Ok(later)
 }

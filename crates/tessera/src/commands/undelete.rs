@@ -59,6 +59,13 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     } else if files.is_empty() {
         let done: Undeleted = operator.post(&route, &NewUndelete::default()).await?;
         output.result(&done, format!("{name} is back.{}", stay_purged(&done.blocked)));
+        if !done.doubted_tokens.is_empty() {
+            eprintln!(
+                "WARNING: an earlier release deleted it, and may not have tried these legacy tokens on it: \
+                 {}. So a legacy token may use it only with a grant: see `tessera migrate grant {repository}`.",
+                done.doubted_tokens.join(", ")
+            );
+        }
         return Ok(());
     }
     let bring_back = async |files: &[Sha256]| {

@@ -109,6 +109,44 @@ async fn an_undelete_lets_in_only_the_tokens_that_the_hub_let_in() -> Result<()>
 }
 
 #[tokio::test]
+async fn an_undelete_of_what_an_earlier_release_deleted_lets_in_only_granted_tokens() -> Result<()>
+{
+    /// The mark as earlier releases wrote it.
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct OldMark;
+    impl tessera_metadata::Record for OldMark {
+        const TABLE: &'static str = "recallable";
+    }
+
+    let (world, _liar) = with_three().await?;
+    world.switch_all().await?;
+    let metadata = crate::kept_tokens::metadata_at(&world.gateway).await?;
+    let delete_as_of_old = async |id| {
+        world.model(id).delete().await?;
+        let marks: Vec<_> =
+            futures::TryStreamExt::try_collect(metadata.scan_table::<OldMark>()).await?;
+        for (key, _) in marks {
+            metadata.put(&key, &OldMark).await?;
+        }
+        anyhow::Ok(())
+    };
+    delete_as_of_old("lab/c").await?;
+    show(&world, CAT).await?;
+    let operator = &world.gateway.operator;
+    let doubted = operator.json(&["undelete", "lab/c"]).await?["doubted_tokens"].to_string();
+    ensure!(doubted.contains("of cat") && !doubted.contains("of ada"), "{doubted}");
+    ensure_closed(&through(&world, CAT, "lab/c")).await?;
+    world.migrate(&["grant", "lab/c", &crate::grants::id_of(CAT)]).await?;
+    write_note(&through(&world, CAT, "lab/c"), "granted").await?;
+
+    // No token has been seen since this one went.
+    delete_as_of_old("lab/a").await?;
+    operator.run(&["undelete", "lab/a"]).await?;
+    write_note(&through(&world, CAT, "lab/a"), "as before").await?;
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_repository_that_is_deleted_on_both_sides_keeps_a_later_token_out_of_it_alone()
 -> Result<()> {
     let (mut world, _liar) = with_three().await?;
