@@ -79,6 +79,17 @@ impl Hub {
                 (record, _) => Ok(record.map(|it| Whereabouts::At(it.into()))),
             }
         };
+        // The legacy hub gives this file of a gated repository to everybody. A switch makes it private.
+        if ticket.token == Some(TokenId::ANONYMOUS) {
+            return match place.await? {
+                Some(Whereabouts::At(it) | Whereabouts::LastSeen(it))
+                    if !it.private && (is_in_time || !it.gated) =>
+                {
+                    Ok(())
+                }
+                _ => Err(Error::RightsEnded),
+            };
+        }
         if ticket.token.is_none() {
             let place = match place.await? {
                 None => return Ok(()),

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use tessera_accounts::{Caller, EncryptedText};
+use tessera_accounts::{Access, Caller, EncryptedText, Origin};
 use tessera_catalog::{
     BlobId, CommitId, DEFAULT_BRANCH, HistoryCursor, RefName, Repository, XetFile, check_path,
 };
@@ -24,7 +24,7 @@ use tessera_hub::{
     TreeEntry,
 };
 use tessera_legacy::{
-    self as legacy, Content, Folder, all_commits, fits_a_url, revision_fits_a_url,
+    self as legacy, Content, Credential, Folder, all_commits, fits_a_url, revision_fits_a_url,
 };
 use tessera_runtime::charge;
 use tessera_store::{FileId, RepositoryId};
@@ -42,18 +42,21 @@ pub(crate) struct Named<'a> {
 
 #[tessera_runtime::boxed]
 impl Forwarding {
-    /// Adds what only we know: whether the file was purged, and its root if it has one.
+    /// Adds what only we know: whether the file was purged, and its root if it has one. It also gives the
+    /// hub's URL for a receipt, unless the file shows no right to the others.
     pub(crate) async fn complete(
         &self,
         named: Result<Named<'_>>,
         caller: &Caller,
         (revision, path): (&str, &str),
         sighting: ReadStart,
-    ) -> Result<(Repository, Resolved, EncryptedText)> {
+    ) -> Result<(Repository, Resolved, Option<EncryptedText>)> {
         let Named { there, resolved: legacy::Resolved { commit, content } } = named?;
         let repository = there.repository.clone();
         let missing = || Error::EntryNotFound { path: path.chars().take(1024).collect(), commit };
-        let file = match content.ok_or_else(missing)? {
+        let content = content.ok_or_else(missing)?;
+        let is_open = there.opens_past_the_gate(caller, commit, path).await;
+        let file = match content {
             Content::Inline { blob, size } => {
                 let file = vec![(path.to_owned(), blob)];
                 if !self.purged_in((&repository, commit), file, &[]).await?.0.is_empty() {
@@ -79,8 +82,8 @@ impl Forwarding {
                 }
                 let xet_hash = xet_hash.ok_or_else(missing);
                 let xet_hash = there.hub.explain_by_deletion(&repository, xet_hash).await?;
-                // A pass of the chunk API names its repository only by the id in its record.
-                let xet_hash = repository.is_recorded().then_some(xet_hash);
+                // A pass of the chunk API names its repository only by the id in its record, and is for all of it.
+                let xet_hash = (repository.is_recorded() && !is_open).then_some(xet_hash);
                 FileInfo::new(tessera_catalog::File::lfs(sha256, size), xet_hash)
             }
         };
@@ -105,9 +108,10 @@ impl Forwarding {
             spare_token: Default::default(),
             expires: None,
         };
-        let ticket = there.hub.sign_content(&there.hub.bind_ticket(ticket, &repository, caller));
+        let holder = if is_open { &Caller::anonymous() } else { caller };
+        let ticket = there.hub.sign_content(&there.hub.bind_ticket(ticket, &repository, holder));
         let resolved = Resolved { repository: repository.id, commit, file, ticket, receipt: None };
-        Ok((repository, resolved, legacy_url))
+        Ok((repository, resolved, (!is_open).then_some(legacy_url)))
     }
 }
 
@@ -143,6 +147,22 @@ impl<'a> There<'a> {
             self.remember_size(object).await?;
         }
         Ok(Named { there: self, resolved })
+    }
+
+    /// Whether the hub, which has given an outsider this file of a gated repository, gives it to everybody.
+    async fn opens_past_the_gate(&self, caller: &Caller, commit: CommitId, path: &str) -> bool {
+        let (name, id) = (&self.repository.name, self.repository.id);
+        if !self.repository.gated
+            || self.repository.private
+            || caller.may(Access::Read, &name.to_string(), Origin::Legacy)
+        {
+            return false;
+        }
+        let (anybody, revision) = (Credential::Anonymous, commit.to_string());
+        matches!(self.credential, Credential::Anonymous)
+            || !self.forwarding.migration.rights.is_granted((caller.token_id(), id, Access::Read))
+                && (self.legacy().resolve(&anybody, name, &revision, path).await)
+                    .is_ok_and(|it| it.content.is_some())
     }
 
     /// Keeps a path that exists, but that the hub cannot be asked for, from being called missing.

@@ -180,7 +180,9 @@ impl Reads for Forwarding {
             // A hub may show a gated repository's README to everyone, so only a large file counts.
             let file = answer.file.lfs.map(|sha256| FileId { repository: repository.id, sha256 });
             let size = answer.file.xet_hash.map(|_| answer.file.size);
-            let receipt = file.map(|file| self.issue_receipt(caller, (file, size), legacy_url));
+            let receipt = file
+                .zip(legacy_url)
+                .map(|(file, url)| self.issue_receipt(caller, (file, size), url));
             (repository, Resolved { receipt, ..answer })
         }))
     }
