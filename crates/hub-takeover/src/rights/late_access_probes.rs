@@ -20,6 +20,7 @@ use tessera_accounts::{
 };
 use tessera_catalog::{Authority, Repository, RepositoryName};
 use tessera_runtime::ErrorKind;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::TokenRights;
@@ -53,11 +54,15 @@ struct Due {
 }
 
 /// This node's latest round of probes for each token. The lock makes requests that arrive together share one.
-pub(crate) struct Rounds(Mutex<Cache<TokenId, Round>>);
+pub(crate) struct Rounds {
+    latest: Mutex<Cache<TokenId, Round>>,
+    /// For the trials of all rounds, after each owner's first few.
+    turns: Semaphore,
+}
 
 impl Default for Rounds {
     fn default() -> Self {
-        Self(Cache::new(CACHED_ITEMS).into())
+        Self { latest: Cache::new(CACHED_ITEMS).into(), turns: Semaphore::new(TRIALS_AT_ONCE) }
     }
 }
 
@@ -83,14 +88,14 @@ impl TokenRights {
     fn round_for(&self, token: &Token, secret: &str) -> Option<Round> {
         token.untried()?;
         let (id, gains, now, rounds) =
-            (token.id(), token.gains(), Instant::now(), self.rounds.0.lock());
+            (token.id(), token.gains(), Instant::now(), self.rounds.latest.lock());
         let latest = rounds.get(&id).filter(|it| it.gains >= gains);
         if latest.as_ref().is_some_and(|it| it.ended.peek().is_none_or(|next| now < *next)) {
             return latest;
         }
         let (rights, secret) = (self.clone(), secret.to_owned());
         let trying = async move {
-            let outcome = rights.try_where_untried(id, &secret).await;
+            let outcome = rights.make_trials(id, &secret, false).await;
             // Another node may have been quicker, and those who wait must not go by the earlier record.
             rights.accounts.read_again(id);
             if let Err(error) = &outcome {
@@ -107,12 +112,18 @@ impl TokenRights {
 
     /// Makes every trial that a token's record calls for. Fails if the hub left one unanswered.
     pub(crate) async fn try_where_untried(&self, id: TokenId, secret: &str) -> Result<()> {
+        self.make_trials(id, secret, true).await
+    }
+
+    /// Unless it `is_paced` as a worker's job, it keeps to the operator's limit on requests by itself.
+    async fn make_trials(&self, id: TokenId, secret: &str, is_paced: bool) -> Result<()> {
         let Some(token) = Box::pin(self.after_second_looks(id)).await? else { return Ok(()) };
         let Some(untried) = token.untried() else { return Ok(()) };
         let named = untried.repositories.keys().filter_map(|name| name.split('/').nth(1));
         let owners: BTreeSet<_> = named.chain(untried.owners.keys().map(String::as_str)).collect();
-        let trials =
-            Vec::from_iter(owners.iter().map(|it| self.try_under(secret, &token, untried, it)));
+        let trials = Vec::from_iter(
+            owners.iter().map(|it| self.try_under(secret, &token, untried, it, is_paced)),
+        );
         let mut trials = stream::iter(trials).buffer_unordered(OWNERS_AT_ONCE).fuse().boxed();
         let mut outcome = Ok(());
         while let Some(first) = trials.next().await {
@@ -149,12 +160,20 @@ impl TokenRights {
         token: &Token,
         untried: &UnverifiedScope,
         owner: &str,
+        is_paced: bool,
     ) -> Result<(ProbeResults, Result<()>)> {
         let (mut is_all, wanted) =
             (untried.owners.contains_key(owner), token.access_after_switch(owner));
         let due = self.due_under(owner, untried).await?;
-        let trials = stream::iter(due).map(|Due { repository, needs_trial }| async move {
+        let trials = stream::iter(due).enumerate().map(|(number, due)| async move {
+            let Due { repository, needs_trial } = due;
             let trial = match wanted.filter(|_| needs_trial) {
+                // A small owner's token must not wait behind those of a large one.
+                Some(access) if !is_paced && number >= TRIALS_AT_ONCE => {
+                    let _turn = self.rounds.turns.acquire().await;
+                    self.pacer.rates.admit_request().await;
+                    self.try_in_time(secret, &repository, access).await
+                }
                 Some(access) => self.try_in_time(secret, &repository, access).await,
                 None => Some(Trial::Shown(wanted)),
             };
