@@ -1,11 +1,12 @@
 /* Requests that gateways pass on to the legacy hub unread (crates/hub-takeover/src/passed/).
- * Each run tells one of four stories:
+ * Each run tells one of five stories:
  *   Pushes: two pushes to one branch, a pass and a worker. The second push may be forced, which
  *           its gateway learns only afterwards. The hub's list of refs may be stale.
  *   Fetch:  a fetch and a worker, who may lack the operator's word.
  *   Rename: a rename, the switch of the repository, and a creation under the new name.
  *   Pages:  two writes whose effects no gateway learns, and two workers with their markers
  *           (crates/hub-takeover/src/refs/marker.rs). A replica lists any earlier state.
+ *   Unnamed: a write that names no repository and so takes no note, `migrate start`, and a worker.
  * A passed write may land at any later time, and cannot be applied anew. A branch is the set of pushes
  * that it holds. A timer may delete a note or break a seal at any moment. */
 mtype = { Converting, Sealed, Switched, SetAside };
@@ -18,6 +19,8 @@ byte logged, imported;    /* bit w: a gateway has recorded it; a pass has import
 byte late;                /* bit w: the forced push had been recorded before push w was sent, or is w */
 bit rewritten;            /* a forced push is on record */
 bit marked, waived;       /* git has reached the repository; the operator lets it switch all the same */
+
+bit started = 1;          /* `migrate start` has been given */
 
 byte nameRev;             /* the revision of the new name's record */
 bit renamed, born;        /* the hub has it under the new name; a repository was made here under that */
@@ -139,6 +142,24 @@ proctype page(byte w) {
 done: skip
 }
 
+/* Its route is not listed, so it may change the branch. */
+proctype unnamed(byte w) {
+#ifndef BUG_UNLISTED_PASSED
+  end: !started;
+#endif
+  legacy = legacy | w;
+#if !defined(BUG_UNLISTED_PASSED) && !defined(BUG_START_NOT_READ_AGAIN)
+  if :: started -> goto done :: else fi;
+#endif
+  promised = promised | w;
+done: skip
+}
+
+proctype start() {
+  /* The list is not stale about what was written before the start. */
+  atomic { started = 1; replica = legacy; run markingWorker() }
+}
+
 proctype replicate() {
   end: do :: atomic { replica != legacy || replicaMarkers != markers -> replica = legacy; replicaMarkers = markers } od
 }
@@ -218,6 +239,7 @@ init {
     :: if :: waived = 1 :: skip fi;
        run fetch(); run worker(); run breakSeal()
     :: run page(1); run page(2); run replicate(); run markingWorker(); run markingWorker(); run breakSeal()
+    :: started = 0; run unnamed(1); run start(); run replicate(); run breakSeal()
     :: run rename(); run create(); run worker(); run breakSeal()
     fi }
 }

@@ -12,3 +12,5 @@ Where that route takes neither, nothing says whose they are, and refusing them a
 **Test.** `a_lowered_role_holds_for_a_cookie_and_a_password_too`.
 
 **Cost.** One more request to the hub for each passed request with such a credential that may name a repository, except for reads of a public one.
+
+**Since then.** [The hub now gives its users' roles](../the-hub-gives-roles.md). That replaced this fix and its tests, except for the limits that earlier releases recorded.

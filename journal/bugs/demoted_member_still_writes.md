@@ -12,3 +12,5 @@ repository.
 **Test.** `a_member_whom_the_operator_makes_a_reader_no_longer_writes`.
 
 **Cost.** No format changed. Whoever is listed as a reader, and wrote by the hub's role, stops writing with the upgrade.
+
+**Since then.** [The hub now gives its users' roles](../the-hub-gives-roles.md). That replaced this fix and its tests, except for the limits that earlier releases recorded.

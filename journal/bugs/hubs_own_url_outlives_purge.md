@@ -13,4 +13,4 @@ Spaces' URLs are now tied too, in redirects and in batches. So anyone who has th
 
 **Cost.** One write for each file that is purged while a hub is attached. Such a URL still outlives a deletion or a hiding, and a purge if the hub's ETag is not the file's SHA-256.
 
-**Still open.** The script `hubs_own_url_outlives_a_purge` shows a case that remains, and is expected to fail.
+**Since then.** One case remained. [It is fixed by a wider rule](hubs_own_url_outlives_its_repository.md), which replaced this fix and its first test.

@@ -15,3 +15,5 @@ if the name is known to mean somebody else here. Only limits follow a user, and 
 
 **Cost.** The records in `member-removals` gain a last field, and `org add` makes one more write. Two commands under different names are ordered by the clocks of the nodes that took them.
 `org list` still shows the old name's role. An `org add` through a node of version 0.1 does not lift a reading role, or a limit from a former name: repeat it after the upgrade.
+
+**Since then.** [The hub now gives its users' roles](../the-hub-gives-roles.md). That replaced this fix and its tests, except for the limits that earlier releases recorded.

@@ -16,3 +16,5 @@ That happened in 2 of 40 runs before the fix and 4 of 40 after it, and in no run
 **Test.** `an_outsider_who_takes_her_old_name_does_not_vouch_for_her`.
 
 **Cost.** A new member's examination reads the organisation's list of tokens, if it has a limit. A token that a limited member first shows after leaving the hub's organisation no longer spares new members an `org add`.
+
+**Since then.** [The hub now gives its users' roles](../the-hub-gives-roles.md). That replaced this fix and its tests, except for the limits that earlier releases recorded.

@@ -13,4 +13,4 @@ to the request's own credentials, and if not, passes the request on as for a mis
 
 **Cost.** One or two more requests to the hub for a stranger's request. If the hub answers a stranger's page with a redirect to its login, a request with a cookie can still tell the two apart.
 
-**Still open.** The script `login_redirect_reveals_a_private_name` shows a case that remains, and is expected to fail.
+**Since then.** One case remained. [That case is fixed too](login_redirect_reveals_a_private_name.md).

@@ -14,3 +14,5 @@ repositories that have not switched. Only `org add` ends it.
 expects the opposite.
 
 **Cost.** A new table, `member-removals`, which is read in the same call as the account. Earlier releases ignore it.
+
+**Since then.** [The hub now gives its users' roles](../the-hub-gives-roles.md). That replaced this fix and its tests, except for the limits that earlier releases recorded.

@@ -12,4 +12,4 @@
 
 **Cost.** One `whoami` for such a write with a cookie.
 
-**Still open.** The script `numbered_owner_escapes_a_limit` shows a case that remains, and is expected to fail.
+**Since then.** One case remained. [A wider rule](numbered_owner_escapes_a_limit.md) has replaced the search of the body.

@@ -21,3 +21,5 @@ whose user is in `lab`. If Bob leaves and a Robert joins, it gives exactly the s
 
 **Cost.** A new table, `last-name`, which a backup copies before `member-removals`. One more read whenever a token with an id is examined, and a few calls at a rename. Until `verify` has passed, those two commands send
 the hub a request for each kept token of the organisation's, and take up to five seconds longer. None of that was measured.
+
+**Since then.** [The hub now gives its users' roles](../the-hub-gives-roles.md). That replaced this fix and its tests, except for the limits that earlier releases recorded.

@@ -1,4 +1,4 @@
-# A removed member returned under a former member's name (open, in a narrower form)
+# A removed member returned under a former member's name
 
 **How it showed.** The hub gave no ids. Dan, a member of `lab`, closed his account. Bob, whom the operator had removed, renamed himself `dan` and replaced his token. It read `lab`'s private repository.
 
@@ -14,3 +14,5 @@
 
 **Cost.** The hub says exactly the same if Dan has only rotated his token. So once all of a limited member's tokens have ended, a member who revokes all their tokens before showing the next needs `org add`, once.
 `verify` names that token. In an organisation with a limit, a member's new token costs another `whoami`.
+
+**Since then.** [The hub now gives its users' roles](../the-hub-gives-roles.md), which replaced this fix and its tests. A role that the operator gave no longer passes with its name once all that name's earlier tokens have ended (`a_role_does_not_pass_to_the_next_holder_of_its_users_name`).

@@ -13,3 +13,5 @@ So it does not matter who made them. It looks again when the format level rises,
 
 **Cost.** The first such request to each gateway waits while it reads every tombstone and its mark. It keeps 32 bytes for each unmarked one. Not measured.
 If that repository is deleted and cleared, a restarted gateway [serves the URL again](hubs_own_url_outlives_its_repository.md).
+
+**Since then.** [A wider rule](hubs_own_url_outlives_its_repository.md) has replaced this search.

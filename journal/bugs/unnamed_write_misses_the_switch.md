@@ -6,17 +6,9 @@
 
 **Cause.** Nothing in the request says which repository it means.
 
-**Fix.** In part. Before the write and after, the gateway asks for the 50 last modified repositories of each kind, and lists the refs of those that have switched. It gives a 503 if one has moved.
-That covers every ref of a small hub, however its list is sorted, and the active repositories of a large one.
+**Fix.** The first fix listed the refs of the 50 last modified repositories of each kind, before the write and after. It missed any other repository, and a side branch whose list was stale.
+From `migrate start`, a gateway now passes [only what is listed](../only-what-is-listed.md). It reads the start again after the hub's answer, since a write can stall across it.
 
-**What remains.** A repository that is not on that page, and a side branch whose list of refs is stale. The hub has no feed of changes, and such a request looks like a login. So there are only three ways to be sure:
+**Test.** `after_the_start_such_a_write_reaches_the_hub_only_by_a_listed_route` and `a_write_that_names_no_repository_is_not_acknowledged_if_the_start_overtakes_it`. `models/passed.pml` has `BUG_UNLISTED_PASSED` and `BUG_START_NOT_READ_AGAIN`.
 
-| Option | Verdict |
-|---|---|
-| List the refs of every switched repository | Two requests for each, at every login: 200,000 on a hub of 100,000. A stale list would still hide the write. |
-| Refuse all such writes from the first switch on | Nobody could log in, and so nobody could use the pages of the repositories that have not switched. |
-| Refuse those whose path has a number or an id | A guess. It would refuse the revocation of a token, and miss an id in the body. |
-
-**Test.** `a_write_that_names_no_repository_and_commits_to_a_switched_one_is_not_acknowledged` in `lab/scenarios/tests/migration/other_refs.rs`. `unnamed_write_misses_the_switch` there is expected to fail.
-
-**Cost.** From `migrate start` on, four short listings for each such write, and two lists of refs for each switched repository in them, eight at a time.
+**Cost.** The operator lists the other routes that users need. A login no longer costs four listings and up to 200 lists of refs.

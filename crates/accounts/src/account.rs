@@ -128,7 +128,7 @@ impl Accounts {
     }
 
     /// Takes a user out of an organisation, whether they joined it here or on the legacy hub.
-    /// Only [`Self::add_member`] brings them back.
+    /// Only [`Self::add_member`] brings them back, unless the limit is [settled](Self::settle_limit).
     pub async fn remove_member(&self, organisation: &str, user: &str) -> Result<()> {
         // The hub's organisation of that name may be another, of which this says nothing.
         if !self.account(organisation).await?.is_some_and(|it| it.is_local(organisation)) {
@@ -146,7 +146,7 @@ impl Accounts {
         let (theirs, users) = (self.account(organisation).await?, self.account(user).await?);
         let is_local = |it: &Option<Account>, name| it.as_ref().is_some_and(|it| it.is_local(name));
         if !is_local(&theirs, organisation) && !is_local(&users, user) {
-            self.lower_ruling(organisation, user).await?;
+            self.lower_ruling(organisation, user, Some(Access::Read)).await?;
         }
         if matches!(users, Some(Account::User { .. })) {
             let lower = |roles: &mut Roles, _: &mut _| {

@@ -66,8 +66,6 @@ pub enum RightsAccuracy {
 pub struct ReportedRights {
     /// For whom it acts.
     pub user: String,
-    /// The hub's id for that user, if it gives one.
-    pub user_id: Option<String>,
     /// The user's organisations, with the role in each.
     pub roles: BTreeMap<String, Option<Access>>,
     /// The most that the token may do.
@@ -251,9 +249,9 @@ impl Accounts {
         let id = TokenId::of(hash);
         let old = self.token(id).await?;
         let unshared = self.unshared_names(vouched, old.as_ref()).await?;
-        let is_namesake = vouched.namesakes.get(&vouched.user).is_some_and(Option::is_some);
-        let is_anothers = is_namesake || unshared.contains(&vouched.user);
-        self.follow_rename(old.as_ref(), vouched, is_anothers).await?;
+        if let Some(old) = old.filter(|old| old.adoption.is_some() && old.user != vouched.user) {
+            self.carry_limits(&old.user, &vouched.user).await?;
+        }
         self.change_token(id, |old| match old {
             Some(old) if old.hash != hash || old.revoked || old.adoption.is_none() => Some(old),
             old => {
@@ -275,7 +273,10 @@ impl Accounts {
     }
 
     pub(crate) async fn leave_adopted(&self, organisation: &str, user: &str) -> Result<()> {
-        let leave = |adoption: &mut Adoption| adoption.lower(organisation, None);
+        let leave = |adoption: &mut Adoption| {
+            adoption.left.extend(adoption.role_in(organisation).map(|_| organisation.to_owned()));
+            adoption.lower(organisation, None);
+        };
         for token in self.tokens().await? {
             if token.user == user {
                 self.change_adoption(token.id(), leave).await?;

@@ -10,6 +10,7 @@ use tessera_runtime::Stopwatch;
 
 use crate::caller::{Member, Who};
 use crate::pending_revocations::TokenCheck;
+use crate::role_overrides::Limited;
 use crate::{Accounts, Caller, Result, Token, TokenId};
 
 /// For how long a node may go on trusting a token that was revoked through another node.
@@ -29,6 +30,8 @@ pub(crate) struct Recent {
     /// Counts the changes made through this node, so that a read which overlaps one is not kept.
     pub(crate) changes: AtomicU64,
     pub(crate) heard: Cache<TokenId, TokenCheck>,
+    /// The limits that may be unsettled, by whether they were read after the last older node had gone.
+    pub(crate) limited: Cache<bool, Arc<[Limited]>>,
 }
 
 impl Default for Recent {
@@ -39,6 +42,7 @@ impl Default for Recent {
             begun: Cache::new(BEGUN_TOKENS),
             changes: AtomicU64::new(0),
             heard: Cache::new(RECENT_TOKENS),
+            limited: Cache::new(BEGUN_TOKENS),
         }
     }
 }

@@ -370,6 +370,11 @@ impl Caller {
             || lowered.any(|(_, left)| *left < Some(access))
     }
 
+    /// Whether the operator has lowered their role in any of the legacy hub's organisations.
+    pub fn has_lowered_role(&self) -> bool {
+        self.member().is_some_and(|member| !member.lowered.is_empty())
+    }
+
     /// Whether they act for a local account of this name, so that their rights under it depend on
     /// who made each repository.
     pub fn acts_for_local(&self, owner: &str) -> bool {

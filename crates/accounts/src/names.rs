@@ -64,6 +64,11 @@ impl Accounts {
         Ok(account.is_some() || kept.is_some())
     }
 
+    /// Whether this name means whoever has it on the legacy hub.
+    pub async fn is_the_hubs(&self, name: &str) -> Result<bool> {
+        Ok(self.is_shared_name(name).await? || !self.is_our_name(name).await?)
+    }
+
     /// Keeps a name from whoever registers it on the legacy hub, unless it is shared already.
     pub async fn keep_name(&self, name: &str) -> Result<()> {
         let mut transaction = Transaction::new(self.kept_key(name).partition());

@@ -95,12 +95,8 @@ impl Accounts {
         let own = async {
             Ok(self.metadata.get_together((self.token_key(id), self.ceiling_key(id))).await?)
         };
-        let ((record, ceiling), (account, mut rulings), inherited) = futures::try_join!(
-            own,
-            self.account_and_rulings(&vouched.user),
-            self.limits_to_follow(vouched.user_id.as_deref())
-        )?;
-        rulings.inherit(&inherited, false);
+        let ((record, ceiling), (account, rulings)) =
+            futures::try_join!(own, self.account_and_rulings(&vouched.user))?;
         // What the operator has said of the token, or of its user's roles, is left to an examination.
         let has_operator_spoken = ceiling.is_some()
             || rulings != RoleOverrides::default()

@@ -1,25 +1,26 @@
 //! The operator's limits on a user's roles in the legacy hub's organisations.
 //!
-//! The operator names the user, but a user can change their name on the hub. So limits follow their user, who
-//! is known by a token or by the hub's id. Each is dated, since a token may report a rename late.
+//! While that hub is on, a role is lowered only once the hub agrees, and then needs no limit. One that is
+//! recorded all the same, as by an earlier release, is *unsettled*: the hub may give its user more, under a
+//! new name or for a cookie.
 //!
-//! Invariant: a rename never raises a limit, and no token's record has the new name before the limits have
-//! reached it. Only a later command from the operator lifts one.
+//! Invariant: no token's record has a new name before the limits on its old one have reached that.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::sync::Arc;
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, Record};
+use tessera_metadata::{FormatLevel, Key, Record};
 use tessera_runtime::Timestamp;
 
-use crate::{Access, Account, Accounts, Error, MAX_ATTEMPTS, ReportedRights, Result, Token};
+use crate::{Access, Account, Accounts, Result};
 
 /// The highest access that a user's legacy tokens have in one organisation, and when the operator set it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct RoleOverride {
     pub(crate) most: Option<Access>,
+    /// Only earlier releases read it.
     said_at: Timestamp,
 }
 
@@ -64,36 +65,21 @@ impl RoleOverrides {
         limits
     }
 
-    /// Dates an override later than the one that it replaces, whatever this node's clock says.
+    /// The organisations in which these overrides, and not just a role in the account, may limit their user.
+    fn organisations(&self) -> impl Iterator<Item = &String> {
+        let lowered = self.latest.iter().filter(|(_, it)| it.most < Some(Access::Write));
+        self.removals.iter().chain(lowered.map(|(organisation, _)| organisation))
+    }
+
     fn renew(&mut self, organisation: &str) -> &mut RoleOverride {
         let latest = self.latest.entry(organisation.to_owned()).or_default();
-        latest.said_at = Timestamp::now().max(latest.said_at + Duration::from_millis(1));
+        latest.said_at = Timestamp::now();
         latest
     }
-
-    /// Takes on the limits of a former name. A later word under this one counts instead, unless this
-    /// name `is_anothers` here, so that the word was meant for somebody else.
-    pub(crate) fn inherit(&mut self, limits: &Limits, is_anothers: bool) {
-        for (organisation, limit) in limits {
-            self.removals.extend(limit.most.is_none().then(|| organisation.clone()));
-            let own = self.latest.entry(organisation.clone()).or_default();
-            if is_anothers || own.said_at <= limit.said_at {
-                own.most = own.most.min(limit.most);
-                own.said_at = own.said_at.max(limit.said_at);
-            }
-        }
-    }
 }
 
-/// The name that the account with one of the legacy hub's ids had when it was last seen.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct LastName(String);
-
-impl Record for LastName {
-    // It is written before a token relies on it.
-    const TABLE: &'static str = tessera_metadata::table!("last-name", ByKey, copied_last = 120);
-    const REPEATABLE: bool = true;
-}
+/// An organisation, and a user whose role there may have an unsettled limit.
+pub(crate) type Limited = (String, String);
 
 #[tessera_runtime::boxed]
 impl Accounts {
@@ -114,90 +100,79 @@ impl Accounts {
         .await
     }
 
-    /// Records that a user may at most read in an organisation, without lifting a lower limit.
-    pub(crate) async fn lower_ruling(&self, organisation: &str, user: &str) -> Result<()> {
+    /// Records that a user has at most this role in an organisation, without lifting a lower limit.
+    pub(crate) async fn lower_ruling(
+        &self,
+        organisation: &str,
+        user: &str,
+        most: Option<Access>,
+    ) -> Result<()> {
         self.change_ceiling(&self.rulings_key(user), |rulings| {
+            rulings.removals.extend(most.is_none().then(|| organisation.to_owned()));
             let latest = rulings.renew(organisation);
-            latest.most = latest.most.min(Some(Access::Read));
+            latest.most = latest.most.min(most);
         })
         .await
     }
 
-    /// To be called before a token's record, which was `old`, says what is `vouched`. If its user has been
-    /// renamed, this takes their limits to the new name. For `is_anothers`, see [`RoleOverrides::inherit`].
-    pub(crate) async fn follow_rename(
-        &self,
-        old: Option<&Token>,
-        vouched: &ReportedRights,
-        is_anothers: bool,
-    ) -> Result<()> {
-        let carry_from = async |former: &str| {
-            let limits = self.limits_of(former).await?;
-            let inherit = |rulings: &mut RoleOverrides| rulings.inherit(&limits, is_anothers);
-            self.change_ceiling(&self.rulings_key(&vouched.user), inherit).await
-        };
-        if let Some(old) = old.filter(|old| old.adoption.is_some() && old.user != vouched.user) {
-            carry_from(&old.user).await?;
+    /// Ends the limit on a user's role, since the legacy hub gives them no more than it leaves.
+    pub async fn settle_limit(&self, organisation: &str, user: &str) -> Result<()> {
+        self.change_ceiling(&self.rulings_key(user), |rulings| {
+            rulings.removals.remove(organisation);
+            rulings.latest.remove(organisation);
+        })
+        .await
+    }
+
+    /// To be called before a token's record gets a `new` name for its user.
+    pub(crate) async fn carry_limits(&self, old: &str, new: &str) -> Result<()> {
+        for (organisation, limit) in self.limits_of(old).await? {
+            self.lower_ruling(&organisation, new, limit.most).await?;
         }
-        let Some(id) = &vouched.user_id else { return Ok(()) };
-        let (key, name) = (self.last_name_key(id), LastName(vouched.user.clone()));
-        for _ in 0..MAX_ATTEMPTS {
-            let (last, version) =
-                self.metadata.get(&key).await?.map(|it| (it.value.0, it.version)).unzip();
-            match last {
-                Some(last) if last == vouched.user => return Ok(()),
-                Some(last) => carry_from(&last).await?,
-                None => {}
+        Ok(())
+    }
+
+    /// Whether a limit is recorded on the role of the user with this name.
+    pub async fn has_limit(&self, organisation: &str, user: &str) -> Result<bool> {
+        Ok(self.limits_of(user).await?.contains_key(organisation))
+    }
+
+    /// Whether the legacy hub may give some member more than a limit leaves them, in an organisation that
+    /// `is_meant`. Only the first call reads every partition.
+    pub async fn has_unsettled_limit(&self, is_meant: impl Fn(&str) -> bool) -> Result<bool> {
+        // Until the level rises, an older node may record more.
+        let is_final = self.metadata.has_format(FormatLevel::FIVE).await?;
+        let cache = &self.recent.limited;
+        let all = cache.get_or_insert_async(&is_final, self.all_limited()).await?;
+        let mut has_any = false;
+        for limited @ (organisation, user) in all.iter().filter(|it| is_meant(&it.0)) {
+            has_any = self.has_limit(organisation, user).await? && self.is_the_hubs(user).await?;
+            if has_any {
+                let fix =
+                    "make this limit on the legacy hub too, and repeat its `tessera org` command";
+                tracing::warn!(organisation, user, "cookies and new members are kept out: {fix}");
+                break;
             }
-            if self.metadata.put_if(&key, version, &name).await?.is_committed() {
-                return Ok(());
-            }
+            let left = cache.get(&is_final).unwrap_or_default();
+            cache.insert(is_final, left.iter().filter(|it| *it != limited).cloned().collect());
         }
-        Err(Error::Contended)
+        Ok(has_any)
     }
 
-    /// The limits that [`Self::follow_rename`] would take to the name of a new token's user.
-    pub(crate) async fn limits_to_follow(&self, user_id: Option<&str>) -> Result<Limits> {
-        let key = user_id.map(|id| self.last_name_key(id));
-        let Some(key) = key else { return Ok(Limits::new()) };
-        match self.metadata.get(&key).await? {
-            Some(last) => self.limits_of(&last.value.0).await,
-            None => Ok(Limits::new()),
-        }
-    }
-
-    /// The organisations in which the operator has lowered the role of the legacy hub's user with this name
-    /// and id, each with what is left.
-    pub async fn lowered_roles(
-        &self,
-        user: &str,
-        id: Option<&str>,
-    ) -> Result<BTreeMap<String, Option<Access>>> {
-        let ((account, mut rulings), inherited) =
-            futures::try_join!(self.account_and_rulings(user), self.limits_to_follow(id))?;
-        rulings.inherit(&inherited, false);
-        let limits = rulings.limits(user, account.as_ref());
-        Ok(limits.into_iter().map(|(organisation, limit)| (organisation, limit.most)).collect())
-    }
-
-    /// The names under which the operator has limited a role in this organisation. This reads every partition.
-    pub async fn limited_members(&self, organisation: &str) -> Result<Vec<String>> {
-        let (mut all, mut members) = (self.metadata.scan_table::<RoleOverrides>(), Vec::new());
+    async fn all_limited(&self) -> Result<Arc<[Limited]>> {
+        let (mut all, mut limited) = (self.metadata.scan_table::<RoleOverrides>(), BTreeSet::new());
         while let Some((key, rulings)) = all.try_next().await? {
-            let RoleOverrides { removals, latest } = rulings.value;
             let user = String::from_utf8_lossy(key.suffix()).into_owned();
-            let may_be_limited = removals.contains(organisation)
-                || latest.get(organisation).is_some_and(|it| it.most < Some(Access::Write));
-            if may_be_limited && self.limits_of(&user).await?.contains_key(organisation) {
-                members.push(user);
-            }
+            limited.extend(rulings.value.organisations().map(|it| (it.clone(), user.clone())));
         }
-        Ok(members)
+        Ok(limited.into_iter().collect())
     }
 
     async fn limits_of(&self, user: &str) -> Result<Limits> {
         let (account, rulings) = self.account_and_rulings(user).await?;
-        Ok(rulings.limits(user, account.as_ref()))
+        let mut limits = rulings.limits(user, account.as_ref());
+        limits.retain(|organisation, _| rulings.organisations().any(|it| it == organisation));
+        Ok(limits)
     }
 
     pub(crate) async fn account_and_rulings(
@@ -212,9 +187,5 @@ impl Accounts {
     /// It is in the partition of the user's account, so that one call reads both.
     fn rulings_key(&self, user: &str) -> Key<RoleOverrides> {
         Key::new(self.account_key(user).partition()).with(user)
-    }
-
-    fn last_name_key(&self, id: &str) -> Key<LastName> {
-        Key::new(self.metadata.partition_of(id.as_bytes())).with(id)
     }
 }

@@ -64,6 +64,12 @@ impl Accounts {
         Ok(self.metadata.get(&self.ceiling_key(id)).await?.is_some())
     }
 
+    /// The organisations in which the operator has said that this token may only read.
+    pub async fn reads_only_in(&self, id: TokenId) -> Result<BTreeSet<String>> {
+        let ceiling = self.metadata.get(&self.ceiling_key(id)).await?;
+        Ok(ceiling.map(|it| it.value.reads_only_in).unwrap_or_default())
+    }
+
     pub(crate) async fn change_ceiling<R: Record + Clone + Default + PartialEq>(
         &self,
         key: &Key<R>,

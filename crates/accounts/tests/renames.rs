@@ -1,83 +1,48 @@
-//! What the operator has taken from a user stays taken, whatever the legacy hub comes to call them.
+//! Limits that the legacy hub has not agreed to, as earlier releases recorded them.
 
-use std::time::Duration;
-
-use tessera_accounts::{Access, Account, Accounts, Origin, ReportedRights, Scope};
+use tessera_accounts::{Access, Account, Accounts, ReportedRights, Scope};
 use tessera_chunking::Sha256;
 use tessera_metadata::Metadata;
 
 const READ: Option<Access> = Some(Access::Read);
 const WRITE: Option<Access> = Some(Access::Write);
 
-/// One user, whom the hub lets write in `lab`.
-struct Lab {
-    accounts: Accounts,
-    id: Option<&'static str>,
-}
+/// The hub lets everybody write in `lab`.
+struct Lab(Accounts);
 
 impl Lab {
-    async fn new(id: Option<&'static str>) -> Self {
+    async fn new() -> Self {
         let accounts = Accounts::new(Metadata::in_memory(4), []);
         accounts.create_shared("lab", Account::Organisation { is_local: false }).await.unwrap();
-        Self { accounts, id }
+        Self(accounts)
     }
 
-    fn vouched(&self, user: &str) -> ReportedRights {
-        let (roles, user_id) = ([("lab".into(), WRITE)].into(), self.id.map(str::to_owned));
-        ReportedRights { user: user.into(), user_id, roles, ..ReportedRights::default() }
-    }
-
-    /// What a token may do in `lab`, once the hub has said this of it.
-    async fn role_by(&self, token: &str, vouched: &ReportedRights) -> Option<Access> {
-        self.accounts.adopt(Sha256::of(token.as_bytes()), vouched).await.unwrap();
-        self.accounts.authenticate(token).await.unwrap().unwrap().roles().get("lab").copied()
-    }
-
+    /// What a token may do in `lab`, once the hub has said that it is this user's.
     async fn role_as(&self, token: &str, user: &str) -> Option<Access> {
-        self.role_by(token, &self.vouched(user)).await
+        let roles = [("lab".into(), WRITE)].into();
+        let vouched = ReportedRights { user: user.into(), roles, ..ReportedRights::default() };
+        self.0.adopt(Sha256::of(token.as_bytes()), &vouched).await.unwrap();
+        self.0.authenticate(token).await.unwrap().unwrap().roles().get("lab").copied()
     }
 
     /// Gives a user this role, or removes them.
     async fn rule(&self, user: &str, role: Option<Access>) {
-        // Rulings are dated to the millisecond.
-        tokio::time::sleep(Duration::from_millis(5)).await;
-        self.accounts.create_shared(user, Account::shared_user()).await.unwrap();
+        self.0.create_shared(user, Account::shared_user()).await.unwrap();
         match role {
-            Some(role) => self.accounts.add_member("lab", user, role).await.unwrap(),
-            None => self.accounts.remove_member("lab", user).await.unwrap(),
+            Some(role) => self.0.add_member("lab", user, role).await.unwrap(),
+            None => self.0.remove_member("lab", user).await.unwrap(),
         }
+    }
+
+    async fn is_unsettled(&self) -> bool {
+        self.0.has_unsettled_limit(|it| it == "lab").await.unwrap()
     }
 }
 
 #[tokio::test]
-async fn a_limit_reaches_new_tokens_by_the_hubs_id_or_by_an_older_token() {
-    for (id, limit) in [(Some("7"), None), (Some("7"), READ), (None, None), (None, READ)] {
-        let lab = Lab::new(id).await;
-        lab.role_as("first", "bob").await;
-        lab.rule("bob", limit).await;
-        if id.is_none() {
-            lab.role_as("first", "robert").await;
-        }
-        for token in ["second", "third"] {
-            assert_eq!(lab.role_as(token, "robert").await, limit, "with the id {id:?}");
-        }
-    }
-}
-
-#[tokio::test]
-async fn a_removal_reaches_a_token_that_there_is_no_room_to_store() {
-    let lab = Lab::new(Some("7")).await;
-    lab.role_as("first", "bob").await;
-    lab.rule("bob", None).await;
-    let vouched = ReportedRights { is_limited: true, ..lab.vouched("robert") };
-    let caller = lab.accounts.unrecorded_caller("second", &vouched).await.unwrap().unwrap();
-    assert!(!caller.relies_on_legacy_hub(Access::Read, "models/lab/one", Origin::Legacy));
-}
-
-#[tokio::test]
-async fn an_earlier_role_under_an_old_name_does_not_lift_a_limit() {
+async fn a_known_token_takes_its_limit_to_a_new_name_whatever_role_that_had() {
     for limit in [None, READ] {
-        let lab = Lab::new(None).await;
+        let lab = Lab::new().await;
         lab.rule("bob", WRITE).await;
         lab.role_as("first", "robert").await;
         lab.rule("robert", limit).await;
@@ -90,39 +55,23 @@ async fn an_earlier_role_under_an_old_name_does_not_lift_a_limit() {
 }
 
 #[tokio::test]
-async fn nor_does_a_later_one_that_was_meant_for_somebody_else() {
-    let lab = Lab::new(Some("7")).await;
-    for token in ["first", "second"] {
-        lab.role_as(token, "bob").await;
-    }
+async fn a_limit_is_unsettled_until_the_hub_agrees_or_it_is_lifted() {
+    let lab = Lab::new().await;
     lab.rule("bob", None).await;
-
-    let (_, carls) = lab.accounts.create_token("carl", Scope::everything()).await.unwrap();
-    lab.accounts.add_member("lab", "carl", Access::Write).await.unwrap();
-    assert_eq!(lab.role_as("first", "carl").await, None);
-    let carl = lab.accounts.authenticate(&carls).await.unwrap().unwrap();
-    assert_eq!(carl.roles().get("lab").copied(), WRITE);
-
-    lab.rule("dan", WRITE).await;
-    let namesakes = [("dan".into(), Some("7".into()))].into();
-    assert_eq!(
-        lab.role_by("second", &ReportedRights { namesakes, ..lab.vouched("dan") }).await,
-        None
+    lab.rule("cat", READ).await;
+    assert!(
+        lab.is_unsettled().await && !lab.0.has_unsettled_limit(|it| it == "acme").await.unwrap()
     );
+    lab.0.settle_limit("lab", "cat").await.unwrap();
+    assert!(lab.is_unsettled().await);
+    lab.rule("bob", WRITE).await;
+    assert!(!lab.is_unsettled().await);
 }
 
 #[tokio::test]
-async fn a_token_that_reports_a_rename_late_does_not_undo_a_later_role() {
-    for limit in [None, READ] {
-        let lab = Lab::new(Some("7")).await;
-        for token in ["early", "late"] {
-            lab.role_as(token, "bob").await;
-        }
-        lab.rule("bob", limit).await;
-        assert_eq!(lab.role_as("early", "robert").await, limit);
-        lab.rule("robert", WRITE).await;
-        for (token, user) in [("late", "robert"), ("early", "rob"), ("new", "rob")] {
-            assert_eq!(lab.role_as(token, user).await, WRITE, "{token} as {user}");
-        }
-    }
+async fn a_limit_on_a_user_who_is_not_the_hubs_needs_no_settling() {
+    let lab = Lab::new().await;
+    lab.0.create_token("carl", Scope::everything()).await.unwrap();
+    lab.0.remove_member("lab", "carl").await.unwrap();
+    assert!(!lab.is_unsettled().await);
 }

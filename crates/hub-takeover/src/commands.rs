@@ -91,12 +91,6 @@ impl Migration {
         self.rights.keep_imported(secret, stated).await
     }
 
-    /// To be called when the operator has limited a `user` in an organisation. Any of their tokens that
-    /// still has a former name gets this one, and so the limit. If the hub fails, its next examination does that.
-    pub async fn notice_rename(&self, organisation: &str, user: &str) {
-        self.rights.notice_rename(organisation, user).await
-    }
-
     /// Whether the legacy hub is known to have, or to have had, repositories under this name.
     pub async fn has_repositories_of(&self, owner: &str) -> Result<bool> {
         self.rights.has_repositories_of(owner).await

@@ -95,6 +95,7 @@ pub use passed::{Content, PassedWrite, ProxyRules, RefMove, Renaming};
 pub use recover::after_loss::{mend_after_loss, withdraw_release};
 pub use recover::salvage::Salvaged;
 pub use recover::set_aside::{Cause, SetAside};
+pub use rights::roles::Agreement;
 pub use rights::tokens::is_made_here;
 pub use switch::SwitchOutcome;
 pub use switch::obstacle::{Obstacle, Reason};

@@ -29,8 +29,14 @@ const NEWER: &str = "n";
 pub enum Revocation {
     /// An access key was left with this scope.
     Key { id: TokenId, most: Scope },
-    /// A user was made a reader in an organisation, or removed from it.
-    Role { organisation: String, user: String, most: Option<Access> },
+    /// A user was made a reader in an organisation, or removed from it. That is settled if the legacy hub agreed.
+    Role {
+        organisation: String,
+        user: String,
+        most: Option<Access>,
+        #[serde(default)]
+        is_settled: bool,
+    },
     /// The operator stated limits of a legacy token: where it may only read, or may work at all.
     Token { id: TokenId, reads_only: bool, reads_only_in: Vec<String>, limits: Vec<Limit> },
     /// These tokens' grants in a repository were lowered.
@@ -247,11 +253,14 @@ impl Revocation {
     async fn repeat(self, accounts: &Accounts, catalog: &Catalog) -> Result<Repetition> {
         match self {
             Self::Key { id, most } => accounts.limit_access_key_again(id, &most).await?,
-            Self::Role { organisation, user, most: None } => {
-                accounts.remove_member(&organisation, &user).await?
-            }
-            Self::Role { organisation, user, most: Some(_) } => {
-                accounts.keep_from_writing(&organisation, &user).await?
+            Self::Role { organisation, user, most, is_settled } => {
+                match most {
+                    None => accounts.remove_member(&organisation, &user).await?,
+                    Some(_) => accounts.keep_from_writing(&organisation, &user).await?,
+                }
+                if is_settled {
+                    accounts.settle_limit(&organisation, &user).await?;
+                }
             }
             Self::Token { id, reads_only, reads_only_in, limits } => {
                 let access = reads_only.then_some(Access::Read);

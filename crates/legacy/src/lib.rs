@@ -93,11 +93,6 @@ pub trait LegacyHub: Send + Sync + 'static {
         cursor: Option<Cursor>,
     ) -> Result<Page<Listed>>;
 
-    /// A few repositories of a kind, the last modified first if the hub can sort them so.
-    async fn last_modified(&self, _kind: Kind) -> Result<Vec<Listed>> {
-        Ok(Vec::new())
-    }
-
     /// One page of the names of all spaces, or `None` if the hub has no route that lists them.
     async fn spaces(&self, cursor: Option<Cursor>) -> Result<Option<Page<String>>>;
 

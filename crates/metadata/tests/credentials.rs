@@ -10,7 +10,6 @@ use std::path::Path;
 /// What is omitted or redacted is so by `settings/backups.rs` in the crate `tessera`.
 const DECIDED: &[(&str, &str)] = &[
     ("accounts::AuditEntry", "a token's id, and requests without their secret fields"),
-    ("accounts::LastName", "a user's name"),
     ("accounts::Secret", "omitted"),
     ("admin::SavedCensus", "totals, as JSON"),
     ("admin::StoredMembers", "the nodes' names and addresses"),

@@ -61,6 +61,8 @@ pub struct Control {
     pub goals_revision: Option<Timestamp>,
     /// Whether it is paused only because a restore may have forgotten an order that held it back.
     pub is_paused_by_restore: bool,
+    /// Whether every order so far is known to have forbidden the switch.
+    pub only_converts: bool,
 }
 
 impl Record for Control {
@@ -346,7 +348,9 @@ impl Orders {
             let mut transaction = Transaction::new(HOME);
             transaction.require(&key, seen.as_ref().map(|seen| seen.version));
             let mut control = self.goals.fill(seen.map(|it| it.value).unwrap_or_default()).await?;
-            if let Some(order) = order {
+            if let Some(order @ (_, goal)) = order {
+                control.only_converts =
+                    goal == Goal::Convert && (control.only_converts || control.started.is_none());
                 self.goals.give(order, &mut control, &mut transaction).await?;
                 // Every switch that is still ordered has then been ordered since the restore.
                 if control.is_paused_by_restore && !control.goals.switch_more_than(order.0) {

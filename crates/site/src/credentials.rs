@@ -1,12 +1,12 @@
 //! Which of a client's credentials go on to the legacy hub.
 //!
 //! Invariant: the hub is shown no credential but the client's own, none that Tessera has made, and none
-//! whose holder the operator has kept from what the request does.
+//! whose holder the operator may have kept from what the request does.
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use axum::http::HeaderMap;
 use axum::http::header::{AUTHORIZATION, COOKIE};
-use axum::http::{HeaderMap, HeaderName};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use tessera_gateway::shown_token;
@@ -15,7 +15,7 @@ use tessera_hub_takeover::is_made_here;
 use tessera_legacy::LegacyHub;
 
 use crate::route::Action;
-use crate::{Result, Visit, failed};
+use crate::{Result, Visit};
 
 #[tessera_runtime::boxed]
 impl Visit {
@@ -33,7 +33,8 @@ impl Visit {
         }
         let password = self.caller.is_anonymous().then_some(AUTHORIZATION);
         for name in password.into_iter().chain([COOKIE]) {
-            if self.is_holder_ruled_out(of, headers, &name).await? {
+            // Only the hub can say whose it is.
+            if headers.contains_key(&name) && self.meets_unsettled_limit(of).await? {
                 self.is_ruled_out.store(true, Relaxed);
                 headers.remove(name);
             }
@@ -59,40 +60,31 @@ impl Visit {
             true => access > token.scope.access || !token.scope.limits.is_empty(),
             false => places.iter().any(|name| caller.is_ruled_out(access, name)),
         };
-        // Most mentions are wrong guesses, which would lie outside a narrow scope.
         let is_ruled_out = is_ruled_out
-            || token.scope.limits.is_empty()
-                && self.mentioned.iter().any(|name| caller.is_ruled_out(access, name));
+            || access == Access::Write
+                && (hold(|| self.site.hub.accounts().reads_only_in(token.id())).await?.iter())
+                    .any(|organisation| self.may_mean(&places, organisation))
+            || self.is_unlisted
+                && caller.has_lowered_role()
+                && self.meets_unsettled_limit(of).await?;
         self.is_ruled_out.store(is_ruled_out, Relaxed);
         Ok(token.adoption.is_some() && !is_ruled_out)
     }
 
-    /// Only the hub can say whose a cookie or a password is.
-    async fn is_holder_ruled_out(
-        &self,
-        of: &[Repository],
-        headers: &HeaderMap,
-        name: &HeaderName,
-    ) -> Result<bool> {
-        let (access, places) = (self.access(), [self.places(of), self.mentioned.clone()].concat());
+    /// Whether the request may need a role that the hub gives, and a limit here takes away.
+    async fn meets_unsettled_limit(&self, of: &[Repository]) -> Result<bool> {
         let is_public = !of.is_empty() && of.iter().all(|it| !(it.private || it.gated));
-        if !headers.contains_key(name) || places.is_empty() || is_public && access == Access::Read {
+        if is_public && self.access() == Access::Read {
             return Ok(false);
         }
-        let credential =
-            headers.get_all(name).iter().map(|it| (name.clone(), it.clone())).collect();
-        let Some(holder) = self.site.legacy.holder_of(credential).await.map_err(failed)? else {
-            return Ok(false);
-        };
-        let (accounts, id) = (self.site.hub.accounts(), holder.ids.get(&holder.user));
-        let lowered = hold(|| accounts.lowered_roles(&holder.user, id.map(String::as_str))).await?;
-        let is_under = |owner: &str| {
-            places
-                .iter()
-                .filter_map(|it| it.split('/').nth(1))
-                .any(|it| it.eq_ignore_ascii_case(owner))
-        };
-        Ok(lowered.iter().any(|(owner, left)| *left < Some(access) && is_under(owner)))
+        let places = self.places(of);
+        let is_meant = |organisation: &str| self.may_mean(&places, organisation);
+        Ok(hold(|| self.site.hub.accounts().has_unsettled_limit(is_meant)).await?)
+    }
+
+    fn may_mean(&self, places: &[String], organisation: &str) -> bool {
+        let mut owners = places.iter().filter_map(|it| it.split('/').nth(1));
+        self.is_unlisted || owners.any(|it| it.eq_ignore_ascii_case(organisation))
     }
 
     fn access(&self) -> Access {

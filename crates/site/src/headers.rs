@@ -126,7 +126,12 @@ impl Visit {
             return Err(self.not_found());
         }
         if reply.status == StatusCode::UNAUTHORIZED && self.is_ruled_out.load(Relaxed) {
-            let message = "this token, or its user's role, is limited so that it may not do this";
+            let message = match self.caller.is_anonymous() {
+                true => {
+                    "use a token: a cookie or a password counts only once the operator has made the limits on this organisation's members on the old hub too"
+                }
+                false => "this token, or its user's role, is limited so that it may not do this",
+            };
             return Err(Error::new(StatusCode::FORBIDDEN, message));
         }
         if reply.status == StatusCode::UNAUTHORIZED && self.shows_our_token() {

@@ -1,17 +1,26 @@
 //! What is told to someone who may not see a repository.
 //!
-//! Invariant: it is what they would be told if there were none, unless the hub itself shows it to them.
+//! Invariant: it is what they would be told if there were none, unless it has not switched and the hub
+//! shows it to them.
 
-use axum::http::header::{CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE, COOKIE};
-use axum::http::{Method, StatusCode};
+use axum::body::{Body, to_bytes};
+use axum::http::header::{
+    ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE, COOKIE, LOCATION,
+    TRANSFER_ENCODING,
+};
+use axum::http::{HeaderValue, Method, StatusCode};
 use axum::response::Response;
 use tessera_gateway::Error;
 use tessera_http::Incoming;
 use tessera_hub::upstream::hidden;
 use tessera_hub::{Access, Kind, Repository};
 use tessera_legacy::PassedRequest;
+use tessera_runtime::random;
 
+use crate::route::Action;
 use crate::{Result, Visit};
+
+const MAX_PAGE_BYTES: usize = 2 << 20;
 
 #[tessera_runtime::boxed]
 impl Visit {
@@ -44,35 +53,91 @@ impl Visit {
         }
     }
 
-    /// Whether a repository that the caller may not see has switched, and the hub denies it to this
-    /// request's credentials too. The hub can then be left to answer, as it does for a missing one.
-    pub(crate) async fn counts_as_missing(&self, of: &Repository) -> Result<bool> {
-        if !of.authority.is_switched() {
-            return Ok(false);
-        }
+    /// Whether the hub answers this request's credentials about a repository as it does about a missing one.
+    pub(crate) async fn is_denied_by_the_hub(&self, of: &Repository) -> Result<bool> {
         let mut headers = self.onward_headers(&[]).await?;
         for name in [CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE] {
             headers.remove(name);
         }
-        let (kind, name) = (of.name.kind(), of.name.owner_and_name());
+        let (kind, owner) = (of.name.kind(), of.name.owner());
         let query = self.head.uri.query().map_or(String::new(), |query| format!("?{query}"));
+        let ask = async |path: String| {
+            let (target, headers) = (path + &query, headers.clone());
+            let reply = self
+                .send(PassedRequest { method: Method::GET, target, headers, body: None })
+                .await?;
+            let place =
+                reply.headers.get(LOCATION).and_then(|it| it.to_str().ok()?.split('?').next());
+            Result::<_>::Ok((reply.status.as_u16(), place.map(str::to_owned)))
+        };
         // Some hubs take a cookie only for their pages.
         let pages = if kind == Kind::Dataset { "/datasets" } else { "" };
         let pages = headers.contains_key(COOKIE).then(|| pages.to_owned());
         for prefix in [format!("/api/{}", kind.plural())].into_iter().chain(pages) {
-            let (target, headers) = (format!("{prefix}/{name}{query}"), headers.clone());
-            let question = PassedRequest { method: Method::GET, target, headers, body: None };
-            if !matches!(self.send(question).await?.status.as_u16(), 401 | 403 | 404) {
+            let answer = ask(format!("{prefix}/{}", of.name.owner_and_name())).await?;
+            // A denial may be a page for logging in, or a redirect to one.
+            if !matches!(answer.0, 401 | 403 | 404)
+                && answer != ask(format!("{prefix}/{owner}/{}", made_up_name())).await?
+            {
                 return Ok(false);
             }
         }
         Ok(true)
     }
 
-    /// A URL that the hub has signed works without credentials, so its success is still withheld.
-    pub(crate) async fn answer_as_missing(self, body: Incoming) -> Result<Response> {
-        let refusal = self.not_found();
-        let answer = self.answer_for_none(body).await?;
-        if answer.status().is_success() { Err(refusal) } else { Ok(answer) }
+    /// Answers for a switched repository that the caller may not see. The hub may still show it, and a URL
+    /// that it has signed works without credentials, so only its refusals are relayed.
+    pub(crate) async fn answer_as_missing(
+        &mut self,
+        of: &Repository,
+        body: Incoming,
+    ) -> Result<Response> {
+        if self.route.action == Action::Write && self.is_too_late_for_unnamed().await? {
+            return Err(self.refusal_for_unlisted());
+        }
+        if self.is_denied_by_the_hub(of).await? {
+            let answer = self.answer_for_none(body).await?;
+            if !answer.status().is_success() {
+                return Ok(answer);
+            }
+        } else if self.route.is_git() {
+            return self.refuse(self.not_found(), body).await;
+        }
+        self.answer_for_a_made_up_name(of).await
     }
+
+    /// What the hub says to the same read of a repository that it lacks, with this one's name put back.
+    async fn answer_for_a_made_up_name(&mut self, of: &Repository) -> Result<Response> {
+        let target = self.head.uri.path_and_query().map_or("/", |it| it.as_str());
+        let names = [&of.name].into_iter().chain(self.route.names.first());
+        let written =
+            names.map(|it| format!("/{}", it.owner_and_name())).find(|it| target.contains(it));
+        let Some(written) = written.filter(|_| self.head.method.is_safe()) else {
+            return Err(self.not_found());
+        };
+        let ((owner, name), made_up) =
+            (written.rsplit_once('/').unwrap_or_default(), made_up_name());
+        self.head.uri = target
+            .replace(&written, &format!("{owner}/{made_up}"))
+            .parse()
+            .map_err(Error::invalid)?;
+        for name in [ACCEPT_ENCODING, CONTENT_LENGTH, TRANSFER_ENCODING] {
+            self.head.headers.remove(name);
+        }
+        let (mut head, body) = self.read(None, Incoming::new(Body::empty())).await?.into_parts();
+        let text = to_bytes(body, MAX_PAGE_BYTES).await.map_err(|_| self.not_found())?;
+        let restore = |text: &[u8]| String::from_utf8_lossy(text).replace(&made_up, name);
+        for value in head.headers.values_mut() {
+            *value = HeaderValue::try_from(restore(value.as_bytes())).map_err(Error::invalid)?;
+        }
+        let text = restore(&text);
+        if self.head.method == Method::GET && head.headers.contains_key(CONTENT_LENGTH) {
+            head.headers.insert(CONTENT_LENGTH, text.len().into());
+        }
+        Ok(Response::from_parts(head, text.into()))
+    }
+}
+
+fn made_up_name() -> String {
+    format!("m{:016x}", random::<u64>())
 }

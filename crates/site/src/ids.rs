@@ -31,11 +31,12 @@ pub(crate) fn in_target(target: &Uri) -> BTreeSet<String> {
     words.filter(|it| is_id(it.as_bytes())).map(str::to_ascii_lowercase).collect()
 }
 
-/// Reads the body of a fetch, and returns it with the ids of all that it may be sent.
+/// Reads the body of a fetch, and returns it with the ids of all that it may be sent. The flag says that
+/// it is of the older protocol, whose requests have no command.
 pub(crate) async fn in_fetch(
     headers: &HeaderMap,
     body: &mut Incoming,
-) -> Result<(Bytes, BTreeSet<String>)> {
+) -> Result<(Bytes, BTreeSet<String>, bool)> {
     let sent = Bytes::from(body.whole(MAX_FETCH_BYTES, FETCH_LIMIT).await?);
     let text = match headers.get(CONTENT_ENCODING).map(|it| it.as_bytes()) {
         None => sent.clone(),
@@ -59,7 +60,8 @@ pub(crate) async fn in_fetch(
     let asks = |word: &[u8]| word.ends_with(b"want") || word.ends_with(b"shallow");
     let asked = words().zip(words().skip(1)).filter(|(word, _)| asks(word));
     let ids = asked.filter_map(|(_, next)| next.get(..WHOLE_ID).filter(|it| is_id(it)));
-    Ok((sent, ids.map(|id| String::from_utf8_lossy(id).to_ascii_lowercase()).collect()))
+    let ids = ids.map(|id| String::from_utf8_lossy(id).to_ascii_lowercase()).collect();
+    Ok((sent, ids, !text.get(4..).is_some_and(|it| it.starts_with(b"command="))))
 }
 
 fn is_id(word: &[u8]) -> bool {
@@ -81,6 +83,6 @@ mod tests {
         GzEncoder::new(text.as_bytes(), Compression::fast()).read_to_end(&mut sent).unwrap();
         let headers = HeaderMap::from_iter([(CONTENT_ENCODING, "gzip".parse().unwrap())]);
         let read = in_fetch(&headers, &mut Incoming::new(sent.clone().into())).await.unwrap();
-        assert_eq!(read, (sent.into(), [wanted, shallow].into()));
+        assert_eq!(read, (sent.into(), [wanted, shallow].into(), true));
     }
 }

@@ -8,7 +8,6 @@
 //! | File | Its job |
 //! |---|---|
 //! | `route.rs` | which repository a path names, and what it does there |
-//! | `mentions.rs` | which ones a query or a body names |
 //! | `headers.rs`, `credentials.rs` | which headers and credentials go on |
 //! | `hidden.rs` | what is told to someone who may not see the repository |
 //! | `quota.rs` | the room that a write or a rename needs |
@@ -23,7 +22,6 @@ mod headers;
 mod hidden;
 mod ids;
 mod links;
-mod mentions;
 mod quota;
 mod reads;
 mod rename;
@@ -49,6 +47,7 @@ use tessera_legacy::{HttpHub, plain_segments};
 
 use crate::quota::Overflow;
 use crate::route::{Action, Route};
+pub use crate::unnamed::ListedRoute;
 
 type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -58,6 +57,8 @@ pub struct Site {
     hub: Hub,
     passing: Arc<ProxyRules>,
     legacy: Arc<HttpHub>,
+    /// Those that the operator has added.
+    listed: Arc<[ListedRoute]>,
 }
 
 /// One request, without its body.
@@ -72,8 +73,10 @@ struct Visit {
     is_hidden: bool,
     /// Whether it is a POST that only asks about a space's files.
     only_asks: bool,
-    /// The names that a write may mean, if its path has none. It may be about to make one of them.
-    mentioned: Vec<String>,
+    /// Whether it is a write that may mean any repository.
+    is_unlisted: bool,
+    /// Whether it is a fetch by git's older protocol.
+    is_older_fetch: bool,
     /// The name that a rename gives.
     new_name: Option<RepositoryName>,
     /// Whether a credential of theirs has been kept from the hub, because of a limit on it here.
@@ -85,8 +88,13 @@ struct Visit {
 
 impl Site {
     /// Makes no request.
-    pub fn new(hub: Hub, passing: Arc<ProxyRules>, legacy: Arc<HttpHub>) -> Self {
-        Self { hub, passing, legacy }
+    pub fn new(
+        hub: Hub,
+        passing: Arc<ProxyRules>,
+        legacy: Arc<HttpHub>,
+        listed: &[ListedRoute],
+    ) -> Self {
+        Self { hub, passing, legacy, listed: listed.into() }
     }
 }
 
@@ -118,7 +126,8 @@ impl FallbackServer for Site {
             is_hidden: false,
             only_asks: false,
             new_name: None,
-            mentioned: Vec::new(),
+            is_unlisted: false,
+            is_older_fetch: false,
             is_ruled_out: false.into(),
             ids: if route.is_git() { BTreeSet::new() } else { ids::in_target(&head.uri) },
             overflow: overflow.clone(),
@@ -149,8 +158,15 @@ impl Visit {
             found = Some(found.filter(|it| link.is_of(it)).ok_or_else(|| self.not_found())?);
         } else if let Some(of) = &found {
             self.is_hidden = self.may_not_see(of).await?;
-            if self.is_hidden && self.counts_as_missing(of).await? {
-                return self.answer_as_missing(body).await;
+            if self.is_hidden && of.authority.is_switched() {
+                return self.answer_as_missing(of, body).await;
+            }
+            if self.is_hidden
+                && self.route.action == Action::Write
+                && self.is_too_late_for_unnamed().await?
+                && self.is_denied_by_the_hub(of).await?
+            {
+                return Err(self.refusal_for_unlisted());
             }
         }
         match (found, self.route.action) {
@@ -166,7 +182,7 @@ impl Visit {
     }
 
     /// Answers a request whose path names no repository that exists.
-    async fn answer_for_none(self, body: Incoming) -> Result<Response> {
+    async fn answer_for_none(&mut self, body: Incoming) -> Result<Response> {
         match self.route.action {
             Action::Write => self.write_unnamed(body).await,
             // Some hubs make a repository for a push, and nothing would keep its name from being taken here.

@@ -22,13 +22,14 @@ use crate::{Result, Visit, failed, git, ids};
 #[tessera_runtime::boxed]
 impl Visit {
     pub(crate) async fn read(
-        mut self,
+        &mut self,
         of: Option<Repository>,
         mut body: Incoming,
     ) -> Result<Response> {
         let mut start = Bytes::new();
         if of.is_some() && self.route.action == Action::Fetch && !self.head.method.is_safe() {
-            (start, self.ids) = ids::in_fetch(&self.head.headers, &mut body).await?;
+            (start, self.ids, self.is_older_fetch) =
+                ids::in_fetch(&self.head.headers, &mut body).await?;
         }
         let request = self.onward(of.as_slice(), start, body).await?;
         let mut reply = self.send(request).await?;
@@ -58,18 +59,20 @@ impl Visit {
         headers: &HeaderMap,
     ) -> Result<()> {
         let passing = &self.site.passing;
-        // A URL that the hub has signed names no repository, but its reply names the file.
-        let is_anybodys = of.is_none() && self.route.spaces.is_empty();
+        if of.is_none()
+            && status.as_u16() < 400
+            && self.follows_an_untied_url(headers)
+            && hold(|| passing.may_have_switched()).await?
+        {
+            let message = "the old hub signed this URL, and its file may be gone: ask for a new one. If it is no \
+                 repository's file, the operator can add its route to --legacy-passed-routes";
+            return Err(Error::new(StatusCode::GONE, message));
+        }
         for name in ["etag", "x-linked-etag"] {
             let tag = headers.get(name).and_then(|it| it.to_str().ok()).unwrap_or_default();
             let Ok(file) = tag.trim_start_matches("W/").trim_matches('"').parse() else { continue };
             if hold(|| passing.is_blocked(&file)).await? {
                 return Err(blocked("the operator has blocked this file".to_owned()));
-            }
-            if is_anybodys && hold(|| passing.is_purged_anywhere(file)).await? {
-                let message =
-                    "this URL may be that of a file which has been deleted: ask for a new one";
-                return Err(Error::new(StatusCode::GONE, message));
             }
         }
         if let Some(of) = of.filter(|_| status.as_u16() < 400) {
@@ -88,7 +91,9 @@ impl Visit {
     pub(crate) async fn require_nothing_withheld(&self, of: &Repository) -> Result<()> {
         let content = match self.route.action {
             Action::OfferPush | Action::Push | Action::Rename => return Ok(()),
+            Action::Fetch if self.is_older_fetch => Content::InlineByOlderProtocol,
             Action::Fetch => Content::Inline,
+            Action::Read if self.route.is_a_file_of_gits() => Content::Unknown,
             Action::Read if !self.head.method.is_safe() => return Ok(()),
             Action::Read | Action::Write => Content::All,
         };

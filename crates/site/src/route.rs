@@ -120,13 +120,21 @@ impl Route {
             return Ok(Self { names, guesses, spaces: vec![link.name], ..Self::of(request)? });
         };
         let (names, guesses) = (vec![name], Vec::new());
-        Ok(Self { names, guesses, link: Some(link), name_at: usize::MAX, ..Self::of(request)? })
+        // No ref moves by an upload.
+        let (action, name_at) = (Action::Read, usize::MAX);
+        Ok(Self { action, names, guesses, link: Some(link), name_at, ..Self::of(request)? })
     }
 
     pub(crate) fn is_named_in_its_body(&self) -> bool {
         let is =
             |at: usize, word| self.segments.get(at).is_some_and(|it| it.eq_ignore_ascii_case(word));
         matches!(self.action, Action::Rename | Action::Write) && is(0, "api") && is(1, "repos")
+    }
+
+    /// Git's oldest protocol downloads the files in which the hub keeps a repository's objects.
+    pub(crate) fn is_a_file_of_gits(&self) -> bool {
+        let next = self.segments.get(self.name_at.saturating_add(2));
+        next.is_some_and(|it| it.eq_ignore_ascii_case("objects"))
     }
 
     pub(crate) fn is_git(&self) -> bool {

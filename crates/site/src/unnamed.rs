@@ -1,76 +1,133 @@
 //! A write whose path names no repository.
 //!
-//! Invariant (kept): it counts as a write to every repository that its query or its body mentions.
+//! It may still change one, as by a discussion's number, and no switch can wait for it.
+//!
+//! Invariant (kept): it is acknowledged only if its route is listed as changing no repository, or if the
+//! migration had not started when the hub answered (`models/passed.pml`).
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::str::FromStr;
 
-use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use axum::http::{Method, StatusCode};
 use axum::response::Response;
 use bytes::Bytes;
 use tessera_gateway::Error;
-use tessera_http::{Incoming, parsed_bytes, try_charge};
-use tessera_hub::{Repository, hold};
-use tessera_hub_takeover::Error as TakeoverError;
+use tessera_http::Incoming;
+use tessera_hub::hold;
+use tessera_runtime::fault;
 
-use crate::mentions::Mentions;
-use crate::writes::unacknowledged;
-use crate::{Result, Visit, failed};
+use crate::writes::{Outcome, unknown};
+use crate::{Result, Visit};
 
-const MAX_BODY_BYTES: usize = 16 << 20;
+/// Where hubs have their sessions, tokens and collections.
+const USUAL_ROUTES: [&str; 14] = [
+    "/login",
+    "/logout",
+    "/oauth",
+    "/user/login",
+    "/user/logout",
+    "/user/oauth2",
+    "/user/two_factor",
+    "/user/settings/applications",
+    "/settings/tokens",
+    "/api/auth",
+    "/api/tokens",
+    "/api/settings/tokens",
+    "/api/v1/users/*/tokens",
+    "/api/collections",
+];
+
+/// A route of the legacy hub's that neither changes a repository nor serves its files, with all below it.
+#[derive(Clone, Debug)]
+pub struct ListedRoute(String);
+
+impl FromStr for ListedRoute {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let route = text.trim().trim_end_matches('/');
+        let is_odd = |it: char| it.is_whitespace() || "?#".contains(it);
+        let has_partial_star = route.split('/').any(|it| it.contains('*') && it != "*");
+        if !route.starts_with('/') || route.contains(is_odd) || has_partial_star {
+            return Err(
+                "give the start of a path without a method or a query, with * for any one segment, as in /api/users/*/follow",
+            );
+        }
+        Ok(Self(route.to_owned()))
+    }
+}
+
+/// The path is taken as it is written, since the hub may read another spelling as another route.
+fn is_below(path: &str, route: &str) -> bool {
+    let mut segments = path.split('/');
+    route.split('/').all(|word| segments.next().is_some_and(|it| it == word || word == "*"))
+}
 
 #[tessera_runtime::boxed]
 impl Visit {
-    pub(crate) async fn write_unnamed(mut self, mut body: Incoming) -> Result<Response> {
-        if !self.route.spaces.is_empty() || self.is_an_upload() {
+    pub(crate) fn is_listed(&self) -> bool {
+        let mut routes = USUAL_ROUTES.into_iter().chain(self.site.listed.iter().map(|it| &*it.0));
+        routes.any(|route| is_below(self.head.uri.path(), route))
+    }
+
+    pub(crate) async fn write_unnamed(&mut self, body: Incoming) -> Result<Response> {
+        // Until then, an older gateway may have given out an upload's URL as it was.
+        let may_be_an_upload = self.head.method == Method::PUT
+            && self.has_signed_query()
+            && !self.site.ties_uploads().await?;
+        if !self.route.spaces.is_empty() || self.is_listed() || may_be_an_upload {
             return self.read(None, body).await;
         }
-        if self.head.headers.contains_key(CONTENT_ENCODING) {
-            let refusal = "send this request without compressing it";
-            return self
-                .refuse(Error::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, refusal), body)
-                .await;
+        if self.is_too_late_for_unnamed().await? {
+            return Err(self.refusal_for_unlisted());
         }
-        let limit = "a request whose path names no repository is limited to 16 MiB";
-        let text = match body.whole(MAX_BODY_BYTES, limit).await {
-            Ok(text) => Bytes::from(text),
-            Err(refusal) => return self.refuse(refusal.into(), body).await,
+        self.is_unlisted = true;
+        let reply = match self.send_write(self.onward(&[], Bytes::new(), body).await?).await {
+            Outcome::Refused(reply) => return self.relay(reply?),
+            Outcome::Made(reply) => reply,
+            Outcome::Unknown(reply) => reply?,
         };
-        try_charge(str::from_utf8(&text).map_or(5 * text.len(), |_| 2 * parsed_bytes(&text)))
-            .await?;
-        let query = self.head.uri.query().unwrap_or_default();
-        let Mentions { names, ids } = Mentions::of(query, &text, self.caller.name())?;
-        self.mentioned = names.iter().map(ToString::to_string).collect();
-        let passing = self.site.passing.clone();
-        let look_up = || hold(|| passing.recorded(&names, &ids));
-        let is_switched = |it: &&Repository| it.authority.is_switched();
-        let meant = look_up().await?;
-        let (ours, theirs): (Vec<_>, Vec<_>) =
-            meant.iter().cloned().partition(|it| is_switched(&it));
-        for ours in &ours {
-            let is_missing = self.may_not_see(ours).await? && self.counts_as_missing(ours).await?;
-            // The hub must not be shown a token for the others that it was not asked about.
-            if !is_missing || self.is_ruled_out.load(Relaxed) && !theirs.is_empty() {
-                return Err(self.refusal_for_switched(ours).await);
-            }
+        fault::gate("passed-unnamed-after-forward").await;
+        if self.is_too_late_for_unnamed().await.unwrap_or(true) {
+            return Err(unknown("the migration may have started meanwhile"));
         }
-        let before = passing.last_modified().await.map_err(failed)?;
-        let reply = self.write(theirs, text, body).await?;
-        if !reply.status().is_client_error() {
-            passing.conclude_unnamed(before).await.map_err(unacknowledged)?;
+        self.note_use(None, reply.status).await?;
+        self.relay(reply)
+    }
+
+    pub(crate) async fn is_too_late_for_unnamed(&self) -> Result<bool> {
+        Ok(!self.is_listed() && hold(|| self.site.passing.is_started()).await?)
+    }
+
+    pub(crate) fn refusal_for_unlisted(&self) -> Error {
+        let path = self.head.uri.path();
+        if path.starts_with("/api/") && self.route.names.iter().any(|it| !it.is_ownerless()) {
+            return self.not_found();
         }
-        // One that had no record was given no note, so its switch did not wait.
-        let now = look_up().await?;
-        match now.iter().filter(is_switched).all(|it| meant.iter().any(|noted| noted.id == it.id)) {
-            true => Ok(reply),
-            false => Err(failed(TakeoverError::CrossedTheSwitch)),
+        let message = "this hub is being migrated, and this request names no repository that it has. \
+             Use a route that does, or ask the operator to add this one to --legacy-passed-routes";
+        Error::new(StatusCode::FORBIDDEN, message)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_route_covers_whole_segments_as_they_are_written() {
+        let ListedRoute(route) = " /api/users/*/follow/ ".parse().unwrap();
+        for path in ["/api/users/ada/follow", "/api/users/ada/follow/all"] {
+            assert!(is_below(path, &route), "{path}");
+        }
+        for path in ["/api/users/ada", "/api/users/ada/followers", "/api%2Fusers/ada/follow"] {
+            assert!(!is_below(path, &route), "{path}");
         }
     }
 
-    /// Whether it takes a file's bytes to a URL that the hub has signed. No ref moves by that.
-    fn is_an_upload(&self) -> bool {
-        let kind = self.head.headers.get(CONTENT_TYPE).and_then(|it| it.to_str().ok());
-        let kind = kind.unwrap_or_default().to_ascii_lowercase();
-        self.head.method == Method::PUT && !kind.contains("json") && !kind.contains("form")
+    #[test]
+    fn what_would_match_nothing_or_everything_is_refused() {
+        for text in ["", "/", "login", "POST /login", "/login?next=1", "/api/user*"] {
+            assert!(text.parse::<ListedRoute>().is_err(), "{text}");
+        }
     }
 }

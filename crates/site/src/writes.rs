@@ -196,7 +196,7 @@ pub(crate) fn unacknowledged(error: TakeoverError) -> Error {
     }
 }
 
-fn unknown(reason: impl std::fmt::Display) -> Error {
+pub(crate) fn unknown(reason: impl std::fmt::Display) -> Error {
     let message =
         format!("this write may or may not have happened ({reason}): look before sending it again");
     Error::of_kind(ErrorKind::OutcomeUnknown, message)

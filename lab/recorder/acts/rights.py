@@ -29,13 +29,14 @@ def play(stage):
     stage.migrate()
 
     hold_requests_across_revocation(stage, users["held"], lea)
-    with stage.meanwhile(stage.strike_a_node):
-        removed = not stage.command("org", "remove", "lab", "removed")["exit"]
-        demoted = not stage.command("org", "add", "lab", "demoted", "--role", "read", "--same-accounts")["exit"]
     with stage.faults.fault("revocation", "legacy"):
         estate.kill("legacy")
-        estate.legacy_flags = [flag for flag in estate.legacy_flags if flag not in members(REVOKED_ON_HUB)]
+        estate.legacy_flags = [flag for flag in estate.legacy_flags if flag not in members(REVOKED_ON_HUB + ["removed"])]
+        estate.legacy_flags += ["--user=removed:removed", "--reading-members=demoted:lab"]
         estate.start("legacy")
+    with stage.meanwhile(stage.strike_a_node):
+        removed = not stage.command("org", "remove", "lab", "removed")["exit"]
+        demoted = not stage.command("org", "add", "lab", "demoted", "--role", "read", "--same-accounts", "--done-on-the-hub")["exit"]
     time.sleep(NOTICE)
 
     def try_former_rights():

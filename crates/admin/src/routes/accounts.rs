@@ -8,8 +8,10 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Account, Error as AccountsError};
 use tessera_hub::{Revocation, RevokedRightsLog};
+use tessera_hub_takeover::{Agreement, Attachment};
+use tessera_runtime::ErrorKind;
 
-use crate::{Admin, Result};
+use crate::{Admin, Error, Result};
 
 const SHARED_ORGANISATION: Account = Account::Organisation { is_local: false };
 
@@ -31,6 +33,15 @@ struct Joining {
     role: Option<Access>,
     #[serde(default)]
     same_accounts: bool,
+    #[serde(default)]
+    done_on_the_hub: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Leaving {
+    #[serde(default)]
+    done_on_the_hub: bool,
 }
 
 #[derive(Deserialize)]
@@ -83,7 +94,7 @@ async fn create(
 async fn add(
     State(admin): State<Admin>,
     Path((organisation, user)): Path<(String, String)>,
-    Query(Joining { role, same_accounts }): Query<Joining>,
+    Query(Joining { role, same_accounts, done_on_the_hub }): Query<Joining>,
 ) -> Result<Json<()>> {
     for name in [&organisation, &user] {
         // An account that was made for it now would be ours alone, and its role would bind no legacy token.
@@ -99,7 +110,9 @@ async fn add(
     }
     let join = admin.accounts.add_member(&organisation, &user, role.unwrap_or(Access::Write));
     match role {
-        Some(Access::Read) => narrow(&admin, (&organisation, &user), role, join).await?,
+        Some(Access::Read) => {
+            narrow(&admin, (&organisation, &user), role, done_on_the_hub, join).await?
+        }
         _ => join.await?,
     }
     Ok(Json(()))
@@ -159,32 +172,74 @@ pub(super) async fn is_in_use_here(admin: &Admin, name: &str) -> Result<bool> {
 async fn remove(
     State(admin): State<Admin>,
     Path((organisation, user)): Path<(String, String)>,
+    Query(Leaving { done_on_the_hub }): Query<Leaving>,
 ) -> Result<Json<()>> {
     let removal = admin.accounts.remove_member(&organisation, &user);
-    Ok(Json(narrow(&admin, (&organisation, &user), None, removal).await?))
+    Ok(Json(narrow(&admin, (&organisation, &user), None, done_on_the_hub, removal).await?))
 }
 
-/// Makes a `change` by which a user loses a role, so that this outlasts a rename and a restore.
+/// Makes a `change` by which a user loses a role, so that this outlasts a restore.
 async fn narrow(
     admin: &Admin,
     (organisation, user): (&str, &str),
     most: Option<Access>,
+    done_on_the_hub: bool,
     change: impl Future<Output = Result<(), AccountsError>>,
 ) -> Result<()> {
     // No restore could repeat such an entry.
     if matches!(admin.accounts.account(user).await?, Some(Account::Organisation { .. })) {
         return Err(AccountsError::NotAUser(user.to_owned()).into());
     }
-    let entry = Revocation::Role { organisation: organisation.into(), user: user.into(), most };
+    let is_settled = require_agreement(admin, (organisation, user), most, done_on_the_hub).await?;
+    let entry =
+        Revocation::Role { organisation: organisation.into(), user: user.into(), most, is_settled };
     let change = async {
         change.await?;
-        // This shows users' tokens to the node's legacy hub, so that must be the store's.
-        if let Some(migration) = &admin.migration
-            && admin.attachment.objection().is_none()
-        {
-            migration.notice_rename(organisation, user).await;
+        if is_settled {
+            admin.accounts.settle_limit(organisation, user).await?;
         }
         Ok(())
     };
     RevokedRightsLog(&admin.store).around(&[entry], change).await
+}
+
+/// Refuses while the legacy hub may give the user more. Returns whether the role is that hub's to give.
+async fn require_agreement(
+    admin: &Admin,
+    (organisation, user): (&str, &str),
+    most: Option<Access>,
+    done_on_the_hub: bool,
+) -> Result<bool> {
+    for name in [organisation, user] {
+        // A name that has no account gets a local one with a role.
+        if admin.accounts.account(name).await?.map_or(most.is_some(), |it| it.is_local(name)) {
+            return Ok(false);
+        }
+    }
+    let agreement = match &admin.migration {
+        // This shows users' tokens to the node's legacy hub, so that must be the store's.
+        Some(migration) if admin.attachment.objection().is_none() => {
+            migration.agreement_to((organisation, user), most).await?
+        }
+        _ if Attachment::is_needed(admin.store.metadata()).await? => Agreement::Unknown,
+        _ => Agreement::Needless,
+    };
+    let step = match most {
+        Some(_) => format!("see that {user} may not write in {organisation} there"),
+        None => format!("remove {user} from {organisation} there"),
+    };
+    let advice = match agreement {
+        Agreement::Needless => return Ok(false),
+        Agreement::Given => return Ok(true),
+        Agreement::Unknown if done_on_the_hub => return Ok(true),
+        Agreement::Unknown if !admin.accounts.is_the_hubs(user).await? => return Ok(false),
+        Agreement::Unknown => format!(
+            "and cannot be asked about this one: {step}, and repeat this command with --done-on-the-hub"
+        ),
+        Agreement::Refused => format!("and gives this one more: {step}, and repeat this command"),
+    };
+    let message = format!(
+        "until the legacy hub is off it gives its users' roles, {advice}. `tessera token revoke` ends a token at once"
+    );
+    Err(Error::new(ErrorKind::Conflict, message))
 }

@@ -5,12 +5,10 @@
 //! after it (`models/passed.pml`).
 
 mod rename;
-mod unnamed;
 mod uses;
 mod withheld;
 mod writes;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tessera_catalog::{Catalog, Repository, RepositoryName};
@@ -29,7 +27,6 @@ use crate::authority::pending_writes::PendingWrites;
 use crate::authority::write_log::WriteLog;
 use crate::names::NameRecords;
 use crate::names::lookups::Lookups;
-use crate::names::old_copies::OldCopies;
 use crate::recover::previous_incarnations::PreviousIncarnations;
 use crate::refs::RefChecks;
 use crate::{Error, Result};
@@ -81,30 +78,15 @@ impl ProxyRules {
         Err(Error::Contended)
     }
 
-    /// The same for many names, and for the hub's `_id`s, by our records alone. They are guesses, and
-    /// one may be a password, so the hub is not asked about them.
-    pub async fn recorded(
-        &self,
-        names: &BTreeSet<RepositoryName>,
-        ids: &BTreeSet<String>,
-    ) -> Result<Vec<Repository>> {
-        let (mut names, mut records) = (names.clone(), BTreeMap::new());
-        for id in ids {
-            names.extend(OldCopies::new(&self.store, &self.catalog).all_names(id).await?);
-        }
-        for mut name in names {
-            for _ in 0..=MAX_RENAMES {
-                let found = self.catalog.lookup(&name).await?;
-                if let Some(found) = found.filter(|it| !it.deleted || it.authority.is_switched()) {
-                    records.insert(found.id, found);
-                    break;
-                }
-                let aliases = self.catalog.aliases(&name).await?;
-                let Some(alias) = aliases.latest() else { break };
-                name = alias.to.clone();
-            }
-        }
-        Ok(records.into_values().collect())
+    /// Whether `migrate start` has been given by now.
+    pub async fn is_started(&self) -> Result<bool> {
+        Ok(self.orders.is_started().await?)
+    }
+
+    /// Whether any repository has been ordered to switch by now. The hub does not learn what happens to it then.
+    pub async fn may_have_switched(&self) -> Result<bool> {
+        let control = self.orders.current().await?;
+        Ok(control.started.is_some() && !control.only_converts)
     }
 
     /// Whether an answer that the hub has given about `seen` may be used.

@@ -25,7 +25,6 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::ProxyRules;
-use crate::purge::unmarked::UnmarkedPurges;
 use crate::{CACHED_ITEMS, Error, Result};
 
 /// A longer search is continued by the next request.
@@ -41,8 +40,12 @@ const IDS_IN_A_FETCH: usize = 1024;
 pub enum Content {
     /// Those that git holds. Of a large file it has only the pointer.
     Inline,
+    /// The same by git's older protocol. A hub that has no other cannot be asked what an object holds.
+    InlineByOlderProtocol,
     /// Large files too.
     All,
+    /// Whatever lies in git's own files, which no search covers.
+    Unknown,
 }
 
 /// This node's cache of inline files' hashes, and of the histories that hold no withheld file.
@@ -52,7 +55,6 @@ pub(crate) struct Withheld {
     cleared: Cache<(RepositoryId, Sha256, CommitId), ()>,
     hashes: Cache<BlobId, Sha256>,
     packs: Semaphore,
-    unmarked_purges: UnmarkedPurges,
 }
 
 impl Withheld {
@@ -62,7 +64,6 @@ impl Withheld {
             cleared: Cache::new(20 * CACHED_ITEMS),
             packs: Semaphore::new(PACKS_AT_ONCE),
             hashes: Cache::new(20 * CACHED_ITEMS),
-            unmarked_purges: UnmarkedPurges::default(),
         }
     }
 
@@ -170,8 +171,8 @@ impl ProxyRules {
             purged.map_ok(|(key, _)| Purged::file_in(&key)).try_collect(),
         )?;
         files.extend(purged);
-        if files.is_empty() {
-            return Ok(false);
+        if files.is_empty() || content == Content::Unknown {
+            return Ok(!files.is_empty());
         }
         let search = async {
             if content == Content::All {
@@ -181,6 +182,9 @@ impl ProxyRules {
                 }
             }
             let (heads, other_objects) = self.in_reach(of, content, ids).await?;
+            if content == Content::InlineByOlderProtocol && !other_objects.is_empty() {
+                return Ok(true);
+            }
             for &head in &heads {
                 if self.withheld.is_in_history(of, head, &files).await? {
                     return Ok(true);
@@ -224,12 +228,6 @@ impl ProxyRules {
             heads.extend(changes.iter().filter(|it| !it.creates).filter_map(|it| it.commit));
         }
         Ok((heads, other_objects))
-    }
-
-    /// Whether any of the legacy hub's repositories has had this file purged.
-    pub async fn is_purged_anywhere(&self, file: Sha256) -> Result<bool> {
-        Ok(self.names.is_any_marked(&[file]).await?
-            || self.withheld.unmarked_purges.include(&self.names, file).await?)
     }
 
     /// Whether the operator has blocked this file.

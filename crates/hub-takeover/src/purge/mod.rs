@@ -4,7 +4,6 @@ pub(crate) mod index;
 pub(crate) mod purged_hashes;
 pub(crate) mod same_repository;
 pub(crate) mod tombstones;
-pub(crate) mod unmarked;
 
 use std::sync::Arc;
 

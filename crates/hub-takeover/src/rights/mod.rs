@@ -10,6 +10,7 @@
 //! | May this request go on now? | `permission_checks`, `first_uses`, `confirmations` |
 //! | What may it do after the switch? | `access_probes`, `late_access_probes`, `unsupported_scopes` |
 //! | Has it ended? | `revocations`, `revalidation`, `suspect_refusals` |
+//! | May the operator lower its user's role? | `roles` |
 
 pub(crate) mod access_probes;
 pub(crate) mod confirmations;
@@ -21,6 +22,7 @@ pub(crate) mod new_tokens;
 pub(crate) mod permission_checks;
 mod revalidation;
 pub(crate) mod revocations;
+pub(crate) mod roles;
 pub(crate) mod stored_tokens;
 pub(crate) mod suspect_refusals;
 pub(crate) mod tokens;

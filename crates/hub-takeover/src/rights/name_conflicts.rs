@@ -12,7 +12,7 @@ use std::iter::once;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
-use tessera_accounts::Token;
+use tessera_accounts::{Account, Token};
 use tessera_catalog::{Kind, Repository};
 use tessera_legacy::{Identity, Listed};
 use tessera_migration::is_legacy;
@@ -51,21 +51,20 @@ impl TokenRights {
                 None if holder.is_some() && record.is_some_and(|it| it.is_namesake_of(name)) => {
                     return Ok(None);
                 }
-                None => !self.seems_to_have_left(name, record).await?,
+                None => !self.seems_to_have_left(name, &identity.user, record).await?,
             };
             if let Some(id) = id.filter(|id| is_rightful && holder.as_ref() != Some(id)) {
                 self.accounts.pass_name(name, holder.as_deref(), id).await?;
             }
             let is_new_member =
                 *name != identity.user && !record.is_some_and(|it| has_had(it, name));
-            let is_doubted = !is_rightful
-                || is_new_member
-                    && !identity.ids.contains_key(&identity.user)
-                    && Box::pin(self.may_evade_a_limit(name, &identity.user, record)).await?;
-            Result::<_>::Ok(Some((
-                name.clone(),
-                is_doubted.then(|| id.cloned().unwrap_or_default()),
-            )))
+            let conflict = match is_rightful {
+                false => Some(id.cloned().unwrap_or_default()),
+                true => (is_new_member
+                    && Box::pin(self.may_be_limited(name, &identity.user, record)).await?)
+                    .then(String::new),
+            };
+            Result::<_>::Ok(Some((name.clone(), conflict)))
         }));
         Ok(try_join_all(verdicts).await?.into_iter().flatten().collect())
     }
@@ -122,8 +121,13 @@ impl TokenRights {
 
     /// Without an id to compare, its repositories show that an account is the one that had the name.
     /// The hub keeps them after their switch, so if it has lost those, their owner may well have closed it.
-    /// If the first was made here, the account's earlier tokens can show it instead.
-    async fn seems_to_have_left(&self, name: &str, new: Option<&Token>) -> Result<bool> {
+    /// If the first was made here, the earlier tokens of the same `user` can show it instead.
+    async fn seems_to_have_left(
+        &self,
+        name: &str,
+        user: &str,
+        new: Option<&Token>,
+    ) -> Result<bool> {
         // In this order, a copy that gets its name meanwhile is found in one place or the other.
         let mut rescued = Vec::new();
         for lost in self.salvages_under(name).await? {
@@ -133,6 +137,14 @@ impl TokenRights {
         let mut records = Vec::from_iter(records.iter().map(Repository::for_trials));
         records.sort_by_key(|it| it.created_at);
         self.notice_losses(&records).await?;
+        // The operator's roles go with the name too, and then no repository can speak for it.
+        if records.is_empty()
+            && rescued.is_empty()
+            && let Some(Account::User { roles, .. }) = self.accounts.account(name).await?
+            && roles.iter().next().is_some()
+        {
+            return self.have_all_lost(name, user, new).await;
+        }
         rescued.extend(records.iter().filter(|it| it.is_rescued).map(|it| it.created_at));
         if let Some(oldest) = rescued.into_iter().min() {
             return Ok(!self.lists_older(name, oldest).await?);
@@ -140,7 +152,7 @@ impl TokenRights {
         let first = records.iter().find(|it| is_ours(it));
         if let Some(first) = first.filter(|it| it.authority.legacy_id().is_none())
             && self.accounts.is_shared_name(name).await?
-            && Box::pin(self.have_all_lost(name, new)).await?
+            && Box::pin(self.have_all_lost(name, user, new)).await?
             && !self.lists_older(name, first.created_at).await?
         {
             return Ok(true);

@@ -29,8 +29,6 @@ use crate::{Attachment, CACHED_ITEMS, Error, Result};
 pub(crate) const OPINION_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long one waits that cannot.
 pub(crate) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long an operator's command waits to hear of a rename.
-const RENAME_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) const TOKENS_AT_ONCE: usize = 8;
 
 /// An examination of a token, for which any number of requests may wait.
@@ -233,38 +231,6 @@ impl TokenRights {
         .map_or(true, |news| news.contains(&true))
     }
 
-    /// To be called when the operator has limited a `user` in an organisation. Any of their tokens that
-    /// still has a former name gets this one, and so the limit. If the hub fails, its next examination does that.
-    pub(crate) async fn notice_rename(&self, organisation: &str, user: &str) {
-        let asking = timeout(RENAME_TIMEOUT, self.rename_tokens(organisation, user));
-        if !matches!(asking.await, Ok(Ok(()))) {
-            tracing::warn!(user, "cannot ask the legacy hub whether this user has been renamed");
-        }
-    }
-
-    async fn rename_tokens(&self, organisation: &str, user: &str) -> Result<()> {
-        // Once the hub may be off, nobody waits for it.
-        if self.orders.is_verified().await? {
-            return Ok(());
-        }
-        let entries = stream::iter(self.kept_tokens.of(organisation).await?);
-        let renames = entries.map(|Entry { token: kept, .. }| async move {
-            let Some(secret) = self.accounts.recall(&kept) else { return Ok(()) };
-            let token = self.accounts.token(kept.id).await?;
-            let Some(token) = token.filter(|it| it.is_valid() && it.user != user) else {
-                return Ok(());
-            };
-            let identity = self.legacy.whoami(&secret).await?;
-            if identity.as_ref().is_some_and(|it| it.user == user) {
-                self.examine(&secret, Some(&token), identity, None).await?;
-            }
-            Ok(())
-        });
-        // One token that cannot be asked about must not shield the others.
-        let outcomes: Vec<_> = renames.buffer_unordered(TOKENS_AT_ONCE).boxed().collect().await;
-        outcomes.into_iter().collect()
-    }
-
     /// Asks about a token whose record was `listed` a while ago. Only news makes it read the record.
     /// Returns whether there was any.
     pub(super) async fn recheck_listed(&self, listed: &Token, secret: &str) -> Result<bool> {
@@ -284,7 +250,7 @@ impl TokenRights {
         last.is_some_and(|at| at.elapsed() < self.settings.token_lifetime)
     }
 
-    async fn whose(&self, id: TokenId, secret: &str) -> Result<Option<Identity>> {
+    pub(super) async fn whose(&self, id: TokenId, secret: &str) -> Result<Option<Identity>> {
         let asking = timeout(CONFIRMATION_TIMEOUT, self.legacy.whoami(secret));
         Ok(asking.await.map_err(|_| Error::TokenUnconfirmed(id))??)
     }

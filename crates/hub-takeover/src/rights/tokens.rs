@@ -450,7 +450,6 @@ fn judge(identity: &Identity, tried: &BTreeMap<&str, Option<Role>>) -> ReportedR
     });
     ReportedRights {
         user: identity.user.clone(),
-        user_id: identity.ids.get(&identity.user).cloned(),
         roles: roles.collect(),
         // If it was refused only in organisations, either it or its user's role may be the cause.
         // Where the hub names the role, that explains it. Otherwise the token is taken to only read.

@@ -12,8 +12,8 @@ use tessera_runtime::phase::{Phase, timed};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use super::{HttpHub, transport, wire};
-use crate::{Body, Error, Identity, Result};
+use super::{HttpHub, transport};
+use crate::{Body, Error, Result};
 
 /// A longer reply is not searched for the hub's address.
 const REWRITTEN_BYTES: usize = 64 << 10;
@@ -45,18 +45,6 @@ impl HttpHub {
     /// The hub's own address, with no `/` at its end.
     pub fn address(&self) -> &str {
         self.base.as_str().trim_end_matches('/')
-    }
-
-    /// Whose cookie or password these headers hold, if the hub's `whoami` takes it.
-    pub async fn holder_of(&self, credential: HeaderMap) -> Result<Option<Identity>> {
-        let request = self.clients.reads.get(self.url(&["api", "whoami-v2"])).headers(credential);
-        let silence = self.deadlines.silence;
-        let reply = transport::exchange(request, silence).await?;
-        if matches!(reply.status().as_u16(), 300..=407) {
-            return Ok(None);
-        }
-        let text = transport::body(transport::accept(reply, silence).await?, silence).await?;
-        Ok(serde_json::from_slice::<wire::Whoami>(&text).ok().map(Identity::from))
     }
 
     /// Sends it once. Redirects and links to the hub's own address are made to lead to `public_url`. So are

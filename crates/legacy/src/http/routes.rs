@@ -92,16 +92,6 @@ impl LegacyHub for HttpHub {
         self.list(&Credential::Operator, kind, owner, cursor).await
     }
 
-    async fn last_modified(&self, kind: Kind) -> Result<Vec<Listed>> {
-        let query = [("sort", "lastModified"), ("direction", "-1"), ("limit", "50")];
-        let first = (self.url(&["api", kind.plural()]), &query[..]);
-        let listed = |it: wire::Repository| it.listed(kind);
-        match self.page(&Credential::Operator, first, None, listed).await {
-            Err(Error::Refused(_)) => Ok(Vec::new()),
-            page => Ok(page?.items),
-        }
-    }
-
     async fn spaces(&self, cursor: Option<Cursor>) -> Result<Option<Page<String>>> {
         let (first, is_first) =
             ((self.url(&["api", "spaces"]), &[("limit", PAGE_ITEMS)][..]), cursor.is_none());

@@ -51,7 +51,7 @@ enum Verb {
         #[arg(long)]
         same_accounts: bool,
     },
-    /// Take a user out of an organisation
+    /// Take a user out of an organisation. While a legacy hub is on, do that there first
     #[command(after_help = "Examples:\n  tessera org remove lab ada")]
     Remove(Membership),
     /// List organisations and their members
@@ -67,6 +67,9 @@ struct Membership {
     /// The user
     #[arg(value_parser = name)]
     user: String,
+    /// The legacy hub gives this user no higher role. It is needed where no known token can show that
+    #[arg(long)]
+    done_on_the_hub: bool,
 }
 
 /// Names go into a URL, where other characters would mean something else.
@@ -81,14 +84,20 @@ pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result
             let path = format!("{organisation}?same_accounts={same_accounts}");
             (Method::PUT, path, format!("{organisation} is an organisation."))
         }
-        Verb::Add { membership: Membership { organisation, user }, role, same_accounts } => {
+        Verb::Add {
+            membership: Membership { organisation, user, done_on_the_hub },
+            role,
+            same_accounts,
+        } => {
             let done = format!("{user} is in {organisation}, and may {role}.");
-            let query = format!("role={role}&same_accounts={same_accounts}");
+            let word = if done_on_the_hub { "&done_on_the_hub=true" } else { "" };
+            let query = format!("role={role}&same_accounts={same_accounts}{word}");
             (Method::PUT, format!("{organisation}/members/{user}?{query}"), done)
         }
-        Verb::Remove(Membership { organisation, user }) => {
+        Verb::Remove(Membership { organisation, user, done_on_the_hub }) => {
             let done = format!("{user} is not in {organisation}.");
-            (Method::DELETE, format!("{organisation}/members/{user}"), done)
+            let query = if done_on_the_hub { "?done_on_the_hub=true" } else { "" };
+            (Method::DELETE, format!("{organisation}/members/{user}{query}"), done)
         }
         Verb::List => {
             let all: Vec<Organisation> = operator.get("/api/organisations").await?;

@@ -113,7 +113,12 @@ impl Assembly {
         let (hub, migration, site) = match legacy {
             Some(legacy) => {
                 let (hub, migration) = take_over(hub, legacy.hub.clone(), legacy.settings);
-                let site = Site::new(hub.clone(), migration.passing().clone(), legacy.hub);
+                let site = Site::new(
+                    hub.clone(),
+                    migration.passing().clone(),
+                    legacy.hub,
+                    &settings.migration.legacy_passed_routes,
+                );
                 (hub, Some(migration), Some(Arc::new(site) as _))
             }
             None => (StoredRecords::add_to(hub), None, None),

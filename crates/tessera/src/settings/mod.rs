@@ -340,6 +340,10 @@ pub(crate) struct Migration {
     #[arg(long, env = "TESSERA_LEGACY_CHECK_SIZE", value_name = "SIZE", default_value = "256MiB")]
     #[arg(value_parser = parse_bytes)]
     pub(crate) legacy_check_size: u64,
+    /// More routes of the legacy hub that neither change a repository nor serve its files, such as
+    /// /api/users/*/follow. From `migrate start`, a write that names no repository needs a listed route
+    #[arg(long, env = "TESSERA_LEGACY_PASSED_ROUTES", value_name = "PATHS", value_delimiter = ',')]
+    pub(crate) legacy_passed_routes: Vec<tessera_site::ListedRoute>,
     /// Whether the files that users pull are stored even before `migrate start`, so that each crosses
     /// the legacy hub's link once. They then take room, and count in quotas
     // A pulled file otherwise crosses up to three times. It is off since nobody has asked for a copy

@@ -1,18 +1,20 @@
-//! What the operator has taken from a legacy token, neither the hub nor an import gives back.
+//! What the operator has taken from a legacy token, neither the hub nor an import gives back. And until the
+//! hub is off, no role is lowered without it.
 
 use anyhow::{Result, ensure};
-use lab_cluster::{LEGACY_TOKEN, LegacyHub, Liar, Lie, Lying};
-use lab_driver::Repository;
+use lab_cluster::{LEGACY_TOKEN, LegacyHub, Liar, Lie, Lying, Node};
 use lab_scenarios::eventually;
 use serde_json::json;
+use tessera_accounts::{Access, Account, Accounts};
 
 use crate::attachment::restart_with;
 use crate::grants::show;
+use crate::kept_tokens::metadata_at;
 use crate::rights::{
     SHORT_MEMORY, ensure_closed, ensure_readable, import, is_refused, secret, through,
 };
 use crate::withdrawn::{CAT, is_listed_as_valid, is_whoami, with_cat};
-use crate::world::{ADA, BOB, Setup, World, write_note};
+use crate::world::{ADA, Setup, World, ensure_refused, write_note};
 
 /// Uses a token until a gateway has heard the hub on it again, and has recorded that.
 async fn hear_again(world: &World, liar: &Liar, token: &str) -> Result<()> {
@@ -24,12 +26,113 @@ async fn hear_again(world: &World, liar: &Liar, token: &str) -> Result<()> {
     .await
 }
 
+/// Limits a role in `lab` as 0.3 did, without the hub's agreement. The node then starts as after an upgrade.
+pub(crate) async fn limit_as_before(
+    node: &mut Node,
+    user: &str,
+    role: Option<Access>,
+) -> Result<()> {
+    let accounts = Accounts::new(metadata_at(node).await?, []);
+    match role {
+        Some(role) => {
+            accounts.create_shared("lab", Account::Organisation { is_local: false }).await?;
+            accounts.create_shared(user, Account::shared_user()).await?;
+            accounts.add_member("lab", user, role).await?
+        }
+        None => accounts.remove_member("lab", user).await?,
+    }
+    node.process.restart().await
+}
+
+/// Has the hub say that this user belongs to nothing.
+pub(crate) fn leave_on_the_hub(liar: &Liar, user: &'static str) -> Lying {
+    liar.tell(Lie::edit(is_whoami, move |answer| {
+        if answer["name"] == user {
+            answer["orgs"] = json!([]);
+        }
+    }))
+}
+
+const REMOVE_CAT: [&str; 4] = ["org", "remove", "lab", "cat"];
+
 #[tokio::test]
-async fn a_member_whom_the_operator_removes_stays_out_until_added_again() -> Result<()> {
+async fn a_member_is_removed_only_once_the_hub_agrees_and_returns_only_by_the_hub() -> Result<()> {
     let (world, liar) = with_cat(SHORT_MEMORY).await?;
+    let (operator, model) = (&world.gateway.operator, through(&world, CAT, "lab/one"));
+    for word in [&[][..], &["--done-on-the-hub"]] {
+        let removal = operator.run(&[&REMOVE_CAT, word].concat()).await;
+        ensure_refused(removal, &["gives this one more", "remove cat from lab there"])?;
+    }
+    ensure_readable(&model).await?;
+    let left = leave_on_the_hub(&liar, "cat");
+    operator.run(&REMOVE_CAT).await?;
+    ensure_closed(&model).await?;
+    left.end();
+    eventually("the hub's role counts", async || Ok(model.refs().await.is_ok())).await
+}
+
+#[tokio::test]
+async fn a_role_that_no_token_shows_is_lowered_only_on_the_operators_word() -> Result<()> {
+    let setup = Setup { legacy: &["--user=cat:hf_cat:lab"], ..Setup::default() };
+    let (world, liar) = World::with_liar(setup).await?;
+    secret(&world, "lab/one").await?;
+    let operator = &world.gateway.operator;
+    let lower = ["org", "add", "lab", "cat", "--role=read", "--same-accounts"];
+    for command in [&REMOVE_CAT[..], &lower] {
+        ensure_refused(operator.run(command).await, &["--done-on-the-hub"])?;
+    }
+    show(&world, CAT).await?;
+    let _down = liar.tell(Lie::refuse(|_, _| true, 503, ""));
+    ensure_refused(operator.run(&REMOVE_CAT).await, &["--done-on-the-hub"])?;
+    operator.run(&[&REMOVE_CAT[..], &["--done-on-the-hub"]].concat()).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_member_becomes_a_reader_only_once_a_token_that_writes_is_refused_there() -> Result<()> {
+    let legacy = &[
+        "--user=cat:hf_cat:lab",
+        "--user=dan:hf_dan:lab",
+        "--user=eve:hf_eve:lab",
+        "--reading-members=dan:lab",
+        "--read-only-tokens=hf_eve",
+    ];
+    let world = World::with(Setup { legacy, ..Setup::default() }).await?;
+    secret(&world, "lab/one").await?;
+    for (user, refusal) in
+        [("cat", Some("gives this one more")), ("dan", None), ("eve", Some("--done-on-the-hub"))]
+    {
+        let token = format!("hf_{user}");
+        if user == "dan" {
+            through(&world, &token, "dan/own").at(&world.legacy.url).create(true).await?;
+        }
+        show(&world, &token).await?;
+        let lower = ["org", "add", "lab", user, "--role=read", "--same-accounts"];
+        match (world.gateway.operator.run(&lower).await, refusal) {
+            (outcome, Some(refusal)) => ensure_refused(outcome, &[refusal])?,
+            (outcome, None) => _ = outcome?,
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn once_the_hub_is_off_the_operator_lowers_its_users_roles() -> Result<()> {
+    let (mut world, _liar) = with_cat(&[]).await?;
+    world.turn_off().await?;
+    let (operator, model) = (&world.gateway.operator, through(&world, CAT, "lab/one"));
+    operator.run(&["org", "add", "lab", "cat", "--role=read", "--same-accounts"]).await?;
+    ensure!(is_refused(write_note(&model, "mine").await) && is_refused(model.delete().await));
+    ensure_readable(&model).await?;
+    operator.run(&REMOVE_CAT).await?;
+    ensure_closed(&model).await
+}
+
+#[tokio::test]
+async fn a_member_whom_an_earlier_release_removed_stays_out_until_added_again() -> Result<()> {
+    let (mut world, liar) = with_cat(SHORT_MEMORY).await?;
     secret(&world, "lab/waiting").await?;
+    limit_as_before(&mut world.gateway, "cat", None).await?;
     let models = ["lab/one", "lab/waiting"].map(|id| through(&world, CAT, id));
-    world.gateway.operator.run(&["org", "remove", "lab", "cat"]).await?;
     hear_again(&world, &liar, CAT).await?;
     for model in &models {
         ensure_closed(model).await?;
@@ -41,160 +144,48 @@ async fn a_member_whom_the_operator_removes_stays_out_until_added_again() -> Res
     Ok(())
 }
 
-#[tokio::test]
-async fn a_member_whom_the_operator_makes_a_reader_no_longer_writes() -> Result<()> {
-    let (world, _liar) = with_cat(&[]).await?;
-    let model = through(&world, CAT, "lab/one");
-    let add = ["org", "add", "lab", "cat", "--role=read", "--same-accounts"];
-    world.gateway.operator.run(&add).await?;
-    ensure!(is_refused(write_note(&model, "mine").await) && is_refused(model.delete().await));
-    ensure_readable(&model).await
-}
-
-/// Cat has two tokens, of which a gateway has seen one. Nobody asks the hub about that again unbidden.
+/// A gateway has seen Cat's token, and neither Kitty's nor Ada's other one. None of them falls due.
 async fn with_known_cat() -> Result<(World, Liar)> {
-    let legacy = &["--user=cat:hf_cat:lab", "--user=cat:hf_other:lab"];
+    let legacy = &["--user=cat:hf_cat:lab", "--user=ada:hf_other:lab", "--user=kitty:hf_kitty:lab"];
     let setup = Setup { legacy, nodes: &["--legacy-token-lifetime=1h"], bug: None };
     let (world, liar) = World::with_liar(setup).await?;
     secret(&world, "lab/one").await?;
     world.switch_all().await?;
-    let called = call_cat(&liar, "cat");
-    ensure_readable(&through(&world, CAT, "lab/one")).await?;
     show(&world, CAT).await?;
-    called.end();
     Ok((world, liar))
 }
 
-/// Has the hub give Cat this name, and always the same id.
-fn call_cat(liar: &Liar, name: &'static str) -> Lying {
-    liar.tell(Lie::edit(is_whoami, move |answer| {
-        if answer["name"] == "cat" {
-            (answer["name"], answer["id"]) = (json!(name), json!("7"));
-        }
-    }))
-}
-
 #[tokio::test]
-async fn a_removed_member_does_not_return_with_a_new_name_and_a_new_token() -> Result<()> {
-    let (world, liar) = with_known_cat().await?;
-    world.gateway.operator.run(&["org", "remove", "lab", "cat"]).await?;
-    let _renamed = call_cat(&liar, "kitty");
-    let model = through(&world, "hf_other", "lab/one");
-    ensure_closed(&model).await?;
-    world.gateway.operator.run(&["org", "add", "lab", "kitty", "--same-accounts"]).await?;
-    ensure_readable(&model).await
-}
-
-/// On a hub that gives no ids, Cat has been removed. No gateway has seen the token of Kitty, who may be she.
-async fn with_cat_removed(has_shown_her_token: bool) -> Result<(World, Liar, Repository)> {
-    let legacy = &[
-        "--user=cat:hf_cat:lab",
-        "--user=kitty:hf_kitty:lab",
-        "--user=ada:hf_other:lab",
-        "--user=kitty:hf_later:lab",
-    ];
+async fn a_role_does_not_pass_to_the_next_holder_of_its_users_name() -> Result<()> {
+    let legacy = &["--user=dan:hf_first", "--user=dan:hf_second"];
     let (world, liar) = World::with_liar(Setup { legacy, ..Setup::default() }).await?;
     secret(&world, "lab/one").await?;
     world.switch_all().await?;
-    if has_shown_her_token {
-        show(&world, CAT).await?;
-    }
-    world.gateway.operator.run(&["org", "remove", "lab", "cat"]).await?;
-    let kittys = through(&world, "hf_kitty", "lab/one");
-    Ok((world, liar, kittys))
-}
-
-#[tokio::test]
-async fn nor_does_she_on_a_hub_that_gives_no_ids() -> Result<()> {
-    for her_old_token in ["hf_unknown", "hf_kitty"] {
-        let (world, liar, kittys) = with_cat_removed(true).await?;
-        let _renamed = liar.tell(Lie::demoted(CAT, her_old_token));
-        ensure_closed(&kittys).await?;
-        ensure_readable(&through(&world, "hf_other", "lab/one")).await?;
-        world.gateway.operator.run(&["org", "add", "lab", "kitty", "--same-accounts"]).await?;
-        ensure_readable(&kittys).await?;
-    }
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_new_member_gets_in_there_while_the_removed_one_is_seen_to_be_another() -> Result<()> {
-    let (_world, _liar, kittys) = with_cat_removed(true).await?;
-    ensure_readable(&kittys).await
-}
-
-#[tokio::test]
-async fn an_outsider_who_takes_her_old_name_does_not_vouch_for_her() -> Result<()> {
-    let (world, liar, kittys) = with_cat_removed(true).await?;
-    let registered = liar.tell(
-        Lie::edit(is_whoami, |answer| {
-            if answer["name"] == "bob" {
-                (answer["name"], answer["orgs"]) = (json!("cat"), json!([]));
-            }
-        })
-        .sparing(CAT),
-    );
-    show(&world, BOB).await?;
-    let _replaced = liar.tell(Lie::demoted(CAT, "hf_unknown").sparing(BOB));
-    ensure_closed(&kittys).await?;
-    registered.end();
-    Ok(())
-}
-
-#[tokio::test]
-async fn nor_does_she_return_under_the_name_of_a_member_who_has_left() -> Result<()> {
-    let (mut world, liar, kittys) = with_cat_removed(true).await?;
-    show(&world, "hf_kitty").await?;
-    ensure_readable(&kittys).await?;
-    let _ended = [(CAT, "hf_kitty"), ("hf_kitty", CAT)]
-        .map(|(token, other)| liar.tell(Lie::demoted(token, "hf_unknown").sparing(other)));
-    let model = through(&world, "hf_later", "lab/one");
-    show(&world, "hf_later").await?;
+    world.gateway.operator.run(&["org", "add", "lab", "dan", "--same-accounts"]).await?;
+    show(&world, "hf_first").await?;
+    ensure_readable(&through(&world, "hf_first", "lab/one")).await?;
+    let _closed = liar.tell(Lie::demoted("hf_first", "hf_unknown"));
+    let model = through(&world, "hf_second", "lab/one");
     ensure_closed(&model).await?;
-    // It may as well be Kitty's next token, so the operator is asked.
-    ensure!(world.turn_off().await.is_err(), "nobody is told");
-    world.gateway.operator.run(&["org", "add", "lab", "kitty", "--same-accounts"]).await?;
-    world.turn_off().await?;
+    import(&world, "hf_second dan", &["--same-accounts"]).await?;
     ensure_readable(&model).await
 }
 
+/// Kitty may be Cat under a new name.
 #[tokio::test]
-#[should_panic = "she is back"]
-async fn known_issue_a_removed_member_takes_a_name_to_which_the_operator_gave_a_role() {
-    let (world, liar, _) = with_cat_removed(true).await.unwrap();
-    show(&world, "hf_kitty").await.unwrap();
-    world.gateway.operator.run(&["org", "add", "lab", "kitty", "--same-accounts"]).await.unwrap();
-    let _ended = [(CAT, "hf_kitty"), ("hf_kitty", CAT)]
-        .map(|(token, other)| liar.tell(Lie::demoted(token, "hf_unknown").sparing(other)));
-    assert!(through(&world, "hf_later", "lab/one").refs().await.is_err(), "she is back");
-}
-
-/// See `journal/bugs/renamed_member_with_a_new_token.md`.
-#[tokio::test]
-#[should_panic = "she is back"]
-async fn known_issue_a_removed_member_who_never_showed_a_token_returns_with_a_new_name() {
-    let (_world, liar, kittys) = with_cat_removed(false).await.unwrap();
-    let _renamed = liar.tell(Lie::demoted(CAT, "hf_kitty"));
-    assert!(kittys.refs().await.is_err(), "she is back");
-}
-
-#[tokio::test]
-#[should_panic = "she is back"]
-async fn known_issue_a_renamed_member_returns_to_what_has_not_switched_on_a_hub_without_ids() {
-    let (mut world, liar, _) = with_cat_removed(true).await.unwrap();
-    world.worker.process.kill();
-    secret(&world, "lab/waiting").await.unwrap();
-    let _renamed = liar.tell(Lie::demoted(CAT, "hf_unknown"));
-    assert!(through(&world, "hf_kitty", "lab/waiting").refs().await.is_err(), "she is back");
-}
-
-#[tokio::test]
-async fn a_removal_under_a_name_that_no_gateway_has_heard_yet_takes_effect() -> Result<()> {
-    let (world, liar) = with_known_cat().await?;
-    let _renamed = call_cat(&liar, "kitty");
-    world.gateway.operator.run(&["org", "remove", "lab", "kitty"]).await?;
-    let model = through(&world, CAT, "lab/one");
-    eventually("Cat is out", async || Ok(is_refused(model.refs().await))).await
+async fn a_limit_that_the_hub_lacks_keeps_new_members_out_until_it_is_settled() -> Result<()> {
+    let (mut world, liar) = with_known_cat().await?;
+    limit_as_before(&mut world.gateway, "cat", None).await?;
+    let kittys = through(&world, "hf_kitty", "lab/one");
+    ensure_closed(&kittys).await?;
+    ensure_readable(&through(&world, "hf_other", "lab/one")).await?;
+    world.worker.process.restart().await?;
+    ensure!(world.turn_off().await.is_err(), "nobody is told");
+    let _left = leave_on_the_hub(&liar, "cat");
+    world.gateway.operator.run(&REMOVE_CAT).await?;
+    world.turn_off().await?;
+    eventually("Kitty is in", async || Ok(kittys.refs().await.is_ok())).await?;
+    ensure_closed(&through(&world, CAT, "lab/one")).await
 }
 
 #[tokio::test]
@@ -204,7 +195,7 @@ async fn a_removal_shows_no_users_token_to_a_hub_that_is_not_the_stores() -> Res
     let stranger = Liar::in_front_of(&other.url).await?;
     let shown = stranger.tell(Lie::edit(is_whoami, |_| {}).sparing(LEGACY_TOKEN));
     restart_with(&mut world.gateway, Some(&stranger.url)).await?;
-    world.gateway.operator.run(&["org", "remove", "lab", "kitty"]).await?;
+    ensure!(world.gateway.operator.run(&REMOVE_CAT).await.is_err());
     assert_eq!(shown.times(), 0);
     Ok(())
 }

@@ -1,5 +1,7 @@
 //! A token that no gateway has seen pulls and pushes before it is examined, and gains no right by that.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Result, ensure};
 use lab_cluster::{Liar, Lie};
 use lab_driver::Protocol;
@@ -7,12 +9,13 @@ use serde_json::json;
 use tessera_accounts::REVOCATION_DELAY;
 use tokio::time::sleep;
 
+use crate::ceilings::limit_as_before;
 use crate::grants::{id_of, show};
 use crate::rights::{ensure_closed, ensure_readable, is_refused, through};
 use crate::trials::{limit_cat, with_three};
 use crate::urls::{ensure_status, urls_of};
 use crate::withdrawn::{CAT, is_whoami};
-use crate::world::{WEIGHTS, World, weights, write_note};
+use crate::world::{Setup, WEIGHTS, World, weights, write_note};
 
 async fn with_three_switched() -> Result<(World, Liar)> {
     let (mut world, liar) = with_three().await?;
@@ -121,9 +124,9 @@ async fn a_first_read_obeys_the_hub_and_the_operator() -> Result<()> {
         Vec::from(["lab/a", "lab/b", "lab/c"].map(other_id)),
         Vec::new(),
     ] {
-        let (world, liar) = with_three_switched().await?;
+        let (mut world, liar) = with_three_switched().await?;
         if lies.is_empty() {
-            world.gateway.operator.run(&["org", "remove", "lab", "cat"]).await?;
+            limit_as_before(&mut world.gateway, "cat", None).await?;
         }
         let _told = Vec::from_iter(lies.into_iter().map(|lie| liar.tell(lie)));
         ensure_closed(&through(&world, CAT, "lab/a")).await?;
@@ -150,5 +153,25 @@ async fn the_urls_of_a_token_that_a_crash_left_unrecorded_end_with_it_and_no_soo
         }
         ensure_status(&world.gateway.url, &urls, 403).await?;
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_new_tokens_trials_keep_to_the_operators_limit_on_requests() -> Result<()> {
+    let setup = Setup { legacy: &["--user=cat:hf_cat:lab"], ..Setup::default() };
+    let (world, liar) = World::with_liar(setup).await?;
+    for number in 0..60 {
+        world.direct(&format!("lab/m{number}")).create(true).await?;
+    }
+    world.switch_all().await?;
+    world.migrate(&["request-rate", "1"]).await?;
+    let asked = liar.tell(Lie::late(Duration::ZERO).only(|_, path| path.contains("/lab/m")));
+    let began = Instant::now();
+    show(&world, CAT).await?;
+    asked.told(20).await?;
+    sleep(Duration::from_secs(2)).await;
+    // The examination, the first trials and the limit's own slack take no turns.
+    let most = 45 + began.elapsed().as_secs();
+    ensure!(asked.times() <= most, "the hub was asked {} times", asked.times());
     Ok(())
 }

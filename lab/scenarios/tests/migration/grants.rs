@@ -70,7 +70,7 @@ async fn a_token_has_what_was_last_granted_to_it_with_the_hub_or_without() -> Re
 
 #[tokio::test]
 async fn the_owners_tokens_are_listed_and_a_grant_gives_no_more_than_a_role() -> Result<()> {
-    let (world, _liar) = with_three().await?;
+    let (world, liar) = with_three().await?;
     for token in [ADA, BOB, CAT, "hf_reader"] {
         show(&world, token).await?;
     }
@@ -93,6 +93,7 @@ async fn the_owners_tokens_are_listed_and_a_grant_gives_no_more_than_a_role() ->
     let reader = through(&world, "hf_reader", "lab/c");
     ensure_readable(&reader).await?;
     ensure!(is_refused(write_note(&reader, "mine").await), "a reader may write");
+    let _left = crate::ceilings::leave_on_the_hub(&liar, "cat");
     world.gateway.operator.run(&["org", "remove", "lab", "cat"]).await?;
     ensure_closed(&through(&world, CAT, "lab/c")).await
 }

@@ -44,7 +44,8 @@ async fn a_role_reaches_a_user_of_the_hub_whom_no_gateway_has_seen() -> Result<(
     secret(&world, "lab/one").await?;
     world.switch_all().await?;
     for (user, token) in [("cat", "hf_cat"), ("bob", BOB)] {
-        let add = ["org", "add", "lab", user, "--role=read", "--same-accounts"];
+        let add =
+            ["org", "add", "lab", user, "--role=read", "--same-accounts", "--done-on-the-hub"];
         world.gateway.operator.run(&add).await?;
         let model = through(&world, token, "lab/one");
         ensure_readable(&model).await?;
@@ -196,7 +197,7 @@ async fn a_node_without_the_hub_gives_no_role_under_a_kept_name() -> Result<()> 
 async fn a_role_under_a_kept_name_waits_for_the_operators_word_and_then_binds() -> Result<()> {
     let world = with_kept_names().await?;
     let operator = &world.gateway.operator;
-    let add = ["org", "add", "acme", "cat", "--role=read", "--same-accounts"];
+    let add = ["org", "add", "acme", "cat", "--role=read", "--same-accounts", "--done-on-the-hub"];
     for (kind, name) in [("org", "acme"), ("token", "cat")] {
         ensure_refused(operator.run(&add).await, &[&format!("{name} owns repositories")])?;
         operator.run(&[kind, "create", name, "--same-accounts"]).await?;

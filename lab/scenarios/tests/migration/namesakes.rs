@@ -435,7 +435,8 @@ async fn a_repository_is_said_to_exist_although_its_owners_name_is_unsettled() -
 }
 
 /// Bob has two tokens that no gateway has seen, and they make him a member of `acme`.
-const BOBS_TOKENS: &[&str] = &["--user=bob:hf_first:acme", "--user=bob:hf_second:acme"];
+const BOBS_TOKENS: &[&str] =
+    &["--user=bob:hf_first:acme", "--user=bob:hf_second:acme", "--user=eve:hf_eve:acme"];
 
 /// Has `whoami` give this id for every account.
 fn with_id(liar: &Liar, id: &'static str) -> Lying {
@@ -600,6 +601,16 @@ async fn an_earlier_token_that_still_stands_shows_that_a_name_has_not_changed_ha
         ensure_readable(model).await?;
     }
     Ok(())
+}
+
+/// Eve may have registered the organisation anew, and have let Bob in.
+#[tokio::test]
+async fn one_members_token_does_not_show_that_of_an_organisation_for_another() -> Result<()> {
+    let (world, _liar, _) = with_nothing_on_the_hub().await?;
+    let model = through(&world, "hf_eve", "acme/new");
+    ensure_closed(&model).await?;
+    world.gateway.operator.run(&["org", "add", "acme", "eve", "--same-accounts"]).await?;
+    ensure_readable(&model).await
 }
 
 #[tokio::test]

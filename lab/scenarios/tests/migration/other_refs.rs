@@ -96,45 +96,36 @@ async fn a_purge_is_never_passed_on() -> Result<()> {
     Ok(())
 }
 
-/// The status of a write that names no repository, and commits to this branch of one that has switched.
-async fn merge_by_number(branch: &str, lie: Option<Lie>) -> Result<u16> {
-    let (world, liar) = World::with_liar(Setup::default()).await?;
-    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
-    direct.create_branch("side", "main").await?;
-    world.switch_all().await?;
-    direct.create_tag("late", "main").await?;
-    let _page = liar.tell(Lie::answer("/api/discussions/7/merge", json!({})));
-    let _lie = lie.map(|it| liar.tell(it));
-    let merge = || model.client().request(Method::POST, "/api/discussions/7/merge").send();
-    ensure!(merge().await?.status() == 200, "a write that changed nothing was refused");
-    let effect = async { Ok(direct.commit(branch, &[Edit::Inline(NOTE, b"merged")]).await?) };
-    let gate = world.gateway.gates.close("passed-unnamed-after-forward")?;
-    Ok(overtake(gate, merge(), effect).await?.0?.status().as_u16())
-}
+const MERGE: &str = "/api/discussions/7/merge";
 
 #[tokio::test]
-async fn a_write_that_names_no_repository_and_commits_to_a_switched_one_is_not_acknowledged()
+async fn a_write_that_names_no_repository_is_not_acknowledged_if_the_start_overtakes_it()
 -> Result<()> {
-    let lagging = Lie::edit(
-        |_, path| path == "/api/models",
-        |list| {
-            for listed in list.as_array_mut().into_iter().flatten() {
-                listed["sha"] = json!(null);
-                listed["lastModified"] = json!("2020-01-01T00:00:00.000Z");
-            }
-        },
-    );
-    for (branch, lie) in [("main", None), ("side", None), ("main", Some(lagging))] {
-        ensure!(merge_by_number(branch, lie).await? == 503, "it was acknowledged on {branch}");
-    }
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, _page) = (world.old_model(ID).await?, liar.tell(Lie::answer(MERGE, json!({}))));
+    let merge = || model.client().request(Method::POST, MERGE).send();
+    ensure!(merge().await?.status() == 200);
+    let gate = world.gateway.gates.close("passed-unnamed-after-forward")?;
+    ensure!(overtake(gate, merge(), world.switch_all()).await?.0?.status() == 503);
     Ok(())
 }
 
 #[tokio::test]
-#[should_panic(expected = "it was acknowledged")]
-async fn unnamed_write_misses_the_switch() {
-    let status = merge_by_number("side", Some(Lie::unlisted(ID))).await.unwrap();
-    assert!(status == 503, "it was acknowledged");
+async fn after_the_start_such_a_write_reaches_the_hub_only_by_a_listed_route() -> Result<()> {
+    let nodes = &["--legacy-passed-routes=/api/users/*/follow"];
+    let (world, liar) = World::with_liar(Setup { nodes, ..Setup::default() }).await?;
+    let model = world.old_model(ID).await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    for (route, is_listed) in [(MERGE, false), ("/login", true), ("/api/users/bob/follow", true)] {
+        let hub = liar.tell(Lie::answer(route, json!({})));
+        for (method, query) in [(Method::POST, ""), (Method::PUT, "?token=1")] {
+            let reply = model.client().request(method, &format!("{route}{query}")).send().await?;
+            ensure!(reply.status() == if is_listed { 200 } else { 403 }, "{route}: {reply:?}");
+            ensure!(is_listed || reply.text().await?.contains("--legacy-passed-routes"));
+        }
+        ensure!((hub.times() > 0) == is_listed, "{route}");
+    }
+    Ok(())
 }
 
 #[tokio::test]

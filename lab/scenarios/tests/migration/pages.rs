@@ -13,7 +13,6 @@ use lab_cluster::{LEGACY_TOKEN, LegacyHub, Node};
 use lab_driver::{Client, Protocol, Repository};
 use lab_scenarios::{Kind, RealClient, User};
 use parking_lot::Mutex;
-use serde_json::json;
 use tessera_chunking::Sha256;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
@@ -80,9 +79,7 @@ async fn answer(
                 [("location", format!("{own_url}/lab")), ("set-cookie", "session=1".into())];
             (StatusCode::SEE_OTHER, headers, body).into_response()
         }
-        "/lab/model/settings/drop-side" | "/api/actions/drop-side" => {
-            model.delete_branch("side").await?.into_response()
-        }
+        "/lab/model/settings/drop-side" => model.delete_branch("side").await?.into_response(),
         "/lab/model/settings/delete" => model.delete().await?.into_response(),
         path if path == "/api/models/model" || path.starts_with("/model/resolve/") => {
             let location =
@@ -235,32 +232,6 @@ async fn a_name_without_an_owner_outlives_the_hub() -> Result<()> {
 async fn a_file_is_served_although_the_hubs_edge_does_not_state_its_length() -> Result<()> {
     let site = Site::start().await?;
     ensure_file(&site.ada().model(ID), "main", NOTE, b"first").await
-}
-
-#[tokio::test]
-async fn a_write_counts_for_the_repository_that_only_its_body_names() -> Result<()> {
-    let site = Site::start().await?;
-    let (model, direct) = (site.ada().model(ID), site.ada().at(&site.hub.url).model(ID));
-    let id = direct.info("main").await?["_id"].clone();
-    let drop_side = async |body| {
-        let request = site.ada().request(Method::POST, "/api/actions/drop-side");
-        anyhow::Ok(request.json(&body).send().await?.status())
-    };
-    model.create_branch("side", "main").await?;
-    site.migrate(&["--no-switch"]).await?;
-    ensure!(drop_side(json!({ "repo": ID })).await? == 200);
-    // Had the deletion not been recorded, it would block the switch.
-    site.migrate(&[]).await?;
-    ensure!(status(model.info("side").await) == 404);
-    site.seen.lock().clear();
-    for body in
-        [json!({ "repo": ID }), json!({ "owner": "lab", "name": "model" }), json!({ "repoId": id })]
-    {
-        ensure!(drop_side(body.clone()).await? == 410, "{body}");
-    }
-    ensure!(site.seen.lock().is_empty());
-    ensure!(site.status(Method::POST, "/login?next=/lab/model").await? == 303);
-    Ok(())
 }
 
 #[tokio::test]

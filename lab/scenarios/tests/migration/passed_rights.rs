@@ -8,14 +8,17 @@ use anyhow::{Result, ensure};
 use axum::response::IntoResponse;
 use lab_driver::{Client, Edit, Protocol};
 use lab_scenarios::eventually;
-use reqwest::{Method, RequestBuilder};
+use reqwest::{Method, RequestBuilder, StatusCode};
 use serde_json::json;
+use tessera_accounts::Access;
 use tessera_chunking::Sha256;
 
+use crate::ceilings::limit_as_before;
 use crate::denials::collect;
 use crate::front::Asked;
 use crate::git::{Checkout, ID, world_with_git};
 use crate::restores::{back_up, restore};
+use crate::rights::import;
 use crate::urls::{ensure_status, urls_of};
 use crate::world::{
     ADA, BOB, NOTE, Setup, WEIGHTS, World, ensure_file, ensure_refused, status, weights, write_note,
@@ -35,9 +38,8 @@ async fn rename(client: &Client, from: &str, to: &str) -> u16 {
 }
 
 /// Makes Ada a reader of `lab`, although the hub lets her write there.
-async fn demote(world: &World) -> Result<()> {
-    let order = ["org", "add", "lab", "ada", "--role=read", "--same-accounts"];
-    world.gateway.operator.run(&order).await?;
+async fn demote(world: &mut World) -> Result<()> {
+    limit_as_before(&mut world.gateway, "ada", Some(Access::Read)).await?;
     eventually("her commits are refused", async || {
         Ok(status(write_note(&world.model(ID), "first").await) == 403)
     })
@@ -46,8 +48,8 @@ async fn demote(world: &World) -> Result<()> {
 
 #[tokio::test]
 async fn a_reader_fetches_with_git_and_cannot_push() -> Result<()> {
-    let (world, _liar) = world_with_git(Setup::default()).await?;
-    demote(&world).await?;
+    let (mut world, _liar) = world_with_git(Setup::default()).await?;
+    demote(&mut world).await?;
     let checkout = Checkout::of(&world, ID, ADA).await?;
     ensure_refused(checkout.push_note("second", "").await, &["403"])?;
     ensure_file(&world.model(ID), "main", NOTE, b"first").await
@@ -55,9 +57,9 @@ async fn a_reader_fetches_with_git_and_cannot_push() -> Result<()> {
 
 #[tokio::test]
 async fn a_rename_needs_the_right_to_its_new_name() -> Result<()> {
-    let (world, _liar) = world_with_git(Setup::default()).await?;
+    let (mut world, _liar) = world_with_git(Setup::default()).await?;
     world.old_model("ada/own").await?;
-    demote(&world).await?;
+    demote(&mut world).await?;
     ensure!(rename(&ada(&world), "ada/own", "lab/official").await == 403);
     ensure!(rename(&ada(&world), "ada/own", "ada/other").await == 200);
     Ok(())
@@ -237,20 +239,21 @@ async fn a_url_that_the_hub_has_signed_ends_with_its_file() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_lowered_role_holds_for_a_cookie_and_a_password_too() -> Result<()> {
+async fn a_limit_that_the_hub_lacks_holds_for_a_cookie_and_a_password_too() -> Result<()> {
     const CREDENTIALS: [(&str, &str); 2] =
         [("cookie", "session=ada"), ("authorization", "Basic YWRhOnNlc2FtZQ==")];
     let log_in = |mut asked: Asked| {
-        if CREDENTIALS.iter().any(|(name, value)| asked.has(name, value)) {
+        let is_adas = CREDENTIALS.iter().any(|(name, value)| asked.has(name, value));
+        if is_adas && asked.path() != "/api/whoami-v2" {
             asked.head.headers.insert("authorization", format!("Bearer {ADA}").parse().unwrap());
         }
         asked.forward()
     };
-    let (world, _front) =
+    let (mut world, _front) =
         World::with_front(Setup { legacy: &["--git"], ..Setup::default() }, log_in).await?;
     world.old_model(ID).await?;
     world.old_model("ada/own").await?;
-    demote(&world).await?;
+    demote(&mut world).await?;
     for (name, value) in CREDENTIALS {
         let ask =
             |method, path: &str| ada(&world).anonymous().request(method, path).header(name, value);
@@ -336,29 +339,13 @@ async fn a_block_holds_for_the_blob_and_the_tree_of_a_commit_that_no_gateway_saw
     Ok(())
 }
 
-#[tokio::test]
-async fn a_url_from_the_hub_itself_ends_with_a_purge() -> Result<()> {
-    let world = World::start().await?;
-    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
-    direct.push(lab_driver::Protocol::WholeFile, "main", "other", weights(1)).await?;
-    let url_of = async |path| {
-        anyhow::Ok([direct.resolve("main", path).await?.url.replace(&world.legacy.url, "")])
-    };
-    let (purged, kept) = (url_of(WEIGHTS).await?, url_of("other").await?);
-    world.switch_all().await?;
-    ensure_status(&world.gateway.url, &purged, 200).await?;
-    model.purge(&Sha256::of(&weights(0)).to_string()).await?;
-    ensure_status(&world.gateway.url, &purged, 410).await?;
-    ensure_status(&world.gateway.url, &kept, 200).await
-}
-
 /// A world in which [`ID`] has switched, and the path of a URL that the hub itself has signed for its weights.
 async fn with_the_hubs_own_url() -> Result<(World, [String; 1])> {
     let world = World::start().await?;
     world.old_model(ID).await?;
     let url = [world.direct(ID).resolve("main", WEIGHTS).await?.url.replace(&world.legacy.url, "")];
-    world.switch_all().await?;
     ensure_status(&world.gateway.url, &url, 200).await?;
+    world.switch_all().await?;
     Ok((world, url))
 }
 
@@ -373,52 +360,115 @@ async fn a_url_from_the_hub_itself_ends_with_a_purge_that_a_restore_repeats() ->
     ensure_status(&world.gateway.url, &url, 410).await
 }
 
-async fn is_the_hubs_own_url_served_after(
-    change: impl AsyncFn(&World) -> Result<()>,
-) -> Result<bool> {
-    let (world, [url]) = with_the_hubs_own_url().await?;
-    change(&world).await?;
-    Ok(ada(&world).anonymous().request(Method::GET, &url).send().await?.status().is_success())
-}
-
-/// See `journal/bugs/hubs_own_url_outlives_its_repository.md`.
 #[tokio::test]
-#[should_panic = "it is still served"]
-async fn known_issue_the_hubs_own_url_outlives_a_deletion() {
-    let delete = async |world: &World| Ok(world.model(ID).delete().await?);
-    assert!(!is_the_hubs_own_url_served_after(delete).await.unwrap(), "it is still served");
-}
-
-#[tokio::test]
-#[should_panic = "it is still served"]
-async fn known_issue_the_hubs_own_url_outlives_a_hiding() {
-    let hide = async |world: &World| {
-        let hiding = ada(world).request(Method::PUT, &world.model(ID).api("settings"));
-        Ok(hiding.json(&json!({ "private": true })).send().await?.error_for_status().map(drop)?)
+async fn a_url_from_the_hub_itself_ends_with_the_first_order_to_switch() -> Result<()> {
+    // The same URLs with the signature in their path.
+    let unmarked = async |mut asked: Asked| {
+        if let Some(rest) = asked.path().strip_prefix("/files/") {
+            asked.head.uri = format!("/storage/{}", rest.replace('/', "?signature=")).parse()?;
+        }
+        asked.forward().await
     };
-    assert!(!is_the_hubs_own_url_served_after(hide).await.unwrap(), "it is still served");
+    let (world, _front) = World::with_front(Setup::default(), unmarked).await?;
+    world.old_model(ID).await?;
+    let url = world.direct(ID).resolve("main", WEIGHTS).await?.url.replace(&world.legacy.url, "");
+    let urls = [url.replace("/storage/", "/files/").replace("?signature=", "/"), url];
+    world.migrate(&["start", "--no-switch"]).await?;
+    ensure_status(&world.gateway.url, &urls, 200).await?;
+    world.switch_all().await?;
+    ensure_status(&world.gateway.url, &urls, 410).await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    ensure_status(&world.gateway.url, &urls, 410).await
 }
 
-/// See `journal/bugs/unrecognised_cookie_escapes_a_limit.md`.
 #[tokio::test]
-#[should_panic = "the reader has renamed it"]
-async fn known_issue_a_cookie_that_whoami_does_not_take_escapes_a_limit() {
-    let log_in = |mut asked: Asked| {
-        if asked.has("cookie", "session=ada") && asked.path() != "/api/whoami-v2" {
+async fn an_upload_goes_to_the_hub_by_the_links_that_a_gateway_gave_out() -> Result<()> {
+    // As for a pull request, the hub takes a stranger's files.
+    let lenient = |mut asked: Asked| {
+        if asked.path().ends_with("/objects/batch") && asked.has("authorization", "Bearer hf_bob") {
             asked.head.headers.insert("authorization", format!("Bearer {ADA}").parse().unwrap());
         }
         asked.forward()
     };
-    let told = async {
-        let (world, _front) =
-            World::with_front(Setup { legacy: &["--git"], ..Setup::default() }, log_in).await?;
-        world.old_model(ID).await?;
-        demote(&world).await?;
-        let request = ada(&world).anonymous().request(Method::POST, "/api/repos/move");
-        let body = json!({ "fromRepo": ID, "toRepo": "lab/other" });
-        answer(request.header("cookie", "session=ada").json(&body)).await
+    let legacy = &["--multipart-threshold=3MB", "--part-size=3MB"];
+    let (world, _front) = World::with_front(Setup { legacy, ..Setup::default() }, lenient).await?;
+    world.old_model(ID).await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    let (route, http) = (format!("/{ID}.git/info/lfs/objects/batch"), reqwest::Client::new());
+    for bytes in [weights(1), [weights(2), weights(3)].concat()] {
+        let objects = json!([{ "oid": Sha256::of(&bytes).to_string(), "size": bytes.len() }]);
+        let batch =
+            json!({ "operation": "upload", "transfers": ["multipart"], "objects": objects });
+        let offer = ada(&world).token(BOB).post(&route, &batch).await?;
+        let upload = &offer["objects"][0]["actions"]["upload"];
+        let href = upload["href"].as_str().unwrap_or_default();
+        ensure!(href.starts_with(&world.gateway.url), "{offer}");
+        let last = if bytes.len() > 3_000_000 {
+            for (number, part) in ["00001", "00002"].into_iter().zip(bytes.chunks(3_000_000)) {
+                let url = upload["header"][number].as_str().unwrap_or_default();
+                http.put(url).body(part.to_vec()).send().await?.error_for_status()?;
+            }
+            http.post(href).json(&json!({}))
+        } else {
+            http.put(href).body(bytes)
+        };
+        last.send().await?.error_for_status()?;
+        let held = ada(&world).at(&world.legacy.url).post(&route, &batch).await?;
+        ensure!(held["objects"][0]["actions"].is_null(), "{held}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_hub_that_sends_strangers_to_its_login_gives_no_private_name_away() -> Result<()> {
+    for status in [StatusCode::FOUND, StatusCode::OK] {
+        let pages = move |asked: Asked| async move {
+            let path = asked.path();
+            if !path.starts_with("/ada/") || path.matches('/').count() > 2 {
+                return asked.forward().await;
+            }
+            Ok((status, [("location", format!("/login?next={path}"))], path).into_response())
+        };
+        let (world, _front) = World::with_front(Setup::default(), pages).await?;
+        world.direct("ada/secret").create(true).await?;
+        world.switch_all().await?;
+        for name in ["/ada/secret", "/ada/absent"] {
+            let page =
+                ada(&world).anonymous().request(Method::GET, name).header("cookie", "session=1");
+            let reply = page.send().await?;
+            ensure!(reply.status() == status, "{name}: {reply:?}");
+            ensure!(reply.headers()["location"] == format!("/login?next={name}"), "{reply:?}");
+            ensure!(reply.text().await? == name);
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_block_holds_on_a_hub_that_speaks_only_gits_older_protocol() -> Result<()> {
+    // It serves any object by its id, to those who ask in that protocol.
+    let older = async |mut asked: Asked| {
+        asked.head.headers.remove("git-protocol");
+        let is_by_id = asked.has("x-by-id", "1");
+        if is_by_id { Ok("secret".into_response()) } else { asked.forward().await }
     };
-    assert!(told.await.unwrap().0 != 200, "the reader has renamed it");
+    let (world, _front) =
+        World::with_front(Setup { legacy: &["--git"], ..Setup::default() }, older).await?;
+    world.old_model(ID).await?;
+    let blob = tessera_catalog::BlobId::of(b"secret").to_string();
+    let requests = [
+        (Method::POST, "git-upload-pack".to_owned(), format!("0032want {blob}\n00000009done\n")),
+        (Method::GET, format!("objects/{}/{}", &blob[..2], &blob[2..]), String::new()),
+    ];
+    for expected in ["secret", "blocked"] {
+        for (method, route, body) in requests.clone() {
+            let request = ada(&world).request(method, &format!("/{ID}.git/{route}"));
+            let (_, text) = answer(request.header("x-by-id", "1").body(body)).await?;
+            ensure!(text.contains(expected), "{route}: {text}");
+        }
+        world.gateway.operator.run(&["block", "add", &Sha256::of(b"secret").to_string()]).await?;
+    }
+    Checkout::of(&world, ID, BOB).await.map(drop)
 }
 
 #[tokio::test]
@@ -456,17 +506,21 @@ async fn a_reader_makes_no_repository_by_the_hubs_own_form() -> Result<()> {
         }
         asked.forward()
     };
-    let (world, _front) = World::with_front(Setup::default(), form).await?;
+    let (mut world, _front) = World::with_front(Setup::default(), form).await?;
     world.old_model(ID).await?;
-    demote(&world).await?;
+    demote(&mut world).await?;
     for (header, value) in [("cookie", "session=ada"), ("authorization", "Bearer hf_ada")] {
-        for (owner, expected) in [("lab", 403), ("ada", 200)] {
-            let request =
-                ada(&world).anonymous().request(Method::POST, "/new").header(header, value);
-            let told =
-                answer(request.json(&json!({ "organization": owner, "name": header }))).await?;
-            ensure!(told.0 == expected, "{header} under {owner}: {told:?}");
-        }
+        let request = ada(&world).anonymous().request(Method::POST, "/new").header(header, value);
+        let told = answer(request.json(&json!({ "uid": 7, "name": header }))).await?;
+        ensure!(told.0 == 403, "{header}: {told:?}");
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn a_token_that_was_imported_to_read_in_an_organisation_does_not_push_there() -> Result<()> {
+    let (world, _liar) = world_with_git(Setup::default()).await?;
+    import(&world, "hf_ada ada lab:read", &[]).await?;
+    let checkout = Checkout::of(&world, ID, ADA).await?;
+    ensure_refused(checkout.push_note("second", "").await, &["403"])
 }

@@ -194,7 +194,7 @@ async fn other_methods_are_passed_on_until_the_switch() -> Result<()> {
 
 #[tokio::test]
 async fn spaces_are_made_and_deleted_on_the_hub_within_the_operators_limits() -> Result<()> {
-    let site = Site::start().await?;
+    let mut site = Site::start().await?;
     let space = json!({ "type": "space", "name": "demo", "organization": "lab", "sdk": "gradio" });
     let requests = [
         ("POST /api/repos/create", space.clone()),
@@ -209,7 +209,8 @@ async fn spaces_are_made_and_deleted_on_the_hub_within_the_operators_limits() ->
         ensure!(site.ask(ADA, request, body).await? == 200, "{request}");
     }
     ensure!(site.ask(ADA, "POST /api/repos/delete", &json!({ "name": "lab/model" })).await? == 400);
-    site.node.operator.run(&["org", "add", "lab", "ada", "--role=read", "--same-accounts"]).await?;
+    crate::ceilings::limit_as_before(&mut site.node, "ada", Some(tessera_accounts::Access::Read))
+        .await?;
     for (request, body) in &requests {
         lab_scenarios::eventually(request, async || Ok(site.ask(ADA, request, body).await? == 403))
             .await?;

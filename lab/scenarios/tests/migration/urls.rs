@@ -2,12 +2,13 @@
 
 use anyhow::{Context, Result, ensure};
 use lab_cluster::Lie;
-use lab_driver::{Content, Repository, XetSession};
+use lab_driver::{Content, Edit, Protocol, Repository, XetSession};
 use lab_scenarios::eventually;
 use reqwest::Method;
 use serde_json::json;
 use tessera_accounts::REVOCATION_DELAY;
 
+use crate::ceilings::{leave_on_the_hub, limit_as_before};
 use crate::grants::{GRANT_ADA, id_of};
 use crate::rights::{SHORT_MEMORY, secret};
 use crate::salvage::legacy_id;
@@ -80,7 +81,7 @@ async fn a_repositorys_urls_end_although_the_answer_to_its_deletion_is_lost() ->
 #[tokio::test]
 async fn a_private_files_urls_end_with_their_users_role() -> Result<()> {
     for is_switched in [false, true] {
-        let world = World::start().await?;
+        let (mut world, liar) = World::with_liar(Setup::default()).await?;
         secret(&world, "lab/closed").await?;
         if is_switched {
             world.switch_all().await?;
@@ -88,7 +89,11 @@ async fn a_private_files_urls_end_with_their_users_role() -> Result<()> {
         let (urls, other) =
             (urls_of(&world.model("lab/closed")).await?, world.another_gateway().await?);
         ensure_status(&other.url, &urls, 200).await?;
-        world.gateway.operator.run(&["org", "remove", "lab", "ada"]).await?;
+        let _left = is_switched.then(|| leave_on_the_hub(&liar, "ada"));
+        match is_switched {
+            true => _ = world.gateway.operator.run(&["org", "remove", "lab", "ada"]).await?,
+            false => limit_as_before(&mut world.gateway, "ada", None).await?,
+        }
         ensure_status(&world.gateway.url, &urls, 403).await?;
         tokio::time::sleep(REVOCATION_DELAY).await;
         ensure_status(&other.url, &urls, 403).await?;
@@ -238,4 +243,32 @@ async fn a_readers_url_outlasts_renames_whose_names_are_used_again() -> Result<(
     rename("lab/second", "lab/fourth").await?;
     ada.model("lab/second").create(true).await?;
     ensure_status(&world.gateway.url, &urls, 200).await
+}
+
+#[tokio::test]
+async fn what_the_hub_shows_past_a_gate_is_served_to_strangers_until_the_switch() -> Result<()> {
+    for card in [b"the card".to_vec(), weights(1)] {
+        let world =
+            World::with(Setup { legacy: &["--gated=ada/model"], ..Setup::default() }).await?;
+        let (model, direct) = (world.old_model("ada/model").await?, world.direct("ada/model"));
+        match card.len() < 100 {
+            true => _ = direct.commit("main", &[Edit::Inline("README.md", &card)]).await?,
+            false => {
+                _ = direct.push(Protocol::WholeFile, "main", "README.md", card.clone()).await?
+            }
+        }
+        let (mut urls, pointer) = (Vec::new(), Content::from(weights(0)).pointer().await);
+        for stranger in [model.client().anonymous(), model.client().token(BOB)] {
+            let model = stranger.model("ada/model");
+            let url = model.resolve("main", "README.md").await?.url;
+            ensure!(reqwest::get(&url).await?.error_for_status()?.bytes().await? == card);
+            ensure!(model.batch_download(&pointer).await.is_err(), "the card has opened the gate");
+            urls.push(url.replace(&world.gateway.url, ""));
+        }
+        world.migrate(&["waive", "ada/model", "gated"]).await?;
+        world.switch_all().await?;
+        tokio::time::sleep(REVOCATION_DELAY).await;
+        ensure_status(&world.gateway.url, &urls, 403).await?;
+    }
+    Ok(())
 }

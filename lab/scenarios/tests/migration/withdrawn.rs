@@ -84,7 +84,7 @@ impl Held {
 
 #[tokio::test]
 async fn a_request_that_was_held_open_is_judged_when_it_ends() -> Result<()> {
-    let (world, _liar) = with_cat(LONG_MEMORY).await?;
+    let (world, liar) = with_cat(LONG_MEMORY).await?;
     let file = Content::from(weights(0)).pointer().await;
     let batch = json!({ "operation": "download", "objects": [{ "oid": file.sha256, "size": 0 }] });
     let header = "{\"key\":\"header\",\"value\":{\"summary\":\"Late\"}}\n";
@@ -103,6 +103,7 @@ async fn a_request_that_was_held_open_is_judged_when_it_ends() -> Result<()> {
     for (request, start, _) in &requests {
         held.push(Held::begin(&world, request, start).await?);
     }
+    let _left = crate::ceilings::leave_on_the_hub(&liar, "cat");
     world.gateway.operator.run(&["org", "remove", "lab", "cat"]).await?;
     for (held, (request, _, rest)) in held.into_iter().zip(&requests) {
         let reply = held.finish(rest).await?;
