@@ -208,7 +208,8 @@ for method, path, status in 2 * [
     ('POST', '/health/live', 405),
     ('PATCH', '/api/models/ada/model', 405),
     ('POST', '/api/models/ada/model/commit/main', 401),
-    ('PUT', '/api/models/ada/model/settings', 413),
+    ('PUT', '/api/models/ada/model/settings', 401),
+    ('POST', '/api/models/ada/model/paths-info/main', 413),
 ]:
     connection = http.client.HTTPSConnection(arguments['url'].removeprefix('https://'), context=trust)
     connection.request(method, path, bytes(30 << 20), {'Authorization': 'Bearer unknown'})
