@@ -11,6 +11,6 @@ So when a page that is not the last ends in a new folder, the server is asked fo
 
 **Not built.** Serving that order. It needs a request for each folder before any of its keys can be shown. Nor do we ask only servers that call themselves SeaweedFS, since a proxy hides that.
 
-**Test.** `a_listing_has_no_gap_in_either_order_and_fails_only_in_the_wrong_one`, for each size of page, delimiter and start.
+**Test.** `a_listing_has_no_gap_in_either_order_and_fails_only_in_the_wrong_one`, for each size of page, delimiter and start. In one run before a real SeaweedFS 4.18 with 240 keys, listings in pages of 7 and 50 got a 503. Those of one page, or of a folder without such names, were whole, and the bucket switched.
 
 **Cost.** Before the switch, a listing of several pages makes one more request for each folder that a page ends in. It makes one for each dash, dot or like character in the name that it goes on from. They are sent together. A key that is made in between can fail a listing, which is then repeated.

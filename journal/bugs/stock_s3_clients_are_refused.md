@@ -6,8 +6,8 @@
 
 **Cause.** Every option that was not on our list was refused, also one that is met because no object is archived, locked or annotated. `s3s` drops the type of an error that has headers, and refuses a range that it cannot parse. That library presigns with the CRC32 of no bytes.
 
-**Fix.** Such options are accepted by every operation that takes them. A 416 has its type and `ActualObjectSize`. An unusable range gets the whole object. That one checksum is passed over in a query, and nowhere else.
+**Fix.** Such options are accepted by every operation that takes them, by the model in botocore 1.45. An object's annotations are listed as none. A 416 has its type and `ActualObjectSize`. An unusable range gets the whole object. That one checksum is passed over in a query, and nowhere else.
 
-**Test.** `options_that_are_met_already_are_accepted`, `ranges_are_answered_as_clients_expect` and `only_a_urls_checksum_of_no_bytes_is_passed_over`. They send those clients' requests, and do not run the clients.
+**Test.** `options_that_are_met_already_are_accepted`, `ranges_are_answered_as_clients_expect` and `only_a_urls_checksum_of_no_bytes_is_passed_over`. They send those clients' requests. Only aws 2.36.47 was also run, once: it copied and moved a small object, and copied a large one with each `--copy-props`.
 
 **Cost.** A URL that was presigned for an empty body by its CRC32 alone takes any body.

@@ -16,10 +16,13 @@ use tessera_buckets::{Buckets, Precondition, Requester, Source};
 use crate::access::admitted;
 use crate::error::{of_kind, refusal};
 use crate::listings::owner;
+use crate::options::lists_annotations;
 use crate::{listings, objects, uploads};
 
 const MOST_DELETED_KEYS: usize = 1000;
 const KEYS_PER_AUDIT_ENTRY: usize = 100;
+const NO_ANNOTATIONS: &str = "<ListObjectAnnotationsOutput><Annotations/>\
+    <AnnotationCount>0</AnnotationCount></ListObjectAnnotationsOutput>";
 
 type Answer<T> = S3Result<S3Response<T>>;
 
@@ -204,8 +207,19 @@ impl S3 for Operations {
         Ok(S3Response::new(Default::default()))
     }
 
-    async fn get_object(&self, request: S3Request<GetObjectInput>) -> Answer<GetObjectOutput> {
-        objects::get(&self.buckets, self.admission.as_ref(), request).await
+    /// No object has annotations either, which the same command may ask for.
+    async fn get_object(&self, mut request: S3Request<GetObjectInput>) -> Answer<GetObjectOutput> {
+        if !lists_annotations(&request.uri) {
+            return objects::get(&self.buckets, self.admission.as_ref(), request).await;
+        }
+        self.open_at(&admitted(&mut request).0, request.input.bucket, request.input.key).await?;
+        let (body, content_type) =
+            (s3s::Body::from(NO_ANNOTATIONS.to_owned()).into(), Some("application/xml".into()));
+        Ok(S3Response::new(GetObjectOutput {
+            body: Some(body),
+            content_type,
+            ..Default::default()
+        }))
     }
 
     async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Answer<HeadObjectOutput> {

@@ -25,7 +25,8 @@ const PRIVATE: &str = "x-amz-acl=private x-amz-acl=bucket-owner-full-control";
 /// Clients send a copy's directives with its upload in parts too. A new object has no source to take from.
 const NEW_OBJECT: &str = "x-amz-meta-* x-amz-storage-class=STANDARD x-amz-tagging= content-type \
     x-amz-metadata-directive=REPLACE x-amz-tagging-directive x-amz-object-annotation-directive \
-    x-amz-object-lock-legal-hold=OFF x-amz-server-side-encryption-bucket-key-enabled=false";
+    x-amz-object-lock-legal-hold=OFF x-amz-object-lock-event-hold=OFF \
+    x-amz-server-side-encryption-bucket-key-enabled=false";
 const CONDITION: &str = "if-match if-none-match";
 const READ: &str = "if-* response-* versionid=null partnumber=1 x-amz-checksum-mode x-amz-te";
 const SOURCE: &str = "x-amz-copy-source x-amz-copy-source-if-*";
@@ -33,8 +34,8 @@ const COPY: &str = "x-amz-metadata-directive=COPY x-amz-checksum-algorithm";
 const LISTING: &str =
     "prefix delimiter encoding-type=url x-amz-optional-object-attributes=RestoreStatus";
 const UNLOCKED: &str = "x-amz-bypass-governance-retention";
-const NEW_BUCKET: &str =
-    "x-amz-bucket-object-lock-enabled=false x-amz-object-ownership=BucketOwnerEnforced";
+const NEW_BUCKET: &str = "x-amz-bucket-object-lock-enabled=false x-amz-bucket-namespace=global \
+    x-amz-object-ownership=BucketOwnerEnforced";
 
 fn options_of(operation: &str) -> Option<&'static [&'static str]> {
     Some(match operation {
@@ -45,6 +46,9 @@ fn options_of(operation: &str) -> Option<&'static [&'static str]> {
         "GetBucketVersioning" => &["versioning"],
         "GetBucketAcl" | "GetObjectAcl" => &["acl versionid=null"],
         "GetObjectTagging" => &["tagging versionid=null"],
+        "ListObjectAnnotations" => {
+            &["annotation annotation-prefix max-annotation-results versionid=null"]
+        }
         "GetObject" | "HeadObject" => &[READ],
         "PutObject" => &[BODY, PRIVATE, NEW_OBJECT, CONDITION],
         "CopyObject" => &[SOURCE, COPY, PRIVATE, NEW_OBJECT, CONDITION],
@@ -101,6 +105,8 @@ impl Options {
     }
 
     pub(crate) fn refuse_unknown(&self, operation: &str, uri: &Uri) -> S3Result<()> {
+        let is_listing = operation == "GetObject" && lists_annotations(uri);
+        let operation = if is_listing { "ListObjectAnnotations" } else { operation };
         let lists = options_of(operation);
         let lists =
             lists.ok_or_else(|| s3_error!(NotImplemented, "{operation} is not supported"))?;
@@ -175,6 +181,11 @@ impl Options {
 /// Amazon's JavaScript library presigns an upload before it has a body, and states the checksum of no bytes.
 fn is_placeholder((name, value): &(String, String)) -> bool {
     name == "x-amz-checksum-crc32" && value == "AAAAAA=="
+}
+
+/// `s3s` does not know that operation, and takes it for a GET of the object.
+pub(crate) fn lists_annotations(uri: &Uri) -> bool {
+    query_names(uri).any(|name| name == "annotation")
 }
 
 pub(crate) fn query(uri: &Uri) -> impl Iterator<Item = (Cow<'_, str>, Cow<'_, str>)> {

@@ -134,6 +134,8 @@ def options_that_are_met_already_are_accepted():
         ("DELETE", "/free", {"x-amz-bypass-governance-retention": "true"}),
     ]:
         assert signed(method, path, headers=headers)[0] in (200, 204), headers
+    assert b"<AnnotationCount>0<" in signed("GET", "/key?annotation")[2]
+    assert [signed("GET", it)[0] for it in ("/absent?annotation", "/key?annotation&annotationName=a")] == [404, 501]
     assert signed("PUT", "/held", headers={"x-amz-object-lock-legal-hold": "ON"})[0] == 501
     assert keys() == ["copy", "key"]
 
