@@ -29,11 +29,13 @@ After a write here, the record of the imported object is gone, and `verify` must
 | Ask the old server before such a write | Writes to a frozen repository would then need that server. |
 | Date the freeze before the seal, by the old server's clock alone | Its times are whole seconds, and the writes that the seal waits for come later. |
 | A record for each key before the freeze | It doubles a repository's records. |
-| **A set of eight-byte marks of key and ETag** | Chosen. The listing that precedes each freeze is stored in records of 4,096 marks. Each forwarded write and each batch of imports adds its own, in a transaction that it makes anyway. |
+| **A set of eight-byte marks of key and ETag** | Chosen. Two listings before each freeze are stored in records of 4,096 marks. Each forwarded write and each batch of imports adds its own, in a transaction that it makes anyway. |
 
 An object without a mark fails `verify`, which records the key's last change here. Any further change is later than the object, and settles it. So the operator's remedy needs no clock either.
 
 A note's random id now begins with the mark of the object that its write would make. So a noted key no longer excuses every difference, and the note's format is unchanged.
+
+We first stored one listing, since a missing mark can only raise a false alarm. The simulation raised one within 900 schedules: that listing was cut short, and a client wrote a key before its import.
 
 The model has three rules that a first draft lacked. A listing is stored only before the freeze. An import marks nothing under a key that has been written here meanwhile. And the last change is read after the object.
 

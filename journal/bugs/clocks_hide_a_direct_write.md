@@ -10,4 +10,4 @@
 
 **Test.** `verify_finds_a_direct_write_behind_a_node_whose_clock_is_ahead`.
 
-**Cost.** Sixteen bytes for each key, and one record for each forwarded write, until the bucket is detached. A direct write that a write here has replaced is named too, since nothing shows their order. One more write of the key settles it.
+**Cost.** One more listing before each freeze. Sixteen bytes for each key, and one record for each forwarded write, until the bucket is detached. A direct write that a write here has replaced is named too, since nothing shows their order. One more write of the key settles it.

@@ -37,7 +37,7 @@ const PREFIXES_AT_ONCE: usize = 16;
 /// What a listing of a repository has shown.
 struct Survey {
     obstacles: Vec<Obstacle>,
-    marks: Vec<Mark>,
+    marks: BTreeSet<Mark>,
 }
 
 pub(crate) struct Switcher {
@@ -130,10 +130,10 @@ impl Switcher {
     /// Lists a repository, and counts its bytes.
     async fn survey(&self, place: Place<'_>, progress: &Progress) -> Result<Survey> {
         let (mut keys, mut count, mut bytes) = (self.importer.legacy.keys_of(place), 0, 0u64);
-        let (mut dotted, mut marks) = (None, Vec::new());
+        let (mut dotted, mut marks) = (None, BTreeSet::new());
         while let Some((key, object)) = keys.try_next().await? {
             (count, bytes) = (count + 1, bytes.saturating_add(object.size));
-            marks.push(Mark::of(&key, &object.etag));
+            marks.insert(Mark::of(&key, &object.etag));
             dotted = dotted.or(is_dotted(&key).then_some(key));
         }
         progress.found(bytes);
@@ -148,7 +148,7 @@ impl Switcher {
     /// Freezes a repository, unless it is only to be copied, or a start has followed the order of this
     /// `number`. Until now the operator could go back.
     async fn freeze(&self, place: Place<'_>, number: u64, survey: Survey) -> Result<bool> {
-        let ((layout, portion), Survey { obstacles: own, marks }) = (place, survey);
+        let ((layout, portion), Survey { obstacles: own, mut marks }) = (place, survey);
         let is_ordered = async || {
             let control = self.orders.current().await?;
             let is_wanted = control.goals.of(&portion.name) == Some(Goal::Switch);
@@ -166,7 +166,9 @@ impl Switcher {
         if is_frozen().await? {
             return Ok(true);
         }
-        Marks(&self.notes.metadata, &portion.keys).add_listing(&marks).await?;
+        // The first listing may have been cut short, and `verify` would blame what it lacks on a direct write.
+        marks.extend(self.survey(place, &Progress::default()).await?.marks);
+        Marks(&self.notes.metadata, &portion.keys).add_listing(&Vec::from_iter(marks)).await?;
         self.importer.wait_while_paused().await;
         if !is_ordered().await? {
             return Ok(false);
