@@ -16,7 +16,7 @@ use tessera_metadata::{Key, Partition, Versioned};
 use tessera_objects::{CellState, ObjectKey};
 use tessera_runtime::Throttle;
 use tessera_store::{
-    Counted, FileId, Manifest, PackRecord, Remains, RepositoryId, Retired, Root, Store,
+    Counted, FileId, Manifest, PackRecord, Part, Remains, RepositoryId, Retired, Root, Store,
 };
 use tokio::sync::Mutex;
 
@@ -48,6 +48,8 @@ pub struct Unreadable {
     damaged_roots: Vec<Key<Root>>,
     /// Buckets serve downloads from remains, so those that have lost chunks must go.
     swept_remains: Vec<(RepositoryId, Versioned<Remains>)>,
+    /// The upload of such a part has ended since. Its client must be told to send it again.
+    swept_parts: Vec<Key<Part>>,
 }
 
 enum Verdict {
@@ -119,6 +121,9 @@ impl Collector {
             let swept = search.swept_remains(partition).await?;
             is_whole &= swept.is_empty();
             found.swept_remains.extend(swept);
+            let swept = search.swept_parts(partition).await?;
+            is_whole &= swept.is_empty();
+            found.swept_parts.extend(swept);
             progress.done().whole_partitions.extend(is_whole.then_some(partition));
             progress.save_if_due().await?;
         }
@@ -157,6 +162,8 @@ impl Collector {
             Ok(store.drop_remains(repository, remains).await?)
         };
         each(files.swept_remains.clone(), RECORDS_AT_ONCE, drop_remains).await?;
+        let drop_part = |key| async move { Ok(metadata.delete(key).await?) };
+        each(files.swept_parts.iter().collect(), RECORDS_AT_ONCE, drop_part).await?;
         for (repository, removed) in &files.removed {
             // This settles a rename that the backup caught, whose fence would refuse the purge.
             self.catalog.find(*repository).await?;
@@ -244,6 +251,17 @@ impl Search<'_> {
             Ok(is_swept.then_some((repository, remains)))
         };
         let all = metadata.scan_past_damage(Key::<Remains>::new(partition)).err_into();
+        let swept = all.map_ok(if_swept).try_buffer_unordered(RECORDS_AT_ONCE);
+        swept.try_filter_map(futures::future::ok).try_collect().await
+    }
+
+    /// The parts of a partition's open uploads that cannot be made whole.
+    async fn swept_parts(&self, partition: Partition) -> Result<Vec<Key<Part>>> {
+        let if_swept = |(key, part): (Key<Part>, Option<Versioned<Part>>)| async move {
+            let Some(part) = part else { return Ok(None) };
+            Ok((!self.make_whole(part.value.manifest(), false).await?).then_some(key))
+        };
+        let all = self.store.metadata().scan_past_damage(Key::<Part>::new(partition)).err_into();
         let swept = all.map_ok(if_swept).try_buffer_unordered(RECORDS_AT_ONCE);
         swept.try_filter_map(futures::future::ok).try_collect().await
     }

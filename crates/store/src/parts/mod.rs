@@ -72,6 +72,11 @@ impl Part {
         before..self.root.size - after
     }
 
+    /// Where its chunks are.
+    pub fn manifest(&self) -> &Manifest {
+        &self.root.manifest
+    }
+
     /// When it was stored.
     pub fn created(&self) -> Timestamp {
         self.root.created

@@ -55,6 +55,20 @@ async fn a_restore_brings_back_no_url_of_a_collected_key() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_restore_brings_back_no_part_that_has_been_collected() -> Result<()> {
+    let mut site = Site::start().await?;
+    site.call("parts", "open_two_uploads").await?;
+    backup(&site, "create").await?;
+    site.call("parts", "abort_one_and_collect").await?;
+    restore(&mut site).await?;
+    site.call("parts", "find_only_the_whole_part_listed").await?;
+    let (operator, data) = (&site.node.operator, site.node.data().display().to_string());
+    operator.run(&["backup", "release", "--data", &data]).await?;
+    operator.run(&["gc", "run", "--grace", "0s"]).await?;
+    operator.run(&["check", "--read-data"]).await.map(drop)
+}
+
+#[tokio::test]
 async fn keys_survive_a_crash_and_a_restore_names_the_absent_ones_and_keeps_limits() -> Result<()> {
     let folder = Arc::new(tempfile::tempdir()?);
     let mut site = Site::with(Node::options().data(folder.clone())).await?;

@@ -195,3 +195,31 @@ def a_control_character_spoils_no_answer():
     s3.delete_objects(Bucket=BUCKET, Delete=batch | {"Quiet": True})
     with refused("NoSuchKey"):
         get("a\x01b")
+
+
+def open_uploads():
+    listed = s3.list_multipart_uploads(Bucket=BUCKET)["Uploads"]
+    return {it["Key"]: at(it["Key"]) | {"UploadId": it["UploadId"]} for it in listed}
+
+
+def open_two_uploads():
+    for key in ("aborted", "kept"):
+        Upload(key).send(1, noise(key, MIB))
+
+
+def abort_one_and_collect():
+    s3.abort_multipart_upload(**open_uploads()["aborted"])
+    collect()
+
+
+def find_only_the_whole_part_listed():
+    for key, upload in open_uploads().items():
+        body = noise(key, MIB)
+        chosen = {"Parts": [{"PartNumber": 1, "ETag": f'"{hashlib.md5(body).hexdigest()}"'}]}
+        assert ("Parts" in s3.list_parts(**upload)) == (key == "kept")
+        if key == "aborted":
+            with refused("InvalidPart"):
+                s3.complete_multipart_upload(**upload, MultipartUpload=chosen)
+            s3.upload_part(**upload, PartNumber=1, Body=body)
+        s3.complete_multipart_upload(**upload, MultipartUpload=chosen)
+    assert holds("aborted", noise("aborted", MIB)) and holds("kept", noise("kept", MIB))
