@@ -13,7 +13,7 @@ use tessera_metadata::{Key, Metadata, Partition, Record};
 use tessera_store::{Purged, RepositoryId, Retired, Root};
 
 use crate::tree::{Node, NodeId};
-use crate::{Catalog, Commit, CommitId, Head, RefName, RepositoryRecord, Result, TreeId};
+use crate::{Catalog, Commit, CommitId, GitId, Head, RefName, RepositoryRecord, Result, TreeId};
 
 /// Something that a ref leads to, and that is not there.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,6 +22,8 @@ pub enum Flaw {
     NoCommit(CommitId),
     /// A part of this commit's tree.
     NoTree(CommitId),
+    /// A git object that another names, or its true bytes. It is reported under `main`.
+    BadGitObject(GitId),
     /// The root of a file that was not purged.
     NoRoot {
         /// One path of the file.
@@ -65,7 +67,10 @@ impl Catalog {
                 all.push((String::from_utf8_lossy(name.suffix()).into(), RefName::main(), flaw));
             }
             let refs = self.refs(id).await?;
-            for (name, flaw) in Stored::read(&self.metadata, id).await?.walk(id, refs) {
+            let mut flaws = Stored::read(&self.metadata, id).await?.walk(id, refs);
+            let of_git = self.flawed_git_objects(id).await?.into_iter();
+            flaws.extend(of_git.map(|object| (RefName::main(), Flaw::BadGitObject(object))));
+            for (name, flaw) in flaws {
                 // Until the switch, the legacy hub answers for the files that have no root.
                 let is_excused = matches!(flaw, Flaw::NoRoot { .. }) && !authority.is_switched();
                 if !is_excused && self.is_still_flawed(id, &flaw).await? {

@@ -1,4 +1,4 @@
-//! The two ids that clients expect to look like git's: 40 hex digits.
+//! The ids that clients expect to look like git's: 40 hex digits.
 
 use std::fmt;
 use std::str::FromStr;
@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use sha1::{Digest, Sha1};
 use tessera_chunking::Sha256;
 
-use crate::Error;
+use crate::{Error, GitKind};
 
 macro_rules! git_id {
     ($(#[$documentation:meta])* $name:ident) => {
@@ -49,6 +49,37 @@ git_id! {
     BlobId
 }
 
+git_id! {
+    /// Names any of git's objects.
+    GitId
+}
+
+impl GitId {
+    /// The id of an object with these bytes.
+    pub fn of(kind: GitKind, content: &[u8]) -> Self {
+        let kind = match kind {
+            GitKind::Commit => "commit",
+            GitKind::Tree => "tree",
+            GitKind::Blob => "blob",
+            GitKind::Tag => "tag",
+        };
+        let header = format!("{kind} {}\0", content.len());
+        Self(Sha1::new().chain_update(header).chain_update(content).finalize().into())
+    }
+}
+
+impl From<CommitId> for GitId {
+    fn from(id: CommitId) -> Self {
+        Self(id.0)
+    }
+}
+
+impl From<GitId> for CommitId {
+    fn from(id: GitId) -> Self {
+        Self(id.0)
+    }
+}
+
 impl CommitId {
     /// A new id. It is drawn before the commit is tried, so that a retry can recognise its own work.
     pub fn random() -> Self {
@@ -59,17 +90,12 @@ impl CommitId {
 impl BlobId {
     /// The id of these very bytes.
     pub fn of(content: &[u8]) -> Self {
-        Self::of_object("blob", content)
+        Self(GitId::of(GitKind::Blob, content).0)
     }
 
     /// The id of a git tree, given in git's own encoding.
     pub fn of_tree(encoded: &[u8]) -> Self {
-        Self::of_object("tree", encoded)
-    }
-
-    fn of_object(kind: &str, content: &[u8]) -> Self {
-        let header = format!("{kind} {}\0", content.len());
-        Self(Sha1::new().chain_update(header).chain_update(content).finalize().into())
+        Self(GitId::of(GitKind::Tree, encoded).0)
     }
 }
 

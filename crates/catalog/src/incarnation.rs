@@ -86,6 +86,7 @@ impl Catalog {
         self.copy_table::<DeletedHead>(from, to, |_| true).await?;
         self.copy_table::<Squashed>(from, to, |_| true).await?;
         self.copy_table::<MayHaveDropped>(from, to, |_| true).await?;
+        self.copy_git_objects(from, to).await?;
         self.copy_table::<Node>(from, to, |_| true).await?;
         self.copy_table::<Commit>(from, to, |key| commits.binary_search(key).is_ok()).await
     }
@@ -163,6 +164,7 @@ impl Catalog {
         self.metadata.delete_all(id.key::<StandingRule>()).await?;
         self.metadata.delete_all(id.key::<Commit>()).await?;
         self.metadata.delete_all(id.key::<Node>()).await?;
+        self.clear_git_objects(id).await?;
         Ok(self.metadata.delete_all(id.key::<Incarnation>()).await?)
     }
 

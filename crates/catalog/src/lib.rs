@@ -17,6 +17,7 @@ mod corrupt_partials;
 mod downloaded;
 mod error;
 mod first_release;
+mod git;
 mod history;
 mod id;
 mod imported;
@@ -65,8 +66,9 @@ pub use copied_refs::CopiedRefs;
 pub use corrupt_partials::CorruptPartial;
 pub use downloaded::Download;
 pub use error::{Error, Result};
+pub use git::{GitKind, GitObject, GitWriter, SpecialEntry, SpecialKind};
 pub use history::{Commit, HistoryCursor, Merge, Run};
-pub use id::{BlobId, CommitId, lfs_pointer};
+pub use id::{BlobId, CommitId, GitId, lfs_pointer};
 pub use imported::{
     Acknowledged, AppliedAnew, BranchQueue, CarriedChange, DroppedCommit, EarlyPurge,
     ExpectedReturn, ForwardedCommit, ImportedRef, LateCommit, MissingFile, PinnedCommit, Place,

@@ -109,11 +109,23 @@ pub enum Error {
     #[error(transparent)]
     Catalog(#[from] tessera_catalog::Error),
     #[error(transparent)]
+    Git(tessera_git::Error),
+    #[error(transparent)]
     Accounts(#[from] tessera_accounts::Error),
     #[error(transparent)]
     Store(#[from] tessera_store::Error),
     #[error(transparent)]
     Metadata(#[from] tessera_metadata::Error),
+}
+
+impl From<tessera_git::Error> for Error {
+    fn from(error: tessera_git::Error) -> Self {
+        match error {
+            tessera_git::Error::Catalog(error) => Self::Catalog(error),
+            tessera_git::Error::Store(error) => Self::Store(error),
+            error => Self::Git(error),
+        }
+    }
 }
 
 impl From<AmendError> for Error {
@@ -158,6 +170,7 @@ impl Error {
                 ErrorKind::NotFound
             }
             Self::Legacy(error) => error.kind(),
+            Self::Git(error) => error.kind(),
             Self::Catalog(error) => error.kind().if_decided_afresh(),
             Self::Accounts(error) => error.kind().if_decided_afresh(),
             Self::Store(error) => error.kind().if_decided_afresh(),

@@ -19,6 +19,7 @@ use futures::{StreamExt, TryStreamExt};
 use tessera_accounts::Access;
 use tessera_catalog::{BlobId, CommitId, Kind, RefName, RepositoryName};
 use tessera_chunking::Sha256;
+use tessera_git::Fetch;
 
 pub use http::git_objects::Fetched;
 pub use tessera_hub::Object;
@@ -245,6 +246,16 @@ pub trait LegacyHub: Send + Sync + 'static {
         _had: &[CommitId],
     ) -> Result<Fetched> {
         Ok(Fetched::Nothing)
+    }
+
+    /// The pack that git sends for a fetch. `None` if it lacks an object that is wanted, or refuses.
+    async fn fetch_pack(&self, _of: &RepositoryName, _fetch: &Fetch) -> Result<Option<Body>> {
+        Ok(None)
+    }
+
+    /// Whether git's route is there, if only to refuse the operator.
+    async fn speaks_git(&self, _repository: &RepositoryName) -> Result<bool> {
+        Ok(false)
     }
 
     /// Which of these large files the repository has.

@@ -61,6 +61,7 @@ impl FormatLevel {
     /// It adds:
     /// - stricter rules for removals, restores, switches and rights, which an older node would not keep
     /// - the marks of a legacy bucket's objects, the trial of its key, and the rooms of forwarded writes
+    /// - git's objects, which an older node would drop in a rename
     pub const FIVE: Self = Self(5);
 
     /// The highest level that this release knows.

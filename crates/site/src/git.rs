@@ -9,6 +9,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::{Bytes, BytesMut};
 use tessera_catalog::{CommitId, RefName};
 use tessera_gateway::Error;
+use tessera_git::wire::{Line, next_line};
 use tessera_http::{Incoming, try_charge};
 use tessera_hub_takeover::RefMove;
 
@@ -20,29 +21,6 @@ const NO_ID: &str = "0000000000000000000000000000000000000000";
 /// The first byte of a line in a reply that has bands.
 const REPORT_BAND: u8 = 1;
 const ERROR_BAND: char = '\x03';
-
-/// What the start of some bytes holds, in git's framing.
-enum Line<'a> {
-    Text(&'a [u8]),
-    /// The end of a list.
-    Flush,
-    Incomplete,
-    Malformed,
-}
-
-/// Takes one line off `bytes`.
-fn next_line<'a>(bytes: &mut &'a [u8]) -> Line<'a> {
-    let Some(digits) = bytes.get(..4) else { return Line::Incomplete };
-    let length = str::from_utf8(digits).ok().and_then(|it| usize::from_str_radix(it, 16).ok());
-    let (line, length) = match length {
-        Some(0) => (Line::Flush, 4),
-        Some(length @ 4..) if length <= bytes.len() => (Line::Text(&bytes[4..length]), length),
-        Some(4..) => return Line::Incomplete,
-        _ => return Line::Malformed,
-    };
-    *bytes = &bytes[length..];
-    line
-}
 
 /// The start of a push.
 #[derive(Default)]

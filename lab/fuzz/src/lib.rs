@@ -4,6 +4,7 @@
 //! The tests run each for a moment on random changes to its seeds. `cargo xtask fuzz` runs the same
 //! functions under libFuzzer and AddressSanitizer, for as long as you like.
 
+mod git;
 mod legacy;
 mod memory;
 mod requests;
@@ -34,6 +35,8 @@ pub const TARGETS: &[Target] = &[
     requests::REQUESTS,
     requests::SIGNED_URL,
     legacy::ANSWERS,
+    git::PACK,
+    git::OBJECT,
 ];
 
 /// What any input may cost, which is room for a few chunks and a request's fixed needs.

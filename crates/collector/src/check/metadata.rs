@@ -41,6 +41,7 @@ impl Check<'_> {
             match flaw {
                 Flaw::NoCommit(commit) => broken(format!("commit {commit} is missing")),
                 Flaw::NoTree(commit) => broken(format!("the tree of {commit} is incomplete")),
+                Flaw::BadGitObject(id) => broken(format!("git object {id} is missing or damaged")),
                 Flaw::Undercounted(key) => {
                     broken(format!("the file of {key:?} counts too few keys"))
                 }

@@ -10,9 +10,7 @@ use tessera_chunking::Sha256;
 use tessera_legacy::{self as legacy, Absent};
 use tessera_reading::Reserved;
 use tessera_runtime::fault;
-use tessera_store::{
-    self as store, DeclaredFile, FileId, Origin, RepositoryId, Root, WriteOptions,
-};
+use tessera_store::{self as store, FileId, RepositoryId, Root};
 
 use super::outage::serves_other_files;
 use super::{
@@ -206,14 +204,7 @@ impl RepositoryImporter {
         repository: RepositoryId,
         content: Bytes,
     ) -> Result<File> {
-        let file = File::inline(&content);
-        let options = WriteOptions { like: Vec::new(), origin: Origin::Import, inline: true };
-        let claim = DeclaredFile { size: file.size, sha256: Some(file.sha256) };
-        let body = stream::iter([Ok::<_, Error>(content)]);
-        match self.store.write(repository, claim, options, body).await {
-            Ok(_) | Err(store::Error::Purged { .. }) => Ok(file),
-            Err(error) => Err(error.into()),
-        }
+        Ok(self.objects(repository).import_inline(content).await?)
     }
 
     /// Hides an inline file that the hub cannot be asked for, if the operator agrees. Its SHA-256 is

@@ -13,6 +13,7 @@ mod copy;
 mod correction;
 pub(crate) mod failed_hash;
 mod file_copy;
+mod git;
 mod history;
 mod linearized_merges;
 mod merge_repair;
@@ -50,6 +51,7 @@ pub use claims::{Call, OtherNodes};
 pub(crate) use copy::IfRooted;
 pub(crate) use correction::correct_refs;
 pub(crate) use file_copy::{Cause, FileCopier, FileCopy, LegacyFile, PULL_IMPORTS, stores_pulls};
+pub(crate) use git::GitImport;
 pub(crate) use merge_repair::correct_order;
 pub(crate) use oversized::{is_too_long, long_path};
 pub(crate) use ref_defaults::{keep_conventions, keep_missing_conventions};
@@ -82,7 +84,7 @@ pub(crate) enum Occasion {
 pub(crate) struct Import<'a> {
     importer: &'a RepositoryImporter,
     repository: &'a Repository,
-    occasion: Occasion,
+    pub(crate) occasion: Occasion,
     /// Large files that the commits in hand add, in history order.
     wanted: Vec<Wanted>,
     /// Every large file that the legacy hub listed, in order of upload. They go after those.

@@ -24,7 +24,7 @@ use tessera_runtime::fault;
 
 use crate::authority::pending_writes::PendingWrites;
 use crate::import::refs::RefRecords;
-use crate::import::{Import, Occasion, RepositoryImporter, keep_conventions};
+use crate::import::{GitImport, Import, Occasion, RepositoryImporter, keep_conventions};
 use crate::names::NameRecords;
 use crate::names::aliases::Aliases;
 use crate::names::lookups::Lookups;
@@ -65,11 +65,12 @@ pub enum SwitchOutcome {
 }
 
 /// What one pass over a repository found.
-#[derive(Clone, Copy)]
 struct ScanResult {
     /// How many commits were new. One with a large tree counts as several.
     commits: usize,
     refs: usize,
+    /// `None` before the first pass.
+    git: Option<GitImport>,
 }
 
 /// Takes repositories to their goals.
@@ -172,10 +173,14 @@ impl Switcher {
             let refused = Box::pin(self.ref_checks.allow_for_forgotten(&seen)).await?;
             require_waived(&self.waivers, name, refused).await?;
             self.ref_checks.require_newer_than_restore(&seen).await?;
+            let git = last_pass.git.ok_or(Error::Overtaken)?;
+            let of_git = self.importer.git_obstacles(&seen, &git).await?;
+            require_waived(&self.waivers, name, of_git).await?;
             self.aliases.keep_any_case(&seen).await?;
             self.importer.keep_short_ids(&seen).await?;
             let mut marking = Marking::default();
-            let left = self.switch(seen.clone(), last_pass.refs >= MANY_REFS, &mut marking).await;
+            let left =
+                self.switch(seen.clone(), last_pass.refs >= MANY_REFS, &git, &mut marking).await;
             self.pending_writes.drop_note(marking.hold).await;
             left
         };
@@ -191,14 +196,14 @@ impl Switcher {
     /// Imports while everyone keeps writing, for as long as that leaves less and less to do.
     async fn catch_up(&self, seen: &Repository) -> Result<(Progress, ScanResult)> {
         let known = self.progress.of(&seen.name).await?.filter(|known| known.repository == seen.id);
-        let mut last = ScanResult { commits: usize::MAX, refs: 0 };
+        let mut last = ScanResult { commits: usize::MAX, refs: 0, git: None };
         let progress = match known.filter(|known| !known.parked) {
             // Whatever has been uploaded since came through a gateway, and has a root already.
             Some(known) => known,
             None => {
                 let mut import = Import::new(&self.importer, seen, Occasion::Backlog);
                 let bytes = import.want_all_objects().await?;
-                last = self.pass(import, seen).await?;
+                last = self.pass(import, seen, last).await?;
                 let legacy_id = seen.authority.legacy_id().unwrap_or_default().to_owned();
                 let progress = Progress {
                     repository: seen.id,
@@ -223,7 +228,8 @@ impl Switcher {
                 break;
             }
             let before = last.commits;
-            last = self.pass(Import::new(&self.importer, seen, Occasion::CatchUp), seen).await?;
+            last =
+                self.pass(Import::new(&self.importer, seen, Occasion::CatchUp), seen, last).await?;
             if last.commits >= before {
                 break;
             }
@@ -232,7 +238,13 @@ impl Switcher {
     }
 
     /// Imports all that the legacy refs reach now.
-    async fn pass(&self, import: Import<'_>, seen: &Repository) -> Result<ScanResult> {
+    async fn pass(
+        &self,
+        import: Import<'_>,
+        seen: &Repository,
+        last: ScanResult,
+    ) -> Result<ScanResult> {
+        let occasion = import.occasion;
         fault::gate("worker-before-listing").await;
         let listing = self.ref_checks.list_refs(seen).await?;
         let imported = import.history(&listing.refs).await?;
@@ -246,11 +258,18 @@ impl Switcher {
             }
         }
         fault::gate("worker-before-refs").await;
-        self.ref_records.write_refs(seen, &listing, imported.heads).await?;
+        self.ref_records.write_refs(seen, &listing, imported.heads.clone()).await?;
         fault::gate("worker-after-refs").await;
         self.ref_checks.forget_acknowledged(&listing).await?;
         let commits = imported.new_commits + imported.listed_files / FILES_LIKE_A_COMMIT;
-        Ok(ScanResult { commits, refs: listing.refs.len() })
+        let git = match last.git {
+            Some(GitImport::NoGit) => GitImport::NoGit,
+            _ => {
+                let tips = imported.heads.iter().map(|(name, head)| (name, head.commit));
+                self.importer.import_git(seen, occasion, &listing.refs, tips.collect()).await?
+            }
+        };
+        Ok(ScanResult { commits, refs: listing.refs.len(), git: Some(git) })
     }
 
     /// After a break, seals again at once: writers who outrun the import can only be caught up with
@@ -259,6 +278,7 @@ impl Switcher {
         &self,
         mut seen: Repository,
         has_many_refs: bool,
+        git: &GitImport,
         marking: &mut Marking,
     ) -> Result<SwitchOutcome> {
         let mut tried = Tried::new();
@@ -283,7 +303,8 @@ impl Switcher {
             pacing::unpaced(self.require_tried(&seen.name, &mut tried, look)).await?;
             let seal = self.seals.seal(&seen).await?;
             let left =
-                pacing::unpaced(self.switch_under(&seal, early, early_refs, &tried, marking)).await;
+                pacing::unpaced(self.switch_under(&seal, early, early_refs, &tried, git, marking))
+                    .await;
             drop(turn);
             if matches!(left, Ok(SwitchOutcome::Finished)) {
                 tracing::info!(repository = %seen.name, "switched");
@@ -337,6 +358,7 @@ impl Switcher {
         early: Option<Listing>,
         early_refs: Option<EarlyRefs>,
         tried: &Tried,
+        git_so_far: &GitImport,
         marking: &mut Marking,
     ) -> Result<SwitchOutcome> {
         let sealed = seal.repository();
@@ -396,7 +418,16 @@ impl Switcher {
         }
         obstacles.extend(imported.iter().flat_map(|it| broken_refs(&it.broken_refs)));
         require_waived(&self.waivers, &sealed.name, obstacles).await?;
+        let unchanged = heads.len();
         heads.extend(imported?.heads);
+        if matches!(git_so_far, GitImport::Done) {
+            // Another worker may have written refs since our pass, but many take too long to look at.
+            let new = &heads[if unchanged < MANY_REFS { 0 } else { unchanged }..];
+            let tips = new.iter().map(|(name, head)| (name, head.commit)).collect();
+            let git = self.importer.import_git(sealed, Occasion::Sealed, refs, tips).await?;
+            let obstacles = self.importer.git_obstacles(sealed, &git).await?;
+            require_waived(&self.waivers, &sealed.name, obstacles).await?;
+        }
         heads.sort_by(|(one, _), (other, _)| one.cmp(other));
         self.ref_checks.check_listing(sealed, Occasion::Sealed, &listing, &heads).await?;
         self.ref_checks.check_described_head(sealed, described, &heads).await?;

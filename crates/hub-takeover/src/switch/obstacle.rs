@@ -71,6 +71,10 @@ pub enum Reason {
     MissingFile,
     /// People reach the repository by git, which Tessera does not serve.
     Git,
+    /// The legacy hub speaks git, and does not give the repository's objects.
+    GitObjects,
+    /// The repository has symbolic links, executable files or submodules, which only git can give back.
+    LinksAndModes,
     /// A ref under `refs/replace/` may hide commits from the hub's log, and git does not say which.
     ReplacedCommit,
 }
@@ -103,6 +107,8 @@ impl Reason {
         Self::LongPath,
         Self::MissingFile,
         Self::Git,
+        Self::GitObjects,
+        Self::LinksAndModes,
         Self::ReplacedCommit,
     ];
 
@@ -181,6 +187,16 @@ impl Reason {
                 "only the files that are named are left behind, as if purged",
             ),
             Self::Git => ("git", AnyRepositories, "git can no longer clone, pull or push it"),
+            Self::GitObjects => (
+                "git-objects",
+                AnyRepositories,
+                "its signatures, links, modes and submodules may be lost with the legacy hub",
+            ),
+            Self::LinksAndModes => (
+                "links-and-modes",
+                AnyRepositories,
+                "links download as text, no file is executable, and submodules are not shown",
+            ),
             Self::ReplacedCommit => (
                 "replaced-commit",
                 OneRepository,

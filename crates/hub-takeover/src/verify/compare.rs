@@ -108,6 +108,7 @@ impl Verifier {
         if verdict.is_unswitched {
             self.ref_checks.import_acknowledged(&ours).await?;
         }
+        self.verify_git(&ours, &refs, verdict).await?;
         let pinned = self.pinned_commits.lacking_pinned(&ours, &old_copies).await?;
         verdict.add(self.waivers.apply(&name.to_string(), pinned).await?);
         for legacy::StoredObject { object: Object { sha256, size }, .. } in objects {
@@ -132,6 +133,22 @@ impl Verifier {
         if verdict.is_unswitched {
             Box::pin(self.rehearse_history(&ours)).await?;
         }
+        Ok(())
+    }
+
+    /// Fetches the git objects that are still lacking, as all are if an earlier release made the copy.
+    async fn verify_git(
+        &self,
+        ours: &Repository,
+        refs: &[(RefName, CommitId)],
+        verdict: &mut Verdict,
+    ) -> Result<()> {
+        let imported = self.ref_records.imported_refs(ours.id).await?;
+        let mut tips = Vec::from_iter(imported.iter().map(|(name, head)| (name, head.commit)));
+        tips.extend(self.tips_to_list(ours, refs).await?);
+        let git = self.importer.import_git(ours, Occasion::Late, refs, tips).await?;
+        let obstacles = self.importer.git_obstacles(ours, &git).await?;
+        verdict.add(self.waivers.apply(&ours.name.to_string(), obstacles).await?);
         Ok(())
     }
 

@@ -7,6 +7,7 @@ use reqwest::header::CONTENT_TYPE;
 use reqwest::{Response, StatusCode, Url};
 use tessera_accounts::Access;
 use tessera_catalog::{CommitId, RefName, RepositoryName};
+use tessera_git::wire::lines_in;
 
 use super::{HttpHub, transport};
 use crate::{Absent, Credential, Error, Result};
@@ -89,6 +90,15 @@ impl HttpHub {
         }
     }
 
+    pub(super) async fn has_git_route(&self, repository: &RepositoryName) -> Result<bool> {
+        let request = self.clients.content.get(self.git_url(repository, "git-upload-pack"));
+        let request = self.sign(&Credential::Operator, request)?;
+        let reply = transport::exchange(request, self.deadlines.silence).await?;
+        let kind = transport::header(&reply, CONTENT_TYPE.as_str());
+        Ok(matches!(reply.status(), StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN)
+            || kind.is_some_and(|it| it.starts_with("application/x-git-")))
+    }
+
     /// Whether the hub says in so many words that this is not implemented.
     async fn lacks_git(&self, repository: &RepositoryName, service: &str) -> Result<bool> {
         let request = self.clients.content.get(self.git_url(repository, service));
@@ -151,19 +161,6 @@ async fn start_of(mut reply: Response, bytes: usize, silence: Duration) -> Resul
 fn head_in(advertisement: &str) -> Option<String> {
     let capabilities = advertisement.split_once('\0')?.1.split_once('\n')?.0;
     capabilities.split(' ').find_map(|word| word.strip_prefix(HEAD_IS)).map(str::to_owned)
-}
-
-/// The lines of so many `parts`, each of which ends with an empty one. `None` unless all are whole.
-fn lines_in(mut text: &[u8], mut parts: usize) -> Option<Vec<String>> {
-    let mut lines = Vec::new();
-    while parts > 0 {
-        let length = usize::from_str_radix(str::from_utf8(text.get(..4)?).ok()?, 16).ok()?;
-        let (line, rest) = text.split_at_checked(length.max(4))?;
-        (text, parts) = (rest, parts - usize::from(length == 0));
-        let line = String::from_utf8_lossy(&line[4..]);
-        lines.extend(line.split(['\0', '\n']).next().filter(|_| length > 0).map(str::to_owned));
-    }
-    Some(lines)
 }
 
 /// An advertisement has a heading and a list.

@@ -1,22 +1,17 @@
-//! Finds out which files git would send for the id of a blob, a tree or a tag. The API says nothing of those.
+//! Fetches git's objects, of which the API says nothing.
 
-use std::collections::BTreeMap;
-use std::io::Read;
-
-use bytes::Bytes;
-use flate2::bufread::ZlibDecoder;
+use futures::{StreamExt, TryStreamExt, stream};
 use reqwest::header::CONTENT_TYPE;
-use tessera_catalog::{BlobId, CommitId, RepositoryName};
+use tessera_catalog::{CommitId, GitKind, RepositoryName};
 use tessera_chunking::Sha256;
+use tessera_git::wire::{PackReply, Protocol};
+use tessera_git::{Fetch, Pack};
 
 use super::{HttpHub, transport};
-use crate::{Credential, Error, Result};
+use crate::{Body, Credential, Error, Result};
 
-/// The most that a pack may take, and so may its objects.
+/// The most that a pack may take in memory, and so may any of its objects.
 const MOST_BYTES: usize = 64 << 20;
-const BLOB: u8 = 3;
-/// No other kind of delta is sent to a client that does not ask for it.
-const DELTA_OF_AN_ID: u8 = 7;
 
 /// What a fetch of some of git's objects gives.
 pub enum Fetched {
@@ -30,107 +25,91 @@ pub enum Fetched {
 
 #[tessera_runtime::boxed]
 impl HttpHub {
-    pub(super) async fn fetch_pack(
+    pub(super) async fn files_in_pack(
         &self,
         repository: &RepositoryName,
         wanted: &[CommitId],
         had: &[CommitId],
     ) -> Result<Fetched> {
-        let line = |text: String| format!("{:04x}{text}\n", text.len() + 5);
-        let (wanted, had) = (
-            wanted.iter().map(|id| format!("want {id}")),
-            had.iter().map(|id| format!("have {id}")),
-        );
-        let lines = String::from_iter(
-            wanted.chain(had).chain(["no-progress", "done"].map(String::from)).map(line),
-        );
-        let request = (self.clients.reads.post(self.web(repository, ".git", &["git-upload-pack"])))
-            .header(CONTENT_TYPE, "application/x-git-upload-pack-request")
-            .header("git-protocol", "version=2")
-            .body(format!("0012command=fetch\n0001{lines}0000"));
-        let silence = self.deadlines.write;
-        let mut reply =
-            transport::exchange(self.sign(&Credential::Operator, request)?, silence).await?;
-        if matches!(reply.status().as_u16(), 400..=405 | 501) {
+        let ids = |ids: &[CommitId]| ids.iter().map(|id| (*id).into()).collect();
+        let fetch = Fetch { wants: ids(wanted), haves: ids(had) };
+        let Some(mut body) = self.pack_in(Protocol::Two, repository, &fetch).await? else {
             return Ok(Fetched::Nothing);
-        }
-        reply = transport::succeeded(transport::accept(reply, silence).await?)?;
-        let mut text = Vec::new();
-        while let Some(piece) = transport::piece(&mut reply, silence).await? {
-            text.extend_from_slice(&piece);
-            if text.len() > MOST_BYTES {
+        };
+        let mut pack = Vec::new();
+        while let Some(piece) = body.try_next().await? {
+            pack.extend_from_slice(&piece);
+            if pack.len() > MOST_BYTES {
                 return Ok(Fetched::Unknown);
             }
         }
-        if !text.starts_with(b"000dpackfile\n") {
-            return Ok(Fetched::Nothing);
-        }
-        let pack = pack_in(&text).ok_or_else(|| Error::unknown("git's pack is incomplete"))?;
-        drop(text);
-        let files = tokio::task::spawn_blocking(move || files_in(&pack)).await;
-        Ok(files.map_err(Error::unknown)?.map_or(Fetched::Unknown, Fetched::Files))
+        Ok(tessera_runtime::compute(move || {
+            let mut files = Vec::new();
+            let note = |kind, bytes: &[u8]| {
+                files.extend((kind == GitKind::Blob).then(|| Sha256::of(bytes)));
+            };
+            Pack::read(pack.into(), MOST_BYTES, note)
+                .map_or(Fetched::Unknown, |_| Fetched::Files(files))
+        })
+        .await)
     }
-}
 
-/// Joins the lines of the first band, up to the empty line that ends a reply.
-fn pack_in(mut reply: &[u8]) -> Option<Vec<u8>> {
-    let mut pack = Vec::new();
-    loop {
-        let length = usize::from_str_radix(str::from_utf8(reply.get(..4)?).ok()?, 16).ok()?;
-        if length == 0 {
-            return Some(pack);
-        }
-        if let [1, bytes @ ..] = reply.split_off(..length)?.get(4..)? {
-            pack.extend_from_slice(bytes);
-        }
-    }
-}
-
-/// Git writes each delta after its base, so one whose base is no blob that has been seen is none itself.
-fn files_in(mut pack: &[u8]) -> Option<Vec<Sha256>> {
-    let count = u32::from_be_bytes(*pack.split_off(..12)?.last_chunk()?);
-    let (mut blobs, mut room) = (BTreeMap::<[u8; 20], Bytes>::new(), MOST_BYTES);
-    for _ in 0..count {
-        let kind = (pack.first()? >> 4) & 7;
-        skip_number(&mut pack)?;
-        let base = if kind == DELTA_OF_AN_ID { blobs.get(pack.split_off(..20)?) } else { None };
-        let mut bytes = Vec::new();
-        ZlibDecoder::new(&mut pack).take(room as u64 + 1).read_to_end(&mut bytes).ok()?;
-        room = room.checked_sub(bytes.len())?;
-        if let Some(base) = base {
-            bytes = apply(base, &bytes, room)?;
-            room -= bytes.len();
-        } else if kind != BLOB {
-            continue;
-        }
-        blobs.insert(BlobId::of(&bytes).0, bytes.into());
-    }
-    Some(blobs.values().map(|it| Sha256::of(it)).collect())
-}
-
-fn apply(base: &[u8], mut delta: &[u8], most_bytes: usize) -> Option<Vec<u8>> {
-    skip_number(&mut delta)?;
-    skip_number(&mut delta)?;
-    let mut made = Vec::new();
-    while let Some(&order) = delta.split_off_first() {
-        let piece = if order < 0x80 {
-            delta.split_off(..usize::from(order))?
-        } else {
-            // Each of its other bits says whether one byte of the offset or of the length follows.
-            let mut bytes = [0; 8];
-            for at in (0..7).filter(|at| (order >> at) & 1 == 1) {
-                bytes[at] = *delta.split_off_first()?;
+    /// A proxy may drop the header that asks for the newer protocol.
+    pub(super) async fn pack(&self, of: &RepositoryName, fetch: &Fetch) -> Result<Option<Body>> {
+        transport::repeat(self.deadlines, || async {
+            match self.pack_in(Protocol::Two, of, fetch).await {
+                Ok(Some(pack)) => Ok(Some(pack)),
+                newer => match self.pack_in(Protocol::Zero, of, fetch).await? {
+                    None => newer,
+                    pack => Ok(pack),
+                },
             }
-            let both = u64::from_le_bytes(bytes);
-            let length = Some((both >> 32) as usize).filter(|it| *it > 0).unwrap_or(1 << 16);
-            base.get(both as u32 as usize..)?.get(..length)?
-        };
-        (made.len() + piece.len() <= most_bytes).then(|| made.extend_from_slice(piece))?;
+        })
+        .await
     }
-    Some(made)
-}
 
-fn skip_number(bytes: &mut &[u8]) -> Option<()> {
-    while *bytes.split_off_first()? >= 0x80 {}
-    Some(())
+    /// `None` if the hub's reply ends before any pack begins.
+    async fn pack_in(
+        &self,
+        protocol: Protocol,
+        repository: &RepositoryName,
+        fetch: &Fetch,
+    ) -> Result<Option<Body>> {
+        let request = (self.clients.reads.post(self.web(repository, ".git", &["git-upload-pack"])))
+            .header(CONTENT_TYPE, "application/x-git-upload-pack-request")
+            .body(fetch.request(protocol));
+        let request = match protocol {
+            Protocol::Zero => request,
+            Protocol::Two => request.header("git-protocol", "version=2"),
+        };
+        let silence = self.deadlines.write;
+        let reply =
+            transport::exchange(self.sign(&Credential::Operator, request)?, silence).await?;
+        if matches!(reply.status().as_u16(), 400..=405 | 501) {
+            return Ok(None);
+        }
+        let mut reply = match transport::accept(reply, silence).await {
+            // Git exits with an error for an object that it lacks, and some hubs make a 500 of that.
+            Err(Error::Unknown { reason }) if reason.contains("not our ref") => return Ok(None),
+            reply => transport::succeeded(reply?)?,
+        };
+        let mut lines = PackReply::default();
+        let first = loop {
+            match transport::piece(&mut reply, silence).await?.map(|piece| lines.read(&piece)) {
+                Some(Ok(bytes)) if bytes.is_empty() => {}
+                Some(Ok(bytes)) => break bytes,
+                Some(Err(error)) if lines.has_begun() => return Err(Error::unknown(error)),
+                Some(Err(_)) | None => return Ok(None),
+            }
+        };
+        let rest = stream::try_unfold((reply, lines), move |(mut reply, mut lines)| async move {
+            if lines.has_ended() {
+                return Ok(None);
+            }
+            let piece = transport::piece(&mut reply, silence).await?;
+            let piece = piece.ok_or_else(|| Error::unknown("git's pack is incomplete"))?;
+            Ok(Some((lines.read(&piece).map_err(Error::unknown)?, (reply, lines))))
+        });
+        Ok(Some(stream::iter([Ok(first)]).chain(rest).boxed()))
+    }
 }

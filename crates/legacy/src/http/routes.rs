@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 use tessera_accounts::Access;
 use tessera_catalog::{BlobId, CommitId, Kind, RefName, RepositoryName};
 use tessera_chunking::Sha256;
+use tessera_git::Fetch;
 
 use super::urls::{with_path, with_ref, with_revision};
 use super::{HttpHub, download, transport, wire};
@@ -294,7 +295,15 @@ impl LegacyHub for HttpHub {
         wanted: &[CommitId],
         had: &[CommitId],
     ) -> Result<crate::Fetched> {
-        self.fetch_pack(repository, wanted, had).await
+        self.files_in_pack(repository, wanted, had).await
+    }
+
+    async fn fetch_pack(&self, of: &RepositoryName, fetch: &Fetch) -> Result<Option<Body>> {
+        self.pack(of, fetch).await
+    }
+
+    async fn speaks_git(&self, repository: &RepositoryName) -> Result<bool> {
+        self.has_git_route(repository).await
     }
 
     async fn has(&self, repository: &RepositoryName, objects: &[Object]) -> Result<Vec<bool>> {

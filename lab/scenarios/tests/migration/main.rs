@@ -17,6 +17,7 @@ mod first_uses;
 mod forgotten;
 mod front;
 mod git;
+mod git_objects;
 mod grants;
 mod habits;
 mod healthy;

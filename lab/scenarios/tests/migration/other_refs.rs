@@ -197,7 +197,7 @@ async fn a_graft_blocks_the_switch_while_git_does_not_say_what_it_hides() -> Res
     let (mut world, liar) = world_with_git(Setup::default()).await?;
     let hidden = push_a_graft(&Checkout::of(&world, ID, ADA).await?).await?;
     let refusing = liar.tell(Lie::refuse(|_, path| path.ends_with("/git-upload-pack"), 403, ""));
-    for reason in ["git", "ref-name"] {
+    for reason in ["git", "git-objects", "ref-name"] {
         world.migrate(&["waive", ID, reason]).await?;
     }
     world.migrate(&["start"]).await?;

@@ -1,0 +1,163 @@
+//! Fetches git's objects for the commits that have been imported. `tessera-git` checks and stores them.
+//!
+//! Invariant (kept): where the hub speaks git, a repository neither switches nor passes `verify` without
+//! the objects of its refs, nor with entries that only git can give back, unless the operator waives that.
+
+use std::collections::BTreeMap;
+
+use futures::TryStreamExt;
+use tessera_accounts::Access;
+use tessera_catalog::{CommitId, RefName, Repository, RepositoryName, SpecialKind};
+use tessera_git::{Differences, Error as GitError, Fetch, Objects, Spool};
+use tessera_migration::record_limits::PATH_BYTES;
+use tessera_runtime::ErrorKind;
+use tessera_store::RepositoryId;
+
+use super::{Occasion, RepositoryImporter};
+use crate::switch::waiver::require_waived;
+use crate::work::Urgency;
+use crate::{Error, Obstacle, Reason, Result};
+
+/// So much of a later pass's pack waits for no rate, or a busy repository would never switch.
+const UNPACED_BYTES: u64 = 1 << 20;
+
+/// What became of a pass's objects.
+#[derive(Clone)]
+pub(crate) enum GitImport {
+    /// The hub has no git.
+    NoGit,
+    Done,
+    Blocked(Vec<Obstacle>),
+}
+
+#[tessera_runtime::boxed]
+impl RepositoryImporter {
+    pub(crate) fn objects(&self, repository: RepositoryId) -> Objects<'_> {
+        Objects { catalog: &self.catalog, store: &self.store, repository }
+    }
+
+    /// Fetches what these `commits` lack, and the tags among the `listed` refs. Under a seal, the hub
+    /// must be known to speak git.
+    pub(crate) async fn import_git(
+        &self,
+        of: &Repository,
+        occasion: Occasion,
+        listed: &[(RefName, CommitId)],
+        commits: Vec<(&RefName, CommitId)>,
+    ) -> Result<GitImport> {
+        let import = async {
+            // The API may list an annotated tag by its commit.
+            let advertised = match occasion {
+                Occasion::Sealed => Vec::new(),
+                _ => match self.legacy.refs_in_git(&of.name, Access::Read).await? {
+                    Some(refs) => refs,
+                    None if self.legacy.speaks_git(&of.name).await? => {
+                        return Err(GitError::Refused("the operator may not fetch".into()).into());
+                    }
+                    None => return Ok(GitImport::NoGit),
+                },
+            };
+            let peeled = BTreeMap::from_iter(commits.iter().copied());
+            let tags = listed.iter().chain(&advertised).filter_map(|(name, id)| {
+                let commit = *peeled.get(name).filter(|_| matches!(name, RefName::Tag(_)))?;
+                (commit != *id).then_some(((*id).into(), commit))
+            });
+            let (tips, tags) =
+                (Vec::from_iter(commits.iter().map(|it| it.1)), Vec::from_iter(tags));
+            self.fetch_history(of, occasion, &tips, &tags).await?;
+            if occasion == Occasion::Late {
+                self.fetch_unreached(of).await?;
+            }
+            Ok(GitImport::Done)
+        };
+        let cause = match import.await {
+            Err(Error::Blocked(obstacles)) => return Ok(GitImport::Blocked(obstacles)),
+            Err(Error::Git(error)) if error.kind() == ErrorKind::Invalid => error.to_string(),
+            Err(Error::Legacy(error)) => error.to_string(),
+            other => return other,
+        };
+        // Git is to blame only if the hub still shows the repository.
+        if of.authority.legacy_id() != Some(&self.legacy.repository(&of.name).await?.id) {
+            return Err(Error::Overtaken);
+        }
+        let detail = format!("its git objects could not be fetched: {cause}");
+        Ok(GitImport::Blocked(vec![Obstacle::new(Reason::GitObjects, detail)]))
+    }
+
+    /// Fetches the objects of the commits that are read only by their ids, if the hub has kept them.
+    async fn fetch_unreached(&self, of: &Repository) -> Result<()> {
+        for tip in self.objects(of.id).unreached_tips().await? {
+            match self.fetch_history(of, Occasion::Late, &[tip], &[]).await {
+                Err(Error::Git(GitError::Missing(_))) => {}
+                fetched => fetched?,
+            }
+        }
+        Ok(())
+    }
+
+    /// What git puts in the way of a switch, and of `verify`.
+    pub(crate) async fn git_obstacles(
+        &self,
+        of: &Repository,
+        import: &GitImport,
+    ) -> Result<Vec<Obstacle>> {
+        let mut obstacles = match import {
+            GitImport::NoGit => return Ok(Vec::new()),
+            GitImport::Done => Vec::new(),
+            GitImport::Blocked(obstacles) => obstacles.clone(),
+        };
+        obstacles.extend(self.catalog.special_entries(of.id).await?.into_iter().map(|it| {
+            let what = match it.kind {
+                SpecialKind::Link => "symbolic links",
+                SpecialKind::Executable => "executable files",
+                SpecialKind::Submodule => "submodules",
+            };
+            let (path, commit) = (it.path, it.commit);
+            let detail = format!("only git can give back its {what}, such as {path:?} in {commit}");
+            Obstacle::new(Reason::LinksAndModes, detail)
+        }));
+        Ok(obstacles)
+    }
+
+    async fn fetch_history(
+        &self,
+        of: &Repository,
+        occasion: Occasion,
+        tips: &[CommitId],
+        tags: &[(tessera_catalog::GitId, CommitId)],
+    ) -> Result<()> {
+        let (objects, mut differences) = (self.objects(of.id), Differences::Refuse(PATH_BYTES));
+        for fetch in objects.plan(tips, tags).await? {
+            loop {
+                let pack = self.fetch(&of.name, occasion, &fetch).await?.finish().await?;
+                match objects.import(pack, &fetch.wants, differences).await {
+                    Err(error @ GitError::Differs { .. }) => {
+                        let obstacle = Obstacle::new(Reason::FilesDiffer, error.to_string());
+                        require_waived(&self.waivers, &of.name, vec![obstacle]).await?;
+                        differences = Differences::Accept;
+                    }
+                    imported => break imported?,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn fetch(&self, of: &RepositoryName, occasion: Occasion, fetch: &Fetch) -> Result<Spool> {
+        let pack = self.legacy.fetch_pack(of, fetch).await?;
+        let mut pack = pack.ok_or(GitError::Missing(fetch.wants[0]))?;
+        let (mut spool, mut bytes) = (Spool::default(), 0);
+        while let Some(piece) = pack.try_next().await? {
+            let length = piece.len() as u64;
+            bytes += length;
+            spool.write(&piece)?;
+            self.metrics.copied_bytes.inc_by(length);
+            if occasion != Occasion::Sealed
+                && (occasion != Occasion::CatchUp || bytes > UNPACED_BYTES)
+            {
+                self.pacer.pace(length, Urgency::Ordinary).await;
+            }
+        }
+        Ok(spool)
+    }
+}

@@ -1,0 +1,85 @@
+//! Git's own objects are imported, and what only they hold is never dropped in silence.
+
+use anyhow::{Result, ensure};
+use axum::http::Method;
+use lab_cluster::Lie;
+
+use crate::git::{Checkout, ID, switch_with_the_word, world_with_git};
+use crate::world::{ADA, Setup, World, ensure_file, ensure_refused, write_note};
+
+const SPECIAL: &str = "ln -s run.sh link; echo true > run.sh; chmod +x run.sh; git add .
+    git update-index --add --cacheinfo 160000,1234567890123456789012345678901234567890,vendor
+    git commit -qm Special; git tag -am One v1; git push -q --follow-tags";
+
+fn is_fetch(_: &Method, path: &str) -> bool {
+    path.ends_with("/git-upload-pack")
+}
+
+#[tokio::test]
+async fn links_modes_and_submodules_block_the_switch_by_name() -> Result<()> {
+    let (mut world, _liar) = world_with_git(Setup::default()).await?;
+    Checkout::of(&world, ID, ADA).await?.run(SPECIAL).await?;
+    world.migrate(&["waive", ID, "git"]).await?;
+    world.migrate(&["start"]).await?;
+    world.blocked_by("links-and-modes").await?;
+    let blocked = world.migrate(&["status"]).await?["blocked"].to_string();
+    for words in ["symbolic links", "run.sh", "vendor"] {
+        ensure!(blocked.contains(words), "{blocked}");
+    }
+    world.migrate(&["waive", ID, "links-and-modes"]).await?;
+    switch_with_the_word(&world).await?;
+    world.turn_off().await?;
+    world.gateway.operator.run(&["check"]).await?;
+    ensure_file(&world.model(ID), "v1", "link", b"run.sh").await
+}
+
+#[tokio::test]
+async fn a_link_that_is_pushed_just_before_the_seal_blocks_the_switch() -> Result<()> {
+    let (world, _liar) = world_with_git(Setup::default()).await?;
+    let checkout = Checkout::of(&world, ID, ADA).await?;
+    world.migrate(&["waive", ID, "git"]).await?;
+    let gate = world.worker.gates.close("worker-sealing")?;
+    world.migrate(&["start"]).await?;
+    gate.reached().await?;
+    checkout.run(SPECIAL).await?;
+    drop(gate);
+    world.blocked_by("links-and-modes").await
+}
+
+#[tokio::test]
+async fn a_hub_that_withholds_its_objects_blocks_the_switch_and_verify() -> Result<()> {
+    let (mut world, liar) = world_with_git(Setup::default()).await?;
+    Checkout::of(&world, ID, ADA).await?.run(SPECIAL).await?;
+    let refusing = liar.tell(Lie::refuse(|_, path| path.ends_with("/info/refs"), 403, ""));
+    world.migrate(&["start"]).await?;
+    world.blocked_by("git-objects").await?;
+    refusing.end();
+
+    // The store is now as a release that imported no objects would have left it.
+    let refusing = liar.tell(Lie::refuse(is_fetch, 403, ""));
+    world.migrate(&["waive", ID, "git-objects"]).await?;
+    switch_with_the_word(&world).await?;
+    write_note(&world.model(ID), "main").await?;
+    world.migrate(&["waive", ID, "git-objects", "--withdraw"]).await?;
+    ensure_refused(world.migrate(&["verify"]).await, &["git-objects"])?;
+    refusing.end();
+    ensure_refused(world.migrate(&["verify"]).await, &["links-and-modes", "vendor"])?;
+    world.migrate(&["waive", ID, "links-and-modes"]).await?;
+    world.migrate(&["verify"]).await?;
+
+    let fetches = liar.tell(Lie::refuse(is_fetch, 403, ""));
+    world.turn_off().await?;
+    ensure!(fetches.times() == 0, "objects were fetched again");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_hub_without_git_is_asked_for_no_object() -> Result<()> {
+    let (mut world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model(ID).await?;
+    let fetches = liar.tell(Lie::refuse(is_fetch, 500, ""));
+    world.switch_all().await?;
+    world.turn_off().await?;
+    ensure!(fetches.times() == 0);
+    Ok(())
+}
