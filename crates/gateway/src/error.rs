@@ -22,6 +22,9 @@ const COPIED_BYTES_PER_SECOND: u64 = 200_000_000;
 
 const OVER_QUOTA: &str = "StorageLimitReached";
 
+/// The code for a legacy repository that only the legacy hub can read.
+pub(crate) const SHA256_FORMAT: &str = "Sha256Format";
+
 /// The result of a handler.
 pub(crate) type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -126,6 +129,9 @@ impl From<HubError> for Error {
         }
         let mut reply = Self::of_kind(error.kind(), told);
         match error {
+            HubError::Legacy(error) if error.is_sha256_format() => {
+                (reply.status, reply.code) = (StatusCode::UNPROCESSABLE_ENTITY, Some(SHA256_FORMAT))
+            }
             HubError::Legacy(LegacyError::Refused(refusal)) => {
                 reply.status = StatusCode::from_u16(refusal.status).unwrap_or(reply.status);
                 reply.unexplained = refusal.is_unexplained().then_some(Unexplained);

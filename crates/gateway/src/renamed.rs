@@ -12,7 +12,7 @@ use axum::response::{IntoResponse, Response};
 use tessera_hub::{Kind, RepositoryName};
 
 use crate::Shared;
-use crate::error::Result;
+use crate::error::{Result, SHA256_FORMAT};
 use crate::fallback::Elsewhere;
 use crate::request::{BaseUrl, Target, shown_token};
 
@@ -54,6 +54,12 @@ pub(crate) async fn redirect(
         }
     }
     let response = next.run(Request::from_parts(head.clone(), body)).await;
+    if head.method.is_safe()
+        && response.headers().get("x-error-code").is_some_and(|code| code == SHA256_FORMAT)
+        && let Some(elsewhere) = Elsewhere::if_open(&gateway).await?
+    {
+        return elsewhere.pass(Request::from_parts(head, Default::default())).await;
+    }
     if response.headers().get("x-error-code").is_none_or(|code| code != "RepoNotFound") {
         return Ok(response);
     }

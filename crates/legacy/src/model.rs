@@ -96,7 +96,7 @@ pub struct Repository {
 pub enum Listed {
     /// The usual case.
     Repository(Repository),
-    /// Its name, given here, is not one that Tessera can serve.
+    /// Its name, given here, is not one that Tessera can serve. Or it is, and git's ids in it have 64 digits.
     Misnamed(String),
 }
 

@@ -186,17 +186,29 @@ impl Visit {
         match self.route.action {
             Action::Write => self.write_unnamed(body).await,
             // Some hubs make a repository for a push, and nothing would keep its name from being taken here.
-            _ if self.route.is_git() && !self.route.names.is_empty() => Err(self.not_found()),
+            _ if self.route.is_git()
+                && !self.route.names.is_empty()
+                && self.route.spaces.is_empty() =>
+            {
+                Err(self.not_found())
+            }
             _ => self.read(None, body).await,
         }
     }
 
     /// The record of the repository that the request is about, if it is about one.
-    async fn repository(&self) -> Result<Option<Repository>> {
+    async fn repository(&mut self) -> Result<Option<Repository>> {
         let Site { hub, passing, .. } = &self.site;
         for name in &self.route.names {
-            if let Some(found) = hold(|| passing.find(name)).await? {
-                return Ok(Some(found));
+            match hold(|| passing.find(name)).await {
+                Ok(None) => {}
+                // Like a space, it has no record and is never migrated.
+                Err(HubError::Legacy(error)) if error.is_sha256_format() => {
+                    self.route.spaces = vec![name.to_string()];
+                    self.route.link.take_if(|link| link.legacy_id.is_none());
+                    return Ok(None);
+                }
+                found => return Ok(found?),
             }
         }
         for name in &self.route.guesses {

@@ -34,7 +34,7 @@ const PARTS_OF_PAGES: [&str; 6] = ["html", "css", "javascript", "json", "image/"
 pub(crate) struct Link {
     /// Written `KIND/OWNER/NAME`.
     pub(crate) name: String,
-    legacy_id: Option<String>,
+    pub(crate) legacy_id: Option<String>,
 }
 
 impl Link {

@@ -5,6 +5,7 @@
 //! serves. Both need the hub's answers. If it does not answer, the node serves and keeps trying, since
 //! waiting would protect nothing, and would take the switched repositories down too.
 
+mod git_objects;
 pub(crate) mod reserve_names;
 pub(crate) mod unindexed_purges;
 

@@ -84,6 +84,20 @@ impl RepositoryImporter {
         Ok(GitImport::Blocked(vec![Obstacle::new(Reason::GitObjects, detail)]))
     }
 
+    /// Fetches the objects of a repository that switched without them. The hub may be off for good, so
+    /// what it does not give is left for `verify` to name.
+    pub(crate) async fn import_git_after_switch(&self, switched: &Repository) -> Result<()> {
+        let refs = self.ref_records.imported_refs(switched.id).await?;
+        if refs.is_empty() {
+            return Ok(());
+        }
+        let tips = refs.iter().map(|(name, head)| (name, head.commit)).collect();
+        match self.import_git(&switched.as_on_the_hub(), Occasion::Backlog, &[], tips).await {
+            Ok(_) | Err(Error::Legacy(_) | Error::Overtaken) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Fetches the objects of the commits that are read only by their ids, if the hub has kept them.
     async fn fetch_unreached(&self, of: &Repository) -> Result<()> {
         for tip in self.objects(of.id).unreached_tips().await? {

@@ -117,6 +117,7 @@ impl Switcher {
         };
         if let Some(switched) = seen.as_ref().filter(|it| it.authority.is_switched()) {
             MissingFiles::of(&self.importer, switched.id).bury().await?;
+            self.importer.import_git_after_switch(switched).await?;
             return Ok(SwitchOutcome::Finished);
         }
         let Some(seen) = seen.filter(is_legacy) else {

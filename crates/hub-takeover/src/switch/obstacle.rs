@@ -75,6 +75,8 @@ pub enum Reason {
     GitObjects,
     /// The repository has symbolic links, executable files or submodules, which only git can give back.
     LinksAndModes,
+    /// The repository is in git's SHA-256 format.
+    Sha256Format,
     /// A ref under `refs/replace/` may hide commits from the hub's log, and git does not say which.
     ReplacedCommit,
 }
@@ -109,6 +111,7 @@ impl Reason {
         Self::Git,
         Self::GitObjects,
         Self::LinksAndModes,
+        Self::Sha256Format,
         Self::ReplacedCommit,
     ];
 
@@ -192,6 +195,9 @@ impl Reason {
                 AnyRepositories,
                 "its signatures, links, modes and submodules may be lost with the legacy hub",
             ),
+            Self::Sha256Format => {
+                ("sha256-format", AnyRepositories, "the repository is left behind")
+            }
             Self::LinksAndModes => (
                 "links-and-modes",
                 AnyRepositories,

@@ -108,6 +108,9 @@ impl Migration {
         if matches!(reason, Reason::Denied | Reason::NotFound | Reason::Shadowed) {
             return Ok((name.to_string(), Some(self.legacy_ids_of(name, reason).await?)));
         }
+        if reason == Reason::Sha256Format {
+            return Ok((name.to_string(), None));
+        }
         if self.names.confirm(name, self.catalog.lookup(name).await?).await?.is_none() {
             return Err(Error::BadWaiver(format!("the legacy hub has no repository {name}")));
         }

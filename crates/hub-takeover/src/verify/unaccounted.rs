@@ -29,6 +29,9 @@ impl OperatorToken {
         if was_found || is_switched(&record) && self.lookups.is_name_taken_there(&name).await? {
             return Ok(None);
         }
+        if self.lookups.legacy.repository(&name).await.is_err_and(|it| it.is_sha256_format()) {
+            return Ok(Some(unservable(&name.to_string())));
+        }
         let detail = format!("{source}, but Tessera has not found it on the legacy hub");
         Ok(Some(Obstacle::new(Reason::NotFound, detail)))
     }

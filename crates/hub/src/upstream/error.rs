@@ -61,6 +61,9 @@ impl Refusal {
     }
 }
 
+const SHA256_FORMAT: &str = "this repository is in git's SHA-256 format, and stays on the legacy hub: \
+                             it can be downloaded, and otherwise reached only by git";
+
 /// The words for a reply that gives no reason.
 pub fn bare_message(status: u16) -> String {
     format!("the legacy hub answered with status {status}")
@@ -83,6 +86,16 @@ impl Error {
     /// The refusal that says that something is not there.
     pub fn not_found(absent: Absent, message: impl Into<String>) -> Self {
         Self::Refused(Refusal { status: 404, absent: Some(absent), message: message.into() })
+    }
+
+    /// The refusal of a repository whose ids have 64 digits, which nothing here can hold.
+    pub fn sha256_format() -> Self {
+        Self::Refused(Refusal { status: 422, absent: None, message: SHA256_FORMAT.into() })
+    }
+
+    /// Whether it is that refusal.
+    pub fn is_sha256_format(&self) -> bool {
+        matches!(self, Self::Refused(refusal) if refusal.message == SHA256_FORMAT)
     }
 
     /// A call that got no usable answer.

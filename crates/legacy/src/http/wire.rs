@@ -88,10 +88,17 @@ impl Repository {
         self.siblings.is_some() || !self.gated.is_null() && self.sha.is_some()
     }
 
+    fn is_in_sha256_format(&self) -> bool {
+        self.sha.as_ref().is_some_and(|id| id.parse::<Sha256>().is_ok())
+    }
+
     pub(super) fn listed(self, kind: Kind) -> Result<Listed> {
         let Ok(name) = RepositoryName::within(kind, &self.id) else {
             return Ok(Listed::Misnamed(format!("{}/{}", kind.plural(), self.id)));
         };
+        if self.is_in_sha256_format() {
+            return Ok(Listed::Misnamed(name.to_string()));
+        }
         Ok(Listed::Repository(model::Repository {
             name,
             id: self.incarnation,
@@ -107,6 +114,7 @@ impl Repository {
     pub(super) fn named(self, asked: &RepositoryName) -> Result<model::Repository> {
         match self.listed(asked.kind())? {
             Listed::Repository(repository) if repository.name == *asked => Ok(repository),
+            Listed::Misnamed(name) if name == asked.to_string() => Err(Error::sha256_format()),
             _ => Err(Error::not_found(model::Absent::Repository, format!("{asked} not found"))),
         }
     }

@@ -194,6 +194,7 @@ impl Assembly {
                     let work = || async {
                         _ = tokio::join!(
                             migration.work_on(signal.clone()),
+                            migration.queue_git_imports(),
                             migration.watch_tokens()
                         )
                     };

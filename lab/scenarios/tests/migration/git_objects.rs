@@ -3,9 +3,10 @@
 use anyhow::{Result, ensure};
 use axum::http::Method;
 use lab_cluster::Lie;
+use serde_json::{Value, json};
 
 use crate::git::{Checkout, ID, switch_with_the_word, world_with_git};
-use crate::world::{ADA, Setup, World, ensure_file, ensure_refused, write_note};
+use crate::world::{ADA, NOTE, Setup, World, ensure_file, ensure_refused, status, write_note};
 
 const SPECIAL: &str = "ln -s run.sh link; echo true > run.sh; chmod +x run.sh; git add .
     git update-index --add --cacheinfo 160000,1234567890123456789012345678901234567890,vendor
@@ -82,4 +83,33 @@ async fn a_hub_without_git_is_asked_for_no_object() -> Result<()> {
     world.turn_off().await?;
     ensure!(fetches.times() == 0);
     Ok(())
+}
+
+#[tokio::test]
+async fn a_repository_in_the_sha256_format_is_read_and_named_and_stops_no_other() -> Result<()> {
+    let (mut world, liar) = world_with_git(Setup::default()).await?;
+    let (other, direct) = ("lab/long", world.direct("lab/long"));
+    direct.create(false).await?;
+    let head = write_note(&direct, "long").await?;
+    let lengthen = |it: &mut Value| {
+        if it["id"] == "lab/long" {
+            it["sha"] = json!("a".repeat(64));
+        }
+    };
+    let _long = liar.tell(Lie::edit(
+        |method, path| method == Method::GET && path.starts_with("/api/models"),
+        move |answer| match answer.as_array_mut() {
+            Some(list) => list.iter_mut().for_each(lengthen),
+            None => lengthen(answer),
+        },
+    ));
+    world.migrate(&["plan"]).await?;
+    world.switch_all().await?;
+    ensure!(world.stage(ID).await? == "switched");
+    ensure_file(&world.model(other), "main", NOTE, b"long").await?;
+    ensure!(Checkout::of(&world, other, ADA).await?.run("git rev-parse HEAD").await? == head);
+    ensure!(status(write_note(&world.model(other), "refused").await) == 422);
+    ensure_refused(world.migrate(&["verify"]).await, &["sha256-format"])?;
+    world.migrate(&["waive", other, "sha256-format"]).await?;
+    world.turn_off().await.map(drop)
 }

@@ -1,6 +1,7 @@
 //! The records that version 0.1 did not keep are written once, before a node serves.
 
 use anyhow::{Result, ensure};
+use futures::TryStreamExt;
 use lab_cluster::ADMIN_TOKEN;
 use lab_driver::{Client, Protocol};
 use lab_scenarios::fixture::{self, Fixture};
@@ -68,4 +69,29 @@ async fn a_node_serves_while_the_hub_is_down_and_does_it_afterwards() -> Result<
     let metadata = metadata_of(&node)?;
     let key = Key::<KeptName>::new(metadata.partition_of(b"acme")).with("acme");
     eventually("the name is kept", async || Ok(metadata.get(&key).await?.is_some())).await
+}
+
+#[derive(Serialize, Deserialize)]
+struct GitObject;
+
+impl Record for GitObject {
+    const TABLE: &'static str = "git-object";
+}
+
+#[tokio::test]
+async fn workers_fetch_the_git_objects_of_what_an_earlier_release_has_switched_or_parked()
+-> Result<()> {
+    let fixture = Fixture::unpack("0.2.0", &[]).await?;
+    let node = fixture.node().start().await?;
+    let (metadata, hub) = (metadata_of(&node)?, Client::new(&fixture.legacy.url).token("hf_ada"));
+    for id in ["ada/switched", "ada/parked"] {
+        let info = hub.model(id).info("main").await?;
+        let head: tessera_catalog::GitId = info["sha"].as_str().unwrap_or_default().parse()?;
+        eventually("its head has its object", async || {
+            let objects: Vec<_> = metadata.scan_table::<GitObject>().try_collect().await?;
+            Ok(objects.iter().any(|(key, _)| key.suffix().ends_with(&head.0)))
+        })
+        .await?;
+    }
+    Ok(())
 }
