@@ -1189,6 +1189,11 @@ components:
         broken_refs: { type: array, items: { type: string } }
         resumed_from: { type: [integer, "null"] }
         may_lack_writes: { type: boolean }
+        logs:
+          type: object
+          properties:
+            mended: { type: integer }
+            damaged: { type: array, items: { type: string } }
         lost_writes:
           type: [object, "null"]
           properties:

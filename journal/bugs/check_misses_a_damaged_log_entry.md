@@ -1,13 +1,15 @@
-# `check` misses a damaged entry of a log (open)
+# `check` missed a damaged entry of a log
 
 **How it showed.** The only copy of a logged revocation was overwritten with zeros. `check --read-data` exited with 0.
 
 **Found by.** Reading, and then a script.
 
-**Cause.** A check reads files, and nothing under `markers/`.
+**Cause.** A check read files, and nothing under `markers/`.
 
-**Fix.** Open, with no attempt.
+**Fix.** `check` and the scrub read every copy of each entry, and replace a damaged copy from a sound one. `check` fails on an entry that has none, and the scrub logs an error (`objects/src/log_copies.rs`).
 
-**Test.** The script of this name, which is expected to fail.
+**What remains.** Entries of revocations, blocks and retirements have no checksum, since their names say what matters. Their notes need only be text, so a flipped bit in one can pass.
 
-**Cost.** None.
+**Test.** `a_check_mends_a_damaged_entry_and_fails_if_it_cannot` in `lab/scenarios/tests/ownership/removals.rs`.
+
+**Cost.** One GET for each copy of each entry, in each check and each round of the scrub.

@@ -16,7 +16,7 @@ A gateway asks a cell whether its store has been replaced, just before it sends 
 That still believed a hub which had lost a side branch's place, and blocked a tag that was honestly moved back. So a record now gives way only to a write that [the cells have logged](../forgotten-writes.md), and a tag is believed where one has put it.
 
 **What remains.** A change that no cell has logged needs a waiver. So can a write that had passed the gateway's check before the restore, and lands after it.
-A repository whose deletion is forgotten is set aside, and waits for `migrate drop`. The script `restore_forgets_remade_branch` shows that.
+A repository's deletion is [logged and repeated](../removal-log.md) if it came through the API. One made on the hub's own pages is set aside, and waits for `migrate drop`.
 
 **Test.** `restores.rs` and `forgotten.rs` in `lab/scenarios/tests/migration/`.
 

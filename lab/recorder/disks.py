@@ -7,6 +7,7 @@ import shutil
 import subprocess
 
 from estate import Stuck
+from judge import only_doubts
 from programs import TOOLS
 from wire import now, send
 
@@ -153,14 +154,16 @@ def empty_metadata(stage):
     start_metadata(stage)
 
 
-def restore(stage, backup, promise="P39"):
+def restore(stage, backup, promise="P39", flags=()):
     """Follows docs/backup.md. If files are called lost, that is a breach, but the others can still be judged."""
     store = stage.estate.store
     stage.stop_nodes()
     empty_metadata(stage)
-    done = stage.must(promise, "backup", "restore", backup, *store)
+    words = ["backup", "restore", backup, *store, *flags]
+    if (done := stage.command(*words))["exit"] and not only_doubts(done["error"]):
+        done = stage.must(promise, *words)
     if code := re.search(r"--give-up (\w+)", done["error"]):
-        done = stage.must(promise, "backup", "restore", backup, *store, "--give-up", code[1])
+        done = stage.must(promise, *words, "--give-up", code[1])
     if not done["exit"]:
         stage.start_nodes()
         stage.must(promise, "backup", "release", *store)

@@ -65,6 +65,11 @@ def is_of_one_member(fault):
     return bool(re.fullmatch(r"etcd-\d+", fault["target"])) and not fault["kind"].endswith("lagging-peer")
 
 
+def only_doubts(error):
+    """Whether a restore asks only about removals whose undoing got no answer."""
+    return "may have been" in error and "need chunks" not in error and "is damaged" not in error
+
+
 def kind(repo):
     return repo.split("/")[-1].split("-")[0]
 
@@ -165,6 +170,12 @@ class Judge:
         since = self.backup_began if e["phase"] == "restored" else e.get("since", e["t0"])
         return any(r["t0"] < e["t1"] and self.settled(r) > since for key in (e.get("etag"), None) for r in self.removals[e["repo"], key])
 
+    def backup_missed_a_deletion(self, waiver):
+        """An acknowledged deletion is logged, so only an unanswered one excuses a waiver, and only of its own kind and repository."""
+        name, reason = waiver["words"][2:4]
+        return any(name.partition("/")[2] == e["repo"] and may_have_acted(e) and not ok(e) and self.settled(e) > self.backup_began
+                   for e in self.by_op["delete" if reason == "denied" else "drop-ref"])
+
     def outlasted_its_timeout(self, e):
         """It must have had cause to be idle. Nothing shows when a real program was."""
         may_have_idled = "tool" in e or e.get("stall") or self.faults_during(e)
@@ -228,9 +239,7 @@ class Judge:
         ids, made, trees, restored = [i for i, _ in log["log"]], [None], [{}], log["phase"] == "restored"
         for _, title in log["log"][1:]:
             commit = commits.get(title)
-            if restored and commit and refused(commit) and commit["t1"] > self.ordered.get(commit["repo"], math.inf) and self.backup_began < commit["t1"]:
-                self.known_breach("P39", commit, "a commit that crossed a switch and was refused is in the restored log, since the legacy hub has it")
-            elif not commit or commit in made or not may_have_acted(commit):
+            if not commit or commit in made or not may_have_acted(commit):
                 self.breach("P15", commit or log, f"{title} is in the log, though it was " + ("never sent" if not commit else "applied before" if commit in made else "refused"))
             made.append(commit)
             trees.append({path: etag for path, etag in {**trees[-1], **(commit["changes"] if commit else {})}.items() if etag})
@@ -501,12 +510,17 @@ class Judge:
                     self.breach(promise, e, "it says that the hub can be turned off, though a repository has not switched")
                 if e in last_verify and e["phase"] != "load" and not result.get("legacy_can_be_turned_off"):
                     self.breach(promise, e, "it does not pass once the migration and the faults are over")
+            elif e["op"] == "restore" and only_doubts(e["error"]):
+                self.counts["P39 restores that asked about a removal"] += 1
             elif e["exit"] == 6:
                 self.breach(promise, e, "it reports damage, though nothing was damaged")
             elif e["exit"] and not e.get("interrupted") and not faults:
                 self.breach(promise, e, "it failed with no fault")
         for e in self.by_op["waive"]:
-            self.known_breach("P27", e, "the migration needed a waiver, though the legacy hub had lost nothing")
+            if e["phase"] == "restored" and self.backup_missed_a_deletion(e):
+                self.known_breach("P27", e, "a deletion that got no answer after the backup needed a waiver")
+            else:
+                self.breach("P27", e, "the migration needed a waiver, though the legacy hub had lost nothing")
         for audit in self.by_op["audit"]:
             logged = collections.Counter(removal for item in audit["result"] for removal in removals_in(item))
             for e in filter(ok, self.ops("delete", "purge")):

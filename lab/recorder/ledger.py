@@ -86,7 +86,7 @@ class Ledger(Judge):
             elif e in restores:
                 self.counts["P39 restores"] += 1
                 states.clear()
-                states.update(restored(copied, backup, [w for w in writes if backup["t0"] < w["t1"] < e["t0"]]))
+                states.update(restored(copied, backup, [w for w in writes if backup["t0"] < w["t1"] < e["t0"]], e["words"]))
             else:
                 for thing, state in effects(e):
                     if ok(e):
@@ -223,8 +223,9 @@ class Ledger(Judge):
         return [f"{name}: {counts[name]}, of at least {number}" for name, number in least.items() if counts[name] < number]
 
 
-def restored(copied, backup, writes_since):
-    """A write that overlapped the backup may be in it. What was purged or deleted since may have been swept, and is then gone."""
+def restored(copied, backup, writes_since, words):
+    """A write that overlapped the backup may be in it. What was purged or deleted since is gone if that was acknowledged,
+    unless something may have undone it, or the operator has asked for it back."""
     states = collections.defaultdict(lambda: {GONE}, {thing: set(state) for thing, state in copied.items()})
     for write in writes_since:
         for thing, state in effects(write):
@@ -233,4 +234,9 @@ def restored(copied, backup, writes_since):
             if write["op"] == "delete":
                 for other in [other for other in states if other[0] == write["identity"]]:
                     states[other].add(GONE)
+    for write in writes_since:
+        if write["op"] in ("purge", "delete") and ok(write) and write["repo"] not in words:
+            for thing, _ in effects(write):
+                if not any((thing, THERE) in effects(w) and (w["t1"] > write["t0"] or not ok(w)) for w in writes_since):
+                    states[thing] = {GONE}
     return states

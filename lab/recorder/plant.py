@@ -1,8 +1,9 @@
 """Shows that the judge can fail: each plant falsifies one answer in a copy of the record, and the judge must then name its promise."""
 import collections
+import math
 
 from judge import Judge, kind, ok
-from ledger import Ledger
+from ledger import THERE, Ledger, effects
 
 
 def find(entries, op, test=lambda e: True, phase="load"):
@@ -75,8 +76,15 @@ def restore_forgets(entries):
     return find(entries, "locate", lambda e: e["etag"] in seeded and kind(e["repo"]) == "shelf", "restored"), dict(has=False)
 
 
+def needless_waiver(entries):
+    """A repository that nobody has deleted is waived as if the backup had missed that."""
+    shelf = find(entries, "commit", lambda e: kind(e["repo"]) == "shelf", "seed")["repo"]
+    return find(entries, "look", phase="restored"), dict(op="waive", words=["migrate", "waive", f"models/{shelf}", "denied"])
+
+
 PLANTS = {stale_read: "P3", mixed_listing: "P18", lost_commit: "P5", refused_commit_applied: "P15", wrong_range: "P7", lost_file: "P1", purged_file_back: "P20",
-          joined_download: "P4", ref_jumps: "P19", owner_turned_away: "P22", stranger_let_in: "P43", silence_without_fault: "P52", restore_forgets: "P39"}
+          joined_download: "P4", ref_jumps: "P19", owner_turned_away: "P22", stranger_let_in: "P43", silence_without_fault: "P52", restore_forgets: "P39",
+          needless_waiver: "P39"}
 
 
 def missed_plants(entries):
@@ -102,7 +110,13 @@ def missed_plants_in_act(entries):
     read_keys = {e["key"] for e in entries if e["op"] == "key-read" and ok(e)} & {e["key"] for e in entries if e["op"] == "key-write" and not e["value"]}
     first_key = next((e for e in entries if e["op"] == "key-write" and ok(e) and written[e["value"]] == 1 and "/own-" not in e["key"] and e["key"] in read_keys), {})
     shown = {(e["commit"], e["key"]) for e in entries if e["op"] == "key-resolve" and ok(e) and e["rev"] == "main"}
-    plants = {"a file vanishes": ("read", lambda e: ok(e) and e["commit"] == oldest, dict(status=404)),
+    restores = [e for e in entries if e["op"] == "command" and e["words"][:2] == ["backup", "restore"] and not e["exit"]]
+    backups = [e for e in entries if e["op"] == "command" and e["words"][:2] == ["backup", "create"] and not e["exit"]]
+    since = backups[-1]["t1"] if backups and restores and backups[-1]["t1"] < restores[-1]["t0"] else math.inf
+    repeated = {(e["identity"], e["etag"]) for e in entries if e["op"] == "purge" and ok(e) and since < e["t0"] < restores[-1]["t0"]} if since < math.inf else set()
+    repeated -= {thing for e in entries if e.get("t1", 0) > since for thing, state in effects(e) if state == THERE}
+    plants = {"a restore serves what was purged": ("read", lambda e: e["status"] == 404 and (e["identity"], e["etag"]) in repeated and e["t0"] > restores[-1]["t1"], dict(status=200, whole=False)),
+              "a file vanishes": ("read", lambda e: ok(e) and e["commit"] == oldest, dict(status=404)),
               "a byte is wrong": ("read", lambda e: ok(e) and not e.get("last"), dict(digest="0" * 64)),
               "an answer changes": ("answer", lambda e: ok(e) and e["moment"].startswith("after"), dict(value="another")),
               "a forbidden request passes": ("attempt", lambda e: e["forbidden"] and not ok(e), dict(status=200)),

@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Metadata, Record, Transaction};
 use tessera_runtime::{Timestamp, random};
 use tokio::time::timeout;
@@ -103,6 +104,13 @@ impl AuditLog {
         entries.iter_mut().for_each(|(_, entry)| entry.status = Some(status));
         join_all(entries.iter().map(|(key, entry)| self.offer(key, entry, is_kept))).await;
         Ok(outcome)
+    }
+
+    /// Gives a restored store an entry that its backup lacks. To repeat that adds no other.
+    pub async fn put_back(metadata: &Metadata, entry: &AuditEntry) -> Result<()> {
+        let day = day_prefix(metadata, entry.at.0 / DAY_MILLISECONDS);
+        let key = day.with((!entry.at.0).to_be_bytes());
+        Ok(metadata.put(&key.with(&Sha256::of(entry.detail.as_bytes()).0[..8]), entry).await?)
     }
 
     /// Puts a request that was refused before it began in the node's log, and nowhere else.

@@ -103,6 +103,25 @@ impl Record for RepositoryRecord {
 }
 
 impl RepositoryRecord {
+    /// A record that says who answers for a name, while it stands for no repository.
+    pub fn tombstone(id: RepositoryId, authority: Authority) -> Self {
+        Self {
+            id,
+            private: true,
+            created_at: Timestamp::now(),
+            authority,
+            deleted: true,
+            seen_since_start: false,
+            gated: false,
+            made_for_local: false,
+            is_rescued: false,
+            grants: None,
+            fenced_for: None,
+            on_the_hub: None,
+            keeps_hub_rights: false,
+        }
+    }
+
     /// Whether it was made on the legacy hub, and not in Tessera.
     pub fn is_from_the_hub(&self) -> bool {
         self.authority.legacy_id().is_some() || self.is_rescued || self.keeps_hub_rights

@@ -12,14 +12,17 @@
 //! file then counts as removed only if the heir has lost it too. What happens after a rename counts under the
 //! earlier names as well, since the records may have any of them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::Hash;
 
 use serde::{Deserialize, Serialize};
+use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Partition, Record};
 use tessera_objects::Error as ObjectsError;
 use tessera_runtime::Timestamp;
-use tessera_store::{FileEvent, FileId, Moment, RepositoryId, Root, Store};
+use tessera_store::{
+    FileEvent, FileId, LoggedEvents, Moment, Removal, Removed, RepositoryId, Root, Store,
+};
 
 use crate::Result;
 
@@ -48,8 +51,55 @@ pub(crate) struct FileEvents {
     heirs: HashMap<RepositoryId, Vec<(RepositoryId, u64)>>,
     /// The times of the purges that uploads have undone.
     undone: Vec<(FileId, Timestamp)>,
+    /// For each incarnation, the purges of its files and their undoings.
+    pasts: BTreeMap<RepositoryId, BTreeMap<Sha256, Past>>,
+    /// The heirs that are known to have got their names.
+    named: BTreeSet<RepositoryId>,
+    /// The last epoch whose takeover kept removed files of each incarnation.
+    kept: HashMap<RepositoryId, u64>,
+    /// What was asked for in each incarnation, or under a later name.
+    requests: BTreeMap<RepositoryId, Vec<(Moment, Removal)>>,
+    /// The lasting entries that cannot be read.
+    pub(crate) damaged: Vec<String>,
     settled_before: u64,
     date_of_records: Timestamp,
+}
+
+/// The last tombstone of one file that each kind of event names. A file's tombstones and roots are each
+/// dated after the one that they replace, so no clock decides their order.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Past {
+    /// By any means, as the collector logs it.
+    pub(crate) purged: Option<Moment>,
+    /// By name.
+    pub(crate) asked: Option<Moment>,
+    pub(crate) pruned: Option<Moment>,
+    /// It was about to come back.
+    pub(crate) tried: Option<Moment>,
+    /// It has come back.
+    pub(crate) returned: Option<Moment>,
+}
+
+impl Past {
+    fn and(self, other: Self) -> Self {
+        Self {
+            purged: self.purged.max(other.purged),
+            asked: self.asked.max(other.asked),
+            pruned: self.pruned.max(other.pruned),
+            tried: self.tried.max(other.tried),
+            returned: self.returned.max(other.returned),
+        }
+    }
+}
+
+/// Whether a removal still stands.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Standing {
+    #[default]
+    No,
+    /// Its undoing was begun, and nothing says how that ended.
+    Doubtful,
+    Yes,
 }
 
 #[tessera_runtime::boxed]
@@ -57,8 +107,8 @@ impl FileEvents {
     pub(crate) async fn read(store: &Store) -> Result<Self> {
         let settled_before = store.metadata().get(&key()).await?.map_or(0, |it| it.value.0);
         let date_of_records = store.metadata().date_of_records().await?.unwrap_or_default();
-        let mut fates = Self { settled_before, date_of_records, ..Self::default() };
-        let events = store.logged_file_events().await?;
+        let LoggedEvents { events, damaged } = store.logged_file_events().await?;
+        let mut fates = Self { settled_before, date_of_records, damaged, ..Self::default() };
         let earlier = HashMap::<_, _>::from_iter(events.iter().filter_map(|(_, it)| match it {
             FileEvent::Renamed(old, new) => Some((*new, *old)),
             _ => None,
@@ -74,14 +124,51 @@ impl FileEvents {
     }
 
     fn add(&mut self, logged: Moment, event: FileEvent) {
+        let (none, of) = (Past::default(), |at| Some(Moment { at, ..logged }));
         match event {
-            FileEvent::Purged(file, at) => advance(&mut self.purged, file, Moment { at, ..logged }),
+            FileEvent::Purged(file, at) => {
+                self.note(file, Past { purged: of(at), ..none });
+                advance(&mut self.purged, file, Moment { at, ..logged })
+            }
+            FileEvent::Removed(removal) => {
+                let repository = removal.repository;
+                match &removal.what {
+                    Removed::Purged(files) | Removed::Pruned(files) => {
+                        for &(sha256, at) in files {
+                            let past = match removal.what {
+                                Removed::Pruned(_) => Past { pruned: of(at), ..none },
+                                _ => Past { asked: of(at), ..none },
+                            };
+                            self.note(FileId { repository, sha256 }, past);
+                            self.add(logged, FileEvent::Purged(FileId { repository, sha256 }, at));
+                        }
+                    }
+                    Removed::Repository | Removed::LegacyRepository => {
+                        self.add(logged, FileEvent::Deleted(repository))
+                    }
+                }
+                self.requests.entry(repository).or_default().push((logged, *removal));
+            }
+            FileEvent::Pruned(file, at) => {
+                self.note(file, Past { pruned: of(at), ..none });
+                self.add(logged, FileEvent::Purged(file, at))
+            }
+            FileEvent::Returned(file, at) => self.note(file, Past { returned: of(at), ..none }),
+            FileEvent::Named(heir) => _ = self.named.insert(heir),
             FileEvent::Deleted(repository) => advance(&mut self.deleted, repository, logged),
             FileEvent::Revived(file, at) => {
+                self.note(file, Past { tried: of(at), ..none });
+                // Only a takeover names no tombstone.
+                if at == Timestamp::default() {
+                    self.note(file, Past { returned: of(at), ..none });
+                    let kept = self.kept.entry(file.repository).or_default();
+                    *kept = logged.epoch.max(*kept);
+                }
                 self.undone.push((file, at));
                 advance(&mut self.revived, file, Moment { at, ..logged })
             }
             FileEvent::RevivedInRoot(file, at) => {
+                self.note(file, Past { tried: of(at), ..none });
                 self.undone.push((file, at));
                 advance(&mut self.revived_in_root, file, logged.max(Moment { at, ..logged }))
             }
@@ -94,6 +181,80 @@ impl FileEvents {
                 self.replaced.entry(file).or_default().push(root);
             }
         }
+    }
+
+    fn note(&mut self, file: FileId, event: Past) {
+        let past = self.pasts.entry(file.repository).or_default().entry(file.sha256).or_default();
+        *past = past.and(event);
+    }
+
+    /// Every incarnation from which the log removes anything, under each of its earlier ids too.
+    pub(crate) fn subjects(&self) -> BTreeSet<RepositoryId> {
+        self.pasts.keys().chain(self.deleted.keys()).copied().collect()
+    }
+
+    /// An incarnation, and those as which it was undeleted.
+    fn with_heirs(&self, id: RepositoryId) -> Vec<RepositoryId> {
+        let heirs = self.heirs.get(&id).into_iter().flatten();
+        heirs.flat_map(|(heir, _)| self.with_heirs(*heir)).chain([id]).collect()
+    }
+
+    /// What became of each file that was purged from an incarnation or its heirs.
+    pub(crate) fn pasts_in(&self, id: RepositoryId) -> BTreeMap<Sha256, Past> {
+        let mut all = BTreeMap::<_, Past>::new();
+        for (sha256, past) in self.with_heirs(id).iter().flat_map(|it| self.pasts.get(it)).flatten()
+        {
+            all.entry(*sha256).and_modify(|known| *known = known.and(*past)).or_insert(*past);
+        }
+        all
+    }
+
+    /// The files that a prune has taken from an incarnation, and nobody has named in a purge.
+    pub(crate) fn pruned_from(&self, id: RepositoryId) -> impl Iterator<Item = FileId> {
+        let pruned = self
+            .pasts_in(id)
+            .into_iter()
+            .filter(|(_, it)| it.pruned > it.returned && it.asked <= it.returned);
+        pruned.map(move |(sha256, _)| FileId { repository: id, sha256 })
+    }
+
+    /// What was asked for in an incarnation or its heirs since this store last took the cells over.
+    pub(crate) fn requests_in(&self, id: RepositoryId) -> Vec<(Moment, Removal)> {
+        let ids = self.with_heirs(id);
+        let all = ids.iter().flat_map(|it| self.requests.get(it)).flatten();
+        all.filter(|it| self.is_unsettled(&it.0)).cloned().collect()
+    }
+
+    /// Whether an incarnation was deleted, and so was each as which it came back.
+    pub(crate) fn deletion_of(&self, id: RepositoryId) -> Standing {
+        let is_kept = |it: &Moment| self.kept.get(&id).is_some_and(|epoch| *epoch > it.epoch);
+        let Some(deletion) =
+            self.deleted.get(&id).filter(|it| self.is_unsettled(it) && !is_kept(it))
+        else {
+            return Standing::No;
+        };
+        let is_asked = self.requests.get(&id).into_iter().flatten().any(|(_, removal)| {
+            matches!(removal.what, Removed::Repository | Removed::LegacyRepository)
+        });
+        let heirs = self.heirs.get(&id).into_iter().flatten().filter(|it| it.1 >= deletion.epoch);
+        let of_heir = |&(heir, _): &(_, u64)| match self.deleted.contains_key(&heir) {
+            true => self.deletion_of(heir),
+            // An earlier release logged no request, and confirmed no undelete.
+            false if self.named.contains(&heir) || !is_asked => Standing::No,
+            false => Standing::Doubtful,
+        };
+        heirs.map(of_heir).min().unwrap_or(Standing::Yes)
+    }
+
+    /// Whether a removal may have come after the records were made.
+    pub(crate) fn is_unsettled(&self, removal: &Moment) -> bool {
+        removal.epoch >= self.settled_before
+            && (!removal.lacks_epoch || removal.at > self.date_of_records)
+    }
+
+    /// Whether the records were made before this, by the clocks.
+    pub(crate) fn is_later_than_records(&self, logged: Moment) -> bool {
+        logged.at > self.date_of_records
     }
 
     /// The roots that uploads have given a file.
@@ -120,9 +281,8 @@ impl FileEvents {
     pub(crate) fn was_removed(&self, file: FileId, root: &Root) -> bool {
         let removals = [self.purged.get(&file), self.deleted.get(&file.repository)];
         removals.into_iter().flatten().any(|removal| {
-            removal.epoch >= self.settled_before
+            self.is_unsettled(removal)
                 && removal.at > root.created
-                && (!removal.lacks_epoch || removal.at > self.date_of_records)
                 && self.revived.get(&file).is_none_or(|revival| removal > revival)
                 && self.in_heirs(file, removal.epoch).all(|file| self.was_removed(file, root))
         })

@@ -1,8 +1,8 @@
 //! Copies purges and deletions to the [file log](FileEvent) before their chunks are swept, so that a
 //! restore of an earlier backup can tell those files from ones that are lost.
 //!
-//! The collector does this, and not the purge itself, so that no client waits for it. Clocks choose
-//! which records are new. If one is passed over, a restore asks the operator about that file.
+//! A request logs its own removal, but its node may die first, and a key's last file has no entry. Clocks
+//! choose which records are new. If one is passed over, a restore asks the operator about that file.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Partition, Record};
 use tessera_runtime::Timestamp;
-use tessera_store::{Dropped, FileEvent, FileId, Purged, Retired};
+use tessera_store::{Dropped, FileEvent, FileId, PurgeKind, Purged, Retired};
 
 use crate::Result;
 use crate::references::repository_of;
@@ -73,8 +73,10 @@ impl Run<'_> {
         let mut purges = self.metadata().scan_table::<Purged>();
         while let Some((key, purged)) = purges.try_next().await? {
             let file = FileId { repository: repository_of(&key), sha256: Purged::file_in(&key) };
-            let at = purged.value.at;
-            events.extend(is_new(at).then_some(FileEvent::Purged(file, at)));
+            let Purged { at, kind } = purged.value;
+            let event =
+                if kind == PurgeKind::Prune { FileEvent::Pruned } else { FileEvent::Purged };
+            events.extend(is_new(at).then_some(event(file, at)));
         }
         let mut drops = self.metadata().scan_table::<Dropped>();
         while let Some((_, dropped)) = drops.try_next().await? {

@@ -6,9 +6,9 @@
 //! That a pack was swept explains nothing. It is also swept when its file is healed into other packs,
 //! and when the store that swept it was restored from a backup that did not have the file.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use tessera_chunking::{Hash, Sha256};
 use tessera_formats::{ChunkSet, MAX_PACK_CHUNKS};
 use tessera_keyspace::Keyspace;
@@ -16,7 +16,8 @@ use tessera_metadata::{Key, Partition, Versioned};
 use tessera_objects::{CellState, ObjectKey};
 use tessera_runtime::Throttle;
 use tessera_store::{
-    Counted, FileId, Manifest, PackRecord, Part, Remains, RepositoryId, Retired, Root, Store,
+    Counted, FileId, Manifest, PackRecord, Part, PurgeKind, Remains, RepositoryId, Retired, Root,
+    Store,
 };
 use tokio::sync::Mutex;
 
@@ -25,7 +26,7 @@ use crate::file_log_replay::FileEvents;
 use crate::manifest::needs_of;
 use crate::partitions::RECORDS_AT_ONCE;
 use crate::steps::each;
-use crate::{Collector, DamagedFile, Result, TakeoverProgress};
+use crate::{Collector, DamagedFile, Forgotten, Result, TakeoverProgress};
 
 /// How many packs are read or rewritten at once. Each may take 64 MiB twice.
 const PACKS_AT_ONCE: usize = 8;
@@ -41,8 +42,14 @@ pub struct Unreadable {
     pub absent_keys: Vec<(String, String)>,
     /// All the others, repository by repository.
     pub lost: Vec<DamagedFile>,
-    /// Those that have been purged or deleted since, and are whole.
+    /// The removals that the records lack, whether or not the chunks are gone.
+    pub forgotten: Vec<Forgotten>,
+    /// The entries of the file log that may hold more, or may undo some, and cannot be read.
+    pub damaged_entries: Vec<String>,
+    /// The files that have been purged or deleted since, and are whole.
     revived: Vec<FileId>,
+    /// Those of `removed` that a prune took.
+    pruned: HashSet<FileId>,
     removed_keys: BTreeMap<RepositoryId, Vec<String>>,
     damaged_packs: BTreeSet<Hash>,
     damaged_roots: Vec<Key<Root>>,
@@ -82,7 +89,11 @@ impl Collector {
         let fates = FileEvents::read(store).await?;
         self.doubt_undone_purges(&fates).await?;
         let search = &Search { store, fates, doubtful: &doubtful, unread: Default::default() };
-        let mut found = Unreadable::default();
+        let mut found = Unreadable {
+            forgotten: self.find_forgotten(&search.fates).await?,
+            damaged_entries: search.fates.damaged.clone(),
+            ..Unreadable::default()
+        };
         let mut lost = BTreeMap::<RepositoryId, BTreeMap<Sha256, String>>::new();
         let whole = progress.done().whole_partitions.clone();
         for partition in metadata.partitions().filter(|it| !whole.contains(it)) {
@@ -129,6 +140,7 @@ impl Collector {
         }
         found.recovered = progress.done().recovered_files;
         for (repository, files) in &found.removed {
+            found.pruned.extend(search.fates.pruned_from(*repository));
             let files = files.iter().copied().collect();
             let keys = Keyspace::new(store, *repository).recorded_keys_of(&files).await?;
             let name = self.name_repository(*repository).await?;
@@ -149,6 +161,8 @@ impl Collector {
         Ok(found)
     }
 
+    /// Call it once the forgotten removals have been repeated, since it ends this store's use of the log.
+    ///
     /// Purges the removed files again, deletes their keys, and marks the packs that could not be read as damaged. No
     /// upload reuses those then, a new upload of a lost file heals it, and any object of theirs that
     /// turns up is kept for as long as a file needs it.
@@ -167,13 +181,23 @@ impl Collector {
         for (repository, removed) in &files.removed {
             // This settles a rename that the backup caught, whose fence would refuse the purge.
             self.catalog.find(*repository).await?;
-            match store.purge(*repository, removed).await {
+            let is_pruned = |&sha256: &Sha256| {
+                files.pruned.contains(&FileId { repository: *repository, sha256 })
+            };
+            let (pruned, named): (Vec<_>, Vec<_>) = removed.iter().copied().partition(is_pruned);
+            let prune = store.purge_as(*repository, &pruned, PurgeKind::Prune).await;
+            match prune.and(store.purge(*repository, &named).await) {
                 Err(tessera_store::Error::Retired) => continue,
                 purged => purged?,
             }
             Keyspace::new(store, *repository).delete_swept(&files.removed_keys[repository]).await?;
         }
-        FileEvents::settle(store, &files.revived).await?;
+        let if_kept = |file: FileId| async move {
+            Result::<_>::Ok(store.live_root(file).await?.map(|_| file))
+        };
+        let kept = stream::iter(files.revived.clone()).map(if_kept).buffered(RECORDS_AT_ONCE);
+        let kept: Vec<_> = kept.try_filter_map(futures::future::ok).try_collect().await?;
+        FileEvents::settle(store, &kept).await?;
         disown_unfinished_backup(metadata).await?;
         let mark = |pack| async move {
             let key = PackRecord::key(metadata, pack);

@@ -92,6 +92,7 @@ pub use forward::answer_call;
 pub use import::{Call, OtherNodes};
 pub use names::old_copies::OldCopies;
 pub use passed::{Content, PassedWrite, ProxyRules, RefMove, Renaming};
+pub use purge::after_restore::RestoredCopies;
 pub use recover::after_loss::{mend_after_loss, withdraw_release};
 pub use recover::salvage::Salvaged;
 pub use recover::set_aside::{Cause, SetAside};

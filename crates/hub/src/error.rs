@@ -141,6 +141,10 @@ pub enum Error {
     )]
     NarrowingUnlogged(String),
     #[error(
+        "this has taken effect, but no cell has logged it yet ({0}), so restoring an earlier backup could undo it: tell an operator"
+    )]
+    Unlogged(String),
+    #[error(
         "markers/narrowings/{0} is damaged in every cell. It records a right that was taken away: delete it from the cells, run this again, and then take that right away again"
     )]
     NarrowingDamaged(String),
@@ -191,6 +195,7 @@ impl Error {
             Self::Overtaken(_) | Self::PartlyMade(_) | Self::PurgeStopped { .. } => {
                 ErrorKind::OutcomeUnknown
             }
+            Self::Unlogged(_) => ErrorKind::OutcomeUnknown,
             Self::MadeAlready(_) => ErrorKind::Conflict,
             Self::TokenUnrecorded => ErrorKind::Full,
             Self::StillCopying(_) | Self::NarrowingUnlogged(_) => ErrorKind::Retry,

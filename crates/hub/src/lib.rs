@@ -40,6 +40,7 @@ mod promised_room;
 mod prune;
 mod purge_guard;
 mod refs;
+mod removal_log;
 mod rename;
 mod repositories;
 mod responses;

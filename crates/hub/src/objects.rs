@@ -8,10 +8,11 @@ use tessera_catalog::{Digest, Error as CatalogError, Repository, RepositoryName,
 use tessera_chunking::Sha256;
 use tessera_keyspace::Custody;
 use tessera_runtime::fault;
-use tessera_store::RepositoryId;
+use tessera_store::{Removed, RepositoryId};
 use tokio::time::{Instant, timeout_at};
 
 use crate::purge_guard::Unshared;
+use crate::removal_log::{Requester, requester};
 use crate::upstream::Reads;
 use crate::{Error, Hub, LfsFile, Page, Result, hold};
 
@@ -23,6 +24,7 @@ pub struct Purge<'a> {
     repository: Repository,
     files: &'a [Sha256],
     searched: Unshared,
+    by: Requester,
 }
 
 #[tessera_runtime::boxed]
@@ -127,7 +129,7 @@ impl Hub {
         let repository = self.open_to_purge(caller, name).await?;
         let searched = self.refuse_if_shared(repository.id, files, token_of(caller)).await;
         let searched = self.explain_by_deletion(&repository, searched).await?;
-        Ok(Purge { repository, files, searched })
+        Ok(Purge { repository, files, searched, by: requester(caller) })
     }
 
     /// Until the switch the legacy hub orders the commits, and nothing could order a purge among them
@@ -162,7 +164,18 @@ impl Hub {
 
     /// The second half, which may have taken files however it ends.
     pub async fn carry_out(&self, purge: Purge<'_>) -> Result<()> {
-        let Purge { repository, files, searched } = purge;
+        let Purge { repository, files, searched, by } = purge;
+        let outcome = self.take_files(&repository, files, searched).await;
+        let logged = self.log_tombstones((&repository, &by), files, Removed::Purged).await;
+        outcome.and(logged)
+    }
+
+    async fn take_files(
+        &self,
+        repository: &Repository,
+        files: &[Sha256],
+        searched: Unshared,
+    ) -> Result<()> {
         assert!(
             repository.authority.is_switched(),
             "nothing orders a purge among an upstream's commits"
@@ -172,14 +185,14 @@ impl Hub {
         fault::gate("purge-before-remains").await;
         let keep = || self.store.keep_remains(repository.id, files).err_into();
         let kept = self.past_lifted_fences(repository.id, keep).await;
-        self.explain_by_deletion(&repository, kept).await?;
+        self.explain_by_deletion(repository, kept).await?;
         fault::gate("purge-before-tombstones").await;
         let purged = self.purge_unshared(repository.id, searched).await;
-        self.explain_by_deletion(&repository, purged).await?;
+        self.explain_by_deletion(repository, purged).await?;
         fault::gate("purge-halfway").await;
         let purged = self.purge_unsearched(repository.id, &others, token).await;
-        self.explain_by_deletion(&repository, purged).await?;
-        self.spread_purge(&repository, files).await
+        self.explain_by_deletion(repository, purged).await?;
+        self.spread_purge(repository, files).await
     }
 
     /// Makes a purge hold on every gateway, and under the repository's other names.

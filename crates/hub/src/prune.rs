@@ -13,10 +13,11 @@ use tessera_catalog::{
 use tessera_chunking::Sha256;
 use tessera_metadata::FormatLevel;
 use tessera_runtime::fault;
-use tessera_store::{PurgeKind, Purged, Queue, RepositoryId};
+use tessera_store::{PurgeKind, Purged, Queue, Removed, RepositoryId};
 use tokio::time::Instant;
 
 use crate::fences::{Fences, LONGEST_RACING};
+use crate::removal_log::{Requester, requester};
 use crate::{Error, Hub, Result, Revocation, RevokedRightsLog, hold};
 
 const ROOTS_AT_ONCE: usize = 500;
@@ -38,6 +39,7 @@ pub struct Prune {
     outdated: Outdated,
     /// The outdated files that have gone already.
     absent: Vec<Sha256>,
+    by: Requester,
 }
 
 impl Prune {
@@ -129,7 +131,7 @@ impl Hub {
         let find = || self.find_prunable(&repository, retention, occasion);
         let (outdated, absent) = self.fail_if_deleted(&repository, hold(find).await).await?;
         let standing_rule = (occasion == PruneRequester::StandingRule).then_some(retention);
-        Ok(Prune { repository, standing_rule, outdated, absent })
+        Ok(Prune { repository, standing_rule, outdated, absent, by: requester(caller) })
     }
 
     async fn find_prunable(
@@ -174,11 +176,13 @@ impl Hub {
         // However these went, this prune would have taken them.
         let restated = hold(|| self.store.restate_as_pruned(repository.id, &prune.absent)).await;
         self.explain_by_deletion(&repository, restated).await?;
+        let by = prune.by.clone();
         let outcome = self.purge_outdated(prune, is_paused, &mut taken).await;
         if !taken.is_empty() {
             fault::gate("prune-before-spreading").await;
             let files = Vec::from_iter(taken.iter().map(|file| file.sha256));
-            self.spread_purge(&repository, &files).await?;
+            let spread = self.spread_purge(&repository, &files).await;
+            spread.and(self.log_tombstones((&repository, &by), &files, Removed::Pruned).await)?;
         }
         self.explain_by_deletion(&repository, outcome).await.map(|()| taken)
     }

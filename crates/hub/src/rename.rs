@@ -55,9 +55,8 @@ impl Hub {
                 // If this fails, the repository hides the alias, and its deletion ends it.
                 self.catalog.reuse_old_name(to).await.ok();
                 self.served.forget_everywhere(meant).await;
-                // If this fails, the collector logs it before it sweeps.
-                self.store.log_file_events(&[FileEvent::Renamed(meant, copy.id)]).await.ok();
-                return Ok(());
+                // A restore must see that an upload under the new name undoes a purge under the old.
+                return self.log_effect(&[FileEvent::Renamed(meant, copy.id)]).await;
             }
             match outcome {
                 Ok(_) => {}

@@ -4,8 +4,10 @@ use tessera_accounts::{Access, Caller, Origin};
 use tessera_catalog::{Error as CatalogError, Head, Kind, Repository, RepositoryName};
 
 use crate::access::{admit_writer, origin_of, require_recorded};
+use crate::removal_log::requester;
 use crate::upstream::{Creation, Write};
 use crate::{Error, Hub, Page, Result, Revocation, RevokedRightsLog, Summary, hold};
+use tessera_store::Removed;
 
 /// How many records a listing reads at a time.
 const RECORDS_AT_ONCE: usize = 1000;
@@ -129,17 +131,18 @@ impl Hub {
             hold(|| upstream.settle_old_names(&opened)).await?;
         }
         let now = self.open(caller, name, Access::Write).await?;
-        let mut was_first = true;
+        let (mut was_first, mut gone) = (true, (now.clone(), Removed::LegacyRepository));
         if let Some(repository) = self.forward_write(caller, now, Write::Delete).await? {
             hold(|| self.catalog.reuse_old_name(&repository.name)).await?;
             was_first = self.catalog.delete(&repository).await?;
+            gone = (repository, Removed::Repository);
         }
         let deleted = match &self.takeover_records {
             Some(records) => hold(|| records.delete_old_copies(&opened)).await,
             None => Ok(()),
         };
-        self.served.forget_everywhere(opened.id).await;
-        deleted?;
+        let (by, forgotten) = (requester(caller), self.served.forget_everywhere(opened.id));
+        futures::join!(self.log_removal((&gone.0, &by), gone.1), forgotten).0.and(deleted)?;
         was_first.then_some(()).ok_or_else(|| CatalogError::RepositoryNotFound(name.clone()).into())
     }
 

@@ -11,7 +11,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tessera_catalog::{Deleted, Error as CatalogError, Pending, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_runtime::{Timestamp, fault};
-use tessera_store::{Blocked, Error as StoreError, Purged, Remains, RepositoryId, Root};
+use tessera_store::{Blocked, Error as StoreError, FileEvent, Purged, Remains, RepositoryId, Root};
 
 use crate::concurrent_delete::says_retired;
 use crate::pending_copy::{PendingCopy, repeat};
@@ -98,7 +98,12 @@ impl Hub {
         };
         match copy.or_abandon(make).await {
             Err(error) if says_retired(&error) => Err(CatalogError::UndeleteOvertaken.into()),
-            outcome => outcome.map(|_| blocked),
+            Err(error) => Err(error),
+            Ok(_) => {
+                // Without this entry, a restore asks the operator.
+                self.log_effect(&[FileEvent::Named(copy.id)]).await.ok();
+                Ok(blocked)
+            }
         }
     }
 

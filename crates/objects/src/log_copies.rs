@@ -51,6 +51,15 @@ pub struct Shortfall {
     pub bytes: u64,
 }
 
+/// What a reading of the logs has found.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LogCheck {
+    /// How many damaged copies were replaced.
+    pub mended: u64,
+    /// The entries that have no sound copy.
+    pub damaged: Vec<String>,
+}
+
 /// Which cells hold each entry of the logs.
 pub struct LogInventory {
     objects: Objects<NoDeleting>,
@@ -168,6 +177,49 @@ impl LogInventory {
         problem
     }
 
+    /// Reads every copy of every entry, and replaces those that are damaged if another is sound.
+    pub async fn check(&self) -> Result<LogCheck> {
+        let checks = self.entries.iter().map(|(name, entry)| self.check_entry(name, entry));
+        let mut checks = stream::iter(Vec::from_iter(checks)).buffered(ENTRIES_AT_ONCE);
+        let mut all = LogCheck::default();
+        while let Some(one) = checks.try_next().await? {
+            all.mended += one.mended;
+            all.damaged.extend(one.damaged);
+        }
+        Ok(all)
+    }
+
+    async fn check_entry(&self, name: &str, entry: &Entry) -> Result<LogCheck> {
+        let (mut sound, mut damaged) = (None, Vec::new());
+        for &cell in &entry.holders {
+            let copy = ObjectKey { cell, name: name.to_owned() };
+            let read = async || within(self.patience, cell, self.objects.get_whole(&copy)).await;
+            let mut content = read().await;
+            // One false answer is no damage.
+            if !content.as_ref().is_ok_and(|it| passes_its_checksum(name, it)) {
+                content = read().await;
+            }
+            match content {
+                Ok(content) if passes_its_checksum(name, &content) => sound = Some((copy, content)),
+                Ok(_) => damaged.push(cell),
+                Err(Error::NotFound { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let Some((source, content)) = sound else {
+            return Ok(LogCheck {
+                mended: 0,
+                damaged: Vec::from_iter(damaged.first().map(|_| name.to_owned())),
+            });
+        };
+        for &cell in &damaged {
+            within(self.patience, cell, self.objects.put_entry(cell, name, content.clone()))
+                .await?;
+            self.withdraw_if_removed(&source, cell).await?;
+        }
+        Ok(LogCheck { mended: damaged.len() as u64, damaged: Vec::new() })
+    }
+
     fn kept(&self, holders: &[Cell]) -> usize {
         holders.iter().filter(|cell| self.keepers.contains(cell)).count()
     }
@@ -270,13 +322,15 @@ impl LogInventory {
 }
 
 /// An entry of the file log begins with the hash of its rest, and a narrowing's name ends with its hash.
+/// The others say what matters in their names, and hold only a note, which must be text.
 fn passes_its_checksum(name: &str, content: &[u8]) -> bool {
     match topic_of(name) {
         Some("files") => content
             .split_first_chunk()
             .is_some_and(|(hash, rest)| Sha256::of(rest).as_bytes() == hash),
         Some("narrowings") => name.ends_with(&Sha256::of(content).to_string()),
-        _ => true,
+        None => deletions::decode(content).is_some(),
+        _ => str::from_utf8(content).is_ok_and(|text| !text.contains('\0')),
     }
 }
 

@@ -1,23 +1,24 @@
 //! The file log, which tells a restore what became of files after its backup was made.
 //!
-//! A restore may find that a file's chunks are gone. The file may have been purged since, or it may
-//! have been healed and now lie in other packs, or it may be lost. The metadata that knew is gone, so
-//! the log is kept in the cells.
+//! A restore repeats the purges and deletions that its backup lacks, so each is logged after it has
+//! taken effect, and before it is acknowledged. Whatever undoes one is logged before it takes effect,
+//! and confirmed afterwards. None of those entries expires.
 //!
-//! A restore asks the operator about every unreadable file that it finds no entry for, so an entry
-//! that is missing or damaged mostly costs only that question. But nothing else shows that a purged
-//! file has come back. So none comes back without its entry, and that entry never expires.
+//! A restore may also find that a file's chunks are gone. The file may have been pruned since, or it may
+//! have been healed and now lie in other packs, or it may be lost. It asks the operator about every
+//! unreadable file that it finds no entry for, so the other entries may expire.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
 use tessera_metadata::{Transaction, Versioned};
-use tessera_objects::{Cell, Error as ObjectsError, Markers};
-use tessera_runtime::{Timestamp, random};
+use tessera_objects::{Cell, DurableLog, Error as ObjectsError, Markers};
+use tessera_runtime::{Timestamp, now_or_later, random};
 use tokio::time::timeout;
 
 use crate::read::whole::ATTEMPTS;
@@ -28,6 +29,9 @@ const PATIENCE: Duration = Duration::from_secs(4);
 
 /// How the name of an entry ends that never expires.
 const LASTING: &str = "-lasting";
+
+const TOPIC: &str = "files";
+const ENTRIES_AT_ONCE: usize = 32;
 
 /// Something that lets the collector sweep chunks which a file used to need, or that undoes it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,6 +51,51 @@ pub enum FileEvent {
     Undeleted(RepositoryId, RepositoryId),
     /// The first incarnation has become the second, by a rename that can no longer be called off.
     Renamed(RepositoryId, RepositoryId),
+    /// Somebody has asked for this, and it has taken effect.
+    Removed(Box<Removal>),
+    /// The file's revival from its purge of this time has taken effect.
+    Returned(FileId, Timestamp),
+    /// This incarnation has taken the place of the one that was undeleted.
+    Named(RepositoryId),
+    /// The file was purged at this time, by a prune.
+    Pruned(FileId, Timestamp),
+}
+
+/// A purge, a prune or a deletion.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Removal {
+    /// The incarnation.
+    pub repository: RepositoryId,
+    /// Its name.
+    pub name: String,
+    /// Its name and its `_id` on the legacy hub, if it came from there.
+    pub on_the_hub: Option<(String, String)>,
+    /// The user who asked, and the id of their token.
+    pub by: (String, String),
+    /// What went.
+    pub what: Removed,
+}
+
+/// What a [`Removal`] took. Each file comes with the time in its tombstone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Removed {
+    /// Files that were named.
+    Purged(Vec<(Sha256, Timestamp)>),
+    /// Files that only old commits had.
+    Pruned(Vec<(Sha256, Timestamp)>),
+    /// A repository that had switched, or was made here. The legacy hub keeps its own.
+    Repository,
+    /// A repository whose deletion was forwarded to the legacy hub.
+    LegacyRepository,
+}
+
+/// All that the file log holds.
+#[derive(Default)]
+pub struct LoggedEvents {
+    /// Each event with when it was logged, in no promised order.
+    pub events: Vec<(Moment, FileEvent)>,
+    /// The entries that never expire, and are damaged in every cell.
+    pub damaged: Vec<String>,
 }
 
 impl FileEvent {
@@ -59,8 +108,13 @@ impl FileEvent {
             Self::Purged(file, _)
             | Self::Replaced(file, _)
             | Self::Revived(file, _)
-            | Self::RevivedInRoot(file, _) => &mut file.repository,
-            Self::Deleted(id) | Self::Undeleted(id, _) | Self::Renamed(id, _) => id,
+            | Self::RevivedInRoot(file, _)
+            | Self::Pruned(file, _)
+            | Self::Returned(file, _) => &mut file.repository,
+            Self::Removed(removal) => &mut removal.repository,
+            Self::Deleted(id) | Self::Undeleted(id, _) | Self::Renamed(id, _) | Self::Named(id) => {
+                id
+            }
         }
     }
 }
@@ -93,10 +147,40 @@ impl Store {
         self.log_entry(events, "").await
     }
 
-    async fn log_entry(&self, events: &[FileEvent], ending: &str) -> Result<(), ObjectsError> {
+    /// Logs what has taken effect, in every cell and even in a full one. If none takes the entry, the
+    /// error says why, and this node goes on trying.
+    pub async fn log_effect(&self, events: &[FileEvent]) -> Result<(), String> {
+        // Standing rules prune without end, and what they take is no secret.
+        let is_prune = |event: &FileEvent| matches!(event, FileEvent::Removed(it) if matches!(it.what, Removed::Pruned(_)));
+        let name = self.name_entry(if events.iter().any(is_prune) { "" } else { LASTING });
+        let (objects, entry) = (self.objects().clone(), encode(events));
+        let add = move || {
+            let (objects, name, entry) = (objects.clone(), name.clone(), entry.clone());
+            async move { DurableLog { objects: &objects, topic: TOPIC }.add_bytes(&name, entry).await }
+        };
+        let outcome = add().await;
+        if outcome.is_err() {
+            tokio::spawn(now_or_later("log a change that a restore would forget".into(), add));
+        }
+        outcome
+    }
+
+    /// Logs that files are back from their purges of these times. Without that, a restore asks the operator.
+    pub(crate) async fn log_returns(&self, files: impl IntoIterator<Item = (FileId, Timestamp)>) {
+        let events = Vec::from_iter(files.into_iter().map(|it| FileEvent::Returned(it.0, it.1)));
+        if !events.is_empty() {
+            Box::pin(self.log_effect(&events)).await.ok();
+        }
+    }
+
+    fn name_entry(&self, ending: &str) -> String {
         let epoch = self.objects().owner().epoch;
-        let name = format!("{:020}-{:016x}-{epoch}{ending}", Timestamp::now().0, random::<u64>());
-        let (entry, first) = (encode(events), self.objects().choose_cell());
+        format!("{:020}-{:016x}-{epoch}{ending}", Timestamp::now().0, random::<u64>())
+    }
+
+    async fn log_entry(&self, events: &[FileEvent], ending: &str) -> Result<(), ObjectsError> {
+        let (name, entry, first) =
+            (self.name_entry(ending), encode(events), self.objects().choose_cell());
         let others = self.objects().writable_cells().into_iter().filter(|&cell| cell != first);
         let (name, entry) = (&name, &entry);
         let put =
@@ -116,19 +200,33 @@ impl Store {
         }
     }
 
-    /// Every event in the logs of all cells, with when it was logged, in no promised order.
-    pub async fn logged_file_events(&self) -> Result<Vec<(Moment, FileEvent)>> {
-        let mut events = Vec::new();
-        for log in self.objects().cells().map(|cell| self.file_log(cell)) {
+    /// Reads the logs of all cells.
+    pub async fn logged_file_events(&self) -> Result<LoggedEvents> {
+        let mut copies = BTreeMap::<String, Vec<Markers>>::new();
+        for log in (DurableLog { objects: self.objects(), topic: TOPIC }).parts() {
             for name in log.list().await? {
-                let logged = Moment::of_entry(&name).unwrap_or_default();
-                events.extend(read_entry(&log, &name).await?.into_iter().map(|it| (logged, it)));
+                copies.entry(name).or_default().push(log.clone());
             }
         }
-        Ok(events)
+        let read = |(name, copies): (String, Vec<Markers>)| async move {
+            read_entry(&copies, &name).await.map(|events| (name, events))
+        };
+        let mut entries = stream::iter(copies).map(read).buffered(ENTRIES_AT_ONCE).boxed();
+        let mut all = LoggedEvents::default();
+        while let Some((name, events)) = entries.try_next().await? {
+            let logged = Moment::of_entry(&name).unwrap_or_default();
+            match events {
+                Some(events) => all.events.extend(events.into_iter().map(|it| (logged, it))),
+                None if name.ends_with(LASTING) => {
+                    all.damaged.push(format!("markers/{TOPIC}/{name}"))
+                }
+                None => tracing::warn!(name, "an entry of the file log cannot be read"),
+            }
+        }
+        Ok(all)
     }
 
-    /// Removes the entries of a cell's log that are older than `age`, except those of files that came back.
+    /// Removes the entries of a cell's log that are older than `age`, except the lasting ones.
     pub async fn tidy_file_log(&self, cell: Cell, age: Duration) -> Result<(), ObjectsError> {
         let log = self.file_log(cell);
         for name in log.list().await? {
@@ -198,18 +296,17 @@ impl Store {
     }
 
     fn file_log(&self, cell: Cell) -> Markers {
-        self.objects().lasting_markers(cell, "files")
+        self.objects().lasting_markers(cell, TOPIC)
     }
 }
 
-async fn read_entry(log: &Markers, name: &str) -> Result<Vec<FileEvent>> {
-    for _ in 0..ATTEMPTS {
+async fn read_entry(copies: &[Markers], name: &str) -> Result<Option<Vec<FileEvent>>> {
+    for log in copies.iter().cycle().take(ATTEMPTS * copies.len()) {
         if let Some(events) = log.get_if_found(name).await?.and_then(|entry| decode(&entry)) {
-            return Ok(events);
+            return Ok(Some(events));
         }
     }
-    tracing::warn!(name, "an entry of the file log cannot be read");
-    Ok(Vec::new())
+    Ok(None)
 }
 
 /// An entry starts with the hash of the rest, because a restore makes roots out of it.

@@ -13,6 +13,7 @@ use tessera_runtime::Timestamp;
 
 use crate::checked_pins::Checked;
 use crate::manifest::Draft;
+use crate::purge::TICK;
 use crate::quota::Reservation;
 use crate::unrooted::Written;
 use crate::{FileId, Pin, Purged, Purges, RepositoryId, Result, Root, Store, Unrooted, UploadId};
@@ -25,6 +26,8 @@ pub struct PinnedInlineFiles {
     rooms: Vec<Reservation>,
     /// The tombstones of the files that the file log already shows as brought back.
     logged: Vec<(Key<Purged>, Versioned<Purged>)>,
+    /// The files that come back, with the times of their purges.
+    revived: Vec<(FileId, Timestamp)>,
 }
 
 impl PinnedInlineFiles {
@@ -54,7 +57,9 @@ impl Store {
     /// Call this once the transaction has been tried.
     pub async fn end_return(&self, returning: PinnedInlineFiles, is_committed: bool) {
         join_all(returning.rooms.into_iter().map(|room| room.settle(is_committed))).await;
-        if !is_committed {
+        if is_committed {
+            self.log_returns(returning.revived).await;
+        } else {
             join_all(
                 returning
                     .logged
@@ -69,7 +74,7 @@ impl Store {
     /// Dates a purge anew, so that the collector logs it after a return that did not happen. If this
     /// fails, a restore asks the operator about the file.
     async fn renew_tombstone(&self, key: &Key<Purged>, seen: &Versioned<Purged>) {
-        let renewed = Purged { at: Timestamp::now(), ..seen.value };
+        let renewed = Purged { at: Timestamp::now().max(seen.value.at + TICK), ..seen.value };
         self.metadata().put_if(key, Some(seen.version), &renewed).await.ok();
     }
 
@@ -102,9 +107,11 @@ impl Store {
             }
         };
         secured.consume_pins_in(&mut one.transaction);
-        let root = Root { locations: self.locate_runs(&secured.root.manifest), ..secured.root };
+        let mut root = Root { locations: self.locate_runs(&secured.root.manifest), ..secured.root };
+        purged.iter().for_each(|it| root.created = root.created.max(it.value.at + TICK));
         one.transaction.put(&key, &root);
         if let Some(purged) = purged {
+            one.revived.push((file, purged.value.at));
             self.mark_return(file).await?;
             self.log_replacement(file, &root, Some(&purged.value)).await?;
             if !root.manifest.is_embedded() {
@@ -124,6 +131,7 @@ fn together(repository: RepositoryId, files: Vec<PinnedInlineFiles>) -> PinnedIn
         all.pins.extend(one.pins);
         all.rooms.extend(one.rooms);
         all.logged.extend(one.logged);
+        all.revived.extend(one.revived);
     }
     all.rooms.iter_mut().for_each(Reservation::stake);
     all
@@ -131,5 +139,6 @@ fn together(repository: RepositoryId, files: Vec<PinnedInlineFiles>) -> PinnedIn
 
 fn nothing(repository: RepositoryId) -> PinnedInlineFiles {
     let transaction = Transaction::new(repository.partition());
-    PinnedInlineFiles { transaction, pins: Vec::new(), rooms: Vec::new(), logged: Vec::new() }
+    let (pins, rooms, logged, revived) = Default::default();
+    PinnedInlineFiles { transaction, pins, rooms, logged, revived }
 }

@@ -4,9 +4,10 @@
 //! its own transaction, so it never names a file that had already gone.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Keys, MAX_OPERATIONS, Record, Transaction, Version};
@@ -14,6 +15,9 @@ use tessera_runtime::Timestamp;
 
 use crate::commit_priority::{Queue, Way};
 use crate::{Claimed, Error, FileHashAlias, FileId, RepositoryId, Result, Retired, Root, Store};
+
+/// The least by which a file's root or tombstone is dated after the one that it replaces.
+pub(crate) const TICK: Duration = Duration::from_millis(1);
 
 /// Rewritten whenever the set of a repository's purged files changes, or healing gives a file another hash.
 ///
@@ -367,14 +371,21 @@ impl Store {
         if kind == PurgeKind::Prune {
             transaction.put(&repository.key(), &Prunes);
         }
-        let roots = self.roots(repository, files).await?.into_iter().flatten();
-        for file_hash in roots.map(|root| root.file_hash).collect::<BTreeSet<_>>() {
+        let keys = Vec::from_iter(files.iter().map(|sha256| Purged::key(repository, sha256)));
+        let tombstones = self.metadata().get_many(&keys).err_into();
+        let (roots, tombstones) = futures::try_join!(self.roots(repository, files), tombstones)?;
+        for file_hash in roots.iter().flatten().map(|root| root.file_hash).collect::<BTreeSet<_>>()
+        {
             transaction.delete(&FileHashAlias::key(repository, &file_hash));
         }
-        for sha256 in files {
+        for ((sha256, key), (root, tombstone)) in
+            files.iter().zip(&keys).zip(roots.iter().zip(tombstones))
+        {
+            // A restore orders a file's purges and returns by these times, whichever nodes made them.
+            let earlier = root.as_ref().map(|it| it.created).max(tombstone.map(|it| it.value.at));
+            let at = Timestamp::now().max(earlier.unwrap_or_default() + TICK);
             transaction.delete(&Root::key(repository, sha256));
-            transaction
-                .put(&Purged::key(repository, sha256), &Purged { at: Timestamp::now(), kind });
+            transaction.put(key, &Purged { at, kind });
         }
         Ok(Some(transaction))
     }

@@ -25,6 +25,7 @@ use crate::checked_pins::{Checked, CheckedPin, RECENT};
 use crate::manifest::Draft;
 use crate::provenance::Provenance;
 use crate::publish::Announced;
+use crate::purge::TICK;
 use crate::quota::Reservation;
 use crate::read::{Keep, LocatedPack};
 use crate::unresponsive_cells::Waiting;
@@ -537,6 +538,7 @@ impl Store {
                 Ok(Some(_)) => {
                     ending.lock().tidying = None;
                     room.settle(true).await;
+                    self.log_returns(snapshot.purged.map(|it| (file, it.value.at))).await;
                     return Ok(root);
                 }
                 Ok(None) => room.settle(false).await,
@@ -592,6 +594,7 @@ impl Store {
             root.created = earlier.created;
             root.inline &= earlier.inline;
         }
+        purged.iter().for_each(|it| root.created = root.created.max(it.value.at + TICK));
         root.locations = self.locate_runs(&root.manifest);
         // The chunks that the file had until now will be swept, although it lives on.
         if earlier.as_ref().map_or(purged.is_some(), |it| it.value.manifest != root.manifest) {

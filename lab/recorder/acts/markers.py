@@ -37,10 +37,12 @@ def play(stage):
         empty_metadata(stage)
         follow_advice(stage, "backup", "restore", backup, *estate.store, purged=purged)
         stage.start_nodes()
-        assert owner.purge(repo, purged)  # as the guide says
+        assert owner.purge(repo, purged)  # its entry was damaged
         stage.must("P39", "backup", "release", *estate.store)
         stage.collect("--grace", "0s")
         owner.read_all(last=harm is harms[-1])
+        for entry in stage.command("check")["result"]["logs"]["damaged"]:
+            Cell(estate).lose(entry)  # as it says
         stage.must("P37", "check", "--read-data")
 
 
@@ -61,7 +63,7 @@ def follow_advice(stage, *words, purged=None):
             mended.add(entry[1])
             continue
         advice = re.search(r"remove the objects ([\w/*-]+)|the entry \d+:(\S+) of the deletion log .* remove it", done["error"])
-        if (code := re.search(r"--give-up (\w+)", done["error"])) and re.findall(r"(\w{64}): ", done["error"]) == [purged]:
+        if (code := re.search(r"--give-up (\w+)", done["error"])) and re.findall(r"(\w{64}): ", done["error"]) in ([], [purged]):
             return stage.must("P38", *words, "--give-up", code[1])
         if not advice:  # that is a breach, but the rest can still be judged
             stage.measure("P25", f"the exit code of `{' '.join(words[:2])}`, which names no remedy,", done["exit"], most=0)

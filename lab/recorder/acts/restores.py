@@ -20,21 +20,21 @@ def play(stage):
             stage.must("P39", "backup", "create", backup, *estate.store)
             time.sleep(3)
 
-    def restore_and_read(**notes):
-        if not restore(stage, backup):
+    def restore_and_read(*flags, **notes):
+        if not restore(stage, backup, flags=flags):
             raise Stuck("no store is left to go on with")
         for owner in [*owners, unlucky]:
             take_stock(owner)
             owner.read_all(**notes)
         stage.must("P37", "check", "--read-data")
 
-    # With the usual grace nothing is swept, so the first restore undoes every purge and deletion.
+    # With the usual grace nothing is swept, so the first restore can undo a purge and a deletion. It repeats the others.
     back_up_under_load()
     unlucky.purge("ada/unpurged", large["ada/unpurged"][0].etag)
     unlucky.remove("ada/undeleted")
     stage.close()
     stage.collect()
-    restore_and_read()
+    restore_and_read("--bring-back", "ada/unpurged", "--bring-back", "ada/undeleted")
 
     back_up_under_load()
     rot_and_heal(stage, unlucky, large)

@@ -21,6 +21,7 @@ mod scrub;
 mod suspects;
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -29,6 +30,7 @@ use serde::{Deserialize, Serialize};
 use tessera_chunking::{Hash, Sha256};
 use tessera_formats::ChunkSet;
 use tessera_metadata::{Key, Metadata, Partition, Record, Version};
+use tessera_objects::LogCheck;
 use tessera_runtime::{Throttle, Timestamp};
 use tessera_store::PackRecord;
 use tokio::sync::Semaphore;
@@ -44,6 +46,8 @@ const PARTITIONS_AT_ONCE: usize = 4;
 
 /// How many whole packs are in memory at once.
 const PACKS_AT_ONCE: usize = 8;
+
+const LOG_PATIENCE: Duration = Duration::from_secs(10);
 
 const REMEMBERED_PACKS: usize = 10_000;
 
@@ -89,6 +93,9 @@ pub struct CheckReport {
     /// Set if it is known to have lost some.
     #[serde(default)]
     pub lost_writes: Option<LostWrites>,
+    /// What was wrong with the logs that a restore reads.
+    #[serde(default)]
+    pub logs: LogCheck,
 }
 
 /// Roots that are not whole.
@@ -179,6 +186,7 @@ impl Collector {
             report.lost_writes =
                 patiently(&self.settings, || LostWrites::find(&self.store)).await?;
         }
+        report.logs = patiently(&self.settings, || check.logs()).await?;
         report.damage.add(damage);
         report.recovered_packs = check.recovered.load(Relaxed);
         report.failed_copies = check.failed_copies.load(Relaxed);
@@ -214,6 +222,11 @@ impl<'a> Check<'a> {
 
     fn metadata(&self) -> &'a Metadata {
         self.collector.store.metadata()
+    }
+
+    /// A cell that cannot be listed is passed over, since each entry should have a copy in another.
+    async fn logs(&self) -> Result<LogCheck> {
+        Ok(self.collector.store.objects().list_logs(LOG_PATIENCE).await.check().await?)
     }
 
     /// How many packs a partition has, and how many of them are damaged.

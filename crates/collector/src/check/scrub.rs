@@ -3,7 +3,7 @@
 //! A worker takes one partition, reads its packs, and then checks its roots. The files that need a
 //! damaged pack may be in any partition, so damage calls for one more pass over all the roots. That
 //! pass waits for the end of the round, or for a day, and is made at most once in an interval. So a
-//! lost disk, which damages every partition, costs one pass.
+//! lost disk, which damages every partition, costs one pass. The logs are read with the first partition.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
@@ -155,6 +155,17 @@ impl Scrub<'_> {
             metadata.put_if(&Key::new(Partition(0)), None, &found).await.map(drop)?;
         }
         let progress = || Progress::Reading { after, found_damage, at: Timestamp::now() };
+        if partition == Partition(0)
+            && let Some(logs) =
+                lease.hold(progress, patiently(settings, || self.check.logs())).await?
+        {
+            for entry in logs.damaged {
+                tracing::error!(
+                    entry,
+                    "an entry of a log is damaged in every cell; run `tessera check`"
+                );
+            }
+        }
         let roots = patiently(settings, || self.check.roots_in(partition));
         if lease.hold(progress, roots).await?.is_some() {
             lease.write(&Progress::Finished(Timestamp::now())).await?;

@@ -405,22 +405,7 @@ impl NameRecords {
 
     /// A record that says who answers for a name, while it stands for no repository.
     fn tombstone(&self, name: &RepositoryName, authority: Authority) -> RepositoryRecord {
-        let (id, created_at) = (self.catalog.new_id(name), Timestamp::now());
-        RepositoryRecord {
-            id,
-            private: true,
-            created_at,
-            authority,
-            deleted: true,
-            seen_since_start: false,
-            gated: false,
-            made_for_local: false,
-            is_rescued: false,
-            grants: None,
-            fenced_for: None,
-            on_the_hub: None,
-            keeps_hub_rights: false,
-        }
+        RepositoryRecord::tombstone(self.catalog.new_id(name), authority)
     }
 
     pub(crate) fn has_settings_of(&self, ours: &Repository, theirs: &legacy::Repository) -> bool {

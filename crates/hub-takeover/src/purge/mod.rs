@@ -1,5 +1,6 @@
 //! Keeps purged files hidden while the legacy hub still serves them.
 
+pub(crate) mod after_restore;
 pub(crate) mod index;
 pub(crate) mod purged_hashes;
 pub(crate) mod same_repository;

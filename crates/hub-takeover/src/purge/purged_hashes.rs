@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{Repository, RepositoryName};
 use tessera_chunking::Sha256;
-use tessera_metadata::{Key, Record};
+use tessera_metadata::{Key, Metadata, Record};
 use tessera_store::RepositoryId;
 
 use crate::names::NameRecords;
@@ -60,11 +60,7 @@ impl NameRecords {
     }
 
     pub(crate) async fn mark_purged(&self, files: &[Sha256]) -> Result<()> {
-        let keys =
-            stream::iter(Vec::from_iter(files.iter().map(|file| self.purged_hash_key(file))));
-        let marks =
-            keys.map(|key| async move { self.metadata.put(&key, &PurgedHash).await.map(drop) });
-        Ok(marks.buffer_unordered(MARKS_AT_ONCE).boxed().try_collect().await?)
+        mark_purged(&self.metadata, files).await
     }
 
     pub(crate) async fn is_any_marked(&self, files: &[Sha256]) -> Result<bool> {
@@ -77,11 +73,17 @@ impl NameRecords {
     }
 
     async fn are_marked(&self, files: &[Sha256]) -> Result<Vec<bool>> {
-        let keys: Vec<_> = files.iter().map(|file| self.purged_hash_key(file)).collect();
+        let keys: Vec<_> = files.iter().map(|file| key_of(&self.metadata, file)).collect();
         Ok(self.metadata.get_many(&keys).await?.iter().map(Option::is_some).collect())
     }
+}
 
-    fn purged_hash_key(&self, file: &Sha256) -> Key<PurgedHash> {
-        Key::new(self.metadata.partition_of(file.as_bytes())).with(file.as_bytes())
-    }
+pub(super) async fn mark_purged(metadata: &Metadata, files: &[Sha256]) -> Result<()> {
+    let keys = stream::iter(Vec::from_iter(files.iter().map(|file| key_of(metadata, file))));
+    let marks = keys.map(|key| async move { metadata.put(&key, &PurgedHash).await.map(drop) });
+    Ok(marks.buffer_unordered(MARKS_AT_ONCE).boxed().try_collect().await?)
+}
+
+fn key_of(metadata: &Metadata, file: &Sha256) -> Key<PurgedHash> {
+    Key::new(metadata.partition_of(file.as_bytes())).with(file.as_bytes())
 }

@@ -20,7 +20,7 @@ Examples:
 /// Find every file that is not whole. It exits with 0 only if there is none
 ///
 /// Every metadata record must match its checksum, and every branch and tag must lead to all its
-/// commits, trees and files. Each pack's object must be there, with its full length and its own table. Damage is recorded,
+/// commits, trees and files. Each entry of the logs must be sound. Each pack's object must be there, with its full length and its own table. Damage is recorded,
 /// so that nothing new relies on it, and uploading a damaged file again heals it. A store that
 /// went on without acknowledged writes fails the check until `tessera backup release` gives them up.
 #[derive(clap::Args)]
@@ -77,6 +77,10 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     for broken in broken_refs {
         text += &format!("BROKEN        {broken}\n");
     }
+    if report.logs.mended > 0 {
+        text += &format!("Mended        {} copies of log entries\n", report.logs.mended);
+    }
+    text.extend(report.logs.damaged.iter().map(|it| format!("DAMAGED       the log entry {it}\n")));
     output.result(&report, text + &describe(damage));
     if !broken_refs.is_empty() {
         let fix = "commits or trees are missing; see \"Damaged metadata\" in the runbooks";
@@ -87,6 +91,11 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
             let fix = "acknowledged writes were lost, and no record is left to name their files; \
                        have everyone push again what they wrote in that time, and then run \
                        `tessera backup release`";
+            Err(failure(ErrorKind::Corrupt, fix))
+        }
+        0 if !report.logs.damaged.is_empty() => {
+            let fix = "a restore of an earlier backup may need these entries, and no cell has a sound \
+                       copy. No file is harmed: make a new backup, and then delete them from the cells";
             Err(failure(ErrorKind::Corrupt, fix))
         }
         0 => Ok(()),

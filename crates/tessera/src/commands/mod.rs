@@ -22,6 +22,7 @@ mod prune;
 mod pull;
 mod push;
 mod quota;
+mod repeated_removals;
 mod scheduled_backups;
 mod scrub;
 mod serve;

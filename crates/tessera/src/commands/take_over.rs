@@ -20,6 +20,7 @@ use tessera_ownership::{Rehearsal, Takeover};
 use tessera_runtime::{ErrorKind, fault};
 use tessera_store::{RepositoryId, Store};
 
+use super::repeated_removals::{self, BringBack, parse_bring_back};
 use crate::node::Engines;
 use crate::output::Output;
 
@@ -44,6 +45,11 @@ pub(super) struct Options {
     // cannot bring their objects back (journal/restored-files.md).
     #[arg(long, value_name = "CODE")]
     give_up: Option<String>,
+    /// Do not repeat the purges and the deletion of this repository, or with `*` of any. It may be repeated
+    // It lets a restore undo deletions; there is no gain to measure. It is off because what was
+    // removed may be a leaked secret. Give it to undo a mistake (journal/removal-log.md).
+    #[arg(long, value_name = "REPOSITORY", value_parser = parse_bring_back)]
+    bring_back: Vec<BringBack>,
     /// Go on from where the last attempt was interrupted, and do not look again at what it found in order
     // With it, a restore that was killed at 80% cost 1.01 to 1.04 runs in all, and not 1.8. It is
     // off because it would not see what the operator has put right since. Give it after an
@@ -100,12 +106,11 @@ pub(super) async fn run(
     output: Output,
 ) -> Result<Value> {
     let takeover = Takeover { location: engines.location()?, ..takeover };
-    let give_up = options.give_up.as_deref();
     output.note("Looking for every pack, before anything is changed.");
     let in_silence = async |metadata, objects| {
         let store = Store::new(metadata, objects, Default::default());
         let silent = Output { json: true, quiet: true };
-        settle(&store, TakeoverProgress::unsaved(), (give_up, UNCLAIMED), silent).await.map(drop)
+        settle(&store, TakeoverProgress::unsaved(), (&options, UNCLAIMED), silent).await.map(drop)
     };
     if takeover.rehearse(&candidate, in_silence).await? == Rehearsal::TooLarge {
         output.note("Too much must be mended to try it all beforehand.");
@@ -122,10 +127,10 @@ pub(super) async fn run(
     let store = Store::new(metadata, objects, Default::default());
     let interrupted_epoch = claimed.interrupted_epoch.filter(|_| options.resume);
     let progress = TakeoverProgress::begin(&store, interrupted_epoch).await?;
-    let settled = settle(&store, progress, (give_up, CLAIMED), output).await?;
+    let settled = settle(&store, progress, (&options, CLAIMED), output).await?;
     claimed.finish().await?;
     if !options.lost_cell.is_empty() {
-        output.note("A revocation or a block that only a lost cell had logged cannot be repeated.");
+        output.note("A revocation, a block or a removal that only a lost cell had logged cannot be repeated.");
     }
     Ok(report(&store, settled, output))
 }
@@ -134,20 +139,22 @@ pub(super) async fn run(
 async fn settle(
     store: &Store,
     progress: TakeoverProgress,
-    (give_up, state): (Option<&str>, &str),
+    (options, state): (&Options, &str),
     output: Output,
 ) -> Result<Settled> {
     let mut packs = relink(store, &progress).await?;
     let catalog = Catalog::new(store.clone());
     let collector = Collector::new(store.clone(), catalog.clone(), Default::default());
-    let files = collector.find_unreadable(std::mem::take(&mut packs.doubtful), &progress).await?;
+    let mut files =
+        collector.find_unreadable(std::mem::take(&mut packs.doubtful), &progress).await?;
+    repeated_removals::bring_back(&mut files.forgotten, &options.bring_back);
     progress.discard().await?;
     let accounts = Accounts::new(store.metadata().clone(), []);
     let revoked = RevocationLog(store.objects()).replay(&accounts).await?;
     let blocked = BlockLog(store).replay().await?;
     let narrowed = RevokedRightsLog(store).replay(&accounts, &catalog).await?;
     let lost = &files.lost;
-    require_consent(lost, &narrowed.unknown, give_up, state)?;
+    require_consent(&files, &narrowed.unknown, options.give_up.as_deref(), state)?;
 
     RevokedRightsLog(store).give_up(&narrowed).await?;
     if !lost.is_empty() && withdraw_release(store.metadata()).await? {
@@ -159,6 +166,10 @@ async fn settle(
             "Absent, since it was overwritten or deleted and then collected: {repository} {key:?}"
         );
     }
+    for line in repeated_removals::describe(&files.forgotten).0.iter().filter(|_| !output.json) {
+        eprintln!("{line}");
+    }
+    repeated_removals::repeat(store, &catalog, &files).await?;
     collector.give_up(&files).await?;
     // A store with one group has gone back as a whole.
     let is_out_of_step =
@@ -197,6 +208,10 @@ fn report(store: &Store, settled: Settled, output: Output) -> Value {
         output.note(format!(
             "{removed} file(s) had been purged or deleted since, and swept. They are purged here too."
         ));
+    }
+    let (_, repeated) = repeated_removals::describe(&files.forgotten);
+    if !repeated.is_empty() {
+        output.note("`tessera undelete` can bring back what was deleted or purged again.");
     }
     if revoked > 0 {
         output
@@ -239,6 +254,7 @@ fn report(store: &Store, settled: Settled, output: Output) -> Value {
         "swept_packs": found.swept,
         "recovered_files": files.recovered,
         "purged_files": removed,
+        "repeated_removals": repeated,
         "revoked_tokens": revoked,
         "blocked_files": blocked,
         "narrowings": narrowed,
@@ -258,19 +274,27 @@ fn open_source(directory: PathBuf) -> Result<Arc<dyn Bucket>> {
 
 /// Refuses to lose anything, unless `give_up` is the code of exactly these losses.
 fn require_consent(
-    lost: &[DamagedFile],
+    found: &Unreadable,
     unknown: &[RepositoryId],
     give_up: Option<&str>,
     state: &str,
 ) -> Result<()> {
+    let (lost, doubts) = (&found.lost, repeated_removals::doubts(found));
     let files = lost.iter().map(|file| format!("{} {}\n", file.repository, file.sha256));
     let repositories: String = unknown.iter().map(|id| format!("  {id}\n")).collect();
-    let lines = files.collect::<String>() + &repositories;
+    let lines = files.collect::<String>() + &repositories + &doubts;
     let code = hex::encode(&Sha256::of(lines.as_bytes()).as_bytes()[..6]);
     if lines.is_empty() || give_up == Some(&code) {
         return Ok(());
     }
     let mut message = String::new();
+    if !doubts.is_empty() {
+        message += &format!(
+            "The log does not say what became of these:\n{doubts}If you go on, the named files and \
+             repositories are removed, and `tessera undelete` can bring them back. To keep a repository \
+             as the backup has it, give --bring-back and its name.\n"
+        );
+    }
     if !unknown.is_empty() {
         message += &format!(
             "{} repositories that this store lacks were made private, and the log does not say which \

@@ -142,7 +142,7 @@ async fn a_removal_that_a_restore_has_undone_excuses_no_file_in_a_later_one() ->
         }
         log_removals(node).await?;
         let logged = cell.edit(|all| all.clone());
-        second.run(&["restore", &earlier]).await?;
+        second.run(&["restore", &earlier, "--bring-back=*"]).await?;
         push(&second.start().await?, "newer.bin", &noise(2, MIB)).await?;
         let (later, packs) = (second.back_up().await?, cell.packs());
         cell.edit(|all| all.retain(|key, _| !packs.contains_key(key)));
@@ -170,9 +170,10 @@ async fn a_purge_that_an_earlier_release_undid_excuses_no_file() -> Result<()> {
     model_at(&node).purge(&sha256).await?;
     log_removals(node).await?;
     let is_entry = |key: &String| key.starts_with("markers/files/");
-    let entry = cell.edit(|all| all.clone().into_iter().find(|(key, _)| is_entry(key)));
+    let entry = cell
+        .edit(|all| all.clone().into_iter().find(|(key, _)| is_entry(key) && key.ends_with("-0")));
     let (name, entry) = entry.context("the purge was not logged")?;
-    second.run(&["restore", &earlier]).await?;
+    second.run(&["restore", &earlier, "--bring-back=*"]).await?;
     let forget = vec![("settled-before/".into(), None)];
     let forget = Change { version: Version::random(), conditions: vec![], writes: forget };
     SqliteEngine::open(second.path("metadata.sqlite"))?.commit(Partition(0), forget).await?;

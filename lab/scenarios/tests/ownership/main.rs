@@ -10,6 +10,7 @@ mod logs;
 mod moves;
 mod narrowings;
 mod refusals;
+mod removals;
 mod renames;
 mod replaced;
 mod restores;

@@ -26,7 +26,8 @@ async fn file_survives_a_late_delete(planted: &str) -> Result<bool> {
     let _collecting = old_node.operator.command(COLLECT)?.spawn()?;
     eventually("the DELETE is sent", async || Ok(cell.faults() > 0)).await?;
 
-    succeed(new.command(&["restore", &backup])?.env("TESSERA_PLANT", planted)).await?;
+    succeed(new.command(&["restore", &backup, "--bring-back=*"])?.env("TESSERA_PLANT", planted))
+        .await?;
     let new_node = new.start().await?;
     cell.behave();
     let has_landed = async || Ok(doomed.keys().all(|key| !cell.packs().contains_key(key)));
@@ -93,7 +94,7 @@ async fn a_collector_frozen_through_a_restore_deletes_nothing_and_its_node_stops
     gate.reached().await?;
     old_node.process.pause()?;
 
-    new.run(&["restore", &backup]).await?;
+    new.run(&["restore", &backup, "--bring-back=*"]).await?;
     let new_node = new.start().await?;
     push(&new_node, "later.bin", &later).await?;
     let live = cell.packs();

@@ -52,7 +52,8 @@ async fn a_restore_asks_nothing_about_what_was_undeleted_and_deleted_again() -> 
         node.operator.run(COLLECT).await?;
         drop(node);
         new.run(&["restore", &backup]).await?;
-        assert_eq!(model_at(&new.start().await?).large_files().await?.len(), 0);
+        let listed = model_at(&new.start().await?).large_files().await;
+        assert!(listed.is_err_and(|error| error.status() == Some(404)));
     }
     Ok(())
 }

@@ -196,6 +196,8 @@ fn judge_error(node: &Node, place: Place<'_>, what: &str, error: &Error) {
         Error::NotYetSwitched(_) => true,
         // The client named chunks that cannot be read, and is to send them next time.
         Error::StaleChunks(_) => world.has_seen_damage(),
+        // A store that has been replaced can log nothing, and so must acknowledge no removal.
+        Error::Unlogged(_) if node.store.objects().check_not_taken_over().is_err() => true,
         error => !world.is_calm() && is_failure(error),
     };
     if !is_allowed {

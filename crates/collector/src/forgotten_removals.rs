@@ -1,0 +1,147 @@
+//! Finds the purges and deletions that a store which takes the cells over has forgotten.
+//!
+//! Invariant (saved): a removal is repeated unasked only if it took effect, and nothing has begun to
+//! undo it since (`models/removals.pml`). What is repeated can be undeleted, as the original could.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tessera_catalog::{Repository, RepositoryName};
+use tessera_chunking::Sha256;
+use tessera_metadata::MAX_OPERATIONS;
+use tessera_runtime::Timestamp;
+use tessera_store::{Counted, Moment, Removal, Removed, RepositoryId, Retired};
+
+use crate::file_log_replay::{FileEvents, Past, Standing};
+use crate::partitions::RECORDS_AT_ONCE;
+use crate::{Collector, Result};
+
+/// What the records lack of one repository's removals.
+#[derive(Debug, Default)]
+pub struct Forgotten {
+    /// Its name in the records, or else in the log.
+    pub name: String,
+    /// Its record, unless the records have it only under other ids, or not at all.
+    pub ours: Option<Repository>,
+    /// Its name and `_id` on the legacy hub, which may serve it again.
+    pub on_the_hub: Option<(RepositoryName, String)>,
+    /// The files to purge.
+    pub purged: Vec<Sha256>,
+    /// Those to prune.
+    pub pruned: Vec<Sha256>,
+    /// Whether to delete it.
+    pub is_deleted: bool,
+    /// Whether it had switched when it was deleted, so that the legacy hub still has it.
+    pub outlives_on_the_hub: bool,
+    /// Those of `purged` that may have come back.
+    pub doubtful_files: Vec<Sha256>,
+    /// Whether it may have been undeleted.
+    pub is_deletion_doubtful: bool,
+    /// The requests that the audit log lacks, and when each was made.
+    pub requests: Vec<(Timestamp, Removal)>,
+}
+
+impl Forgotten {
+    /// Whether there is anything to repeat.
+    pub fn removes_anything(&self) -> bool {
+        self.is_deleted || !self.purged.is_empty() || !self.pruned.is_empty()
+    }
+}
+
+#[tessera_runtime::boxed]
+impl Collector {
+    /// It changes nothing, except that it settles a rename which the backup caught.
+    pub(crate) async fn find_forgotten(&self, fates: &FileEvents) -> Result<Vec<Forgotten>> {
+        let searches =
+            Vec::from_iter(fates.subjects().into_iter().map(|id| self.forgotten_in(fates, id)));
+        let mut all: Vec<_> =
+            stream::iter(searches).buffered(RECORDS_AT_ONCE).try_collect().await?;
+        // The log has a repository under each of its ids, of which the records have one at most.
+        let found =
+            BTreeSet::from_iter(all.iter().filter(|it| it.ours.is_some()).flat_map(legacy_id));
+        all.retain(|it| it.ours.is_some() || legacy_id(it).is_none_or(|id| !found.contains(&id)));
+        all.retain(|it| it.removes_anything() || !it.requests.is_empty());
+        Ok(all)
+    }
+
+    async fn forgotten_in(&self, fates: &FileEvents, id: RepositoryId) -> Result<Forgotten> {
+        let (metadata, requests) = (self.store.metadata(), fates.requests_in(id));
+        let mut found = Forgotten { ours: self.catalog.find(id).await?, ..Forgotten::default() };
+        for (_, removal) in &requests {
+            found.name.clone_from(&removal.name);
+            found.outlives_on_the_hub |= matches!(removal.what, Removed::Repository);
+            found.on_the_hub =
+                removal.on_the_hub.clone().and_then(|(name, id)| Some((name.parse().ok()?, id)));
+        }
+        found.ours.iter().for_each(|ours| found.name = ours.name.to_string());
+        let is_switched = found.ours.as_ref().is_some_and(|it| it.authority.is_switched());
+        let is_the_hubs = !is_switched
+            && found.on_the_hub.is_some()
+            && metadata.get(&id.key::<Retired>()).await?.is_none();
+        if is_switched || is_the_hubs {
+            self.find_purges(fates, (id, is_switched), &mut found).await?;
+            // The collector also logs the ends of copies, which nobody has asked for.
+            let is_asked = requests
+                .iter()
+                .any(|(_, it)| matches!(it.what, Removed::Repository | Removed::LegacyRepository));
+            let deletion =
+                if is_switched || is_asked { fates.deletion_of(id) } else { Standing::No };
+            found.is_deleted = deletion != Standing::No;
+            found.is_deletion_doubtful = deletion == Standing::Doubtful;
+        }
+        let is_new = |logged| found.removes_anything() || fates.is_later_than_records(logged);
+        let requests = requests.into_iter().filter(|it| is_new(it.0));
+        found.requests = requests.map(|(logged, removal)| (logged.at, removal)).collect();
+        Ok(found)
+    }
+
+    async fn find_purges(
+        &self,
+        fates: &FileEvents,
+        (id, is_switched): (RepositoryId, bool),
+        found: &mut Forgotten,
+    ) -> Result<()> {
+        // A bucket's files go with their keys, which a restore brings back as it does any older version.
+        let is_bucket = self.store.metadata().get(&id.key::<Counted>()).await?.is_some();
+        let pasts = Vec::from_iter(fates.pasts_in(id));
+        for batch in pasts.chunks(MAX_OPERATIONS) {
+            let files = Vec::from_iter(batch.iter().map(|it| it.0));
+            let (roots, gone) =
+                futures::try_join!(self.store.roots(id, &files), self.store.purged(id, &files))?;
+            for ((&(sha256, past), root), is_gone) in batch.iter().zip(roots).zip(gone) {
+                let Past { purged, asked, pruned, tried, returned } = past;
+                // The legacy hub serves a file that has no root here.
+                let is_of_ours = |it: Moment| match &root {
+                    Some(root) if is_switched => it.at > root.created,
+                    _ => !is_switched && !is_gone,
+                };
+                let stands = |event: Option<Moment>| {
+                    event > returned
+                        && event.is_some_and(|it| fates.is_unsettled(&it) && is_of_ours(it))
+                };
+                let may_be_back = tried >= purged;
+                if stands(asked) {
+                    // A key's return is not confirmed.
+                    found.purged.extend((!may_be_back || !is_bucket).then_some(sha256));
+                    found.doubtful_files.extend((may_be_back && !is_bucket).then_some(sha256));
+                } else if stands(purged) && is_switched && !is_bucket && !may_be_back {
+                    if stands(pruned) { &mut found.pruned } else { &mut found.purged }.push(sha256);
+                }
+            }
+        }
+        // The commits that outdated a file may be forgotten too, so that it is a current one again.
+        if !found.pruned.is_empty() {
+            let mut outdated = BTreeSet::from_iter(found.pruned.drain(..));
+            for (_, head) in self.catalog.refs(id).await? {
+                let files = self.catalog.tree(id, head.tree).files("", "", usize::MAX).await?;
+                files.iter().for_each(|(_, file)| _ = outdated.remove(&file.sha256));
+            }
+            found.pruned.extend(outdated);
+        }
+        Ok(())
+    }
+}
+
+fn legacy_id(of: &Forgotten) -> Option<String> {
+    of.on_the_hub.as_ref().map(|(_, id)| id.clone())
+}

@@ -1,0 +1,126 @@
+//! Repeats the purges and deletions that a restore or a takeover has forgotten, and reports them.
+
+use std::collections::BTreeSet;
+
+use serde_json::{Value, json};
+use tessera_accounts::{AuditEntry, AuditLog};
+use tessera_admin::Result;
+use tessera_catalog::{Catalog, RepositoryName};
+use tessera_collector::{Forgotten, Unreadable};
+use tessera_hub_takeover::RestoredCopies;
+use tessera_runtime::Timestamp;
+use tessera_store::{PurgeKind, Removal, Removed, Store};
+
+const FILES_PER_AUDIT_ENTRY: usize = 1000;
+
+/// The repositories whose removals the operator does not want repeated. `None` stands for all.
+pub(super) type BringBack = Option<RepositoryName>;
+
+pub(super) fn parse_bring_back(text: &str) -> Result<BringBack, tessera_catalog::Error> {
+    (text != "*").then(|| text.parse()).transpose()
+}
+
+/// Leaves out the removals from these repositories, under their names in the backup or in the log.
+pub(super) fn bring_back(all: &mut [Forgotten], wanted: &[BringBack]) {
+    let is_wanted =
+        |name: &str| wanted.iter().any(|it| it.as_ref().is_none_or(|it| it.to_string() == name));
+    for one in all {
+        if is_wanted(&one.name) || one.requests.iter().any(|(_, it)| is_wanted(&it.name)) {
+            *one =
+                Forgotten { requests: std::mem::take(&mut one.requests), ..Forgotten::default() };
+        }
+    }
+}
+
+/// A line for each thing that only the operator can decide.
+pub(super) fn doubts(found: &Unreadable) -> String {
+    let mut lines = String::new();
+    for Forgotten { name, doubtful_files, is_deletion_doubtful, .. } in &found.forgotten {
+        lines.extend(
+            doubtful_files
+                .iter()
+                .map(|it| format!("  {name} {it} was purged, and may have been brought back\n")),
+        );
+        lines.extend(
+            is_deletion_doubtful
+                .then(|| format!("  {name} was deleted, and may have been undeleted\n")),
+        );
+    }
+    let damaged = |it| format!("  {it} is damaged, and may be of a removal, or of its undoing\n");
+    lines + &String::from_iter(found.damaged_entries.iter().map(damaged))
+}
+
+pub(super) async fn repeat(store: &Store, catalog: &Catalog, found: &Unreadable) -> Result<()> {
+    for one in &found.forgotten {
+        // Once the removal is repeated, another attempt would not find these.
+        for entry in one.requests.iter().flat_map(|(at, removal)| audit_entries(*at, removal)) {
+            AuditLog::put_back(store.metadata(), &entry).await?;
+        }
+        let theirs = one.on_the_hub.as_ref();
+        let copies =
+            theirs.map(|(name, legacy_id)| RestoredCopies { store, catalog, name, legacy_id });
+        let ours = match (&one.ours, &copies) {
+            (None, Some(copies)) => copies.named().await?,
+            (ours, _) => ours.clone(),
+        };
+        let ours = ours.filter(|it| it.authority.is_switched());
+        let files = [&one.purged[..], &one.pruned].concat();
+        if let Some(ours) = &ours {
+            let mut whole = BTreeSet::from_iter(files.iter().copied());
+            found.removed.get(&ours.id).into_iter().flatten().for_each(|it| _ = whole.remove(it));
+            store.keep_remains(ours.id, &Vec::from_iter(whole)).await?;
+            store.purge_as(ours.id, &one.pruned, PurgeKind::Prune).await?;
+        }
+        match (&copies, &ours) {
+            _ if one.purged.is_empty() => {}
+            (Some(copies), _) => copies.purge(ours.as_ref(), &one.purged).await?,
+            (None, Some(ours)) => store.purge(ours.id, &one.purged).await?,
+            (None, None) => {}
+        }
+        if one.is_deleted {
+            if let Some(copies) = &copies {
+                copies.delete(one.outlives_on_the_hub).await?;
+            }
+            if let Some(ours) = &ours {
+                catalog.reuse_old_name(&ours.name).await?;
+                catalog.delete(ours).await?;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn audit_entries(at: Timestamp, Removal { name, by, what, .. }: &Removal) -> Vec<AuditEntry> {
+    let entry = |action: &str, detail: Value| AuditEntry {
+        at,
+        actor: by.0.clone(),
+        token: by.1.clone(),
+        node: "restore".to_owned(),
+        action: action.to_owned(),
+        detail: detail.to_string(),
+        status: Some(200),
+    };
+    let (action, files) = match what {
+        Removed::Purged(files) => ("purge", files),
+        Removed::Pruned(files) => ("prune", files),
+        Removed::Repository | Removed::LegacyRepository => {
+            return vec![entry("delete", json!({ "repository": name }))];
+        }
+    };
+    let files = Vec::from_iter(files.iter().map(|it| it.0));
+    let of_some = |files| entry(action, json!({ "repository": name, "files": files }));
+    files.chunks(FILES_PER_AUDIT_ENTRY).map(of_some).collect()
+}
+
+/// A line for each repository, and the same for `--json`.
+pub(super) fn describe(all: &[Forgotten]) -> (Vec<String>, Vec<Value>) {
+    let describe = |one: &Forgotten| {
+        let (name, files) = (&one.name, [&one.purged[..], &one.pruned].concat());
+        let line = match one.is_deleted {
+            true => format!("Deleted again: {name}"),
+            false => format!("Purged again: {} file(s) of {name}", files.len()),
+        };
+        (line, json!({ "repository": name, "deleted": one.is_deleted, "files": files }))
+    };
+    all.iter().filter(|it| it.removes_anything()).map(describe).unzip()
+}

@@ -1,0 +1,42 @@
+# Repeating removals after a restore
+
+A restore [made purged files and deleted repositories public again](bugs/restore_serves_what_was_purged.md). It must repeat them, but a wrong repetition loses an acknowledged file.
+None of the options below was timed.
+
+## When to log
+
+| Option | Outcome |
+|---|---|
+| Before the effect, as a hiding is | A purge can still be refused after that, and a restore would then take a file that nobody lost. A hiding can afford that; a purge cannot. |
+| Before and after, and ask about an entry without its end | Two writes, and a question after every crash during a purge. Yet such a purge was never acknowledged, so forgetting it breaks no promise. |
+| After the effect, before the answer | Chosen. An entry is always true. If its node dies first, the collector logs the tombstone within a day, and a restore repeats that too. |
+
+If no cell takes the entry, the removal stands and gets a 503. To refuse it beforehand would keep a secret public during an outage, and keep a full store full.
+
+An undoing is the other way round. It was already logged before its effect, so that no purge excuses the loss of a file that has come back. Now it is also confirmed afterwards.
+An attempt without its confirmation is the one doubtful case, and goes to the operator, as does a damaged entry. `models/removals.pml` has five planted bugs.
+
+## Order without clocks
+
+Entries name tombstones by their times, and nodes' clocks differ. So a tombstone is now dated after the root or tombstone that it replaces, and a root after its tombstone.
+A rename or an undelete still dates its copies of tombstones by its own clock. A node that is behind by more than a purge's age can thus hide the upload that undid it; the restore then purges that file, says so, and an undelete brings it back.
+
+## What is not repeated
+
+- **A pruned file that a branch or tag has in the backup.** The restore forgets the commits that outdated it. To repeat that prune would leave `main` without its weights, to save space.
+- **S3 keys, branches and tags.** They are writes like any other, and their bytes stay readable in older commits anyway.
+- **A purge in a repository that the backup has as deleted,** and that was undeleted afterwards. A second undelete brings the file back.
+
+## The legacy hub
+
+It keeps what is removed after a switch, and a backup may be from before that switch, or lack the repository. So entries carry the hub's `_id`.
+A purge becomes a tombstone in the purge index, and a deletion a switched tombstone under the name (`hub-takeover/src/purge/after_restore.rs`).
+
+## Room
+
+A bucket's quota does not tell a log from a pack. Each bucket holds eight objects of 8 KiB, and a writer that finds it full deletes one. Workers replace them every ten minutes.
+An entry with all its facts in its name would need no bytes, but one purge can name 50,000 files. Ceph's quotas lag, so a bucket can be further over than the spare room; the purge then gets its 503, and collection still frees the space.
+
+## A restore as a way to undo
+
+Restoring a backup was a way to undo a mistaken deletion. `--bring-back` keeps that, and is logged, so that a later restore does not repeat the removal after all.

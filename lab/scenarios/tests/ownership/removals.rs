@@ -1,0 +1,296 @@
+//! A restore repeats the purges and deletions that took effect and were not undone, and no others.
+
+use anyhow::{Context, Result, ensure};
+use lab_cluster::{LEGACY_TOKEN, LegacyHub, Node};
+use lab_driver::{Client, Protocol, Repository};
+use lab_s3::{Fault, S3, Verb};
+use lab_scenarios::eventually;
+use lab_scenarios::files::noise;
+use serde_json::json;
+
+use crate::guide::code_in;
+use crate::{Site, ensure_file, model_at, push, refused};
+
+const PATH: &str = "leak.bin";
+
+fn bytes() -> Vec<u8> {
+    noise(1, 100_000)
+}
+
+async fn ensure_gone(model: &Repository, path: &str) -> Result<()> {
+    let url = format!("/{}/resolve/main/{path}", model.id());
+    let status = model.client().request(reqwest::Method::GET, &url).send().await?.status();
+    ensure!(status == 404, "{url} answers {status}");
+    Ok(())
+}
+
+/// Purges the file, or else deletes its repository.
+async fn remove(model: &Repository, sha256: Option<&str>) -> lab_driver::Result<()> {
+    match sha256 {
+        Some(sha256) => model.purge(sha256).await.map(drop),
+        None => model.delete().await.map(drop),
+    }
+}
+
+async fn undelete(node: &Node, sha256: Option<&str>) -> Result<()> {
+    let words = Vec::from_iter(["undelete", "ada/engine"].into_iter().chain(sha256));
+    node.operator.run(&words).await.map(drop)
+}
+
+fn is_entry(key: &str) -> bool {
+    key.starts_with("markers/files/")
+}
+
+#[tokio::test]
+async fn a_removal_is_repeated_and_audited_and_can_be_undeleted() -> Result<()> {
+    for is_purge in [true, false] {
+        let (_cell, old, new) = Site::two_on_one_cell().await?;
+        let node = old.start().await?;
+        let sha256 = push(&node, PATH, &bytes()).await?;
+        let (backup, file) = (old.back_up().await?, is_purge.then_some(&*sha256));
+        let names = json!({ "fromRepo": "ada/engine", "toRepo": "ada/motor" });
+        let client = model_at(&node).client().clone();
+        client.post("/api/repos/move", &names).await?;
+        remove(&client.model("ada/motor"), file).await?;
+        drop(node);
+
+        new.run(&["restore", &backup]).await?;
+        let node = new.start().await?;
+        ensure_gone(&model_at(&node), PATH).await?;
+        let audit = node.operator.json(&["audit"]).await?.to_string();
+        ensure!(audit.contains("ada/motor") && audit.contains(file.unwrap_or("delete")), "{audit}");
+        undelete(&node, file).await?;
+        ensure_file(&node, PATH, &bytes()).await?;
+
+        // The undelete outlives another restore of the same backup.
+        drop(node);
+        old.lose_metadata()?;
+        old.run(&["restore", &backup]).await?;
+        ensure_file(&old.start().await?, PATH, &bytes()).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_operator_can_keep_a_restore_from_repeating_a_removal() -> Result<()> {
+    for is_purge in [true, false] {
+        let (cell, old, new) = Site::two_on_one_cell().await?;
+        let node = old.start().await?;
+        let sha256 = push(&node, PATH, &bytes()).await?;
+        let backup = old.back_up().await?;
+        remove(&model_at(&node), is_purge.then_some(&sha256)).await?;
+        drop(node);
+        new.run(&["restore", &backup, "--bring-back", "ada/engine"]).await?;
+        let later = new.back_up().await?;
+        for backup in [later, backup] {
+            let site = Site::new(&[&cell])?;
+            site.run(&["restore", &backup]).await?;
+            ensure_file(&site.start().await?, PATH, &bytes()).await?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_clock_decides_whether_a_purge_or_an_upload_came_last() -> Result<()> {
+    for is_purged_last in [false, true] {
+        let (_cell, old, new) = Site::two_on_one_cell().await?;
+        let node = old.start().await?;
+        let behind = Node::options().data(old.data.clone()).args(&old.config.arguments());
+        let behind = behind.clock("-10m")?.start().await?;
+        let sha256 = push(&node, PATH, &bytes()).await?;
+        let backup = old.back_up().await?;
+        model_at(&node).purge(&sha256).await?;
+        model_at(&behind).purge(&sha256).await?;
+        push(&behind, PATH, &bytes()).await?;
+        if is_purged_last {
+            model_at(&behind).purge(&sha256).await?;
+        }
+        drop((node, behind));
+        new.run(&["restore", &backup]).await?;
+        let node = new.start().await?;
+        match is_purged_last {
+            true => ensure_gone(&model_at(&node), PATH).await?,
+            false => ensure_file(&node, PATH, &bytes()).await?,
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_undoing_that_was_never_confirmed_goes_to_the_operator() -> Result<()> {
+    for is_purge in [true, false] {
+        let (cell, old, new) = Site::two_on_one_cell().await?;
+        let node = old.start().await?;
+        let sha256 = push(&node, PATH, &bytes()).await?;
+        let (backup, file) = (old.back_up().await?, is_purge.then_some(&*sha256));
+        remove(&model_at(&node), file).await?;
+        let mut entries = 0;
+        cell.misbehave(move |it| {
+            let is_logged = it.verb == Verb::Put && is_entry(&it.key);
+            entries += usize::from(is_logged);
+            (is_logged && entries > 1).then_some(Fault::Denied)
+        });
+        undelete(&node, file).await?;
+        drop(node);
+        cell.behave();
+
+        let refusal = refused(new.run(&["restore", &backup]).await, "may have been")?;
+        new.run(&["restore", &backup, "--give-up", code_in(&refusal)]).await?;
+        ensure_gone(&model_at(&new.start().await?), PATH).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_removal_that_no_cell_has_logged_takes_effect_and_is_not_acknowledged() -> Result<()> {
+    for is_purge in [true, false] {
+        let (cell, old, new) = Site::two_on_one_cell().await?;
+        let node = old.start().await?;
+        let sha256 = push(&node, PATH, &bytes()).await?;
+        let backup = old.back_up().await?;
+        cell.misbehave(|it| (it.verb == Verb::Put && is_entry(&it.key)).then_some(Fault::Denied));
+        let answer = remove(&model_at(&node), is_purge.then_some(&sha256)).await;
+        ensure!(answer.as_ref().is_err_and(|it| it.status() == Some(503)), "{answer:?}");
+        ensure_gone(&model_at(&node), PATH).await?;
+        cell.behave();
+        let is_logged = async || Ok(cell.edit(|all| all.keys().any(|it| is_entry(it))));
+        eventually("the node has logged it", is_logged).await?;
+        drop(node);
+        new.run(&["restore", &backup]).await?;
+        ensure_gone(&model_at(&new.start().await?), PATH).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_full_cell_has_room_to_log_a_purge() -> Result<()> {
+    let (cell, old, new) = Site::two_on_one_cell().await?;
+    let node = old.start().await?;
+    let sha256 = push(&node, PATH, &bytes()).await?;
+    let has_spare = async || Ok(cell.edit(|all| all.contains_key("markers/spare/7")));
+    eventually("room is kept", has_spare).await?;
+    let (backup, mut room) = (old.back_up().await?, 0_u32);
+    cell.misbehave(move |it| {
+        room += u32::from(it.verb == Verb::Delete && it.key.starts_with("markers/spare/"));
+        let fits = is_entry(&it.key) && room > 0;
+        (it.verb == Verb::Put && !fits).then_some(Fault::Full)
+    });
+    model_at(&node).purge(&sha256).await?;
+    drop(node);
+    cell.behave();
+    new.run(&["restore", &backup]).await?;
+    ensure_gone(&model_at(&new.start().await?), PATH).await
+}
+
+#[tokio::test]
+async fn a_prune_is_repeated_but_for_the_files_that_are_current_again() -> Result<()> {
+    let (_cell, old, new) = Site::two_on_one_cell().await?;
+    let node = old.start().await?;
+    push(&node, PATH, &noise(2, 100_000)).await?;
+    let current = push(&node, PATH, &bytes()).await?;
+    let backup = old.back_up().await?;
+    push(&node, PATH, &noise(3, 100_000)).await?;
+    node.operator.run(&["prune", "ada/engine", "--keep-last", "1", "--yes"]).await?;
+    assert_eq!(model_at(&node).large_files().await?.len(), 1);
+    drop(node);
+    new.run(&["restore", &backup]).await?;
+    let node = new.start().await?;
+    let files = model_at(&node).large_files().await?;
+    ensure!(files.len() == 1 && format!("{files:?}").contains(&current), "{files:?}");
+    ensure_file(&node, PATH, &bytes()).await
+}
+
+#[tokio::test]
+async fn the_legacy_hub_brings_back_nothing_that_was_removed_after_a_forgotten_switch() -> Result<()>
+{
+    for is_in_backup in [false, true] {
+        let legacy = LegacyHub::start_with(&["--user=ada:hf_ada"]).await?;
+        let (_cell, old, new) = Site::two_on_one_cell().await?;
+        let start = |site: &Site| {
+            let options = Node::options().data(site.data.clone()).args(&site.config.arguments());
+            options.legacy(&legacy.url).start()
+        };
+        let model = |url: &str, id: &str| Client::new(url).token(LEGACY_TOKEN).model(id);
+        let mut sha256 = String::new();
+        for id in ["ada/engine", "ada/deleted", "ada/forwarded"] {
+            let there = model(&legacy.url, id);
+            there.create(false).await?;
+            there.push(Protocol::WholeFile, "main", "kept.bin", noise(2, 100_000)).await?;
+            sha256 = there.push(Protocol::WholeFile, "main", PATH, bytes()).await?.pointer.sha256;
+        }
+        let node = start(&old).await?;
+        if is_in_backup {
+            node.operator.run(&["migrate", "start", "--no-switch"]).await?;
+            node.operator.run(&["migrate", "wait"]).await?;
+        }
+        let backup = old.back_up().await?;
+        model(&node.url, "ada/forwarded").delete().await?;
+        node.operator.migrate().await?;
+        model_at(&node).purge(&sha256).await?;
+        model(&node.url, "ada/deleted").delete().await?;
+        drop(node);
+
+        new.run(&["restore", &backup]).await?;
+        let node = start(&new).await?;
+        for has_switched in [false, true] {
+            if has_switched {
+                node.operator.run(&["migrate", "start"]).await?;
+                node.operator.run(&["migrate", "wait"]).await?;
+            }
+            for id in ["ada/engine", "ada/deleted", "ada/forwarded"] {
+                ensure_gone(&model(&node.url, id), PATH).await?;
+            }
+            ensure_file(&node, "kept.bin", &noise(2, 100_000)).await?;
+        }
+        node.operator.run(&["migrate", "verify"]).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_check_mends_a_damaged_entry_and_fails_if_it_cannot() -> Result<()> {
+    let cells = [S3::start().await?, S3::start().await?];
+    let (old, new) = (Site::new(&[&cells[0], &cells[1]])?, Site::new(&[&cells[0], &cells[1]])?);
+    let node = old.start().await?;
+    let sha256 = push(&node, PATH, &bytes()).await?;
+    let backup = old.back_up().await?;
+    model_at(&node).purge(&sha256).await?;
+    let token = node.operator.json(&["token", "create", "ada"]).await?;
+    node.operator.run(&["token", "revoke", token["id"].as_str().context("no id")?]).await?;
+    let rot = |cell: &S3| {
+        cell.edit(|all| {
+            let entries =
+                all.iter_mut().filter(|it| is_entry(it.0) || it.0.contains("revocations"));
+            entries.for_each(|(_, content)| *content = vec![0; content.len()].into());
+        })
+    };
+    for cell in &cells {
+        rot(cell);
+        assert_eq!(node.operator.json(&["check"]).await?["logs"]["mended"], 2);
+    }
+    cells.iter().for_each(rot);
+    refused(node.operator.run(&["check"]).await, "no cell has a sound copy")?;
+    drop(node);
+    refused(new.run(&["restore", &backup]).await, "is damaged, and may be of a removal").map(drop)
+}
+
+#[tokio::test]
+async fn a_restore_reads_many_entries_at_once() -> Result<()> {
+    let (cell, old, new) = Site::two_on_one_cell().await?;
+    let node = old.start().await?;
+    let backup = old.back_up().await?;
+    for number in 0..4 {
+        let model = model_at(&node).client().model(&format!("ada/m{number}"));
+        model.create(false).await?;
+        model.delete().await?;
+    }
+    drop(node);
+    let mut asked = std::collections::BTreeSet::new();
+    cell.misbehave(move |it| {
+        (it.verb == Verb::Get && is_entry(&it.key) && asked.insert(it.key.to_owned()))
+            .then_some(Fault::Hold)
+    });
+    let _restore = new.command(&["restore", &backup])?.spawn()?;
+    eventually("every entry is asked for", async || Ok(cell.faults() == 4)).await
+}
