@@ -110,7 +110,7 @@ impl Unattached {
     ) -> Self {
         let (metadata, news) = (store.metadata().clone(), Arc::<Notify>::default());
         let orders = Arc::new(Orders::named(ORDERS, metadata.clone(), news.clone()));
-        let waivers = Arc::new(Waivers::new(metadata.clone(), catalog.clone()));
+        let waivers = Arc::new(Waivers::new(metadata.clone()));
         let (legacy, rates) = (Legacy::new(server), Rates::new(metadata.clone(), orders.clone()));
         let notes = Notes { metadata: metadata.clone(), patience: settings.seal_patience };
         let importer =

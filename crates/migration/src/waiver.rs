@@ -5,7 +5,7 @@
 //! that takes the name later.
 
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Catalog, Repository, RepositoryName};
+use tessera_catalog::{Repository, RepositoryName};
 use tessera_metadata::tables::{Place, Placement};
 use tessera_metadata::{Key, Metadata, Record};
 
@@ -100,7 +100,7 @@ pub struct Waivers {
 
 impl Waivers {
     /// For repositories whose names never pass to others. Makes no request.
-    pub fn new(metadata: Metadata, _: Catalog) -> Self {
+    pub fn new(metadata: Metadata) -> Self {
         Self { metadata, holders: None }
     }
 
