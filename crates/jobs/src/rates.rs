@@ -26,18 +26,20 @@ const MAX_LANES: u64 = 1024;
 const LANES_COMPARED: u64 = 4;
 /// Time that nobody booked can be made up for this long afterwards.
 const CATCH_UP: Duration = Duration::from_secs(1);
-/// An urgent copy may use a slot this long before it begins. Others then find it taken.
+/// An urgent copy may use a slot this long before it begins, and a pressing one twice as long. Others then find it taken.
 const HEAD_START: Duration = Duration::from_secs(1);
 /// A booking further ahead than this was made by a node with a wrong clock.
 const HORIZON: Duration = Duration::from_secs(300);
 
 /// Whether users are waiting for a copy.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
     /// Nobody is.
     Ordinary,
     /// Someone is.
     Urgent,
+    /// Someone is, whose request fails if it takes long.
+    Pressing,
 }
 
 /// What the operator allows all nodes together. `None` is no limit.
@@ -109,7 +111,7 @@ pub struct Rates<S> {
     metadata: Metadata,
     source: Arc<S>,
     /// One for each `Urgency`, so that an urgent copy never queues behind another's wait.
-    credit: [Mutex<Credit>; 2],
+    credit: [Mutex<Credit>; 3],
     /// The requests that this node has booked and not yet made.
     request_credit: Mutex<Credit>,
 }
@@ -143,7 +145,7 @@ impl<S: LimitsSource> Rates<S> {
             Unit::Bytes => self.credit[haste as usize].lock().await,
             Unit::Requests => self.request_credit.lock().await,
         };
-        let head_start = if haste == Urgency::Urgent { HEAD_START } else { Duration::ZERO };
+        let head_start = HEAD_START * haste as u32;
         loop {
             let Some(rate) = self.allowed_rate(unit).await? else { return Ok(()) };
             if rate == 0 {

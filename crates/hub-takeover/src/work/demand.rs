@@ -14,12 +14,12 @@ use tessera_catalog::{Catalog, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_jobs::queue::{Demand, Notice};
 use tessera_legacy::{Body, LegacyHub, Object};
-use tessera_metadata::{Metadata, Transaction};
+use tessera_metadata::{FormatLevel, Metadata, Transaction};
 use tessera_migration::Orders;
 use tessera_runtime::Timestamp;
 use tokio::time::{Instant, sleep};
 
-use super::{HeldJob, Job, Task};
+use super::{HeldJob, Job, Task, Urgency};
 use crate::Result;
 use crate::keys::partition_of;
 use crate::report::metrics::Metrics;
@@ -61,16 +61,23 @@ impl DemandNotes {
         self.demanded.insert(name.clone(), Instant::now());
         let (demand, name) = (self.clone(), name.clone());
         tokio::spawn(async move {
-            if let Err(error) = demand.mark(name, file).await {
+            if let Err(error) = demand.mark(name, file, Urgency::Urgent).await {
                 tracing::debug!(%error, "a repository in demand keeps its place in the queue");
             }
         });
     }
 
-    pub(super) async fn mark(&self, name: RepositoryName, file: Sha256) -> Result<()> {
+    pub(super) async fn mark(
+        &self,
+        name: RepositoryName,
+        file: Sha256,
+        urgency: Urgency,
+    ) -> Result<()> {
         if !self.orders.recent().await?.is_working() {
             return Ok(());
         }
+        let is_pressing =
+            urgency == Urgency::Pressing && self.metadata.has_format(FormatLevel::FIVE).await?;
         let partition = partition_of(&self.catalog, &name);
         let (mut transaction, mut marked) = (Transaction::new(partition), Vec::new());
         for (key, seen) in
@@ -82,8 +89,14 @@ impl DemandNotes {
                 Task::Repository(_) => job.is_due(),
                 Task::Discover { .. } | Task::Verify { .. } | Task::ReadBack { .. } => false,
             };
-            if can_hurry && job.demand.is_none_or(|demand| demand.at.age() >= RENEWAL) {
-                let job = Job { demand: Some(Demand { part: file, at: Timestamp::now() }), ..job };
+            let is_due = job.demand.is_none_or(|demand| {
+                demand.at.age() >= RENEWAL || is_pressing && !demand.is_pressing
+            });
+            if can_hurry && is_due && job.urgency() <= urgency {
+                let job = Job {
+                    demand: Some(Demand { part: file, at: Timestamp::now(), is_pressing }),
+                    ..job
+                };
                 transaction.require(&key, Some(seen.version));
                 transaction.put(&key, &job);
                 marked.push(job);
@@ -93,7 +106,7 @@ impl DemandNotes {
             && self.metadata.commit(transaction).await?.is_committed()
             && marked.iter().any(Job::is_due)
         {
-            self.queue.post(&[Notice::of_demand(partition, name)]).await?;
+            self.queue.post(&[Notice::of_demand(partition, name, is_pressing)]).await?;
         }
         Ok(())
     }

@@ -7,8 +7,8 @@ use tessera_chunking::Sha256;
 use tessera_migration::is_legacy;
 use tokio::time::sleep;
 
-use super::Task;
 use super::demand::MAX_JOBS_MARKED;
+use super::{Task, Urgency};
 use crate::keys::partition_of;
 use crate::{Goal, Migration, Result};
 
@@ -41,7 +41,7 @@ impl Migration {
             self.queue.announce([partition_of(&self.catalog, name)].into()).await?;
         }
         // No file is wanted before the others.
-        self.demand.mark(name.clone(), Sha256::default()).await?;
+        self.demand.mark(name.clone(), Sha256::default(), Urgency::Pressing).await?;
         Ok(!jobs.iter().any(|(_, job)| job.value.is_blocked()))
     }
 }

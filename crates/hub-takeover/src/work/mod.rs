@@ -89,7 +89,9 @@ impl Migration {
                 let (migration, task) = (self.clone(), seen.value.task.clone());
                 let job = jobs.spawn(async move {
                     if let Ok(Some(lease)) = migration.queue.take(key, seen).await {
-                        migration.pacer.pacing().run(migration.run(lease)).await;
+                        let is_pressing = lease.urgency() == Urgency::Pressing;
+                        let turn = pace::IS_PRESSING.scope(is_pressing, migration.run(lease));
+                        migration.pacer.pacing().run(turn).await;
                     }
                 });
                 if task.moves_bytes() {

@@ -9,6 +9,11 @@ use tessera_store::Store;
 
 use crate::work::OverloadLimit;
 
+tokio::task_local! {
+    /// Whether the job in hand was pressing when it was taken. All that it copies then is, small files too.
+    pub(super) static IS_PRESSING: bool;
+}
+
 #[derive(Clone)]
 pub(crate) struct Pacer {
     pub(crate) rates: Arc<Rates>,
@@ -25,6 +30,7 @@ pub(crate) struct Pacer {
 impl Pacer {
     /// Waits until the migration is not paused, and `bytes` more fit within its rate.
     pub(crate) async fn pace(&self, bytes: u64, haste: Urgency) {
+        let haste = if IS_PRESSING.try_get().unwrap_or(false) { Urgency::Pressing } else { haste };
         if haste == Urgency::Ordinary {
             self.overload_limit.admit(bytes).await;
             self.store.backlog().give_way(bytes).await;

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::{Job, Task};
 
-/// For so many slots, there is one more for a job that is in demand.
+/// For so many slots, there is one more for a job that is in demand, and another for a pressing one.
 const SLOTS_PER_SPARE: usize = 4;
 /// The most read-backs of one repository that a worker runs. So a worker that finds them first leaves
 /// the rest to others, and a crash interrupts few reads.
@@ -68,7 +68,7 @@ impl Capacity<Task> for Slots {
             let is_idle = self.strands + self.others == self.reading_back.len();
             return is_idle && !job.task.decides_a_round();
         }
-        let spare = job.demand().map_or(0, |_| self.slots.div_ceil(SLOTS_PER_SPARE));
+        let spare = job.urgency() as usize * self.slots.div_ceil(SLOTS_PER_SPARE);
         match job.task.moves_bytes() {
             true => self.strands < self.slots + spare && !self.is_too_soon,
             false => self.others < self.slots + spare,

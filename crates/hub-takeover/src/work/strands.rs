@@ -1,8 +1,9 @@
 //! The job of copying one strand.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tessera_catalog::RepositoryName;
 use tessera_metadata::Transaction;
 use tessera_store::{RepositoryId, Retired};
@@ -95,10 +96,11 @@ impl Migration {
                 return Ok(Ending::After(Duration::ZERO));
             }
             // A pull may last far longer than its mark, so haste lasts to the end of the file.
-            let is_urgent = AtomicBool::new(false);
+            let highest = Mutex::new(Urgency::Ordinary);
             let haste = || {
-                is_urgent.fetch_or(lease.demand().is_some(), Ordering::Relaxed);
-                if is_urgent.load(Ordering::Relaxed) { Urgency::Urgent } else { Urgency::Ordinary }
+                let mut highest = highest.lock();
+                *highest = lease.urgency().max(*highest);
+                *highest
             };
             match self.importer.copy_large(name, repository, &file, &haste, IfRooted::Skip).await {
                 Err(Error::BadFiles(named)) => bad.extend(named),

@@ -8,6 +8,7 @@ use tessera_runtime::{Timestamp, random};
 
 use super::job::LONGEST_DELAY;
 use super::{Demand, Job, MAX_PASSING_FAILURES, Notice, Queue, Task};
+use crate::Urgency;
 use crate::backoff;
 
 const MAX_ATTEMPTS: usize = 32;
@@ -35,6 +36,11 @@ impl<T: Task> HeldJob<T> {
     /// What users were last seen to wait for, unless that was long ago.
     pub fn demand(&self) -> Option<T::Part> {
         (*self.demand.lock())?.if_recent()
+    }
+
+    /// How badly they do.
+    pub fn urgency(&self) -> Urgency {
+        self.demand.lock().map_or(Urgency::Ordinary, Demand::urgency)
     }
 
     /// How many turns in a row will have failed if this one does.

@@ -7,6 +7,7 @@ use tessera_metadata::Record;
 use tessera_runtime::Timestamp;
 
 use super::Task;
+use crate::Urgency;
 
 const DEMAND_LIFETIME: Duration = Duration::from_secs(3);
 
@@ -26,11 +27,21 @@ pub struct Demand<P> {
     pub part: P,
     /// When that was last seen.
     pub at: Timestamp,
+    /// Whether their request fails unless the job ends soon. Other users are served meanwhile, only at a cost.
+    pub is_pressing: bool,
 }
 
 impl<P> Demand<P> {
     pub(super) fn if_recent(self) -> Option<P> {
         (self.at.age() < DEMAND_LIFETIME).then_some(self.part)
+    }
+
+    pub(super) fn urgency(self) -> Urgency {
+        match (self.is_pressing, self.if_recent()) {
+            (_, None) => Urgency::Ordinary,
+            (false, Some(_)) => Urgency::Urgent,
+            (true, Some(_)) => Urgency::Pressing,
+        }
     }
 }
 
@@ -89,5 +100,10 @@ impl<T: Task> Job<T> {
     /// What users are waiting for, if they are.
     pub fn demand(&self) -> Option<T::Part> {
         self.demand?.if_recent()
+    }
+
+    /// How badly they are.
+    pub fn urgency(&self) -> Urgency {
+        self.demand.map_or(Urgency::Ordinary, Demand::urgency)
     }
 }

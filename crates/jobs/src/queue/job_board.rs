@@ -46,6 +46,8 @@ pub struct Notice<T: Task> {
     pub(super) partition: u16,
     /// What users are waiting for, if that is why it was posted.
     pub(super) in_demand: Option<T::Subject>,
+    /// Such a notice sorts before all others. A node below format level five could not take it down.
+    pub(super) is_pressing: bool,
 }
 
 impl<T: Task> Record for Notice<T> {
@@ -55,17 +57,20 @@ impl<T: Task> Record for Notice<T> {
 impl<T: Task> Notice<T> {
     /// A job of this partition is due then.
     pub fn at(due: Timestamp, partition: Partition) -> Self {
-        Self { due, partition: partition.0, in_demand: None }
+        Self { due, partition: partition.0, in_demand: None, is_pressing: false }
     }
 
     /// Users are waiting for the jobs of this subject.
-    pub fn of_demand(partition: Partition, name: T::Subject) -> Self {
-        Self { due: Timestamp(0), partition: partition.0, in_demand: Some(name) }
+    pub fn of_demand(partition: Partition, name: T::Subject, is_pressing: bool) -> Self {
+        Self { due: Timestamp(0), partition: partition.0, in_demand: Some(name), is_pressing }
     }
 
     pub(super) fn key(&self, board: Partition) -> Key<Self> {
         let name = self.in_demand.as_ref().map(ToString::to_string).unwrap_or_default();
-        Key::new(board).with(self.due.0.to_be_bytes()).with(self.partition.to_be_bytes()).with(name)
+        // No name begins with a zero byte.
+        let lead: &[u8] = if self.is_pressing { &[0; 3] } else { &[] };
+        let due = Key::new(board).with(self.due.0.to_be_bytes()).with(lead);
+        due.with(self.partition.to_be_bytes()).with(name)
     }
 
     pub(super) fn post_in(&self, transaction: &mut Transaction) {

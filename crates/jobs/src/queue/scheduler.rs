@@ -2,7 +2,7 @@
 //!
 //! A survey takes a few notices from one board, in rotation, and reads one page of each one's queue.
 //! It keeps a few jobs of every account that it meets and leaps over the rest, so an account with
-//! one job is found as soon as one with a million. Of what it kept, a job in demand goes first, and
+//! one job is found as soon as one with a million. Of what it kept, the most urgent job goes first, and
 //! then the account with the fewest jobs running here, and then the longest job.
 //!
 //! The more workers there are, the fewer notices each follows. If all followed a whole page, they
@@ -117,7 +117,7 @@ impl<'a, T: Task> Scheduler<'a, T> {
         let (index, _) = jobs.filter(|(_, job)| fits(job)).min_by_key(|(_, job)| {
             let account = job.task.account();
             let need = *needs.entry(account).or_insert_with(|| (running(account), random::<u32>()));
-            (job.demand().is_none(), need, Reverse(job.task.bytes_left()), random::<u32>())
+            (Reverse(job.urgency()), need, Reverse(job.task.bytes_left()), random::<u32>())
         })?;
         let (key, job) = self.candidates.swap_remove(index);
         self.handed_out.push((key.clone(), job.version, Instant::now()));
@@ -228,7 +228,9 @@ impl<'a, T: Task> Scheduler<'a, T> {
             }
             self.notice_cursor = notices.last().map(|last| last.value.clone());
         }
-        notices.sort_by_cached_key(|notice| (!is_of_demand(notice), random::<u32>()));
+        notices.sort_by_cached_key(|notice| {
+            (!notice.value.is_pressing, !is_of_demand(notice), random::<u32>())
+        });
         notices.truncate(self.handle.notices_to_follow());
         Ok(notices)
     }

@@ -154,6 +154,39 @@ async fn a_file_that_is_being_pulled_moves_first_even_when_every_worker_is_busy(
 }
 
 #[tokio::test]
+async fn a_purge_does_not_wait_behind_the_repositories_that_are_being_pulled() -> Result<()> {
+    let nodes = &["--migration-jobs=1", ONLY_RELAYING];
+    let world = World::with(Setup { nodes, ..Setup::default() }).await?;
+    let pulled = ["ada/one", "ada/two"];
+    for (seed, id) in (0..).zip(pulled) {
+        world.direct(id).create(false).await?;
+        world.direct(id).push(Protocol::WholeFile, "main", WEIGHTS, noise(seed, 40 * MIB)).await?;
+    }
+    world.direct("ada/leaky").create(false).await?;
+    let secret = world.direct("ada/leaky");
+    let secret = secret.push(Protocol::WholeFile, "main", "secret", noise(9, 5000)).await?.pointer;
+    world
+        .migrate(&["start", "--rate=500KB/s", "--repository=ada/one", "--repository=ada/two"])
+        .await?;
+    // They get the worker's slot and its spare, for minutes.
+    for id in pulled {
+        let is_queued = async || Ok(world.migrate(&["status", id]).await?["left_bytes"] != 0);
+        eventually("its file is queued", is_queued).await?;
+    }
+    let before = counted(&world.worker, "copied_bytes").await?;
+    eventually("the worker has copied for a while", async || {
+        for id in pulled {
+            world.model(id).pull_range(Protocol::WholeFile, "main", WEIGHTS, 0..10).await?;
+        }
+        Ok(counted(&world.worker, "copied_bytes").await? > before + 2 * MIB as u64)
+    })
+    .await?;
+
+    world.migrate(&["start", "--repository=ada/leaky"]).await?;
+    Ok(world.model("ada/leaky").purge(&secret.sha256).await?)
+}
+
+#[tokio::test]
 async fn workers_whose_clocks_are_hours_apart_let_each_other_finish() -> Result<()> {
     let setup = Setup { legacy: &["--delay=100ms"], ..Setup::default() };
     let world = World::with(setup).await?;
