@@ -253,6 +253,15 @@ impl Hub {
         &self,
         caller: &Caller,
         name: &RepositoryName,
+        wanted: (&[Object], Option<u64>),
+    ) -> Result<Vec<Result<Option<String>>>> {
+        read_anew(|| self.offer_uploads_once(caller, name, wanted)).await
+    }
+
+    async fn offer_uploads_once(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
         (objects, part_bytes): (&[Object], Option<u64>),
     ) -> Result<Vec<Result<Option<String>>>> {
         let hashes: Vec<_> = objects.iter().map(|object| object.sha256).collect();
