@@ -133,6 +133,9 @@ impl Catalog {
             Some(heads) => (heads, true),
             None => self.listed_heads(repository, since.token).await?,
         };
+        if !has_listed && !objects.values().any(|is_own| *is_own) {
+            return Ok(Vec::new());
+        }
         let is_judged =
             |file: &File| objects.get(&file.sha256).is_some_and(|is_own| has_listed || *is_own);
         // After the refs, so that a branch which is deleted meanwhile is met as one or the other.
