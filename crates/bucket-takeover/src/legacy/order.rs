@@ -12,6 +12,8 @@ use tessera_keyspace::{Listed, Selection};
 use super::{Error, LegacyS3, Result, patiently};
 
 const ENTRIES: usize = 16;
+/// A folder, and the last name that was shown, may come before the one that is looked for.
+const NEEDED_ENTRIES: usize = 3;
 const REQUESTS_AT_ONCE: usize = 8;
 
 /// What one page has added to a listing.
@@ -93,12 +95,23 @@ impl Addition<'_> {
             && (!self.is_cut || self.entries.last().is_some_and(|last| name <= &*last.name))
     }
 
+    /// The first few entries. A server may send fewer at a time than it is asked for.
     async fn list(&self, selection: Selection<'_>) -> Result<Vec<Listed>> {
-        match patiently(|| self.server.list(self.bucket, selection, None, ENTRIES)).await {
-            // The server can have no such name.
-            Err(Error::Refused { status: 400, .. }) => Ok(Vec::new()),
-            page => Ok(page?.entries),
+        let (mut entries, mut token) = (Vec::new(), None);
+        for _ in 0..ENTRIES {
+            let ask = || self.server.list(self.bucket, selection, token.as_deref(), ENTRIES);
+            let page = match patiently(ask).await {
+                // The server can have no such name.
+                Err(Error::Refused { status: 400, .. }) => break,
+                page => page?,
+            };
+            entries.extend(page.entries);
+            token = page.next;
+            if token.is_none() || entries.len() >= NEEDED_ENTRIES {
+                break;
+            }
         }
+        Ok(entries)
     }
 }
 
