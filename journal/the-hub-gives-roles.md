@@ -31,11 +31,11 @@ To delete the tracking would have given those members their roles back at the up
 | Name them in the log and in `verify` | A warning, while the right is in use. |
 | Keep the old code for such stores | It keeps its holes too. |
 | Refuse the upgrade | The old release has no way to settle a limit. |
-| **Fail closed in that organisation, until the command is repeated** | Chosen. Cookies and passwords are kept out, new members are doubted, and a known token still takes its limit to a new name. |
+| **Fail closed in that organisation, until the command is repeated** | Chosen. Cookies and passwords are kept out, new members are doubted, and a known token or id still takes its limit to a new name. The id is the one that is kept for each name anyway. |
 
 It needs no new record, since any limit that exists while the hub is on is unsettled. Their number only falls, so a node scans for them once, or twice if the format level rises meanwhile, and then reads only those that it found.
 
-One case stays as it was in 0.3 on a hub without ids, and is new on a hub with them. Until the limit is settled, a member who takes a new name, and shows a new token before any old one has reported that name, has the hub's role in the repositories that have not switched.
+One case stays as it was in 0.3. Until the limit is settled, a member whose id is not known, and who takes a new name and shows a new token before any old one has reported that name, has the hub's role in the repositories that have not switched.
 There the hub decides, and to refuse would stop every honest newcomer too.
 
 ## Result

@@ -8,6 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
@@ -20,7 +21,6 @@ use crate::{Access, Account, Accounts, Result};
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct RoleOverride {
     pub(crate) most: Option<Access>,
-    /// Only earlier releases read it.
     said_at: Timestamp,
 }
 
@@ -73,7 +73,8 @@ impl RoleOverrides {
 
     fn renew(&mut self, organisation: &str) -> &mut RoleOverride {
         let latest = self.latest.entry(organisation.to_owned()).or_default();
-        latest.said_at = Timestamp::now();
+        // It is later than the word that it replaces, whatever this node's clock says.
+        latest.said_at = Timestamp::now().max(latest.said_at + Duration::from_millis(1));
         latest
     }
 }
@@ -132,6 +133,22 @@ impl Accounts {
         Ok(())
     }
 
+    /// Gives a `user` the unsettled limit of any other name that the legacy hub's `id` for them has had, unless
+    /// the operator has spoken of this name since.
+    pub async fn carry_limit_by_id(&self, organisation: &str, user: &str, id: &str) -> Result<()> {
+        let (_, all) = self.possibly_limited().await?;
+        for (_, old) in all.iter().filter(|it| it.0 == organisation && it.1 != user) {
+            if self.holder_of(old).await?.as_deref() == Some(id)
+                && let Some(limit) = self.limits_of(old).await?.remove(organisation)
+                && let (_, own) = self.account_and_rulings(user).await?
+                && own.latest.get(organisation).is_none_or(|it| it.said_at <= limit.said_at)
+            {
+                self.lower_ruling(organisation, user, limit.most).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Whether a limit is recorded on the role of the user with this name.
     pub async fn has_limit(&self, organisation: &str, user: &str) -> Result<bool> {
         Ok(self.limits_of(user).await?.contains_key(organisation))
@@ -140,10 +157,7 @@ impl Accounts {
     /// Whether the legacy hub may give some member more than a limit leaves them, in an organisation that
     /// `is_meant`. Only the first call reads every partition.
     pub async fn has_unsettled_limit(&self, is_meant: impl Fn(&str) -> bool) -> Result<bool> {
-        // Until the level rises, an older node may record more.
-        let is_final = self.metadata.has_format(FormatLevel::FIVE).await?;
-        let cache = &self.recent.limited;
-        let all = cache.get_or_insert_async(&is_final, self.all_limited()).await?;
+        let ((is_final, all), cache) = (self.possibly_limited().await?, &self.recent.limited);
         let mut has_any = false;
         for limited @ (organisation, user) in all.iter().filter(|it| is_meant(&it.0)) {
             has_any = self.has_limit(organisation, user).await? && self.is_the_hubs(user).await?;
@@ -157,6 +171,15 @@ impl Accounts {
             cache.insert(is_final, left.iter().filter(|it| *it != limited).cloned().collect());
         }
         Ok(has_any)
+    }
+
+    /// The flag says that no older node can record more.
+    async fn possibly_limited(&self) -> Result<(bool, Arc<[Limited]>)> {
+        let is_final = self.metadata.has_format(FormatLevel::FIVE).await?;
+        Ok((
+            is_final,
+            self.recent.limited.get_or_insert_async(&is_final, self.all_limited()).await?,
+        ))
     }
 
     async fn all_limited(&self) -> Result<Arc<[Limited]>> {

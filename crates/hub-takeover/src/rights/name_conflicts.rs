@@ -61,7 +61,7 @@ impl TokenRights {
             let conflict = match is_rightful {
                 false => Some(id.cloned().unwrap_or_default()),
                 true => (is_new_member
-                    && Box::pin(self.may_be_limited(name, &identity.user, record)).await?)
+                    && Box::pin(self.may_be_limited(name, identity, record)).await?)
                     .then(String::new),
             };
             Result::<_>::Ok(Some((name.clone(), conflict)))

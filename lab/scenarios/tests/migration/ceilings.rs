@@ -171,6 +171,24 @@ async fn a_role_does_not_pass_to_the_next_holder_of_its_users_name() -> Result<(
     ensure_readable(&model).await
 }
 
+#[tokio::test]
+async fn an_unsettled_limit_follows_its_users_id_into_what_has_not_switched() -> Result<()> {
+    let legacy = &["--user=cat:hf_cat:lab", "--user=kitty:hf_kitty:lab"];
+    let (mut world, liar) = World::with_liar(Setup { legacy, ..Setup::default() }).await?;
+    secret(&world, "lab/one").await?;
+    let _ids = liar.tell(Lie::edit(is_whoami, |answer| {
+        if answer["name"] == "cat" || answer["name"] == "kitty" {
+            answer["id"] = json!("7");
+        }
+    }));
+    show(&world, CAT).await?;
+    limit_as_before(&mut world.gateway, "cat", None).await?;
+    let model = through(&world, "hf_kitty", "lab/one");
+    ensure_closed(&model).await?;
+    world.gateway.operator.run(&["org", "add", "lab", "kitty", "--same-accounts"]).await?;
+    ensure_readable(&model).await
+}
+
 /// Kitty may be Cat under a new name.
 #[tokio::test]
 async fn a_limit_that_the_hub_lacks_keeps_new_members_out_until_it_is_settled() -> Result<()> {
