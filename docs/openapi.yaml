@@ -192,12 +192,15 @@ paths:
       summary: Add a member, or change their role
       parameters:
         - { name: role, in: query, schema: { type: string, enum: [read, write], default: write } }
+        - { name: done_on_the_hub, in: query, description: The legacy hub gives this user no higher role., schema: { type: boolean, default: false } }
         - { name: same_accounts, in: query, description: The names mean the legacy hub's accounts., schema: { type: boolean, default: false } }
       responses:
         "200": { description: Done }
         default: { $ref: "#/components/responses/Error" }
     delete:
       summary: Remove a member
+      parameters:
+        - { name: done_on_the_hub, in: query, description: The legacy hub gives this user no higher role., schema: { type: boolean, default: false } }
       responses:
         "200": { description: Done }
         default: { $ref: "#/components/responses/Error" }
