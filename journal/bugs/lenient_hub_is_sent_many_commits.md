@@ -8,10 +8,9 @@ accept an object that was never uploaded. Both stand-ins refuse the commit, also
 
 **Cause.** A commit that landed counted as an answer that shows nothing, so the question was put again.
 
-**Fix.** The worker logs an error that names the commit, and sends no other until it is restarted. The repository waits with `went-backwards`.
+**Fix.** At first each node stopped after its first such commit, which left one from each (`lenient_hub_keeps_a_stray_commit`). Now [the hub is tried](../trying-the-hub.md) in a scratch repository,
+and one that fails is sent none. If one lands all the same, every node stops.
 
-**Test.** `a_hub_that_makes_an_impossible_commit_is_sent_no_other`.
+**Test.** `a_hub_that_fails_its_trial_is_sent_no_probe_and_is_believed_only_by_a_waiver` and `a_hub_that_makes_an_impossible_commit_is_sent_no_other`.
 
-**Cost.** None on a hub that refuses the commit. On one that does not, each worker's first question still lands, and must be reverted by hand.
-
-**Still open.** The script `lenient_hub_keeps_a_stray_commit` shows a case that remains, and is expected to fail.
+**Cost.** One read of the metadata for each probe.

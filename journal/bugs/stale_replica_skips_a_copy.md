@@ -14,10 +14,13 @@ If the hub confirms none, or answers that write with an error or not at all, the
 
 At first an error, five seconds of silence or [a fourth head](two_replicas_skip_a_copy.md) counted as a confirmation. That kept the read available, and still lost the copy.
 
-**What remains.** The replica is believed if the hub's refusal says nothing of the parent, as when it looks at a commit's files first. So it is if the list of refs lacks the branch, or has a tag of its name.
-To refuse then would stop those reads until the switch. The script `stale_replica_skips_a_copy` shows the first.
+The replica was still believed if the hub looks at a commit's files before its parent. [A trial](../trying-the-hub.md) now finds such a hub, and the request is refused until the operator waives that.
+It was also believed if the list of refs lacked the branch, or had a tag of its name. The hub's objection to the parent now counts as proof of the branch.
 
-**Test.** `an_error_confirms_no_head_for_the_library`, `a_replica_that_keeps_moving_is_not_taken_for_a_busy_branch` and `the_library_does_not_compare_a_copy_at_a_commit_that_the_branch_has_left` in `lab/scenarios/tests/migration/commits.rs`.
+**What remains.** A name that is both a branch and a tag is believed if the commit that is shown is the tag's, or is neither's in the list.
+
+**Test.** `a_hub_that_fails_its_trial_is_sent_no_probe_and_is_believed_only_by_a_waiver`, and
+`an_error_confirms_no_head_for_the_library`, `a_replica_that_keeps_moving_is_not_taken_for_a_busy_branch` and `the_library_does_not_compare_a_copy_at_a_commit_that_the_branch_has_left` in `lab/scenarios/tests/migration/commits.rs`.
 Two older tests demanded an answer from an unconfirmed head. Their hubs cannot be told from a stale replica, so those demands stand as tests that are expected to fail: `known_issue_the_library_is_held_while_the_hub_disowns_every_head` and
 `known_issue_the_library_is_held_while_the_hub_takes_no_commits`. The tests under the old names demand a fresh answer: on a branch whose file keeps changing, and when every route is stale and commits are down.
 

@@ -200,8 +200,11 @@ impl Migration {
             catalog: catalog.clone(),
             legacy: legacy.clone(),
             waivers: waivers.clone(),
-            makes_any_write: AtomicBool::new(false),
-            checks_files: false.into(),
+            fitness: crate::attachment::fitness::Fitness::new(
+                metadata.clone(),
+                legacy.clone(),
+                waivers.clone(),
+            ),
             ref_records: ref_records.clone(),
             lookups: lookups.clone(),
             importer: importer.clone(),

@@ -6,6 +6,7 @@
 //! Invariant (kept): from when any node is started with a legacy hub until `verify` passes or the
 //! operator detaches it, a node that has looked at this record serves only if it has that hub.
 
+pub(crate) mod fitness;
 pub(crate) mod health;
 pub(crate) mod orphaned_copies;
 pub(crate) mod preflight;
@@ -58,6 +59,7 @@ impl Attached {
     ) -> Result<bool> {
         let (key, mut transaction) = (Key::new(HOME), Transaction::new(HOME));
         transaction.require(&key, seen);
+        transaction.delete(&Key::<fitness::Tried>::new(HOME));
         match new {
             Some(attached) => transaction.put(&key, attached),
             None => transaction.delete(&key),

@@ -11,11 +11,12 @@ const REPOSITORIES_TRIED: usize = 8;
 
 #[tessera_runtime::boxed]
 impl Migration {
-    /// Fails unless the legacy hub has the routes that the import needs, and takes our token for
-    /// its operator's.
+    /// Fails unless the legacy hub has the routes that the import needs, takes our token for
+    /// its operator's, and shows no flaw in its trial.
     pub(crate) async fn preflight(&self) -> Result<()> {
         let listed = self.lookups.first_listed().await?;
         self.try_hub(&names_among(&listed)).await?;
+        self.ref_checks.fitness.require_no_flaw().await?;
         // The operator's word covers this listing too, and the workers' may come much later.
         self.sightings.note_listed(&listed).await
     }

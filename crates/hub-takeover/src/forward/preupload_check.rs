@@ -3,6 +3,7 @@
 //! Invariant (saved): such a client is shown a commit only if the legacy hub has answered a write that
 //! was sent since the request came, and has not said that the branch has left that commit. Any read may
 //! come from a stale replica, but no replica answers a write. An error is no such answer.
+//! On a hub that cannot be asked in this way, the operator must waive that.
 
 use std::time::Duration;
 
@@ -83,11 +84,19 @@ impl There<'_> {
         }
         let refs = self.clone().refs().await?;
         let head_of = |name| refs.iter().find(|it| it.0 == name).map(|it| it.1);
-        let tag = head_of(RefName::Tag(revision.to_owned()));
-        // The name may mean something else than a branch, to which nobody commits.
-        let (None, Some(listed)) = (tag, head_of(RefName::Branch(branch.to_owned()))) else {
-            return Ok(Some(shown));
+        let (tag, listed) = (
+            head_of(RefName::Tag(revision.to_owned())),
+            head_of(RefName::Branch(branch.to_owned())),
+        );
+        let means_the_branch = match (tag, listed) {
+            (Some(tag), listed) => tag != shown && listed == Some(shown) && has_left.is_ok(),
+            // The hub's objection shows that it has a branch which a stale list lacks.
+            (None, listed) => listed.is_some() || has_left.is_ok(),
         };
+        // Nobody commits to anything else.
+        if !means_the_branch {
+            return Ok(Some(shown));
+        }
         has_left?;
         self.head_in_a_turn((revision, branch), shown, listed).await.map(Some)
     }
@@ -97,7 +106,7 @@ impl There<'_> {
         &self,
         (revision, branch): (&str, &str),
         left: CommitId,
-        listed: CommitId,
+        listed: Option<CommitId>,
     ) -> Result<CommitId> {
         let (busy, key) = (&self.forwarding.busy_heads, (self.repository.id, branch.to_owned()));
         let _first = busy.readers.take(key.clone()).await;
@@ -107,7 +116,7 @@ impl There<'_> {
         let turn = self.forwarding.queues.take_turn(&key, REFUSAL_PATIENCE).await;
         let (shown, mut left) = (self.shown_for(revision).await?, vec![left]);
         // Reads that lag never show the head of a busy branch, but the last turn knows it.
-        for head in [shown, Some(listed), turn.likely_head].into_iter().flatten() {
+        for head in [shown, listed, turn.likely_head].into_iter().flatten() {
             let asked_at = Instant::now();
             if !left.contains(&head) && !self.has_left(branch, head).await? {
                 busy.confirmed.insert(key, (head, asked_at));
@@ -129,7 +138,10 @@ impl There<'_> {
 
     async fn has_left(&self, branch: &str, head: CommitId) -> Result<bool> {
         let checks = &self.forwarding.migration.ref_checks;
-        let answer = checks.has_truly_left(&self.repository.name, branch, head);
+        let answer = async {
+            checks.fitness.require_probes(&self.repository.name).await?;
+            checks.has_truly_left(&self.repository.name, branch, head).await
+        };
         let silent = |_| legacy::Error::unknown("it does not say where the branch stands");
         Ok(timeout(REFUSAL_PATIENCE, answer).await.map_err(silent)??)
     }

@@ -1,29 +1,13 @@
 //! Finds out where a legacy branch stands, although every read may come from a stale replica.
 //!
-//! No replica answers a write. So the hub is sent a commit that it cannot make, since it deletes a
-//! file that is not there and names an object that was never uploaded. The refusal tells whether the
-//! branch exists, and whether it stands at the commit's `parentCommit`.
-//!
-//! A hub that made such a commit all the same would not be the hub that we know, and is sent no other.
-
-use std::sync::atomic::Ordering;
+//! No replica answers a write. So the hub is sent [a commit that it cannot make](objection_to), if it has
+//! been seen to refuse one (`attachment/fitness.rs`). Any other hub does not say.
 
 use tessera_catalog::{CommitId, RefName, RepositoryName};
-use tessera_chunking::Sha256;
-use tessera_legacy::{self as legacy, Absent, Change, Credential, NewCommit, Write};
-use tessera_runtime::random;
+use tessera_legacy::{Objection, objection_to};
 
 use super::RefChecks;
 use crate::{Error, Result};
-
-/// What the hub holds against such a commit.
-#[derive(PartialEq, Eq)]
-enum Objection {
-    Branch,
-    Parent,
-    Files,
-    Other,
-}
 
 #[tessera_runtime::boxed]
 impl RefChecks {
@@ -39,7 +23,7 @@ impl RefChecks {
         branch: &str,
         head: CommitId,
     ) -> Result<bool> {
-        // The first answer shows that this hub looks at the parent before it looks at the files.
+        // Without the first answer, any refusal of this repository's commits would confirm a head.
         Ok(self.objection(name, branch, CommitId::random()).await? == Objection::Parent
             && self.objection(name, branch, head).await? == Objection::Files)
     }
@@ -63,7 +47,7 @@ impl RefChecks {
         listed: CommitId,
     ) -> Result<Option<CommitId>> {
         match self.objection(name, branch, listed).await? {
-            Objection::Files | Objection::Other => Ok(Some(listed)),
+            Objection::Files | Objection::Other | Objection::Nothing => Ok(Some(listed)),
             Objection::Branch => Ok(None),
             Objection::Parent => {
                 let mut listed = self.lookups.legacy_refs(name).await?.into_iter();
@@ -86,40 +70,13 @@ impl RefChecks {
         branch: &str,
         parent: CommitId,
     ) -> Result<Objection> {
-        let turn = Some(self.checks_files.lock().await).filter(|is_known| !**is_known);
-        if self.makes_any_write.load(Ordering::Relaxed) {
+        if !self.fitness.may_probe().await? {
             return Ok(Objection::Other);
         }
-        let sha256 = Sha256(random());
-        let impossible = Write::Commit(NewCommit {
-            branch: branch.to_owned(),
-            title: "Check where this branch stands".to_owned(),
-            message: String::new(),
-            parent: Some(parent.to_string()),
-            changes: vec![
-                Change::DeleteFile { path: format!("{sha256}.absent") },
-                Change::Large { path: format!("{sha256}.bin"), sha256, size: Some(1) },
-            ],
-        });
-        match self.legacy.write(&Credential::Operator, name, &impossible).await {
-            Err(legacy::Error::Refused(refusal)) => match (refusal.status, refusal.absent) {
-                (_, Some(Absent::Repository)) => Err(legacy::Error::Refused(refusal).into()),
-                (_, Some(Absent::Revision)) => Ok(Objection::Branch),
-                (412, _) => Ok(Objection::Parent),
-                (400 | 404 | 422, _) => {
-                    if let Some(mut is_known) = turn {
-                        *is_known = true;
-                    }
-                    Ok(Objection::Files)
-                }
-                _ => Ok(Objection::Other),
-            },
-            Err(error) => Err(error.into()),
-            Ok(commit) => {
-                self.makes_any_write.store(true, Ordering::Relaxed);
-                tracing::error!(%name, branch, ?commit, "the legacy hub made a commit that it should have refused; revert it");
-                Ok(Objection::Other)
-            }
+        let objection = objection_to(&*self.legacy, name, branch, parent).await?;
+        if objection == Objection::Nothing {
+            self.fitness.note_made(name, branch).await?;
         }
+        Ok(objection)
     }
 }

@@ -9,7 +9,6 @@
 //! Invariant (kept): no read alone undoes the creation or deletion of a tag that was acknowledged.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering;
 
 use tessera_catalog::{CommitId, RefChange, RefName, RepositoryName};
 use tessera_legacy::{self as legacy, Absent, Credential, Write};
@@ -87,7 +86,7 @@ impl RefChecks {
         made: &RefName,
         revision: String,
     ) -> Result<Option<bool>> {
-        if self.makes_any_write.load(Ordering::Relaxed) {
+        if !self.fitness.may_probe().await? {
             return Ok(None);
         }
         let impossible = Write::CreateRef { name: made.clone(), revision, message: String::new() };
@@ -99,11 +98,7 @@ impl RefChecks {
                 _ => Ok(None),
             },
             Err(error) => Err(error.into()),
-            Ok(_) => {
-                self.makes_any_write.store(true, Ordering::Relaxed);
-                tracing::error!(%name, %made, "the legacy hub made a ref that it should have refused; check it");
-                Ok(None)
-            }
+            Ok(_) => self.fitness.note_made(name, made.short()).await.map(|()| None),
         }
     }
 }

@@ -8,7 +8,6 @@ pub(crate) mod marker;
 mod unlisted;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use tessera_catalog::Catalog;
 use tessera_legacy::LegacyHub;
@@ -16,6 +15,7 @@ use tessera_metadata::Metadata;
 use tessera_migration::Waivers;
 use tessera_store::Store;
 
+use crate::attachment::fitness::Fitness;
 use crate::authority::pending_writes::PendingWrites;
 use crate::authority::write_log::WriteLog;
 use crate::import::RepositoryImporter;
@@ -30,10 +30,7 @@ pub(crate) struct RefChecks {
     pub(crate) catalog: Catalog,
     pub(crate) legacy: Arc<dyn LegacyHub>,
     pub(crate) waivers: Arc<Waivers>,
-    /// Whether the legacy hub has made a write that was meant to be refused (`refs/branch_head.rs`).
-    pub(crate) makes_any_write: AtomicBool,
-    /// Whether the hub has refused an impossible commit for its files. Until it has, it is sent one at a time.
-    pub(crate) checks_files: tokio::sync::Mutex<bool>,
+    pub(crate) fitness: Fitness,
     pub(crate) ref_records: Arc<RefRecords>,
     pub(crate) lookups: Arc<Lookups>,
     pub(crate) importer: Arc<RepositoryImporter>,

@@ -79,6 +79,8 @@ pub enum Reason {
     Sha256Format,
     /// A ref under `refs/replace/` may hide commits from the hub's log, and git does not say which.
     ReplacedCommit,
+    /// The legacy hub has failed its trial, or cannot be tried.
+    UnfitHub,
 }
 
 impl Reason {
@@ -113,6 +115,7 @@ impl Reason {
         Self::LinksAndModes,
         Self::Sha256Format,
         Self::ReplacedCommit,
+        Self::UnfitHub,
     ];
 
     /// How commands and reports spell it. Waivers are stored under this, so it never changes.
@@ -208,6 +211,9 @@ impl Reason {
                 OneRepository,
                 "any commits that such refs hide are left behind",
             ),
+            Self::UnfitHub => {
+                ("unfit-hub", AnyRepositories, "the legacy hub's reads are taken to be fresh")
+            }
             Self::LongPath => {
                 ("long-path", OneRepository, "such paths are left out of its commits")
             }

@@ -32,6 +32,8 @@ impl Verifier {
             Err(_) => text[..text.floor_char_boundary(MAX_NAME_BYTES)].to_owned(),
         };
         let names = inventory.iter().map(in_full).filter(|name| selection.covers_text(name));
+        let names =
+            names.filter(|name| !name.parse().is_ok_and(|it| tessera_legacy::is_scratch(&it)));
         let names: BTreeSet<_> = names.collect();
         let count = names.len() as u64;
         let checks = stream::iter(names).map(|name| async move {

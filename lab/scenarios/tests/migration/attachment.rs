@@ -1,7 +1,9 @@
 //! Nodes whose `--legacy` disagrees with the store's, and a legacy hub that is unwell.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use anyhow::{Context, Result, ensure};
-use lab_cluster::{ADMIN_TOKEN, LegacyHub, Liar, Node, NodeOptions, Ready};
+use lab_cluster::{ADMIN_TOKEN, LegacyHub, Liar, Lie, Node, NodeOptions, Ready};
 use lab_driver::{Client, Edit, Protocol};
 use lab_scenarios::eventually;
 use lab_scenarios::old_purges::purge_as_of_old;
@@ -391,4 +393,145 @@ async fn a_store_is_never_taken_for_its_own_legacy_hub() -> Result<()> {
 
     ensure_refused(world.migrate(&["verify"]).await, &["leads back to this store"])?;
     ensure_file(&world.direct(ID), "main", WEIGHTS, &weights(0)).await
+}
+
+/// What huggingface_hub asks before it leaves out a copy.
+async fn ask_as_library(world: &World) -> Result<(u16, String)> {
+    let model = world.model(ID);
+    let request = model.client().request(reqwest::Method::POST, &model.api("paths-info/main"));
+    let request = request.header("user-agent", "hf_hub/2.9.0");
+    let reply = request.json(&serde_json::json!({ "paths": [WEIGHTS] })).send().await?;
+    Ok((reply.status().as_u16(), reply.text().await?))
+}
+
+/// The scratch repositories that the hub has.
+async fn scratch_repositories(world: &World) -> Result<Vec<String>> {
+    let operator = Client::new(&world.legacy.url).token(lab_cluster::LEGACY_TOKEN);
+    let mut names = texts(&operator.get("/api/models").await?, "id");
+    names.retain(|name| name.contains("tessera-scratch-"));
+    Ok(names)
+}
+
+#[tokio::test]
+async fn a_hub_that_fails_its_trial_is_sent_no_probe_and_is_believed_only_by_a_waiver() -> Result<()>
+{
+    let is_commit = |_: &_, path: &str| path.contains("/commit/");
+    let made = serde_json::json!({ "commitOid": "1".repeat(40) });
+    for (lie, words) in [
+        (Lie::answer("", made).only(is_commit), "makes writes that it should refuse"),
+        (Lie::refuse(is_commit, 400, ""), "does not check a commit's parent"),
+    ] {
+        let (world, liar) = World::with_liar(Setup::default()).await?;
+        world.old_model(ID).await?;
+        let is_probe = |_: &_, path: &str| path.contains("/ada/model/commit/");
+        let probes = liar.tell(Lie::refuse(is_probe, 400, ""));
+        // Of a round's three commits, the first is a sound one.
+        let count = std::sync::atomic::AtomicU64::new(0);
+        let is_impossible = move |method: &_, path: &str| {
+            is_commit(method, path) && !count.fetch_add(1, SeqCst).is_multiple_of(3)
+        };
+        let _flaw = liar.tell(lie.only(is_impossible));
+        let (status, text) = ask_as_library(&world).await?;
+        ensure!(status == 400 && text.contains(words) && text.contains("unfit-hub"), "{text}");
+        ensure_refused(world.migrate(&["start"]).await, &[words, "primary"])?;
+
+        world.migrate(&["waive", "*", "unfit-hub"]).await?;
+        assert_eq!(ask_as_library(&world).await?.0, 200);
+        world.switch_all().await?;
+        assert_eq!((probes.times(), scratch_repositories(&world).await?), (0, vec![]));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_hub_whose_reads_lag_is_not_migrated_until_its_primary_answers() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model(ID).await?;
+    let is_revision = |_: &_, path: &str| path.contains("scratch") && path.contains("/revision/");
+    let stale = liar.tell(Lie::edit(is_revision, |it| it["sha"] = "1".repeat(40).into()));
+    ensure_refused(world.migrate(&["start"]).await, &["does not show a write at once"])?;
+    // Its refusals still tell where a branch stands.
+    assert_eq!(ask_as_library(&world).await?.0, 200);
+    stale.end();
+    world.switch_all().await
+}
+
+#[tokio::test]
+async fn the_hub_is_tried_once_and_not_for_a_plan() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model(ID).await?;
+    let trials = liar.tell(Lie::edit(|_, path| path == "/api/repos/create", |_| {}));
+    world.migrate(&["plan"]).await?;
+    assert_eq!(trials.times(), 0);
+    let _false = liar.tell(
+        Lie::refuse(
+            |_, path| path.contains("scratch") && path.contains("/revision/"),
+            404,
+            "RevisionNotFound",
+        )
+        .once(),
+    );
+    assert_eq!(ask_as_library(&world).await?.0, 200);
+    world.switch_all().await?;
+    assert_eq!(trials.times(), 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_scratch_repository_of_a_node_that_died_is_never_shown_or_migrated() -> Result<()> {
+    let (mut world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model(ID).await?;
+    let is_trial = |_: &_, path: &str| path.contains("scratch") && path.contains("/commit/");
+    let held = liar.tell(Lie::late(std::time::Duration::from_secs(600)).only(is_trial).once());
+    tokio::select! {
+        answer = ask_as_library(&world) => anyhow::bail!("{answer:?}"),
+        told = held.told(1) => told?,
+    }
+    world.gateway.process.kill();
+    world.gateway.process.restart().await?;
+    let left = scratch_repositories(&world).await?.remove(0);
+
+    let cannot_delete = liar.tell(Lie::refuse(|_, path| path == "/api/repos/delete", 403, ""));
+    let operator = Client::new(&world.gateway.url).token(ADMIN_TOKEN);
+    assert_eq!(texts(&operator.get("/api/models").await?, "id"), [ID]);
+    assert_eq!(status(operator.model(&left).info("main").await), 404);
+    world.switch_all().await?;
+    assert_eq!(texts(&operator.get("/api/models").await?, "id"), [ID]);
+    ensure!(world.migrate(&["verify"]).await?["legacy_can_be_turned_off"] == true);
+    cannot_delete.end();
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_trial_deletes_what_an_earlier_one_has_left() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model(ID).await?;
+    let cannot_delete = liar.tell(Lie::refuse(|_, path| path == "/api/repos/delete", 403, ""));
+    ask_as_library(&world).await?;
+    assert_eq!(scratch_repositories(&world).await?.len(), 1);
+    cannot_delete.end();
+    world.migrate(&["attach", &liar.url]).await?;
+    ask_as_library(&world).await?;
+    ensure!(scratch_repositories(&world).await?.is_empty());
+    Ok(())
+}
+
+#[tokio::test]
+async fn parts_are_no_longer_than_the_hubs_own_even_once_it_is_off() -> Result<()> {
+    let legacy = &["--multipart-threshold=6MB", "--part-size=5MB"];
+    let mut world = World::with(Setup { legacy, ..Setup::default() }).await?;
+    let model = world.old_model(ID).await?;
+    let objects = [serde_json::json!({ "oid": "1".repeat(64), "size": 20_000_000 })];
+    let batch = serde_json::json!({ "operation": "upload", "transfers": ["basic", "multipart"], "objects": objects });
+    let part = async || {
+        let answer = model.client().post("/ada/model.git/info/lfs/objects/batch", &batch).await?;
+        anyhow::Ok(answer["objects"][0]["actions"]["upload"]["header"]["chunk_size"].clone())
+    };
+    assert_eq!(part().await?, "5000000");
+    let file = lab_scenarios::files::noise(7, 12_000_000);
+    model.push(Protocol::WholeFile, "main", "large", file.clone()).await?;
+    world.switch_all().await?;
+    world.turn_off().await?;
+    assert_eq!(part().await?, "5000000");
+    ensure_file(&model, "main", "large", &file).await
 }

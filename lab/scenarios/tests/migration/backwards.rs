@@ -1,7 +1,5 @@
 //! A legacy hub whose refs go backwards, and commits that no ref reaches any more.
 
-use std::time::Duration;
-
 use anyhow::{Context, Result, ensure};
 use lab_cluster::{Liar, Lie, Lying};
 use lab_driver::{Content, Edit, Protocol};
@@ -297,27 +295,8 @@ async fn a_hub_that_makes_an_impossible_commit_is_sent_no_other() -> Result<()> 
         direct.delete_branch(branch).await?;
     }
     let made = Lie::answer("", json!({ "commitOid": "1".repeat(40) }));
-    let made = liar.tell(made.only(|_, path| path.contains("/commit/")));
+    let made = liar.tell(made.only(|_, path| path.contains("/ada/model/commit/")));
     world.migrate(&["start"]).await?;
-    world.blocked_by("went-backwards").await?;
-    assert_eq!(made.times(), 1);
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_hub_that_checks_all_but_files_is_sent_one_impossible_commit_at_a_time() -> Result<()> {
-    let (world, liar) = World::with_liar(Setup::default()).await?;
-    for id in ["ada/a", "ada/b", "ada/c", "ada/d"] {
-        world.old_model(id).await?.create_branch("side", "main").await?;
-        world.direct(id).delete_branch("side").await?;
-    }
-    // The others gather behind the first, which the hub refuses for its branch.
-    let slow = Lie::late(Duration::from_secs(1)).only(|_, path| path.contains("/commit/"));
-    let _slow = liar.tell(slow.once());
-    let made = Lie::answer("", json!({ "commitOid": "1".repeat(40) }));
-    let made = liar.tell(made.only(|_, path| path.contains("/commit/")));
-    world.migrate(&["start"]).await?;
-    made.told(1).await?;
     world.blocked_by("went-backwards").await?;
     assert_eq!(made.times(), 1);
     Ok(())
@@ -488,7 +467,7 @@ async fn no_ref_is_made_to_test_an_early_tag_if_the_default_is_in_doubt() -> Res
 
             // Had some ref been made or deleted a moment ago, such a write could succeed.
             let writes = liar.tell(Lie::edit(
-                |_, path| path.contains("/branch/") || path.contains("/tag/"),
+                |_, path| path.contains("/ada/model/branch/") || path.contains("/ada/model/tag/"),
                 |_| {},
             ));
             let (refs, lying) = (direct.refs().await?, (doubt == "stale").then(go_stale));

@@ -82,7 +82,8 @@ async fn the_hub_is_given_its_own_options_of_a_creation_until_the_start() -> Res
     let seen = Arc::<Mutex<Vec<Value>>>::default();
     let log = seen.clone();
     let answer = move |asked: Asked| {
-        if asked.path() == "/api/repos/create" {
+        let is_scratch = String::from_utf8_lossy(&asked.body).contains("tessera-scratch-");
+        if asked.path() == "/api/repos/create" && !is_scratch {
             log.lock()
                 .push(serde_json::from_slice::<Value>(&asked.body).unwrap()["license"].take());
         }
