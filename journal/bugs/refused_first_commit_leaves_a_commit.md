@@ -1,17 +1,18 @@
 # A refused first commit left an empty one
 
-**How it showed.** A first commit that deleted an absent file got a 404. The repository then had a commit, and rejected its owner's `git push`.
+**How it showed.** A first commit that the hub refused left its repository with a commit, which then rejected its owner's `git push`.
 
 **Found by.** An attack on a recent fix.
 
-**Cause.** The [empty commit](first_commit_deletes_a_folder.md) was made before the real one was judged, and did not count as an effect.
+**Cause.** An [empty commit](first_commit_deletes_a_folder.md) was made first, to give the real one a parent. No route takes a commit back.
 
-**Fix.** A commit with a deletion gets no empty one before it. Any other refusal still leaves it.
-To count it as an effect gave a 503 to the loser of two first commits, which is owed a 400.
+**Fix.** That commit is no longer made, with one exception. All writes to an empty repository take turns instead, in one queue whichever branch they make, and git's pushes and other passed writes join it.
+A first commit looks at the branch again once it has its turn.
 
-**What remains** has no sound fix that we found, by reading. No route takes a commit back, or deletes a default branch on a condition, so to undo it could delete a rival's commit.
-To try the real commit first under an impossible parent tells nothing on a hub that looks at the parent first, as ours does. On one that ignores the parent of a first commit it would land, and bring the loss back.
+**Test.** `a_first_commit_that_the_hub_refuses_leaves_no_commit` and `a_first_push_waits_for_a_first_commit_that_is_on_its_way`.
 
-**Test.** `a_first_commit_that_is_refused_leaves_its_repository_empty`. `refused_first_commit_leaves_a_commit` in `lab/scenarios/tests/migration/commits.rs` is expected to fail.
+**Cost.** Each passed write asks the hub once whether its repository is empty. A first commit has no condition again, so it loses to a write that bypasses the gateways, as it would with no Tessera.
 
-**Cost.** None.
+**What remains.** Before `migrate start`, a first commit with inline files to a private or gated repository still gets the empty one, which stays if the hub then refuses it.
+We removed that too, and `nor_does_a_private_commit_to_a_branch_that_does_not_exist` failed: with no parent, the bytes land in a public namesake if the repository is deleted and made again directly meanwhile.
+The parent is the hub's only condition, and no route takes a commit back, so one of the two harms must stay. A forced push mends this one, and nothing mends a leak.

@@ -5,12 +5,14 @@
 //! turn (`queue.rs`).
 //!
 //! Invariant (kept): a forwarded commit lands only on a tree in which no file or folder is in its
-//! way (`folders.rs`). An empty repository has no head to name, so it is first given an empty commit. Only if
-//! the hub refuses that does a commit go without a condition, and then it waits for a turn.
+//! way (`folders.rs`). An empty repository has no head to name, so all first writes to it take turns, and
+//! a first commit looks again once it has its own. Only one that outstays its turn, or that races a write
+//! which bypasses the gateways, can land on a tree that it has not seen.
 //!
 //! The condition also keeps private or gated bytes out of the next repository of that name, which
 //! may be public. The legacy hub goes by names, and before `migrate start` a name can get a new
-//! repository while a commit is on its way. That one does not have the head.
+//! repository while a commit is on its way. That one does not have the head. So for the sake of such
+//! bytes alone, an empty repository is first given an empty commit.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -26,7 +28,7 @@ use tokio::time::{Instant, sleep};
 
 use super::deadline::Patience;
 use super::folders::Fit;
-use super::queue::Turn;
+use super::queue::{Turn, first_writes};
 use super::rebase::check_rebase;
 use super::{Forwarding, conceal};
 use crate::authority::forwarding_rule::Attempt;
@@ -59,12 +61,18 @@ impl Forwarding {
         let (mut patience, mut refused) = (Patience::new(), BTreeSet::new());
         // An empty repository has nothing to delete, and the refusal must leave it empty.
         let only_adds = proposal.changes.iter().all(|it| matches!(it, Change::Put(..)));
-        if head.is_none() && proposal.parent.is_none() && only_adds {
+        if head.is_none() && proposal.parent.is_none() && only_adds && is_secret(draft) {
             // It holds nothing of this commit, which can still be refused.
             Effects::ignoring(self.make_first_commit(draft)).await?;
             *head = self.fitting_head(draft, &refused).await?;
         }
-        let (queues, branch) = (&self.queues, (repository.id, proposal.branch.clone()));
+        let (queues, branch) = (
+            &self.queues,
+            match head {
+                Some(_) => (repository.id, proposal.branch.clone()),
+                None => first_writes(repository.id),
+            },
+        );
         let (mut turn, mut turn_length) = (None::<Turn>, SHORTEST_TURN);
         // Commits queue only once one has lost a race, so a slow one usually holds nobody up.
         let mut must_queue = head.is_none() || ready.is_none() && queues.is_busy(&branch).await;
@@ -105,9 +113,12 @@ impl Forwarding {
             if let Write::Commit(new) = write {
                 new.parent = head.map(|head| head.to_string());
             }
-            let outcome = self
-                .write_after(ready.take(), caller, repository, write, Condition::Gateways)
-                .await;
+            let condition = match draft.proposal.rebase {
+                Some(_) => Condition::Senders,
+                None => Condition::Gateways,
+            };
+            let outcome =
+                self.write_after(ready.take(), caller, repository, write, condition).await;
             let has_lost = matches!(&outcome, Err(Error::Legacy(it)) if it.status() == Some(412));
             let Some(overtaken) = head.filter(|_| has_lost) else { break outcome };
             patience.bear_loss()?;
@@ -280,17 +291,14 @@ impl Forwarding {
     /// Gives an empty repository a head, if the hub allows. The commit is empty, and so replaces nothing, and
     /// gives nothing away if it lands in another repository.
     async fn make_first_commit(&self, draft: &Draft) -> Result<()> {
-        let empty = NewCommit {
+        let empty = Write::Commit(NewCommit {
             branch: draft.proposal.branch.clone(),
             title: "initial commit".to_owned(),
             message: String::new(),
             parent: None,
             changes: Vec::new(),
-        };
-        match self
-            .write(&draft.caller, &draft.repository, &Write::Commit(empty), Condition::Senders)
-            .await
-        {
+        });
+        match self.write(&draft.caller, &draft.repository, &empty, Condition::Gateways).await {
             Err(Error::Legacy(refusal)) if refusal.status() == Some(400) => Ok(()),
             outcome => outcome.map(drop),
         }

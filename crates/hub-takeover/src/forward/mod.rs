@@ -31,7 +31,7 @@ mod preupload_check;
 mod pulls;
 mod purge_race;
 mod qualified_refs;
-mod queue;
+pub(crate) mod queue;
 mod reads;
 mod rebase;
 mod receipts;

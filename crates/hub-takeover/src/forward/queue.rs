@@ -3,7 +3,8 @@
 //! A gateway's commits queue in its memory, and the first of them has a place in the branch's record.
 //! So gateways take turns. A turn ends by itself, since its commit may be stuck or its gateway dead.
 //!
-//! This only spares work. Whoever goes out of turn is still held to a `parentCommit` (`conditional_commit.rs`).
+//! Once a repository has a commit, this only spares work. Whoever goes out of turn is still held to a
+//! `parentCommit` (`conditional_commit.rs`).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,16 +18,21 @@ use tokio::time::{Instant, sleep, timeout};
 
 const POLL: Duration = Duration::from_millis(20);
 
-pub(super) type Branch = (RepositoryId, String);
+pub(crate) type Branch = (RepositoryId, String);
+
+/// The queue of all writes to an empty repository, whichever branches they make. No branch has this name.
+pub(crate) fn first_writes(repository: RepositoryId) -> Branch {
+    (repository, String::new())
+}
 
 #[derive(Clone)]
-pub(super) struct Queues {
+pub(crate) struct Queues {
     metadata: Metadata,
     own: Arc<KeyedMutex<Branch>>,
 }
 
 /// A time in which no other commit that knows of the queue is sent. Dropping this ends it.
-pub(super) struct Turn {
+pub(crate) struct Turn {
     /// What an earlier turn's commit made, and so a guess at the head.
     pub(super) likely_head: Option<CommitId>,
     made: oneshot::Sender<CommitId>,
@@ -45,7 +51,7 @@ impl Turn {
 
 #[tessera_runtime::boxed]
 impl Queues {
-    pub(super) fn new(metadata: Metadata) -> Self {
+    pub(crate) fn new(metadata: Metadata) -> Self {
         Self { metadata, own: Arc::default() }
     }
 
@@ -56,7 +62,7 @@ impl Queues {
     }
 
     /// Waits for a turn that lasts for `length` at most.
-    pub(super) async fn take_turn(&self, branch: &Branch, length: Duration) -> Turn {
+    pub(crate) async fn take_turn(&self, branch: &Branch, length: Duration) -> Turn {
         let own_turn = self.own.take(branch.clone()).await;
         let (queues, branch, (mut given, taken)) =
             (self.clone(), branch.clone(), oneshot::channel());

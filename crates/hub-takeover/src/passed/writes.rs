@@ -9,6 +9,7 @@
 //! has gone backwards unexplained, and the switch waits for the operator.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tessera_accounts::Access;
@@ -22,10 +23,13 @@ use super::ProxyRules;
 use crate::authority::forwarding_rule::patiently;
 use crate::authority::lasting_log::{self, Entry, Event};
 use crate::authority::pending_writes::Note;
+use crate::forward::queue::{Queues, Turn, first_writes};
 use crate::refs::marker::plan_marker;
 use crate::{Error, Result};
 
 const MOVES_AT_ONCE: usize = 8;
+/// A commit waits for two minutes in all.
+const FIRST_PUSH_TURN: Duration = Duration::from_secs(90);
 
 /// What happened to one ref. Either id may be that of an annotated tag.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,12 +54,21 @@ pub struct PassedWrite {
     is_started: bool,
     /// The hub's refs from before it was sent, if it does not say what it changes.
     refs: Refs,
+    /// A first commit has no head to name as its condition, so it must not be on its way meanwhile.
+    _first: Option<Turn>,
 }
 
 #[tessera_runtime::boxed]
 impl ProxyRules {
     /// To be called before a push is sent. `None` if the repository is no longer the legacy hub's.
     pub async fn begin_push(&self, to: &Repository) -> Result<Option<PassedWrite>> {
+        let there = self.lookups.incarnation_there(&to.name).await;
+        let mut first = None;
+        if there.is_ok_and(|it| it.is_some_and(|it| it.commit.is_none())) {
+            fault::gate("first-push-before-turn").await;
+            let queues = Queues::new(self.metadata.clone());
+            first = Some(queues.take_turn(&first_writes(to.id), FIRST_PUSH_TURN).await);
+        }
         loop {
             let (seen, changes, is_started) = tokio::try_join!(biased;
                 patiently(|| self.seals.settled(&to.name).err_into()),
@@ -72,7 +85,8 @@ impl ProxyRules {
             let Some(note) = patiently(|| self.pending_writes.note_passed(&to)).await? else {
                 continue;
             };
-            let write = PassedWrite { to, note, changes, is_started, refs: Refs::new() };
+            let write =
+                PassedWrite { to, note, changes, is_started, refs: Refs::new(), _first: first };
             fault::gate("passed-before-forward").await;
             if let Err(error) = Box::pin(self.ref_checks.require_not_replaced()).await {
                 self.call_off(write).await;

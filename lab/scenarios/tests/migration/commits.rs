@@ -442,7 +442,7 @@ async fn known_issue_the_library_is_held_while_the_hub_disowns_every_head() {
                 .push(liar.tell(Lie::answer("/api/models/ada/model/revision/main", info).once()));
             write_note(&direct, note).await?;
         }
-        let busy = liar.tell(Lie::refuse(|_, path| path.contains("/commit/"), 412, "Moved"));
+        let busy = liar.tell(Lie::refuse(|_, path| path.contains("/model/commit/"), 412, "Moved"));
         is_told_despite(&world, &busy).await
     };
     assert!(is_told.await.unwrap(), "known issue");
@@ -643,20 +643,6 @@ async fn inline_files_need_room_in_the_quota_before_the_switch_too() -> Result<(
 }
 
 #[tokio::test]
-async fn a_first_commit_does_not_replace_a_folder_that_is_pushed_meanwhile() -> Result<()> {
-    let world =
-        World::with(Setup { legacy: &["--git", "--born-empty"], ..Setup::default() }).await?;
-    let (model, direct) = (world.model(ID), world.direct(ID));
-    direct.create(false).await?;
-    let (file, folder) = ([Edit::Inline("runs", b"file")], [Edit::Inline("runs/a", b"a")]);
-    let gate = world.gateway.gates.close("write-before-forward")?;
-    let rival = async { Ok(direct.commit("main", &folder).await?) };
-    let (made, _) = lab_scenarios::overtake(gate, model.commit("main", &file), rival).await?;
-    ensure!(made.is_err(), "it has taken the folder's place");
-    ensure_file(&direct, "main", "runs/a", b"a").await
-}
-
-#[tokio::test]
 async fn commits_that_each_fit_the_quota_do_not_exceed_it_together_before_the_switch() -> Result<()>
 {
     let world = World::start().await?;
@@ -677,15 +663,61 @@ async fn commits_that_each_fit_the_quota_do_not_exceed_it_together_before_the_sw
 }
 
 #[tokio::test]
-#[should_panic(expected = "the empty commit has stayed")]
-async fn refused_first_commit_leaves_a_commit() {
+async fn a_first_commit_that_the_hub_refuses_leaves_no_commit() -> Result<()> {
     let setup = Setup { legacy: &["--git", "--born-empty"], ..Setup::default() };
-    let (world, liar) = World::with_liar(setup).await.unwrap();
+    let (world, liar) = World::with_liar(setup).await?;
     let (model, direct) = (world.model(ID), world.direct(ID));
-    direct.create(false).await.unwrap();
+    direct.create(false).await?;
     let is_commit = |_: &_, path: &str| path.contains("/commit/");
-    let _all_but_the_first = [Lie::edit(is_commit, |_| {}).once(), Lie::refuse(is_commit, 422, "")]
-        .map(|it| liar.tell(it));
-    assert_eq!(status(write_note(&model, "first").await), 422);
-    assert!(direct.refs().await.unwrap()["branches"] == json!([]), "the empty commit has stayed");
+    let all = liar.tell(Lie::refuse(is_commit, 400, ""));
+    assert_eq!((status(write_note(&model, "first").await), all.times()), (400, 1));
+    assert_eq!(direct.refs().await?["branches"], json!([]));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_first_push_waits_for_a_first_commit_that_is_on_its_way() -> Result<()> {
+    /// A first commit that stalls for this long is a known issue.
+    const TURN: Duration = Duration::from_secs(10);
+    let world =
+        World::with(Setup { legacy: &["--git", "--born-empty"], ..Setup::default() }).await?;
+    let (model, direct) = (world.model(ID), world.direct(ID));
+    direct.create(false).await?;
+    let checkout = crate::git::Checkout::of(&world, ID, ADA).await?;
+    checkout.run("mkdir runs; echo a > runs/a; git add .; git commit -qm Runs").await?;
+    let (on_its_way, began) = (world.gateway.gates.close("write-before-forward")?, Instant::now());
+    let waiting = world.gateway.gates.close("first-push-before-turn")?;
+    let mut push = std::pin::pin!(checkout.run("git push -q origin HEAD:refs/heads/main"));
+    let rival = async {
+        tokio::select! {
+            pushed = &mut push => bail!("the push took no turn: {pushed:?}"),
+            reached = waiting.reached() => reached?,
+        }
+        waiting.open();
+        // Too short a time could only make this gentler.
+        Ok(timeout(Duration::from_secs(1), &mut push).await.is_ok())
+    };
+    let file = [Edit::Inline("runs", b"file")];
+    let (made, has_ended) = overtake(on_its_way, model.commit("main", &file), rival).await?;
+    if began.elapsed() < TURN {
+        ensure!(!has_ended && push.await.is_err(), "the push did not wait");
+        made?;
+        ensure_file(&direct, "main", "runs", b"file").await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_library_is_not_told_of_a_stale_branch_that_the_list_of_refs_lacks() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    let _unlisted = liar.tell(Lie::refs(ID, direct.refs().await?));
+    direct.create_branch("side", "main").await?;
+    let stale = Lie::answer("/api/models/ada/model/revision/side", direct.info("side").await?);
+    let _stale = liar.tell(stale.once());
+    direct.commit("side", &[Edit::Inline(NOTE, b"second")]).await?;
+    let (told, truth) =
+        (describe_note(&model, "side").await?, describe_note(&direct, "side").await?);
+    assert_eq!(told[0]["oid"], truth[0]["oid"]);
+    Ok(())
 }
