@@ -17,8 +17,8 @@ Since keys are now reused, a waiter watches the note's version and deletes only 
 
 The message's record is unchanged, with one field unused. A gateway of 020d30f does not take turns, so the old races last until the rolling upgrade ends.
 
-**Cost.** After a gateway dies in a write, the next write to that tag waits up to 10 s. A write that was outwaited, by another or by the switch, gets a 503 although it has landed, and its tag may lack
-its message. A scan of the tag's changes and a transaction are saved in each write. Not measured.
+**Cost.** After a gateway dies in a write, the next write to that tag waits up to 10 s. A write that was outwaited, by another or by the switch, gets a 503 although it has landed, and
+[only offers its message](bugs/outwaited_tag_lacks_its_message.md). A scan of the tag's changes and a transaction are saved in each write. Not measured.
 
 **What remains.** Only an acknowledged creation is sure of its words. If a deletion and a creation are both outwaited and then land, at the same commit, the tag shows the earlier words, and both senders get a 503.
 Erasing the words would be wrong in the order that looks the same. So two of the three scripts do not hold as they were written, since they demand the new words for a creation that was held for over 10 s.

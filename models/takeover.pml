@@ -2,8 +2,8 @@
  *
  *   A commit goes to the legacy hub with its sender's parent, or else with the head that its gateway
  *   saw. Only if the hub refuses that head is it sent again. The gateway records it, and then reads
- *   who has authority. If the switch has missed it, it is applied anew.
- *   Any other write has a note, for which the switch waits.
+ *   who has authority. If the switch has missed it, it is applied anew, or else its outcome is
+ *   called unknown. One that a rival could get refused has a note, as has any other write. The switch waits for those.
  *   A worker seals, waits for the notes, reads the records, lists the hub, and switches if they agree.
  *   A purge is made only after the switch. A tombstone that the store has already holds, and until the
  *   switch a commit that carries its file is refused.
@@ -48,7 +48,12 @@ proctype land(byte w) {
 
 inline makeHere(w) {
   if
-  :: (conditional & w) && ours -> refused = refused | w
+  :: (conditional & w) && ours ->
+#ifdef BUG_LATE_COMMIT_REFUSED
+     refused = refused | w
+#else
+     if :: reply[w] == Made /* a 503 */ :: else -> refused = refused | w fi
+#endif
   :: else -> assert(!(ours & w));                                /* once */
      ours = ours | w; acknowledged = acknowledged | w;
      if :: w == 1 -> tombstone = 0; fileIsOwed = 1; purgeIsOwed = 0 :: else fi
@@ -71,7 +76,7 @@ proctype commit(byte w) {
 again:
   if
   :: atomic { state == Switched -> makeHere(w) }; goto done
-  :: state == Legacy
+  :: atomic { state == Legacy -> notes = notes | (conditional & w) }
   fi;
 #ifndef BUG_OLD_PURGE_IGNORED
   atomic { if :: w == 1 && tombstone -> refused = refused | w; goto done :: else fi };
@@ -86,6 +91,8 @@ again:
   if :: reply[w] == Made -> recorded = recorded | w :: else fi;
 #endif
   if
+  :: atomic { (notes & w) && reply[w] == Refused -> notes = notes & ~w; refused = refused | w }
+  :: atomic { (notes & w) && reply[w] == Made -> notes = notes & ~w; acknowledged = acknowledged | w }
   :: atomic { state == Legacy && reply[w] == Refused -> refused = refused | w }
   :: atomic { state == Legacy && reply[w] == Made -> acknowledged = acknowledged | w }
 #ifdef BUG_RECORD_AFTER_LOOK
@@ -205,7 +212,7 @@ active proctype invariant() {
   end: if
   :: atomic { state == Switched && (acknowledged & ~ours) -> assert(false) }                  /* kept */
   :: atomic { state == Switched && !listingWasStale && (wasRead & ~ours) -> assert(false) }   /* fresh */
-  :: atomic { ours & refused -> assert(false) }                                /* a refusal is true */
+  :: atomic { (ours | hub) & refused -> assert(false) }       /* a refusal is true, even after a restore */
   :: atomic { conditional == 3 && acknowledged == 3 -> assert(false) }         /* the parent holds */
   :: atomic { (acknowledged & 1) && fileIsOwed && tombstone -> assert(false) } /* saved */
   :: atomic { purgeIsOwed && !tombstone -> assert(false) }                     /* a purge lasts */

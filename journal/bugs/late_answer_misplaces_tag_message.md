@@ -26,4 +26,4 @@ One slow request and one late answer are enough too, as the script `one_late_ans
 A forwarded creation of a tag makes one more read of the metadata, and both it and a deletion read before the hub is asked. Not measured.
 In a migrated repository, every tag that is made or deleted after the switch leaves a small record.
 
-**Still open.** The script `outwaited_tag_lacks_its_message` shows a case that remains, and is expected to fail.
+A later case, [`outwaited_tag_lacks_its_message`](outwaited_tag_lacks_its_message.md), is fixed too.

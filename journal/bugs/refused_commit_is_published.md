@@ -1,5 +1,7 @@
 # `verify` published a commit that had been refused
 
+Such a commit is [no longer refused](restore_shows_refused_commit.md), which has replaced the fix below, its model and its first test.
+
 **How it showed.** A commit landed on the legacy hub after the switch. Its gateway tried it again here, and refused it: with a 412, since a
 rival had moved the branch, or with a 404, since the branch was gone. `verify` then kept it on a `legacy-` branch, which anyone could read.
 

@@ -1,7 +1,5 @@
 # A restored repository shows a commit that was refused
 
-This bug is open.
-
 **How it showed.** A commit landed on the legacy hub after the switch, and was refused here with a 412. A backup from before the switch was then
 restored. The repository was the legacy hub's again, and showed that commit.
 
@@ -9,19 +7,15 @@ restored. The repository was the legacy hub's again, and showed that commit.
 
 **Cause.** The hub has no fence, so it had made the commit. The restore forgets the switch, and the rival commit that was the reason for the refusal.
 
-**Fix.** In part. The refusal is [logged in the cells](../forgotten-writes.md), and after a restore the switch waits with `went-backwards`, which names the commit. So it no longer becomes ours in silence.
+**Fix.** A commit that the hub has made is never refused. If it has missed the switch and cannot be applied anew, it gets a 503, and `verify` keeps it on a branch like any other whose outcome is unknown.
+That deleted the race between a refusal and `verify` with its model, the logging of refusals, and the block that they caused after a restore. Refusals that an earlier release recorded are still left out.
 
-Reads still show it: the hub answers for the repository again, has no route that takes a
-commit back, and builds the next ones on it. The only cure is never to refuse a commit that the hub has made, and to call its outcome unknown
-instead. That gives a 503 without any fault, in place of a true 412 or 404, to writers who race any switch. A backup after the switch avoids it.
+So that this needs a fault, the switch waits for commits, by the notes of other writes. Only those have one that a rival could well get refused: with a parent or `rebase`, with a deletion, or to another branch than `main`.
+Any other is simply applied anew, and costs no more than before. It gets the 503 only in place of a refusal for a clashing path, a purge, a quota or lost rights.
 
-That cure alone breaks **served**, which `a_migration_without_faults_shows_clients_no_error` checks. So it was tried together
-with a switch that waits for commits as it does for other writes (`migration/src/under_way.rs`). Only a commit that has stalled for ten seconds then
-crosses it and gets the 503. The script then held, and one run of that test passed. But two fault tests failed, since they demand the true 412 or 404 for
-just such a commit: `a_commit_that_is_applied_anew_has_its_parent_checked_again` and `verify_does_not_publish_a_commit_that_was_refused`.
-The script and those tests cannot both hold. And in 100 seconds on a busy machine the simulation did not catch `BUG_ACK_WHILE_SEALED` or
-`BUG_STORED_MEANS_IMPORTED`, perhaps because few commits still cross a seal. The change was not kept. It would also cost each commit one more write.
+An earlier attempt gave every commit a note, and was not kept: few commits still crossed a seal, so the simulation missed `BUG_ACK_WHILE_SEALED` and `BUG_STORED_MEANS_IMPORTED`.
+It also failed two tests that demanded the 412 or 404. No store can both give that answer and survive a restore, so they now demand the 503.
 
-**Test.** `lab/scenarios/known-issues/wrong/restore_shows_refused_commit.py`, which is expected to fail, and `a_refused_commit_is_not_switched_unasked_after_a_restore` in `lab/scenarios/tests/migration/forgotten.rs`.
+**Test.** `a_commit_that_the_hub_has_made_is_never_called_refused`, `a_switch_waits_for_a_commit_that_a_rival_could_get_refused`, and `BUG_LATE_COMMIT_REFUSED` in `models/takeover.pml`.
 
-**Cost.** In a store that has been restored, each attempt at a switch first lists one folder in every cell.
+**Cost.** One more transaction before each such commit, and a seal lasts until it is answered. A commit that stalls for ten seconds across a switch can appear on a `legacy-` branch. Not measured.

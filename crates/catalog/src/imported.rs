@@ -56,8 +56,7 @@ impl AppliedAnew {
     }
 }
 
-/// What became of a legacy commit that the switch missed, if it was not applied anew. Its gateway and
-/// `verify` may both be handling it, and the first to write this decides.
+/// What an earlier release made of a legacy commit that the switch missed. It is only read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LateCommit {
     /// Its sender is told that it had no effect, so it is never imported.

@@ -92,14 +92,37 @@ impl Catalog {
         transaction.require(&key, seen.as_ref().map(|seen| seen.version));
         let seen = seen.map(|seen| seen.value);
         let (commit, text, event) = match (made, &seen) {
-            (None | Some((_, "")), None)
-            | (_, Some(TagMessage { event: Event::ChangedHere, .. })) => return Ok(transaction),
+            (None, None) | (_, Some(TagMessage { event: Event::ChangedHere, .. })) => {
+                return Ok(transaction);
+            }
             (Some((commit, text)), _) => (commit, text.to_owned(), Event::MadeThere),
             (None, Some(seen)) => (seen.commit, String::new(), Event::DeletedThere),
         };
         let generation = seen.map_or(0, |seen| seen.generation + 1);
         transaction.put(&key, &TagMessage { commit, text, unused: 0, event, generation });
         Ok(transaction)
+    }
+
+    /// The write that records the words of a tag that the legacy hub may make, or may have made. `None`
+    /// unless the tag has no record, or was last seen to be deleted there.
+    pub async fn prepare_tag_offer(
+        &self,
+        id: RepositoryId,
+        tag: &str,
+        (commit, text): (CommitId, &str),
+    ) -> Result<Option<Transaction>> {
+        let (key, mut transaction) = (key(id, tag), Transaction::new(id.partition()));
+        let seen = self.metadata.get(&key).await?;
+        if text.is_empty() || seen.as_ref().is_some_and(|it| it.value.event != Event::DeletedThere)
+        {
+            return Ok(None);
+        }
+        self.store.require_alive(&mut transaction, id);
+        transaction.require(&key, seen.as_ref().map(|seen| seen.version));
+        let (text, generation) = (text.to_owned(), seen.map_or(0, |it| it.value.generation + 1));
+        let event = Event::MadeThere;
+        transaction.put(&key, &TagMessage { commit, text, unused: 0, event, generation });
+        Ok(Some(transaction))
     }
 
     /// The tags that have been made or deleted here, and so are no longer the legacy hub's.

@@ -130,7 +130,6 @@ impl Migration {
         });
         let missed_commits = Arc::new(MissedCommits {
             metadata: metadata.clone(),
-            store: store.clone(),
             catalog: catalog.clone(),
             ref_records: ref_records.clone(),
         });

@@ -11,6 +11,8 @@
 //!   cannot have conflicted with one that was made here after a switch.
 //! - It is a commit whose branch was deleted before the switch, and it has been imported by its id.
 //!
+//! A write that the legacy hub has made is never answered with a refusal, since a restore could show it.
+//!
 //! Invariant (fresh): the legacy hub's answer to a read is used only if the repository was unsealed
 //! after it, or was only sealed and the answer is one that the switch must keep
 //! (`models/sealed_reads.pml`). Authority is never cached, and a write whose outcome is unknown is
@@ -27,7 +29,7 @@ use tessera_accounts::Accounts;
 use tessera_catalog::{
     Catalog, CommitId, Error as CatalogError, RefName, Repository, RepositoryName, RepositoryRecord,
 };
-use tessera_legacy::{self as legacy, Credential, LegacyHub, Write};
+use tessera_legacy::{self as legacy, Change, Credential, LegacyHub, NewCommit, Write};
 use tessera_metadata::{Effect, Metadata, Transaction};
 use tessera_migration::{Orders, Seals, is_legacy, is_sealed, is_switched};
 use tessera_runtime::phase::{Phase, timed};
@@ -64,7 +66,7 @@ pub enum Forwarded {
     /// It had no effect, and the repository is ours now. Make it here.
     Ours,
     /// This commit landed after the switch had looked. Apply it anew, and then say
-    /// that it was, or that it is refused.
+    /// that it was. It may never be called refused, since the legacy hub has it.
     Missed(CommitId),
 }
 
@@ -73,7 +75,7 @@ pub enum Forwarded {
 pub enum Condition {
     /// Its sender relies on it.
     Senders,
-    /// The gateway has given a commit its parent. Its sender would be content with any other.
+    /// A commit's sender would be content with any parent.
     Gateways,
 }
 
@@ -84,6 +86,8 @@ pub struct Attempt {
     to: Repository,
     entry: LogEntry,
     note: Option<Note>,
+    /// Whether it has recorded a tag's message beforehand.
+    has_offered: bool,
     began: Instant,
 }
 
@@ -292,7 +296,7 @@ impl ForwardingRule {
                 self.pending_writes.drop_note(note).await;
                 return Ok(None);
             }
-            return Ok(Some(Attempt { to: seen, entry, note, began }));
+            return Ok(Some(Attempt { to: seen, entry, note, has_offered: false, began }));
         }
     }
 
@@ -302,17 +306,35 @@ impl ForwardingRule {
         self.pending_writes.drop_note(attempt.note).await;
     }
 
-    /// Sends the write for which `attempt` was prepared. `None`, after a pause, if the legacy hub has
-    /// turned it away, and another attempt is to be made.
+    /// Sends the write for which `attempt` was prepared. `None` if the legacy hub has turned it away, or
+    /// a seal has come first, and another attempt is to be made.
     pub(crate) async fn send(
         &self,
-        attempt: Attempt,
+        mut attempt: Attempt,
         credential: &Credential,
         write: &Write,
         condition: Condition,
     ) -> Result<Option<Forwarded>> {
+        match write {
+            Write::Commit(new) if a_rival_can_refuse(new, condition) => {
+                let note = || self.pending_writes.note_write(&attempt.to, &attempt.entry, None);
+                let Some(note) = patiently(note).await? else { return Ok(None) };
+                attempt.note = Some(note);
+            }
+            Write::CreateRef { name: tag @ RefName::Tag(_), message, .. }
+                if !message.is_empty() =>
+            {
+                // The words are for a creation whose answer never comes. A tag that exists keeps its own.
+                if matches!(self.commit_under(&attempt.to.name, tag).await, Ok(None)) {
+                    attempt.has_offered =
+                        self.pending_writes.offer_message(attempt.to.id, write).await;
+                }
+            }
+            _ => {}
+        }
         fault::gate("write-before-forward").await;
         if attempt.note.is_some()
+            && !matches!(write, Write::Commit(_))
             && let Err(error) = Box::pin(self.ref_checks.require_not_replaced()).await
         {
             self.call_off(attempt).await;
@@ -320,6 +342,9 @@ impl ForwardingRule {
         }
         let answer = self.legacy.write(credential, &attempt.to.name, write).await;
         let may_have_landed = matches!(answer, Ok(_) | Err(legacy::Error::Unknown { .. }));
+        if let (true, false, Some(note)) = (attempt.has_offered, may_have_landed, &attempt.note) {
+            self.pending_writes.withdraw_message(attempt.to.id, write, note).await;
+        }
         let logged = attempt.entry.lasting(&self.store).filter(|_| may_have_landed);
         let to = attempt.to.clone();
         let outcome = self.take_answer(attempt, write, condition, answer).await;
@@ -336,12 +361,8 @@ impl ForwardingRule {
     ) -> Result<Option<Forwarded>> {
         match answer {
             answer @ (Ok(_) | Err(legacy::Error::Refused(_))) => {
-                let landed = answer.is_ok().then(Effect::begin);
-                let outcome = self.conclude(attempt, write, condition, answer).await?;
-                if let (Some(landed), Forwarded::Missed(_)) = (landed, &outcome) {
-                    landed.withdraw();
-                }
-                Ok(Some(outcome))
+                let _counts_for_good = answer.is_ok().then(Effect::begin);
+                self.conclude(attempt, write, condition, answer).await.map(Some)
             }
             Err(error @ legacy::Error::Unknown { .. }) => {
                 self.pending_writes.drop_note(attempt.note).await;
@@ -503,6 +524,8 @@ impl ForwardingRule {
         let record = || async { Ok(self.metadata.commit(records.clone()).await?) };
         let is_alive = patiently(record).await?.is_committed();
         if write.tag().is_some() && is_alive {
+            // Those that outwaited it may have erased its words.
+            self.pending_writes.offer_message(to.id, write).await;
             return Err(Error::TagUnrecorded);
         }
         patiently(|| self.authority_after_a_write(&to.name)).await
@@ -617,6 +640,16 @@ impl ForwardingRule {
         }
         Ok(true)
     }
+}
+
+/// Whether a write that is made here just after the switch could well keep this commit from being applied
+/// anew. Its sender is then owed a refusal that it could not be given, so the switch waits for it.
+fn a_rival_can_refuse(commit: &NewCommit, condition: Condition) -> bool {
+    let deletes =
+        |it: &Change| matches!(it, Change::DeleteFile { .. } | Change::DeleteFolder { .. });
+    condition == Condition::Senders
+        || commit.branch != RefName::main().short()
+        || commit.changes.iter().any(deletes)
 }
 
 /// Repeats a step before or after a forward, since the write as a whole cannot be repeated.

@@ -33,18 +33,12 @@ const ENTRIES_AT_ONCE: usize = 16;
 pub(crate) enum Event {
     Made,
     Deleted,
-    /// It took a commit after its switch, and that was refused here.
-    Refused,
     /// It was taken from a commit, which must be kept. Unlike `Deleted`, this explains no listing.
     Left,
 }
 
-const EVENTS: [(Event, &str); 4] = [
-    (Event::Made, "made"),
-    (Event::Deleted, "deleted"),
-    (Event::Refused, "refused"),
-    (Event::Left, "left"),
-];
+const EVENTS: [(Event, &str); 3] =
+    [(Event::Made, "made"), (Event::Deleted, "deleted"), (Event::Left, "left")];
 
 pub(crate) struct Entry {
     pub(crate) event: Event,

@@ -1,4 +1,4 @@
-//! Delays a switch until forwarded writes have finished, other than commits, which can be applied anew.
+//! Delays a switch until forwarded writes have finished, other than commits that can simply be applied anew.
 //! Each such write is announced by a record, its *note*.
 //!
 //! Invariant (kept): a note is written only while its repository is unsealed, and a worker lists
@@ -10,7 +10,8 @@
 //!
 //! Invariant (saved): a tag whose creation was acknowledged has that creation's message. All writes
 //! to a tag share one note's key, and one is acknowledged only if its message was recorded by the
-//! transaction that deleted its note (`models/tags.pml`).
+//! transaction that deleted its note (`models/tags.pml`). A creation that may never be acknowledged offers
+//! its words too, but they never replace those of a creation that stands.
 
 use std::time::Duration;
 
@@ -158,6 +159,25 @@ impl PendingWrites {
         transaction.include(records);
         note.end_in(&mut transaction);
         Ok(self.metadata.commit(transaction).await?.is_committed())
+    }
+
+    /// Records the words of a tag's creation whose outcome may stay unknown. Returns whether it may have.
+    pub(crate) async fn offer_message(&self, id: RepositoryId, write: &Write) -> bool {
+        let Write::CreateRef { name, revision, message } = write else { return false };
+        let Ok(commit) = revision.parse() else { return false };
+        let offer = self.catalog.prepare_tag_offer(id, name.short(), (commit, message));
+        let Ok(Some(offer)) = offer.await else { return false };
+        self.metadata.commit(offer).await.ok().is_none_or(|it| it.is_committed())
+    }
+
+    /// Erases them, for a creation that has had no effect. While its note stands, no other is acknowledged.
+    pub(crate) async fn withdraw_message(&self, id: RepositoryId, write: &Write, note: &Note) {
+        if let Some(tag) = write.tag()
+            && let Ok(mut erasure) = self.catalog.prepare_tag_message(id, tag, None).await
+        {
+            erasure.require(&note.0, Some(note.1));
+            self.metadata.commit(erasure).await.ok();
+        }
     }
 
     /// Returns once a note is gone, and deletes it if it expires.

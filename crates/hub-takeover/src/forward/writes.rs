@@ -9,7 +9,7 @@ use tessera_catalog::{
     Change, CommitId, Error as CatalogError, File, RefName, Repository, RepositoryName,
 };
 use tessera_chunking::Sha256;
-use tessera_hub::upstream::{Creation, leaves_doubt, resembles_a_pointer};
+use tessera_hub::upstream::{Creation, resembles_a_pointer};
 use tessera_hub::{Draft, Error, Hub, Result, hold};
 use tessera_legacy::{self as legacy, Absent, Credential, NewCommit, Write};
 use tessera_runtime::phase::{Phase, timed};
@@ -219,20 +219,14 @@ impl Forwarding {
         let (migration, branch) = (&self.migration, RefName::Branch(draft.proposal.branch.clone()));
         let outcome = commit_here_after_all(hub, draft).await;
         let Some(missed) = missed else { return outcome };
-        match &outcome {
-            Ok(_) => {
-                if let Err(error) =
-                    migration.missed_commits.note_applied_anew(id, &branch, missed).await
-                {
-                    tracing::warn!(%error, %missed, "verification will keep a needless branch for this commit");
-                }
-            }
-            Err(error) if leaves_doubt(error) => {}
-            Err(_) => {
-                migration.missed_commits.note_refused(&draft.repository, &branch, missed).await?
-            }
+        let made = outcome.map_err(|error| {
+            tracing::warn!(%error, %missed, "a commit missed the switch, and cannot be applied anew");
+            MigrationError::CrossedTheSwitch
+        })?;
+        if let Err(error) = migration.missed_commits.note_applied_anew(id, &branch, missed).await {
+            tracing::warn!(%error, %missed, "verification will keep a needless branch for this commit");
         }
-        outcome
+        Ok(made)
     }
 
     /// A quota counts only roots, and the commit's import may be far off.

@@ -32,7 +32,7 @@ use crate::authority::lasting_log::{self, Entry, Event, digest};
 use crate::keys::{FIRST_EPOCH, epoch};
 use crate::names::rename::known_changes;
 use crate::refs::listing_check::{Heads, label};
-use crate::{Error, Obstacle, OldCopies, Reason, Result};
+use crate::{Error, OldCopies, Result};
 
 /// A write to a ref needs no cell, so it waits no longer than this for one.
 const CELL_PATIENCE: Duration = Duration::from_secs(1);
@@ -82,37 +82,6 @@ impl RefChecks {
             }
         }
         self.write_log.want_commits(seen.id, wanted).await
-    }
-
-    /// What blocks a switch, among the logged writes that a restore has forgotten.
-    pub(crate) async fn allow_for_forgotten(&self, seen: &Repository) -> Result<Vec<Obstacle>> {
-        if epoch(&self.store) == FIRST_EPOCH {
-            return Ok(Vec::new());
-        }
-        let mut logged = lasting_log::read(&self.store, seen).await?;
-        logged.retain(|it| it.event == Event::Refused);
-        self.refused_commits(seen, logged).await
-    }
-
-    /// The commits that were refused after a switch which a restore has forgotten. The hub has them all the same.
-    async fn refused_commits(
-        &self,
-        seen: &Repository,
-        logged: Vec<Entry>,
-    ) -> Result<Vec<Obstacle>> {
-        let mut obstacles = Vec::new();
-        for entry in logged {
-            if let Some(commit) = entry.commit
-                && self.catalog.commit_by_id(seen.id, commit).await?.is_some()
-            {
-                let detail = format!(
-                    "the legacy hub has commit {commit}, which was refused before a restore: have its \
-                     owner revert it or accept it"
-                );
-                obstacles.push(Obstacle::new(Reason::WentBackwards, detail));
-            }
-        }
-        Ok(obstacles)
     }
 
     /// Holds a switch to a listing that is newer than the restore. Commits are not logged, so no record

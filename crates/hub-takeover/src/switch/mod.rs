@@ -171,8 +171,6 @@ impl Switcher {
                 self.tombstones.pushed_after_purge(&seen, started).await?,
             )
             .await?;
-            let refused = Box::pin(self.ref_checks.allow_for_forgotten(&seen)).await?;
-            require_waived(&self.waivers, name, refused).await?;
             self.ref_checks.require_newer_than_restore(&seen).await?;
             let git = last_pass.git.ok_or(Error::Overtaken)?;
             let of_git = self.importer.git_obstacles(&seen, &git).await?;

@@ -1,7 +1,7 @@
 //! Takes in what reached the legacy hub after a repository's switch.
 //!
 //! Invariant (kept): a late object gets a root and a late commit a branch, so neither is lost with
-//! the legacy hub. No ref of the repository's users is moved. Only a commit that its gateway has
+//! the legacy hub. No ref of the repository's users is moved. Only a commit that an earlier release has
 //! refused is left out (`authority/missed_commits.rs`). A file that has been purged here stays purged,
 //! and fails the round.
 
@@ -58,7 +58,7 @@ impl Verifier {
             while let Some(commit) = head
                 && head != before
                 && matches!(name, RefName::Branch(_))
-                && !self.missed_commits.may_import(ours.id, commit).await?
+                && self.missed_commits.was_refused(ours.id, commit).await?
             {
                 verdict.notes.push(format!(
                     "legacy commit {commit} missed the switch and was refused, so it is left out"

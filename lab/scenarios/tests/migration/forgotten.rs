@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use lab_cluster::Lie;
 use lab_driver::Edit;
-use lab_scenarios::{eventually, overtake};
+use lab_scenarios::eventually;
 use reqwest::Method;
 use serde_json::json;
 
@@ -186,29 +186,6 @@ async fn a_write_after_forgotten_renames_is_recorded_for_the_names_new_holder() 
         ensure_file(&world.model("ada/old"), "main", NOTE, b"old").await?;
     }
     Ok(())
-}
-
-#[tokio::test]
-async fn a_refused_commit_is_not_switched_unasked_after_a_restore() -> Result<()> {
-    let mut world = World::start().await?;
-    let model = world.old_model(ID).await?;
-    let head = model.commit_of("main").await?;
-    back_up(&world).await?;
-    let (gate, edits) =
-        (world.gateway.gates.close("write-before-forward")?, [Edit::Inline(NOTE, b"slow")]);
-    let rival = async {
-        world.switch_all().await?;
-        Ok(write_note(&model, "rival").await?)
-    };
-    let slow = model.commit_after("main", Some(&head), "Slow", &edits);
-    assert_eq!(status(overtake(gate, slow, rival).await?.0), 412);
-    restore(&mut world).await?;
-    start(&mut world).await?;
-    world.blocked_by("went-backwards").await?;
-    let refused = world.direct(ID).commit_of("main").await?;
-    ensure!(world.migrate(&["status", ID]).await?.to_string().contains(&refused));
-    world.migrate(&["waive", ID, "went-backwards"]).await?;
-    world.switch_all().await
 }
 
 #[tokio::test]

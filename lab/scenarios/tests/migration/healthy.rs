@@ -118,7 +118,11 @@ async fn a_purge_that_overtakes_a_commit_of_its_file() -> Result<()> {
     };
     let edits = [Edit::Large("copy.bin", &pointer)];
     let (commit, ()) = overtake(on_its_way, model.commit("main", &edits), purge).await?;
-    ensure!(commit.is_err_and(|error| error.status() == Some(400)), "it lacks its file");
+    // It lacks its file here, but the legacy hub has made it.
+    ensure!(commit.is_err_and(|error| error.status() == Some(503)));
+    world.wait().await?;
+    crate::world::ensure_refused(world.migrate(&["verify"]).await, &["pushed-after-purge"])?;
+    world.migrate(&["waive", ID, "pushed-after-purge"]).await?;
     migrate_to_the_end(&world).await
 }
 

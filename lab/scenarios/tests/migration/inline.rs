@@ -48,7 +48,16 @@ async fn a_commit_that_is_on_its_way_or_held_heeds_a_purge_that_has_come_meanwhi
         let (answer, busy) = overtake(on_its_way, model.commit("main", &edits), purge).await?;
         assert_eq!(
             (status(answer), busy.times() == 1),
-            (if is_inline { 200 } else { 400 }, is_held)
+            (
+                if is_inline {
+                    200
+                } else if is_held {
+                    400
+                } else {
+                    503
+                },
+                is_held
+            )
         );
         ensure_file(&model, "main", NOTE, if is_inline { b"new" } else { b"first" }).await?;
     }

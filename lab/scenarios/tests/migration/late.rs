@@ -1,12 +1,14 @@
-//! What `verify` makes of the legacy hub's refs after the switch. Only a write that nobody has
-//! answered for gets a branch.
+//! What `verify` makes of the legacy hub's refs after the switch. Only a write whose outcome
+//! is unknown to its sender gets a branch.
 
 use anyhow::{Result, ensure};
+use futures::TryStreamExt;
 use lab_cluster::Lie;
 use lab_driver::{Edit, Repository};
 use lab_scenarios::overtake;
+use tessera_catalog::{LateCommit, RepositoryRecord};
 
-use crate::world::{NOTE, Setup, World, ensure_head, status, texts, write_note};
+use crate::world::{NOTE, Setup, World, ensure_file, ensure_head, status, texts, write_note};
 
 const ID: &str = "ada/model";
 
@@ -35,17 +37,56 @@ async fn cross_the_switch(world: &World, rival_deletes: bool) -> Result<u16> {
 }
 
 #[tokio::test]
-async fn verify_does_not_publish_a_commit_that_was_refused() -> Result<()> {
-    for (rival_deletes, refusal) in [(false, 412), (true, 404)] {
+async fn a_commit_that_the_hub_has_made_is_never_called_refused() -> Result<()> {
+    let runs = [false, true].map(async |rival_deletes| {
         let mut world = World::start().await?;
-        assert_eq!(cross_the_switch(&world, rival_deletes).await?, refusal);
-        let (model, refused) = (world.model(ID), world.direct(ID).resolve("side", NOTE).await?);
-        let before = branches(&model).await?;
-        world.turn_off().await?;
-        assert_eq!(branches(&model).await?, before);
-        assert_eq!(status(model.resolve(&refused.commit, NOTE).await), 404);
-    }
+        assert_eq!(cross_the_switch(&world, rival_deletes).await?, 503);
+        let (model, late) = (world.model(ID), world.direct(ID).resolve("side", NOTE).await?);
+        let notes = world.turn_off().await?;
+        ensure!(notes.iter().any(|it| it.contains(&late.commit)), "{notes:?}");
+        ensure_file(&model, &format!("legacy-side-{:.12}", late.commit), NOTE, b"late").await?;
+        match rival_deletes {
+            true => assert_eq!(status(model.resolve("side", NOTE).await), 404),
+            false => ensure_file(&model, "side", NOTE, b"rival").await?,
+        }
+        Ok(())
+    });
+    futures::future::try_join_all(runs).await.map(drop)
+}
+
+#[tokio::test]
+async fn verify_does_not_publish_a_commit_that_an_earlier_release_has_refused() -> Result<()> {
+    let mut world = World::start().await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    world.switch_all().await?;
+    let refused = write_note(&direct, "late").await?;
+    let metadata = crate::kept_tokens::metadata_of(&world).await?;
+    let ours = metadata.scan_table::<RepositoryRecord>().try_next().await?.expect("there is one");
+    let key = LateCommit::key(ours.1.value.id, refused.parse()?);
+    metadata.put(&key, &LateCommit::Refused).await?;
+    world.turn_off().await?;
+    assert_eq!(branches(&model).await?, ["main"]);
+    assert_eq!(status(model.resolve(&refused, NOTE).await), 404);
     Ok(())
+}
+
+#[tokio::test]
+async fn a_switch_waits_for_a_commit_that_a_rival_could_get_refused() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    let (head, edits) = (model.commit_of("main").await?, [Edit::Inline(NOTE, b"slow")]);
+    let waiting = world.worker.gates.close("noted-write-before-wait")?;
+    let switch = async {
+        world.migrate(&["start"]).await?;
+        waiting.reached().await
+    };
+    let on_its_way = world.gateway.gates.close("write-before-forward")?;
+    let slow = model.commit_after("main", Some(&head), "Slow", &edits);
+    let commit = overtake(on_its_way, slow, switch).await?.0?;
+    waiting.open();
+    world.wait().await?;
+    ensure_head(&world.direct(ID), &commit, "slow").await?;
+    ensure_head(&model, &commit, "slow").await
 }
 
 /// Lets `verify` find a commit to `main` that missed the switch, before its gateway has gone on.

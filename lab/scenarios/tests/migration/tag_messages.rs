@@ -71,22 +71,41 @@ async fn outwait(
 }
 
 #[tokio::test]
-async fn a_write_that_was_outwaited_is_not_acknowledged_and_leaves_the_message_alone() -> Result<()>
-{
+async fn a_write_that_was_outwaited_is_not_acknowledged_and_leaves_the_words_of_the_tag_that_stands()
+-> Result<()> {
     let (old, new, no_words, deletion) = (Some("Old"), Some("New"), Some(""), None);
     let (late_answer, late_request) = ("write-after-forward", "write-before-forward");
     let cases: [(&[_], _, &[_], _); 5] = [
         (&[old], (late_answer, deletion), &[new], new),
         (&[], (late_answer, old), &[deletion, new], new),
         (&[], (late_answer, old), &[deletion, no_words], None),
-        (&[], (late_request, new), &[old, deletion], None),
-        (&[old], (late_request, new), &[deletion, old, deletion], None),
+        (&[], (late_request, new), &[old, deletion], new),
+        (&[old], (late_request, new), &[deletion, old, deletion], new),
     ];
     let runs = cases.map(async |(before, late, meanwhile, expected)| {
         assert_eq!(outwait(before, late, meanwhile).await?.as_deref(), expected, "{late:?}");
         Ok(())
     });
     try_join_all(runs).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_tag_whose_answer_is_lost_has_its_message_and_a_refused_one_leaves_none() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, direct) = (world.old_model("ada/model").await?, world.direct("ada/model"));
+    let is_tag = |_: &_, path: &str| path.contains("/tag/");
+    let _refusal = liar.tell(Lie::refuse(is_tag, 403, "").once());
+    assert_eq!(status(change(&model, Some("Refused")).await), 403);
+    direct.create_tag("v1", "main").await?;
+    assert_eq!(message(&model).await?, None);
+
+    let _lost = liar.tell(Lie::disown(is_tag, 500));
+    assert_eq!(status(change(&model, Some("Second")).await), 503);
+    assert_eq!(message(&model).await?, None);
+    direct.delete_tag("v1").await?;
+    assert_eq!(status(change(&model, Some("New")).await), 503);
+    assert_eq!(message(&model).await?.as_deref(), Some("New"));
+    Ok(())
 }
 
 #[tokio::test]
