@@ -46,7 +46,7 @@ Six checkpoints of 300 MB, sent by boto3. Each figure is what a checkpoint added
 The first version let a chunk end with each part. A seam then costs about 1.3% of the file, which looked harmless, and the whole chains did stay within 1.05. But a
 checkpoint that shares 90% pays that out of its own 10%.
 
-Cutting every seam again at the end was considered, and not built. Each part's two fragments must be durable first, so they become garbage that waits out three weeks of
+Cutting every seam again at the end is done only for [the Hub API's shorter files](bugs/whole_upload_exceeds_the_edge.md), whose parts are long. Each part's two fragments must be durable first, so they become garbage that waits out three weeks of
 grace, and the chains that were at 1.000 would rise to 1.13 until then. Completing 10,000 parts would also make 20,000 reads.
 
 What was built stores no fragment that a predecessor already holds. A short unknown run beside a known chunk is compared with what lies there in the source. If it matches, the part

@@ -6,8 +6,8 @@
 |---|---|
 | A last attempt with no parent | Tried earlier: [it landed over the next push](bugs/late_push_undoes_its_rerun.md). |
 | Each path's expected content | No. A push of B lands by its retry, the next push puts A back, and the first attempt then finds A and lands again. |
-| No commit since the parent has touched any path | Right, but before the switch it takes paths times commits in requests. |
-| All paths are as at the parent, and one changed path has been so in every commit between | Chosen. Any commit that satisfied the push has changed that path, so one is enough. |
+| No commit since the parent has touched any path | Chosen in the end. We had thought that it takes paths times commits in requests, but one request asks about 500. |
+| All paths are as at the parent, and one changed path has been so in every commit between | Chosen at first. It is enough for a push, but [overlooks a revert](bugs/rebase_overlooks_a_reverted_change.md). |
 
 The paths include those that the push leaves out as unchanged (`keptFile`). Otherwise a rival, or a stale replica, could leave the branch without one of its files.
 

@@ -1,13 +1,14 @@
-# A rebased commit overlooks a change that was reverted (open)
+# A rebased commit overlooked a change that was reverted
 
 **How it showed.** One commit changed `b`, and the next put it back. A commit of `a` and `b` with an earlier parent and `rebase` then landed, where the documents promise a 412. It replaced only bytes that its sender had seen.
 
 **Found by.** A check of every promise.
 
-**Cause.** [The design](../rebased-commits.md) compares all paths at the parent and the head, but follows only one through the commits between.
+**Cause.** [The design](../rebased-commits.md) compared all paths at the parent and the head, but followed only one through the commits between.
 
-**Fix.** None was tried. To follow every path takes paths times commits in reads, which before the switch are requests to the hub. Left to try: after the switch, compare each commit's tree with its parent's.
+**Fix.** Every path is compared in every commit. After the switch, a node of the tree that was already asked about the same paths is skipped, so a commit costs only the nodes that it changed.
+To visit only the files of new nodes would have missed a file that was deleted and put back. Before the switch, each commit's one question now names all the paths.
 
-**Test.** The script of this name, in `lab/scenarios/known-issues/`.
+**Test.** `a_commit_is_rebased_only_past_commits_to_other_paths` and `a_rebase_sees_each_of_its_paths_that_was_changed_and_put_back_in_a_large_tree`.
 
-**Cost.** None.
+**Cost.** Before the switch, one request for each 500 paths and each commit in between, where it was one for each commit. Not measured.
