@@ -48,7 +48,7 @@ impl Upgrade {
             let bar = async |cell| {
                 objects.cell_bucket(cell)?.bar_first_release(objects.owner().epoch).await
             };
-            future::select_ok(objects.cells().map(|cell| Box::pin(bar(cell)))).await?;
+            future::select_ok(objects.places().cells().map(|cell| Box::pin(bar(cell)))).await?;
         }
         Ok(upgrade)
     }

@@ -157,8 +157,9 @@ impl<'a> Run<'a> {
     }
 
     async fn tidy_logs(&self, cell: Cell) -> Result<()> {
+        let Some(place) = self.store.objects().places().beside(cell) else { return Ok(()) };
         self.store.objects().tidy_deletion_log(cell, LOG_AGE).await?;
-        Ok(self.store.tidy_file_log(cell, LOG_AGE).await?)
+        Ok(self.store.tidy_file_log(place, LOG_AGE).await?)
     }
 
     pub(crate) async fn clear_repositories(&self) -> Result<()> {

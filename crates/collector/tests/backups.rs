@@ -7,7 +7,7 @@ use futures::{StreamExt, future};
 use serde::{Deserialize, Serialize};
 use tessera_collector::{Backup, BackupArchive, BackupSettings, BackupStatus, Backups};
 use tessera_metadata::{Key, MemoryEngine, Metadata, Partition, Record, backup};
-use tessera_objects::{Bucket, Cell, Layout, MemoryBucket, Objects, Owner, S3Settings};
+use tessera_objects::{Bucket, Cell, Layout, MemoryBucket, Objects, Owner, Place, S3Settings};
 use tessera_store::StoredLayout;
 
 #[derive(Serialize, Deserialize)]
@@ -27,7 +27,7 @@ async fn worker(interval: Duration) -> (Backups, Arc<MemoryBucket>) {
 }
 
 async fn ids(worker: &Backups) -> Vec<String> {
-    worker.archive.list(Cell(0)).await.unwrap().iter().map(|it| it.id.to_string()).collect()
+    worker.archive.list(Place(0)).await.unwrap().iter().map(|it| it.id.to_string()).collect()
 }
 
 #[tokio::test]
@@ -42,7 +42,7 @@ async fn one_of_many_workers_makes_a_backup_and_all_then_sleep_until_the_next() 
     future::try_join_all((0..5).map(|_| worker.make_if_due())).await.unwrap();
     assert!(worker.make_if_due().await.unwrap() > day * 9 / 10);
 
-    let [only] = worker.archive.list(Cell(0)).await.unwrap()[..] else { panic!("not one backup") };
+    let [only] = worker.archive.list(Place(0)).await.unwrap()[..] else { panic!("not one backup") };
     assert!(only.bytes > 8 << 20, "it should have several parts");
     assert_eq!(backup::verify(worker.archive.read(&only)).await.unwrap().records, only.records);
 }
@@ -73,7 +73,7 @@ async fn back_up_unredacted(worker: &Backups, bucket: &MemoryBucket, number: u64
     let engine = worker.metadata.clone().into_engine();
     let contents = backup::create(engine, &mut file).await.unwrap();
     let (date, records, bytes) = (contents.label.date, contents.records, file.len() as u64);
-    let made = Backup { id, cell: Cell(0), date, records, bytes };
+    let made = Backup { id, cell: Place(0), date, records, bytes };
     bucket.put(&format!("markers/backup-parts/{id}.000000"), file.into()).await.unwrap();
     let entry = serde_json::to_vec(&made).unwrap();
     bucket.put(&format!("markers/backups/{id}"), entry.into()).await.unwrap();
@@ -116,7 +116,7 @@ async fn a_backup_is_due_once_the_cell_of_the_newest_is_lost() {
     let earlier = next().await;
     assert_eq!(next().await, earlier);
     let mut layout = Layout { edition: 1, ..Layout::default() };
-    layout.of_mut(earlier.cell).is_lost = true;
+    layout.of_mut(earlier.cell.cell()).is_lost = true;
     objects.adopt(layout).unwrap();
     assert_ne!(next().await.cell, earlier.cell);
 }

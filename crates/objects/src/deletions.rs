@@ -70,8 +70,10 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
         let mut cells = deletions.iter().map(|it| it.object.cell);
         let Some(own) = cells.find(|&cell| !self.is_retired(cell)) else { return Ok(()) };
         let (name, entry) = (new_name(), encode(deletions));
-        // A takeover claims every cell and reads every log, so any cell with room will do.
-        for cell in std::iter::once(own).chain(self.cells().filter(|&other| other != own)) {
+        // A takeover claims every place and reads every log, so any place with room will do.
+        let mut cells = Vec::from_iter(self.places().cells());
+        cells.sort_by_key(|&cell| cell != own);
+        for cell in cells.iter().copied() {
             let bucket = self.owned_bucket(cell).await?;
             if !fault::planted("BUG_DELETE_UNANNOUNCED") {
                 match bucket.put(&name, entry.clone().into()).await {
@@ -90,12 +92,12 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
         }
         // A store that is full in every cell could otherwise never make room.
         tracing::warn!("every cell is full, so objects are deleted without an entry in the log");
-        self.confirm_cell(own).await
+        self.confirm_cell(cells[0]).await
     }
 
     /// Every deletion that was in the logs of all cells when this began.
     pub fn logged_deletions(&self) -> BoxStream<'_, Result<Deletion>> {
-        let logs = stream::iter(self.cells())
+        let logs = stream::iter(self.places().cells())
             .then(move |cell| self.read_log(move || self.all_log_entries(cell)));
         logs.map_ok(|deletions| stream::iter(deletions).map(Ok)).try_flatten().boxed()
     }
@@ -103,7 +105,7 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
     /// Fails if an entry of a log cannot be read. It writes nothing, so a takeover can ask before
     /// it has shut the present owner out.
     pub async fn check_deletion_log(&self) -> Result<()> {
-        for cell in self.cells() {
+        for cell in self.places().cells() {
             self.read_log(|| self.log_entries(cell).try_collect()).await?;
         }
         Ok(())

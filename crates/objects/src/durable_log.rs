@@ -21,7 +21,7 @@ pub struct DurableLog<'a> {
 
 #[tessera_runtime::boxed]
 impl DurableLog<'_> {
-    /// Writes an entry to every writable cell, and to the closed ones too if it would otherwise lack
+    /// Writes an entry to every writable place, and to the closed ones too if it would otherwise lack
     /// a copy. If no cell takes it, the error says why.
     pub async fn add(&self, name: &str, note: &str) -> Result<(), String> {
         self.add_bytes(name, note.to_owned().into()).await
@@ -30,28 +30,29 @@ impl DurableLog<'_> {
     /// The same, for a topic whose entries are not text.
     pub async fn add_bytes(&self, name: &str, entry: Bytes) -> Result<(), String> {
         assert!(LASTING_LOGS.contains(&self.topic), "nothing would copy the log of {}", self.topic);
-        let entry = &entry;
-        let write = |cell| async move {
-            let log = self.objects.lasting_markers(cell, self.topic);
+        let (entry, places) = (&entry, &self.objects.places());
+        let write = |place| async move {
+            let log = places.lasting_markers(place, self.topic);
             match timeout(PATIENCE, log.put_even_if_full(name, entry.clone())).await {
                 Ok(written) => written.map_err(|error| error.to_string()),
                 Err(_) => Err("no answer came".to_owned()),
             }
         };
-        let writable = self.objects.writable_cells();
-        let write_to = |cells: Vec<_>| future::join_all(cells.into_iter().map(write));
+        let writable = places.writable();
+        let write_to = |some: Vec<_>| future::join_all(some.into_iter().map(write));
         let mut outcomes = write_to(writable.clone()).await;
         if outcomes.iter().flatten().count() < COPIES {
-            let mut closed = self.objects.log_keepers();
-            closed.retain(|cell| !writable.contains(cell));
+            let mut closed = places.keepers();
+            closed.retain(|place| !writable.contains(place));
             outcomes.extend(write_to(closed).await);
         }
         outcomes.into_iter().reduce(Result::or).expect("some cell is writable")
     }
 
-    /// The part of it that each cell has.
+    /// The part of it that each place has.
     pub fn parts(&self) -> Vec<Markers> {
-        self.objects.cells().map(|cell| self.objects.lasting_markers(cell, self.topic)).collect()
+        let places = self.objects.places();
+        places.all().map(|place| places.lasting_markers(place, self.topic)).collect()
     }
 
     /// A note that is only shown in lists, so that an entry which cannot be read counts too.

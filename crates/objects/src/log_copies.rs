@@ -18,7 +18,7 @@ use tokio::time::timeout;
 
 use crate::deletions::{self, DELETIONS, PROOF};
 use crate::markers::MARKERS;
-use crate::{Cell, CellState, Error, NoDeleting, ObjectKey, Objects, Result};
+use crate::{Cell, Error, NoDeleting, ObjectKey, Objects, Place, Result};
 
 /// The topics of the markers that a restore reads, besides the deletion log.
 pub(crate) const LASTING_LOGS: &[&str] = &[
@@ -83,10 +83,10 @@ impl Objects<NoDeleting> {
     /// Tries to give an entry that has just been written to `first` as many copies as a pack has.
     pub(crate) async fn copy_new_entry(&self, first: Cell, name: &str, content: Bytes) {
         if self.layout().copies > 1
-            && let Some(cell) = self.choose_cell_apart_from(Some(first))
+            && let Some(place) = self.places().choose_apart_from(self.places().beside(first))
         {
             let _a_listing_shows_a_failure =
-                timeout(FIRST_TRY, self.put_entry(cell, name, content)).await;
+                timeout(FIRST_TRY, self.put_entry(place.cell(), name, content)).await;
         }
     }
 
@@ -97,7 +97,7 @@ impl Objects<NoDeleting> {
     /// Lists the logs of every cell that is not lost. Each request is given `patience`.
     pub async fn list_logs(&self, patience: Duration) -> LogInventory {
         let layout = self.layout();
-        let cells = Vec::from_iter(self.cells().filter(|&cell| !layout.of(cell).is_lost));
+        let cells = Vec::from_iter(self.places().cells().filter(|&cell| !layout.of(cell).is_lost));
         let lists = join_all(cells.iter().map(|&cell| self.list_logs_of(cell, patience))).await;
         let (mut entries, mut unlisted) = (BTreeMap::new(), BTreeMap::new());
         for (cell, list) in cells.into_iter().zip(lists) {
@@ -107,16 +107,9 @@ impl Objects<NoDeleting> {
                 entry.holders.push(cell);
             }
         }
-        let (objects, keepers) = (self.clone(), self.log_keepers());
+        let (objects, keepers) =
+            (self.clone(), self.places().keepers().into_iter().map(Place::cell).collect());
         LogInventory { objects, patience, keepers, entries, unlisted }
-    }
-
-    /// The cells whose logs a later restore will read, with those first that take new objects.
-    pub(crate) fn log_keepers(&self) -> Vec<Cell> {
-        let (layout, mut cells) = (self.layout(), Vec::from_iter(self.cells()));
-        cells.retain(|&it| !layout.of(it).is_lost && layout.of(it).state != CellState::Retiring);
-        cells.sort_by_cached_key(|&cell| !self.is_writable(cell));
-        cells
     }
 
     async fn list_logs_of(&self, cell: Cell, patience: Duration) -> Result<Vec<(String, u64)>> {

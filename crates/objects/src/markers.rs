@@ -9,12 +9,12 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 
 use crate::spare_room::put_even_if_full;
-use crate::{Cell, Error, NoDeleting, ObjectKey, Objects, Result};
+use crate::{Cell, Error, NoDeleting, ObjectKey, Objects, Place, Result};
 
 /// No caller's object has a name that starts like this.
 pub(crate) const MARKERS: &str = "markers/";
 
-/// The markers of one topic in one cell.
+/// The markers of one topic in one [`Place`].
 ///
 /// As with any object, a `put` or `remove` that failed may still take effect at any later time. So
 /// a marker whose content changes should get a new name each time.
@@ -25,21 +25,12 @@ pub struct Markers {
     folder: String,
 }
 
-impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
-    /// The markers about `topic` that this store has written to `cell` in its present epoch.
-    pub fn markers(&self, cell: Cell, topic: &str) -> Markers {
-        let folder = format!("{MARKERS}{topic}/{:020}/", self.owner().epoch);
-        Markers { objects: self.without_deleting(), cell, folder }
-    }
-
-    /// The markers about `topic` that this store has written to `cell` in any epoch.
-    pub fn lasting_markers(&self, cell: Cell, topic: &str) -> Markers {
-        Markers { objects: self.without_deleting(), cell, folder: format!("{MARKERS}{topic}/") }
-    }
-}
-
 #[tessera_runtime::boxed]
 impl Markers {
+    pub(crate) fn new(objects: Objects<NoDeleting>, place: Place, folder: String) -> Self {
+        Self { objects, cell: place.cell(), folder }
+    }
+
     /// Stores a marker, durably by the time that it returns.
     pub async fn put(&self, name: &str, content: Bytes) -> Result<()> {
         let bucket = self.objects.owned_bucket(self.cell).await?;

@@ -11,7 +11,7 @@ use futures::future::{join, join_all};
 use tessera_runtime::Reserve;
 use tokio::time::{sleep, timeout};
 
-use crate::{Bucket, Cell, Error, NoDeleting, Objects, Result};
+use crate::{Bucket, Error, NoDeleting, Objects, Place, Result};
 
 const SPARE: &str = "markers/spare/";
 
@@ -27,15 +27,16 @@ impl Objects<NoDeleting> {
     pub async fn keep_spare_room(self) {
         loop {
             let cells = self
-                .log_keepers()
+                .places()
+                .keepers()
                 .into_iter()
-                .map(|cell| timeout(INTERVAL, self.fill_spare_room(cell)));
+                .map(|place| timeout(INTERVAL, self.fill_spare_room(place)));
             let _the_next_round_tries_again = join(join_all(cells), sleep(INTERVAL)).await;
         }
     }
 
-    async fn fill_spare_room(&self, cell: Cell) -> Result<()> {
-        let bucket = self.owned_bucket(cell).await?;
+    async fn fill_spare_room(&self, place: Place) -> Result<()> {
+        let bucket = self.owned_bucket(place.cell()).await?;
         let present = pieces_in(&*bucket).await?;
         for name in (0..PIECES).map(|it| format!("{SPARE}{it}")).filter(|it| !present.contains(it))
         {

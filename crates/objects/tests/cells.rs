@@ -112,7 +112,7 @@ async fn a_busy_cell_gets_less_and_is_not_given_up_while_all_are_as_slow() {
 async fn markers_are_not_listed_as_objects_and_belong_to_one_epoch() {
     let bucket: Arc<dyn Bucket> = Arc::new(MemoryBucket::default());
     let at = |epoch| Objects::new(Owner { store: 1, epoch }, vec![bucket.clone()]);
-    let markers = at(0).markers(Cell(0), "topic");
+    let markers = at(0).places().markers(tessera_objects::Place(0), "topic");
     markers.put("b", "two".into()).await.unwrap();
     markers.put("a", "one".into()).await.unwrap();
     assert_eq!(markers.list().await.unwrap(), ["a", "b"]);
@@ -120,7 +120,9 @@ async fn markers_are_not_listed_as_objects_and_belong_to_one_epoch() {
     markers.remove("b").await.unwrap();
     assert_eq!(markers.get("b").await.unwrap(), None);
     assert_eq!(futures::StreamExt::count(at(0).list(Cell(0), "")).await, 0);
-    assert!(at(1).markers(Cell(0), "topic").list().await.unwrap().is_empty());
+    assert!(
+        at(1).places().markers(tessera_objects::Place(0), "topic").list().await.unwrap().is_empty()
+    );
 }
 
 #[tokio::test(start_paused = true)]

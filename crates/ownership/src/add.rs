@@ -114,7 +114,7 @@ async fn require_no_other_cells(new: &CellBucket, objects: &Objects) -> Result<(
         let claims = timeout(PATIENCE, old.claims()).await.ok()?.ok()?;
         claims.epoch.is_none().then_some(old)
     };
-    let others = objects.cells().filter(|&cell| cell != new.cell);
+    let others = objects.places().cells().filter(|&cell| cell != new.cell);
     for old in join_all(others.map(if_emptied)).await.into_iter().flatten() {
         if new.is_same_as(&old).await? {
             return Err(Error::StillACell { cell: old.cell.0 });

@@ -50,5 +50,5 @@ pub(crate) async fn tell_every_cell(objects: &Objects) {
             sleep(PAUSE).await;
         }
     };
-    future::join_all(objects.cells().map(keep_telling)).await;
+    future::join_all(objects.places().cells().map(keep_telling)).await;
 }

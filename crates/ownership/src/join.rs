@@ -64,7 +64,7 @@ async fn confirm_cells(metadata: &Metadata, objects: &Objects, register: &Regist
             answer => Ok::<_, Error>(answer?),
         }
     };
-    let mut answers: FuturesUnordered<_> = objects.cells().map(confirm).collect();
+    let mut answers: FuturesUnordered<_> = objects.places().cells().map(confirm).collect();
     loop {
         match answers.next().await.expect("a store has at least one cell") {
             Ok(()) => break,

@@ -18,7 +18,7 @@ pub fn retirements(objects: &Objects<NoDeleting>) -> DurableLog<'_> {
 /// The cells that the log calls retired.
 async fn logged_retirements(objects: &Objects) -> Result<Vec<Cell>> {
     let mut retired = Vec::new();
-    if objects.cells().len() > 1 {
+    if objects.places().cells().len() > 1 {
         for part in retirements(&objects.without_deleting()).parts() {
             retired
                 .extend(part.list().await?.iter().filter_map(|name| name.parse().ok()).map(Cell));

@@ -67,12 +67,12 @@ impl Register {
             Ok::<_, Error>((bucket, claims))
         };
         let mut register = Self::default();
-        for (bucket, claims) in future::try_join_all(objects.cells().map(look)).await? {
+        for (bucket, claims) in future::try_join_all(objects.places().cells().map(look)).await? {
             let id = claim_if_empty(&bucket, &claims, objects.owner().epoch).await?;
             register.cells.insert(bucket.cell, id);
         }
         if metadata.put_if(&Self::key(), None, &register).await?.is_committed() {
-            for cell in objects.cells() {
+            for cell in objects.places().cells() {
                 objects.cell_bucket(cell)?.record_cell_count(register.cells.len() as u16).await?;
             }
         }
@@ -111,7 +111,7 @@ impl Register {
             }
             Ok(objects.confirm_cell(cell).await?)
         };
-        let listed = objects.cells().filter(|cell| self.cells.contains_key(cell));
+        let listed = objects.places().cells().filter(|cell| self.cells.contains_key(cell));
         future::select_ok(listed.map(|cell| Box::pin(mention_in(cell)))).await.map(drop)
     }
 

@@ -61,7 +61,8 @@ impl Watch {
     /// `objects` is the handle that [`join`](crate::join) returned.
     pub fn new(metadata: Metadata, objects: Objects) -> Self {
         let now = || Sender::new(Instant::now());
-        let answered_at = Sender::new(objects.cells().map(|cell| (cell, Instant::now())).collect());
+        let answered_at =
+            Sender::new(objects.places().cells().map(|cell| (cell, Instant::now())).collect());
         Self { metadata, objects, awake_at: now(), confirmed_at: now(), answered_at }
     }
 
@@ -114,6 +115,7 @@ impl Watch {
     pub fn silent_cells(&self) -> impl Iterator<Item = Cell> {
         let answered_at = self.answered_at.borrow().clone();
         self.objects
+            .places()
             .cells()
             .filter(move |cell| answered_at.get(cell).is_some_and(|at| !self.is_fresh(*at)))
     }
@@ -124,7 +126,7 @@ impl Watch {
 
     /// How long it takes to ask every cell once.
     fn round(&self) -> Duration {
-        INTERVAL * self.objects.cells().len() as u32
+        INTERVAL * self.objects.places().cells().len() as u32
     }
 
     fn was_paused(&self) -> bool {
@@ -134,7 +136,8 @@ impl Watch {
     async fn keep_ticking(&self) -> Error {
         loop {
             if self.was_paused() {
-                let answers = self.objects.cells().map(|cell| self.objects.confirm_cell(cell));
+                let answers =
+                    self.objects.places().cells().map(|cell| self.objects.confirm_cell(cell));
                 if let Ok(Ok(_)) = timeout(INTERVAL, future::select_ok(answers.map(Box::pin))).await
                 {
                     self.confirmed_at.send_replace(Instant::now());
@@ -159,7 +162,7 @@ impl Watch {
             }
             let next_try = Instant::now() + INTERVAL;
             let answers =
-                self.objects.cells().map(|cell| Box::pin(self.objects.recheck_cell(cell)));
+                self.objects.places().cells().map(|cell| Box::pin(self.objects.recheck_cell(cell)));
             match timeout_at(next_try, future::select_ok(answers)).await {
                 Ok(Ok(_)) => drop(self.confirmed_at.send_replace(Instant::now())),
                 _ => sleep_until(next_try).await,
@@ -172,11 +175,11 @@ impl Watch {
     async fn keep_asking_all(&self) -> Infallible {
         let mut layouts = self.objects.layouts();
         loop {
-            let cells = Vec::from_iter(self.objects.cells());
+            let cells = Vec::from_iter(self.objects.places().cells());
             let asking = (1..).zip(&cells).map(|(place, &cell)| self.keep_asking(cell, place));
             let mut asking = FuturesUnordered::from_iter(asking);
             let mut telling = Box::pin(tell_every_cell(&self.objects).fuse());
-            while self.objects.cells().eq(cells.iter().copied()) {
+            while self.objects.places().cells().eq(cells.iter().copied()) {
                 tokio::select! {
                     _ = asking.next() => unreachable!("it asks for ever"),
                     () = &mut telling => {}

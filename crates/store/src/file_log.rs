@@ -17,7 +17,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
 use tessera_metadata::{Transaction, Versioned};
-use tessera_objects::{Cell, DurableLog, Error as ObjectsError, Markers};
+use tessera_objects::{DurableLog, Error as ObjectsError, Markers, Place};
 use tessera_runtime::{Timestamp, now_or_later, random};
 use tokio::time::timeout;
 
@@ -179,18 +179,21 @@ impl Store {
     }
 
     async fn log_entry(&self, events: &[FileEvent], ending: &str) -> Result<(), ObjectsError> {
-        let (name, entry, first) =
-            (self.name_entry(ending), encode(events), self.objects().choose_cell());
-        let others = self.objects().writable_cells().into_iter().filter(|&cell| cell != first);
+        let (name, entry, first) = (
+            self.name_entry(ending),
+            encode(events),
+            self.objects().places().choose_apart_from(None).expect("some place is writable"),
+        );
+        let others = self.objects().places().writable().into_iter().filter(|&place| place != first);
         let (name, entry) = (&name, &entry);
         let put =
-            |cell| async move { self.file_log(cell).put_with_copy(name, entry.clone()).await };
+            |place| async move { self.file_log(place).put_with_copy(name, entry.clone()).await };
         let mut puts = FuturesUnordered::from_iter([put(first)]);
-        for cell in Vec::from_iter(others) {
+        for place in Vec::from_iter(others) {
             if let Ok(Some(Ok(()))) = timeout(PATIENCE, puts.next()).await {
                 return Ok(());
             }
-            puts.push(put(cell));
+            puts.push(put(place));
         }
         loop {
             let written = puts.next().await.expect("one is left");
@@ -227,8 +230,8 @@ impl Store {
     }
 
     /// Removes the entries of a cell's log that are older than `age`, except the lasting ones.
-    pub async fn tidy_file_log(&self, cell: Cell, age: Duration) -> Result<(), ObjectsError> {
-        let log = self.file_log(cell);
+    pub async fn tidy_file_log(&self, place: Place, age: Duration) -> Result<(), ObjectsError> {
+        let log = self.file_log(place);
         for name in log.list().await? {
             let is_old = Moment::of_entry(&name).is_some_and(|logged| logged.at.age() >= age);
             if is_old && !name.ends_with(LASTING) {
@@ -295,8 +298,8 @@ impl Store {
         committed.map(drop).ok_or(tessera_metadata::Error::Unsettled.into())
     }
 
-    fn file_log(&self, cell: Cell) -> Markers {
-        self.objects().lasting_markers(cell, TOPIC)
+    fn file_log(&self, place: Place) -> Markers {
+        self.objects().places().lasting_markers(place, TOPIC)
     }
 }
 

@@ -9,7 +9,7 @@ use std::{fmt, io};
 
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tessera_objects::{Cell, Markers, NoDeleting, Objects};
+use tessera_objects::{Markers, NoDeleting, Objects, Place};
 use tessera_runtime::Timestamp;
 use tokio::io::{AsyncRead, AsyncReadExt, DuplexStream};
 use tokio_util::io::StreamReader;
@@ -63,8 +63,8 @@ impl TryFrom<String> for BackupId {
 pub struct Backup {
     /// Its name.
     pub id: BackupId,
-    /// The cell that holds it.
-    pub cell: Cell,
+    /// The place that holds it.
+    pub cell: Place,
     /// When it began. Whatever was acknowledged before then is in it.
     pub date: Timestamp,
     /// How many records it holds.
@@ -89,23 +89,23 @@ pub struct BackupArchive(pub Objects<NoDeleting>);
 
 #[tessera_runtime::boxed]
 impl BackupArchive {
-    /// The backups in one cell, apart from any whose entry is damaged.
-    pub async fn list(&self, cell: Cell) -> Result<Vec<Backup>> {
-        Ok(self.list_with_damage(cell).await?.0)
+    /// The backups in one place, apart from any whose entry is damaged.
+    pub async fn list(&self, place: Place) -> Result<Vec<Backup>> {
+        Ok(self.list_with_damage(place).await?.0)
     }
 
     /// The same, and the names of the entries that are damaged.
-    pub async fn list_with_damage(&self, cell: Cell) -> Result<(Vec<Backup>, Vec<String>)> {
-        let (entries, damaged) = self.read_entries(cell).await?;
+    pub async fn list_with_damage(&self, place: Place) -> Result<(Vec<Backup>, Vec<String>)> {
+        let (entries, damaged) = self.read_entries(place).await?;
         Ok((entries.into_iter().map(|entry| entry.backup).collect(), damaged))
     }
 
-    pub(super) async fn read_entries(&self, cell: Cell) -> Result<(Vec<Entry>, Vec<String>)> {
-        let (folder, mut entries, mut damaged) = (self.entries(cell), Vec::new(), Vec::new());
+    pub(super) async fn read_entries(&self, place: Place) -> Result<(Vec<Entry>, Vec<String>)> {
+        let (folder, mut entries, mut damaged) = (self.entries(place), Vec::new(), Vec::new());
         for name in folder.list().await? {
             match folder.get_if_found(&name).await?.map(|entry| serde_json::from_slice(&entry)) {
                 Some(Ok(entry @ Entry { backup, .. })) => {
-                    entries.push(Entry { backup: Backup { cell, ..backup }, ..entry })
+                    entries.push(Entry { backup: Backup { cell: place, ..backup }, ..entry })
                 }
                 Some(Err(_)) => damaged.push(name),
                 None => {}
@@ -131,7 +131,7 @@ impl BackupArchive {
     /// Stores a file as parts, and returns its length.
     pub(super) async fn write(
         &self,
-        cell: Cell,
+        place: Place,
         id: BackupId,
         mut file: DuplexStream,
     ) -> Result<u64> {
@@ -144,7 +144,7 @@ impl BackupArchive {
             }
             let name = part_name(id, bytes / PART_BYTES);
             bytes += part.len() as u64;
-            self.parts(cell).put(&name, part.into()).await?;
+            self.parts(place).put(&name, part.into()).await?;
         }
     }
 
@@ -160,29 +160,29 @@ impl BackupArchive {
     }
 
     /// Removes the parts of every backup up to `last` that has no entry.
-    pub(super) async fn tidy(&self, cell: Cell, last: BackupId) -> Result<()> {
+    pub(super) async fn tidy(&self, place: Place, last: BackupId) -> Result<()> {
         let mut parts = BTreeMap::<BackupId, Vec<_>>::new();
-        for name in self.parts(cell).list().await? {
+        for name in self.parts(place).list().await? {
             if let Some(id) = name.split_once('.').and_then(|(id, _)| id.parse().ok()) {
                 parts.entry(id).or_default().push(name);
             }
         }
         for (id, names) in parts.range(..=last) {
-            if self.entries(cell).get(&id.to_string()).await?.is_none() {
+            if self.entries(place).get(&id.to_string()).await?.is_none() {
                 for name in names {
-                    self.parts(cell).remove(name).await?;
+                    self.parts(place).remove(name).await?;
                 }
             }
         }
         Ok(())
     }
 
-    fn entries(&self, cell: Cell) -> Markers {
-        self.0.lasting_markers(cell, "backups")
+    fn entries(&self, place: Place) -> Markers {
+        self.0.places().lasting_markers(place, "backups")
     }
 
-    fn parts(&self, cell: Cell) -> Markers {
-        self.0.lasting_markers(cell, "backup-parts")
+    fn parts(&self, place: Place) -> Markers {
+        self.0.places().lasting_markers(place, "backup-parts")
     }
 }
 

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tessera_jobs::{Lease, has_passed};
 use tessera_metadata::backup::Redaction;
 use tessera_metadata::{Error as MetadataError, Key, Metadata, Partition, Record, backup};
-use tessera_objects::{Cell, Error as ObjectsError, Layout};
+use tessera_objects::{Error as ObjectsError, Layout, Place};
 use tessera_runtime::{Timestamp, fault, random};
 use tokio::time::{sleep, timeout};
 
@@ -230,7 +230,9 @@ impl Backups {
     /// Whether the backup that `last` made has gone with its cell, or may hold a cell's key.
     fn must_replace(&self, last: &Attempt) -> bool {
         let (objects, layout) = (&self.archive.0, self.archive.0.layout());
-        let is_gone = |it: Backup| layout.of(it.cell).is_gone() && !objects.is_writable(it.cell);
+        let is_gone = |it: Backup| {
+            layout.of(it.cell.cell()).is_gone() && !objects.places().writable().contains(&it.cell)
+        };
         last.has_succeeded()
             && (last.status.newest.is_some_and(is_gone) || !last.redacts && layout.holds_keys())
     }
@@ -260,14 +262,14 @@ impl Backups {
     /// Gives up `work` in a cell that stops answering meanwhile, if there is another.
     async fn unless_frozen<T>(
         &self,
-        cell: Cell,
+        cell: Place,
         work: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let objects = &self.archive.0;
         let frozen = async {
             loop {
                 sleep(LONGEST_ANSWER).await;
-                if timeout(FROZEN_AFTER, objects.recheck_cell(cell)).await.is_err() {
+                if timeout(FROZEN_AFTER, objects.places().recheck(cell)).await.is_err() {
                     return format!("cell {} has stopped answering", cell.0);
                 }
             }
@@ -275,32 +277,34 @@ impl Backups {
         tokio::select! {
             biased;
             done = work => done,
-            cause = frozen, if objects.cells().len() > 1 => Err(ObjectsError::Unavailable { cause }.into()),
+            cause = frozen, if objects.places().all().len() > 1 => Err(ObjectsError::Unavailable { cause }.into()),
         }
     }
 
     /// All of them, if none is prompt.
-    async fn answering_cells(&self) -> Vec<Cell> {
+    async fn answering_cells(&self) -> Vec<Place> {
         let objects = &self.archive.0;
         let ask = async |cell| {
-            let answer = timeout(LONGEST_ANSWER, objects.recheck_cell(cell)).await;
+            let answer = timeout(LONGEST_ANSWER, objects.places().recheck(cell)).await;
             matches!(answer, Ok(Ok(()))).then_some(cell)
         };
-        let prompt = Vec::from_iter(join_all(objects.cells().map(ask)).await.into_iter().flatten());
-        if prompt.is_empty() { objects.cells().collect() } else { prompt }
+        let prompt =
+            Vec::from_iter(join_all(objects.places().all().map(ask)).await.into_iter().flatten());
+        if prompt.is_empty() { objects.places().all().collect() } else { prompt }
     }
 
     /// Every writable cell, the best first. That of the `last` backup comes after the others that
     /// answer, so that the loss of a cell leaves one of the two.
-    fn cells_to_try(&self, last: Option<Backup>, answering: &[Cell]) -> Vec<Cell> {
+    fn cells_to_try(&self, last: Option<Backup>, answering: &[Place]) -> Vec<Place> {
         let (objects, last) = (&self.archive.0, last.map(|last| last.cell));
-        let (mut cells, chosen) = (objects.writable_cells(), objects.choose_cell_apart_from(last));
+        let (mut cells, chosen) =
+            (objects.places().writable(), objects.places().choose_apart_from(last));
         cells.sort_by_key(|&it| (!answering.contains(&it), Some(it) == last, Some(it) != chosen));
         cells
     }
 
     /// Writes a backup's parts, and proves them and the store.
-    async fn make(&self, id: BackupId, cell: Cell) -> Result<Backup, Failure> {
+    async fn make(&self, id: BackupId, cell: Place) -> Result<Backup, Failure> {
         self.tidy(id, &[cell]).await;
         let of_store = |error: MetadataError| Failure::OfStore(error.into());
         let (file, pipe) = tokio::io::duplex(PIPE_BYTES);
@@ -314,7 +318,12 @@ impl Backups {
             Backup { id, cell, date: contents.label.date, records: contents.records, bytes };
         self.read_back(&backup, &contents).await.map_err(Failure::OfCell)?;
         self.metadata.confirm_current().await.map_err(of_store)?;
-        self.archive.0.confirm_cell(cell).await.map_err(|error| Failure::OfCell(error.into()))?;
+        self.archive
+            .0
+            .places()
+            .confirm(cell)
+            .await
+            .map_err(|error| Failure::OfCell(error.into()))?;
         Ok(backup)
     }
 

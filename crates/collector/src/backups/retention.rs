@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use tessera_metadata::backup;
-use tessera_objects::Cell;
+use tessera_objects::Place;
 
 use super::archive::Entry;
 use super::{BackupId, Backups};
@@ -11,7 +11,7 @@ use crate::Result;
 #[tessera_runtime::boxed]
 impl Backups {
     /// Withdraws the backups before `newest` that there is no need to keep, or that hold a credential.
-    pub(super) async fn withdraw_older(&self, newest: BackupId, cells: &[Cell]) -> Result<()> {
+    pub(super) async fn withdraw_older(&self, newest: BackupId, cells: &[Place]) -> Result<()> {
         // Until a restore is released, the operator may want another backup of the store before it.
         let first_epoch = if self.metadata.hold().await?.is_some() { newest.epoch } else { 0 };
         let lists =
@@ -41,8 +41,8 @@ impl Backups {
     }
 
     /// Removes the parts of each backup up to `last` that has no entry.
-    pub(super) async fn tidy(&self, last: BackupId, cells: &[Cell]) {
-        let tidy = |&cell: &Cell| async move {
+    pub(super) async fn tidy(&self, last: BackupId, cells: &[Place]) {
+        let tidy = |&cell: &Place| async move {
             if let Err(error) = self.unless_frozen(cell, self.archive.tidy(cell, last)).await {
                 tracing::warn!(cell = cell.0, %error, "parts of old backups were not removed");
             }

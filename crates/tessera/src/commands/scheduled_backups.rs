@@ -9,7 +9,7 @@ use futures::future::join_all;
 use tessera_admin::Error as AdminError;
 use tessera_collector::{Backup, BackupArchive, BackupId, BackupStatus};
 use tessera_metadata::backup::{self, Contents};
-use tessera_objects::{Bucket, Cell, CellBucket, MemoryBucket, Objects, Owner};
+use tessera_objects::{Bucket, CellBucket, MemoryBucket, Objects, Owner, Place};
 use tessera_ownership::{Error as OwnershipError, check_all_named};
 use tessera_runtime::ErrorKind;
 use tokio::fs::File;
@@ -101,7 +101,7 @@ async fn find(engines: &Engines) -> Result<Found, AdminError> {
     let objects = Objects::new(Owner::default(), buckets.clone());
     let (archive, mut backups) = (BackupArchive(objects.without_deleting()), Vec::new());
     let searches =
-        objects.cells().zip(&buckets).map(|(cell, it)| search(engines, &archive, cell, &**it));
+        objects.places().all().zip(&buckets).map(|(place, it)| search(engines, &archive, place, &**it));
     let (mut doubts, mut searched) = (Vec::new(), buckets.len() - engines.retired_cells().len());
     for (number, found) in join_all(searches).await.into_iter().enumerate() {
         match found {
@@ -141,18 +141,18 @@ async fn find(engines: &Engines) -> Result<Found, AdminError> {
     Ok(Found { archive, backups, doubts, is_partial })
 }
 
-/// It warns of each place in the cell where a later backup may have been.
+/// It warns of each way in which the place may hide a later backup.
 async fn search(
     engines: &Engines,
     archive: &BackupArchive,
-    cell @ Cell(number): Cell,
+    place @ Place(number): Place,
     bucket: &dyn Bucket,
 ) -> Result<Vec<Backup>, AdminError> {
-    let (sound, damaged) = archive.list_with_damage(cell).await?;
+    let (sound, damaged) = archive.list_with_damage(place).await?;
     for id in damaged {
         warn(format!("backup {id} is passed over, since its entry in cell {number} is damaged"));
     }
-    if engines.retired_cells().contains(&cell) {
+    if engines.retired_cells().contains(&place.cell()) {
         warn(format!("cell {number} is not searched, since the settings call it retired"));
     } else if bucket.list("").try_next().await?.is_none() {
         warn(format!("cell {number} is empty; if the store has used it, its backups are missing"));

@@ -33,8 +33,9 @@ impl CellAddressBook {
 
     fn in_added_cells(&self) -> Vec<Markers> {
         let Some(objects) = self.opened.lock().clone() else { return Vec::new() };
-        let added = objects.cells().filter(|cell| usize::from(cell.0) >= self.configured.len());
-        added.map(|cell| objects.lasting_markers(cell, ETCD_ADDRESSES)).collect()
+        let places = objects.places();
+        let added = places.all().filter(|place| usize::from(place.0) >= self.configured.len());
+        added.map(|place| places.lasting_markers(place, ETCD_ADDRESSES)).collect()
     }
 
     /// It is used so seldom that it keeps no connections.

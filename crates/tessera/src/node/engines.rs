@@ -24,7 +24,7 @@ use tessera_store::StoredLayout;
 
 use super::address_book::CellAddressBook;
 use super::first_cell;
-use super::witness::{CellWitness, Place};
+use super::witness::{CellWitness, Whereabouts};
 use crate::drop_privileges::become_owner_of;
 use crate::exit::failure;
 use crate::settings::{Settings, file};
@@ -242,14 +242,14 @@ impl Engines {
         location.map_err(|error| AdminError::new(ErrorKind::Internal, failed(error)))
     }
 
-    fn place_of_objects(&self) -> Place {
+    fn whereabouts_of_objects(&self) -> Whereabouts {
         let device = |path| std::fs::metadata(path).map(|found| found.dev()).ok();
         if !self.has_directory {
-            Place::S3
+            Whereabouts::S3
         } else if device(self.data.clone()) == device(self.data.join(OBJECTS)) {
-            Place::SameDisk
+            Whereabouts::SameDisk
         } else {
-            Place::OtherDisk
+            Whereabouts::OtherDisk
         }
     }
 
@@ -261,7 +261,7 @@ impl Engines {
         }
         let owner = Owner { store: store.store, epoch: store.epoch };
         let objects = Objects::new(owner, self.buckets()?);
-        let witness = CellWitness::new(&objects, self.place_of_objects(), self.data.clone());
+        let witness = CellWitness::new(&objects, self.whereabouts_of_objects(), self.data.clone());
         let compared = self.metadata_engine().await?.use_witness(Arc::new(witness)).await;
         Ok(matches!(compared, Err(MetadataError::OldDisk { .. } | MetadataError::Diverged)))
     }
@@ -297,7 +297,7 @@ impl Engines {
         let objects = until_answered(&tell, join).await?;
         self.address_book.follow(&objects);
         let witness =
-            Arc::new(CellWitness::new(&objects, self.place_of_objects(), self.data.clone()));
+            Arc::new(CellWitness::new(&objects, self.whereabouts_of_objects(), self.data.clone()));
         let began = Instant::now();
         until_answered(&tell, || async {
             match metadata.use_witness(witness.clone()).await {

@@ -13,7 +13,7 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, future};
 use parking_lot::Mutex;
 use tessera_metadata::{Error, ProgressWitness, Result};
-use tessera_objects::{Cell, Error as ObjectsError, Markers, NoDeleting, Objects};
+use tessera_objects::{Error as ObjectsError, Markers, NoDeleting, Objects, Place, Places};
 use tokio::time::{Instant, timeout, timeout_at};
 
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -31,18 +31,19 @@ const NOTICES: &str = "notices";
 /// Markers in every cell that can be written to, since any of them may be full or down. A takeover begins with none.
 pub(super) struct CellWitness {
     objects: Objects<NoDeleting>,
+    places: Places,
     /// The other cells have the latest markers if the writable ones have just changed. So they are
     /// asked too, but only the first time that each name is read from these.
-    read_before: Mutex<HashSet<(Vec<Cell>, String)>>,
+    read_before: Mutex<HashSet<(Vec<Place>, String)>>,
     /// The imprints that this node has left or found, for each cell and name, and so must remove.
-    known_imprints: Mutex<HashMap<(Cell, String), BTreeSet<String>>>,
-    place: Place,
+    known_imprints: Mutex<HashMap<(Place, String), BTreeSet<String>>>,
+    whereabouts: Whereabouts,
     data: PathBuf,
 }
 
 /// Where the objects are, as seen from the node's data directory.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Place {
+pub(super) enum Whereabouts {
     /// In a directory on the same file system, so a clone of the disk has objects of its own.
     SameDisk,
     /// In a directory on another file system, which a clone of the disk might mount too.
@@ -51,31 +52,33 @@ pub(super) enum Place {
 }
 
 impl CellWitness {
-    pub(super) fn new(objects: &Objects, place: Place, data: PathBuf) -> Self {
+    pub(super) fn new(objects: &Objects, whereabouts: Whereabouts, data: PathBuf) -> Self {
         Self {
             objects: objects.without_deleting(),
+            places: objects.places(),
             read_before: Mutex::default(),
             known_imprints: Mutex::default(),
-            place,
+            whereabouts,
             data,
         }
     }
 
     fn own(&self, topic: &str) -> Vec<Markers> {
-        self.objects
-            .writable_cells()
-            .into_iter()
-            .map(|cell| self.objects.markers(cell, topic))
-            .collect()
+        self.places.writable().into_iter().map(|place| self.places.markers(place, topic)).collect()
     }
 
-    async fn write_in(&self, cell: Cell, name: &str, value: Bytes) -> tessera_objects::Result<()> {
+    async fn write_in(
+        &self,
+        place: Place,
+        name: &str,
+        value: Bytes,
+    ) -> tessera_objects::Result<()> {
         let (imprints, new) =
-            (self.objects.markers(cell, IMPRINTS), format!("{name}.{}", hex::encode(&value)));
-        self.objects.markers(cell, PROGRESS).replace(name, value).await?;
-        self.with_imprints(cell, name, |known| known.insert(new.clone()));
+            (self.places.markers(place, IMPRINTS), format!("{name}.{}", hex::encode(&value)));
+        self.places.markers(place, PROGRESS).replace(name, value).await?;
+        self.with_imprints(place, name, |known| known.insert(new.clone()));
         imprints.put(&new, Bytes::new()).await?;
-        let older = self.with_imprints(cell, name, |known| {
+        let older = self.with_imprints(place, name, |known| {
             let rest = known.split_off(&new);
             std::mem::replace(known, rest)
         });
@@ -90,14 +93,14 @@ impl CellWitness {
         Ok(())
     }
 
-    async fn imprints_in(&self, cell: Cell, name: &str) -> tessera_objects::Result<Vec<Bytes>> {
+    async fn imprints_in(&self, place: Place, name: &str) -> tessera_objects::Result<Vec<Bytes>> {
         let mut values = Vec::new();
-        for imprint in self.objects.markers(cell, IMPRINTS).list().await? {
+        for imprint in self.places.markers(place, IMPRINTS).list().await? {
             if let Some((_, value)) = imprint.split_once('.').filter(|(of, _)| *of == name)
                 && let Ok(value) = hex::decode(value)
             {
                 values.push(value.into());
-                self.with_imprints(cell, name, |known| known.insert(imprint));
+                self.with_imprints(place, name, |known| known.insert(imprint));
             }
         }
         Ok(values)
@@ -105,21 +108,21 @@ impl CellWitness {
 
     fn with_imprints<T>(
         &self,
-        cell: Cell,
+        place: Place,
         name: &str,
         act: impl FnOnce(&mut BTreeSet<String>) -> T,
     ) -> T {
-        act(self.known_imprints.lock().entry((cell, name.to_owned())).or_default())
+        act(self.known_imprints.lock().entry((place, name.to_owned())).or_default())
     }
 }
 
 #[tessera_runtime::boxed]
 impl ProgressWitness for CellWitness {
     async fn read(&self, name: &str) -> Result<Vec<Bytes>> {
-        let (asked, own) = ((self.objects.writable_cells(), name.to_owned()), self.own(PROGRESS));
+        let (asked, own) = ((self.places.writable(), name.to_owned()), self.own(PROGRESS));
         let is_first = !self.read_before.lock().contains(&asked);
-        let others = self.objects.cells().filter(|cell| is_first && !asked.0.contains(cell));
-        let others = Vec::from_iter(others.map(|cell| self.objects.markers(cell, PROGRESS)));
+        let others = self.places.all().filter(|place| is_first && !asked.0.contains(place));
+        let others = Vec::from_iter(others.map(|place| self.places.markers(place, PROGRESS)));
         let others = others.iter().map(|markers| timeout(FIRST_GRACE, markers.get(name)));
         let grace = if is_first { FIRST_GRACE } else { GRACE };
         let own = answers_within(grace, own.iter().map(|markers| markers.get(name)).collect());
@@ -131,25 +134,25 @@ impl ProgressWitness for CellWitness {
 
     async fn write(&self, name: &str, value: Bytes) -> Result<()> {
         let writes = self
-            .objects
-            .writable_cells()
+            .places
+            .writable()
             .into_iter()
-            .map(|cell| self.write_in(cell, name, value.clone()));
+            .map(|place| self.write_in(place, name, value.clone()));
         at_least_one(writes.collect()).await.map(drop)
     }
 
     async fn imprints(&self, name: &str) -> Result<Vec<Bytes>> {
         let listings =
-            self.objects.writable_cells().into_iter().map(|cell| self.imprints_in(cell, name));
+            self.places.writable().into_iter().map(|place| self.imprints_in(place, name));
         Ok(at_least_one(listings.collect()).await?.concat())
     }
 
     fn is_local(&self) -> bool {
-        self.place != Place::S3
+        self.whereabouts != Whereabouts::S3
     }
 
     fn is_shared(&self) -> bool {
-        self.place != Place::SameDisk || self.objects.cells_ever().len() > 1
+        self.whereabouts != Whereabouts::SameDisk || self.objects.cells_ever().len() > 1
     }
 
     async fn notices(&self) -> Result<Vec<String>> {

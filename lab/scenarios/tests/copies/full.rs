@@ -29,7 +29,8 @@ async fn a_purge_that_made_room_in_a_full_cell_is_known_to_a_restore() -> Result
         has_room |= it.is_for_pack(Verb::Delete);
         (it.verb == Verb::Put && !has_room).then_some(Fault::Full)
     });
-    old.model().purge(&sha256).await?;
+    // Not even the spare room helps here, so the purge stands and is not acknowledged.
+    assert!(old.model().purge(&sha256).await.is_err_and(|error| error.status() == Some(503)));
     old.run(COLLECT).await?;
     assert_eq!(old.objects(), [0]);
     old.node.process.kill();
