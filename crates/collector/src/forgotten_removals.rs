@@ -25,7 +25,7 @@ pub struct Forgotten {
     pub ours: Option<Repository>,
     /// Its name and `_id` on the legacy hub, which may serve it again.
     pub on_the_hub: Option<(RepositoryName, String)>,
-    /// The files to purge.
+    /// The files to purge, in order.
     pub purged: Vec<Sha256>,
     /// Those to prune.
     pub pruned: Vec<Sha256>,
@@ -42,6 +42,17 @@ pub struct Forgotten {
 }
 
 impl Forgotten {
+    /// Whether `copy` is of the same repository on the legacy hub.
+    pub(crate) fn is_of(&self, copy: &Repository) -> bool {
+        self.on_the_hub.as_ref().is_some_and(|(_, id)| copy.authority.legacy_id() == Some(id))
+    }
+
+    /// Whether it takes this file beyond doubt.
+    pub(crate) fn removes(&self, file: &Sha256) -> bool {
+        self.is_deleted && !self.is_deletion_doubtful
+            || self.purged.binary_search(file).is_ok() && !self.doubtful_files.contains(file)
+    }
+
     /// Whether there is anything to repeat.
     pub fn removes_anything(&self) -> bool {
         self.is_deleted || !self.purged.is_empty() || !self.pruned.is_empty()

@@ -139,6 +139,15 @@ impl Collector {
             progress.save_if_due().await?;
         }
         found.recovered = progress.done().recovered_files;
+        // A copy that has been dropped since logs nothing, but its successor's removals are its own.
+        for (repository, files) in &mut lost {
+            let Some(ours) = self.catalog.find(*repository).await? else { continue };
+            for later in found.forgotten.iter().filter(|it| it.is_of(&ours)) {
+                let removed =
+                    Vec::from_iter(files.extract_if(.., |it, _| later.removes(it)).map(|it| it.0));
+                found.removed.entry(*repository).or_default().extend(removed);
+            }
+        }
         for (repository, files) in &found.removed {
             found.pruned.extend(search.fates.pruned_from(*repository));
             let files = files.iter().copied().collect();

@@ -107,9 +107,10 @@ pub(crate) async fn add(store: &Store, to: &Repository, entries: Vec<Entry>) -> 
     let drops =
         |it: &Entry| matches!(it.event, Event::Deleted | Event::Left) && it.commit.is_some();
     let is_needed = entries.iter().any(drops);
-    let (objects, names) = (store.objects(), Vec::from_iter(entries.iter().map(Entry::spell)));
-    let write_to = |cell| {
-        let (log, names) = (objects.lasting_markers(cell, &topic(to)), names.clone());
+    let (places, names) =
+        (&store.objects().places(), Vec::from_iter(entries.iter().map(Entry::spell)));
+    let write_to = |place| {
+        let (log, names) = (places.lasting_markers(place, &topic(to)), names.clone());
         move || {
             let (log, names) = (log.clone(), names.clone());
             async move {
@@ -120,24 +121,25 @@ pub(crate) async fn add(store: &Store, to: &Repository, entries: Vec<Entry>) -> 
             }
         }
     };
-    let cells = objects.writable_cells();
-    let writes = FuturesUnordered::from_iter(cells.iter().map(|it| tokio::spawn(write_to(*it)())));
+    let writable = places.writable();
+    let writes =
+        FuturesUnordered::from_iter(writable.iter().map(|it| tokio::spawn(write_to(*it)())));
     let any = writes.any(|written| ready(matches!(written, Ok(Ok(())))));
     if timeout(if is_needed { LONG_PATIENCE } else { PATIENCE }, any).await == Ok(true) {
         return Ok(());
     }
     // A client that tries again finds nothing left to change.
-    for cell in cells {
-        tokio::spawn(now_or_later(format!("log a write to a ref of {}", to.name), write_to(cell)));
+    for place in writable {
+        tokio::spawn(now_or_later(format!("log a write to a ref of {}", to.name), write_to(place)));
     }
     if is_needed { Err(Error::Unlogged) } else { Ok(()) }
 }
 
 /// A repository's entries in the cells that answer. One must.
 pub(crate) async fn read(store: &Store, of: &Repository) -> Result<Vec<Entry>> {
-    let (objects, topic) = (store.objects(), &topic(of));
-    let list = |cell| async move { objects.lasting_markers(cell, topic).list().await };
-    let mut lists = FuturesUnordered::from_iter(objects.cells().map(list));
+    let (places, topic) = (&store.objects().places(), &topic(of));
+    let list = |place| async move { places.lasting_markers(place, topic).list().await };
+    let mut lists = FuturesUnordered::from_iter(places.all().map(list));
     let mut names = None::<BTreeSet<String>>;
     while let Ok(Some(list)) =
         timeout(names.as_ref().map_or(FIRST_LIST, |_| LATER_LIST), lists.next()).await

@@ -245,8 +245,8 @@ impl RefChecks {
     /// Fails if a cell says that another store has taken over. A node that has slept through a
     /// restore would otherwise send a write, however late, of which that store has no record.
     pub(crate) async fn require_not_replaced(&self) -> Result<()> {
-        let objects = self.store.objects();
-        let answers = objects.cells().map(|cell| Box::pin(objects.recheck_cell(cell)));
+        let (objects, places) = (self.store.objects(), self.store.objects().places());
+        let answers = places.all().map(|place| Box::pin(places.recheck(place)));
         timeout(CELL_PATIENCE, select_ok(answers)).await.ok();
         Ok(objects.check_not_taken_over().map_err(StoreError::from)?)
     }

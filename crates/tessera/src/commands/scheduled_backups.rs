@@ -100,8 +100,11 @@ async fn find(engines: &Engines) -> Result<Found, AdminError> {
     let mut buckets = engines.buckets()?;
     let objects = Objects::new(Owner::default(), buckets.clone());
     let (archive, mut backups) = (BackupArchive(objects.without_deleting()), Vec::new());
-    let searches =
-        objects.places().all().zip(&buckets).map(|(place, it)| search(engines, &archive, place, &**it));
+    let searches = objects
+        .places()
+        .all()
+        .zip(&buckets)
+        .map(|(place, it)| search(engines, &archive, place, &**it));
     let (mut doubts, mut searched) = (Vec::new(), buckets.len() - engines.retired_cells().len());
     for (number, found) in join_all(searches).await.into_iter().enumerate() {
         match found {

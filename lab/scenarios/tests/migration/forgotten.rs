@@ -229,6 +229,26 @@ async fn a_forced_push_is_acknowledged_only_once_a_cell_has_logged_what_it_dropp
 }
 
 #[tokio::test]
+async fn a_restore_calls_no_file_lost_that_went_after_its_copy_was_dropped() -> Result<()> {
+    let (mut world, _liar) = world_with_git(Setup::default()).await?;
+    let (model, renamed) = (world.old_model("ada/old").await?, world.model("ada/new"));
+    let id = crate::salvage::legacy_id(&world.direct("ada/old")).await?;
+    world.migrate(&["waive", "*", "git"]).await?;
+    park(&world).await?;
+    back_up(&world).await?;
+    assert_eq!(rename(model.client(), "ada/old", "ada/new").await, 200);
+    world.switch_all().await?;
+    world.migrate(&["drop", "ada/old", &id]).await?;
+    for model in [&renamed, &world.model(ID)] {
+        model.delete().await?;
+    }
+    world.gateway.operator.run(&["gc", "run", "--grace", "0s"]).await?;
+    restore(&mut world).await?;
+    assert_eq!(status(renamed.refs().await), 404);
+    world.gateway.operator.run(&["check"]).await.map(drop)
+}
+
+#[tokio::test]
 async fn a_restore_lets_no_switch_go_ahead_until_it_is_ordered_again() -> Result<()> {
     for (before, after, is_paused) in [
         (&["start"][..], &[][..], true),
