@@ -6,10 +6,10 @@
 
 **Cause.** An id that did not have 40 digits counted as a garbled answer, and one such line failed the whole page of the listing.
 
-**Fix.** The listing gives such a repository only by its name, as it does one whose name cannot be served. It never gets a record. `verify` names it as `sha256-format`, whose waiver leaves it behind. Gateways pass its reads and git on, as they do a space's.
+**Fix.** The listing gives such a repository only by its name, as it does one whose name cannot be served. Not every listing shows ids, which the first fix overlooked. So a record that came from such a listing is taken back by its first job, unless refs were ever imported into it. `verify` names it as `sha256-format`, whose waiver leaves it behind. Gateways pass its reads and git on, as they do a space's.
 
 Cutting the ids to 40 digits was considered, since git takes any unique prefix. But its blobs' ids have 64 digits too, and such an ETag is how a large file is told from an inline one.
 
-**Left.** A request with a body is refused in words, since the gateway has read the body by the time that it learns the format. That covers commits, `paths-info` and git-lfs. A repository that was empty when a gateway first saw it has a record, and no waiver leaves that behind.
+**Left.** A request with a body is refused in words, since the gateway has read the body by the time that it learns the format. That covers commits, `paths-info` and git-lfs.
 
 **Test.** `git_objects::a_repository_in_the_sha256_format_is_read_and_named_and_stops_no_other`.

@@ -47,6 +47,9 @@ impl Migration {
     async fn try_routes(&self, name: &RepositoryName) -> Result<bool> {
         let (hub, operator) = (&self.legacy, &Credential::Operator);
         let refs = hub.refs(operator, name).await;
+        if refs.as_ref().is_err_and(legacy::Error::is_sha256_format) {
+            return Ok(false);
+        }
         let tip = refs.as_ref().ok().and_then(|refs| Some(refs.first()?.1));
         let mut answers = vec![
             ("refs", refs.map(drop)),

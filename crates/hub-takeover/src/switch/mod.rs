@@ -113,6 +113,9 @@ impl Switcher {
         fault::gate("worker-after-settling").await;
         let seen = match self.names.reconcile(name).await {
             Err(Error::OtherIncarnation(_)) => None,
+            Err(Error::Legacy(error)) if error.is_sha256_format() => {
+                return self.leave_on_the_hub(name).await;
+            }
             seen => seen?,
         };
         if let Some(switched) = seen.as_ref().filter(|it| it.authority.is_switched()) {
@@ -190,6 +193,19 @@ impl Switcher {
             self.rescue.prepare_for_salvage(&released).await;
         }
         left
+    }
+
+    /// Takes back the record that a listing has given to a repository in git's SHA-256 format, since
+    /// not every listing shows ids. `verify` names the repository.
+    async fn leave_on_the_hub(&self, name: &RepositoryName) -> Result<SwitchOutcome> {
+        if let Some(ours) = self.catalog.lookup(name).await?.filter(is_legacy) {
+            // One answer must not destroy a copy.
+            if !self.ref_records.imported_refs(ours.id).await?.is_empty() {
+                return Err(tessera_legacy::Error::sha256_format().into());
+            }
+            self.names.give_up(&ours).await?;
+        }
+        Ok(SwitchOutcome::Finished)
     }
 
     /// Imports while everyone keeps writing, for as long as that leaves less and less to do.

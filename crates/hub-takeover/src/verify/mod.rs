@@ -407,6 +407,10 @@ impl Verifier {
         };
         match check.await {
             Err(Error::Superseded) => return Ok(()),
+            Err(Error::Legacy(error)) if error.is_sha256_format() => {
+                let name = name.to_string();
+                verdict.add(self.waivers.apply(&name, vec![scope::unservable(&name)]).await?);
+            }
             Err(error) if may_pass(&error) && failures < MAX_FAILURES => return Err(error),
             // This worker's own trouble says nothing of the repository.
             Err(error) if error.is_unanswered() && !self.lookups.reaches_hub().await => {

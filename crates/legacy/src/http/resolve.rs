@@ -35,7 +35,7 @@ impl HttpHub {
             if etag.is_some() && matches!(reply.status().as_u16(), 400..=405 | 501) {
                 reply = self.ask_for_headers(Method::GET, credential, url, silence).await?;
             }
-            commit = commit.or(header(&reply, "x-repo-commit").map(wire::parse).transpose()?);
+            commit = commit.or(header(&reply, "x-repo-commit").map(wire::commit_id).transpose()?);
             let reply = match (transport::accept(reply, silence).await, commit) {
                 (Err(error), Some(commit)) if error.absent() == Some(Absent::Entry) => {
                     return Ok(Resolved { commit, content: None });

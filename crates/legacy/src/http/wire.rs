@@ -206,8 +206,10 @@ impl Refs {
             let target = it["targetCommit"].as_str()?.parse::<tessera_catalog::CommitId>().ok()?;
             Some((RefName::other(it["ref"].as_str()?)?, target.to_string()))
         });
-        let refs =
-            branches.chain(tags).chain(others).map(|(name, target)| Ok((name, parse(&target)?)));
+        let refs = branches
+            .chain(tags)
+            .chain(others)
+            .map(|(name, target)| Ok((name, commit_id(&target)?)));
         let mut refs: Vec<_> = refs.collect::<Result<_>>()?;
         refs.sort_unstable();
         Ok(refs)
@@ -255,7 +257,7 @@ impl TryFrom<Commit> for model::Commit {
     fn try_from(commit: Commit) -> Result<Self> {
         let message = without_mark(commit.message.as_deref().unwrap_or_default());
         Ok(Self {
-            id: parse(&commit.id)?,
+            id: commit_id(&commit.id)?,
             title: commit.title.unwrap_or_default(),
             message: message.to_owned(),
             date: date(commit.date),
@@ -319,6 +321,11 @@ pub(super) fn commit_lines(commit: &NewCommit) -> String {
 
 pub(super) fn parse<T: std::str::FromStr>(text: &str) -> Result<T> {
     text.parse().map_err(|_| Error::unknown(format!("{text:?} is not a valid id or size")))
+}
+
+/// Not for the answer to a write, since a refusal says that nothing has changed.
+pub(super) fn commit_id(text: &str) -> Result<tessera_catalog::CommitId> {
+    if text.parse::<Sha256>().is_ok() { Err(Error::sha256_format()) } else { parse(text) }
 }
 
 fn date(text: Option<String>) -> Timestamp {

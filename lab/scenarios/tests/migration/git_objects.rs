@@ -87,6 +87,11 @@ async fn a_hub_without_git_is_asked_for_no_object() -> Result<()> {
 
 #[tokio::test]
 async fn a_repository_in_the_sha256_format_is_read_and_named_and_stops_no_other() -> Result<()> {
+    migrate_beside_longer_ids(true).await?;
+    migrate_beside_longer_ids(false).await
+}
+
+async fn migrate_beside_longer_ids(does_the_listing_show_ids: bool) -> Result<()> {
     let (mut world, liar) = world_with_git(Setup::default()).await?;
     let (other, direct) = ("lab/long", world.direct("lab/long"));
     direct.create(false).await?;
@@ -99,7 +104,8 @@ async fn a_repository_in_the_sha256_format_is_read_and_named_and_stops_no_other(
     let _long = liar.tell(Lie::edit(
         |method, path| method == Method::GET && path.starts_with("/api/models"),
         move |answer| match answer.as_array_mut() {
-            Some(list) => list.iter_mut().for_each(lengthen),
+            Some(list) if does_the_listing_show_ids => list.iter_mut().for_each(lengthen),
+            Some(list) => list.iter_mut().for_each(|it| it["sha"] = Value::Null),
             None => lengthen(answer),
         },
     ));
