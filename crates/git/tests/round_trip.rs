@@ -47,6 +47,20 @@ fn run(directory: &Path, script: &str, input: &[u8]) -> Vec<u8> {
     output.stdout
 }
 
+fn proposal(id: CommitId, changes: Vec<Change>) -> Proposal {
+    Proposal {
+        id,
+        branch: "main".into(),
+        parent: None,
+        rebase: None,
+        title: "First".into(),
+        message: String::new(),
+        author: "ada".into(),
+        changes,
+        inline: Default::default(),
+    }
+}
+
 struct World {
     source: TempDir,
     store: Store,
@@ -101,17 +115,7 @@ impl World {
             }
             changes.extend((path != without).then(|| Change::Put(path.into(), files[blob])));
         }
-        let proposal = Proposal {
-            id: self.id("side~").into(),
-            branch: "main".into(),
-            parent: None,
-            rebase: None,
-            title: "First".into(),
-            message: String::new(),
-            author: "ada".into(),
-            changes,
-            inline: Default::default(),
-        };
+        let proposal = proposal(self.id("side~").into(), changes);
         self.catalog.commit(&self.repository, &proposal).await.unwrap().commit
     }
 
@@ -260,4 +264,18 @@ async fn check_names_what_is_damaged_or_missing() {
     writer.flush().await.unwrap();
     assert_eq!(world.flaws().await, [damaged, tree].map(Flaw::BadGitObject));
     assert!(matches!(world.objects().read(damaged).await, Err(Error::Damaged(_))));
+}
+
+#[tokio::test]
+async fn a_long_history_is_planned_as_packs_that_each_follow_the_last() {
+    let (world, mut commits) = (World::new().await, Vec::new());
+    for _ in 0..600 {
+        let proposal = proposal(CommitId::random(), Vec::new());
+        commits.push(world.catalog.commit(&world.repository, &proposal).await.unwrap().commit);
+    }
+    let plan = world.objects().plan(&commits[599..], &[]).await.unwrap();
+    let [older, newer] = &plan[..] else { panic!("{} fetches", plan.len()) };
+    // The catalog began with a commit of its own.
+    assert_eq!((older.wants.len(), newer.wants.len()), (500, 101));
+    assert_eq!((&older.haves[..], &newer.haves[..]), (&[][..], &[commits[498].into()][..]));
 }

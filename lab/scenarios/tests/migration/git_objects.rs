@@ -1,5 +1,7 @@
 //! Git's own objects are imported, and what only they hold is never dropped in silence.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use axum::http::Method;
 use lab_cluster::Lie;
@@ -118,4 +120,16 @@ async fn migrate_beside_longer_ids(does_the_listing_show_ids: bool) -> Result<()
     ensure_refused(world.migrate(&["verify"]).await, &["sha256-format"])?;
     world.migrate(&["waive", other, "sha256-format"]).await?;
     world.turn_off().await.map(drop)
+}
+
+#[tokio::test]
+async fn a_history_is_fetched_only_once() -> Result<()> {
+    let (mut world, liar) = world_with_git(Setup::default()).await?;
+    let script = "for n in $(seq 10); do git commit -q --allow-empty -m $n; done; git push -q";
+    Checkout::of(&world, ID, ADA).await?.run(script).await?;
+    let fetches = liar.tell(Lie::late(Duration::ZERO).only(is_fetch));
+    switch_with_the_word(&world).await?;
+    world.turn_off().await?;
+    ensure!(fetches.times() == 1, "{} packs were fetched", fetches.times());
+    world.gateway.operator.run(&["check"]).await.map(drop)
 }
