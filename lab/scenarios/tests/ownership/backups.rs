@@ -115,7 +115,7 @@ async fn a_reader_who_is_removed_during_a_backup_does_not_write_after_its_restor
     let mut names = (0..).map(|number| format!("user{number}"));
     let user = names.find(|name| is_first(name.as_bytes())).context("no name")?;
     let tokens = ["hf_first", "hf_second"].map(|token| format!("--user={user}:{token}:lab"));
-    let legacy = LegacyHub::start_with(&[&tokens[0], &tokens[1]]).await?;
+    let mut legacy = LegacyHub::start_with(&[&tokens[0], &tokens[1]]).await?;
     let (_cell, old, new) = Site::two_on_one_cell().await?;
     let start = |site: &Site| {
         let options = Node::options().data(site.data.clone()).args(&site.config.arguments());
@@ -125,6 +125,9 @@ async fn a_reader_who_is_removed_during_a_backup_does_not_write_after_its_restor
     Client::new(&node.url).token("hf_first").model("lab/first").create(true).await?;
     node.operator.run(&["migrate", "start"]).await?;
     node.operator.run(&["migrate", "wait", "--timeout=2m"]).await?;
+    // Only with the hub off is a limit recorded. It is on again afterwards, and still gives the role.
+    node.operator.run(&["migrate", "verify"]).await?;
+    legacy.process.kill();
     node.operator.run(&["org", "add", "lab", &user, "--role=read", "--same-accounts"]).await?;
 
     let gates = Gates::new(old.path("gates"))?;
@@ -139,6 +142,7 @@ async fn a_reader_who_is_removed_during_a_backup_does_not_write_after_its_restor
     tokio::try_join!(remove, succeed(create.env("TESSERA_GATES", gates.folder())))?;
     drop(node);
 
+    legacy.process.restart().await?;
     new.run(&["restore", &backup]).await?;
     let node = start(&new).await?;
     let made = Client::new(&node.url).token("hf_second").model("lab/second").create(true).await;
