@@ -13,3 +13,5 @@
 **Cost.** A read by a commit's id has one more key in its one call. In a squashed repository, each node scans the commits once after each squash, and after each ref that is made or deleted. Not timed.
 
 **What remains.** A repository that only an earlier release has squashed needs one more squash, which covers the earlier ones. A file can still be fetched by its SHA-256, or by a URL from before.
+
+**A first fix missed** the commits of a deleted branch that began after the secret, as a tester showed. They have the secret too, and their log has the dropped commits. So a dropped commit's descendants are dropped with it.

@@ -74,27 +74,55 @@ impl Catalog {
     }
 
     /// The same from any commits, each with a label.
-    ///
-    /// The commits are scanned, since to follow their parents would take a round trip for each.
     pub(crate) async fn reached_from<L: Copy>(
         &self,
         repository: RepositoryId,
         starts: Vec<(L, CommitId)>,
     ) -> Result<BTreeMap<CommitId, (L, TreeId)>> {
+        Ok(self.graph(repository).await?.take_reached(starts))
+    }
+
+    /// The commits are scanned, since to follow their parents would take a round trip for each.
+    pub(crate) async fn graph(&self, repository: RepositoryId) -> Result<Graph> {
         let commits = self.metadata.scan_all(repository.key::<Commit>()).map_ok(|(key, commit)| {
             (Commit::id_in(&key), (commit.value.tree, Vec::from_iter(commit.value.ancestors())))
         });
-        let mut unreached: BTreeMap<_, _> = commits.try_collect().await?;
+        Ok(Graph(commits.try_collect().await?))
+    }
+}
+
+/// Commits, each with its tree and its [ancestors](Commit::ancestors).
+pub(crate) struct Graph(BTreeMap<CommitId, (TreeId, Vec<CommitId>)>);
+
+impl Graph {
+    /// Takes out the commits that `starts` reach, each with the label of the first that does.
+    pub(crate) fn take_reached<L: Copy>(
+        &mut self,
+        starts: impl IntoIterator<Item = (L, CommitId)>,
+    ) -> BTreeMap<CommitId, (L, TreeId)> {
         let mut reached = BTreeMap::new();
         for (label, start) in starts {
             let mut to_visit = vec![start];
             while let Some(id) = to_visit.pop() {
-                if let Some((tree, ancestors)) = unreached.remove(&id) {
+                if let Some((tree, ancestors)) = self.0.remove(&id) {
                     reached.insert(id, (label, tree));
                     to_visit.extend(ancestors);
                 }
             }
         }
-        Ok(reached)
+        reached
+    }
+
+    /// These commits, and all that descend from them here.
+    pub(crate) fn with_descendants(&self, mut to_visit: Vec<CommitId>) -> BTreeSet<CommitId> {
+        let (mut children, mut found) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
+        for (id, (_, ancestors)) in &self.0 {
+            ancestors.iter().for_each(|it| children.entry(*it).or_default().push(*id));
+        }
+        while let Some(id) = to_visit.pop() {
+            found.insert(id);
+            to_visit.extend(children.remove(&id).unwrap_or_default());
+        }
+        found
     }
 }

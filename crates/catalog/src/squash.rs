@@ -3,7 +3,8 @@
 //! Invariant (saved): the branch moves on condition of the head whose files were taken, so no commit's
 //! files are dropped.
 //!
-//! The earlier commits stay. Those that no ref reaches are *dropped*, and only writers are shown them.
+//! The earlier commits stay. Those that no ref reaches are *dropped*, and only writers are shown them. So are
+//! their descendants on deleted branches, which have their files and their history.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -131,13 +132,10 @@ impl Catalog {
         // A squash takes the tree of the head that it replaces.
         let replaced = self.deleted_heads(repository).await?.into_iter();
         let replaced = replaced.filter_map(|(head, tree)| trees.contains(&tree.0).then_some(head));
-        let heads = refs.iter().map(|(_, head)| (false, head.commit));
-        let starts = Vec::from_iter(heads.chain(replaced.map(|head| (true, head))));
-        let reached = self.reached_from(repository, starts).await?;
-        Ok(reached
-            .into_iter()
-            .filter_map(|(id, (is_dropped, _))| is_dropped.then_some(id))
-            .collect())
+        let mut graph = self.graph(repository).await?;
+        graph.take_reached(refs.iter().map(|(_, head)| ((), head.commit)));
+        let dropped = graph.take_reached(replaced.map(|head| ((), head))).into_keys().collect();
+        Ok(graph.with_descendants(dropped).into_iter().collect())
     }
 
     /// Whether a squash made this commit.

@@ -155,10 +155,13 @@ async fn is_shown(model: &Repository, commit: &str) -> Result<bool> {
 async fn only_writers_read_the_commits_that_a_squash_has_dropped() -> Result<()> {
     let site = Site::start().await?;
     let model = site.model("model").await?;
-    model.create_branch("side", "main").await?;
-    let aside = model.commit("side", &[Edit::Inline(".env", b"harmless")]).await?;
-    model.delete_branch("side").await?;
     let leaky = model.commit("main", &[Edit::Inline(".env", b"PASSWORD=example")]).await?;
+    let on_a_deleted_branch = async || {
+        model.create_branch("side", "main").await?;
+        let commit = model.commit("side", &[Edit::Inline("notes", b"text")]).await?;
+        model.delete_branch("side").await.map(|()| commit)
+    };
+    let descendant = on_a_deleted_branch().await?;
     model.commit("main", &[Edit::Delete(".env")]).await?;
     model.create_tag("v1", "main").await?;
 
@@ -176,9 +179,11 @@ async fn only_writers_read_the_commits_that_a_squash_has_dropped() -> Result<()>
     ensure_strangers("ada/model", &leaky, true).await?;
     model.delete_tag("v1").await?;
     ensure_strangers("ada/model", &leaky, false).await?;
-    ensure_strangers("ada/model", &aside, true).await?;
+    ensure_strangers("ada/model", &descendant, false).await?;
     let later = model.commit("main", &[Edit::Inline(".env", b"")]).await?;
     ensure_strangers("ada/model", &later, true).await?;
+    let aside = on_a_deleted_branch().await?;
+    ensure_strangers("ada/model", &aside, true).await?;
 
     site.fork(&model, "copy").await?;
     ensure_strangers("ada/copy", &leaky, false).await?;
