@@ -29,5 +29,5 @@ The hub's `resolve` does not say which repository answered.
 | Compare it at most every few seconds | It leaves those seconds open after a swap. |
 | Compare it once for each commit or file | Chosen. A commit's id fixes the content, so content that was public under this id is public whoever has the name. |
 
-Only two cases need the comparison: a token in a public record, and a stranger in a private one. It is repeated after `--legacy-token-lifetime`, which bounds how long a direct hiding goes unnoticed.
+Only two cases need the comparison: a token in a public record, and a stranger in a private one. A read repeats it after `--legacy-token-lifetime`, so that a direct hiding is noticed. At first that read waited for it, which took a resolve from 14 to 24 ms in the simulation. Now only the first read of a commit waits.
 If the hub does not answer it within three seconds, the read goes on with a URL that ends with its token.

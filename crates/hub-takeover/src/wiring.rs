@@ -243,6 +243,7 @@ impl Migration {
             waivers: waivers.clone(),
             found_credible: Mutex::new(None),
             vain_searches: Cache::new(CACHED_ITEMS),
+            last_compared: Cache::new(CACHED_ITEMS),
             known_public: Cache::new(CACHED_ITEMS),
             rechecked: Cache::new(CACHED_ITEMS),
             queue: queue.clone(),

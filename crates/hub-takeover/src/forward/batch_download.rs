@@ -53,6 +53,7 @@ impl There<'_> {
         if is_hidden || self.repository.gated || objects.is_empty() {
             return Ok(None);
         }
+        self.forwarding.migration.names.look_again_if_due(&self.repository, &self.credential);
         let began = Instant::now();
         let stated =
             self.legacy().offer_downloads(&self.credential, &self.repository.name, objects).await?;

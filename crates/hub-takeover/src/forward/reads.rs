@@ -122,6 +122,7 @@ impl<'a> There<'a> {
         let began = Instant::now();
         let asked = self.for_a_url(revision).await?;
         let migration = &self.forwarding.migration;
+        migration.names.look_again_if_due(&self.repository, &self.credential);
         let resolve = async {
             let resolved =
                 self.legacy().resolve(&self.credential, &self.repository.name, &asked, path).await;

@@ -65,8 +65,10 @@ pub(crate) struct NameRecords {
     pub(crate) vain_searches: Cache<Version, Instant>,
     /// The copies whose names the hub has confirmed to this node, in a store that has been restored.
     pub(crate) rechecked: Cache<RepositoryId, ()>,
-    /// When this node last found that something which the hub gave by a name was that record's, and public.
-    pub(crate) known_public: Cache<(RepositoryId, Given), Instant>,
+    /// What the hub has given by a name, and this node has found to be that record's, and public.
+    pub(crate) known_public: Cache<(RepositoryId, Given), ()>,
+    /// When it last compared such a record with the hub's.
+    pub(crate) last_compared: Cache<RepositoryId, Instant>,
     pub(crate) queue: Arc<Queue>,
     pub(crate) progress: Arc<ProgressRecords>,
     pub(crate) pending_writes: Arc<PendingWrites>,

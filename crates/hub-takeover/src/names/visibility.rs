@@ -3,9 +3,11 @@
 //! The legacy hub gives files by name, and does not say which repository had that name. A commit's id
 //! and a file's hash fix the content, so the hub is asked once for each, and not for each read.
 //!
-//! Invariant: what the hub gave to a token counts as public only if the hub has lately said, while it
-//! had that content, that the name has our record's `_id` and is public.
+//! Invariant: what the hub gave to a token counts as public only if the hub has said, while it
+//! had that content, that the name has our record's `_id` and is public. A later hiding is looked for beside
+//! the read, since a URL is judged again at each use, by the corrected record.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tessera_catalog::{CommitId, Repository};
@@ -39,37 +41,51 @@ impl NameRecords {
         given: &[Given],
         needed: usize,
     ) -> Result<Repository> {
-        let is_public = !(ours.private || ours.gated);
-        // A stranger is given only what is public, and the URL of what is not is bound to its token.
-        if is_public == (*credential == Credential::Anonymous) || !ours.is_recorded() {
+        if !may_be_misjudged(&ours, credential) {
             return Ok(ours);
         }
-        let agrees = |theirs: &legacy::Repository| {
-            ours.authority.legacy_id() == Some(&theirs.id) && self.has_settings_of(&ours, theirs)
+        let listed =
+            self.neighbours.first_pages.find(&ours.name).filter(|it| self.agrees(&ours, it));
+        let listed = listed.and_then(|it| it.commit).map(Given::Commit);
+        let is_known = |content: &Given| {
+            listed == Some(*content) || self.known_public.get(&(ours.id, *content)).is_some()
         };
-        let listed = self.neighbours.first_pages.find(&ours.name).filter(agrees);
-        let known_since = |content: &Given| {
-            let confirmed = self.known_public.get(&(ours.id, *content));
-            let is_listed =
-                listed.as_ref().and_then(|it| it.commit).map(Given::Commit) == Some(*content);
-            confirmed
-                .filter(|at| at.elapsed() < self.settings.token_lifetime)
-                .or(is_listed.then(Instant::now))
-        };
-        let mut since = given[..needed].iter().map(known_since).min().flatten();
-        if since.is_none() {
-            since = Some(Instant::now());
+        if !given[..needed].iter().all(is_known) {
             match timeout(PATIENCE, self.lookups.incarnation_there(&ours.name)).await {
-                Ok(Ok(Some(theirs))) if agrees(&theirs) => {}
+                Ok(Ok(Some(theirs))) if self.agrees(&ours, &theirs) => {}
                 Ok(Ok(Some(_))) => return self.corrected(ours).await,
                 // Without an answer the read goes on, and its URL ends with its token.
                 Ok(Ok(None) | Err(_)) | Err(_) => return Ok(as_private(ours)),
             }
+            self.last_compared.insert(ours.id, Instant::now());
+        } else if self.last_compared.get(&ours.id).is_none() {
+            self.last_compared.insert(ours.id, Instant::now());
         }
-        for (content, since) in given.iter().zip(since.into_iter().cycle()) {
-            self.known_public.insert((ours.id, *content), since);
-        }
+        given.iter().for_each(|content| self.known_public.insert((ours.id, *content), ()));
         Ok(ours)
+    }
+
+    fn agrees(&self, ours: &Repository, theirs: &legacy::Repository) -> bool {
+        ours.authority.legacy_id() == Some(&theirs.id) && self.has_settings_of(ours, theirs)
+    }
+
+    /// Now and then, sees whether a repository that is being read has been hidden on the hub directly.
+    pub(crate) fn look_again_if_due(self: &Arc<Self>, ours: &Repository, credential: &Credential) {
+        let is_due = |at: Instant| at.elapsed() >= self.settings.token_lifetime;
+        if !may_be_misjudged(ours, credential)
+            || !self.last_compared.get(&ours.id).is_some_and(is_due)
+        {
+            return;
+        }
+        self.last_compared.insert(ours.id, Instant::now());
+        let (names, ours) = (self.clone(), ours.clone());
+        tokio::spawn(async move {
+            if let Ok(Some(theirs)) = names.lookups.incarnation_there(&ours.name).await
+                && !names.agrees(&ours, &theirs)
+            {
+                names.reconcile(&ours.name).await.ok();
+            }
+        });
     }
 
     async fn corrected(&self, ours: Repository) -> Result<Repository> {
@@ -80,6 +96,11 @@ impl NameRecords {
             Err(error) => Err(error),
         }
     }
+}
+
+/// A stranger is given only what is public, and the URL of what is not is bound to its token.
+fn may_be_misjudged(ours: &Repository, credential: &Credential) -> bool {
+    (ours.private || ours.gated) == (*credential == Credential::Anonymous) && ours.is_recorded()
 }
 
 fn as_private(mut ours: Repository) -> Repository {

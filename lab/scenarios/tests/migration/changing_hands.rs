@@ -105,10 +105,10 @@ async fn swap_names_on_the_hub(is_started: bool) -> Result<World> {
     Ok(world)
 }
 
-async fn ensure_ends_with_its_token(world: &World, url: &str) -> Result<()> {
+async fn ensure_ends_with(token: &str, world: &World, url: &str) -> Result<()> {
     let path = [reqwest::Url::parse(url)?.path().to_owned()];
     ensure_status(&world.gateway.url, &path, 200).await?;
-    world.gateway.operator.run(&["token", "revoke", &id_of(ADA)]).await?;
+    world.gateway.operator.run(&["token", "revoke", &id_of(token)]).await?;
     ensure_status(&world.gateway.url, &path, 403).await
 }
 
@@ -121,7 +121,7 @@ async fn a_private_files_url_ends_with_its_token_after_a_swap_of_names_on_the_hu
             true => model.batch_download(&Content::from(weights(0)).pointer().await).await?,
             false => model.resolve("main", WEIGHTS).await?,
         };
-        ensure_ends_with_its_token(&world, &file.url).await?;
+        ensure_ends_with(ADA, &world, &file.url).await?;
     }
     Ok(())
 }
@@ -139,10 +139,13 @@ async fn a_public_file_needs_no_token_after_a_swap_of_names_on_the_hub() -> Resu
 #[tokio::test]
 async fn a_read_goes_on_while_the_hub_does_not_say_whose_name_it_is() -> Result<()> {
     let (world, liar) = World::with_liar(Setup::default()).await?;
-    let model = world.old_model("ada/model").await?;
+    world.old_model("ada/model").await?;
     copy_all(&world).await?;
+    // With a legacy token that is not in memory, a public file is read as a stranger would read it.
+    let token = world.gateway.operator.run(&["token", "create", "ada"]).await?;
+    let model = lab_driver::Client::new(&world.gateway.url).token(token.trim()).model("ada/model");
     let _outage = liar.tell(Lie::refuse(|_, path| path == "/api/models/ada/model", 503, ""));
-    ensure_ends_with_its_token(&world, &model.resolve("main", WEIGHTS).await?.url).await
+    ensure_ends_with(token.trim(), &world, &model.resolve("main", WEIGHTS).await?.url).await
 }
 
 #[tokio::test]
