@@ -56,7 +56,7 @@ pub struct Undeleted {
     /// The repository's blocked files, which now count as purged.
     pub blocked: Vec<Sha256>,
     /// The legacy tokens that may never have been tried on it. If there are any, every legacy token needs a grant.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(default)]
     pub doubted_tokens: Vec<String>,
 }
 

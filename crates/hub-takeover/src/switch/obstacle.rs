@@ -187,11 +187,7 @@ impl Reason {
             Self::LongMessage => {
                 ("long-message", AnyRepositories, "such messages lose their middles")
             }
-            Self::MissingFile => (
-                "missing-file",
-                AsShown,
-                "only the files that are named are left behind, as if purged",
-            ),
+            Self::MissingFile => ("missing-file", AsShown, "only the named files are left behind"),
             Self::Git => ("git", AnyRepositories, "git can no longer clone, pull or push it"),
             Self::GitObjects => (
                 "git-objects",

@@ -134,6 +134,8 @@ async fn a_stale_list_does_not_hide_the_refs_that_a_page_has_made_on_a_hub_witho
     for (legacy, id) in [(&[][..], ID), (&["--git", "--no-git-transport"], "lab/renamed")] {
         let (mut world, liar) = World::with_liar(Setup { legacy, ..Setup::default() }).await?;
         let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+        // Without git, nothing tells the page's new branch from the default.
+        world.migrate(&["waive", ID, "default-branch"]).await?;
         let listed = direct.refs().await?;
         let stale = [ID, id].map(|id| liar.tell(Lie::refs(id, listed.clone())));
         let _page = liar.tell(Lie::answer("/lab/code/edit", json!({})));

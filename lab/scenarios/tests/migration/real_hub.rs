@@ -611,7 +611,10 @@ async fn verify_says_that_old_names_which_nobody_used_are_lost() -> Result<()> {
     site.migrate(&["start"]).await?;
     site.migrate(&["wait", "--timeout=3m"]).await?;
     let report = site.node.operator.run(&["migrate", "verify"]).await?;
-    ensure!(report.contains("old name is lost"), "{report}");
+    ensure!(
+        report.contains("only the repositories that the hub has shown, and the old names"),
+        "{report}"
+    );
     Ok(())
 }
 

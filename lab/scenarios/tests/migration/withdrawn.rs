@@ -303,12 +303,11 @@ async fn an_imported_token_ends_when_the_hub_revokes_it_or_else_verify_names_it(
     let hash = Sha256::of(b"hf_dan").to_string();
     import(&world, &format!("{BOB} bob\nsha256:{hash} dan"), &[]).await?;
     let _revoked = liar.tell(Lie::demoted(BOB, "hf_unknown"));
-    let notes = world.turn_off().await?;
+    let named = ["about 1 of them", &format!(": {} of dan", &hash[..16])];
+    crate::world::ensure_refused(world.migrate(&["verify"]).await, &named)?;
+    world.migrate(&["waive", "tokens", "unknown-rights"]).await?;
+    world.turn_off().await?;
     ensure!(!is_listed_as_valid(&world, "bob").await?, "it outlived the hub");
-    ensure!(
-        notes.len() == 1 && notes[0].ends_with(&format!(": {} of dan", &hash[..16])),
-        "{notes:?}"
-    );
     Ok(())
 }
 
