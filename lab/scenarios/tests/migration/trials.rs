@@ -238,7 +238,7 @@ async fn a_repository_in_which_the_hub_fails_for_everybody_keeps_no_new_token_ou
 
 /// Refuses everybody who asks for a large file of the last repository.
 fn close_the_last(liar: &Liar) -> Lying {
-    liar.tell(Lie::refuse(|_, path| path.starts_with("/lab/c.git/"), 403, ""))
+    liar.tell(Lie::refuse(|_, path| path.starts_with("/lab/c.git/info/lfs/"), 403, ""))
 }
 
 #[tokio::test]

@@ -35,7 +35,8 @@ async fn a_closed_repository_stops_no_start_or_creation_and_can_be_waived() -> R
     for id in ["ada/archived", "ada/model"] {
         world.direct(id).create(false).await?;
     }
-    let _closed = liar.tell(Lie::refuse(|_, path| path.starts_with("/ada/archived.git/"), 403, ""));
+    let _closed =
+        liar.tell(Lie::refuse(|_, path| path.starts_with("/ada/archived.git/info/lfs/"), 403, ""));
     world.switch_all().await?;
     world.model("ada/new").create(false).await?;
 
