@@ -12,8 +12,9 @@ use crate::request::BaseUrl;
 use crate::spellings::Patterns;
 use crate::{Shared, renamed};
 
+const CHUNK_API: &str = "/-/cas/";
 /// Only we give out such paths. Their tickets and passes are not for another server to see.
-const OURS_ALONE: [&str; 4] = ["/-/cas/", "/~/", "/content/", "/upload/"];
+const OURS_ALONE: [&str; 4] = [CHUNK_API, "/~/", "/content/", "/upload/"];
 
 /// A server to which requests are passed on if the gateway has no route for them.
 #[tessera_runtime::boxed]
@@ -84,7 +85,9 @@ async fn redirect_or_pass(gateway: &Shared, ours: &Patterns, request: Request) -
     if let Some(redirect) = renamed::redirect_ownerless(gateway, &mut head).await? {
         return Ok(redirect);
     }
-    let Some(elsewhere) = Elsewhere::if_open(gateway).await? else {
+    // hf_xet tries routes that we lack, and goes on only after a 404. The other prefixes may be owners' names.
+    let is_of_chunks = head.uri.path().starts_with(CHUNK_API);
+    let Some(elsewhere) = Elsewhere::if_open(gateway).await?.filter(|_| !is_of_chunks) else {
         return Err(Error::new(StatusCode::NOT_FOUND, "this hub serves no such route"));
     };
     let lenient = elsewhere.1.segments(head.uri.path());

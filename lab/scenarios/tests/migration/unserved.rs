@@ -221,3 +221,14 @@ async fn spaces_are_made_and_deleted_on_the_hub_within_the_operators_limits() ->
     ensure!(site.ask(ADA, "POST /api/spaces/lab/demo/paths-info/main", &json!({})).await? == 200);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_route_that_the_chunk_api_lacks_gets_a_404_during_a_migration() -> anyhow::Result<()> {
+    let world = crate::world::World::start().await?;
+    let model = world.old_model("ada/model").await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    let route = format!("/-/cas/any/v1/xorb-grants/default/{}", "0".repeat(64));
+    let answer = model.client().request(reqwest::Method::POST, &route).send().await?;
+    assert_eq!(answer.status(), 404);
+    Ok(())
+}
