@@ -12,3 +12,6 @@
 `old_checkpoints_are_purged_by_a_listing_whatever_else_has_been_done_since`. `models/cleanup.pml` has five planted bugs.
 
 **Cost.** Commits and tags do no more than before. A listing writes 28 bytes for each ref and each deleted branch, if they have moved. A purge after a ref has moved scans the commits once, and reads each new one.
+
+**A first fix missed** a commit whose branch was deleted before the switch, as a tester showed. Nothing records such a head. So after a listing that the legacy hub answered, every commit that its refs did not reach counts as a later one.
+If one is in fact older, the purge of its files needs a second listing. The test is `a_commit_stops_a_purge_although_its_branch_was_deleted_before_the_switch`.

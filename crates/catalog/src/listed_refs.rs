@@ -13,7 +13,9 @@ use tessera_metadata::{Key, Record, Transaction};
 use tessera_runtime::{ErrorKind, Reserve};
 use tessera_store::RepositoryId;
 
-use crate::{Catalog, CommitId, Digest, Error, File, Head, RefName, Result, TagObject, Twin};
+use crate::{
+    Catalog, Commit, CommitId, Digest, Error, File, Head, RefName, Result, TagObject, Twin,
+};
 
 /// So many take 112 kB.
 const HEADS_IN_A_RECORD: usize = 4000;
@@ -57,8 +59,13 @@ impl SinceListing {
 /// The heads of a repository's history. One whose branch was deleted or squashed has no name.
 pub(crate) type Heads = Vec<(Option<RefName>, CommitId)>;
 
-fn by_digest(heads: &[(Option<RefName>, CommitId)]) -> BTreeMap<Digest, CommitId> {
+pub(crate) fn by_digest(heads: &[(Option<RefName>, CommitId)]) -> BTreeMap<Digest, CommitId> {
     heads.iter().map(|(name, head)| (digest(name.as_ref(), *head), *head)).collect()
+}
+
+/// Stands among the heads of a listing from before the switch.
+fn from_the_hub() -> Digest {
+    Digest::of("from the legacy hub")
 }
 
 fn digest(name: Option<&RefName>, head: CommitId) -> Digest {
@@ -67,15 +74,27 @@ fn digest(name: Option<&RefName>, head: CommitId) -> Digest {
 
 #[tessera_runtime::boxed]
 impl Catalog {
-    /// Records the refs of a listing that `token` is about to be shown. Unless that page `is_first`, an
-    /// earlier record stays.
-    pub async fn note_listed_refs(
+    /// Records the refs of a listing that the legacy hub has answered, from its first page.
+    pub async fn note_legacy_refs(
         &self,
         repository: RepositoryId,
-        token: Digest,
-        (heads, is_first): (&[(Option<RefName>, CommitId)], bool),
+        (token, is_first): (Digest, bool),
+        refs: Vec<(RefName, CommitId)>,
     ) -> Result<()> {
-        let heads = Vec::from_iter(by_digest(heads));
+        let mut heads = by_digest(&Vec::from_iter(refs.into_iter().map(|it| (Some(it.0), it.1))));
+        heads.insert(from_the_hub(), CommitId([0; 20]));
+        self.note_heads(repository, (token, is_first), heads).await
+    }
+
+    /// Records the heads of a listing that `token` is about to be shown. Unless that page `is_first`, an
+    /// earlier record stays.
+    pub(crate) async fn note_heads(
+        &self,
+        repository: RepositoryId,
+        (token, is_first): (Digest, bool),
+        heads: BTreeMap<Digest, CommitId>,
+    ) -> Result<()> {
+        let heads = Vec::from_iter(heads);
         let write =
             || self.write_listed_refs(prefix(repository, token), repository, &heads, is_first);
         match write().await {
@@ -139,7 +158,12 @@ impl Catalog {
         let is_judged =
             |file: &File| objects.get(&file.sha256).is_some_and(|is_own| has_listed || *is_own);
         // After the refs, so that a branch which is deleted meanwhile is met as one or the other.
-        let now = with_refs(self.unnamed_heads(repository).await?, refs);
+        let mut now = with_refs(self.unnamed_heads(repository).await?, refs);
+        // Nothing records the head of a branch that was deleted on the legacy hub, so any commit may be one.
+        if then.contains_key(&from_the_hub()) {
+            let commits = self.list_commits(repository).await?;
+            now.extend(commits.iter().map(|key| (None, Commit::id_in(key))));
+        }
         let (mut twins, mut seen_nodes) = (Vec::new(), BTreeSet::new());
         for (name, head) in &now {
             let before = then.get(&digest(name.as_ref(), *head)).copied();

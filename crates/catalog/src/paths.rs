@@ -16,7 +16,7 @@ use tessera_metadata::{Key, Record, Transaction};
 use tessera_runtime::Timestamp;
 use tessera_store::RepositoryId;
 
-use crate::listed_refs::with_refs;
+use crate::listed_refs::{by_digest, with_refs};
 use crate::tree::is_half_full;
 use crate::{Catalog, CommitId, Digest, Edit, Head, RefName, Result, SinceListing, check_path};
 
@@ -128,7 +128,7 @@ impl Catalog {
             None => (*sha256, "", ""),
         }));
         self.note_listing(repository, token, &shown).await?;
-        self.note_listed_refs(repository, token, (&heads, is_first_page)).await?;
+        self.note_heads(repository, (token, is_first_page), by_digest(&heads)).await?;
         Ok(paths)
     }
 

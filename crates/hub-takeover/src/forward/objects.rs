@@ -73,8 +73,7 @@ impl There<'_> {
             let shown =
                 items.iter().zip(&names).map(|(it, name)| (it.sha256, name.short(), &*it.path));
             catalog.note_listing(id, token, &Vec::from_iter(shown)).await?;
-            let heads = Vec::from_iter(heads.into_iter().map(|(name, head)| (Some(name), head)));
-            catalog.note_listed_refs(id, token, (&heads, after.is_none())).await?;
+            catalog.note_legacy_refs(id, (token, after.is_none()), heads).await?;
         }
         Ok(Page { items, next })
     }

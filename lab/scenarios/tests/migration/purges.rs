@@ -283,6 +283,21 @@ async fn a_listing_from_before_the_switch_keeps_a_purge_from_bytes_that_gain_a_u
 }
 
 #[tokio::test]
+async fn a_commit_stops_a_purge_although_its_branch_was_deleted_before_the_switch() -> Result<()> {
+    let world = World::start().await?;
+    let (model, old) = (world.old_model(ID).await?, Content::from(weights(0)).pointer().await);
+    model.push(Protocol::WholeFile, "main", WEIGHTS, weights(1)).await?;
+    model.create_branch("side", "main").await?;
+    model.large_files().await?;
+    model.commit("side", &[Edit::Large("best.safetensors", &old)]).await?;
+    model.delete_branch("side").await?;
+    world.switch_all().await?;
+    assert_eq!(status(model.purge(&old.sha256).await), 409);
+    model.large_files().await?;
+    Ok(model.purge(&old.sha256).await?)
+}
+
+#[tokio::test]
 async fn a_listing_still_counts_after_a_rename_before_the_switch() -> Result<()> {
     let world = World::with(Setup { legacy: &["--git"], ..Setup::default() }).await?;
     let (model, renamed) = (world.old_model(ID).await?, world.model("ada/renamed"));
