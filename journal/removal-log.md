@@ -11,7 +11,7 @@ None of the options below was timed.
 | Before and after, and ask about an entry without its end | Two writes, and a question after every crash during a purge. Yet such a purge was never acknowledged, so forgetting it breaks no promise. |
 | After the effect, before the answer | Chosen. An entry is always true. If its node dies first, the collector logs the tombstone within a day, and a restore repeats that too. |
 
-If no cell takes the entry, the removal stands and gets a 503. To refuse it beforehand would keep a secret public during an outage, and keep a full store full.
+A slow cell is waited for, for about 20 s: the simulation found that one try of 5 s failed a purge just after a stall had ended. If no cell takes the entry, the removal stands and gets a 503. To refuse it beforehand would keep a secret public during an outage, and keep a full store full.
 
 An undoing is the other way round. It was already logged before its effect, so that no purge excuses the loss of a file that has come back. Now it is also confirmed afterwards.
 An attempt without its confirmation is the one doubtful case, and goes to the operator, as does a damaged entry. `models/removals.pml` has five planted bugs.
@@ -31,6 +31,11 @@ A rename or an undelete still dates its copies of tombstones by its own clock. A
 
 It keeps what is removed after a switch, and a backup may be from before that switch, or lack the repository. So entries carry the hub's `_id`.
 A purge becomes a tombstone in the purge index, and a deletion a switched tombstone under the name (`hub-takeover/src/purge/after_restore.rs`).
+
+## Several restores
+
+A restore of an older backup goes on under ids that a newer backup has left, or imports a repository anew. The first version looked only at the id that the records have, so a second restore served a file that had been purged in between.
+Removals are now followed to the renamed incarnation, and merged by the hub's `_id`. An upload under an id that no removal names is still missed, so such a file is purged again, and named.
 
 ## Room
 

@@ -252,6 +252,16 @@ impl FileEvents {
             && (!removal.lacks_epoch || removal.at > self.date_of_records)
     }
 
+    /// Whether a store logged it that took the cells over after the one whose records these are.
+    pub(crate) fn is_of_a_later_store(&self, logged: &Moment) -> bool {
+        logged.epoch > self.settled_before
+    }
+
+    /// Whether an undelete of an incarnation was begun, or a takeover kept its removed files.
+    pub(crate) fn was_ever_brought_back(&self, id: RepositoryId) -> bool {
+        self.heirs.contains_key(&id) || self.kept.contains_key(&id)
+    }
+
     /// Whether the records were made before this, by the clocks.
     pub(crate) fn is_later_than_records(&self, logged: Moment) -> bool {
         logged.at > self.date_of_records

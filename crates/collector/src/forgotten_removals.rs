@@ -3,7 +3,7 @@
 //! Invariant (saved): a removal is repeated unasked only if it took effect, and nothing has begun to
 //! undo it since (`models/removals.pml`). What is repeated can be undeleted, as the original could.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{Repository, RepositoryName};
@@ -39,9 +39,35 @@ pub struct Forgotten {
     pub is_deletion_doubtful: bool,
     /// The requests that the audit log lacks, and when each was made.
     pub requests: Vec<(Timestamp, Removal)>,
+    logged_as: Option<RepositoryId>,
 }
 
 impl Forgotten {
+    /// Leaves the repository as the records have it. Its requests are still audited.
+    pub fn bring_back(&mut self) {
+        *self = Self { requests: std::mem::take(&mut self.requests), ..Self::default() };
+    }
+
+    /// Adds what was removed from the same repository under another id, unless that was undone under ours.
+    fn absorb(&mut self, other: Self, fates: &FileEvents) {
+        let [ours, theirs] = [&*self, &other]
+            .map(|it| it.logged_as.map(|id| fates.pasts_in(id)).unwrap_or_default());
+        let stands = |file: &Sha256| theirs[file].asked > ours.get(file).and_then(|it| it.returned);
+        self.purged.extend(other.purged.into_iter().filter(stands));
+        self.doubtful_files.extend(other.doubtful_files.into_iter().filter(stands));
+        for files in [&mut self.purged, &mut self.doubtful_files] {
+            files.sort_unstable();
+            files.dedup();
+        }
+        if other.is_deleted && !self.is_deleted {
+            let may_be_back = self.logged_as.is_some_and(|id| fates.was_ever_brought_back(id));
+            (self.is_deleted, self.is_deletion_doubtful) =
+                (true, other.is_deletion_doubtful || may_be_back);
+        }
+        self.outlives_on_the_hub |= other.outlives_on_the_hub;
+        self.requests.extend(other.requests);
+    }
+
     /// Whether `copy` is of the same repository on the legacy hub.
     pub(crate) fn is_of(&self, copy: &Repository) -> bool {
         self.on_the_hub.as_ref().is_some_and(|(_, id)| copy.authority.legacy_id() == Some(id))
@@ -67,17 +93,41 @@ impl Collector {
             Vec::from_iter(fates.subjects().into_iter().map(|id| self.forgotten_in(fates, id)));
         let mut all: Vec<_> =
             stream::iter(searches).buffered(RECORDS_AT_ONCE).try_collect().await?;
-        // The log has a repository under each of its ids, of which the records have one at most.
-        let found =
-            BTreeSet::from_iter(all.iter().filter(|it| it.ours.is_some()).flat_map(legacy_id));
-        all.retain(|it| it.ours.is_some() || legacy_id(it).is_none_or(|id| !found.contains(&id)));
+        // The log has a repository under each id that any store gave it, and the records have one at most.
+        all.sort_by_key(|it| it.ours.as_ref().is_none_or(|ours| Some(ours.id) != it.logged_as));
+        let (mut by_id, mut by_legacy_id) = (HashMap::new(), HashMap::new());
+        let mut merged = Vec::<Forgotten>::new();
+        for one in all {
+            let (id, legacy_id) = (one.ours.as_ref().map(|it| it.id), legacy_id(&one));
+            let known = match id {
+                Some(id) => by_id.get(&id),
+                None => legacy_id.as_ref().and_then(|it| by_legacy_id.get(it)),
+            };
+            match known.copied() {
+                Some(place) => Forgotten::absorb(&mut merged[place], one, fates),
+                None => {
+                    by_id.extend(id.map(|id| (id, merged.len())));
+                    by_legacy_id.extend(id.and(legacy_id).map(|id| (id, merged.len())));
+                    merged.push(one);
+                }
+            }
+        }
+        let mut all = merged;
         all.retain(|it| it.removes_anything() || !it.requests.is_empty());
         Ok(all)
     }
 
     async fn forgotten_in(&self, fates: &FileEvents, id: RepositoryId) -> Result<Forgotten> {
-        let (metadata, requests) = (self.store.metadata(), fates.requests_in(id));
-        let mut found = Forgotten { ours: self.catalog.find(id).await?, ..Forgotten::default() };
+        let (metadata, mut requests) = (self.store.metadata(), fates.requests_in(id));
+        let ours = self.catalog.find(id).await?;
+        let mut found = Forgotten { ours, logged_as: Some(id), ..Forgotten::default() };
+        let is_retired =
+            found.ours.is_none() && metadata.get(&id.key::<Retired>()).await?.is_some();
+        // A store that was restored from an older backup has gone on under an id that ours has left.
+        if is_retired && requests.iter().any(|it| fates.is_of_a_later_store(&it.0)) {
+            requests.retain(|it| fates.is_of_a_later_store(&it.0));
+            found.ours = self.catalog.follow(id).await?;
+        }
         for (_, removal) in &requests {
             found.name.clone_from(&removal.name);
             found.outlives_on_the_hub |= matches!(removal.what, Removed::Repository);
@@ -86,17 +136,18 @@ impl Collector {
         }
         found.ours.iter().for_each(|ours| found.name = ours.name.to_string());
         let is_switched = found.ours.as_ref().is_some_and(|it| it.authority.is_switched());
-        let is_the_hubs = !is_switched
-            && found.on_the_hub.is_some()
-            && metadata.get(&id.key::<Retired>()).await?.is_none();
+        let is_the_hubs = !is_switched && found.on_the_hub.is_some() && !is_retired;
         if is_switched || is_the_hubs {
             self.find_purges(fates, (id, is_switched), &mut found).await?;
             // The collector also logs the ends of copies, which nobody has asked for.
             let is_asked = requests
                 .iter()
                 .any(|(_, it)| matches!(it.what, Removed::Repository | Removed::LegacyRepository));
-            let deletion =
-                if is_switched || is_asked { fates.deletion_of(id) } else { Standing::No };
+            let deletion = if is_switched && !is_retired || is_asked {
+                fates.deletion_of(id)
+            } else {
+                Standing::No
+            };
             found.is_deleted = deletion != Standing::No;
             found.is_deletion_doubtful = deletion == Standing::Doubtful;
         }
@@ -115,6 +166,7 @@ impl Collector {
         // A bucket's files go with their keys, which a restore brings back as it does any older version.
         let is_bucket = self.store.metadata().get(&id.key::<Counted>()).await?.is_some();
         let pasts = Vec::from_iter(fates.pasts_in(id));
+        let (logged_as, id) = (id, found.ours.as_ref().map_or(id, |it| it.id));
         for batch in pasts.chunks(MAX_OPERATIONS) {
             let files = Vec::from_iter(batch.iter().map(|it| it.0));
             let (roots, gone) =
@@ -131,11 +183,19 @@ impl Collector {
                         && event.is_some_and(|it| fates.is_unsettled(&it) && is_of_ours(it))
                 };
                 let may_be_back = tried >= purged;
+                if id != logged_as && !asked.is_some_and(|it| fates.is_of_a_later_store(&it)) {
+                    continue;
+                }
                 if stands(asked) {
                     // A key's return is not confirmed.
                     found.purged.extend((!may_be_back || !is_bucket).then_some(sha256));
                     found.doubtful_files.extend((may_be_back && !is_bucket).then_some(sha256));
-                } else if stands(purged) && is_switched && !is_bucket && !may_be_back {
+                } else if stands(purged)
+                    && is_switched
+                    && id == logged_as
+                    && !is_bucket
+                    && !may_be_back
+                {
                     if stands(pruned) { &mut found.pruned } else { &mut found.purged }.push(sha256);
                 }
             }

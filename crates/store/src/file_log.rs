@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -19,7 +20,7 @@ use tessera_chunking::Sha256;
 use tessera_metadata::{Transaction, Versioned};
 use tessera_objects::{DurableLog, Error as ObjectsError, Markers, Place};
 use tessera_runtime::{Timestamp, now_or_later, random};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::read::whole::ATTEMPTS;
 use crate::{FileHashAlias, FileId, Purged, RepositoryId, Result, Root, Store};
@@ -29,6 +30,10 @@ const PATIENCE: Duration = Duration::from_secs(4);
 
 /// How the name of an entry ends that never expires.
 const LASTING: &str = "-lasting";
+
+/// With the last try, this is shorter than the 30 s after which many proxies give a request up.
+const LONGEST_WAIT: Duration = Duration::from_secs(19);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 const TOPIC: &str = "files";
 const ENTRIES_AT_ONCE: usize = 32;
@@ -158,7 +163,11 @@ impl Store {
             let (objects, name, entry) = (objects.clone(), name.clone(), entry.clone());
             async move { DurableLog { objects: &objects, topic: TOPIC }.add_bytes(&name, entry).await }
         };
-        let outcome = add().await;
+        let (began, mut outcome) = (Instant::now(), add().await);
+        // Old clients retry nothing, so a place that is slow, and has not refused, is waited for.
+        while outcome.is_err() && (PATIENCE..LONGEST_WAIT).contains(&began.elapsed()) {
+            outcome = join(add(), sleep(RETRY_PAUSE)).await.0;
+        }
         if outcome.is_err() {
             tokio::spawn(now_or_later("log a change that a restore would forget".into(), add));
         }

@@ -26,8 +26,7 @@ pub(super) fn bring_back(all: &mut [Forgotten], wanted: &[BringBack]) {
         |name: &str| wanted.iter().any(|it| it.as_ref().is_none_or(|it| it.to_string() == name));
     for one in all {
         if is_wanted(&one.name) || one.requests.iter().any(|(_, it)| is_wanted(&it.name)) {
-            *one =
-                Forgotten { requests: std::mem::take(&mut one.requests), ..Forgotten::default() };
+            one.bring_back();
         }
     }
 }

@@ -72,6 +72,28 @@ async fn a_removal_is_repeated_and_audited_and_can_be_undeleted() -> Result<()> 
 }
 
 #[tokio::test]
+async fn a_removal_is_repeated_in_a_backup_that_has_its_repository_under_a_later_name() -> Result<()>
+{
+    for is_purge in [true, false] {
+        let (cell, first, second) = Site::two_on_one_cell().await?;
+        let (node, third) = (first.start().await?, Site::new(&[&cell])?);
+        let sha256 = push(&node, PATH, &bytes()).await?;
+        let (older, newer) = (first.back_up().await?, first.path("newer").display().to_string());
+        let names = json!({ "fromRepo": "ada/engine", "toRepo": "ada/motor" });
+        model_at(&node).client().post("/api/repos/move", &names).await?;
+        first.run(&["create", &newer]).await?;
+        drop(node);
+        second.run(&["restore", &older]).await?;
+        remove(&model_at(&second.start().await?), is_purge.then_some(&sha256)).await?;
+
+        third.run(&["restore", &newer]).await?;
+        let node = third.start().await?;
+        ensure_gone(&model_at(&node).client().model("ada/motor"), PATH).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn the_operator_can_keep_a_restore_from_repeating_a_removal() -> Result<()> {
     for is_purge in [true, false] {
         let (cell, old, new) = Site::two_on_one_cell().await?;
