@@ -32,6 +32,8 @@ A rename or an undelete still dates its copies of tombstones by its own clock. A
 It keeps what is removed after a switch, and a backup may be from before that switch, or lack the repository. So entries carry the hub's `_id`.
 A purge becomes a tombstone in the purge index, and a deletion a switched tombstone under the name (`hub-takeover/src/purge/after_restore.rs`).
 
+A URL that the hub has signed names no repository, and gateways refuse those from the first order to switch. A restore can forget that order, so they also refuse them after any restore.
+
 ## Several restores
 
 A restore of an older backup goes on under ids that a newer backup has left, or imports a repository anew. The first version looked only at the id that the records have, so a second restore served a file that had been purged in between.

@@ -25,6 +25,7 @@ pub use writes::{PassedWrite, RefMove};
 use crate::authority::forwarding_rule::patiently;
 use crate::authority::pending_writes::PendingWrites;
 use crate::authority::write_log::WriteLog;
+use crate::keys::{FIRST_EPOCH, epoch};
 use crate::names::NameRecords;
 use crate::names::lookups::Lookups;
 use crate::recover::previous_incarnations::PreviousIncarnations;
@@ -86,7 +87,8 @@ impl ProxyRules {
     /// Whether any repository has been ordered to switch by now. The hub does not learn what happens to it then.
     pub async fn may_have_switched(&self) -> Result<bool> {
         let control = self.orders.current().await?;
-        Ok(control.started.is_some() && !control.only_converts)
+        // A restore may have forgotten such an order.
+        Ok(control.started.is_some() && !control.only_converts || epoch(&self.store) != FIRST_EPOCH)
     }
 
     /// Whether an answer that the hub has given about `seen` may be used.

@@ -361,6 +361,19 @@ async fn a_url_from_the_hub_itself_ends_with_a_purge_that_a_restore_repeats() ->
 }
 
 #[tokio::test]
+async fn a_url_from_the_hub_itself_stays_ended_after_a_restore_from_before_the_switch() -> Result<()>
+{
+    let mut world = World::start().await?;
+    world.old_model(ID).await?;
+    let url = [world.direct(ID).resolve("main", WEIGHTS).await?.url.replace(&world.legacy.url, "")];
+    back_up(&world).await?;
+    world.switch_all().await?;
+    world.model(ID).purge(&Sha256::of(&weights(0)).to_string()).await?;
+    restore(&mut world).await?;
+    ensure_status(&world.gateway.url, &url, 410).await
+}
+
+#[tokio::test]
 async fn a_url_from_the_hub_itself_ends_with_the_first_order_to_switch() -> Result<()> {
     // The same URLs with the signature in their path.
     let unmarked = async |mut asked: Asked| {
