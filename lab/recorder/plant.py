@@ -2,6 +2,7 @@
 import collections
 import math
 
+from content import digest
 from judge import Judge, kind, ok
 from ledger import THERE, Ledger, effects
 
@@ -115,7 +116,8 @@ def missed_plants_in_act(entries):
     since = backups[-1]["t1"] if backups and restores and backups[-1]["t1"] < restores[-1]["t0"] else math.inf
     repeated = {(e["identity"], e["etag"]) for e in entries if e["op"] == "purge" and ok(e) and since < e["t0"] < restores[-1]["t0"]} if since < math.inf else set()
     repeated -= {thing for e in entries if e.get("t1", 0) > since for thing, state in effects(e) if state == THERE}
-    plants = {"a restore serves what was purged": ("read", lambda e: e["status"] == 404 and (e["identity"], e["etag"]) in repeated and e["t0"] > restores[-1]["t1"], dict(status=200, whole=False)),
+    plants = {"a restore serves what was purged": ("read", lambda e: e["status"] == 404 and (e["identity"], e["etag"]) in repeated and e["t0"] > restores[-1]["t1"],
+                                                  dict(status=200, whole=False, length=0, digest=digest(b""))),
               "a file vanishes": ("read", lambda e: ok(e) and e["commit"] == oldest, dict(status=404)),
               "a byte is wrong": ("read", lambda e: ok(e) and not e.get("last"), dict(digest="0" * 64)),
               "an answer changes": ("answer", lambda e: ok(e) and e["moment"].startswith("after"), dict(value="another")),

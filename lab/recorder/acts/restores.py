@@ -12,7 +12,9 @@ def play(stage):
     owners, unlucky = [stage.owner(f"keeper{number}", "P39") for number in range(8)], stage.owner("unlucky", "P39")
     assert unlucky.make("ada/undeleted") and unlucky.make("ada/unpurged") and unlucky.make("ada/copies")
     large = {repo: save_large(stage, unlucky, repo, family=repo) for repo in ("ada/undeleted", "ada/unpurged")}
-    stage.together(fill_repositories, owners)
+    # A restore repeats the others' removals, which can leave them few files.
+    steady = [stage.owner(f"steady{number}", "P39") for number in range(4)]
+    stage.together(fill_repositories, owners + steady)
 
     def back_up_under_load(*grace):
         with stage.meanwhile(stage.strike_a_node, lambda: stage.command("gc", "run", *grace), *(lambda o=owner: change_things(o) for owner in owners)):
@@ -23,7 +25,7 @@ def play(stage):
     def restore_and_read(*flags, **notes):
         if not restore(stage, backup, flags=flags):
             raise Stuck("no store is left to go on with")
-        for owner in [*owners, unlucky]:
+        for owner in [*owners, *steady, unlucky]:
             take_stock(owner)
             owner.read_all(**notes)
         stage.must("P37", "check", "--read-data")
