@@ -28,6 +28,7 @@ def play(stage: Any) -> None:
     work()
     stage.migrate()
     split(stage, 512)
+    stage.must("P70", "migrate", "resume")  # A split pauses it, as any restore does. The first pause was ended by a start.
     work()
 
     stage.stop_load()
