@@ -2732,3 +2732,91 @@ The recorder made 42 runs of 38 acts, 7 of them on the cluster: 19 passed, 23 fa
 - 42454440 (cluster) power: FAILED AS KNOWN: 10649 requests, 8 faults, 0 new breaches, 7 known (P10: 7); caught 3 of 3 planted
 - 42454442 (cluster) restores: PASSED: 4399 requests, 8 faults, 0 new breaches, 0 known; caught 3 of 3 planted
 - 42454439 (cluster) load: FAILED AS KNOWN: 68785 requests, 32 faults, 0 new breaches, 640 known (P10: 632, P27: 8); caught 13 of 13 planted
+
+## 48e8caa4 to 99a73c9c, after the rules on restores, removals, roles and the hub's trial
+
+The recorder made 42 runs of 34 acts, all on the embedded store, with debug builds on a busy machine: 18 passed,
+21 failed on known breaches alone, and 3 on something else. No act ran on the cluster.
+
+| Run | What failed | Cause |
+|---|---|---|
+| 61730101 `restores` | The judge crashed, and then counted 87 reads of at least 100. | The act. Its new planted answer had no digest, and a restore that repeats removals leaves fewer files. It now has four more owners, who remove nothing. |
+| 61730306 `splits` | `verify` said that the migration was paused. | The act and the guide. A split is a restore, and so pauses. Both now resume. |
+| 61730201 `load` | A resume by huggingface_hub 0.36 got a 412, though its path had not changed during the download. | Its gateway was killed. That release drops its cookies when it resumes, and the path had had other content, so [the refusal is as documented](../docs/lfs.md). A request without cookies gets the same from 0ec98d25. The judge knows this breach only of curl and wget, and was left as it is. |
+
+With one of two cells destroyed, some purges in `cells` took 6 s, where the others took 1 s. That was not traced.
+
+On 48e8caa4:
+
+- 61730101 restores: FAILED: the judge crashed; once mended, 4352 requests, 9 faults, 0 new breaches, 0 known; caught 4 of 4 planted; did too little
+- 61730102 rights: PASSED: 3820 requests, 7 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 61730103 prunes: PASSED: 15084 requests, 11 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 61730104 takeover: PASSED: 4909 requests, 20 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+- 61730105 undeletes: PASSED: 20502 requests, 19 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+- 61730106 renames: PASSED: 14633 requests, 11 faults, 0 new breaches, 0 known; caught 5 of 5 planted
+- 61730107 pushes: FAILED AS KNOWN: 4192 requests, 6 faults, 0 new breaches, 14 known (P10: 14); caught 4 of 4 planted
+- 61730108 markers: PASSED: 1722 requests, 1 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+- 61730109 oddities: FAILED AS KNOWN: 9809 requests, 4 faults, 0 new breaches, 4 known (P10: 4); caught 4 of 4 planted
+- 61730110 lies: FAILED AS KNOWN: 3217 requests, 4 faults, 0 new breaches, 3 known (P10: 3); caught 3 of 3 planted
+- 61730111 rescues: FAILED AS KNOWN: 8052 requests, 5 faults, 0 new breaches, 9 known (P10: 9); caught 3 of 3 planted
+- 61730112 names: FAILED AS KNOWN: 5986 requests, 12 faults, 0 new breaches, 58 known (P10: 58); caught 4 of 4 planted
+
+On d62a5c17:
+
+- 61730301 upgrade (from 0ec98d25): FAILED AS KNOWN: 4599 requests, 5 faults, 0 new breaches, 7 known (P10: 7); caught 3 of 3 planted
+- 61730401 pushes: FAILED AS KNOWN: 7101 requests, 6 faults, 0 new breaches, 16 known (P10: 16); caught 4 of 4 planted
+- 61730302 mixed (from 0ec98d25): FAILED AS KNOWN: 5409 requests, 6 faults, 0 new breaches, 51 known (P10: 51); caught 3 of 3 planted
+- 61730402 memory: PASSED: 6788 requests, 1 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 61730303 parts: FAILED AS KNOWN: 8276 requests, 10 faults, 0 new breaches, 25 known (P10: 25); caught 4 of 4 planted
+- 61730403 attacks: PASSED: 2528 requests, 1 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+- 61730304 full: PASSED: 3350 requests, 4 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 61730305 newcomers: FAILED AS KNOWN: 3261 requests, 5 faults, 0 new breaches, 32 known (P10: 2, P56: 30); caught 3 of 3 planted
+- 61730404 cuts: FAILED AS KNOWN: 8113 requests, 2 faults, 0 new breaches, 2 known (P10: 2); caught 2 of 2 planted
+- 61730201 load: FAILED: 77047 requests, 21 faults, 1 new breaches (P10: 1), 758 known (P10: 758); caught 14 of 14 planted
+- 61730405 clones: PASSED: 1701 requests, 1 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 61730306 splits: FAILED: 9050 requests, 5 faults, 1 new breaches (P29: 1), 26 known (P10: 26); caught 5 of 5 planted
+- 61730202 restores: PASSED: 4504 requests, 8 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+- 61730406 space: PASSED: 1756 requests, 4 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 61730203 buckets: FAILED AS KNOWN: 18466 requests, 13 faults, 0 new breaches, 1 known (P10: 1); caught 4 of 4 planted
+- 61730204 refusals: PASSED: 1887 requests, 1 faults, 0 new breaches, 0 known; caught 6 of 6 planted
+- 61730501 splits: FAILED AS KNOWN: 9723 requests, 5 faults, 0 new breaches, 40 known (P10: 40); caught 5 of 5 planted
+- 61730205 mistakes: PASSED: 881 requests, 1 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 61730206 damage: FAILED AS KNOWN: 3008 requests, 9 faults, 0 new breaches, 2 known (P10: 2); caught 3 of 3 planted
+- 61730407 readings: FAILED AS KNOWN: 15027 requests, 18 faults, 0 new breaches, 67 known (P10: 67); caught 4 of 4 planted
+- 61730307 resumes: FAILED AS KNOWN: 3279 requests, 5 faults, 0 new breaches, 13 known (P10: 13); caught 4 of 4 planted
+- 61730502 load (with `--git`): FAILED AS KNOWN: 74398 requests, 23 faults, 0 new breaches, 932 known (P10: 932); caught 14 of 14 planted
+- 61730601 power: FAILED AS KNOWN: 7826 requests, 7 faults, 0 new breaches, 4 known (P10: 4); caught 3 of 3 planted
+- 61730602 copies: FAILED AS KNOWN: 10577 requests, 12 faults, 0 new breaches, 53 known (P10: 53); caught 3 of 3 planted
+- 61730603 crowds: PASSED: 3129 requests, 1 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+- 61730604 cells: FAILED AS KNOWN: 47588 requests, 23 faults, 0 new breaches, 1 known (P10: 1); caught 4 of 4 planted
+
+On 99a73c9c:
+
+- 61730701 restores: PASSED: 4295 requests, 9 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+- 61730702 renames: FAILED AS KNOWN: 14771 requests, 11 faults, 0 new breaches, 1 known (P10: 1); caught 6 of 6 planted
+- 61730703 markers: PASSED: 1726 requests, 1 faults, 0 new breaches, 0 known; caught 4 of 4 planted
+- 61730704 prunes: PASSED: 15799 requests, 10 faults, 0 new breaches, 0 known; caught 3 of 3 planted
+
+### Variants of the fixed bugs
+
+The 19 scripts of losses, wrong answers, holes and freezes held on 48e8caa4. An upgrade from 0ec98d25 on the embedded store gave the same 629 answers
+after the upgrade, after the migration, and from the old backup. Scripts then tried each rule through other interfaces, and with other features.
+The recorder had passed over all of these:
+
+| Found | State |
+|---|---|
+| After `migrate start`, every Xet upload by huggingface_hub 2.9 and 2.10 failed. They try a route that we lack, and go on after a 404, but the list of passed routes made that a 403. A regression. | Fixed in 8740a8d3 |
+| After a squash, a deleted branch's commit still showed strangers the secret and the dropped log. | Fixed in d3809432 |
+| A purge was forgotten if it came between two restores, and the second backup had the repository under another id. | Fixed in 99a73c9c |
+| A cleanup took a file that had been committed since its listing, on a branch that was deleted before the switch. | Fixed in ae0e720e |
+| A restore to before the first switch made the hub's own URL of a purged file work again. | Fixed in 97fad3be |
+| If a hub answers the trial's impossible commit with a 500, one held `paths-info` makes and deletes about 80 scratch repositories in 30 s, and no waiver helps. On 0ec98d25 it was held too, and made none. | Open |
+| From the first order to switch, a page gets a 410 if a key of its query merely has `sig` or `token` in it, as `/issues?assignee=0` has. A regression; `--legacy-passed-routes` is the way out. | Open |
+| After two restores, a removal can be repeated although an upload or an undelete between them had undone it. The restore names it. | Open |
+
+The forgotten purge and the last row came from random series of purges, uploads, deletions, undeletes and renames around restores. All 36 series with one restore held.
+Of 26 series with three restores on 99a73c9c, none served a removed file, three removed too much, and one stopped to ask the operator.
+The first oracle was wrong, and so were its first failures: it took what a restore had forgotten for removed.
+
+Nothing was found in 19 odd shapes of git history, in listings and mixed writes in front of MinIO, in uploads in the hub's parts, in buckets that a host names, or in limits on roles that 0ec98d25 had recorded.
+The stand-in hub failed on two of those shapes by itself, a commit without an author's name and a tree with a padded mode, so they show nothing.
