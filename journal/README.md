@@ -23,6 +23,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | Serving | [Reading](reading.md) | That slow readers were nearly free, and that more read-ahead is better. |
 | | [The S3 bridge](s3-bridge.md), [uploads in parts](parts.md) | |
 | | [Taking over a bucket](bucket-takeover.md) | That a bucket can switch in one step, as a hub does. |
+| | [A bucket in the host's name](bucket-in-the-host.md), [what `verify` cannot see in a bucket](what-a-bucket-hides.md) | |
 | | [Damage during a bucket's takeover](damage-during-a-buckets-takeover.md) | That a record of an import stands for sound bytes. |
 | | [Who is told of Xet on a branch](xet-on-branches.md), [tags from cards](card-tags.md) | That withholding Xet's headers is safe for every old release. |
 | | [A real edge](edge.md) | That CORS for every site gives away only what is public. |
@@ -79,9 +80,14 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [A purge waits for the switch](purge-after-the-switch.md), [one note for each tag](one-note-for-each-tag.md) | That a late answer must be acknowledged. |
 | | [After a salvage, the operator states rights](grants-after-a-salvage.md) | That grants make the doubts about a name's late holders needless. |
 | | [`verify` reads every root](verify-reads-every-root.md), [pushing an unfetched object](pushing-an-unfetched-object.md) | |
+| | [When a name changes hands](names-change-hands.md), [stating what `verify` cannot see](stating-what-is-unseen.md) | |
+| | [The hub gives its users' roles](the-hub-gives-roles.md), [passing on only what is listed](only-what-is-listed.md) | |
+| | [Trying the legacy hub once](trying-the-hub.md) | |
+| | [Keeping git's objects](git-objects.md) | That blocking on links could come first, as a small change. |
 | Collecting | [Collection](collection.md) | |
 | | [The trash, repairs and checksums](trash.md) | That a proof about what records name covers every deletion. |
 | | [Pruning and squashing](pruning.md) | That a user may be told how much a prune really frees. |
+| | [A removal is exact, and shows](exact-removals.md) | |
 | | [Undelete, and showing use](undelete.md) | That what undoes a purge must be written in its transaction. |
 | | [Sharing every step of a collection](shared-collection.md) | |
 | | [Collecting a small store](small-collections.md) | That only a busy machine made it slow. That an empty store on loopback showed the cure. |
@@ -90,6 +96,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [One store owns a cell](ownership.md) | That checking the owner before a collection fences a store that was replaced. |
 | | [Writes that a restore forgets, and the legacy hub keeps](forgotten-writes.md) | That the torture run forbids a stricter rule. |
 | | [A restore accounts for each file](restored-files.md) | That a pack is swept only after its files were purged. |
+| | [Repeating removals after a restore](removal-log.md), [places for claims and logs](places.md) | |
 | | [When an upload ends](when-an-upload-ends.md) | That its first commit ends it. |
 | | [Cells whose failures looked like answers](honest-cells.md), [backups by default](scheduled-backups.md) | |
 | Engines | [The choice of engines](engines.md) | That every read must go through etcd's log. |
@@ -109,6 +116,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [A flipped bit in the embedded store](embedded-damage.md) | That a checksum on every record protects one that is not found. |
 | | [A frozen node at peak](frozen-storage.md) | That a cache hides it. |
 | | [Two copies, and second requests](two-copies.md) | That a reader knows which objects hold its pack. |
+| | [The models of own disks](own-disks-models.md) | That one sealed survivor is enough, and that a counter can tell a disk from its clone. |
 | | [Two releases on one store](upgrades.md) | That a rule in a comment keeps formats compatible. |
 | | [One format level](format-level.md) | That an embedded store's processes are upgraded together. |
 | | [A benchmark for a thousand machines](visits.md) | That a late cluster has busy processors. |
@@ -121,6 +129,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [Steering within a zone](zones.md) | That slow downloads were those of crowded hosts. |
 | | [264 machines again, with two builds in turn](264-machines-again.md) | That another set of machines would be about as crowded. |
 | | [How long the checks take](time-of-ci.md) | |
+| | [How long a build takes](build-time.md) | |
 | Checking | [The simulation](simulation.md) | That long random stories find every planted bug. |
 | | [Checking from outside](faults.md) | That a planted bug which goes unseen has no effect. |
 | | [A second legacy hub, and a hostile reading](review.md) | That `verify` read from the disks. |
@@ -128,6 +137,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 | | [Why our checks missed so much](missed.md) | That an engine either answers truly or does not answer. |
 | | [Why the same bugs kept coming](recurring-causes.md) | That the switch was the dangerous part. |
 | | [Taking migration out from under the hub](structure.md) | That 490 methods in one cycle need a redesign. |
+| | [Seams](seams.md) | |
 | | [Every run of the fault tests](fault-runs.md), [why no long copy was seen to resume](resumed-copies-under-load.md) | |
 | | [Bugs that were said to have no fix](no-fix.md) | That nothing can be done if two cases look alike. |
 | | [Every bug that was found](bugs.md) | |

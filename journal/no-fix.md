@@ -1,6 +1,6 @@
 # Bugs that were said to have no fix
 
-This is a model's review, by reading, of 313375d5. Nothing was built or run, so every fix below is untried.
+This is a model's review, by reading, of 313375d5. Nothing was built or run, so every fix below was untried then.
 Each argument in [`bugs/`](bugs) was compared with the code. Those marked (†) rest on what a client, a hub or a disk shows: only their reasoning was checked, and their recordings were believed.
 
 An argument holds if every fix would guess at a client's intent, risk another loss or wrong answer, or refuse ordinary use with no way out.
@@ -9,7 +9,11 @@ A price in speed or availability does not make it hold. Nor does it hold merely 
 ## The arguments
 
 These have been tried since, and their pages have the outcome: `huge_file_ranges_unverified`, `token_after_loss_is_untried`, `name_without_id_changes_hands`, `renamed_member_with_a_new_token`,
-`hashed_token_outlives_revocation`, `retried_folder_upload_undoes_commit`, `reopened_file_is_cut_off` and `restarted_gateway_hangs_xet`.
+`hashed_token_outlives_revocation`, `retried_folder_upload_undoes_commit`, `reopened_file_is_cut_off`, `restarted_gateway_hangs_xet` and `stale_replica_skips_a_copy`.
+The patch for `second_thread_misfiles`, `library_without_cookies_misfiles` and `overwrite_refuses_library_download` was tried too, and [can have no guard](xet-on-branches.md#why-that-patch-can-have-no-guard).
+
+Some arguments that the table accepts have since given way, wholly or in part. `default_branch_without_git` now blocks the switch, and an inventory can state the names of `unused_old_name_is_forgotten` and `old_name_denied_throughout`.
+A token that is known only by its hash fails `verify`, and a retried upload is refused without any cookie. The table is as it was written.
 
 Of 25, seven do not hold, eight hold in part, and ten hold. Paths are under `crates/`.
 
