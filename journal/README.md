@@ -5,6 +5,7 @@ what we got wrong. Figures are of the commit that the entry describes. The prese
 [performance](../docs/performance.md) and [space](../docs/space.md).
 
 [`bugs/`](bugs) has a page for each recent bug: how it showed, its cause, its fix, its test and what the fix cost. [`bugs.md`](bugs.md) lists the earlier ones.
+The testers and reviewers that these pages name are models.
 
 | About | Entry | What we had wrong |
 |---|---|---|
