@@ -67,7 +67,8 @@ def push(stage: Any, owner: Owner, client: str, repo: str, file: File, share: fl
         command = [python, "-c", programs.LIBRARY_SCRIPT, "upload", repo, path, "new.bin", path]
         if client == "tessera":
             command = [stage.estate.tessera, "push", repo, "new.bin", path, "--url", url, "--json", "--quiet"]
-        settings = {"HF_ENDPOINT": url, "HF_TOKEN": owner.token, "TESSERA_TOKEN": owner.token, "HF_HUB_DISABLE_PROGRESS_BARS": "1", "HF_HUB_DISABLE_TELEMETRY": "1"}
+        settings = {"HF_ENDPOINT": url, "HF_TOKEN": owner.token, "TESSERA_TOKEN": owner.token,
+                    "HF_HUB_DISABLE_PROGRESS_BARS": "1", "HF_HUB_DISABLE_TELEMETRY": "1"}
         if share < 1:
             settings |= {"PATH": os.environ["PATH"], "HOME": folder}
             with subprocess.Popen(command, cwd=folder, env=settings, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
