@@ -69,9 +69,9 @@ async fn a_cell_is_added_and_then_avoided_while_it_stalls_on_the_cluster() -> Re
     let new_cell = S3Bucket::new(cluster.s3_config(1))?;
     let packs_in_new_cell = async || {
         let objects: Vec<_> = new_cell.list("").try_collect().await?;
-        let is_a_claim =
-            |name: &str| name.starts_with("owner/") || name.starts_with("markers/cell-count/");
-        anyhow::Ok(objects.iter().filter(|(name, _)| !is_a_claim(name)).count())
+        let in_every_cell = ["owner/", "markers/cell-count/", "markers/spare/"];
+        let is_in_every_cell = |name: &str| in_every_cell.iter().any(|it| name.starts_with(it));
+        anyhow::Ok(objects.iter().filter(|(name, _)| !is_in_every_cell(name)).count())
     };
     let before = join(&cluster, 1, &[]).await?;
     let model = Client::new(&before.url)
