@@ -186,6 +186,18 @@ impl Race {
         let ending = (answer, scene.look().await);
         match &ending.0 {
             Answer::Unknown(_) if is_lost => Ok(()),
+            // The legacy hub has made this commit, so it must not be called refused. Here it must still
+            // leave all that a refusal would.
+            Answer::Unknown(error)
+                if self.rival == Rival::SwitchAndPurge
+                    && matches!(self.request, Request::CommitLarge | Request::CommitCopy)
+                    && error.contains("moved to new storage")
+                    && orders.iter().any(|(answer, state)| {
+                        matches!(answer, Answer::Refused(_)) && *state == ending.1
+                    }) =>
+            {
+                Ok(())
+            }
             Answer::Unknown(error) => Err(format!("it failed with no fault: {error}")),
             Answer::Gone | Answer::Refused(_) if meanwhile != at_first => {
                 Err(format!("{ending:?}, though {at_first} had become {meanwhile}"))
