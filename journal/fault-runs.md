@@ -2820,3 +2820,14 @@ The first oracle was wrong, and so were its first failures: it took what a resto
 
 Nothing was found in 19 odd shapes of git history, in listings and mixed writes in front of MinIO, in uploads in the hub's parts, in buckets that a host names, or in limits on roles that 0ec98d25 had recorded.
 The stand-in hub failed on two of those shapes by itself, a commit without an author's name and a tree with a padded mode, so they show nothing.
+
+## The suite on 99a73c9c
+
+CI stopped at a long line of Python. Its tests then ran by themselves, 56 at once, at a load of up to 130. Four failed:
+
+| Test | Cause | Change |
+|---|---|---|
+| `a_cell_is_added_and_then_avoided_while_it_stalls_on_the_cluster` | It counted a cell's spare room as packs. | It leaves those out, and passed. |
+| `a_switch_and_then_a_purge_may_overtake_any_request` | It demanded a 4xx for a commit that the hub has made. | It takes the 503, only with a refusal's state, and passed. |
+| `every_promise_is_kept_through_restores_on_the_cluster` | No switch happened. A restore now pauses the migration, and its operator never resumed. | It resumes, as the guide says. |
+| `every_promise_is_kept_under_faults_on_the_cluster` | [Not traced](bugs/upload_gets_another_xet_hash.md). | None. |

@@ -108,7 +108,16 @@ pub(super) async fn restore_cluster(stage: &Stage) -> Result<()> {
     stage.revive(&members).await?;
     operator.run(&["backup", "restore", &file, "--config", &config]).await?;
     operator.run(&["backup", "release", "--config", &config]).await?;
-    stage.revive(&nodes).await
+    stage.revive(&nodes).await?;
+    // A restore pauses the migration.
+    let operator = Operator { admin_url: stage.admin_urls[0].clone(), ..operator };
+    let resume = async {
+        while operator.run(&["migrate", "resume"]).await.is_err() {
+            sleep(STOPPING).await;
+        }
+    };
+    let _the_next_restore_tries_again = timeout(START_PATIENCE, resume).await;
+    Ok(())
 }
 
 /// A folder on the store's own disk, which a loss of power therefore strikes too.
