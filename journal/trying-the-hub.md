@@ -22,11 +22,13 @@ Without probes, every other check takes the careful side: a commit is sent altho
 |---|---|
 | As the first node starts | An operator who only wants `migrate plan` would have written to the hub. A node could also not start while the hub is down. |
 | Only at `migrate start` | Gateways probe from the cut-in on, which may be months earlier. |
-| At the first probe, and at the first `start` | Chosen. `start` waits five seconds for it and no longer, since whatever relies on the finding waits for it anyway. |
+| At the first probe, and at the first `start` | Built, and undone. Two scripts of earlier bugs broke: one holds every commit during `start`, and one makes every list of refs false and expects `start` to go on. No check needs the finding until a probe is due. |
+| At the first probe | Chosen. `start` tries again only a hub that has failed, and stops if it fails again. A hub that is never probed is never tried. |
 
 ## What else was decided
 
 - **A flaw must show twice.** One false answer would otherwise be stored for good, and turn the probes off.
+- **A 5xx to the impossible commit is a flaw,** since a sound commit has just succeeded. At first it gave no finding, and one held request made 80 scratch repositories in 30 s. Any other error now pauses the trials for five seconds.
 - **The repository is hidden by its name,** which ends in a checksum, in the one client that all listings pass. So a node that dies leaves nothing that is shown, migrated or verified. The next trial deletes it.
   A record of the name would not have survived a restore.
 - **No lock.** Two nodes may try at once. The first to finish deletes the other's repository, and that one then finds the stored result.

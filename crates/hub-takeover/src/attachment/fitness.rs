@@ -15,14 +15,14 @@ use tessera_legacy::{self as legacy, Flaw, LegacyHub};
 use tessera_metadata::{FormatLevel, Key, Metadata, Record};
 use tessera_migration::{EVERY_REPOSITORY, HOME, Waivers};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::{Error, Obstacle, Reason, Result};
 
 /// How long a hub that has refused the trial itself is left alone.
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(60);
-/// `migrate start` waits no longer for a trial, since whatever relies on one waits for it too.
-const START_PATIENCE: Duration = Duration::from_secs(5);
+/// Each trial makes a repository, and a request that is held asks again at once.
+const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(5);
 
 /// What the trial found. Any change of the hub's addresses removes it.
 #[derive(Serialize, Deserialize)]
@@ -75,12 +75,11 @@ impl Fitness {
         self.require_waived(&name.to_string(), &problem).await
     }
 
-    /// Tries a hub again unless it has passed, and fails if it has a flaw that is not waived.
+    /// Tries a hub again if it has shown a flaw, and fails if it still has one that is not waived.
     pub(crate) async fn require_no_flaw(&self) -> Result<()> {
-        match timeout(START_PATIENCE, self.verdict(true)).await {
-            Ok(Ok(Ok(Some(flaw)))) => {
-                self.require_waived(EVERY_REPOSITORY, &flaw.to_string()).await
-            }
+        let Some(Some(_)) = self.stored(false).await? else { return Ok(()) };
+        match self.verdict(true).await? {
+            Ok(Some(flaw)) => self.require_waived(EVERY_REPOSITORY, &flaw.to_string()).await,
             _ => Ok(()),
         }
     }
@@ -132,8 +131,12 @@ impl Fitness {
                 *last_refusal = Some((Instant::now(), refusal.to_string()));
                 Ok(Err(refusal.to_string()))
             }
-            found => {
-                let found = Tried(found?);
+            Err(error) => {
+                sleep(PAUSE_AFTER_ERROR).await;
+                Err(error.into())
+            }
+            Ok(found) => {
+                let found = Tried(found);
                 self.metadata.put(&Key::new(HOME), &found).await?;
                 Ok(Ok(found.0))
             }

@@ -63,18 +63,25 @@ impl HttpHub {
                 Err(error) if error.absent().is_some() => false,
                 described => described?.commit == Some(head),
             };
-        let to_stranger = objection_to(self, name, branch.short(), CommitId::random()).await?;
-        let to_head = objection_to(self, name, branch.short(), head).await?;
+        let mut objections = [None; 2];
+        for (objection, parent) in objections.iter_mut().zip([CommitId::random(), head]) {
+            *objection = match objection_to(self, name, branch.short(), parent).await {
+                // It has just made a sound commit, so this error is its way to refuse.
+                Err(Error::Unknown { .. }) => None,
+                answer => Some(answer?),
+            };
+        }
         let again =
             Write::CreateRef { name: branch, revision: head.to_string(), message: String::new() };
         let is_made_again = match self.write(OPERATOR, name, &again).await {
             Err(Error::Refused(_)) => false,
             made => made.map(|_| true)?,
         };
-        Ok(match (to_stranger, to_head) {
-            _ if is_made_again => Some(Flaw::MakesAnyWrite),
-            (Objection::Nothing, _) | (_, Objection::Nothing) => Some(Flaw::MakesAnyWrite),
-            (Objection::Parent, Objection::Files | Objection::Other) => {
+        Ok(match objections {
+            _ if is_made_again || objections.contains(&Some(Objection::Nothing)) => {
+                Some(Flaw::MakesAnyWrite)
+            }
+            [Some(Objection::Parent), Some(Objection::Files | Objection::Other)] => {
                 (!is_fresh).then_some(Flaw::StaleReads)
             }
             _ => Some(Flaw::HidesParent),

@@ -420,6 +420,7 @@ async fn a_hub_that_fails_its_trial_is_sent_no_probe_and_is_believed_only_by_a_w
     for (lie, words) in [
         (Lie::answer("", made).only(is_commit), "makes writes that it should refuse"),
         (Lie::refuse(is_commit, 400, ""), "does not check a commit's parent"),
+        (Lie::refuse(is_commit, 500, ""), "does not check a commit's parent"),
     ] {
         let (world, liar) = World::with_liar(Setup::default()).await?;
         world.old_model(ID).await?;
@@ -449,9 +450,9 @@ async fn a_hub_whose_reads_lag_is_not_migrated_until_its_primary_answers() -> Re
     world.old_model(ID).await?;
     let is_revision = |_: &_, path: &str| path.contains("scratch") && path.contains("/revision/");
     let stale = liar.tell(Lie::edit(is_revision, |it| it["sha"] = "1".repeat(40).into()));
-    ensure_refused(world.migrate(&["start"]).await, &["does not show a write at once"])?;
     // Its refusals still tell where a branch stands.
     assert_eq!(ask_as_library(&world).await?.0, 200);
+    ensure_refused(world.migrate(&["start"]).await, &["does not show a write at once"])?;
     stale.end();
     world.switch_all().await
 }
