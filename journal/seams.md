@@ -6,7 +6,5 @@
 | A table declares itself | In the tree. `table!` gives its partition and its turn in a backup, and the linker gathers them. A chain of dependencies between tables would read better than numbered turns, but could not have kept the old order across crates. |
 | Format level five | In the tree. |
 | Places for logs | In part. `Place` exists, but the lists of claims and of a log's copies are still kept by cell. |
-| One type owns an upload's metadata | Only in [a patch](trials/upload-records-and-services.patch). `UploadRecords` pins and checks, and its `Secured` makes the root. |
-| Services and settings by feature | In the same patch. |
-
-The patch's product crates pass Clippy, and no test has run on them. It waited for fixes of losses in the same files, and then came too late for a whole run of the checks.
+| One type owns an upload's metadata | In the tree. `UploadRecords` pins and checks, and its `Secured` makes the root. |
+| Services and settings by feature | In the tree. |

@@ -2,7 +2,7 @@
 //!
 //! | To follow | Start at |
 //! |---|---|
-//! | why nothing reachable is ever swept | `protocol.rs`, with `rely.rs` in the store |
+//! | why nothing reachable is ever swept | `protocol.rs`, with `upload/` in the store |
 //! | all that one collection does, in order | `run.rs` |
 //! | how many partitions it takes at once | `partitions.rs` |
 //! | what `tessera gc status` shows of it | `running.rs` |

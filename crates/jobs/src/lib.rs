@@ -13,7 +13,7 @@
 //!
 //! # Where each job lives
 //!
-//! This crate knows none of them. `tessera/src/node/services.rs` starts each one, by spawning the
+//! This crate knows none of them. `tessera/src/node/services/` starts each one, by spawning the
 //! function in the third column. Paths start at `crates/`.
 //!
 //! | Job | Its code | Started by | It uses |

@@ -16,13 +16,12 @@ use tessera_chunking::Sha256;
 use tessera_metadata::{Key, MAX_OPERATIONS, Partition, Record, Transaction, Versioned};
 use tessera_runtime::{Timestamp, fault};
 
-use crate::checked_pins::Checked;
 use crate::manifest::Draft;
-use crate::rely::Secured;
+use crate::upload::Secured;
 use crate::write::EMBEDDED_BYTES;
 use crate::{
     Error, FileHashAlias, FileId, Origin, Purged, Remains, RepositoryId, Reservation, Result, Root,
-    Store, UploadId,
+    Store,
 };
 
 /// Marks a repository whose roots are counted. It is written with the repository, and never changes.
@@ -198,8 +197,8 @@ impl CountedRoots {
         store.inspect_sources(from, self.repository, files).boxed().await?;
         let draft = Draft::of(Root { created: Timestamp::now(), ..source });
         let (upload, draft) =
-            ((self.repository, UploadId::random()), Draft { is_a_copy: true, ..draft });
-        Ok(PinnedFile { sha256, secured: store.secure(upload, draft, &Checked::default()).await? })
+            (store.new_upload(self.repository), Draft { is_a_copy: true, ..draft });
+        Ok(PinnedFile { sha256, secured: upload.secure(draft).await? })
     }
 
     /// Mends the root that has this file's hash, if there still is one. No key or count changes.
@@ -226,7 +225,7 @@ impl CountedRoots {
 
     /// Gives up a file that will get no key.
     pub async fn abandon(&self, file: PinnedFile) {
-        self.store.abandon(file.secured).await;
+        file.secured.abandon().await;
     }
 
     /// Commits `keys` together with the counts and roots that follow. Returns `false` after a conflict.
@@ -313,11 +312,11 @@ impl CountedRoots {
                     .await?;
                 let mut secured = secured.clone();
                 secured.has_room = true;
-                let rooting = store.root_transaction(&secured, file, Origin::User, &snapshot);
+                let rooting = secured.root_transaction(file, Origin::User, &snapshot);
                 (rooting.boxed().await?.0, room)
             }
             Some((secured, _)) => {
-                let rooting = store.root_transaction(secured, file, Origin::User, &snapshot);
+                let rooting = secured.root_transaction(file, Origin::User, &snapshot);
                 rooting.boxed().await.map(|(transaction, _, room)| (transaction, room))?
             }
             None if change.gained > 0 && !snapshot.has_root() => {
@@ -411,8 +410,8 @@ impl CountedRoots {
     /// Pins a file again after [`Error::UploadEnded`], or in a pack after [`Error::NeedsPack`].
     pub async fn pin_again(&self, file: &PinnedFile) -> Result<PinnedFile> {
         let (upload, draft) =
-            ((self.repository, UploadId::random()), Draft::packed(file.secured.root.clone())?);
-        let mut secured = self.store.secure(upload, draft, &Checked::default()).await?;
+            (self.store.new_upload(self.repository), Draft::packed(file.secured.root.clone())?);
+        let mut secured = upload.secure(draft).await?;
         secured.has_room = file.secured.has_room;
         Ok(PinnedFile { sha256: file.sha256, secured })
     }

@@ -3,7 +3,7 @@
 //! Invariant (saved, fresh): such a commit is never seen without those files, and if it is refused
 //! those that were purged stay so.
 //!
-//! Invariant (reachable): as for any root, its chunks were pinned and then checked (`rely.rs`), and
+//! Invariant (reachable): as for any root, its chunks were pinned and then checked (`upload/mod.rs`), and
 //! the transaction requires that pin.
 
 use futures::future::{join_all, try_join_all};
@@ -11,12 +11,11 @@ use tessera_chunking::Sha256;
 use tessera_metadata::{Effects, Key, MAX_OPERATIONS, Transaction, Versioned};
 use tessera_runtime::Timestamp;
 
-use crate::checked_pins::Checked;
 use crate::manifest::Draft;
 use crate::purge::TICK;
 use crate::quota::Reservation;
 use crate::unrooted::Written;
-use crate::{FileId, Pin, Purged, Purges, RepositoryId, Result, Root, Store, Unrooted, UploadId};
+use crate::{FileId, Pin, Purged, Purges, RepositoryId, Result, Root, Store, Unrooted};
 
 /// Inline files that are stored and pinned, and have no roots yet. Give it to [`Store::end_return`].
 #[must_use]
@@ -100,8 +99,7 @@ impl Store {
             Some(secured) => secured.clone(),
             None => {
                 let draft = Draft::of(written.new_root());
-                let upload = (repository, UploadId::random());
-                let secured = self.secure(upload, draft, &Checked::default()).await?;
+                let secured = self.new_upload(repository).secure(draft).await?;
                 one.pins.extend(secured.own_pin.clone());
                 secured
             }

@@ -10,7 +10,7 @@
 //! | a write of a whole file | `write/mod.rs` |
 //! | a write of chunks | `chunked/mod.rs` |
 //! | a write in parts | `parts/mod.rs` |
-//! | why the collector cannot take what a write relies on | `rely.rs` |
+//! | why the collector cannot take what a write relies on | `upload/mod.rs` |
 //! | why a late PUT or DELETE is harmless | `publish.rs` |
 //! | the only way in which an object is deleted | `trash.rs` |
 //! | how a pack gets a second copy, or leaves a cell | `copies/mod.rs` |
@@ -19,7 +19,6 @@
 mod additions;
 mod advertise;
 mod blocklist;
-mod checked_pins;
 mod chunked;
 mod commit_priority;
 mod copies;
@@ -45,7 +44,6 @@ mod purge;
 mod quota;
 mod read;
 mod recent;
-mod rely;
 mod remains;
 mod repair;
 mod repository;
@@ -56,6 +54,7 @@ mod settings;
 mod trash;
 mod unresponsive_cells;
 mod unrooted;
+mod upload;
 mod write;
 
 use std::sync::{Arc, OnceLock};
@@ -87,7 +86,6 @@ pub use purge::{ObservedRoots, Prunes, PurgeKind, Purged, Purges, Returned};
 pub use quota::{Quota, ReadTenures, RepositoryOwner, Reservation};
 pub use read::{ColdReader, Form, Locations, PackReader, UnreadablePack};
 pub use recent::Recent;
-pub use rely::Origin;
 pub use remains::{CanBeUndeleted, Remains};
 pub use repository::{RepositoryId, Retired};
 pub use root::Root;
@@ -96,6 +94,7 @@ pub use settings::Settings;
 pub use tessera_formats::Frame;
 pub use trash::{Garbage, Reason, Trashed};
 pub use unrooted::Unrooted;
+pub use upload::Origin;
 pub use write::{DeclaredFile, Importing, PartialImport, Resumable, StagedFiles, WriteOptions};
 
 /// Enough for a few streams to read ahead.

@@ -1,15 +1,11 @@
 //! Pins: what open uploads rely on. The collector treats all that a pin names as reachable.
 
-use std::sync::Arc;
-
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Hash;
-use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction, Version};
+use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction};
 use tessera_runtime::{Timestamp, random};
 
-use crate::checked_pins::Checked;
-use crate::{Error, Manifest, Offer, RepositoryId, Result, Store};
+use crate::{Manifest, Offer, RepositoryId, Result, Store};
 
 /// Groups the pins of one upload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -61,38 +57,6 @@ impl Pin {
     }
 }
 
-/// The pins that one write of a whole file has asked for, so that it can drop them when it ends.
-pub(crate) struct Pins {
-    pub(crate) repository: RepositoryId,
-    pub(crate) upload: UploadId,
-    keys: Mutex<Vec<Key<Pin>>>,
-    /// The tasks that store the write's packs add to this.
-    pub(crate) checked: Arc<Mutex<Checked>>,
-}
-
-impl Pins {
-    pub(crate) fn new(repository: RepositoryId) -> Self {
-        Self::of(repository, UploadId::random())
-    }
-
-    pub(crate) fn of(repository: RepositoryId, upload: UploadId) -> Self {
-        let (keys, checked) = Default::default();
-        Self { repository, upload, keys, checked }
-    }
-
-    /// A key for one more pin.
-    pub(crate) fn next(&self) -> Key<Pin> {
-        let key = Pin::key(self.repository, self.upload, &random());
-        self.keys.lock().push(key.clone());
-        key
-    }
-
-    /// Hands the duty of dropping the pins so far to the caller.
-    pub(crate) fn take_keys(&self) -> Vec<Key<Pin>> {
-        std::mem::take(&mut self.keys.lock())
-    }
-}
-
 impl Pin {
     /// A pin that makes no offer.
     pub(crate) fn of(pinned: Pinned) -> Self {
@@ -104,7 +68,8 @@ impl Pin {
 impl Store {
     /// Notes that an upload is moving, with a pin of nothing.
     pub async fn note_movement(&self, repository: RepositoryId, upload: UploadId) -> Result<()> {
-        self.pin(&Pin::key(repository, upload, &[0; 32]), Pinned::Packs(Vec::new())).await.map(drop)
+        let key = Pin::key(repository, upload, &[0; 32]);
+        self.upload(repository, upload).pin(&key, Pinned::Packs(Vec::new())).await.map(drop)
     }
 
     /// When that was last noted, unless the upload has been ended since.
@@ -115,28 +80,6 @@ impl Store {
     ) -> Result<Option<Timestamp>> {
         let key = Pin::key(repository, upload, &[0; 32]);
         Ok(self.patiently(|| self.metadata().get(&key)).await?.map(|pin| pin.value.since))
-    }
-
-    /// Writes a pin. Its packs may be relied on only once they have been checked, afterwards.
-    pub(crate) async fn pin(&self, key: &Key<Pin>, pinned: Pinned) -> Result<Version> {
-        self.pin_all(&[(key, &Pin::of(pinned))]).await
-    }
-
-    /// Writes several pins of one upload in one transaction, which gives them all one version.
-    pub(crate) async fn pin_all(&self, pins: &[(&Key<Pin>, &Pin)]) -> Result<Version> {
-        self.pin_in(Transaction::new(pins[0].0.partition()), pins).await
-    }
-
-    /// The same, together with the writes of a `transaction` that has no conditions.
-    pub(crate) async fn pin_in(
-        &self,
-        mut transaction: Transaction,
-        pins: &[(&Key<Pin>, &Pin)],
-    ) -> Result<Version> {
-        let repository = RepositoryId::leading(pins[0].0.suffix()).expect("made by Pin::key");
-        self.require_alive(&mut transaction, repository);
-        pins.iter().for_each(|(key, pin)| transaction.put(key, pin));
-        self.patiently(|| self.commit(transaction.clone())).await?.ok_or(Error::Retired)
     }
 
     /// Drops pins, or an upload's notes. Any that cannot be dropped now are left to the collector's timer.

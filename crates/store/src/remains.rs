@@ -2,7 +2,7 @@
 //! A file that has lost its last key leaves remains too, from which its downloads finish.
 //!
 //! Invariant (reachable): remains keep no chunk alive, and do not prove that any still exists. A file comes
-//! back from them as any root is made: its chunks are pinned, then checked (`rely.rs`).
+//! back from them as any root is made: its chunks are pinned, then checked (`upload/mod.rs`).
 
 use std::collections::BTreeMap;
 
@@ -12,12 +12,11 @@ use tessera_chunking::Sha256;
 use tessera_metadata::{FormatLevel, Key, MAX_OPERATIONS, Record, Transaction, Version, Versioned};
 use tessera_runtime::{ErrorKind, Timestamp, fault};
 
-use crate::checked_pins::Checked;
 use crate::manifest::Draft;
 use crate::read::Keep;
-use crate::rely::{Ending, Secured};
 use crate::unresponsive_cells::Waiting;
-use crate::{Error, FileHashAlias, Origin, RepositoryId, Result, Root, Store, UploadId};
+use crate::upload::{Ending, Secured};
+use crate::{Error, FileHashAlias, Origin, RepositoryId, Result, Root, Store};
 
 /// A full disk still takes a write of this size and one root.
 const BATCH_BYTES: usize = 48 << 10;
@@ -188,14 +187,13 @@ impl Store {
         let draft = Draft { is_a_copy: true, ..Draft::of(root) };
         let secure = async {
             if fault::planted("BUG_UNDELETE_UNPINNED") {
-                return Ok(Secured::unpinned(repository, &draft));
+                return Ok(Secured::unpinned(self.new_upload(repository), &draft));
             }
-            let upload = (repository, UploadId::random());
-            let secured = self.secure(upload, draft, &Checked::default()).await?;
+            let secured = self.new_upload(repository).secure(draft).await?;
             match self.reads_back_whole(old).await {
                 Ok(true) => Ok(secured),
                 failed => {
-                    self.abandon(secured).await;
+                    secured.abandon().await;
                     failed.and(Err(Error::Unrecoverable { sha256: *sha256 }))
                 }
             }
@@ -205,7 +203,7 @@ impl Store {
                 Err(Error::Unrecoverable { sha256: *sha256 })
             }
             secured => {
-                self.make_root(secured?, (sha256, Origin::User), Ending::default()).await.map(drop)
+                secured?.make_root((sha256, Origin::User), Ending::default()).await.map(drop)
             }
         }
     }

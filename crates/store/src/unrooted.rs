@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tessera_chunking::Sha256;
 use tessera_runtime::{Timestamp, charge};
 
-use crate::rely::Secured;
+use crate::upload::Secured;
 use crate::write::EMBEDDED_BYTES;
 use crate::{Error, RepositoryId, Result, Root, Rooting, Store};
 

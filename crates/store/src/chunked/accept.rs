@@ -22,7 +22,7 @@ use crate::advertise::Novelty;
 use crate::hint::{Samples, Source};
 use crate::manifest::Draft;
 use crate::read::Keep;
-use crate::rely::{Ending, PINS_DROPPED_WITH_A_ROOT, RootSnapshot, Secured};
+use crate::upload::{Ending, PINS_DROPPED_WITH_A_ROOT, RootSnapshot, Secured};
 use crate::{DeclaredFile, Error, FileId, Origin, Pin, Recent, RepositoryId, Result, Root, Store};
 
 const TABLES_AT_ONCE: usize = 32;
@@ -194,7 +194,7 @@ impl Store {
         drop(outcomes);
         if verified.len() < files.len() {
             for file in verified {
-                self.abandon(file.secured).await;
+                file.secured.abandon().await;
             }
             return failure.map_or(Ok(None), Err);
         }
@@ -216,7 +216,10 @@ impl Store {
         futures::join!(self.unpin(&spent), self.unpin(&notes));
         if let Some((key, pin)) = &stub {
             // Without it the upload only ends later.
-            self.pin_all(&[(key, pin)]).await.ok();
+            self.records_of(upload)
+                .pin_in(Transaction::new(key.partition()), &[(key, pin)])
+                .await
+                .ok();
         }
         Ok(Some(rooted.into_iter().flatten().collect()))
     }
@@ -232,7 +235,7 @@ impl Store {
         let recent = snapshot.as_ref().and_then(|snapshot| snapshot.recent.as_ref());
         let novelty = Novelty::of(recent.map_or(&Recent::default(), |recent| &recent.value), size);
         let (root, ()) = futures::join!(
-            self.make_root(secured, (&sha256, Origin::User), Ending { snapshot, tidying }),
+            secured.make_root((&sha256, Origin::User), Ending { snapshot, tidying }),
             self.advertise((file, size), samples, novelty)
         );
         match root {
@@ -256,7 +259,9 @@ impl Store {
         tokio::task::coop::consume_budget().await;
         let (draft, samples, repeats) = self.check_terms(shard, file).await?;
         let claim = DeclaredFile { size: draft.root.size, sha256: file.sha256 };
-        let secured = self.secure((upload.repository, upload.id), draft, checked).await?;
+        let checked = std::sync::Arc::new(checked.clone().into());
+        let secured =
+            self.upload(upload.repository, upload.id).with_checks(checked).secure(draft).await?;
         file.sha256.inspect(|sha256| preview(*sha256, &secured.root));
         let digest = self.hash_and_inspect(shard, (file, &secured.root), repeats).await;
         match digest.and_then(|found| claim.check_sha256(found.0).map(|()| found)) {
@@ -264,7 +269,7 @@ impl Store {
                 Ok(Verified { secured, sha256, samples, snapshot: file.sha256.and(Some(snapshot)) })
             }
             Err(error) => {
-                self.abandon(secured).await;
+                secured.abandon().await;
                 Err(error)
             }
         }

@@ -15,9 +15,9 @@ use tessera_runtime::ErrorKind;
 use tokio::time::Instant;
 
 use super::{Grantee, Upload};
-use crate::checked_pins::Checked;
 use crate::read::{Keep, READ_BACK_BYTES};
 use crate::unresponsive_cells::Waiting;
+use crate::upload::Checked;
 use crate::{Error, FileId, Pin, Pinned, RepositoryId, Result, Root, Store, UploadId};
 
 const FILES_AT_ONCE: usize = 8;
@@ -148,7 +148,10 @@ impl<'a> Inspection<'a> {
         drop(memory);
         if self.began.elapsed() >= MARKING_AFTER {
             self.marks.lock().insert(mark.clone());
-            store.pin(&mark, Pinned::Packs(Vec::new())).await?;
+            store
+                .upload(self.upload.repository, self.upload.id)
+                .pin(&mark, Pinned::Packs(Vec::new()))
+                .await?;
         }
         Ok(())
     }

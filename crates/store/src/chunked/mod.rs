@@ -39,7 +39,7 @@ pub use self::offer::{OfferedPack, Reach};
 pub use self::prefix::VerifiedPrefix;
 pub use self::receive::SentChunk;
 pub use self::resume::SentPack;
-use crate::checked_pins::{Checked, CheckedPin};
+use crate::upload::{Checked, UploadRecords};
 use crate::{Pin, Pinned, RepositoryId, Result, Store, UploadId};
 
 const REMEMBERED_UPLOADS: usize = 1024;
@@ -94,12 +94,17 @@ impl Default for CheckedUploads {
     }
 }
 
-impl CheckedUploads {
-    fn add(&self, upload: &Upload, pin: CheckedPin) {
-        let Ok(checked) = self.0.get_or_insert_with(upload, || Ok::<_, Infallible>(Arc::default()));
-        checked.lock().add(pin);
+impl Store {
+    /// The records of an upload, whose checks this node will remember for its shard.
+    fn records_of(&self, upload: &Upload) -> UploadRecords {
+        let remembered = &self.0.checked_uploads.0;
+        let Ok(checked) =
+            remembered.get_or_insert_with(upload, || Ok::<_, Infallible>(Arc::default()));
+        self.upload(upload.repository, upload.id).with_checks(checked)
     }
+}
 
+impl CheckedUploads {
     /// The checks of those of the upload's pins that are among `standing`.
     fn of(&self, upload: &Upload, standing: &[StoredPin]) -> Checked {
         let mut checked = self.0.get(upload).map(|it| it.lock().clone()).unwrap_or_default();

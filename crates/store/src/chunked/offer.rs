@@ -110,7 +110,7 @@ impl Store {
         let chosen = self.choose(upload.repository, stretches).await?;
         if chosen.is_empty() {
             if let Some(instalment) = instalment {
-                self.pin(&instalment, Pinned::Packs(Vec::new())).await?;
+                self.records_of(upload).pin(&instalment, Pinned::Packs(Vec::new())).await?;
             }
             return Ok(Vec::new());
         }
@@ -249,10 +249,7 @@ impl Store {
         let pin = Pin { offer, ..Pin::of(Pinned::Packs(Vec::from_iter(packs))) };
         let empty = Pin::of(Pinned::Packs(Vec::new()));
         let pins = [(&key, &pin)].into_iter().chain(instalment.iter().map(|key| (key, &empty)));
-        let (checked, records) =
-            self.pin_and_check(&pins.collect::<Vec<_>>(), None, &located).await?;
-        self.0.checked_uploads.add(upload, checked);
-        Ok(records)
+        self.records_of(upload).pin_and_check(&pins.collect::<Vec<_>>(), None, &located).await
     }
 
     async fn describe(

@@ -18,7 +18,6 @@ use tessera_metadata::FormatLevel;
 
 use super::accept::Shard;
 use super::{StatedFile, Upload};
-use crate::checked_pins::Checked;
 use crate::{Error, RepositoryId, Result, Root, Store, UploadId};
 
 /// Nothing stops the work on a stretch if its sender's rights end, so it must not be long.
@@ -77,8 +76,7 @@ impl VerifiedPrefix {
         // A manifest in pages can be read only once it is stored.
         let mut secured = None;
         if draft.pages.is_some() {
-            let upload = (upload.repository, upload.id);
-            secured = Some(store.secure(upload, draft, &Checked::default()).await?);
+            secured = Some(store.upload(upload.repository, upload.id).secure(draft).await?);
         }
         let outcome = futures::try_join!(
             hash_in_parts(
@@ -91,7 +89,7 @@ impl VerifiedPrefix {
             store.visit_chunks(&root.manifest, |pack, number, _| add(&mut places, pack, number)),
         );
         if let Some(secured) = secured {
-            store.abandon(secured).await;
+            secured.abandon().await;
         }
         let hasher = outcome?.0.state();
         Ok(Self { upload: (upload.repository, upload.id), bytes, places, hasher })

@@ -83,7 +83,7 @@ impl Store {
         let (key, grant) =
             (upload.pin_key(pack.hash.as_bytes()), self.granting(upload.grantee, &pack));
         let along = (self.noting(upload, &pack).await, grant);
-        self.0.checked_uploads.add(upload, self.pin_and_store(key, &pack, Some(along)).await?);
+        self.records_of(upload).pin_and_store(key, &pack, Some(along)).await?;
         self.0.metrics.new_bytes.inc_by(plain_bytes);
         broken.map_or(Ok(()), Err)
     }

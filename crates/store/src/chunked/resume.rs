@@ -99,8 +99,7 @@ impl Store {
         let pins = [(upload.pin_key(label.as_bytes()), granted), (upload.bookmark(), bookmark)]
             .map(|(key, packs)| (key, Pin::of(Pinned::Packs(packs))));
         let pins = pins.each_ref().map(|(key, pin)| (key, pin));
-        let (checked, records) = self.pin_and_check(&pins, None, &[]).await?;
-        self.0.checked_uploads.add(upload, checked);
+        let records = self.records_of(upload).pin_and_check(&pins, None, &[]).await?;
 
         let whole =
             records.into_iter().filter(|(pack, it)| it.usable().contains_all(&chosen[pack]));

@@ -16,7 +16,6 @@ use tessera_formats::PackBuilder;
 use tessera_runtime::background;
 
 use super::{Part, Parts};
-use crate::pin::Pins;
 use crate::{Result, Root};
 
 /// At most 16 MiB.
@@ -139,8 +138,8 @@ impl Parts {
             pack.finish()
         })
         .await;
-        let pin = Pins::of(self.repository, self.upload).next();
-        self.store.pin_and_store(pin, &pack, None).await?;
+        let upload = self.store.upload(self.repository, self.upload);
+        upload.pin_and_store(upload.next_pin(), &pack, None).await?;
         let listings = (0..).zip(pack.table.entries()).map(|(number, entry)| Listing {
             pack: pack.hash,
             number,

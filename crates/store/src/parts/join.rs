@@ -12,11 +12,10 @@ use super::digest::Digest;
 use super::ends::{End, Listing};
 use super::{Part, Parts};
 use crate::advertise::Novelty;
-use crate::checked_pins::Checked;
 use crate::hint::{Samples, Source};
 use crate::manifest::Draft;
-use crate::rely::Ending;
-use crate::{DeclaredFile, Error, FileId, Origin, PinnedFile, Result, Root, UploadId};
+use crate::upload::Ending;
+use crate::{DeclaredFile, Error, FileId, Origin, PinnedFile, Result, Root};
 
 const PARTS_AT_ONCE: usize = 32;
 /// Bytes that repeat can keep a seam from falling into step, so all of such a file may have to be read.
@@ -80,8 +79,7 @@ impl Parts {
         claim.check_sha256(hashed.sha256)?;
         let recuts = claim.size <= LARGEST_RECUT_BYTES;
         let PinnedFile { sha256, secured } = self.join_and_recut(hashed, recuts).boxed().await?;
-        let root =
-            self.store.make_root(secured, (&sha256, Origin::User), Ending::default()).await?;
+        let root = secured.make_root((&sha256, Origin::User), Ending::default()).await?;
         self.store.0.metrics.written_bytes.inc_by(root.size);
         Ok(root)
     }
@@ -136,11 +134,10 @@ impl Parts {
             _ => Draft::new(runs, size, tree.file_hash(), false)?,
         };
         let (upload, file) =
-            ((self.repository, UploadId::random()), FileId { repository: self.repository, sha256 });
+            (store.new_upload(self.repository), FileId { repository: self.repository, sha256 });
         let novelty = Novelty::of(&store.recent(self.repository).await, size);
-        let unchecked = Checked::default();
         let (secured, (), ()) = futures::join!(
-            store.secure(upload, draft, &unchecked),
+            upload.secure(draft),
             store.advertise((file, size), samples, novelty),
             store.note_recent(file, size),
         );

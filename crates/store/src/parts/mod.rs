@@ -5,7 +5,7 @@
 //! theirs. Where a part ends in new bytes, so does a chunk (`journal/parts.md`).
 //!
 //! Invariant (reachable): nothing rests on a part's pin, which only makes it likely that its chunks
-//! are still there. The joined file is pinned and checked like any other (`rely.rs`).
+//! are still there. The joined file is pinned and checked like any other (`upload/mod.rs`).
 
 mod digest;
 mod ends;
@@ -25,7 +25,6 @@ use tessera_runtime::{Timestamp, fault, random};
 
 use self::digest::Digest;
 pub use self::join::{Chosen, Hashed};
-use crate::pin::Pins;
 use crate::write::{Overhang, WrittenPart, write_part};
 use crate::{
     Error, FileId, Manifest, Pin, Pinned, RepositoryId, Reservation, Result, Root, Store, UploadId,
@@ -217,7 +216,7 @@ impl Parts {
         let nearest = earlier.into_iter().flatten().next_back().map(|part| part.value);
         let before = Digest::before(number, nearest.as_ref());
         let guess = self.guess((number, size), like, nearest.as_ref()).await;
-        let (pins, id) = (Pins::of(self.repository, self.upload), random());
+        let (pins, id) = (store.upload(self.repository, self.upload), random());
         // The room is given back at once, or a sender that has gone would keep it from its own repeat.
         let fits = self.make_room(&mut Vec::new(), size, replaced.as_ref()).await;
         let lacks_room = match fits {
@@ -232,7 +231,7 @@ impl Parts {
         let hasher = before.as_ref().and_then(Digest::hasher);
         let body = body.map_err(|error| Error::Body(error.into().into()));
         let written = Box::pin(write_part(store, &pins, (size, guess), hasher, body)).await;
-        store.unpin(&pins.take_keys()).await;
+        pins.drop_pins().await;
         let WrittenPart { secured, overhangs, hasher, sources } = written?;
         let digest = before.zip(hasher).map(|(before, hasher)| before.then(id, size, &hasher));
         let part = Part {

@@ -19,9 +19,9 @@ use super::known::Known;
 use super::{Chunk, Guess, WINDOW_BYTES};
 use crate::hint::SeenHint;
 use crate::manifest::chunks_of;
-use crate::pin::Pins;
 use crate::recent::SMALLEST_FILE_BYTES;
 use crate::unresponsive_cells::Waiting;
+use crate::upload::UploadRecords;
 use crate::{Error, FileId, Pin, Pinned, Recent, RepositoryId, Result, Root, Store};
 
 pub(super) const MAX_SOURCES: usize = 6;
@@ -42,7 +42,7 @@ const CANDIDATE_TIME_LIMIT: Duration = Duration::from_secs(4);
 
 pub(super) struct Finder<'a> {
     store: &'a Store,
-    pins: &'a Pins,
+    records: &'a UploadRecords,
     size: u64,
     /// Present for an import.
     other_imports: Option<&'a ConcurrentImports<'a>>,
@@ -72,13 +72,13 @@ pub(super) type Stretch = BTreeMap<Hash, ChunkSet>;
 impl<'a> Finder<'a> {
     pub(super) fn new(
         store: &'a Store,
-        pins: &'a Pins,
+        records: &'a UploadRecords,
         size: u64,
         other_imports: Option<&'a ConcurrentImports<'a>>,
     ) -> Self {
         Self {
             store,
-            pins,
+            records,
             size,
             other_imports,
             ended: Ended::new(),
@@ -106,7 +106,7 @@ impl<'a> Finder<'a> {
         recent: Recent,
         known: &mut Known,
     ) -> Result<()> {
-        let repository = self.pins.repository;
+        let repository = self.records.repository;
         if self.size < SMALLEST_FILE_BYTES || !self.sources.is_empty() {
             return Ok(());
         }
@@ -161,7 +161,7 @@ impl<'a> Finder<'a> {
 
     /// Its sources in the repository that is being written to.
     pub(super) fn own_sources(&self) -> Vec<Root> {
-        let own = self.sources.iter().filter(|it| it.file.repository == self.pins.repository);
+        let own = self.sources.iter().filter(|it| it.file.repository == self.records.repository);
         own.map(|source| source.root.clone()).collect()
     }
 
@@ -186,7 +186,7 @@ impl<'a> Finder<'a> {
             unknown_samples(window, offset..self.size, known).into_iter().unzip();
         seen.extend(chunks.iter().copied().zip(self.store.hints(&chunks).await));
         for (chunk, at) in chunks.iter().zip(offsets) {
-            let repository = self.pins.repository;
+            let repository = self.records.repository;
             for holders in seen[chunk].iter().flat_map(|hint| hint.value.in_turn(repository)) {
                 if known.place_of(chunk).is_none() {
                     for (file, there) in holders {
@@ -325,9 +325,10 @@ impl<'a> Finder<'a> {
         let (store, pin) = (self.store, Pin::of(Pinned::Packs(Vec::from_iter(distinct))));
         let along =
             OptionFuture::from(self.other_imports.map(ConcurrentImports::begin)).await.flatten();
-        let (checked, mut records) =
-            store.pin_and_check(&[(&self.pins.next(), &pin)], along, &located).await?;
-        self.pins.checked.lock().add(checked);
+        let mut records = self
+            .records
+            .pin_and_check(&[(&self.records.next_pin(), &pin)], along, &located)
+            .await?;
 
         let (mut tables, mut unsound) = (Vec::new(), Vec::new());
         for (pack, stretch) in chosen {

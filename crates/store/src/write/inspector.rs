@@ -15,9 +15,8 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Chunk;
 use super::known::Known;
 use crate::Store;
-use crate::checked_pins::Checked;
-use crate::pin::Pins;
 use crate::read::PackReading;
+use crate::upload::{Checked, UploadRecords};
 
 /// Beyond this many, what was read of a pack is forgotten once a window has no use for it.
 const REMEMBERED_PACKS: usize = 1024;
@@ -42,8 +41,8 @@ struct Inspected {
 
 #[tessera_runtime::boxed]
 impl Inspector {
-    pub(super) fn new(pins: &Pins) -> Self {
-        Self { checked: pins.checked.clone(), ..Self::default() }
+    pub(super) fn new(records: &UploadRecords) -> Self {
+        Self { checked: records.checked.clone(), ..Self::default() }
     }
 
     /// Begins to read back those of a window's chunks that are known to lie in earlier packs.

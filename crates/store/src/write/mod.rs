@@ -34,7 +34,8 @@ mod windows;
 use std::convert::Infallible;
 
 use bytes::Bytes;
-use futures::{FutureExt, Stream, TryStreamExt, stream};
+use futures::stream::BoxStream;
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use tessera_chunking::{Sha256, Sha256Hasher, TreeHasher};
 use tessera_formats::ChunkSet;
 use tessera_metadata::Transaction;
@@ -60,12 +61,10 @@ pub use self::resume::{PartialImport, Resumable};
 pub use self::staging::StagedFiles;
 use self::windows::{WINDOW_BYTES, Window, Windows};
 use crate::advertise::Novelty;
-use crate::checked_pins::Checked;
 use crate::hint::{Samples, Source};
 use crate::manifest::Draft;
-use crate::pin::Pins;
-use crate::rely::{Ending, PINS_DROPPED_WITH_A_ROOT, RootSnapshot, Secured};
 use crate::unrooted::Written;
+use crate::upload::{Ending, PINS_DROPPED_WITH_A_ROOT, RootSnapshot, Secured, UploadRecords};
 use crate::{Error, FileId, Origin, Recent, RepositoryId, Result, Root, Store};
 
 /// Files up to this size lie in their roots: a pack would cost more than they do.
@@ -122,7 +121,7 @@ impl Store {
     {
         assert_ne!(options.origin, Origin::Draft, "only a commit gives such a file its root");
         let (sha256, written) =
-            self.write_with(Pins::new(repository), claim, options, None, body).await?;
+            self.write_with(self.new_upload(repository), claim, options, None, body).await?;
         Ok((sha256, written.root().clone()))
     }
 
@@ -136,7 +135,7 @@ impl Store {
         let claim = DeclaredFile { size: content.len() as u64, sha256: Some(sha256) };
         let options = WriteOptions { like: Vec::new(), origin: Origin::Draft, inline: true };
         let body = stream::iter([Ok::<_, Infallible>(content)]);
-        Ok(self.write_with(Pins::new(repository), claim, options, None, body).await?.1)
+        Ok(self.write_with(self.new_upload(repository), claim, options, None, body).await?.1)
     }
 
     /// Stores a file of unknown hash, and stops short of its root.
@@ -150,9 +149,9 @@ impl Store {
     where
         E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
     {
-        let (pins, claim) = (Pins::new(repository), DeclaredFile { size, sha256: None });
+        let (records, claim) = (self.new_upload(repository), DeclaredFile { size, sha256: None });
         let options = WriteOptions { like, origin: Origin::Draft, inline: false };
-        match self.write_with(pins, claim, options, None, body).await? {
+        match self.write_with(records, claim, options, None, body).await? {
             (sha256, Written::Secured(secured)) => Ok((sha256, secured)),
             (_, Written::Rooted(_)) => unreachable!("a draft finds its root by the claimed hash"),
         }
@@ -160,7 +159,7 @@ impl Store {
 
     async fn write_with<E>(
         &self,
-        pins: Pins,
+        records: UploadRecords,
         claim: DeclaredFile,
         options: WriteOptions,
         resumable: Option<&mut Resumable>,
@@ -169,17 +168,29 @@ impl Store {
     where
         E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
     {
-        let repository = pins.repository;
         let body = body.map_err(|error| Error::Body(error.into().into()));
+        self.write_body(records, claim, options, resumable, body.boxed()).await
+    }
+
+    /// It is not generic, so that the whole path of a write is compiled once.
+    pub(crate) async fn write_body(
+        &self,
+        records: UploadRecords,
+        claim: DeclaredFile,
+        options: WriteOptions,
+        resumable: Option<&mut Resumable>,
+        body: BoxStream<'_, Result<Bytes>>,
+    ) -> Result<(Sha256, Written)> {
+        let repository = records.repository;
         let written = if claim.size <= EMBEDDED_BYTES {
-            Box::pin(self.write_embedded(&pins, claim, options, body)).await
+            Box::pin(self.write_embedded(&records, claim, options, body)).await
         } else if let (Origin::Import, Some(sha256), CLAIMING_BYTES..) =
             (options.origin, claim.sha256, claim.size)
         {
             let other_imports = ConcurrentImports::new(self, FileId { repository, sha256 });
             other_imports
                 .during(Box::pin(self.write_chunked(
-                    &pins,
+                    &records,
                     claim,
                     options,
                     Some(&other_imports),
@@ -188,16 +199,16 @@ impl Store {
                 )))
                 .await
         } else {
-            Box::pin(self.write_chunked(&pins, claim, options, None, resumable, body)).await
+            Box::pin(self.write_chunked(&records, claim, options, None, resumable, body)).await
         };
-        self.unpin(&pins.take_keys()).await;
+        records.drop_pins().await;
         self.0.metrics.written_bytes.inc_by(if written.is_ok() { claim.size } else { 0 });
         written
     }
 
     async fn write_chunked(
         &self,
-        pins: &Pins,
+        records: &UploadRecords,
         claim: DeclaredFile,
         options: WriteOptions,
         other_imports: Option<&ConcurrentImports<'_>>,
@@ -206,9 +217,9 @@ impl Store {
     ) -> Result<(Sha256, Written)> {
         let stored = Stored::default();
         let mut writer =
-            Writer::new(self, pins, &stored, (claim.size, options.origin), other_imports);
+            Writer::new(self, records, &stored, (claim.size, options.origin), other_imports);
         let (snapshot, mut like) =
-            self.read_for_a_write(pins.repository, claim, &options.like).await?;
+            self.read_for_a_write(records.repository, claim, &options.like).await?;
         if options.like.is_empty() {
             writer.finder.roots_at_hand = std::mem::take(&mut like);
         }
@@ -242,13 +253,12 @@ impl Store {
         let mut draft =
             Draft { last_pack, ..Draft::new(runs, claim.size, tree.file_hash(), options.inline)? };
         draft.root.is_cut_here = true;
-        let file = FileId { repository: pins.repository, sha256 };
+        let file = FileId { repository: records.repository, sha256 };
         let commit = async {
             let stops_short = options.origin == Origin::Draft && !snapshot.has_root();
             // The write's other pins end with it, so a file that outlives it needs one of its own.
-            let checked =
-                if stops_short { Checked::default() } else { pins.checked.lock().clone() };
-            let secured = self.secure((pins.repository, pins.upload), draft, &checked).await?;
+            let securing = if stops_short { &records.afresh() } else { records };
+            let secured = securing.secure(draft).await?;
             stored.send_modify(|all| all.extend(last_hash));
             self.inspect_suspects(inspector.unwrap_or_default().suspects).await;
             if stops_short {
@@ -261,8 +271,13 @@ impl Store {
                 self.backlog().until_mended(&packs).await;
             }
             let snapshot = claim.sha256.and(Some(snapshot));
-            let root =
-                self.end_write(pins, other_imports, secured, (&sha256, options.origin), snapshot);
+            let root = self.end_write(
+                records,
+                other_imports,
+                secured,
+                (&sha256, options.origin),
+                snapshot,
+            );
             root.await.map(Written::Rooted)
         };
         let advertise = self.advertise((file, claim.size), samples, novelty);
@@ -299,14 +314,14 @@ impl Store {
     /// Makes the root, and removes the write's other records in the same transaction.
     async fn end_write(
         &self,
-        pins: &Pins,
+        records: &UploadRecords,
         other_imports: Option<&ConcurrentImports<'_>>,
         secured: Secured,
         file: (&Sha256, Origin),
         snapshot: Option<RootSnapshot>,
     ) -> Result<Root> {
         let (mut spent, mut tidying) =
-            (pins.take_keys(), Transaction::new(pins.repository.partition()));
+            (records.take_pins(), Transaction::new(records.repository.partition()));
         spent
             .drain(..spent.len().min(PINS_DROPPED_WITH_A_ROOT))
             .for_each(|pin| tidying.delete(&pin));
@@ -314,7 +329,7 @@ impl Store {
             other_imports.end_in(&mut tidying).await;
         }
         let ending = Ending { snapshot, tidying: Some(tidying.clone()) };
-        let made = self.make_root(secured, file, ending).await;
+        let made = secured.make_root(file, ending).await;
         if made.is_err() && !tidying.is_empty() {
             self.commit(tidying).await.ok();
         }
@@ -324,7 +339,7 @@ impl Store {
 
     async fn write_embedded(
         &self,
-        pins: &Pins,
+        records: &UploadRecords,
         claim: DeclaredFile,
         options: WriteOptions,
         body: impl Stream<Item = Result<Bytes>>,
@@ -333,16 +348,15 @@ impl Store {
         let sha256 = Sha256::of(&bytes);
         claim.check_sha256(sha256)?;
         let root = Root::embedding(bytes, options.inline);
-        let upload = (pins.repository, pins.upload);
-        let secured = self.secure(upload, Draft::of(root), &Checked::default()).await?;
+        let secured = records.secure(Draft::of(root)).await?;
         if options.origin == Origin::Draft
             && (claim.sha256.is_none()
-                || self.patiently(|| self.root(pins.repository, &sha256)).await?.is_none())
+                || self.patiently(|| self.root(records.repository, &sha256)).await?.is_none())
         {
             return Ok((sha256, Written::Secured(secured)));
         }
         let file = (&sha256, options.origin);
-        Ok((sha256, Written::Rooted(self.make_root(secured, file, Ending::default()).await?)))
+        Ok((sha256, Written::Rooted(secured.make_root(file, Ending::default()).await?)))
     }
 }
 
@@ -367,7 +381,7 @@ struct Writer<'a> {
 impl<'a> Writer<'a> {
     fn new(
         store: &'a Store,
-        pins: &'a Pins,
+        records: &'a UploadRecords,
         stored: &'a Stored,
         (size, origin): (u64, Origin),
         other_imports: Option<&'a ConcurrentImports<'a>>,
@@ -375,13 +389,13 @@ impl<'a> Writer<'a> {
         let has_sender = origin != Origin::Import;
         Self {
             store,
-            inspector: store.0.settings.inspect_reused.then(|| Inspector::new(pins)),
+            inspector: store.0.settings.inspect_reused.then(|| Inspector::new(records)),
             other_uploads: has_sender.then(|| ConcurrentUploads::new(&store.0.leads, stored)),
             known: Known::new(
-                has_sender.then(|| store.0.memory.open_known(store.payer(pins.repository))),
+                has_sender.then(|| store.0.memory.open_known(store.payer(records.repository))),
             ),
-            finder: Finder::new(store, pins, size, other_imports),
-            packer: Packer::new(store, pins, stored),
+            finder: Finder::new(store, records, size, other_imports),
+            packer: Packer::new(store, records, stored),
             tree: TreeHasher::new(),
             samples: Samples::of_file(size),
             inherited_chunks: None,

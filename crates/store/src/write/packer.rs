@@ -13,7 +13,7 @@ use super::Chunk;
 use super::concurrent_uploads::Stored;
 use super::known::{Known, Place, Slot};
 use super::pack_buffer::{Held, PackBuffer};
-use crate::pin::Pins;
+use crate::upload::UploadRecords;
 use crate::{Result, Store};
 
 const PACKS_IN_FLIGHT: usize = 2;
@@ -23,7 +23,7 @@ const MAX_UNLISTED: usize = 512 << 10;
 
 pub(super) struct Packer<'a> {
     store: &'a Store,
-    pins: &'a Pins,
+    records: &'a UploadRecords,
     open: Option<(Slot, PackBuffer)>,
     /// Chunks, with their lengths, that wait for the open pack's hash before they can be listed.
     unlisted: Vec<(Place, u32)>,
@@ -36,10 +36,10 @@ pub(super) struct Packer<'a> {
 
 #[tessera_runtime::boxed]
 impl<'a> Packer<'a> {
-    pub(super) fn new(store: &'a Store, pins: &'a Pins, stored: &'a Stored) -> Self {
+    pub(super) fn new(store: &'a Store, records: &'a UploadRecords, stored: &'a Stored) -> Self {
         let runs = ManifestBuilder::new();
         let (open, unlisted, storing, flushed) = Default::default();
-        Self { store, pins, open, unlisted, runs, storing, flushed, stored }
+        Self { store, records, open, unlisted, runs, storing, flushed, stored }
     }
 
     /// Lists a window's chunks, packing those that have no place yet.
@@ -95,7 +95,7 @@ impl<'a> Packer<'a> {
             self.flush(known).await?;
         }
         let (slot, filling) = self.open.get_or_insert_with(|| {
-            (known.new_slot(), PackBuffer::new(self.store, self.pins.repository))
+            (known.new_slot(), PackBuffer::new(self.store, self.records.repository))
         });
         let place = Place { pack: *slot, number: filling.push(chunk.hash, encoded) };
         known.put(chunk.hash, place);
@@ -115,14 +115,12 @@ impl<'a> Packer<'a> {
     pub(super) async fn flush(&mut self, known: &mut Known) -> Result<()> {
         let Some((pack, memory)) = self.close(known).await? else { return Ok(()) };
         self.wait_until_storing(PACKS_IN_FLIGHT - 1).await?;
-        let (store, pin, checked) =
-            (self.store.clone(), self.pins.next(), self.pins.checked.clone());
+        let (records, pin) = (self.records.clone(), self.records.next_pin());
         let (stored, ordinal) = (self.stored.clone(), self.flushed);
         self.flushed += 1;
         self.storing.push_back(AbortOnDropHandle::new(tokio::spawn(inherit(async move {
             let _memory = memory;
-            let pin = store.pin_and_store(pin, &pack, None).await?;
-            checked.lock().add(pin);
+            records.pin_and_store(pin, &pack, None).await?;
             stored.send_modify(|all| _ = all.insert(ordinal, pack.hash));
             Ok(())
         }))));
@@ -132,7 +130,7 @@ impl<'a> Packer<'a> {
     async fn close(&mut self, known: &mut Known) -> Result<Option<(Pack, Held)>> {
         let mut closed = None;
         if let Some((slot, filling)) = self.open.take() {
-            let (pack, _) = closed.insert(filling.finish(self.pins.upload).await?);
+            let (pack, _) = closed.insert(filling.finish(self.records.id).await?);
             known.name(slot, pack.hash);
         }
         for (place, plain_bytes) in self.unlisted.drain(..) {

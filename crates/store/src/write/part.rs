@@ -8,10 +8,8 @@ use tokio::sync::mpsc;
 use super::concurrent_uploads::Stored;
 use super::part_boundaries::{Overhang, PartBoundaries};
 use super::{Writer, cut};
-use crate::checked_pins::Checked;
 use crate::manifest::Draft;
-use crate::pin::Pins;
-use crate::rely::Secured;
+use crate::upload::{Secured, UploadRecords};
 use crate::{FileId, Origin, Result, Store};
 
 /// Where in its file a part is thought to lie, and what that file resembles. A wrong guess costs space.
@@ -34,16 +32,16 @@ pub(crate) struct WrittenPart {
     pub(crate) sources: Vec<FileId>,
 }
 
-/// Stores `size` bytes under a pin of their own, in the upload of `pins`.
+/// Stores `size` bytes under a pin of their own, in this upload.
 pub(crate) async fn write_part(
     store: &Store,
-    pins: &Pins,
+    records: &UploadRecords,
     (size, guess): (u64, Guess),
     hasher: Option<Sha256Hasher>,
     body: impl Stream<Item = Result<Bytes>>,
 ) -> Result<WrittenPart> {
     let stored = Stored::default();
-    let mut writer = Writer::new(store, pins, &stored, (guess.reach_bytes, Origin::User), None);
+    let mut writer = Writer::new(store, records, &stored, (guess.reach_bytes, Origin::User), None);
     (writer.offset, writer.seams) = (guess.offset, Some(PartBoundaries::new(size)));
     writer.finder.begin_at(guess, &mut writer.known).await?;
     let (chunks, cut) = mpsc::channel(cut::MAX_BLOCKS_AHEAD);
@@ -60,7 +58,7 @@ pub(crate) async fn write_part(
     let (last_pack, _memory) = last.unzip();
     let last_hash = last_pack.as_ref().map(|pack| (ordinal, pack.hash));
     let draft = Draft { last_pack, ..Draft::new(runs, listed_bytes, tree.file_hash(), false)? };
-    let secured = store.secure((pins.repository, pins.upload), draft, &Checked::default()).await?;
+    let secured = records.afresh().secure(draft).await?;
     stored.send_modify(|all| all.extend(last_hash));
     store.inspect_suspects(inspector.unwrap_or_default().suspects).await;
     store.0.metrics.written_bytes.inc_by(size);

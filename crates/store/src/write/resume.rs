@@ -9,7 +9,7 @@
 //! still the hash of all that its root will list.
 //!
 //! Invariant (reachable): nothing rests on the earlier import's pin, which only makes it likely that
-//! its chunks are still there. Whoever resumes pins and checks them like any others (`rely.rs`).
+//! its chunks are still there. Whoever resumes pins and checks them like any others (`upload/mod.rs`).
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -26,11 +26,9 @@ use tokio::sync::mpsc;
 use super::cut::{self, Cut, MAX_BLOCKS_AHEAD};
 use super::import_digest::ImportDigest;
 use super::{DeclaredFile, WriteOptions, Writer};
-use crate::checked_pins::Checked;
 use crate::hint::Source;
 use crate::manifest::Draft;
-use crate::pin::Pins;
-use crate::rely::Secured;
+use crate::upload::Secured;
 use crate::{Error, FileId, Origin, Pin, Recent, Result, Root, Store, UploadId};
 
 /// A file's progress is saved at most this often, since each time writes its whole manifest so far.
@@ -118,13 +116,14 @@ impl Resumable {
     where
         E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
     {
-        let (store, pins) = (self.store.clone(), Pins::of(self.file.repository, self.upload));
+        let (store, records) =
+            (self.store.clone(), self.store.upload(self.file.repository, self.upload));
         let claim = DeclaredFile { size, sha256: Some(self.file.sha256) };
         let options = WriteOptions { like, origin: Origin::Import, inline: false };
         let trail = self.trail.clone();
         let pieces = move |block| stream::iter(trail.pass_on(block)).map(Ok::<_, E>);
         let rest = rest.map_ok(pieces).try_flatten();
-        let written = store.write_with(pins, claim, options, Some(&mut self), rest).await;
+        let written = store.write_with(records, claim, options, Some(&mut self), rest).await;
         let written = written.map(|(sha256, written)| (sha256, written.root().clone()));
         self.end(&written).await;
         written
@@ -187,7 +186,7 @@ impl Resumable {
     async fn save(&mut self, size: u64, prefix: Draft, hashed: &Prefix) -> Result<()> {
         let (store, repository) = (&self.store, self.file.repository);
         // With no earlier checks to rely on, the prefix gets a pin of its own, which outlives a failure.
-        let prefix = store.secure((repository, self.upload), prefix, &Checked::default()).await?;
+        let prefix = store.upload(repository, self.upload).secure(prefix).await?;
         let record = PartialImport {
             size,
             prefix: prefix.root.clone(),
@@ -203,7 +202,7 @@ impl Resumable {
         };
         store.patiently(commit).await?.ok_or(Error::Retired)?;
         if let Some((_, earlier)) = self.saved.replace((size, prefix)) {
-            store.abandon(earlier).await;
+            earlier.abandon().await;
         }
         Ok(())
     }
@@ -214,7 +213,7 @@ impl Resumable {
         let may_pass = |error: &Error| error.is_engine() || matches!(error, Error::Body(_));
         if let Some((_, prefix)) = self.saved.filter(|_| !outcome.as_ref().is_err_and(may_pass)) {
             self.store.metadata().delete(&PartialImport::key(self.file)).await.ok();
-            self.store.abandon(prefix).await;
+            prefix.abandon().await;
         }
     }
 }

@@ -23,18 +23,18 @@ const MAX_PACKS: usize = 128;
 
 /// One pin, and the chunks that were found usable after it was written.
 #[derive(Clone)]
-pub(crate) struct CheckedPin {
+pub(super) struct CheckedPin {
     key: Key<Pin>,
     version: Version,
     chunks: BTreeMap<Hash, ChunkSet>,
     /// The objects that their records named.
-    pub(crate) objects: Vec<ObjectKey>,
+    pub(super) objects: Vec<ObjectKey>,
     at: Instant,
 }
 
 impl CheckedPin {
-    /// Only `rely.rs` calls this, once it has made the check.
-    pub(crate) fn new(key: Key<Pin>, version: Version, chunks: BTreeMap<Hash, ChunkSet>) -> Self {
+    /// Call it only once the check has been made.
+    pub(super) fn new(key: Key<Pin>, version: Version, chunks: BTreeMap<Hash, ChunkSet>) -> Self {
         Self { key, version, chunks, objects: Vec::new(), at: Instant::now() }
     }
 
@@ -48,7 +48,7 @@ impl CheckedPin {
 pub(crate) struct Checked(Vec<CheckedPin>);
 
 impl Checked {
-    pub(crate) fn add(&mut self, pin: CheckedPin) {
+    pub(super) fn add(&mut self, pin: CheckedPin) {
         // Writing a pin again gives it another version.
         self.0.retain(|earlier| earlier.key != pin.key && earlier.at.elapsed() < RECENT);
         let packs: usize = self.0.iter().chain([&pin]).map(|it| it.chunks.len().max(1)).sum();
