@@ -57,7 +57,7 @@ pub trait Bucket: Send + Sync + 'static {
 }
 
 /// Refuses a name that could lead outside a bucket, or that two backends would spell differently.
-pub(crate) fn check_name(name: &str) -> Result<()> {
+pub fn check_name(name: &str) -> Result<()> {
     let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
     let plain =
         |part: &str| !part.is_empty() && !part.starts_with('.') && part.bytes().all(allowed);

@@ -1,0 +1,106 @@
+//! The list of the disks that are places, and how its members are chosen.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tessera_objects::Result;
+
+/// A write needs so many places, and a list has no fewer.
+pub const COPIES: usize = 3;
+/// A list has no more members, however many disks there are.
+pub const MOST_PLACES: usize = 5;
+
+/// Names a list. A later one has a greater number.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ListNumber {
+    /// That of the store which made it, so a store that has been replaced cannot outbid its successor.
+    pub epoch: u64,
+    /// How many were proposed before it.
+    pub count: u64,
+    /// Tells apart two lists that were proposed without knowledge of each other.
+    pub random: u64,
+}
+
+impl ListNumber {
+    /// A new number that is greater than this one, for a store at `epoch`.
+    #[must_use]
+    pub fn next(self, epoch: u64) -> Self {
+        let (epoch, count) = (epoch.max(self.epoch), self.count + 1);
+        Self { epoch, count, random: tessera_runtime::random() }
+    }
+}
+
+/// A disk that is a place, or could be one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Its id.
+    pub disk: String,
+    /// Its machine.
+    pub machine: String,
+    /// That machine's zone.
+    pub zone: String,
+    /// Where its server was when the list was made.
+    pub url: String,
+}
+
+/// From three to five disks on different machines.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlaceList {
+    /// Its name.
+    pub number: ListNumber,
+    /// The disks.
+    pub members: Vec<Member>,
+}
+
+impl PlaceList {
+    /// So many places always include one that has each acknowledged write.
+    pub fn to_meet_every_write(&self) -> usize {
+        self.members.len() + 1 - COPIES
+    }
+
+    /// Whether that disk is on it.
+    pub fn has(&self, disk: &str) -> bool {
+        self.members.iter().any(|it| it.disk == disk)
+    }
+}
+
+/// The way to one disk's [`Shelf`](crate::Shelf).
+#[tessera_runtime::boxed]
+pub trait PlaceLink: Send + Sync + 'static {
+    /// Delivers a request, and returns the shelf's answer.
+    async fn ask(&self, request: Bytes) -> Result<Bytes>;
+}
+
+/// Whoever decides on the list, and knows how to reach disks. For a node that is the metadata store.
+#[tessera_runtime::boxed]
+pub trait Directory: Send + Sync + 'static {
+    /// The list that was last published, by a read that begins now.
+    async fn published(&self) -> Result<Option<PlaceList>>;
+
+    /// Returns a number that is greater than `after` and than all that it has returned before.
+    async fn propose(&self, after: ListNumber) -> Result<ListNumber>;
+
+    /// Publishes a list. False if another has been proposed since.
+    async fn publish(&self, list: &PlaceList) -> Result<bool>;
+
+    /// The way to a disk. It is called for each request.
+    fn link(&self, member: &Member) -> Arc<dyn PlaceLink>;
+}
+
+/// The best list among `fit` disks, which come in the order of preference. It is on as many machines as
+/// it can be, then spread over the zones, and then as much like `present` as it can be.
+pub fn choose(fit: &[Member], present: &[Member]) -> Vec<Member> {
+    let mut chosen = Vec::<Member>::new();
+    while chosen.len() < MOST_PLACES {
+        let cost = |candidate: &&Member| {
+            let in_its_zone = chosen.iter().filter(|it| it.zone == candidate.zone).count();
+            (in_its_zone, !present.iter().any(|it| it.disk == candidate.disk))
+        };
+        let free = fit.iter().filter(|it| chosen.iter().all(|taken| taken.machine != it.machine));
+        let Some(best) = free.min_by_key(cost) else { break };
+        chosen.push(best.clone());
+    }
+    chosen.sort_by(|one, other| one.disk.cmp(&other.disk));
+    chosen
+}

@@ -1,0 +1,255 @@
+//! A disk's part of the places' bucket.
+//!
+//! Invariant (saved): once a shelf has answered a request that closes it or raises its floor, no write
+//! from before that takes effect there. It has synced whatever it has answered.
+
+mod files;
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tessera_objects::{Bucket, Error, Result};
+use tessera_runtime::{KeyedMutex, Reserve, fault};
+use tokio::sync::RwLock;
+
+use self::files::Files;
+use crate::protocol::{Call, Content, Entry, Outcome, Reply, Request, Standing, Version, encode};
+
+const PAGE_ENTRIES: usize = 1000;
+/// One [`Call::Check`] stops after so many bytes.
+const CHECKED_BYTES: u64 = 16 << 20;
+
+/// Every disk has one, which is empty unless the disk is a place. Clones share it.
+#[derive(Clone)]
+pub struct Shelf(Arc<Inner>);
+
+struct Inner {
+    files: Files,
+    /// A call holds it for reading while it works, so nothing is under way when it changes.
+    standing: RwLock<Standing>,
+    index: Mutex<BTreeMap<String, Entry>>,
+    /// False at first, and after a failure that may have left the files other than `index` says.
+    is_loaded: AtomicBool,
+    names: KeyedMutex<String>,
+}
+
+#[tessera_runtime::boxed]
+impl Shelf {
+    /// The shelf in `bucket`, which nothing else may use. It is read at the first request.
+    pub fn new(bucket: Arc<dyn Bucket>) -> Self {
+        let (standing, index, is_loaded, names) = Default::default();
+        Self(Arc::new(Inner { files: Files(bucket), standing, index, is_loaded, names }))
+    }
+
+    /// Answers a request that a [`PlaceLink`](crate::PlaceLink) has delivered. `is_proved` says whether
+    /// the disk has proved its age.
+    pub async fn answer(&self, request: Bytes, is_proved: bool) -> Bytes {
+        let shelf = self.0.clone();
+        // A write that was dropped halfway could land after its lock had been released.
+        let work = tokio::spawn(async move {
+            let request = postcard::from_bytes::<Request>(&request).map_err(|_| {
+                Error::Unavailable { cause: "this release cannot read the request".into() }
+            })?;
+            let reply = shelf.serve(request, is_proved).await;
+            if reply.as_ref().is_err_and(|it| !matches!(it, Error::Full | Error::BadName { .. })) {
+                shelf.is_loaded.store(false, SeqCst);
+            }
+            reply
+        });
+        let outcome = match work.await {
+            Ok(Ok(reply)) => return encode(&reply),
+            Ok(Err(Error::Full)) => Outcome::Full,
+            Ok(Err(error)) => Outcome::Failed(error.to_string()),
+            Err(error) => Outcome::Failed(error.to_string()),
+        };
+        encode(&Reply { is_proved, is_filled: false, floor: 0, outcome })
+    }
+}
+
+impl Inner {
+    async fn serve(&self, request: Request, is_proved: bool) -> Result<Reply> {
+        let mut standing = self.standing.read().await;
+        if !self.is_loaded.load(SeqCst) || after(&standing, &request) != *standing {
+            drop(standing);
+            let mut changing = self.standing.write().await;
+            if !self.is_loaded.load(SeqCst) {
+                *changing = self.files.read_standing().await?;
+                *self.index.lock() = self.files.read_index().await?;
+                self.is_loaded.store(true, SeqCst);
+            }
+            let new = after(&changing, &request);
+            if new != *changing {
+                let written = self.files.write_standing(&new).await;
+                written.inspect_err(|_| self.is_loaded.store(false, SeqCst))?;
+                *changing = new;
+            }
+            standing = changing.downgrade();
+        }
+        let list = request.list.as_ref().map(|it| it.number);
+        let is_filled =
+            standing.joined.is_some_and(|it| Some(it) <= list || Some(it) == request.proposal);
+        let outcome = match admits(&standing, &request) {
+            true => self.perform(&standing, request).await?,
+            false => Outcome::Refused(standing.clone()),
+        };
+        Ok(Reply { is_proved, is_filled, floor: standing.floor, outcome })
+    }
+
+    async fn perform(&self, standing: &Standing, request: Request) -> Result<Outcome> {
+        match request.call {
+            Call::Describe | Call::Promise { .. } => {
+                return Ok(Outcome::Described(standing.clone()));
+            }
+            Call::Read { name, up_to_bytes } => {
+                let (entry, body) = self.read(&name, up_to_bytes).await?;
+                return Ok(Outcome::Read(entry, body));
+            }
+            Call::List { prefix, after, only_tombstones } => {
+                let (page, next) = self.page(&prefix, &after, only_tombstones);
+                return Ok(Outcome::Page(page, next));
+            }
+            Call::Check { after } => {
+                return Ok(Outcome::Page(Vec::new(), self.check(&after).await?));
+            }
+            // A deletion must get through to a disk that is full.
+            Call::Write { name, entry, body }
+                if request.may_use_reserve || entry.content.is_none() =>
+            {
+                Reserve::open_to(self.write(name, entry, body)).await?;
+            }
+            Call::Write { name, entry, body } => self.write(name, entry, body).await?,
+            Call::Forget(versions) => self.forget(&versions).await?,
+            Call::Clear => {
+                let all = Vec::from_iter(
+                    self.index.lock().iter().map(|(name, it)| (name.clone(), it.version)),
+                );
+                self.forget(&all).await?;
+            }
+        }
+        Ok(Outcome::Done)
+    }
+
+    async fn read(&self, name: &str, up_to_bytes: u64) -> Result<(Option<Entry>, Option<Bytes>)> {
+        loop {
+            let found = self.index.lock().get(name).copied();
+            let is_wanted =
+                |it: &Entry| !it.is_damaged && it.content.is_some_and(|it| it.bytes <= up_to_bytes);
+            let Some(entry) = found.filter(is_wanted) else { return Ok((found, None)) };
+            if let Some(body) = self.files.read(name, &entry).await? {
+                return Ok((found, Some(body)));
+            }
+            // Otherwise a later version has just taken its place.
+            if let Some(same) = self.index.lock().get_mut(name).filter(|it| **it == entry) {
+                tracing::warn!(name, "an entry of this place is damaged");
+                same.is_damaged = true;
+            }
+        }
+    }
+
+    async fn write(&self, name: String, entry: Entry, body: Bytes) -> Result<()> {
+        if !entry.is_damaged && entry.content.is_some_and(|it| it != Content::of(&body)) {
+            return Err(Error::Unavailable { cause: format!("{name} was damaged on its way") });
+        }
+        let _turn = self.names.take(name.clone()).await;
+        let earlier = self.index.lock().get(&name).copied();
+        if earlier.is_some_and(|earlier| !entry.supersedes(&earlier)) {
+            return Ok(());
+        }
+        self.files.write(&name, &entry, body).await?;
+        self.index.lock().insert(name.clone(), entry);
+        match earlier.filter(|it| it.version != entry.version) {
+            Some(earlier) => self.files.remove(&name, &earlier).await,
+            None => Ok(()),
+        }
+    }
+
+    /// What a tombstone has replaced must not come back after it, so this syncs before and after.
+    async fn forget(&self, versions: &[(String, Version)]) -> Result<()> {
+        self.files.settle(versions).await?;
+        for (name, version) in versions {
+            let _turn = self.names.take(name.clone()).await;
+            let found = self.index.lock().get(name).copied();
+            if let Some(entry) = found.filter(|it| it.version == *version) {
+                self.index.lock().remove(name);
+                self.files.remove(name, &entry).await?;
+            }
+        }
+        self.files.settle(versions).await
+    }
+
+    fn page(
+        &self,
+        prefix: &str,
+        after: &str,
+        only_tombstones: bool,
+    ) -> (Vec<(String, Entry)>, Option<String>) {
+        let start = if after < prefix { Bound::Included(prefix) } else { Bound::Excluded(after) };
+        let index = self.index.lock();
+        let entries = index.range::<str, _>((start, Bound::Unbounded));
+        let entries = entries.take_while(|(name, _)| name.starts_with(prefix));
+        let entries = entries.filter(|(_, entry)| !only_tombstones || entry.content.is_none());
+        let page = Vec::from_iter(entries.take(PAGE_ENTRIES).map(|(name, it)| (name.clone(), *it)));
+        let next = page.get(PAGE_ENTRIES - 1).map(|(name, _)| name.clone());
+        (page, next)
+    }
+
+    /// Returns the name after which to go on.
+    async fn check(&self, after: &str) -> Result<Option<String>> {
+        let ((page, next), mut bytes) = (self.page("", after, false), 0);
+        for (name, _) in page {
+            bytes += self.read(&name, u64::MAX).await?.1.map_or(0, |body| body.len() as u64);
+            if bytes >= CHECKED_BYTES {
+                return Ok(Some(name));
+            }
+        }
+        Ok(next)
+    }
+}
+
+/// The standing of a shelf that has heard all that `request` says.
+fn after(standing: &Standing, request: &Request) -> Standing {
+    let mut new = standing.clone();
+    new.floor = new.floor.max(request.floor);
+    if let Some(list) = &request.list
+        && new.list.as_ref().is_none_or(|known| known.number < list.number)
+    {
+        new.list = Some(list.clone());
+        new.promises.retain(|it| it.number > list.number);
+    }
+    if let Call::Promise { to, as_newcomer } = &request.call
+        && new.list.as_ref().map(|it| it.number) == request.list.as_ref().map(|it| it.number)
+    {
+        if latest(&new) < Some(to.number) {
+            new.promises.push(to.clone());
+        }
+        if *as_newcomer && latest(&new) == Some(to.number) {
+            new.joined = Some(to.number);
+        }
+    }
+    // A shelf that has been cleared must never pass for one that is complete.
+    if matches!(request.call, Call::Clear) && admits(&new, request) {
+        new.joined = None;
+    }
+    new
+}
+
+fn admits(standing: &Standing, request: &Request) -> bool {
+    let list = request.list.as_ref().map(|it| it.number);
+    let is_current = standing.list.as_ref().map(|it| it.number) == list
+        && latest(standing) == request.proposal.or(list);
+    match request.call {
+        Call::Describe => true,
+        Call::Write { .. } if request.floor < standing.floor => {
+            is_current && fault::planted("BUG_PLACE_TAKES_LATE_WRITE")
+        }
+        _ => is_current || fault::planted("BUG_OLD_LIST_IS_SERVED"),
+    }
+}
+
+fn latest(standing: &Standing) -> Option<crate::ListNumber> {
+    standing.promises.last().or(standing.list.as_ref()).map(|it| it.number)
+}
