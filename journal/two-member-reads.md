@@ -42,6 +42,21 @@ Both were planted in `pairs.pml`, and the model failed with either. Release 0.3 
 - Two members that lack the same record. The promises already assume one bad disk in a group.
 - A read that spans the restart of a member whose database applies nothing.
 
+## Leaving the third member out again, at no price
+
+Since 0.3 every read had asked all three. A trial that asked two cut all requests to etcd from 31,746 to 24,057, and gave the first of those protections up again. These rules were weighed:
+
+| Rule | Result |
+|---|---|
+| Two members answer for a record that both have. An absence or a scan asks the third. | **Unsound, and of little use.** Damage to the key of a record's latest version leaves the version before it, so both members "have" a ref that is stale. `pairs.pml` fails with `BUG_A_RECORD_THAT_BOTH_HAVE_IS_ENOUGH`. And no read of a pull would gain: a resolve expects five absences, such as the tag `main` and the record of purges, a root's read six, and a token's one. |
+| Remember what all three have shown of a key, with its partition's stamp. A pair that shows the same needs no third. | **Chosen** (`etcd/vouched.rs`). Damage that hides a later write leaves the stamp changed, and damage that hides the stamp leaves the key changed. So it serves for absences too, and collection, `check` and backup need no exception. |
+
+A node has to guess beforehand whether to ask two. A wrong guess costs one round trip, so it asks two only if it has read every key of the batch before, and for half as long as the partition has been quiet.
+By arithmetic, that risks a wrong guess in at most a third of those reads, whatever the rate of writes. A read that asks three, and finds the stamp unchanged, still need not wait for the third.
+
+The gain is for keys that one node reads again and again: popular repositories, busy tokens, and the orders. A first read gains nothing. `tessera_metadata_reads_of_two` counts them.
+At the target of 250 Gb/s, a store of 4,096 partitions writes each about once a second, so only the busiest keys would gain there.
+
 ## A wrong answer that pairs caused
 
 etcd 3.4 applies a write that was under way when it filled, and then says that it is full. So a node looks for that batch's receipt before it believes the refusal.

@@ -14,13 +14,15 @@
  *
  * Member 0 may return from an old disk, and may have one kind of damage. Member 1 may share its
  * damage to a record, provided that the third member always answers within its grace.
+ * A pair goes without the third if all three have shown the same under the same stamp (vouched.rs). A node
+ * notes that only once no earlier release can write. Both may also share their damage to a stamp.
  * A read of all three is not checked with both damage and unstamped commits. */
 #define ENTRIES 4
 #define PIN 1
 #define ROOT 2
 #define RAISE(x, to) if :: to > x -> x = to :: else fi
 
-mtype = { SOUND, RECORD, SHARED, STAMP, REVISION, STUCK };
+mtype = { SOUND, RECORD, SHARED, STAMP, SHARED_STAMP, REVISION, STUCK };
 mtype damage = SOUND;
 
 byte last;                     /* the end of the committed log */
@@ -30,9 +32,11 @@ byte stamped[ENTRIES];         /* how many entries have stamps */
 byte applied[3];
 byte seen;                     /* the latest stage that anyone was told of */
 bool is_stopped, is_reading;   /* member 0; the reader */
+bool is_raised;                /* the format level, which shuts earlier releases out */
+byte vouched;                  /* zero, or what all three last showed, and of which key */
 bool has_reconnected;          /* to member 0, during this read */
 
-#define HAS(m, kind) (m == 0 && damage == kind || m < 2 && damage == SHARED && kind == RECORD)
+#define HAS(m, kind) (m == 0 && damage == kind || m < 2 && (damage == SHARED && kind == RECORD || damage == SHARED_STAMP && kind == STAMP))
 /* Damage hides the latest version of a key, so the one before it shows. */
 #define FINDS(m, at) (stage[at] - (HAS(m, RECORD) && stage[at] > 0) == key)
 #define STAMP_OF(m, at) (HAS(m, STAMP) && stamp[at] > 0 -> stamp[stamp[at] - 1] : stamp[at])
@@ -60,7 +64,7 @@ inline append(is_ours, has_stamps) {
 active proctype group() {
   end: do
   :: d_step { last + 1 < ENTRIES && stage[last] < ROOT -> append(1, 1) }
-  :: d_step { last + 1 < ENTRIES && stage[last] < ROOT -> append(1, 0) }
+  :: d_step { last + 1 < ENTRIES && stage[last] < ROOT && !is_raised -> append(1, 0) }
   :: d_step { last + 1 < ENTRIES -> append(0, 1) }
   :: d_step { applied[0] < last && APPLIES(0) -> applied[0]++ }
   :: d_step { applied[1] < last -> applied[1]++ }
@@ -76,7 +80,7 @@ active proctype group() {
 
 active proctype accident() {
   byte barrier;
-  if :: damage = RECORD :: damage = SHARED :: damage = STAMP :: damage = REVISION :: skip fi;
+  if :: damage = RECORD :: damage = SHARED :: damage = STAMP :: damage = SHARED_STAMP :: damage = REVISION :: skip fi;
   d_step { is_stopped = true; barrier = (damage == SOUND -> last : 0); applied[0] = 0 };
   if
   /* etcd announces its restart through the log, and serves once it has applied that entry. */
@@ -115,6 +119,20 @@ active proctype accident() {
 #define COMPARED(answer) (damage == SOUND -> answer % 2 : answer % 16)
 #endif
 
+/* The key, the record and the stamp of a pair's answer. */
+#if defined(BUG_A_VOUCHER_OUTLASTS_ITS_STAMP)
+#define VOUCHER(answer) (16 * key + answer % 2)
+#elif defined(BUG_A_VOUCHER_IS_FOR_EVERY_KEY)
+#define VOUCHER(answer) (16 + answer % 16)
+#else
+#define VOUCHER(answer) (16 * key + answer % 16)
+#endif
+#ifdef BUG_A_RECORD_THAT_BOTH_HAVE_IS_ENOUGH
+#define IS_COVERED(answer) (answer % 2)
+#else
+#define IS_COVERED(answer) (vouched == VOUCHER(answer))
+#endif
+
 /* Takes the earliest stage that fits, which asks the least of later reads. */
 inline believe(answer) {
   do :: least <= ROOT && (least == key) != answer % 2 -> least++ :: else -> break od;
@@ -127,6 +145,8 @@ active proctype reader() {
   end: do
   :: atomic {
        is_reading = true; least = seen;
+       /* A level is reported once two members have applied all that came before it. */
+       if :: damage == SHARED && applied[1] == last && applied[2] == last -> is_raised = true :: skip fi;
        select(key : PIN .. ROOT); select(one : 0 .. 2); select(other : 1 .. 2); other = (one + other) % 3
      };
      if
@@ -147,7 +167,11 @@ active proctype reader() {
           at = (damage == SHARED -> applied[other] : 0)
         };
         if
-        :: atomic { a == b && !(has_reconnected && THIRD != 0) && THIRD_CONCURS(at, a) -> believe(a) }
+        :: atomic {
+             a == b && !(has_reconnected && THIRD != 0) && THIRD_CONCURS(at, a) -> believe(a);
+             if :: is_raised && damage == SHARED -> vouched = VOUCHER(a) :: else fi
+           }
+        :: atomic { a == b && IS_COVERED(a) -> believe(a) }
         :: atomic {
              a != b && ANSWERS((3 - one - other)) -> c = SHOWN((3 - one - other));
              if

@@ -113,9 +113,9 @@ pub(super) fn key(partition: Partition) -> Bytes {
     format!("assignments/{:04x}", partition.0).into()
 }
 
-/// The partition whose assignment this is.
-pub(super) fn partition_of(found: &KeyValue) -> Option<Partition> {
-    let digits = str::from_utf8(found.key.strip_prefix(&KEYS.start[..])?).ok()?;
+/// The partition whose assignment has this key.
+pub(super) fn partition_of(key: &[u8]) -> Option<Partition> {
+    let digits = str::from_utf8(key.strip_prefix(&KEYS.start[..])?).ok()?;
     u16::from_str_radix(digits, 16).ok().map(Partition)
 }
 

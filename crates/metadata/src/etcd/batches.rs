@@ -287,7 +287,8 @@ impl Batch for Commits {
         }
         let Some(_turn) = fence.turn(round).await else { return Ok(vec![None; count]) };
         let receipt = group.joined.run.receipts.next(count);
-        let partitions = self.partitions.keys().copied().collect();
+        let partitions: BTreeSet<_> = self.partitions.keys().copied().collect();
+        partitions.iter().for_each(|partition| group.pairs.vouched.expect_change(*partition));
         let (mut of_later_levels, mut of_first_level) = (stamps::put(&partitions), Vec::new());
         if let Some(known) = group.neighbours.sightings().filter(|_| self.has_puts) {
             of_later_levels.push(watermarks::put(group.joined.run.position().run, &known));
@@ -350,6 +351,11 @@ pub(super) fn stored_keys(partition: Partition) -> Range<Bytes> {
 
 pub(super) fn stored_key(partition: Partition, key: &[u8]) -> Bytes {
     [RECORD_MARK, &partition.0.to_be_bytes(), key].concat().into()
+}
+
+/// The partition of the record that has this stored key.
+pub(super) fn partition_of(key: &[u8]) -> Option<Partition> {
+    Some(Partition(u16::from_be_bytes(*key.strip_prefix(RECORD_MARK)?.first_chunk()?)))
 }
 
 /// The partition, key and value of the record that `found` would be, whatever its first byte.

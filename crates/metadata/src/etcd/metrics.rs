@@ -15,6 +15,7 @@ pub(super) struct Metrics {
     pub(super) commits: LaneMetrics,
     pub(super) hedges: Counter,
     pub(super) glances: Counter,
+    pub(super) reads_of_two: Counter,
     pub(super) logged_reads: Counter,
     pub(super) repeated_reads: Counter,
     problems: Family<[(&'static str, String); 1], Gauge>,
@@ -64,6 +65,8 @@ impl Metrics {
             "Batches of reads that went through the log, because no two members agreed",
             self.logged_reads.clone(),
         );
+        let help = "Batches of reads that asked two members, since the third had answered them before";
+        registry.register("reads_of_two", help, self.reads_of_two.clone());
         let help = "Reads sent again to a member that was behind another";
         registry.register("repeated_reads", help, self.repeated_reads.clone());
         for (name, lane) in [("get", &self.gets), ("scan", &self.scans), ("commit", &self.commits)]

@@ -2,8 +2,9 @@
 //!
 //! A call waits in one of the `lanes`, and travels in one of the [`batches`]. Its [`group`] sends writes to
 //! the [`leader`], or else to any [`member`] that answers. Reads are answered by [`pairs`] of members that
-//! show equal [`stamps`]. If no two agree, a read is [`unanimous`] or goes through the log. Every retry has a
-//! [`backoff`]. All of this is safe only if every start of a member passes its guard (`tessera-etcd-guard`).
+//! show equal [`stamps`], and by the third unless it has [`vouched`] for that answer. If no two agree, a read is
+//! [`unanimous`] or goes through the log. Every retry has a [`backoff`].
+//! All of this is safe only if every start of a member passes its guard (`tessera-etcd-guard`).
 //!
 //! No [`answer`] is trusted as it stands. It must be from the group that the node has joined
 //! ([`group_identity`]), and from a member on its [`roster`], and a second member must [`confirm`] what one
@@ -54,6 +55,7 @@ mod runs;
 mod settings;
 mod stamps;
 mod unanimous;
+mod vouched;
 mod watermarks;
 pub mod wire;
 

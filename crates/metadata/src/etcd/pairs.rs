@@ -12,8 +12,9 @@
 //! lets both others catch up first, but that does not help an answer which they gave before. So a member
 //! is in a pair only if its connection is older than the read.
 //!
-//! Two members may lack the same record, which only the third can show. So all three are asked, and the
-//! third gets a short grace. Once one has been late, reads ask the other two, until it is in time again.
+//! Two members may lack the same record, which only the third can show. So all three are asked, unless the
+//! third has [vouched](super::vouched) for the pair's answer, and it gets a short grace. Once one has been
+//! late, reads ask the other two, until it is in time again.
 //!
 //! No leader, term or clock comes into it. The timers only decide whom to ask, and when to give up.
 
@@ -37,6 +38,7 @@ use super::group::Group;
 use super::member::{Failure, Member};
 use super::roster::GROUP_SIZE;
 use super::unanimous::{GRACE, SUSPENSION};
+use super::vouched::{Question, Vouched};
 use super::wire::{RequestOp, TxnRequest};
 use crate::{Error, Result};
 
@@ -57,12 +59,14 @@ pub(super) struct Pairs {
     /// An *audit* is a read that asks a late member too, and does not wait for it. There is one at a
     /// time, so that requests do not pile up at a frozen member.
     audit: Arc<Semaphore>,
+    pub(super) vouched: Vouched,
 }
 
 impl Default for Pairs {
     fn default() -> Self {
         let spare = AtomicUsize::new(usize::from(random::<u16>()) % GROUP_SIZE);
-        Self { spare, late_at: Arc::default(), audit: Arc::new(Semaphore::new(1)) }
+        let (late_at, vouched) = Default::default();
+        Self { spare, late_at, audit: Arc::new(Semaphore::new(1)), vouched }
     }
 }
 
@@ -80,7 +84,9 @@ impl Pairs {
         };
         let awaits_third = self.late_at.lock().is_none();
         let audit = (!awaits_third).then(|| self.audit.clone().try_acquire_owned().ok()).flatten();
-        let asks_all = awaits_third || audit.is_some();
+        let question = self.vouched.question(reads);
+        let is_likely_covered = question.as_ref().is_some_and(Question::is_likely_covered);
+        let asks_all = awaits_third && !is_likely_covered || audit.is_some();
         let places = (0..GROUP_SIZE).filter(|place| *place != spare || asks_all);
         let mut calls: FuturesUnordered<_> = places.map(|place| call(place, None)).collect();
         let (mut hedge, mut has_asked_all) = (pin!(group.hedging.wait().fuse()), asks_all);
@@ -116,10 +122,22 @@ impl Pairs {
                 self.spare.store(third_place(&pair), Relaxed);
                 group.hedging.note(began.elapsed());
                 group.joined.raise_floor(pair[0].state.progress.min(pair[1].state.progress));
-                if awaits_third {
-                    match timeout(GRACE, hear_third(&pair, heard, calls, call)).await {
-                        Ok(Some(third)) if group.counts(&third) && contradicts(&third, &pair) => {
-                            return Ok(None);
+                let is_covered = question.as_ref().is_some_and(|it| it.covers(&pair[0].results));
+                if awaits_third && is_covered {
+                    group.metrics.reads_of_two.inc_by(u64::from(!has_asked_all));
+                } else if awaits_third {
+                    // One that is asked only now gets as long as it would have had from the start.
+                    let grace = GRACE + if has_asked_all { Duration::ZERO } else { began.elapsed() };
+                    calls.extend((!has_asked_all).then(|| call(spare, None)));
+                    match timeout(grace, hear_third(&pair, heard, calls, call)).await {
+                        Ok(Some(third)) if group.counts(&third) => {
+                            if contradicts(&third, &pair) {
+                                return Ok(None);
+                            }
+                            // Two URLs may lead to one member.
+                            if pair.iter().all(|it| it.member_id != third.member_id) {
+                                question.inspect(|it| it.vouch_for(&third.results));
+                            }
                         }
                         Ok(_) => {}
                         Err(_) => *self.late_at.lock() = Some(Instant::now()),

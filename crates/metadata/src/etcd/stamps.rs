@@ -32,6 +32,12 @@ pub(super) fn read_of_group() -> RequestOp {
     RequestOp::get(STAMPED_KEY)
 }
 
+/// The partition whose stamp has this key.
+pub(super) fn partition_of(key: &[u8]) -> Option<Partition> {
+    let digits = str::from_utf8(key.strip_prefix(b"changed/")?).ok()?;
+    u16::from_str_radix(digits, 16).ok().map(Partition)
+}
+
 fn key(partition: Partition) -> Bytes {
     format!("changed/{:04x}", partition.0).into()
 }

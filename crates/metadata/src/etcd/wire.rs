@@ -167,6 +167,14 @@ impl RequestOp {
         }
     }
 
+    /// The key, if this reads one key as it is now.
+    pub(crate) fn single_key(&self) -> Option<&Bytes> {
+        match &self.request {
+            Some(Request::Range(it)) if it.range_end.is_empty() && it.revision == 0 => Some(&it.key),
+            _ => None,
+        }
+    }
+
     /// The same read, to be answered by a member alone, however stale its copy.
     pub(crate) fn of_own_copy(mut self) -> Self {
         if let Some(Request::Range(range)) = &mut self.request {

@@ -839,6 +839,31 @@ async fn a_record_that_the_two_quicker_members_lack_is_found_in_the_third() -> R
 }
 
 #[tokio::test]
+#[cfg_attr(not(debug_assertions), ignore = "bugs can be planted only in debug builds")]
+async fn a_record_that_two_members_lack_is_found_although_the_third_had_vouched_for_its_absence()
+-> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, guards_that_do_not_compare()).await?;
+    let mut urls = cluster.etcd_config().groups.remove(0);
+    urls[2] = slightly_slower(&urls[2]).await?;
+    let client = Notebook(Metadata::new(EtcdEngine::connect(naming([urls])).await?, 1));
+    for _ in 0..50 {
+        ensure!(!client.has(NAME).await?);
+    }
+    Notebook::open(&cluster).await?.write(NAME).await?;
+    for member in [0, 1] {
+        flush(&cluster, member)?;
+        cluster.kill(MEMBERS[member]).await?;
+        flip(&cluster, member, IN_THE_KEY)?;
+        cluster.start(MEMBERS[member]).await?;
+    }
+    // A read over a new connection is not answered by a pair.
+    for _ in 0..20 {
+        ensure!(!client.has("another").await?);
+    }
+    eventually("it is found", async || Ok(client.has(NAME).await?)).await
+}
+
+#[tokio::test]
 #[should_panic = "known issue"]
 #[cfg_attr(not(debug_assertions), ignore = "bugs can be planted only in debug builds")]
 async fn known_issue_two_damaged_members_are_believed() {

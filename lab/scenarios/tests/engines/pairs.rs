@@ -7,6 +7,8 @@ use anyhow::{Context, Result, ensure};
 use futures::future;
 use lab_cluster::{Cluster, Options};
 use lab_scenarios::{Direction, Fault, Relay, eventually};
+use prometheus_client::encoding::text::encode;
+use prometheus_client::registry::Registry;
 use tessera_metadata::{EtcdEngine, Key, Metadata, Partition, Transaction};
 use tokio::time::{sleep, timeout};
 
@@ -27,6 +29,34 @@ async fn requests(cluster: &Cluster, member: usize) -> Result<u64> {
 
 async fn log_length(cluster: &Cluster, member: usize) -> Result<u64> {
     metric(cluster, member, "etcd_server_proposals_committed_total").await
+}
+
+#[tokio::test]
+async fn most_reads_of_a_quiet_partition_ask_two_members_and_none_misses_a_write() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let (reader, writer) = (Notebook::open(&cluster).await?, Notebook::open(&cluster).await?);
+    let mut registry = Registry::default();
+    reader.0.register_metrics(&mut registry);
+    let reads_of_two = || -> Result<u64> {
+        let mut text = String::new();
+        encode(&mut text, &registry)?;
+        let count = text.lines().find_map(|it| it.strip_prefix("metadata_reads_of_two_total "));
+        Ok(count.context("no such metric")?.parse()?)
+    };
+    for name in ["first", "second", "third"] {
+        // On a busy machine, a member may be late for a while, or be asked as a hedge.
+        eventually("most reads ask two members", async || {
+            let before = reads_of_two()?;
+            for _ in 0..20 {
+                ensure!(!reader.has(name).await?);
+            }
+            Ok(reads_of_two()? > before + 10)
+        })
+        .await?;
+        writer.write(name).await?;
+        ensure!(reader.has(name).await?);
+    }
+    Ok(())
 }
 
 #[tokio::test]
