@@ -50,6 +50,7 @@ fn each_request_of_a_cold_pull_keeps_to_its_round_trips() {
     let plain = Pull {
         is_switched: true,
         is_private: false,
+        has_new_token: false,
         is_snapshot: false,
         protocol: Protocol::WholeFile,
         ends_elsewhere: false,
@@ -61,6 +62,7 @@ fn each_request_of_a_cold_pull_keeps_to_its_round_trips() {
     let divided = Pull { is_snapshot: false, ends_elsewhere: true, ..snapshot };
     let private = |pull| Pull { is_private: true, ..pull };
     let unswitched = |pull| Pull { is_switched: false, ..pull };
+    let new = |pull| Pull { has_new_token: true, ..pull };
     let expected: [(_, [&[u32]; 2]); _] = [
         (plain, [&[4, 1], &[1, 1]]),
         (snapshot, [&[3, 1, 0, 0, 1], &[1, 1, 0, 0, 1]]),
@@ -72,6 +74,9 @@ fn each_request_of_a_cold_pull_keeps_to_its_round_trips() {
         (unswitched(plain), [&[3, 1], &[2, 1]]),
         (unswitched(snapshot), [&[4, 4, 1, 0, 1], &[4, 2, 1, 0, 1]]),
         (unswitched(private(divided)), [&[4, 1, 2, 1], &[4, 1, 2, 1]]),
+        (new(plain), [&[6, 1], &[1, 1]]),
+        (new(private(snapshot)), [&[8, 1, 1, 2, 1], &[2, 1, 0, 0, 1]]),
+        (new(unswitched(private(snapshot))), [&[10, 5, 2, 2, 1], &[6, 2, 1, 0, 1]]),
     ];
     let mut wrong = String::new();
     for (pull, counts) in expected {

@@ -38,6 +38,8 @@ pub struct Pull {
     pub is_switched: bool,
     /// Whether it needs the user's token.
     pub is_private: bool,
+    /// Whether no node has seen that token before the first pull.
+    pub has_new_token: bool,
     /// Whether it asks for the revision first, and then names its commit.
     pub is_snapshot: bool,
     /// How it gets the bytes.
@@ -74,7 +76,9 @@ async fn migrate_and_pull(chain: Recipe, pull: Pull) -> Result<Vec<Trips>> {
     world.legacy.lock().open(&name)?.private = pull.is_private;
 
     let worker = Node::start(&world, "worker");
-    worker.hub.authenticate(Some(USER_TOKEN)).await?;
+    if !pull.has_new_token {
+        worker.hub.authenticate(Some(USER_TOKEN)).await?;
+    }
     let goal = if pull.is_switched { Goal::Switch } else { Goal::Convert };
     worker.migration().start(&Selection::default(), goal).await?;
     timeout(REST, worker.migration().work()).await.ok();
