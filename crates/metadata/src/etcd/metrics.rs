@@ -65,7 +65,8 @@ impl Metrics {
             "Batches of reads that went through the log, because no two members agreed",
             self.logged_reads.clone(),
         );
-        let help = "Batches of reads that asked two members, since the third had answered them before";
+        let help =
+            "Batches of reads that asked two members, since the third had answered them before";
         registry.register("reads_of_two", help, self.reads_of_two.clone());
         let help = "Reads sent again to a member that was behind another";
         registry.register("repeated_reads", help, self.repeated_reads.clone());

@@ -127,7 +127,8 @@ impl Pairs {
                     group.metrics.reads_of_two.inc_by(u64::from(!has_asked_all));
                 } else if awaits_third {
                     // One that is asked only now gets as long as it would have had from the start.
-                    let grace = GRACE + if has_asked_all { Duration::ZERO } else { began.elapsed() };
+                    let grace =
+                        GRACE + if has_asked_all { Duration::ZERO } else { began.elapsed() };
                     calls.extend((!has_asked_all).then(|| call(spare, None)));
                     match timeout(grace, hear_third(&pair, heard, calls, call)).await {
                         Ok(Some(third)) if group.counts(&third) => {

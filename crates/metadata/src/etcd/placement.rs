@@ -31,9 +31,9 @@ impl Placement {
             groups.iter().map(|it| pages::latest(&it.group, None, assignments::KEYS).try_concat());
         let stored = future::try_join_all(Vec::from_iter(reads)).await?;
         let mut placement = BTreeMap::<_, Vec<_>>::new();
-        for partition in
-            BTreeSet::from_iter(stored.iter().flatten().filter_map(|it| assignments::partition_of(&it.key)))
-        {
+        for partition in BTreeSet::from_iter(
+            stored.iter().flatten().filter_map(|it| assignments::partition_of(&it.key)),
+        ) {
             for (lanes, found) in groups.iter().zip(&stored) {
                 let assignment = Assignment::among(found, &lanes.group, partition)?;
                 if assignment.answers_reads() {

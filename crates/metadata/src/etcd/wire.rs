@@ -170,7 +170,9 @@ impl RequestOp {
     /// The key, if this reads one key as it is now.
     pub(crate) fn single_key(&self) -> Option<&Bytes> {
         match &self.request {
-            Some(Request::Range(it)) if it.range_end.is_empty() && it.revision == 0 => Some(&it.key),
+            Some(Request::Range(it)) if it.range_end.is_empty() && it.revision == 0 => {
+                Some(&it.key)
+            }
             _ => None,
         }
     }
