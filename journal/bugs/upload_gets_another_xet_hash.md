@@ -1,12 +1,17 @@
-# A whole-file upload got another Xet hash (open)
+# An upload in parts got another Xet hash
 
-**How it showed.** `every_promise_is_kept_under_faults_on_the_cluster`, seed 2030728768 on 99a73c9c, at a load of over 100, reported "BROKEN saved" twice for one file.
-It had been uploaded whole through one gateway. Two gateways, two minutes apart, gave it the same Xet hash, which is not the one that a client computes. The check stops there, so it did not compare the bytes.
+**Found by.** Torture, in three runs of about a dozen: seeds 2030728768, 1265864588 and 2564890858. It was in no release.
 
-**Found by.** Torture.
+**How it showed.** "BROKEN saved": gateways gave a file of over 4 MB a Xet hash that is not the one a client computes. Torture stops at the hash, so it did not compare the bytes. In the tests below they are right.
 
-**Cause.** Not traced. The first suspect is `recut_seams` in `store/src/parts/ends.rs`, since files of this size newly come in parts.
+**Cause.** A part may take over a chunk of an earlier file that reaches beyond the part's end or start. That includes the start of the first part, if the file begins in the middle of another.
+Its first chunk then ended where the other file's did, even if that was within the 8 KiB in which no chunk may end. Seams were cut again, but the file's start did not count as one.
 
-**Fix.** None yet. The test was not run again, and can fail by chance until this is mended.
+**Wrong guess.** We first suspected the seams that two parts share. Those are sound, since the earlier file had the same bytes from the same boundary on.
 
-**Test.** That one.
+**Fix.** The start is cut again if its chunk is such a remnant.
+
+**What remains.** A part can also take over the chunks of a file that was itself cut in other places, such as a multipart upload by S3. The Xet hash then differs, as it does for any file of over 256 MiB that comes in parts. The bytes and the SHA-256 do not.
+
+**Tests.** `a_file_that_begins_within_a_chunk_of_its_predecessor_is_cut_as_if_it_had_come_whole`, and `overlapping_files_in_parts_are_cut_as_if_they_had_come_whole`, which draws files as torture does. Both failed before the fix.
+The earlier test only ever put bytes in front of a file, and never took any away.

@@ -75,18 +75,22 @@ impl Parts {
         Ok(ends)
     }
 
-    /// Replaces the `chunks` around each seam of the file that these `spans` of parts make.
+    /// Replaces the `chunks` around each seam of the file that these `spans` of parts make. The file's
+    /// start counts as one if its first chunk `begins_with_a_remnant`, since another file decided where that ends.
     pub(super) async fn recut_seams(
         &self,
         spans: &[(Root, Range<u64>)],
         chunks: &[Listing],
+        begins_with_a_remnant: bool,
     ) -> Result<Vec<Listing>> {
         let chunk_ends = ends_of(chunks.iter().map(|it| it.bytes.into()));
         let seams = ends_of(spans.iter().map(|(_, span)| span.end - span.start));
         let mut known = BTreeMap::from_iter(chunks.iter().map(|it| (it.hash, *it)));
         let (mut hashes, mut new, mut next) = (Vec::new(), BTreeMap::new(), 0);
         while next < chunks.len() {
-            if next + 1 == chunks.len() || seams.binary_search(&chunk_ends[next]).is_err() {
+            let is_forced = seams.binary_search(&chunk_ends[next]).is_ok()
+                || next == 0 && begins_with_a_remnant;
+            if next + 1 == chunks.len() || !is_forced {
                 hashes.push(chunks[next].hash);
                 next += 1;
                 continue;

@@ -94,6 +94,7 @@ impl Parts {
         let store = &self.store;
         let (ends, sent_bytes) =
             (self.settle_ends(&parts).boxed().await?, parts.iter().map(Part::size).sum::<u64>());
+        let begins_with_a_remnant = matches!(ends.first(), Some([End::Replaced(_), _]));
         let has_room = parts.iter().all(|part| !part.lacks_room);
         let with_tables = parts.into_iter().zip(ends).map(|(part, ends)| async move {
             for pack in store.listed_chunks(&part.root.manifest).await?.keys() {
@@ -127,7 +128,7 @@ impl Parts {
             listing.await?;
             spans.extend(recuts.then(|| (part.root.clone(), part.span())));
         }
-        self.recut_seams(&spans, &to_recut).await?.into_iter().for_each(list);
+        self.recut_seams(&spans, &to_recut, begins_with_a_remnant).await?.into_iter().for_each(list);
         assert_eq!(size, sent_bytes, "every overhang is shared or cut off");
         let draft = match size {
             0 => Draft::of(Root::embedding(Default::default(), false)),

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::stream;
 use proptest::collection::vec;
 use proptest::prelude::*;
-use tessera_chunking::Sha256;
+use tessera_chunking::{Chunker, Sha256};
 use tessera_metadata::Transaction;
 use tessera_store::{CountedRoots, Parts, Recount, RepositoryId, Store, UploadId};
 
@@ -94,6 +94,24 @@ proptest! {
     }
 }
 
+/// Makes a root of `file` as the Hub's uploads in parts do, and compares it with the one that it gets whole.
+async fn assert_is_cut_as_if_whole(parted: &Store, file: &[u8], part_bytes: usize) {
+    let repository = repository("ada");
+    let parts = Parts::new(parted, repository, UploadId::random());
+    parts.open().await.unwrap();
+    for (number, bytes) in (1..).zip(file.chunks(part_bytes)) {
+        let body = stream::iter([Ok::<_, Infallible>(Bytes::copy_from_slice(bytes))]);
+        parts.write((number, bytes.len() as u64), None, body, Vec::new).await.unwrap();
+    }
+    let all =
+        parts.choose::<tessera_store::Error>(|all| Ok(all.iter().map(|it| it.number).collect()));
+    let hashed = parts.hash(all.await.unwrap()).await.unwrap();
+    let root = parts.make_root(hashed, crate::fixture::claim(file)).await.unwrap();
+    let whole = write(&store(), repository, file).await;
+    assert_eq!(root.file_hash, whole.file_hash, "{} bytes in parts of {part_bytes}", file.len());
+    assert_reads(parted, &root, file).await;
+}
+
 #[tokio::test]
 async fn a_file_that_gets_its_root_from_parts_is_cut_as_if_it_had_come_whole() {
     let base = noise(1, 3 * MIB + 5);
@@ -101,20 +119,37 @@ async fn a_file_that_gets_its_root_from_parts_is_cut_as_if_it_had_come_whole() {
     let zeros = [noise(2, 100_001), vec![0; 2 * MIB], noise(3, MIB)].concat();
     let shifted = [&noise(4, 777), &base[..]].concat();
     for part_bytes in [MIB, 40_000] {
-        let (store, whole, repository) = (store(), store(), repository("ada"));
+        let store = store();
         for file in [&base, &zeros, &shifted] {
-            let parts = Parts::new(&store, repository, UploadId::random());
-            parts.open().await.unwrap();
-            for (number, bytes) in (1..).zip(file.chunks(part_bytes)) {
-                let body = stream::iter([Ok::<_, Infallible>(Bytes::copy_from_slice(bytes))]);
-                parts.write((number, bytes.len() as u64), None, body, Vec::new).await.unwrap();
-            }
-            let all = parts
-                .choose::<tessera_store::Error>(|all| Ok(all.iter().map(|it| it.number).collect()));
-            let hashed = parts.hash(all.await.unwrap()).await.unwrap();
-            let root = parts.make_root(hashed, crate::fixture::claim(file)).await.unwrap();
-            assert_eq!(root.file_hash, write(&whole, repository, file).await.file_hash);
-            assert_reads(&store, &root, file).await;
+            assert_is_cut_as_if_whole(&store, file, part_bytes).await;
         }
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_begins_within_a_chunk_of_its_predecessor_is_cut_as_if_it_had_come_whole() {
+    let (base, mut chunks) = (noise(1, 3 * MIB), Vec::new());
+    Chunker::new().push(Bytes::copy_from_slice(&base), &mut chunks);
+    let store = store();
+    write(&store, repository("ada"), &base).await;
+    // The predecessor's next boundary comes sooner than a file's first chunk may end.
+    assert_is_cut_as_if_whole(&store, &base[chunks[0].len() - 1000..], MIB).await;
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+
+    #[test]
+    fn overlapping_files_in_parts_are_cut_as_if_they_had_come_whole(
+        files in vec((0..MIB, 2 * MIB..3 * MIB, 0..MIB, 0..90_000usize, 200_000..MIB), 4),
+    ) {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let (store, pool) = (store(), noise(1, 3 * MIB));
+            for (start, end, at, added, part_bytes) in files {
+                let mut file = pool[start..end].to_vec();
+                file.splice(at..at, noise(at as u64, added));
+                assert_is_cut_as_if_whole(&store, &file, part_bytes).await;
+            }
+        });
     }
 }
