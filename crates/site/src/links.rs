@@ -23,11 +23,16 @@ const PREFIX: &str = "/api/passed-link/";
 const PURPOSE: &str = "passed link";
 const UPLOAD_PURPOSE: &str = "passed upload";
 /// A query with one of these in a key is taken to be signed.
-const SIGNS: [&str; 4] = ["sig", "token", "expire", "jwt"];
+const SIGNS: [&str; 4] = ["signature", "token", "expire", "jwt"];
+/// So is one in which this begins or ends a word. In the middle of one, as in `assignee`, it is chance.
+const SHORT_SIGN: &str = "sig";
 /// So is a path with a segment of this length.
 const SHORTEST_SIGNATURE: usize = 32;
 /// The parts of a site have such paths too, and one of these in their type.
 const PARTS_OF_PAGES: [&str; 6] = ["html", "css", "javascript", "json", "image/", "font"];
+/// A page that the hub renders has none of these headers, and a stored HTML file has some.
+const MARKS_OF_FILES: [&str; 5] =
+    ["accept-ranges", "content-range", "content-disposition", "last-modified", "x-linked-etag"];
 
 /// The repository or the space for which a link was made.
 #[derive(Debug)]
@@ -77,7 +82,11 @@ impl Visit {
     pub(crate) fn follows_an_untied_url(&self, reply: &HeaderMap) -> bool {
         let kind = reply.get(CONTENT_TYPE).and_then(|it| it.to_str().ok()).unwrap_or_default();
         let is_a_file = !PARTS_OF_PAGES.iter().any(|it| kind.contains(it));
+        let is_rendered = kind.starts_with("text/html")
+            && !reply.contains_key(LOCATION)
+            && !MARKS_OF_FILES.iter().any(|it| reply.contains_key(*it));
         self.head.method.is_safe()
+            && !is_rendered
             && self.route.spaces.is_empty()
             && !self.is_listed()
             && (self.has_signed_query() || is_a_file && may_be_signed(self.head.uri.path()))
@@ -155,7 +164,11 @@ fn signed_redirect<'a>(reply: &'a HeaderMap, name: &str) -> Option<&'a str> {
 fn is_signed(query: &str) -> bool {
     let query = percent_decode_str(query).decode_utf8_lossy().to_ascii_lowercase();
     let mut keys = query.split('&').filter_map(|pair| Some(pair.split_once('=')?.0));
-    keys.any(|key| SIGNS.iter().any(|sign| key.contains(sign)))
+    keys.any(|key| {
+        let mut words = key.split(|letter: char| !letter.is_ascii_alphabetic());
+        SIGNS.iter().any(|sign| key.contains(sign))
+            || words.any(|word| word.starts_with(SHORT_SIGN) || word.ends_with(SHORT_SIGN))
+    })
 }
 
 fn may_be_signed(path: &str) -> bool {

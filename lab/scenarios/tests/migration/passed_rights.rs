@@ -395,6 +395,26 @@ async fn a_url_from_the_hub_itself_ends_with_the_first_order_to_switch() -> Resu
 }
 
 #[tokio::test]
+async fn a_page_whose_query_only_looks_signed_outlives_the_first_order_to_switch() -> Result<()> {
+    let pages = async |asked: Asked| {
+        let headers = match asked.path() {
+            "/issues" => [("content-type", "application/json"), ("vary", "cookie")],
+            "/reset" => [("content-type", "text/html"), ("vary", "cookie")],
+            "/stored" => [("content-type", "text/html"), ("accept-ranges", "bytes")],
+            _ => return asked.forward().await,
+        };
+        Ok(axum::response::IntoResponse::into_response((headers, "{}")))
+    };
+    let (world, _front) = World::with_front(Setup::default(), pages).await?;
+    world.old_model(ID).await?;
+    world.switch_all().await?;
+    let pages = ["/issues?assignee=0", "/reset?token=a"].map(String::from);
+    ensure_status(&world.gateway.url, &pages, 200).await?;
+    let files = ["/issues?X-Sig=0", "/issues?hmacsig=0", "/stored?token=a"].map(String::from);
+    ensure_status(&world.gateway.url, &files, 410).await
+}
+
+#[tokio::test]
 async fn an_upload_goes_to_the_hub_by_the_links_that_a_gateway_gave_out() -> Result<()> {
     // As for a pull request, the hub takes a stranger's files.
     let lenient = |mut asked: Asked| {
