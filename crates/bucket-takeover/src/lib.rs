@@ -97,6 +97,7 @@ pub struct BucketTakeover {
     reporter: Arc<Reporter>,
     verifier: Arc<Verifier>,
     worker: Arc<Worker>,
+    rates: Arc<Rates>,
 }
 
 #[tessera_runtime::boxed]
@@ -111,7 +112,7 @@ impl Unattached {
         let (metadata, news) = (store.metadata().clone(), Arc::<Notify>::default());
         let orders = Arc::new(Orders::named(ORDERS, metadata.clone(), news.clone()));
         let waivers = Arc::new(Waivers::new(metadata.clone()));
-        let (legacy, rates) = (Legacy::new(server), Rates::new(metadata.clone(), orders.clone()));
+        let (legacy, rates) = (Legacy::new(server), Rates::new(orders.clone()));
         let notes = Notes { metadata: metadata.clone(), patience: settings.seal_patience };
         let importer =
             Importer::new(metadata, (legacy.clone(), rates), waivers.clone(), settings.jobs);
@@ -194,12 +195,18 @@ impl Unattached {
             planner: Arc::new(planner),
             verifier,
             worker: Arc::new(worker),
+            rates: self.gateway.importer.rates.clone(),
         })
     }
 }
 
 #[tessera_runtime::boxed]
 impl BucketTakeover {
+    /// What holds this node to the operator's limits.
+    pub fn rates(&self) -> &Rates {
+        &self.rates
+    }
+
     /// Takes jobs until it is dropped. It survives that at any point.
     pub async fn work_on(&self, signal: Signal) {
         self.worker.clone().work_on(signal).await

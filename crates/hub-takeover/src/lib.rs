@@ -211,6 +211,11 @@ impl Migration {
         self.copier.other_nodes.set(Box::new(others)).ok();
     }
 
+    /// What holds this node to the operator's limits.
+    pub fn rates(&self) -> &tessera_migration::Rates {
+        &self.pacer.rates
+    }
+
     /// The rules for requests that are passed on unread.
     pub fn passing(&self) -> &Arc<ProxyRules> {
         &self.passing

@@ -97,7 +97,7 @@ impl Migration {
             jobs: tessera_jobs::queue::Queue::new(metadata.clone(), settings.lease, news.clone()),
         });
         let pacer = Arc::new(Pacer {
-            rates: Arc::new(tessera_migration::Rates::new(metadata.clone(), orders.clone())),
+            rates: Arc::new(tessera_migration::Rates::new(orders.clone())),
             orders: orders.clone(),
             store: store.clone(),
             overload_limit: Arc::default(),

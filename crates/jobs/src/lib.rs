@@ -33,6 +33,7 @@
 //! that is due by the clock, or by an order for the whole store, needs only a lease.
 
 mod lease;
+mod ledger;
 pub mod queue;
 mod rates;
 mod recurring;
@@ -40,7 +41,8 @@ mod retry;
 mod signal;
 
 pub use lease::{Lease, Timestamped, has_passed};
-pub use rates::{Limits, LimitsSource, Rates, Urgency};
+pub use ledger::{Booking, Ledger};
+pub use rates::{Bookkeeper, Limits, LimitsSource, Rates, Urgency};
 pub use recurring::{Pace, RecurringJob};
 pub use retry::backoff;
 pub use signal::{Signal, SignalReader, answering_partitions, control_partitions};

@@ -1,35 +1,25 @@
 //! The operator's limits on bytes and on requests, shared by all nodes.
 //!
-//! A rate is divided into lanes, and a record for each says until when it is booked. A node books
-//! the next tenth of a second of a lane, and may then read what the lane allows in that time. So one
-//! busy node can use the share of any number of idle ones, no record is written more than ten times
-//! a second, and no booking lets a node copy for so long that its users would notice. A booking also
-//! takes what the lane has lately left unused, so the rate is met however slow bookings are.
+//! A node books a little of a rate at a time, in the [ledger](crate::Ledger) that one node keeps for all,
+//! and waits for as long as that says. So one busy node can use the share of any number of idle ones, and
+//! no booking lets a node copy for so long that its users would notice.
 
 use std::fmt::Display;
-use std::marker::PhantomData;
-use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, Metadata, Record, Transaction};
-use tessera_runtime::{Timestamp, random};
+use tessera_runtime::Timestamp;
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
+use crate::ledger::{Booking, Ledger, Rate, Unit};
+
+/// A booking is of as much as its rate allows in this time.
 const SLOT: Duration = Duration::from_millis(100);
-const LANE_BYTES_PER_SECOND: u64 = 200_000_000;
-const LANE_REQUESTS_PER_SECOND: u64 = 100;
-const MAX_LANES: u64 = 1024;
-/// A node books the emptiest of this many lanes.
-const LANES_COMPARED: u64 = 4;
-/// Time that nobody booked can be made up for this long afterwards.
-const CATCH_UP: Duration = Duration::from_secs(1);
-/// An urgent copy may use a slot this long before it begins, and a pressing one twice as long. Others then find it taken.
+const MOST_BYTES_IN_A_BOOKING: f64 = 20e6;
+const MOST_REQUESTS_IN_A_BOOKING: f64 = 10.0;
+/// An urgent copy may use a booking this long before it is due, and a pressing one twice as long.
 const HEAD_START: Duration = Duration::from_secs(1);
-/// A booking further ahead than this was made by a node with a wrong clock.
-const HORIZON: Duration = Duration::from_secs(300);
 
 /// Whether users are waiting for a copy.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,47 +46,18 @@ pub struct Limits {
 
 /// Where one kind of work keeps its [`Limits`].
 pub trait LimitsSource: Send + Sync + 'static {
-    /// Where its lanes are stored.
-    const BOOKINGS_TABLE: &'static str;
     /// Why they could not be read.
-    type Error: Display + From<tessera_metadata::Error>;
+    type Error: Display;
 
     /// Is called for each admission, so it should answer from a cache.
     fn limits(&self) -> impl Future<Output = Result<Limits, Self::Error>> + Send;
 }
 
-#[derive(Serialize, Deserialize)]
-struct Bookings<S> {
-    /// Bookings made at another rate are void.
-    per_second: u64,
-    until: Timestamp,
-    #[serde(skip)]
-    source: PhantomData<S>,
-}
-
-impl<S: LimitsSource> Record for Bookings<S> {
-    const TABLE: &'static str = S::BOOKINGS_TABLE;
-}
-
-/// What a rate is of.
-#[derive(Clone, Copy)]
-enum Unit {
-    Bytes,
-    Requests,
-}
-
-impl Unit {
-    fn lanes(self, per_second: u64) -> u64 {
-        match self {
-            Self::Bytes => per_second.div_ceil(LANE_BYTES_PER_SECOND).min(MAX_LANES),
-            Self::Requests => per_second.div_ceil(LANE_REQUESTS_PER_SECOND).min(MAX_LANES),
-        }
-    }
-
-    /// The lanes for requests are numbered after those for bytes.
-    fn first_lane(self) -> u64 {
-        self as u64 * MAX_LANES
-    }
+/// The way to the ledger that all nodes share.
+#[tessera_runtime::boxed]
+pub trait Bookkeeper: Send + Sync + 'static {
+    /// Makes a booking, and says how long it is until that is due.
+    async fn book(&self, booking: Booking) -> Duration;
 }
 
 /// What this node has booked and not yet used.
@@ -108,8 +69,10 @@ struct Credit {
 
 /// Holds this node's copying to the operator's limits.
 pub struct Rates<S> {
-    metadata: Metadata,
     source: Arc<S>,
+    bookkeeper: OnceLock<Arc<dyn Bookkeeper>>,
+    /// For as long as it has no bookkeeper.
+    own_ledger: Ledger,
     /// One for each `Urgency`, so that an urgent copy never queues behind another's wait.
     credit: [Mutex<Credit>; 3],
     /// The requests that this node has booked and not yet made.
@@ -117,9 +80,15 @@ pub struct Rates<S> {
 }
 
 impl<S: LimitsSource> Rates<S> {
-    /// Makes no request.
-    pub fn new(metadata: Metadata, source: Arc<S>) -> Self {
-        Self { metadata, source, credit: Default::default(), request_credit: Mutex::default() }
+    /// It has the whole of each rate until it is [shared](Self::share_with).
+    pub fn new(source: Arc<S>) -> Self {
+        let (bookkeeper, own_ledger, credit, request_credit) = Default::default();
+        Self { source, bookkeeper, own_ledger, credit, request_credit }
+    }
+
+    /// Books through `bookkeeper` from now on. Only the first call counts.
+    pub fn share_with(&self, bookkeeper: Arc<dyn Bookkeeper>) {
+        self.bookkeeper.set(bookkeeper).ok();
     }
 
     /// Waits until the work is not paused, and `bytes` more fit within its rate.
@@ -148,67 +117,99 @@ impl<S: LimitsSource> Rates<S> {
         let head_start = HEAD_START * haste as u32;
         loop {
             let Some(rate) = self.allowed_rate(unit).await? else { return Ok(()) };
-            if rate == 0 {
+            if rate.per_second == 0 {
                 sleep(SLOT).await;
-            } else if credit.per_second != rate {
-                *credit = Credit { left: 0.0, per_second: rate };
+            } else if credit.per_second != rate.per_second {
+                *credit = Credit { left: 0.0, per_second: rate.per_second };
             } else if credit.left >= amount {
                 credit.left -= amount;
                 return Ok(());
-            } else if let Some(Range { start, end }) = self.book(unit, rate).await? {
-                // Counted down, so that a clock which jumps back cannot prolong the wait.
-                let mut left = Duration::from_millis(
-                    start.0.saturating_sub((Timestamp::now() + head_start).0),
-                );
+            } else {
+                let most = match unit {
+                    Unit::Bytes => MOST_BYTES_IN_A_BOOKING,
+                    Unit::Requests => MOST_REQUESTS_IN_A_BOOKING,
+                };
+                let booked = most.min(rate.per_second as f64 * SLOT.as_secs_f64());
+                let booking = Booking { rate, amount: booked };
+                let due = match self.bookkeeper.get() {
+                    Some(bookkeeper) => bookkeeper.book(booking).await,
+                    None => self.own_ledger.book(booking),
+                };
+                let mut left = due.saturating_sub(head_start);
                 while !left.is_zero() && self.allowed_rate(unit).await? == Some(rate) {
                     sleep(left.min(SLOT)).await;
                     left = left.saturating_sub(SLOT);
                 }
-                let seconds = (end.0 - start.0) as f64 / 1e3;
-                credit.left += rate as f64 / unit.lanes(rate) as f64 * seconds;
-            } else {
-                sleep(SLOT.mul_f64(random::<f64>() / 4.0)).await;
+                credit.left += booked;
             }
         }
     }
 
-    async fn allowed_rate(&self, unit: Unit) -> Result<Option<u64>, S::Error> {
+    async fn allowed_rate(&self, unit: Unit) -> Result<Option<Rate>, S::Error> {
         let limits = self.source.limits().await?;
-        Ok(match unit {
+        let per_second = match unit {
             Unit::Bytes if limits.paused => Some(0),
             Unit::Bytes => limits.bytes_per_second,
             Unit::Requests => limits.requests_per_second,
-        })
+        };
+        Ok(per_second.map(|per_second| Rate { unit, per_second, ordered: limits.changed }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use futures::future::join_all;
+    use tokio::time::{Instant, timeout_at};
+
+    use super::*;
+
+    const RATE: u64 = 1_000_000_000;
+
+    struct Fixed;
+
+    impl LimitsSource for Fixed {
+        type Error = Infallible;
+
+        async fn limits(&self) -> Result<Limits, Infallible> {
+            let (bytes_per_second, changed) = (Some(RATE), Timestamp(1));
+            Ok(Limits { paused: false, bytes_per_second, requests_per_second: None, changed })
+        }
     }
 
-    /// The time that was booked. `None` if another node took it.
-    async fn book(
-        &self,
-        unit: Unit,
-        per_second: u64,
-    ) -> Result<Option<Range<Timestamp>>, S::Error> {
-        let lanes = unit.lanes(per_second);
-        let first = random::<u64>() % lanes;
-        let keys: Vec<Key<Bookings<S>>> = (first..first + lanes.min(LANES_COMPARED))
-            .map(|lane| (unit.first_lane() + lane % lanes).to_be_bytes())
-            .map(|lane| Key::new(self.metadata.partition_of(&lane)).with(lane))
-            .collect();
-        let seen = self.metadata.glance().get_many(&keys).await?;
-        let changed = self.source.limits().await?.changed;
-        let now = Timestamp::now();
-        let earliest =
-            Timestamp(now.0.saturating_sub(CATCH_UP.as_millis() as u64)).max(changed.min(now));
-        let offers = keys.iter().zip(seen).map(|(key, seen)| {
-            let start = (seen.as_ref().map(|seen| &seen.value))
-                .filter(|it| it.per_second == per_second && it.until < now + HORIZON)
-                .map_or(earliest, |seen| seen.until.max(earliest));
-            (start, key, seen.map(|seen| seen.version))
-        });
-        let (start, key, version) = offers.min_by_key(|offer| offer.0).expect("there is a lane");
-        let until = start.max(now) + SLOT;
-        let mut transaction = Transaction::new(key.partition());
-        transaction.require(key, version);
-        transaction.put(key, &Bookings { per_second, until, source: PhantomData });
-        Ok(self.metadata.commit(transaction).await?.is_committed().then_some(start..until))
+    /// A ledger that takes this long to reach.
+    struct Distant(Ledger, Duration);
+
+    #[tessera_runtime::boxed]
+    impl Bookkeeper for Distant {
+        async fn book(&self, booking: Booking) -> Duration {
+            sleep(self.1).await;
+            self.0.book(booking)
+        }
+    }
+
+    /// The share of the rate that each of these nodes gets in a minute.
+    async fn shares(nodes: usize, delay: Duration) -> Vec<f64> {
+        let (ledger, end) = (Arc::new(Distant(Ledger::default(), delay)), Instant::now() + 600 * SLOT);
+        let copy = async |_| {
+            let (rates, mut bytes) = (Rates::new(Arc::new(Fixed)), 0);
+            rates.share_with(ledger.clone());
+            while timeout_at(end, rates.admit_bytes(1 << 20, Urgency::Ordinary)).await.is_ok() {
+                bytes += 1 << 20;
+            }
+            bytes as f64 / (60 * RATE) as f64
+        };
+        join_all((0..nodes).map(copy)).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn any_number_of_nodes_share_the_whole_rate_evenly() {
+        for (nodes, delay_ms) in [(1, 0), (1, 10), (3, 30), (200, 1)] {
+            let shares = shares(nodes, Duration::from_millis(delay_ms)).await;
+            let sum: f64 = shares.iter().sum();
+            assert!((0.99..1.01).contains(&sum), "{nodes} nodes copy {sum} of the rate");
+            assert!(shares.iter().all(|it| it * nodes as f64 > 0.9), "{shares:?}");
+        }
     }
 }

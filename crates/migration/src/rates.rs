@@ -7,8 +7,10 @@ use crate::{Error, Orders, Result};
 /// Holds this node's copying to the operator's limits.
 pub type Rates = tessera_jobs::Rates<Orders>;
 
+/// Nothing reads or writes this table, but a store may hold some of it.
+const _: &str = tessera_metadata::table!("migration-pace", Dropped);
+
 impl LimitsSource for Orders {
-    const BOOKINGS_TABLE: &'static str = tessera_metadata::table!("migration-pace", ByKey);
     type Error = Error;
 
     async fn limits(&self) -> Result<Limits> {

@@ -68,7 +68,7 @@ struct Lacking {
 pub(crate) struct Importer {
     metadata: Metadata,
     pub(crate) legacy: Legacy,
-    rates: Arc<Rates>,
+    pub(crate) rates: Arc<Rates>,
     waivers: Arc<Waivers>,
     at_once: usize,
     fetches: Semaphore,

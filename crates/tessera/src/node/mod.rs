@@ -15,6 +15,7 @@ mod only_gateway;
 mod own_requests;
 mod peers;
 mod process;
+mod rates;
 mod readings;
 mod replaced;
 mod services;

@@ -148,13 +148,19 @@ impl Assembly {
             copies,
             collection: settings.collection.options(),
             migration: migration.clone(),
-            bucket_takeover,
+            bucket_takeover: bucket_takeover.clone(),
             attachment,
             watch: watch.clone(),
         };
         let (name, steers) = (node.name.clone(), steering.is_some());
         let node = Node { unreached: steers.then(Vec::new), ..node };
         let admin = Admin::new(services, node, registry, metrics_token.as_deref());
+        let of_the_hub = migration.as_ref().map(|it| (it.rates(), "hub-rate"));
+        let of_buckets = bucket_takeover.as_ref().map(|it| (it.rates(), "bucket-rate"));
+        for rates in of_the_hub.into_iter().chain(of_buckets) {
+            let route = super::rates::share(rates, (&admin, &name), &peers, hub.signer());
+            for_peers = for_peers.merge(route);
+        }
         workers.spawn(keep_reporting(admin.clone(), admission, steers));
         if let Some((steering, socket)) = steering.zip(probes) {
             let (admin, name) = (admin.clone(), name.clone());
