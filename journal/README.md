@@ -65,6 +65,7 @@ The testers and reviewers that these pages name are models.
 | | [A hub that is real git](real-hubs.md) | That the first page of a history shows whether it holds a merge. |
 | | [What `verify` proves](verifying.md) | That a hub which lists nothing wrong has nothing wrong. |
 | | [Migrating the largest repositories](large-repositories.md) | That a seal is short if no file is copied under it. |
+| | [Three costs that grew with a history or an estate](costs-that-grew.md) | |
 | | [What `verify` need not read again](rereading.md) | That a file whose root is unchanged is unchanged. |
 | | [Copies to the legacy hub that nobody sent](copy-allowance.md) | That sharing a cost fairly bounds it. |
 | | [Rights that come from the legacy hub](legacy-rights.md) | That `whoami` says what a token may do. |
@@ -73,6 +74,7 @@ The testers and reviewers that these pages name are models.
 | | [A second look at the legacy hub's false answers](legacy-review.md) | That doubting the hub costs a healthy one nothing. |
 | | [The false answers that were still believed](second-answers.md) | That no false list of files, purge or name loses anything silently. |
 | | [Meeting the rate](migration-rate.md) | That migration fell short by giving way to pulls. |
+| | [Rates without the metadata store](rate-ledger.md) | |
 | | [Pulls before the switch](unswitched-reads.md) | That history's order is the order to copy in. |
 | | [A pull is the file's migration](one-reading.md) | That ranges must follow the reading for a first download to be quick. |
 | | [What a pull waits for during a migration](migration-waits.md) | That more connections are faster, and that every read must wait for a seal. |

@@ -1,6 +1,8 @@
 //! An incarnation's records as a whole: naming them, copying them and clearing them.
 
-use futures::TryStreamExt;
+use std::pin::pin;
+
+use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Metadata, Record, Transaction};
 use tessera_store::{
@@ -91,6 +93,15 @@ impl Catalog {
         self.copy_table::<Commit>(from, to, |key| commits.binary_search(key).is_ok()).await
     }
 
+    /// Copies ahead the tables that grow with the history and never lose a record, so that
+    /// [`Self::copy_history`] has little left to write.
+    pub async fn copy_history_ahead(&self, from: RepositoryId, to: RepositoryId) -> Result<()> {
+        self.copy_table::<LastAdded>(from, to, |_| true).await?;
+        self.copy_table::<Node>(from, to, |_| true).await?;
+        self.copy_table::<Commit>(from, to, |_| true).await?;
+        self.copy_git_objects(from, to).await
+    }
+
     /// Gives `to` what a rename keeps and a duplicate does not.
     pub async fn copy_remainder(&self, from: RepositoryId, to: RepositoryId) -> Result<()> {
         self.copy_migration_records(&Transaction::new(to.partition()), from, to).await?;
@@ -177,7 +188,8 @@ impl Catalog {
         self.copy_table_if(&Transaction::new(to.partition()), from, to, wanted).await
     }
 
-    /// Copies records in batches, of which each has these `conditions`.
+    /// Copies records in batches, of which each has these `conditions`. Those that `to` has already
+    /// are only read, so a second copy is quick.
     pub(crate) async fn copy_table_if<R: Record + Send + 'static>(
         &self,
         conditions: &Transaction,
@@ -186,10 +198,18 @@ impl Catalog {
         wanted: impl Fn(&Key<R>) -> bool,
     ) -> Result<()> {
         let mut records = self.metadata.scan_all(from.key::<R>());
+        let mut copies = pin!(self.metadata.scan_all(to.key::<R>()).peekable());
         let mut batch = conditions.clone();
         while let Some((key, record)) = records.try_next().await? {
-            if wanted(&key) {
-                batch.put(&to.key().with(&key.suffix()[from.as_bytes().len()..]), &record.value);
+            let place = to.key().with(&key.suffix()[from.as_bytes().len()..]);
+            let is_passed = |copy: &Result<(Key<R>, _), _>| !matches!(copy, Ok((it, _)) if *it > place);
+            let mut is_there = false;
+            while let Some((key, copy)) = copies.as_mut().next_if(is_passed).await.transpose()? {
+                let stored = |value| postcard::to_stdvec(value).expect("records serialize");
+                is_there = key == place && stored(&copy.value) == stored(&record.value);
+            }
+            if wanted(&key) && !is_there {
+                batch.put(&place, &record.value);
             }
             if is_half_full(&batch) {
                 let full = std::mem::replace(&mut batch, conditions.clone());

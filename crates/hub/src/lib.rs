@@ -17,6 +17,7 @@ mod commit;
 mod concurrent_delete;
 mod content;
 mod copy;
+mod directory;
 mod download;
 mod download_cache;
 mod download_urls;
@@ -133,6 +134,7 @@ pub struct Hub {
     served: Arc<download_cache::DownloadCache>,
     prefetches: Arc<tokio::sync::Semaphore>,
     overwrites: Arc<overwritten::Overwrites>,
+    directories: Arc<directory::Directories>,
     visibilities: Arc<Visibilities>,
     upstream: Option<Arc<dyn Upstream>>,
     takeover_records: Option<Arc<dyn TakeoverRecords>>,
@@ -151,6 +153,7 @@ impl Hub {
             served: Arc::new(download_cache::DownloadCache::new(|| false)),
             prefetches: tokio::sync::Semaphore::new(prefetch::PREFETCHES_AT_ONCE).into(),
             overwrites: Arc::new(overwritten::Overwrites::new()),
+            directories: Arc::default(),
             visibilities: Arc::new(Visibilities::new()),
             upstream: None,
             takeover_records: None,

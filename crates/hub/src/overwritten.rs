@@ -38,7 +38,7 @@ impl Overwrites {
 #[tessera_runtime::boxed]
 impl Hub {
     /// Whether any ancestor of the resolved commit has another file at `path`, purged or not. If
-    /// none has, that takes a read for each of them.
+    /// none has, that takes a read for each of them, back to one for which this node knows the answer.
     pub async fn was_overwritten(
         &self,
         caller: &Caller,
@@ -50,31 +50,49 @@ impl Hub {
         if hold(|| self.catalog.has_keys(name, *repository)).await? {
             return Ok(true);
         }
-        let key = Sha256::of(format!("{name}\0{commit}\0{path}").as_bytes());
-        if let Some(known) = self.overwrites.known.get(&key) {
+        let etag = file.etag();
+        let key = |commit| Sha256::of(format!("{name}\0{commit}\0{etag}\0{path}").as_bytes());
+        if let Some(known) = self.overwrites.known.get(&key(*commit)) {
             return Ok(known);
         }
-        let (revision, etag, mut cursor) = (commit.to_string(), file.etag(), None);
+        let (revision, mut cursor, mut passed) = (commit.to_string(), None, 0);
         let was_overwritten = loop {
             let read_page =
                 || self.history(caller, name, &revision, cursor.as_deref(), COMMITS_ON_A_PAGE);
             let page = hold(read_page).await?;
-            let commits: Vec<_> = page.items.iter().map(|entry| entry.id).collect();
+            let mut commits: Vec<_> = page.items.iter().map(|entry| entry.id).collect();
             let oldest = commits.last().copied().unwrap_or(*commit);
+            let known = |(place, id): (_, &CommitId)| {
+                Some((place, self.overwrites.known.get(&key(*id))?))
+            };
+            let ends_here = match commits.iter().enumerate().find_map(known) {
+                Some((_, true)) => break true,
+                Some((place, false)) => {
+                    // After a merge, others than its ancestors may follow it.
+                    let count = |id| hold(move || self.count_commits(caller, name, id));
+                    let (all, rest) = futures::try_join!(count(*commit), count(commits[place]))?;
+                    let is_the_rest = passed + place as u64 + rest == all;
+                    commits.truncate(if is_the_rest { place } else { commits.len() });
+                    is_the_rest
+                }
+                None => false,
+            };
+            passed += commits.len() as u64;
             let files = stream::iter(commits)
                 .map(|commit| hold(move || self.file_at(caller, name, commit, path)))
                 .buffered(COMMITS_AT_ONCE);
             let differs = files.try_any(|file| ready(file.is_some_and(|it| it.etag() != etag)));
             match (differs.await?, page.next) {
-                (false, Some(next)) => cursor = Some(next),
                 (true, _) => break true,
+                (false, _) if ends_here => break false,
+                (false, Some(next)) => cursor = Some(next),
                 // A squash hides the versions before it.
                 (false, None) => {
                     break hold(|| self.catalog.is_squash(*repository, oldest)).await?;
                 }
             }
         };
-        self.overwrites.known.insert(key, was_overwritten);
+        self.overwrites.known.insert(key(*commit), was_overwritten);
         Ok(was_overwritten)
     }
 

@@ -1,12 +1,13 @@
 //! Renames a repository that Tessera has authority over. No file is read or stored again.
 //!
-//! Its roots are copied while it is in use. Then it is fenced, the rest is copied, and the copy is named.
+//! Its roots and its history are copied while it is in use. Then it is fenced, the rest is copied, and the copy is named.
 //!
 //! Invariant (saved): the copy has every write that was acknowledged under the old name, since that is
 //! last read behind the fence. A failure before the naming leaves all as it was (`models/rename.pml`).
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use tessera_accounts::Caller;
 use tessera_catalog::{Error as CatalogError, Repository, RepositoryName};
 use tessera_metadata::FormatLevel;
@@ -95,6 +96,8 @@ impl Hub {
     ) -> Result<bool> {
         let (catalog, old, new) = (&self.catalog, copy.source, copy.id);
         copy.renewing(RENEWAL, Box::pin(repeat(|| copy.copy_files(None)))).await?;
+        let ahead = async { Ok(catalog.copy_history_ahead(old, new).await?) };
+        let _all_is_read_again_behind_the_fence: Result<()> = copy.renewing(RENEWAL, ahead.boxed()).await;
         fault::gate("rename-before-fence").await;
         let source = self.admit_rename(caller, from, copy.name).await?;
         if source.id != old {

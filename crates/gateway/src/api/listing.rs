@@ -32,10 +32,7 @@ pub(super) async fn list(
     let limit =
         paging.limit(1000).await.min(if reads_cards { CARDS_IN_A_PAGE } else { usize::MAX });
     let (hub, cursor) = (&gateway.hub, paging.cursor());
-    let page = match order {
-        Some(order) => hold(|| hub.list_sorted(&caller, (&filter, order), cursor, limit)).await?,
-        None => hold(|| hub.list_repositories(&caller, &filter, cursor, limit)).await?,
-    };
+    let page = hold(|| hub.list_in_order(&caller, (&filter, order), cursor, limit)).await?;
     if !reads_cards {
         return Ok(paging.reply(page, RepositoryJson::from).await);
     }

@@ -19,6 +19,7 @@ mod front;
 mod git;
 mod git_objects;
 mod grants;
+mod growth;
 mod habits;
 mod healthy;
 mod identity;

@@ -397,7 +397,7 @@ async fn a_url_from_the_hub_itself_ends_with_the_first_order_to_switch() -> Resu
 #[tokio::test]
 async fn a_page_whose_query_only_looks_signed_outlives_the_first_order_to_switch() -> Result<()> {
     let pages = async |asked: Asked| {
-        let headers = match asked.path() {
+        let headers = match &*asked.path() {
             "/issues" => [("content-type", "application/json"), ("vary", "cookie")],
             "/reset" => [("content-type", "text/html"), ("vary", "cookie")],
             "/stored" => [("content-type", "text/html"), ("accept-ranges", "bytes")],

@@ -1,0 +1,80 @@
+//! Answers that are remembered, so that their cost does not grow with a history or an estate, stay right.
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use lab_cluster::{ADMIN_TOKEN, LEGACY_TOKEN, Liar, Lie};
+use lab_driver::Client;
+use lab_legacy_hub::{GitBackedHub, Quirks};
+use reqwest::Method;
+
+use crate::real_hub::{ID, Site};
+use crate::world::{ADA, BOB, Setup, World, texts, weights, write_note};
+
+async fn resume(site: &Site) -> Result<u16> {
+    let path = format!("{}/resolve/main/base.bin", site.model.web());
+    let request = site.ada.request(Method::GET, &path).header("user-agent", "curl/8.5.0");
+    Ok(request.header("range", "bytes=5-").send().await?.status().as_u16())
+}
+
+#[tokio::test]
+async fn a_resume_looks_only_at_new_commits_but_at_all_that_a_merge_brings() -> Result<()> {
+    let hub = GitBackedHub::start(LEGACY_TOKEN, Quirks::real_hub())?;
+    let git = hub.create(ID)?;
+    let base = git.commit("main").large("base.bin", &weights(0)).make()?;
+    git.commit("work").parent(&base).large("base.bin", &weights(1)).make()?;
+    git.commit("work").large("base.bin", &weights(0)).make()?;
+    for _ in 0..40 {
+        git.commit("main").make()?;
+    }
+    let liar = Liar::in_front_of(&hub.url).await?;
+    let site = Site::through(&liar.url, hub).await?;
+    assert_eq!(resume(&site).await?, 302);
+
+    git.commit("main").make()?;
+    let lookups = liar.tell(Lie::edit(|_, path| path.contains("/paths-info/"), |_| {}));
+    assert_eq!(resume(&site).await?, 302);
+    ensure!((1..10).contains(&lookups.times()), "{} lookups", lookups.times());
+
+    // The log has the other version below the commit whose answer is known.
+    git.commit("main").merge("work").make()?;
+    assert_eq!(resume(&site).await?, 412);
+    Ok(())
+}
+
+async fn first_page(client: &Client, query: &str) -> Result<Vec<String>> {
+    Ok(texts(&client.get(&format!("/api/models?{query}")).await?, "id"))
+}
+
+#[tokio::test]
+async fn a_listing_among_many_repositories_reads_few_and_shows_only_what_is_current() -> Result<()> {
+    let world = World::with(Setup::default()).await?;
+    world.switch_all().await?;
+    let anyone = Client::new(&world.gateway.url);
+    let (ada, bob) = (anyone.token(ADA), anyone.token(BOB));
+    let operator = anyone.token(ADMIN_TOKEN);
+    let mut all = Vec::from_iter((0..2100).map(|it| format!("owner{}/model{it}", it / 7)));
+    let create = async |id: &String| operator.model(id).create(false).await;
+    stream::iter(&all).map(create).buffered(16).try_collect::<()>().await?;
+    for (id, is_private) in [("ada/gone", false), ("ada/open", false), ("ada/secret", true)] {
+        ada.model(id).create(is_private).await?;
+    }
+    let newest = "sort=lastModified&limit=3";
+    assert_eq!(first_page(&ada, newest).await?, ["ada/secret", "ada/open", "ada/gone"]);
+
+    ada.model("ada/gone").delete().await?;
+    bob.model("bob/new").create(true).await?;
+    write_note(&ada.model("ada/open"), "later").await?;
+    assert_eq!(first_page(&bob, newest).await?[..2], ["ada/open", "bob/new"]);
+    assert_eq!(first_page(&anyone, "search=ada/").await?, ["ada/open"]);
+
+    let mut found = texts(&anyone.list("/api/models?search=model1&limit=400").await?.into(), "id");
+    all.retain(|id| id.contains("model1"));
+    found.sort();
+    all.sort();
+    assert_eq!(found, all);
+    let sorted = anyone.list("/api/models?sort=createdAt&direction=1&limit=900").await?;
+    ensure!(sorted.len() == 2101, "{} are listed", sorted.len());
+    ensure!(sorted.is_sorted_by_key(|it| it["createdAt"].as_str().map(str::to_owned)));
+    assert_eq!(sorted.last().context("none is listed")?["id"], "ada/open");
+    Ok(())
+}
