@@ -202,7 +202,8 @@ impl Catalog {
         let mut batch = conditions.clone();
         while let Some((key, record)) = records.try_next().await? {
             let place = to.key().with(&key.suffix()[from.as_bytes().len()..]);
-            let is_passed = |copy: &Result<(Key<R>, _), _>| !matches!(copy, Ok((it, _)) if *it > place);
+            let is_passed =
+                |copy: &Result<(Key<R>, _), _>| !matches!(copy, Ok((it, _)) if *it > place);
             let mut is_there = false;
             while let Some((key, copy)) = copies.as_mut().next_if(is_passed).await.transpose()? {
                 let stored = |value| postcard::to_stdvec(value).expect("records serialize");

@@ -46,7 +46,8 @@ impl Hub {
                 let reading = tokio::spawn(async move {
                     let entries = hub.read_directory(kind).await?;
                     let lifetime = LIFETIME_PER_REPOSITORY * entries.len() as u32;
-                    *known = Some((entries.clone(), Instant::now() + lifetime.max(SHORTEST_LIFETIME)));
+                    *known =
+                        Some((entries.clone(), Instant::now() + lifetime.max(SHORTEST_LIFETIME)));
                     Ok::<_, crate::Error>(entries)
                 });
                 reading.await.map_err(|_| CatalogError::Contended)??

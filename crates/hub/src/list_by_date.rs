@@ -38,7 +38,11 @@ pub struct Order {
 type Place = (u64, String);
 
 /// Without an order, each owner's repositories stay together. `None` if the legacy hub did not give the date.
-fn rank(order: Option<Order>, name: &RepositoryName, [created, modified]: [Timestamp; 2]) -> Option<u64> {
+fn rank(
+    order: Option<Order>,
+    name: &RepositoryName,
+    [created, modified]: [Timestamp; 2],
+) -> Option<u64> {
     let Some(Order { by, newest_first }) = order else {
         return Some(Hash::of_chunk(name.owner().as_bytes()).last_word());
     };
@@ -103,7 +107,8 @@ impl Hub {
                     for (number, it) in entries.iter().enumerate() {
                         let rank = rank(order, &it.name, [it.created_at, it.modified_at]);
                         let rank = rank.unwrap_or(lowest);
-                        if rank >= lowest && (sees_private || !it.private) && search.finds(&it.name) {
+                        if rank >= lowest && (sees_private || !it.private) && search.finds(&it.name)
+                        {
                             likely.push((rank, number));
                         }
                     }
@@ -112,7 +117,8 @@ impl Hub {
                 });
                 let owner = |(rank, number): (_, usize)| (rank, directory[number].name.owner());
                 let own = (!caller.is_anonymous()).then(|| (0, caller.name()));
-                let owners = Vec::from_iter(own.into_iter().chain(likely.await.into_iter().map(owner)));
+                let owners =
+                    Vec::from_iter(own.into_iter().chain(likely.await.into_iter().map(owner)));
                 self.first_of_owners(owners, filter, &wanted).await?
             }
         };
@@ -149,11 +155,16 @@ impl Hub {
         }
     }
 
-    async fn first_of(&self, filter: Filter, wanted: &Wanted<'_>) -> Result<BTreeMap<Place, Summary>> {
+    async fn first_of(
+        &self,
+        filter: Filter,
+        wanted: &Wanted<'_>,
+    ) -> Result<BTreeMap<Place, Summary>> {
         let (mut first, mut from) = (BTreeMap::new(), None);
         loop {
-            let page =
-                self.list_repositories(wanted.caller, &filter, from.as_deref(), READ_AT_ONCE).await?;
+            let page = self
+                .list_repositories(wanted.caller, &filter, from.as_deref(), READ_AT_ONCE)
+                .await?;
             for it in page.items {
                 let rank = rank(wanted.order, &it.name, [it.created_at, it.modified_at]);
                 let rank = rank.ok_or_else(|| Error::NotYetSwitched(it.name.clone()))?;

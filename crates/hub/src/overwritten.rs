@@ -62,9 +62,8 @@ impl Hub {
             let page = hold(read_page).await?;
             let mut commits: Vec<_> = page.items.iter().map(|entry| entry.id).collect();
             let oldest = commits.last().copied().unwrap_or(*commit);
-            let known = |(place, id): (_, &CommitId)| {
-                Some((place, self.overwrites.known.get(&key(*id))?))
-            };
+            let known =
+                |(place, id): (_, &CommitId)| Some((place, self.overwrites.known.get(&key(*id))?));
             let ends_here = match commits.iter().enumerate().find_map(known) {
                 Some((_, true)) => break true,
                 Some((place, false)) => {

@@ -97,7 +97,8 @@ impl Hub {
         let (catalog, old, new) = (&self.catalog, copy.source, copy.id);
         copy.renewing(RENEWAL, Box::pin(repeat(|| copy.copy_files(None)))).await?;
         let ahead = async { Ok(catalog.copy_history_ahead(old, new).await?) };
-        let _all_is_read_again_behind_the_fence: Result<()> = copy.renewing(RENEWAL, ahead.boxed()).await;
+        let _all_is_read_again_behind_the_fence: Result<()> =
+            copy.renewing(RENEWAL, ahead.boxed()).await;
         fault::gate("rename-before-fence").await;
         let source = self.admit_rename(caller, from, copy.name).await?;
         if source.id != old {

@@ -191,7 +191,8 @@ mod tests {
 
     /// The share of the rate that each of these nodes gets in a minute.
     async fn shares(nodes: usize, delay: Duration) -> Vec<f64> {
-        let (ledger, end) = (Arc::new(Distant(Ledger::default(), delay)), Instant::now() + 600 * SLOT);
+        let (ledger, end) =
+            (Arc::new(Distant(Ledger::default(), delay)), Instant::now() + 600 * SLOT);
         let copy = async |_| {
             let (rates, mut bytes) = (Rates::new(Arc::new(Fixed)), 0);
             rates.share_with(ledger.clone());

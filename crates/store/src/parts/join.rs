@@ -128,7 +128,10 @@ impl Parts {
             listing.await?;
             spans.extend(recuts.then(|| (part.root.clone(), part.span())));
         }
-        self.recut_seams(&spans, &to_recut, begins_with_a_remnant).await?.into_iter().for_each(list);
+        self.recut_seams(&spans, &to_recut, begins_with_a_remnant)
+            .await?
+            .into_iter()
+            .for_each(list);
         assert_eq!(size, sent_bytes, "every overhang is shared or cut off");
         let draft = match size {
             0 => Draft::of(Root::embedding(Default::default(), false)),

@@ -38,7 +38,14 @@ pub(super) fn share(
     let own = Arc::<Ledger>::default();
     let (admin, own_name, peers) = (admin.clone(), own_name.to_owned(), peers.clone());
     let failed_at = Mutex::default();
-    rates.share_with(Arc::new(SharedLedger { call, admin, own_name, peers, own: own.clone(), failed_at }));
+    rates.share_with(Arc::new(SharedLedger {
+        call,
+        admin,
+        own_name,
+        peers,
+        own: own.clone(),
+        failed_at,
+    }));
     call_route(call, signer.clone(), move |booking| {
         let microseconds = own.book(booking).as_micros() as u64;
         stream::iter([microseconds.to_le_bytes().to_vec().into()]).boxed()

@@ -46,7 +46,8 @@ async fn first_page(client: &Client, query: &str) -> Result<Vec<String>> {
 }
 
 #[tokio::test]
-async fn a_listing_among_many_repositories_reads_few_and_shows_only_what_is_current() -> Result<()> {
+async fn a_listing_among_many_repositories_reads_few_and_shows_only_what_is_current() -> Result<()>
+{
     let world = World::with(Setup::default()).await?;
     world.switch_all().await?;
     let anyone = Client::new(&world.gateway.url);
