@@ -28,9 +28,12 @@ pub(crate) struct Entry {
     pub(crate) modified_at: Timestamp,
 }
 
-/// The lists of models and of datasets, each with the end of its life.
+/// A list, and the end of its life.
+type Known = (Arc<[Entry]>, Instant);
+
+/// Those of models and of datasets.
 #[derive(Default)]
-pub(crate) struct Directories([Arc<Mutex<Option<(Arc<[Entry]>, Instant)>>>; 2]);
+pub(crate) struct Directories([Arc<Mutex<Option<Known>>>; 2]);
 
 #[tessera_runtime::boxed]
 impl Hub {

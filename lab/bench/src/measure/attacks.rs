@@ -10,13 +10,14 @@ use anyhow::{Result, ensure};
 use lab_cluster::Node;
 use lab_data::Recipe;
 use lab_driver::{Client, Costly, Protocol, Repository};
-use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
+use rustix::thread::sched_setaffinity;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 use tokio::time::{interval, sleep, timeout};
 
+use super::cores;
 use super::new_model;
 use super::table::Table;
 use crate::processes::peak_memory_bytes;
@@ -86,22 +87,14 @@ pub(crate) async fn run(args: Args) -> Result<Table> {
 
 /// A process inherits the cores of the thread that starts it.
 async fn start_on_few_cores() -> Result<Node> {
-    let (all, mut few) = (sched_getaffinity(None)?, CpuSet::new());
-    ensure!(all.count() as usize >= 2 * CORES, "this needs {CORES} cores, and as many for clients");
-    (0..CpuSet::MAX_CPU).filter(|core| all.is_set(*core)).take(CORES).for_each(|it| few.set(it));
+    let (few, others) = cores::divide(CORES)?;
     let mut options = Node::options().env("TESSERA_MAX_CONNECTIONS", &CONNECTIONS.to_string());
     for (name, mib) in MEMORY_SETTINGS_MIB {
         options = options.env(name, &format!("{mib}MiB"));
     }
     sched_setaffinity(None, &few)?;
     let node = options.start().await;
-    let mut others = all;
-    (0..CpuSet::MAX_CPU).filter(|core| few.is_set(*core)).for_each(|core| others.unset(core));
-    for thread in std::fs::read_dir("/proc/self/task")? {
-        let id = thread?.file_name().to_string_lossy().parse()?;
-        // A thread may have ended since it was listed.
-        sched_setaffinity(Pid::from_raw(id), &others).ok();
-    }
+    cores::confine(std::process::id(), &others)?;
     node
 }
 

@@ -5,9 +5,11 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use rustix::thread::CpuSet;
 use tokio::time::Instant;
 
+use super::cores;
 use super::table::Table;
 use crate::main_job::estate::Estate;
 use crate::main_job::load::{Share, play};
@@ -25,6 +27,9 @@ pub(crate) struct Args {
     /// How many pairs of runs are pooled.
     #[arg(long, value_name = "N", default_value_t = 3)]
     pairs: usize,
+    /// Gives the legacy hub only so many cores. All else runs on the others.
+    #[arg(long, value_name = "N")]
+    legacy_cores: Option<usize>,
     #[command(flatten)]
     shape: Shape,
     #[command(flatten)]
@@ -33,11 +38,16 @@ pub(crate) struct Args {
 
 pub(crate) async fn run(args: Args) -> Result<Table> {
     let (mut without, mut with) = (Vec::new(), Vec::new());
+    let cores = args.legacy_cores.map(cores::divide).transpose()?;
+    if let Some((_, others)) = &cores {
+        cores::confine(std::process::id(), others)?;
+    }
+    let site = (&args.site, cores.as_ref().map(|(few, _)| few));
     for _ in 0..args.pairs {
         let seed = rand::random::<u32>().into();
         let workload = Workload { seed, gbps: args.gbps, shape: args.shape };
-        without.extend(pulls(workload, &args.site, false).await?);
-        with.extend(pulls(workload, &args.site, true).await?);
+        without.extend(pulls(workload, site, false).await?);
+        with.extend(pulls(workload, site, true).await?);
     }
     let mut table = Table::default();
     let mut compare = |case: &str, wanted: fn(&Sample) -> bool| {
@@ -49,17 +59,21 @@ pub(crate) async fn run(args: Args) -> Result<Table> {
         table.add(case, "with / without", with / without).at_most(1.25);
     };
     compare("all pulls", |_| true);
+    compare("pulls of what had not switched", |pull| pull.in_backlog);
     compare("ranges", |pull| pull.class == Class::Range);
     compare("pulls of what had switched", |pull| !pull.in_backlog);
     compare("ranges of what had switched", |pull| pull.class == Class::Range && !pull.in_backlog);
     Ok(table)
 }
 
-async fn pulls(workload: Workload, options: &SiteOptions, migrating: bool) -> Result<Vec<Sample>> {
+async fn pulls(workload: Workload, (options, legacy_cores): (&SiteOptions, Option<&CpuSet>), migrating: bool) -> Result<Vec<Sample>> {
     let estate = Estate::of(&workload);
     let mut site = Site::start(&estate, workload.shape, options).await?;
     prepare(&estate, &site.gateways, &site.operators[0]).await?;
     site.make_cold().await?;
+    if let Some(few) = legacy_cores {
+        cores::confine(site.legacy.process.pid().context("the legacy hub has stopped")?, few)?;
+    }
     let start = Instant::now() + Duration::from_millis(200);
     let migration = async {
         if migrating {

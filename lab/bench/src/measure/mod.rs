@@ -6,6 +6,7 @@ mod bucket_takeover;
 mod client;
 mod codec;
 mod collection;
+mod cores;
 mod crowd;
 mod damaged_scrub;
 mod dashboard;
