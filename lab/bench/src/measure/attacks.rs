@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use lab_cluster::Node;
 use lab_data::Recipe;
 use lab_driver::{Client, Costly, Protocol, Repository};

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use rustix::thread::CpuSet;
 use tokio::time::Instant;
 
@@ -66,13 +66,17 @@ pub(crate) async fn run(args: Args) -> Result<Table> {
     Ok(table)
 }
 
-async fn pulls(workload: Workload, (options, legacy_cores): (&SiteOptions, Option<&CpuSet>), migrating: bool) -> Result<Vec<Sample>> {
+async fn pulls(
+    workload: Workload,
+    (options, legacy_cores): (&SiteOptions, Option<&CpuSet>),
+    migrating: bool,
+) -> Result<Vec<Sample>> {
     let estate = Estate::of(&workload);
     let mut site = Site::start(&estate, workload.shape, options).await?;
     prepare(&estate, &site.gateways, &site.operators[0]).await?;
     site.make_cold().await?;
     if let Some(few) = legacy_cores {
-        cores::confine(site.legacy.process.pid().context("the legacy hub has stopped")?, few)?;
+        cores::confine(site.legacy.process.pid(), few)?;
     }
     let start = Instant::now() + Duration::from_millis(200);
     let migration = async {
