@@ -1,0 +1,145 @@
+//! A place for one disk in a server: it finds out what is there, proves its age, and notices a change.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tessera_objects::Payload;
+use tessera_runtime::random;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
+
+use crate::holder::{Holder, Label, Verdict};
+use crate::{Description, DiskId, Error, Medium, Membership, Reply, Request, Result, Site};
+
+/// How often a disk makes a new mark, unless a setting says otherwise. A disk that loses less
+/// than this of its latest writes is found out only by a scrub.
+pub const MARK_INTERVAL: Duration = Duration::from_secs(60);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// After so many marks, a disk compares its records with the store's again.
+const MARKS_BETWEEN_COMPARISONS: u32 = 30;
+
+/// One folder of a disk server, and whichever disk is in it now.
+pub struct Bay {
+    site: Site,
+    open: Box<dyn Fn() -> Result<Medium> + Send + Sync>,
+    holder: Mutex<Option<Arc<Holder>>>,
+    /// What came of the latest attempt to prove its age, once there has been one.
+    outcome: Mutex<Option<Result<()>>>,
+    has_changed: Notify,
+}
+
+#[tessera_runtime::boxed]
+impl Bay {
+    /// A bay whose medium `open` gives. That is called again whenever the disk may have been replaced.
+    pub fn new(site: Site, open: impl Fn() -> Result<Medium> + Send + Sync + 'static) -> Arc<Self> {
+        let (holder, outcome, has_changed) = Default::default();
+        Arc::new(Self { site, open: Box::new(open), holder, outcome, has_changed })
+    }
+
+    /// Where it is.
+    pub fn site(&self) -> &Site {
+        &self.site
+    }
+
+    /// Its disk, if that has a label.
+    pub fn describe(&self) -> Option<Description> {
+        self.holder.lock().as_ref().map(|holder| holder.describe())
+    }
+
+    /// Its disk's id, if that has a label.
+    pub fn id(&self) -> Option<DiskId> {
+        self.holder.lock().as_ref().map(|holder| holder.id)
+    }
+
+    /// What came of the latest attempt to prove its age, once there has been one.
+    pub fn outcome(&self) -> Option<Result<()>> {
+        self.outcome.lock().clone()
+    }
+
+    /// Reads the label, if there is one. From then on the disk serves what it has, and describes itself.
+    pub async fn load(&self) -> Result<()> {
+        if self.id().is_none() {
+            let holder = Holder::open((self.open)()?, self.site.clone()).await?;
+            *self.holder.lock() = holder;
+        }
+        Ok(())
+    }
+
+    /// Answers one call, if the disk that it names is here.
+    pub async fn answer(&self, disk: DiskId, request: Request, body: Payload) -> Result<(Reply, Payload)> {
+        let holder = self.holder.lock().clone().filter(|holder| holder.id == disk);
+        let answer = holder.ok_or(Error::NoSuchDisk { disk })?.answer(request, body).await;
+        if matches!(answer, Err(Error::NoSuchDisk { .. })) {
+            self.has_changed.notify_one();
+        }
+        answer
+    }
+
+    /// Proves the disk's age, at once and then at each `interval`. It never returns.
+    pub async fn tend(&self, membership: Membership, interval: Duration) {
+        let (mut compared, mut last_failure) = (None::<(Option<DiskId>, Instant)>, None);
+        loop {
+            let mut outcome = self.prove(&membership).await;
+            let period = interval * MARKS_BETWEEN_COMPARISONS;
+            if outcome.is_ok() && compared.is_none_or(|(id, at)| id != self.id() || at.elapsed() > period) {
+                outcome = self.compare_records().await;
+                compared = outcome.is_ok().then(|| (self.id(), Instant::now()));
+            }
+            if let Some(error) = outcome.as_ref().err().filter(|it| last_failure.as_ref() != Some(*it)) {
+                tracing::warn!(path = self.site.path, %error, "a disk is not in order");
+            }
+            let pause = if outcome.is_ok() { interval } else { interval.min(RETRY_INTERVAL) };
+            last_failure = outcome.err();
+            let pause = pause.mul_f64(0.75 + random::<f64>() / 4.0);
+            let _either_will_do = timeout(pause, self.has_changed.notified()).await;
+        }
+    }
+
+    /// Makes one mark. An empty disk first gets an id, and so does one that turns out to be superseded.
+    /// Calls must not overlap.
+    pub async fn prove(&self, membership: &Membership) -> Result<()> {
+        let outcome = self.label_and_mark(membership).await;
+        *self.outcome.lock() = Some(outcome.clone());
+        outcome
+    }
+
+    /// Obeys every record that has changed unnoticed, and offers the store any copy that it does not know of.
+    pub async fn compare_records(&self) -> Result<()> {
+        let Some(holder) = self.holder.lock().clone() else { return Ok(()) };
+        holder.follow_all().await
+    }
+
+    /// Lets go of the disk, once the changes under way have ended.
+    pub async fn unload(&self) {
+        let Some(holder) = self.holder.lock().clone() else { return };
+        holder.retire().await;
+        *self.holder.lock() = None;
+    }
+
+    async fn label_and_mark(&self, membership: &Membership) -> Result<()> {
+        const MOST_STEPS: usize = 5;
+        for _ in 0..MOST_STEPS {
+            self.load().await?;
+            let holder = self.holder.lock().clone();
+            if let Some(holder) = holder {
+                let (disk, path) = (holder.id, &self.site.path);
+                match holder.mark(membership.clone()).await {
+                    Ok(Verdict::Current) => return Ok(()),
+                    Ok(Verdict::Superseded) => {
+                        tracing::warn!(%disk, path, "a disk is old, cloned or given up, and gets a new id");
+                    }
+                    Err(Error::NoSuchDisk { .. }) => {
+                        tracing::warn!(%disk, path, "a disk was emptied or replaced while it was served");
+                        self.unload().await;
+                        continue;
+                    }
+                    Err(error) => return Err(error),
+                }
+                self.unload().await;
+            }
+            Label::write_new(&(self.open)()?, membership.identity).await?;
+        }
+        Err(Error::unavailable("its label does not stay as it was written"))
+    }
+}

@@ -1,0 +1,130 @@
+//! Each call of [`Disk`] as a value, so that one function can carry them all.
+//!
+//! Requests and replies cross the wire in postcard, so new variants go at the end.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tessera_objects::Payload;
+
+use crate::{
+    Description, Disk, Error, Fill, Mended, Object, Result, Summary, VolumeId, VolumeRecord,
+};
+
+/// A call, without the bytes that go with it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each is the method of `Disk` with the same name")]
+pub enum Request {
+    Put { volume: VolumeId, name: String, summary: Summary },
+    Get { volume: VolumeId, name: String, range: Range<u64> },
+    Stamp { volume: VolumeId, name: String },
+    Verify { volume: VolumeId, name: String },
+    Delete { volume: VolumeId, name: String },
+    List { volume: VolumeId, prefix: String },
+    Follow { volume: VolumeId },
+    Mend { volume: VolumeId, name: String },
+    Describe,
+    Volumes,
+}
+
+/// An answer, without the bytes that go with it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each is what a method of `Disk` returns")]
+pub enum Reply {
+    Done,
+    Fill(Fill),
+    Summary(Summary),
+    Listing(Vec<(String, u64)>),
+    Record(VolumeRecord),
+    Mended(Mended),
+    Description(Description),
+    Records(Vec<VolumeRecord>),
+}
+
+impl Request {
+    /// The name of its method, for metrics and logs.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Put { .. } => "put",
+            Self::Get { .. } => "get",
+            Self::Stamp { .. } => "stamp",
+            Self::Verify { .. } => "verify",
+            Self::Delete { .. } => "delete",
+            Self::List { .. } => "list",
+            Self::Follow { .. } => "follow",
+            Self::Mend { .. } => "mend",
+            Self::Describe => "describe",
+            Self::Volumes => "volumes",
+        }
+    }
+}
+
+/// Carries calls to one disk. Whatever does so is a [`Disk`], and a test can put faults in between.
+#[tessera_runtime::boxed]
+pub trait Line: Send + Sync + 'static {
+    /// Makes one call.
+    async fn call(&self, request: Request, body: Payload) -> Result<(Reply, Payload)>;
+}
+
+/// Makes a call that has no bytes either way, and takes what is in a reply of the expected kind.
+macro_rules! ask {
+    ($line:expr, $request:expr, $kind:ident) => {
+        match $line.call($request, Payload::new()).await? {
+            (Reply::$kind(answer), _) => Ok(answer),
+            _ => Err(wrong_reply()),
+        }
+    };
+}
+
+fn wrong_reply() -> Error {
+    Error::unavailable("it sent the wrong kind of reply")
+}
+
+#[tessera_runtime::boxed]
+impl<L: Line> Disk for L {
+    async fn put(&self, volume: VolumeId, name: &str, object: Object) -> Result<Fill> {
+        let request = Request::Put { volume, name: name.into(), summary: object.summary };
+        match self.call(request, object.payload).await? {
+            (Reply::Fill(fill), _) => Ok(fill),
+            _ => Err(wrong_reply()),
+        }
+    }
+
+    async fn get(&self, volume: VolumeId, name: &str, range: Range<u64>) -> Result<Bytes> {
+        let request = Request::Get { volume, name: name.into(), range };
+        Ok(self.call(request, Payload::new()).await?.1.into())
+    }
+
+    async fn stamp(&self, volume: VolumeId, name: &str) -> Result<Summary> {
+        ask!(self, Request::Stamp { volume, name: name.into() }, Summary)
+    }
+
+    async fn verify(&self, volume: VolumeId, name: &str) -> Result<Summary> {
+        ask!(self, Request::Verify { volume, name: name.into() }, Summary)
+    }
+
+    async fn delete(&self, volume: VolumeId, name: &str) -> Result<()> {
+        self.call(Request::Delete { volume, name: name.into() }, Payload::new()).await.map(drop)
+    }
+
+    async fn list(&self, volume: VolumeId, prefix: &str) -> Result<Vec<(String, u64)>> {
+        ask!(self, Request::List { volume, prefix: prefix.into() }, Listing)
+    }
+
+    async fn follow(&self, volume: VolumeId) -> Result<VolumeRecord> {
+        ask!(self, Request::Follow { volume }, Record)
+    }
+
+    async fn mend(&self, volume: VolumeId, name: &str) -> Result<Mended> {
+        ask!(self, Request::Mend { volume, name: name.into() }, Mended)
+    }
+
+    async fn describe(&self) -> Result<Description> {
+        ask!(self, Request::Describe, Description)
+    }
+
+    async fn volumes(&self) -> Result<Vec<VolumeRecord>> {
+        ask!(self, Request::Volumes, Records)
+    }
+}

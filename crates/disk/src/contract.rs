@@ -1,0 +1,138 @@
+//! What one disk promises, wherever it is.
+//!
+//! Invariant (saved): once `put` has returned, the object is synced, has been read back, and is in
+//! every later listing. Once `follow` has returned a sealed record, no `put` adds to the volume.
+//!
+//! Invariant (exact): no call returns bytes other than those that were put.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use crc_fast::{CrcAlgorithm, Digest};
+use serde::{Deserialize, Serialize};
+use tessera_objects::Payload;
+
+use crate::{DiskId, DiskRecord, Result, Site, Space, VolumeId, VolumeRecord};
+
+/// The largest object. A full pack that does not compress is a little over 64 MiB.
+pub const MAX_OBJECT_BYTES: usize = 80 << 20;
+
+/// One disk, which answers only under its own id.
+///
+/// Names are those of a [`Bucket`](tessera_objects::Bucket), of up to 200 bytes. A call that failed or was
+/// dropped may still take effect later.
+#[tessera_runtime::boxed]
+pub trait Disk: Send + Sync + 'static {
+    /// Stores an object in an open volume whose record names this disk.
+    async fn put(&self, volume: VolumeId, name: &str, object: Object) -> Result<Fill>;
+
+    /// As much of a range as lies within the object, checked against the checksums beside it.
+    async fn get(&self, volume: VolumeId, name: &str, range: Range<u64>) -> Result<Bytes>;
+
+    /// What the object was when it was put, which is the same at every holder. It reads one block.
+    async fn stamp(&self, volume: VolumeId, name: &str) -> Result<Summary>;
+
+    /// The same, after reading and checking all of the object on the holder.
+    async fn verify(&self, volume: VolumeId, name: &str) -> Result<Summary>;
+
+    /// Removes an object, if there is one. It takes the second key.
+    async fn delete(&self, volume: VolumeId, name: &str) -> Result<()>;
+
+    /// The name and size of each object whose name starts with `prefix`, in order. Any holder or
+    /// spare answers, so the caller must know from the record which of them are complete.
+    async fn list(&self, volume: VolumeId, prefix: &str) -> Result<Vec<(String, u64)>>;
+
+    /// Has the disk read the volume's record and obey it: seal, become a spare, or erase its copy.
+    /// Returns the record that it has obeyed.
+    async fn follow(&self, volume: VolumeId) -> Result<VolumeRecord>;
+
+    /// Has the disk check its copy of an object, and fetch one from the other holders unless it is sound.
+    /// If all of them answer and none can send it, the error is `Damaged` or `NotFound`.
+    async fn mend(&self, volume: VolumeId, name: &str) -> Result<Mended>;
+
+    /// What the disk says of itself. It needs no metadata store.
+    async fn describe(&self) -> Result<Description>;
+
+    /// The disk's own copy of the record of each volume that it holds or has erased. It needs no metadata store.
+    async fn volumes(&self) -> Result<Vec<VolumeRecord>>;
+}
+
+/// The way to each disk.
+pub trait Connector: Send + Sync + 'static {
+    /// The disk of this record. The call is cheap, and waits for nothing.
+    fn connect(&self, record: &DiskRecord) -> Arc<dyn Disk>;
+}
+
+/// An object's bytes, with a checksum that goes with them from the writer to each disk.
+#[derive(Clone, Debug)]
+pub struct Object {
+    pub(crate) payload: Payload,
+    pub(crate) summary: Summary,
+}
+
+impl Object {
+    /// Computes the checksum, at some ten gigabytes a second. Clones share it.
+    pub fn new(payload: Payload) -> Self {
+        let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
+        payload.iter().for_each(|part| digest.update(part));
+        let bytes = payload.content_length() as u64;
+        Self { payload, summary: Summary { bytes, checksum: digest.finalize() } }
+    }
+
+    /// Its length and checksum.
+    pub fn summary(&self) -> Summary {
+        self.summary
+    }
+}
+
+/// Tells one object's bytes from another's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// The length.
+    pub bytes: u64,
+    /// CRC-64/NVME of all the bytes.
+    pub checksum: u64,
+}
+
+/// How much has been put into a volume. Its writers seal it when that is enough.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fill {
+    /// The objects' lengths together.
+    pub bytes: u64,
+    /// Their number.
+    pub objects: u64,
+}
+
+impl Fill {
+    /// A holder takes no more than this into one volume, so that its listing fits in one reply.
+    pub const MAX_OBJECTS: u64 = 250_000;
+}
+
+/// What [`Disk::mend`] had to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mended {
+    /// Nothing.
+    WasSound,
+    /// The disk lacked the object, and has it now.
+    WasMissing,
+    /// Its copy was damaged, and has been replaced.
+    WasDamaged,
+}
+
+/// What a disk says of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Description {
+    /// From its label.
+    pub id: DiskId,
+    /// The store that it belongs to.
+    pub store: u128,
+    /// That store's epoch when the disk last proved its age.
+    pub epoch: u64,
+    /// Where it is now.
+    pub site: Site,
+    /// Its size, and what is free.
+    pub space: Space,
+    /// Whether it has proved its age since its server started.
+    pub is_proved: bool,
+}

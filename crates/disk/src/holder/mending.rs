@@ -1,0 +1,115 @@
+//! How a disk gets an object from the other holders of its volume, for a repair or a scrub.
+//!
+//! Invariant (saved): a copy is checked against its writer's checksum, synced and read back, like any write.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tessera_objects::Payload;
+use tessera_runtime::random;
+use tokio::time::{Duration, Instant, timeout};
+
+use super::Holder;
+use super::objects::file_of;
+use crate::{Disk, DiskRecord, Error, Mended, Object, Result, VolumeId, frames};
+
+/// Each piece may come from another holder, so copies that have rotted in different places still make one.
+const PIECE_BYTES: u64 = 2 << 20;
+const PATIENCE: Duration = Duration::from_secs(30);
+/// For this long, a disk remembers where the other holders of a volume are.
+const MEMORY: Duration = Duration::from_secs(10);
+
+/// The other holders of a volume, with the last that was of use in front.
+#[derive(Clone)]
+pub(super) struct Sources {
+    found_at: Instant,
+    disks: Vec<Arc<dyn Disk>>,
+}
+
+#[tessera_runtime::boxed]
+impl Holder {
+    pub(super) async fn mend(&self, id: VolumeId, name: &str) -> Result<Mended> {
+        let (file, volume) = (file_of(id, name)?, self.volume(id));
+        let is_held = || volume.says(|it| it.held_since(self.id).is_some());
+        if !is_held() {
+            self.obey(id).await?;
+        }
+        let mended = match frames::verify(&*self.medium.bucket, &file).await {
+            _ if !is_held() => return Err(Error::NotHeld { volume: id }),
+            Ok(_) => return self.check_label().await.map(|()| Mended::WasSound),
+            Err(Error::NotFound { .. }) => Mended::WasMissing,
+            Err(Error::Damaged { .. }) => Mended::WasDamaged,
+            Err(error) => return Err(error),
+        };
+        let mut sources = self.sources(id).await?;
+        let fetched = self.fetch(&mut sources, id, name, &file).await;
+        *volume.sources.lock() = fetched.is_ok().then_some(sources);
+        let _steady = volume.steady.read().await;
+        if !is_held() {
+            return Err(Error::NotHeld { volume: id });
+        }
+        self.store(&file, fetched?).await.map(|()| mended)
+    }
+
+    async fn sources(&self, id: VolumeId) -> Result<Sources> {
+        let known = self.volume(id).sources.lock().clone();
+        if let Some(known) = known.filter(|it| it.found_at.elapsed() < MEMORY) {
+            return Ok(known);
+        }
+        let (membership, record) = (self.membership()?, self.obey(id).await?);
+        let others = record.holders.iter().filter(|it| it.disk != self.id);
+        let keys = Vec::from_iter(others.map(|it| DiskRecord::key(it.disk)));
+        let found = membership.metadata.get_many(&keys).await?;
+        let mut records = Vec::from_iter(found.into_iter().flatten().map(|it| it.value));
+        records.sort_by_cached_key(|it| (it.silent_since.is_some(), random::<u32>()));
+        let disks = records.iter().map(|it| membership.connector.connect(it)).collect();
+        Ok(Sources { found_at: Instant::now(), disks })
+    }
+
+    async fn fetch(
+        &self,
+        sources: &mut Sources,
+        id: VolumeId,
+        name: &str,
+        file: &str,
+    ) -> Result<Object> {
+        let stamp = |disk: Arc<dyn Disk>| async move { disk.stamp(id, name).await };
+        let summary = sources.ask(name, stamp).await?;
+        let mut parts = Vec::new();
+        for start in (0..summary.bytes).step_by(PIECE_BYTES as usize) {
+            let get = |disk: Arc<dyn Disk>| async move {
+                disk.get(id, name, start..start + PIECE_BYTES).await
+            };
+            parts.push(match sources.ask(name, get).await {
+                Ok(piece) => piece,
+                Err(error) => {
+                    let own = frames::read(&*self.medium.bucket, file, start..start + PIECE_BYTES);
+                    Bytes::from(own.await.map_err(|_| error)?.0)
+                }
+            });
+        }
+        Ok(Object { payload: Payload::from_iter(parts), summary })
+    }
+}
+
+impl Sources {
+    /// The first answer. Without one, the error is the one that proves least.
+    async fn ask<T, F: Future<Output = Result<T>>>(
+        &mut self,
+        name: &str,
+        call: impl Fn(Arc<dyn Disk>) -> F,
+    ) -> Result<T> {
+        let mut failure = Error::NotFound { name: name.into() };
+        for _ in 0..self.disks.len() {
+            match timeout(PATIENCE, call(self.disks[0].clone())).await.map_err(Error::unavailable) {
+                Ok(Ok(answer)) => return Ok(answer),
+                Ok(Err(Error::NotFound { .. } | Error::NotHeld { .. })) => {}
+                Ok(Err(Error::Damaged { .. })) if matches!(failure, Error::Unavailable { .. }) => {}
+                Ok(Err(error @ Error::Damaged { .. })) => failure = error,
+                Ok(Err(error)) | Err(error) => failure = Error::unavailable(error),
+            }
+            self.disks.rotate_left(1);
+        }
+        Err(failure)
+    }
+}

@@ -1,0 +1,135 @@
+//! The far end of every call: one disk under one id, with the rules that it keeps.
+//!
+//! On its medium it has a `label`, a copy of each volume's record in `records/`, and the objects in `volumes/`.
+
+mod age;
+mod following;
+mod mending;
+mod objects;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tessera_metadata::{Identity, Metadata};
+use tessera_objects::Payload;
+use tokio::sync::RwLock;
+
+pub(crate) use self::age::{Label, Verdict};
+use self::following::Volume;
+use crate::{
+    Connector, Description, DiskId, Error, Medium, Object, Reply, Request, Result, Site, VolumeId,
+};
+
+/// What a disk needs of its store.
+#[derive(Clone)]
+pub struct Membership {
+    /// Where the tables are.
+    pub metadata: Metadata,
+    /// Whose they are.
+    pub identity: Identity,
+    /// The way to other disks, from which it copies.
+    pub connector: Arc<dyn Connector>,
+}
+
+pub(crate) struct Holder {
+    pub(crate) id: DiskId,
+    medium: Medium,
+    site: Site,
+    /// As it is on the medium.
+    label: Mutex<Label>,
+    /// The store to which it has proved its age.
+    proved: Mutex<Option<Membership>>,
+    volumes: Mutex<BTreeMap<VolumeId, Arc<Volume>>>,
+    /// Every change of the medium holds this, so that none is under way when another holder gets it.
+    is_retired: RwLock<bool>,
+}
+
+#[tessera_runtime::boxed]
+impl Holder {
+    /// The holder of a medium that has a label.
+    pub(crate) async fn open(medium: Medium, site: Site) -> Result<Option<Arc<Self>>> {
+        let Some(label) = Label::load(&medium).await? else { return Ok(None) };
+        let volumes = Mutex::new(Volume::load_all(&medium, label.store).await?);
+        let (id, label) = (label.id, Mutex::new(label));
+        let (proved, is_retired) = Default::default();
+        Ok(Some(Arc::new(Self { id, medium, site, label, proved, volumes, is_retired })))
+    }
+
+    /// Waits for the changes that are under way, and allows no more.
+    pub(crate) async fn retire(&self) {
+        self.forget_proof();
+        *self.is_retired.write().await = true;
+    }
+
+    pub(crate) fn forget_proof(&self) {
+        *self.proved.lock() = None;
+    }
+
+    pub(crate) fn describe(&self) -> Description {
+        let proved_epoch = self.proved.lock().as_ref().map(|it| it.identity.epoch);
+        let Label { store, last, .. } = *self.label.lock();
+        Description {
+            id: self.id,
+            store,
+            epoch: proved_epoch.unwrap_or(last.epoch),
+            site: self.site.clone(),
+            space: self.medium.space(),
+            is_proved: proved_epoch.is_some(),
+        }
+    }
+
+    pub(crate) async fn answer(
+        self: Arc<Self>,
+        request: Request,
+        body: Payload,
+    ) -> Result<(Reply, Payload)> {
+        let reply = match request {
+            Request::Get { volume, name, range } => {
+                return Ok((Reply::Done, self.get(volume, &name, range).await?));
+            }
+            Request::Put { volume, name, summary } => {
+                let object = Object { payload: body, summary };
+                Reply::Fill(self.change(move |it| async move { it.put(volume, &name, object).await }).await?)
+            }
+            Request::Stamp { volume, name } => Reply::Summary(self.stamp(volume, &name).await?),
+            Request::Verify { volume, name } => Reply::Summary(self.verify(volume, &name).await?),
+            Request::Delete { volume, name } => {
+                self.change(move |it| async move { it.delete(volume, &name).await }).await?;
+                Reply::Done
+            }
+            Request::List { volume, prefix } => Reply::Listing(self.list(volume, &prefix).await?),
+            Request::Follow { volume } => Reply::Record(self.follow(volume).await?),
+            Request::Mend { volume, name } => {
+                Reply::Mended(self.change(move |it| async move { it.mend(volume, &name).await }).await?)
+            }
+            Request::Describe => {
+                self.check_label().await?;
+                Reply::Description(self.describe())
+            }
+            Request::Volumes => Reply::Records(self.records()),
+        };
+        Ok((reply, Payload::new()))
+    }
+
+    fn membership(&self) -> Result<Membership> {
+        self.proved.lock().clone().ok_or_else(|| Error::unavailable("it has yet to prove its age"))
+    }
+
+    /// Runs a change of the medium to its end, even if the caller goes away. A write that was dropped
+    /// could land at any later time, when its locks no longer protect it.
+    async fn change<T: Send + 'static, F: Future<Output = Result<T>> + Send>(
+        self: &Arc<Self>,
+        work: impl FnOnce(Arc<Self>) -> F + Send + 'static,
+    ) -> Result<T> {
+        let holder = self.clone();
+        let task = tokio::spawn(async move {
+            let is_retired = holder.is_retired.read().await;
+            match *is_retired {
+                true => Err(Error::NoSuchDisk { disk: holder.id }),
+                false => work(holder.clone()).await,
+            }
+        });
+        task.await.map_err(Error::unavailable)?
+    }
+}

@@ -1,0 +1,56 @@
+//! What a holder keeps its files on.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tessera_objects::Bucket;
+use tessera_runtime::Reserve;
+
+use crate::{Error, Object, Result, Space, frames};
+
+/// The version of a disk's layout, which leads its label and each record that it keeps.
+const FORMAT: u8 = 1;
+
+/// The files of one disk, and its size.
+#[derive(Clone)]
+pub struct Medium {
+    pub(crate) bucket: Arc<dyn Bucket>,
+    space: Arc<dyn Fn() -> Space + Send + Sync>,
+}
+
+impl Medium {
+    /// Any bucket, with a way to learn how full it is.
+    pub fn new(bucket: Arc<dyn Bucket>, space: impl Fn() -> Space + Send + Sync + 'static) -> Self {
+        Self { bucket, space: Arc::new(space) }
+    }
+
+    /// A bucket that always says that it has a terabyte free.
+    pub fn roomy(bucket: Arc<dyn Bucket>) -> Self {
+        Self::new(bucket, || Space { total_bytes: 1 << 40, free_bytes: 1 << 40 })
+    }
+
+    pub(crate) fn space(&self) -> Space {
+        (self.space)()
+    }
+
+    /// One of the disk's own small files, unless it is missing or damaged.
+    pub(crate) async fn load<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        let bytes = match frames::read(&*self.bucket, name, 0..u64::MAX).await {
+            Ok((payload, _)) => Bytes::from(payload),
+            Err(Error::NotFound { .. } | Error::Damaged { .. }) => return Ok(None),
+            Err(error) => return Err(error),
+        };
+        let fields = bytes.strip_prefix(&[FORMAT]).and_then(|it| postcard::from_bytes(it).ok());
+        let unknown = || Error::misconfigured(format!("a later release wrote its file {name}"));
+        fields.map(Some).ok_or_else(unknown)
+    }
+
+    /// Stores such a file, even on a full disk.
+    pub(crate) async fn save(&self, name: &str, value: &impl Serialize) -> Result<()> {
+        let bytes = postcard::to_extend(value, vec![FORMAT]).expect("records serialize");
+        let file = frames::encode(name, &Object::new(bytes.into()));
+        Ok(Reserve::open_to(self.bucket.put(name, file)).await?)
+    }
+}
