@@ -67,7 +67,12 @@ impl Bay {
     }
 
     /// Answers one call, if the disk that it names is here.
-    pub async fn answer(&self, disk: DiskId, request: Request, body: Payload) -> Result<(Reply, Payload)> {
+    pub async fn answer(
+        &self,
+        disk: DiskId,
+        request: Request,
+        body: Payload,
+    ) -> Result<(Reply, Payload)> {
         let holder = self.holder.lock().clone().filter(|holder| holder.id == disk);
         let answer = holder.ok_or(Error::NoSuchDisk { disk })?.answer(request, body).await;
         if matches!(answer, Err(Error::NoSuchDisk { .. })) {
@@ -82,11 +87,15 @@ impl Bay {
         loop {
             let mut outcome = self.prove(&membership).await;
             let period = interval * MARKS_BETWEEN_COMPARISONS;
-            if outcome.is_ok() && compared.is_none_or(|(id, at)| id != self.id() || at.elapsed() > period) {
+            if outcome.is_ok()
+                && compared.is_none_or(|(id, at)| id != self.id() || at.elapsed() > period)
+            {
                 outcome = self.compare_records().await;
                 compared = outcome.is_ok().then(|| (self.id(), Instant::now()));
             }
-            if let Some(error) = outcome.as_ref().err().filter(|it| last_failure.as_ref() != Some(*it)) {
+            if let Some(error) =
+                outcome.as_ref().err().filter(|it| last_failure.as_ref() != Some(*it))
+            {
                 tracing::warn!(path = self.site.path, %error, "a disk is not in order");
             }
             let pause = if outcome.is_ok() { interval } else { interval.min(RETRY_INTERVAL) };

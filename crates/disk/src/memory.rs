@@ -35,7 +35,13 @@ impl MemoryDisks {
     }
 
     /// Adds an empty disk, which joins the store at once. Its address is its machine's name.
-    pub async fn add(&self, metadata: &Metadata, identity: Identity, machine: &str, zone: &str) -> Result<Arc<Bay>> {
+    pub async fn add(
+        &self,
+        metadata: &Metadata,
+        identity: Identity,
+        machine: &str,
+        zone: &str,
+    ) -> Result<Arc<Bay>> {
         let (address, machine, zone) = (machine.into(), machine.into(), zone.into());
         let site = Site { address, machine, zone, path: String::new() };
         let bay = self.start(site, Medium::roomy(Arc::new(MemoryBucket::default()))).await?;

@@ -54,7 +54,9 @@ impl Label {
             )
         };
         if self.store != identity.store {
-            return Err(Error::misconfigured("it belongs to another store; empty it to use it here"));
+            return Err(Error::misconfigured(
+                "it belongs to another store; empty it to use it here",
+            ));
         }
         if self.last.epoch > identity.epoch {
             return Err(behind());

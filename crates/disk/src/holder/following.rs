@@ -75,7 +75,9 @@ impl Holder {
     /// Follows each record that differs from the disk's copy, in case nobody said that it had changed.
     pub(crate) async fn follow_all(self: Arc<Self>) -> Result<()> {
         let (metadata, mut held) = (self.membership()?.metadata, self.records());
-        held.retain(|it| it.erasure(self.id).is_none() || !self.volume(it.id).is_followed.load(SeqCst));
+        held.retain(|it| {
+            it.erasure(self.id).is_none() || !self.volume(it.id).is_followed.load(SeqCst)
+        });
         let keys = Vec::from_iter(held.iter().map(|it| VolumeRecord::key(&metadata, it.id)));
         let stored = metadata.get_many(&keys).await?;
         let due = held.into_iter().zip(stored).filter(|(held, stored)| {
@@ -132,7 +134,9 @@ impl Holder {
                     if stored.as_ref().is_none_or(|it| it.generation < held.generation) =>
                 {
                     if held.generation.epoch >= identity.epoch {
-                        return Err(Error::misconfigured("the metadata store is older than the disk"));
+                        return Err(Error::misconfigured(
+                            "the metadata store is older than the disk",
+                        ));
                     }
                     held.restored(identity.epoch)
                 }
@@ -154,7 +158,11 @@ impl Holder {
     }
 
     /// Whether the record counts on a copy that has been erased, or overlooks one that is here.
-    async fn is_misjudged(&self, stored: &VolumeRecord, held: Option<&VolumeRecord>) -> Result<bool> {
+    async fn is_misjudged(
+        &self,
+        stored: &VolumeRecord,
+        held: Option<&VolumeRecord>,
+    ) -> Result<bool> {
         let erased = held.and_then(|it| it.erasure(self.id));
         let stay = held.and_then(|it| it.held_since(self.id));
         Ok(match (stored.held_since(self.id), stored.erasure(self.id)) {

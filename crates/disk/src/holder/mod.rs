@@ -90,7 +90,10 @@ impl Holder {
             }
             Request::Put { volume, name, summary } => {
                 let object = Object { payload: body, summary };
-                Reply::Fill(self.change(move |it| async move { it.put(volume, &name, object).await }).await?)
+                Reply::Fill(
+                    self.change(move |it| async move { it.put(volume, &name, object).await })
+                        .await?,
+                )
             }
             Request::Stamp { volume, name } => Reply::Summary(self.stamp(volume, &name).await?),
             Request::Verify { volume, name } => Reply::Summary(self.verify(volume, &name).await?),
@@ -100,9 +103,9 @@ impl Holder {
             }
             Request::List { volume, prefix } => Reply::Listing(self.list(volume, &prefix).await?),
             Request::Follow { volume } => Reply::Record(self.follow(volume).await?),
-            Request::Mend { volume, name } => {
-                Reply::Mended(self.change(move |it| async move { it.mend(volume, &name).await }).await?)
-            }
+            Request::Mend { volume, name } => Reply::Mended(
+                self.change(move |it| async move { it.mend(volume, &name).await }).await?,
+            ),
             Request::Describe => {
                 self.check_label().await?;
                 Reply::Description(self.describe())

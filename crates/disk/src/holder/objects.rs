@@ -65,7 +65,8 @@ impl Holder {
 
     /// Checks an object as it arrived, syncs it, and reads it back.
     pub(super) async fn store(&self, file: &str, object: Object) -> Result<()> {
-        let (name, summary, length) = (file.to_owned(), object.summary, object.payload.content_length());
+        let (name, summary, length) =
+            (file.to_owned(), object.summary, object.payload.content_length());
         if length > MAX_OBJECT_BYTES {
             return Err(Error::invalid("the object is too large for a disk"));
         }
@@ -73,8 +74,10 @@ impl Holder {
             let object = Object::new(object.payload);
             (object.summary == summary).then(|| frames::encode(&name, &object))
         };
-        let encoded = if length < LEAST_BYTES_TO_HAND_OFF { encode() } else { compute(encode).await };
-        let encoded = encoded.ok_or_else(|| Error::unavailable("the object was damaged on its way"))?;
+        let encoded =
+            if length < LEAST_BYTES_TO_HAND_OFF { encode() } else { compute(encode).await };
+        let encoded =
+            encoded.ok_or_else(|| Error::unavailable("the object was damaged on its way"))?;
         self.medium.bucket.put(file, encoded).await?;
         if !fault::planted("BUG_UNCHECKED_WRITE")
             && frames::verify(&*self.medium.bucket, file).await != Ok(summary)
