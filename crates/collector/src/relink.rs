@@ -266,13 +266,16 @@ impl Relinking<'_> {
         let Some(content) = unless_gone(objects.get(object, 0..bytes).await)? else {
             return Ok(None);
         };
-        let name = format!("{}{:032x}", Intent::prefix_of(pack), random::<u128>());
+        let (prefix, ending) = (Intent::prefix_of(pack), format!("{:032x}", random::<u128>()));
         let others = objects.cells().filter(|cell| *cell != object.cell);
         for cell in std::iter::once(object.cell).chain(others) {
-            let copy = ObjectKey { cell, name: name.clone() };
-            match objects.put(&copy, content.clone().into()).await {
+            let store = async {
+                let copy = objects.new_key_in(cell, &prefix, &ending).await?;
+                objects.put(&copy, content.clone().into()).await.map(|()| copy)
+            };
+            match store.await {
                 Err(ObjectsError::Full) => {}
-                stored => return Ok(stored.map(|()| Some(copy))?),
+                stored => return Ok(Some(stored?)),
             }
         }
         Err(ObjectsError::Full.into())

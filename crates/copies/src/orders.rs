@@ -1,12 +1,11 @@
 //! Changes to the layout. Each is one transaction, which also wakes every node.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessera_jobs::Signal;
 use tessera_metadata::{FormatLevel, Partition, Transaction, Version};
-use tessera_objects::{Cell, CellPlan, CellState, Layout, S3Bucket, S3Settings};
+use tessera_objects::{Cell, CellPlan, CellState, Layout, S3Settings};
 use tessera_ownership::NewCell;
 use tessera_runtime::{Reserve, fault};
 use tessera_store::StoredLayout;
@@ -101,6 +100,9 @@ impl Copies {
         if settings.retired {
             return Err(Error::AddedAsRetired);
         }
+        if settings.disks {
+            self.metadata().require_format(FormatLevel::FIVE).await?;
+        }
         StoredLayout::follow(self.metadata(), self.objects()).await?;
         let layout = self.objects().layout();
         let is_same = |(it, _): &(S3Settings, _)| {
@@ -125,7 +127,7 @@ impl Copies {
     }
 
     async fn add_closed(&self, settings: S3Settings) -> Result<Cell> {
-        let bucket = Arc::new(S3Bucket::new(settings.clone())?);
+        let bucket = self.objects().open_bucket(&settings)?;
         let new = NewCell::claim(self.metadata(), self.objects(), bucket).await?;
         loop {
             let (listing, id) = new.listing(self.metadata()).await?;

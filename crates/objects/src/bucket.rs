@@ -50,6 +50,18 @@ pub trait Bucket: Send + Sync + 'static {
         false
     }
 
+    /// Whether it keeps each pack on several disks, in the volume that [its name](crate::volume_in)
+    /// carries. Such a bucket reads back what is put in a volume, and turns from a slow holder to
+    /// another by itself. To list even one pack's objects, it has to ask every volume.
+    fn has_volumes(&self) -> bool {
+        false
+    }
+
+    /// The volume for a new object, if it has volumes. A put there may be [`Error::NeedsNewKey`].
+    async fn choose_volume(&self) -> Result<Option<String>> {
+        Ok(None)
+    }
+
     /// Whether the latest write showed that the bucket keeps what is deleted, as an old version.
     fn is_versioned(&self) -> bool {
         false

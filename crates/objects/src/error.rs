@@ -13,7 +13,9 @@ pub enum Error {
     NotFound { name: String },
     #[error("the object store is unavailable ({cause}); try again")]
     Unavailable { cause: String },
-    #[error("the object store is full; free some space or add a cell")]
+    #[error("a volume takes no writes now ({cause}); try again")]
+    NeedsNewKey { cause: String },
+    #[error("the object store is full; free some space, or add a cell or a disk")]
     Full,
     #[error("the object {name} ends before byte {end}; run `tessera check`")]
     Truncated { name: String, end: u64 },
@@ -59,7 +61,7 @@ impl Error {
             Self::NotFound { .. } => ErrorKind::NotFound,
             // A disk that is mounted again, or a bucket that is repaired, has its claim again.
             Self::Unavailable { .. } | Self::Unclaimed { .. } => ErrorKind::Retry,
-            Self::MissingFromLog { .. } => ErrorKind::Retry,
+            Self::MissingFromLog { .. } | Self::NeedsNewKey { .. } => ErrorKind::Retry,
             Self::BadName { .. } => ErrorKind::Invalid,
             Self::Full => ErrorKind::Full,
             Self::Truncated { .. } | Self::Unreadable { .. } => ErrorKind::Corrupt,

@@ -18,7 +18,7 @@ use tessera_runtime::{background, fault};
 use crate::found::Found;
 use crate::read::PackReader;
 use crate::read::whole::{ATTEMPTS, if_found};
-use crate::{Error, Intent, PackRecord, Published, Result, Store};
+use crate::{Error, Intent, PackRecord, Published, Result, Store, Trashed};
 
 /// A request for a chunk that a bucket cannot read takes half a minute to fail.
 const CHUNKS_AT_ONCE: usize = 128;
@@ -42,6 +42,15 @@ pub(crate) enum Unread {
     IsGivenUp,
 }
 
+/// Where a repair looks for a pack's other objects.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Search {
+    /// In a cell with volumes it looks only in the trash, since a listing would ask every volume.
+    Quick,
+    /// It finds strays in such a cell too. It is for a check or a restore.
+    Thorough,
+}
+
 #[tessera_runtime::boxed]
 impl Store {
     /// Puts back what the trash and the strays hold of a pack: the chunks that its record promises,
@@ -50,17 +59,18 @@ impl Store {
     pub async fn recover(&self, pack: &Hash, needed: &ChunkSet) -> Result<bool> {
         let record = self.metadata().get(&PackRecord::key(self.metadata(), pack)).await?;
         let has_two_copies = record.is_some_and(|record| record.value.has_spare_copy());
-        if !has_two_copies && self.other_objects(pack).await.is_empty() {
+        if !has_two_copies && self.other_objects(pack, Search::Thorough).await.is_empty() {
             return Ok(false);
         }
-        let repair = self.repair(pack, needed, Unread::Stays, |found| async { Ok(found) });
+        let how = (Unread::Stays, Search::Thorough);
+        let repair = self.repair(pack, needed, how, |found| async { Ok(found) });
         Ok(repair.await? == Repaired::Yes)
     }
 
     /// For a restore, once [`Self::recover`] has left a pack alone because its own object cannot be read
     /// whole. It is rewritten if all its objects together have `at_least` these chunks.
     pub async fn recover_past_damage(&self, pack: &Hash, at_least: &ChunkSet) -> Result<()> {
-        if self.other_objects(pack).await.is_empty() {
+        if self.other_objects(pack, Search::Thorough).await.is_empty() {
             return Ok(());
         }
         match self.save_what_is_readable(pack, at_least).await {
@@ -76,7 +86,8 @@ impl Store {
             let has_them = at_least.is_empty() || found.has_all(at_least);
             has_them.then_some(found).ok_or_else(|| Error::damaged(pack, "more of it is lost"))
         };
-        match self.repair(pack, &ChunkSet::new(), Unread::IsGivenUp, require).await? {
+        let how = (Unread::IsGivenUp, Search::Thorough);
+        match self.repair(pack, &ChunkSet::new(), how, require).await? {
             Repaired::Yes | Repaired::No => Ok(()),
             Repaired::NotYet => {
                 let cause = format!("what is left of pack {pack} has not been saved yet");
@@ -90,7 +101,7 @@ impl Store {
         &self,
         pack: &Hash,
         needed: &ChunkSet,
-        unread: Unread,
+        (unread, search): (Unread, Search),
         supply: impl FnOnce(Found) -> F,
     ) -> Result<Repaired> {
         let seen = self.metadata().get(&PackRecord::key(self.metadata(), pack)).await?;
@@ -110,7 +121,7 @@ impl Store {
             was_read_whole &= length == Some(object_bytes) || plan.state == CellState::Retired;
             readable.get_or_insert_with(|| found.chunks());
         }
-        for object in self.other_objects(pack).await {
+        for object in self.other_objects(pack, search).await {
             (found, _) = self.gather(found, pack, &object, &wanted).await?;
         }
         was_read_whole &= found.table_for(object_bytes).is_some();
@@ -205,14 +216,21 @@ impl Store {
 
     /// The objects of a pack that its record does not name. A cell that cannot be listed is left
     /// out, which can only make a repair find less.
-    async fn other_objects(&self, pack: &Hash) -> Vec<ObjectKey> {
+    async fn other_objects(&self, pack: &Hash, search: Search) -> Vec<ObjectKey> {
         let prefix = Intent::prefix_of(pack);
-        let list = |cell| self.objects().list(cell, &prefix).try_collect::<Vec<_>>();
+        let list = async |cell| {
+            if search == Search::Thorough || !self.objects().has_volumes(cell) {
+                let listing = self.objects().list(cell, &prefix).map_ok(|(object, _)| object);
+                return listing.try_collect::<Vec<_>>().await.ok();
+            }
+            let entries = self.metadata().scan_all(Trashed::prefix(self.metadata(), pack, cell));
+            entries.map_ok(|(_, entry)| entry.value.object).try_collect().await.ok()
+        };
         let cells = self.objects().cells().filter(|it| !self.objects().layout().of(*it).is_gone());
         let listings = futures::future::join_all(cells.map(list)).await;
         let record = self.metadata().get(&PackRecord::key(self.metadata(), pack)).await;
         let named = record.ok().flatten().map(|record| record.value);
-        let objects = listings.into_iter().flatten().flatten().map(|(object, _)| object);
+        let objects = listings.into_iter().flatten().flatten();
         objects.filter(|object| named.as_ref().is_none_or(|it| !it.names(object))).collect()
     }
 }

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tessera_chunking::Hash;
 use tessera_formats::ChunkSet;
 use tessera_metadata::{Key, Metadata, Record, Transaction, Version};
-use tessera_objects::{Deletion, MayDelete, ObjectKey, Objects};
+use tessera_objects::{Cell, Deletion, MayDelete, ObjectKey, Objects};
 use tessera_runtime::{Timestamp, fault};
 use tokio::sync::Semaphore;
 
@@ -87,10 +87,13 @@ impl Trashed {
 
     /// The key of this entry, which lies in its pack's partition.
     pub fn key(&self, metadata: &Metadata) -> Key<Self> {
-        Key::new(metadata.partition_of(self.pack.as_bytes()))
-            .with(self.pack.as_bytes())
-            .with(self.object.cell.0.to_be_bytes())
-            .with(&self.object.name)
+        Self::prefix(metadata, &self.pack, self.object.cell).with(&self.object.name)
+    }
+
+    /// How the keys of one pack's entries in one cell start.
+    pub(crate) fn prefix(metadata: &Metadata, pack: &Hash, cell: Cell) -> Key<Self> {
+        let pack = pack.as_bytes();
+        Key::new(metadata.partition_of(pack)).with(pack).with(cell.0.to_be_bytes())
     }
 }
 

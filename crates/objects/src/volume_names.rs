@@ -1,0 +1,71 @@
+//! How an object's name says which volume holds it, in a bucket that [has volumes](crate::Bucket::has_volumes).
+//!
+//! Such a name is `XX/STEM-vol.VOLUME-ENDING`, where `XX` is two hexadecimal digits. So it begins and
+//! ends as it would in any other cell.
+
+use crate::{Cell, ObjectKey, Objects, Result};
+
+const MARK: &str = "-vol.";
+
+/// The volume that a name carries, if it carries one.
+pub fn volume_in(name: &str) -> Option<&str> {
+    let (volume, _ending) = name.split_once(MARK)?.1.split_once('-')?;
+    may_start_volume_names(name).then_some(volume)
+}
+
+/// Whether a name that carries a volume can start like this.
+pub fn may_start_volume_names(prefix: &str) -> bool {
+    let mut bytes = prefix.bytes();
+    bytes.by_ref().take(2).all(|it| it.is_ascii_hexdigit())
+        && bytes.next().is_none_or(|it| it == b'/')
+}
+
+#[tessera_runtime::boxed]
+impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
+    /// A key in `cell` for a new pack's object. Its `prefix` is `XX/STEM-`, and its `ending` is unique.
+    pub async fn new_key_in(&self, cell: Cell, prefix: &str, ending: &str) -> Result<ObjectKey> {
+        let volume = self.open_cell(cell)?.bucket.choose_volume().await;
+        let name = match volume.inspect_err(|_| self.avoid(cell))? {
+            Some(volume) => format!("{prefix}{}{volume}-{ending}", &MARK[1..]),
+            None => format!("{prefix}{ending}"),
+        };
+        Ok(ObjectKey { cell, name })
+    }
+
+    /// The same, in the first cell that has a place for it.
+    pub async fn new_key(&self, prefix: &str, ending: &str) -> Result<ObjectKey> {
+        let mut left = self.further_tries();
+        loop {
+            let cell = self.choose_cell();
+            match self.new_key_in(cell, prefix, ending).await {
+                Err(_) if left > 0 && self.is_outrun(cell) => left -= 1,
+                key => return key,
+            }
+        }
+    }
+
+    /// Whether a cell's bucket [has volumes](crate::Bucket::has_volumes).
+    pub fn has_volumes(&self, cell: Cell) -> bool {
+        self.open_cell(cell).is_ok_and(|open| open.bucket.has_volumes())
+    }
+
+    /// Whether a put of `key` succeeds only after the cell has itself read the object back.
+    pub fn is_read_back_by_cell(&self, key: &ObjectKey) -> bool {
+        self.has_volumes(key.cell) && volume_in(&key.name).is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_name_in_a_folder_of_packs_carries_a_volume() {
+        assert_eq!(volume_in("0a/0a17-vol.3.f1-77-12.0"), Some("3.f1"));
+        for name in ["0a/0a17-77", "0a/0a17-vol.3", "markers/a-vol.3-b", "0ab/c-vol.3-d"] {
+            assert_eq!(volume_in(name), None, "{name}");
+        }
+        assert!(["", "d", "de", "de/", "de/de"].into_iter().all(may_start_volume_names));
+        assert!(!["m", "deletions/", "claims/"].into_iter().any(may_start_volume_names));
+    }
+}
