@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use futures::stream::TryChunksError;
+use futures::stream::{BoxStream, TryChunksError};
 use futures::{StreamExt, TryStreamExt, future};
 use tessera_chunking::Hash;
 use tessera_metadata::{Key, MAX_OPERATIONS, Partition};
@@ -56,24 +56,23 @@ impl Run<'_> {
     }
 
     /// The folders are dealt out evenly over the partitions, so that this is a step like the others.
+    /// A cell with volumes is listed by those, since each has objects of every folder.
     pub(crate) async fn trash_strays_by_folder(&self) -> Result<()> {
         let count = self.metadata().partitions().len();
         self.step(Step::TrashStrays, |partition| async move {
+            let objects = self.store.objects();
+            let (with_volumes, others): (Vec<_>, _) =
+                objects.cells().partition(|&cell| objects.has_volumes(cell));
             for folder in (0..FOLDERS).filter(|it| it * count / FOLDERS == usize::from(partition.0))
             {
-                for cell in self.store.objects().cells() {
-                    let trash = || async move {
-                        let objects = self.store.objects().list(cell, &format!("{folder:02x}/"));
-                        let mut pages = objects.try_chunks(MAX_OPERATIONS).boxed();
-                        while let Some(page) =
-                            pages.try_next().await.map_err(|TryChunksError(_, error)| error)?
-                        {
-                            self.trash_strays_among(page).await?;
-                        }
-                        Ok(())
-                    };
-                    self.in_cell(cell, trash).await?;
+                for &cell in &others {
+                    let list = || objects.list(cell, &format!("{folder:02x}/"));
+                    self.in_cell(cell, || self.trash_strays_in(list())).await?;
                 }
+            }
+            for cell in with_volumes {
+                let list = || objects.list_volumes(cell, partition.0);
+                self.in_cell(cell, || self.trash_strays_in(list())).await?;
             }
             Ok(())
         })
@@ -107,6 +106,17 @@ impl Run<'_> {
         }
         self.progress.lock().listed.insert(cell, usize::MAX);
         Ok(true)
+    }
+
+    async fn trash_strays_in(
+        &self,
+        listing: BoxStream<'static, tessera_objects::Result<(ObjectKey, u64)>>,
+    ) -> Result<()> {
+        let mut pages = listing.try_chunks(MAX_OPERATIONS).boxed();
+        while let Some(page) = pages.try_next().await.map_err(|TryChunksError(_, error)| error)? {
+            self.trash_strays_among(page).await?;
+        }
+        Ok(())
     }
 
     async fn trash_strays_among(&self, page: Vec<(ObjectKey, u64)>) -> Result<()> {

@@ -62,6 +62,11 @@ pub trait Bucket: Send + Sync + 'static {
         Ok(None)
     }
 
+    /// Lists those of its volumes whose records are in this partition of the metadata.
+    fn list_volumes(&self, _partition: u16) -> BoxStream<'static, Result<(String, u64)>> {
+        Box::pin(futures::stream::empty())
+    }
+
     /// Whether the latest write showed that the bucket keeps what is deleted, as an old version.
     fn is_versioned(&self) -> bool {
         false

@@ -1,0 +1,127 @@
+//! The cell's bucket, which sends each name to its volume or else to the places.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use tessera_disk::{Connector, VolumeId};
+use tessera_metadata::{Key, Metadata, Partition};
+use tessera_objects::{Bucket, Error, Payload, Result, may_start_volume_names, volume_in};
+
+use crate::open::OpenVolumes;
+use crate::records::Records;
+
+/// What a node's cell needs to know of the node.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// The store's epoch, with which the ids of new volumes begin.
+    pub epoch: u64,
+    /// Reads prefer the disks of this machine.
+    pub machine: String,
+    /// A volume is closed at this size, or sooner if its disks are small.
+    pub volume_bytes: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { epoch: 0, machine: String::new(), volume_bytes: 64 << 30 }
+    }
+}
+
+/// The cell on the store's own disks. Clones are cheap, and share what they know.
+#[derive(Clone)]
+pub struct Volumes {
+    pub(crate) records: Arc<Records>,
+    pub(crate) open: Arc<OpenVolumes>,
+    pub(crate) settings: Arc<Settings>,
+    places: Arc<dyn Bucket>,
+}
+
+#[tessera_runtime::boxed]
+impl Volumes {
+    /// It sends no request. Names that carry no volume go to `places`.
+    pub fn new(
+        metadata: Metadata,
+        connector: Arc<dyn Connector>,
+        places: Arc<dyn Bucket>,
+        settings: Settings,
+    ) -> Self {
+        let records = Arc::new(Records::new(metadata, connector));
+        Self { records, open: Arc::default(), settings: settings.into(), places }
+    }
+
+    /// Reads the tables of disks and volumes, so that no request need look up what is there already.
+    pub async fn warm_up(&self) -> Result<()> {
+        self.records.read_all().await
+    }
+}
+
+fn volume_of(name: &str) -> Result<Option<VolumeId>> {
+    let parse = |text: &str| text.parse().map_err(|_| Error::BadName { name: name.into() });
+    volume_in(name).map(parse).transpose()
+}
+
+#[tessera_runtime::boxed]
+impl Bucket for Volumes {
+    async fn put(&self, name: &str, payload: Payload) -> Result<()> {
+        match volume_of(name)? {
+            Some(volume) => self.write(volume, name, payload).await,
+            None => self.places.put(name, payload).await,
+        }
+    }
+
+    async fn put_without_retries(&self, name: &str, payload: Payload) -> Result<()> {
+        match volume_of(name)? {
+            Some(volume) => self.write(volume, name, payload).await,
+            None => self.places.put_without_retries(name, payload).await,
+        }
+    }
+
+    async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        match volume_of(name)? {
+            Some(volume) => self.read_range(volume, name, range).await,
+            None => self.places.get(name, range).await,
+        }
+    }
+
+    async fn stamp(&self, name: &str) -> Result<String> {
+        match volume_of(name)? {
+            Some(volume) => self.read_stamp(volume, name).await,
+            None => self.places.stamp(name).await,
+        }
+    }
+
+    async fn delete(&self, name: &str) -> Result<()> {
+        match volume_of(name)? {
+            Some(volume) => self.delete_everywhere(volume, name).await,
+            None => self.places.delete(name).await,
+        }
+    }
+
+    fn list(&self, prefix: &str) -> BoxStream<'static, Result<(String, u64)>> {
+        let others = self.places.list(prefix);
+        match may_start_volume_names(prefix) {
+            true => others.chain(self.list_each(self.records.metadata.scan_table(), prefix)).boxed(),
+            false => others,
+        }
+    }
+
+    fn list_volumes(&self, partition: u16) -> BoxStream<'static, Result<(String, u64)>> {
+        let records = self.records.metadata.scan_all(Key::new(Partition(partition)));
+        self.list_each(records, "")
+    }
+
+    fn is_remote(&self) -> bool {
+        true
+    }
+
+    fn has_volumes(&self) -> bool {
+        true
+    }
+
+    async fn choose_volume(&self) -> Result<Option<String>> {
+        Ok(Some(self.volume_for_writing().await?.to_string()))
+    }
+}

@@ -1,0 +1,32 @@
+//! All of the cluster's own disks as one cell, which is one [`Bucket`](tessera_objects::Bucket).
+//!
+//! A pack's name carries a *volume*, whose record gives the three disks that hold it. So a repair
+//! changes that one record, and no pack's. All other names go to the bucket of the places.
+//!
+//! | To follow | Start at |
+//! |---|---|
+//! | which names go where | `bucket.rs` |
+//! | which three disks get a new pack | `triples.rs` |
+//! | how their volume is found, opened and closed | `open.rs` |
+//! | a write | `write.rs` |
+//! | a read, and what counts as an absence | `read.rs` |
+//! | a listing or a deletion | `sweep.rs` |
+//! | what a node remembers of the tables | `records.rs` |
+//! | how it tells a slow disk from a dead one | `link.rs` |
+
+mod bucket;
+mod link;
+mod open;
+mod read;
+mod records;
+mod sweep;
+mod triples;
+mod write;
+
+pub use bucket::{Settings, Volumes};
+
+use tessera_objects::Error;
+
+fn unavailable(cause: impl std::fmt::Display) -> Error {
+    Error::Unavailable { cause: cause.to_string() }
+}

@@ -1,0 +1,188 @@
+//! Reads from the best holder of a volume, and from the next if that one fails or is silent.
+//!
+//! Invariant (reachable): an object is absent only if two complete holders that have proved their age
+//! deny it, and no other that answers has it (`models/disk_age.pml`). It is unreadable only if every holder on
+//! the current record has answered or been given up. Anything less is an outage.
+
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tessera_disk::{Disk, Error as DiskError, MAX_OBJECT_BYTES, VolumeId};
+use tessera_objects::{Error, Result, relative_request_time};
+use tessera_runtime::random;
+use tokio::time::{sleep, timeout};
+
+use crate::link::Link;
+use crate::records::Volume;
+use crate::{Volumes, unavailable};
+
+/// The next holder is asked too once one has answered nothing for this long,
+pub(crate) const SILENCE: Duration = Duration::from_millis(200);
+/// or if its server answers, but a small read has taken this long, and so many times as long as is usual there.
+const STALL: Duration = Duration::from_millis(500);
+const STALL_FACTOR: u32 = 4;
+/// A holder that has answered nothing for this long is no longer waited for.
+pub(crate) const LONGEST_SILENCE: Duration = Duration::from_secs(3);
+pub(crate) const LONGEST_CALL: Duration = Duration::from_secs(60);
+
+/// This machine's own disk is read unless it looks so many times as slow as another.
+const OWN_DISK_FACTOR: u32 = 4;
+
+/// How many holders must deny an object.
+pub(crate) const WITNESSES: usize = 2;
+
+/// What the holders have said, where none has sent the object.
+#[derive(Default)]
+struct Failures {
+    denials: usize,
+    is_damaged: bool,
+    /// How many of those that have not been given up are known not to have it.
+    settled: usize,
+    outage: Option<String>,
+}
+
+#[tessera_runtime::boxed]
+impl Volumes {
+    pub(crate) async fn read_range(&self, id: VolumeId, name: &str, range: Range<u64>) -> Result<Bytes> {
+        let bytes = range.end.saturating_sub(range.start).min(MAX_OBJECT_BYTES as u64);
+        let get = |disk: Arc<dyn Disk>| {
+            let range = range.clone();
+            async move { disk.get(id, name, range).await }
+        };
+        self.read(id, name, bytes, get).await
+    }
+
+    pub(crate) async fn read_stamp(&self, id: VolumeId, name: &str) -> Result<String> {
+        let stamp = |disk: Arc<dyn Disk>| async move { disk.stamp(id, name).await };
+        let summary = self.read(id, name, 0, stamp).await?;
+        Ok(format!("{}-{:016x}", summary.bytes, summary.checksum))
+    }
+
+    async fn read<T: Send, F: Future<Output = Result<T, DiskError>> + Send>(
+        &self,
+        id: VolumeId,
+        name: &str,
+        bytes: u64,
+        call: impl Fn(Arc<dyn Disk>) -> F + Sync,
+    ) -> Result<T> {
+        let mut volume = self.records.volume(id).await?;
+        loop {
+            let failures = match self.ask_holders(&volume, name, bytes, &call).await {
+                Ok(answer) => return Ok(answer),
+                Err(failures) => failures,
+            };
+            let current = self.records.current_volume(id).await?;
+            if current.record == volume.record && current.holders.len() == volume.holders.len() {
+                return Err(failures.verdict(&current, name));
+            }
+            volume = current;
+        }
+    }
+
+    async fn ask_holders<T: Send, F: Future<Output = Result<T, DiskError>> + Send>(
+        &self,
+        volume: &Volume,
+        name: &str,
+        bytes: u64,
+        call: &(impl Fn(Arc<dyn Disk>) -> F + Sync),
+    ) -> Result<T, Failures> {
+        let mut waiting = self.best_first(volume).into_iter();
+        let (mut asked, mut failures) = (FuturesUnordered::new(), Failures::default());
+        loop {
+            let next = waiting.next();
+            asked.extend(next.map(|holder| async move {
+                let _watched = holder.watch_read(bytes);
+                (holder, unless_silent(holder, holder.call(call)).await)
+            }));
+            let is_late = pin!(until_late(next.filter(|_| waiting.len() > 0), bytes));
+            let (holder, answer) = tokio::select! {
+                biased;
+                answer = asked.next() => match answer {
+                    Some(answer) => answer,
+                    None => return Err(failures),
+                },
+                () = is_late => continue,
+            };
+            let error = match answer {
+                Ok(answer) => return Ok(answer),
+                Err(error) => error,
+            };
+            match error {
+                DiskError::Damaged { .. } => holder.mend(volume.record.id, name),
+                _ => self.records.doubt(volume),
+            }
+            failures.add(volume, holder, error);
+        }
+    }
+
+    fn best_first<'a>(&self, volume: &'a Volume) -> Vec<&'a Arc<Link>> {
+        let mut holders = Vec::from_iter(volume.holders.iter().filter(|it| !it.is_given_up()));
+        holders.sort_by_cached_key(|holder| {
+            let (record, is_down) = (holder.record(), holder.is_down(SILENCE));
+            if is_down {
+                self.records.doubt(volume);
+            }
+            let factor = if record.site.machine == self.settings.machine { 1 } else { OWN_DISK_FACTOR };
+            let is_incomplete = !volume.record.is_complete_on(holder.id);
+            (is_down, is_incomplete, holder.expected_read() * factor, random::<u8>())
+        });
+        holders
+    }
+}
+
+/// Gives a call up once its holder has long been silent.
+#[tessera_runtime::boxed]
+pub(crate) async fn unless_silent<T>(
+    holder: &Arc<Link>,
+    call: impl Future<Output = Result<T, DiskError>> + Send,
+) -> Result<T, DiskError> {
+    tokio::select! {
+        biased;
+        answer = timeout(LONGEST_CALL, call) => {
+            answer.unwrap_or_else(|_| Err(DiskError::unavailable("it has stalled")))
+        }
+        () = holder.until_silent(LONGEST_SILENCE) => Err(DiskError::unavailable("it does not answer")),
+    }
+}
+
+/// Returns once a read that begins now had better be sent to the next holder too.
+async fn until_late(holder: Option<&Arc<Link>>, bytes: u64) {
+    let Some(holder) = holder else { return std::future::pending().await };
+    let stall = STALL.max(holder.usual_read() * STALL_FACTOR);
+    // Each further megabyte adds far less to a disk's time than to S3's.
+    let stall = stall.mul_f64(relative_request_time(bytes / 4));
+    tokio::select! {
+        biased;
+        () = holder.until_silent(SILENCE) => {}
+        () = sleep(stall) => {}
+    }
+}
+
+impl Failures {
+    fn add(&mut self, volume: &Volume, holder: &Link, error: DiskError) {
+        let is_complete = volume.record.is_complete_on(holder.id);
+        match error {
+            DiskError::NotFound { .. } => self.denials += usize::from(is_complete),
+            DiskError::Damaged { .. } => self.is_damaged = true,
+            DiskError::NotHeld { .. } if !is_complete => {}
+            error => return self.outage = Some(format!("disk {}: {error}", holder.id)),
+        }
+        self.settled += 1;
+    }
+
+    fn verdict(self, volume: &Volume, name: &str) -> Error {
+        if self.denials >= WITNESSES && !self.is_damaged {
+            Error::NotFound { name: name.into() }
+        } else if self.outage.is_none() && self.settled >= volume.awaited_holders() {
+            Error::Unreadable { cause: format!("{name}, of which no disk has a sound copy") }
+        } else {
+            let cause = self.outage.unwrap_or_else(|| "a holder has no record".into());
+            unavailable(format!("volume {}, {cause}", volume.record.id))
+        }
+    }
+}

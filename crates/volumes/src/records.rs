@@ -1,0 +1,164 @@
+//! What a node remembers of the tables of disks and volumes.
+//!
+//! An old record can only send a call to the wrong disk, which then says so. So a record is read again
+//! when a holder fails, and never on a timer.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use futures::future::try_join_all;
+use parking_lot::{Mutex, RwLock};
+use tessera_disk::{Connector, DiskId, DiskRecord, VolumeId, VolumeRecord};
+use tessera_metadata::Metadata;
+use tessera_objects::Result;
+use tessera_runtime::KeyedMutex;
+use tokio::time::Instant;
+
+use crate::link::Link;
+use crate::unavailable;
+
+/// How often a volume's record is read while one of its holders is down.
+const VOLUME_INTERVAL: Duration = Duration::from_secs(10);
+/// A node that writes reads the table of disks this often, at most.
+const TABLE_INTERVAL: Duration = Duration::from_secs(5);
+/// A longer table is read more seldom, so that the records read in a second do not grow with it.
+const DISKS_PER_INTERVAL: usize = 50;
+/// While too few disks are usable, it is read so many times as often.
+const URGENCY: u32 = 10;
+
+pub(crate) struct Records {
+    pub(crate) metadata: Metadata,
+    connector: Arc<dyn Connector>,
+    disks: RwLock<BTreeMap<DiskId, Arc<Link>>>,
+    /// When a reading of the whole table last began.
+    disks_read_at: Mutex<Option<Instant>>,
+    first_reading: tokio::sync::OnceCell<()>,
+    volumes: RwLock<HashMap<VolumeId, Arc<Volume>>>,
+    lookups: KeyedMutex<VolumeId>,
+}
+
+/// A volume's record, with the way to each of its holders.
+pub(crate) struct Volume {
+    pub(crate) record: VolumeRecord,
+    pub(crate) holders: Vec<Arc<Link>>,
+    read_at: Mutex<Instant>,
+}
+
+#[tessera_runtime::boxed]
+impl Records {
+    pub(crate) fn new(metadata: Metadata, connector: Arc<dyn Connector>) -> Self {
+        let (disks, disks_read_at, first_reading, volumes, lookups) = Default::default();
+        Self { metadata, connector, disks, disks_read_at, first_reading, volumes, lookups }
+    }
+
+    pub(crate) async fn read_all(&self) -> Result<()> {
+        self.first_reading.get_or_try_init(|| self.read_disks()).await?;
+        let mut records = self.metadata.scan_table::<VolumeRecord>();
+        while let Some((_, record)) = records.try_next().await.map_err(unavailable)? {
+            self.remember(record.value).await?;
+        }
+        Ok(())
+    }
+
+    /// Every disk. Only the first call waits for the table, and later ones have it read in the background.
+    pub(crate) async fn disks(self: &Arc<Self>) -> Result<Vec<Arc<Link>>> {
+        self.first_reading.get_or_try_init(|| self.read_disks()).await?;
+        if self.is_table_due(1) {
+            let records = self.clone();
+            tokio::spawn(async move { records.read_disks().await.ok() });
+        }
+        Ok(self.disks.read().values().cloned().collect())
+    }
+
+    /// Reads the table, unless that has just been done.
+    pub(crate) async fn look_for_more_disks(&self) -> Result<()> {
+        if self.is_table_due(URGENCY) { self.read_disks().await } else { Ok(()) }
+    }
+
+    /// Whoever is told yes must read it.
+    fn is_table_due(&self, urgency: u32) -> bool {
+        let intervals = self.disks.read().len().div_ceil(DISKS_PER_INTERVAL).max(1) as u32;
+        let mut read_at = self.disks_read_at.lock();
+        let is_due = read_at.is_none_or(|at| at.elapsed() * urgency >= TABLE_INTERVAL * intervals);
+        if is_due {
+            *read_at = Some(Instant::now());
+        }
+        is_due
+    }
+
+    async fn read_disks(&self) -> Result<()> {
+        *self.disks_read_at.lock() = Some(Instant::now());
+        for record in DiskRecord::all(&self.metadata).await.map_err(unavailable)? {
+            self.adopt(record);
+        }
+        Ok(())
+    }
+
+    fn adopt(&self, record: DiskRecord) -> Arc<Link> {
+        let new = || Link::new(record.clone(), self.metadata.clone(), self.connector.clone());
+        let link = self.disks.write().entry(record.id).or_insert_with(|| new().into()).clone();
+        link.adopt(record);
+        link
+    }
+
+    /// `None` if the disk has no record, as after a restore until its server has entered it again.
+    pub(crate) async fn link(&self, id: DiskId) -> Result<Option<Arc<Link>>> {
+        if let Some(link) = self.disks.read().get(&id) {
+            return Ok(Some(link.clone()));
+        }
+        let record = self.metadata.get(&DiskRecord::key(id)).await.map_err(unavailable)?;
+        Ok(record.map(|record| self.adopt(record.value)))
+    }
+
+    /// A volume as it was at some time.
+    pub(crate) async fn volume(&self, id: VolumeId) -> Result<Arc<Volume>> {
+        let known = || self.volumes.read().get(&id).cloned();
+        if let Some(volume) = known() {
+            return Ok(volume);
+        }
+        let _alone = self.lookups.take(id).await;
+        match known() {
+            Some(volume) => Ok(volume),
+            None => self.current_volume(id).await,
+        }
+    }
+
+    /// A volume as it is now. That it has no record says nothing of its objects.
+    pub(crate) async fn current_volume(&self, id: VolumeId) -> Result<Arc<Volume>> {
+        match VolumeRecord::read(&self.metadata, id).await.map_err(unavailable)? {
+            Some(record) => self.remember(record.value).await,
+            None => Err(unavailable(format!("volume {id} has no record; are its disks running?"))),
+        }
+    }
+
+    /// Reads in the background whether a volume has moved, unless that has been done lately.
+    pub(crate) fn doubt(self: &Arc<Self>, volume: &Volume) {
+        let mut read_at = volume.read_at.lock();
+        if read_at.elapsed() >= VOLUME_INTERVAL {
+            *read_at = Instant::now();
+            let (records, id) = (self.clone(), volume.record.id);
+            tokio::spawn(async move { records.current_volume(id).await.ok() });
+        }
+    }
+
+    pub(crate) async fn remember(&self, record: VolumeRecord) -> Result<Arc<Volume>> {
+        let holders = try_join_all(record.holders.iter().map(|it| self.link(it.disk))).await?;
+        let holders = holders.into_iter().flatten().collect();
+        let volume = Arc::new(Volume { record, holders, read_at: Instant::now().into() });
+        let mut volumes = self.volumes.write();
+        let known = volumes.entry(volume.record.id).or_insert_with(|| volume.clone());
+        if known.record.generation <= volume.record.generation {
+            *known = volume.clone();
+        }
+        Ok(volume)
+    }
+}
+
+impl Volume {
+    /// How many holders are on the record, and have not been given up.
+    pub(crate) fn awaited_holders(&self) -> usize {
+        self.record.holders.len() - self.holders.iter().filter(|it| it.is_given_up()).count()
+    }
+}

@@ -1,0 +1,145 @@
+//! Chooses the three disks for a new pack (`journal/own-disks-cell.md`).
+//!
+//! Three disks that are lost together lose data only if they share a volume, so few triples should.
+//! Each disk *leads* three, and a hash names its partners in each. All nodes therefore use the same triples
+//! without agreeing on them. A disk that is away changes only its own, and gets them back when it returns.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tessera_disk::{COPIES, DiskId, DiskRecord};
+use tessera_runtime::random;
+
+/// So each disk is in about nine, and its repair is shared by about eighteen others.
+const TRIPLES_PER_LEADER: u64 = 3;
+/// Partners are named whatever their free space. So several triples are drawn, and then one by its fullest disk.
+const DRAWS: usize = 3;
+
+/// In the order of their ids.
+pub(crate) type Triple = [DiskId; COPIES];
+
+type Disks<'a> = [&'a DiskRecord; COPIES];
+
+/// Disks on three machines, and in as many zones as there are. `None` with fewer machines.
+pub(crate) fn choose(disks: &[Arc<DiskRecord>]) -> Option<Triple> {
+    let free = |disk: &DiskRecord| disk.space.free_bytes.max(1) as f64;
+    let one = |_| {
+        let leader = draw(disks, |disk| free(disk))?;
+        led_by(leader, random::<u64>() % TRIPLES_PER_LEADER, disks)
+    };
+    let drawn: Vec<_> = (0..DRAWS).map(one).collect::<Option<_>>()?;
+    let least_free_share =
+        |triple: &Disks| triple.iter().map(|it| free(it) / size(it)).fold(f64::MAX, f64::min);
+    let mut triple = draw(&drawn, least_free_share)?.map(|disk| disk.id);
+    triple.sort();
+    Some(triple)
+}
+
+/// On how many machines these disks are.
+pub(crate) fn machines(disks: &[Arc<DiskRecord>]) -> usize {
+    BTreeSet::from_iter(disks.iter().map(|it| &it.site.machine)).len()
+}
+
+fn draw<T>(all: &[T], weight: impl Fn(&T) -> f64) -> Option<&T> {
+    let mut left = all.iter().map(&weight).sum::<f64>() * random::<f64>();
+    let is_reached = |it: &&T| {
+        left -= weight(it);
+        left < 0.0
+    };
+    all.iter().find(is_reached).or(all.last())
+}
+
+/// Rendezvous hashing, weighted by the disks' sizes, since those do not change.
+fn led_by<'a>(leader: &'a DiskRecord, number: u64, disks: &'a [Arc<DiskRecord>]) -> Option<Disks<'a>> {
+    let seed = mix(mix(leader.id.0) ^ number);
+    let distance = |disk: &DiskRecord| {
+        let uniform = ((mix(seed ^ disk.id.0) >> 11) + 1) as f64 / (1_u64 << 53) as f64;
+        -uniform.ln() / size(disk)
+    };
+    let partner = |taken: &[&DiskRecord]| {
+        let others = disks.iter().filter(|it| taken.iter().all(|t| t.site.machine != it.site.machine));
+        let ranked = others.map(|it| {
+            (taken.iter().any(|taken| taken.site.zone == it.site.zone), distance(it), &**it)
+        });
+        ranked.min_by(|one, other| one.0.cmp(&other.0).then(one.1.total_cmp(&other.1))).map(|it| it.2)
+    };
+    let second = partner(&[leader])?;
+    Some([leader, second, partner(&[leader, second])?])
+}
+
+fn size(disk: &DiskRecord) -> f64 {
+    disk.space.total_bytes.max(1) as f64
+}
+
+/// The last step of SplitMix64. Every release must give the same, so no library's default will do.
+fn mix(value: u64) -> u64 {
+    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ (value >> 31)
+}
+
+#[cfg(test)]
+mod tests {
+    use tessera_disk::{DiskState, Proof, Site, Space};
+    use tessera_runtime::Timestamp;
+
+    use super::*;
+
+    /// Disk `n` is on machine `n % machines`, which is in zone `machine % zones`.
+    fn cluster(disks: u64, machines: u64, zones: u64) -> Vec<Arc<DiskRecord>> {
+        let disk = |number| {
+            let (machine, zone) = (number % machines, number % machines % zones);
+            Arc::new(DiskRecord {
+                id: DiskId(number),
+                site: Site { machine: machine.to_string(), zone: zone.to_string(), ..Site::default() },
+                state: DiskState::Active,
+                silent_since: None,
+                space: Space { total_bytes: 1000, free_bytes: 1000 },
+                marked_at: Timestamp(0),
+                proof: Proof::default(),
+            })
+        };
+        (0..disks).map(disk).collect()
+    }
+
+    fn all_triples(disks: &[Arc<DiskRecord>]) -> BTreeSet<Triple> {
+        let leads = disks.iter().flat_map(|it| (0..TRIPLES_PER_LEADER).map(move |n| (it, n)));
+        let sorted = |triple: Disks| {
+            let mut ids = triple.map(|it| it.id);
+            ids.sort();
+            ids
+        };
+        leads.map(|(leader, number)| sorted(led_by(leader, number, disks).unwrap())).collect()
+    }
+
+    #[test]
+    fn a_triple_has_three_machines_and_as_many_zones_as_there_are() {
+        for (machines, zones) in [(3, 1), (4, 2), (9, 3), (10, 4)] {
+            for triple in all_triples(&cluster(40, machines, zones)) {
+                let count = |of: u64| BTreeSet::from(triple.map(|it| it.0 % machines % of)).len();
+                assert_eq!((count(machines), count(zones) as u64), (3, zones.min(3)));
+            }
+        }
+        assert_eq!(choose(&cluster(40, 2, 2)), None);
+        assert_eq!(choose(&[]), None);
+    }
+
+    #[test]
+    fn there_are_few_triples_and_a_disk_that_leaves_changes_only_its_own() {
+        let disks = cluster(60, 30, 3);
+        let before = all_triples(&disks);
+        assert!((0..500).all(|_| before.contains(&choose(&disks).unwrap())));
+        let after = all_triples(&disks[1..]);
+        assert!(before.difference(&after).all(|triple| triple.contains(&DiskId(0))));
+    }
+
+    #[test]
+    fn a_disk_that_is_nearly_full_gets_few_packs() {
+        let _seeded = tessera_runtime::simulation::enter(1, None);
+        let mut disks = cluster(12, 12, 1);
+        let share = |disks: &[_]| (0..2000).filter(|_| choose(disks).unwrap()[0].0 == 0).count();
+        let when_empty = share(&disks);
+        Arc::make_mut(&mut disks[0]).space.free_bytes = 50;
+        assert!(share(&disks) < when_empty / 3, "{} and {when_empty}", share(&disks));
+    }
+}

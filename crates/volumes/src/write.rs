@@ -1,0 +1,72 @@
+//! Writes an object to its volume (`models/volume.pml`).
+//!
+//! Invariant (saved): a write succeeds only if each of the three holders of the open volume has synced
+//! the object and read it back. Their set never changes while it is open, so an old record is as good as a new one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tessera_disk::{COPIES, Error as DiskError, Fill, Object, VolumeId};
+use tessera_objects::{Error, Payload, Result};
+use tessera_runtime::background;
+use tokio::time::sleep;
+
+use crate::Volumes;
+use crate::link::{Link, Refusal};
+
+/// A holder that answers nothing for this long has stalled.
+pub(crate) const SILENCE: Duration = Duration::from_millis(1500);
+/// So has one whose server answers, but whose disk takes this long, and a second more for each of these.
+pub(crate) const LONGEST_WRITE: Duration = Duration::from_secs(10);
+const LEAST_BYTES_PER_SECOND: u64 = 2 << 20;
+/// The checksum of a smaller object takes less time than the way to another thread.
+const LEAST_BYTES_FOR_A_THREAD: usize = 256 << 10;
+
+#[tessera_runtime::boxed]
+impl Volumes {
+    pub(crate) async fn write(&self, id: VolumeId, name: &str, payload: Payload) -> Result<()> {
+        let volume = self.records.volume(id).await?;
+        if volume.record.is_sealed || volume.holders.len() != COPIES {
+            self.open.forget(id);
+            return Err(Error::NeedsNewKey { cause: format!("volume {id} is sealed") });
+        }
+        let object = match payload.content_length() {
+            ..LEAST_BYTES_FOR_A_THREAD => Object::new(payload),
+            _ => background(move || Object::new(payload)).await,
+        };
+        let writes = volume.holders.iter().map(|it| self.write_to(it, id, name, object.clone()));
+        let fills = try_join_all(writes).await?;
+        self.close_if_filled(volume, fills[0]);
+        Ok(())
+    }
+
+    async fn write_to(
+        &self,
+        holder: &Arc<Link>,
+        id: VolumeId,
+        name: &str,
+        object: Object,
+    ) -> Result<Fill> {
+        let sending = Duration::from_secs(object.summary().bytes / LEAST_BYTES_PER_SECOND);
+        let answer = tokio::select! {
+            biased;
+            answer = holder.call(async |disk| disk.put(id, name, object).await) => answer,
+            () = holder.until_silent(SILENCE) => Err(DiskError::unavailable("it does not answer")),
+            () = sleep(LONGEST_WRITE + sending) => Err(DiskError::unavailable("it has stalled")),
+        };
+        answer.map_err(|error| {
+            let cause = format!("disk {}: {error}", holder.id);
+            match error {
+                DiskError::Sealed { .. } | DiskError::NotHeld { .. } => self.open.forget(id),
+                DiskError::Full => holder.note_refusal(Refusal::Full),
+                DiskError::Invalid { .. } | DiskError::Denied { .. } => {
+                    return Error::Misconfigured { cause };
+                }
+                _ => holder.note_refusal(Refusal::Failed),
+            }
+            tracing::debug!(cause, name, "a write needs another volume");
+            Error::NeedsNewKey { cause }
+        })
+    }
+}

@@ -1,0 +1,232 @@
+//! What the cell promises of single objects.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use tessera_disk::{DiskRecord, DiskState, Holding, VolumeRecord};
+use tessera_objects::{Bucket, Error, Payload, Result, check_name, conformance};
+use tessera_volumes::{Settings, Volumes};
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::{Cluster, Fault, noise, volume_of};
+
+async fn new_name(node: &Volumes, number: u64) -> Result<String> {
+    Ok(format!("00/{number}-vol.{}-0", node.choose_volume().await?.unwrap()))
+}
+
+async fn put(node: &Volumes, number: u64) -> Result<String> {
+    let name = new_name(node, number).await?;
+    node.put(&name, noise(number, 1000).into()).await.map(|()| name)
+}
+
+async fn get(node: &Volumes, name: &str) -> Result<Bytes> {
+    node.get(name, 0..u64::MAX).await
+}
+
+async fn listed(node: &Volumes) -> Result<Vec<String>> {
+    node.list("").map_ok(|(name, _)| name).try_collect().await
+}
+
+/// Puts every name of the suite in one volume.
+struct InVolume(Volumes, String);
+
+impl InVolume {
+    fn name(&self, name: &str) -> Result<String> {
+        check_name(name).map(|()| format!("{}{name}", self.1))
+    }
+}
+
+#[tessera_runtime::boxed]
+impl Bucket for InVolume {
+    async fn put(&self, name: &str, payload: Payload) -> Result<()> {
+        self.0.put(&self.name(name)?, payload).await
+    }
+
+    async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        self.0.get(&self.name(name)?, range).await
+    }
+
+    async fn stamp(&self, name: &str) -> Result<String> {
+        self.0.stamp(&self.name(name)?).await
+    }
+
+    async fn delete(&self, name: &str) -> Result<()> {
+        self.0.delete(&self.name(name)?).await
+    }
+
+    fn list(&self, prefix: &str) -> BoxStream<'static, Result<(String, u64)>> {
+        let (listing, length) = (self.0.list(&format!("{}{prefix}", self.1)), self.1.len());
+        listing.map_ok(move |(name, bytes)| (name[length..].to_owned(), bytes)).boxed()
+    }
+}
+
+#[tokio::test]
+async fn it_conforms_with_names_in_a_volume_and_with_others() {
+    let cluster = Cluster::start(4).await;
+    let start = new_name(&cluster.node(), 0).await.unwrap();
+    let [one, other] = [(); 2].map(|()| Arc::new(InVolume(cluster.node(), start.clone())));
+    conformance::run(one, other).await;
+    let cluster = Cluster::start(4).await;
+    conformance::run(Arc::new(cluster.node()), Arc::new(cluster.node())).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_succeeds_only_on_all_three_holders_and_a_silent_one_is_soon_given_up() {
+    for fault in [Fault::Killed, Fault::Frozen, Fault::Full] {
+        let cluster = Cluster::start(3).await;
+        let (node, began) = (cluster.node(), Instant::now());
+        let name = put(&node, 0).await.unwrap();
+        for machine in 0..3 {
+            assert_eq!(cluster.files(machine).await.len(), 1);
+        }
+        cluster.set(2, fault);
+        let refused = node.put(&format!("{name}1"), noise(1, 10).into()).await;
+        assert!(matches!(refused, Err(Error::NeedsNewKey { .. })), "{refused:?}");
+        assert!(began.elapsed() < Duration::from_secs(2));
+        match (fault, node.choose_volume().await) {
+            (Fault::Full, Err(Error::Full)) => {}
+            (Fault::Killed | Fault::Frozen, Err(Error::Unavailable { .. })) => {}
+            (_, other) => panic!("{other:?}"),
+        }
+        cluster.heal();
+        sleep(Duration::from_secs(5)).await;
+        node.choose_volume().await.ok();
+        sleep(Duration::from_millis(10)).await;
+        assert_eq!(volume_of(&put(&node, 2).await.unwrap()), volume_of(&name));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_is_only_busy_is_waited_for() {
+    let cluster = Cluster::start(3).await;
+    cluster.set(1, Fault::Slow(Duration::from_secs(6)));
+    put(&cluster.node(), 0).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_takes_under_a_second_with_two_holders_killed_or_frozen_and_the_next_no_time() {
+    for (fault, broken) in [(Fault::Killed, 2), (Fault::Frozen, 2), (Fault::Stalled, 1)] {
+        let cluster = Cluster::start(3).await;
+        let name = put(&cluster.node(), 0).await.unwrap();
+        (0..broken).for_each(|machine| cluster.set(machine, fault));
+        let (node, mut times) = (cluster.node(), Vec::new());
+        for _ in 0..20 {
+            let began = Instant::now();
+            assert_eq!(get(&node, &name).await.unwrap(), noise(0, 1000));
+            times.push(began.elapsed());
+        }
+        assert!(times.iter().sum::<Duration>() < Duration::from_secs(1), "{times:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_go_to_the_own_disk_alone_unless_it_is_slow_and_an_idle_node_asks_nothing() {
+    let cluster = Cluster::start(3).await;
+    let (name, node) = (put(&cluster.node(), 0).await.unwrap(), cluster.node());
+    let readers = async || {
+        for _ in 0..10 {
+            get(&node, &name).await.unwrap();
+        }
+        cluster.take_calls("get")
+    };
+    assert_eq!(readers().await, [0; 10]);
+    cluster.set(0, Fault::Slow(Duration::from_millis(90)));
+    assert_eq!(readers().await.iter().filter(|machine| **machine == 0).count(), 1);
+    sleep(Duration::from_secs(3600)).await;
+    assert_eq!(cluster.take_calls("describe"), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_absence_needs_two_holders_and_any_copy_is_served() {
+    let cluster = Cluster::start(3).await;
+    let name = put(&cluster.node(), 0).await.unwrap();
+    cluster.lose_files(0).await;
+    (1..3).for_each(|machine| cluster.set(machine, Fault::Killed));
+    assert!(matches!(get(&cluster.node(), &name).await, Err(Error::Unavailable { .. })));
+    assert!(matches!(cluster.node().stamp(&name).await, Err(Error::Unavailable { .. })));
+    assert!(matches!(listed(&cluster.node()).await, Err(Error::Unavailable { .. })));
+
+    cluster.heal();
+    cluster.lose_files(1).await;
+    assert_eq!(get(&cluster.node(), &name).await.unwrap(), noise(0, 1000));
+    assert_eq!(listed(&cluster.node()).await.unwrap(), [name.as_str()]);
+    cluster.set(2, Fault::Frozen);
+    assert!(matches!(get(&cluster.node(), &name).await, Err(Error::NotFound { .. })));
+
+    let unknown = "00/0-vol.00123456789abcdef-0";
+    assert!(matches!(get(&cluster.node(), unknown).await, Err(Error::Unavailable { .. })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_passes_over_rot_and_has_it_mended_and_only_the_last_copy_makes_it_unreadable() {
+    let cluster = Cluster::start(3).await;
+    let name = put(&cluster.node(), 0).await.unwrap();
+    cluster.rot_files(0).await;
+    assert_eq!(get(&cluster.node(), &name).await.unwrap(), noise(0, 1000));
+    sleep(Duration::from_secs(1)).await;
+    (1..3).for_each(|machine| cluster.set(machine, Fault::Killed));
+    assert_eq!(get(&cluster.node(), &name).await.unwrap(), noise(0, 1000));
+
+    cluster.heal();
+    cluster.set(2, Fault::Killed);
+    for machine in 0..3 {
+        cluster.rot_files(machine).await;
+    }
+    assert!(matches!(get(&cluster.node(), &name).await, Err(Error::Unavailable { .. })));
+    let give_up = |disk: &mut DiskRecord| disk.state = DiskState::GivenUp;
+    DiskRecord::change(&cluster.metadata, cluster.machines[2].0, give_up).await.unwrap();
+    assert!(matches!(get(&cluster.node(), &name).await, Err(Error::Unreadable { .. })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_follows_a_volume_that_has_left_every_disk_that_it_knew() {
+    let cluster = Cluster::start(4).await;
+    let node = cluster.node();
+    let name = put(&node, 0).await.unwrap();
+    let mut record = cluster.volumes().await.remove(0).next(0);
+    let (old, new): (Vec<_>, Vec<_>) =
+        (0..4).partition(|it| record.holding(cluster.machines[*it].0).is_some());
+    let (from, (disk, to)) = (&cluster.machines[old[0]].1, &cluster.machines[new[0]]);
+    let file = cluster.files(old[0]).await.remove(0);
+    to.put(&file, from.get(&file, 0..u64::MAX).await.unwrap().into()).await.unwrap();
+    record.holders = vec![Holding { disk: *disk, since: record.generation, is_complete: true }];
+    cluster.metadata.put(&VolumeRecord::key(&cluster.metadata, record.id), &record).await.unwrap();
+    old.into_iter().for_each(|machine| cluster.set(machine, Fault::Killed));
+    assert_eq!(get(&node, &name).await.unwrap(), noise(0, 1000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_that_one_holder_misses_leaves_a_stray_and_two_may_not_miss_it() {
+    let cluster = Cluster::start(3).await;
+    let node = cluster.node();
+    let name = put(&node, 0).await.unwrap();
+    cluster.set(2, Fault::Frozen);
+    node.delete(&name).await.unwrap();
+    cluster.set(1, Fault::Killed);
+    assert!(matches!(node.delete(&name).await, Err(Error::Unavailable { .. })));
+    cluster.heal();
+    assert_eq!(listed(&node).await.unwrap(), [name.as_str()]);
+    node.delete(&name).await.unwrap();
+    assert_eq!(listed(&node).await.unwrap(), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_share_the_open_volume_and_close_it_when_it_is_filled() {
+    let cluster = Cluster::start(3).await;
+    let settings = Settings { volume_bytes: 10_000, ..Settings::default() };
+    let nodes = [(); 3].map(|()| cluster.node_with(settings.clone()));
+    futures::future::try_join_all(nodes.iter().map(Volumes::choose_volume)).await.unwrap();
+    assert_eq!(cluster.volumes().await.len(), 1);
+    for number in 0..45 {
+        put(&nodes[number as usize % 3], number).await.unwrap();
+        sleep(Duration::from_millis(1)).await;
+    }
+    let volumes = cluster.volumes().await;
+    assert_eq!((volumes.len(), volumes.iter().filter(|it| !it.is_sealed).count()), (4, 1));
+    let by_partition = futures::stream::iter(0..4).flat_map(|it| nodes[0].list_volumes(it));
+    assert_eq!((listed(&nodes[0]).await.unwrap().len(), by_partition.count().await), (45, 45));
+}

@@ -1,0 +1,142 @@
+//! Machines of one disk each, which can be killed, frozen, stalled or filled.
+
+use std::collections::BTreeMap;
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use parking_lot::Mutex;
+use tessera_disk::{
+    Connector, Disk, DiskId, DiskRecord, Error, Line, Medium, MemoryDisks, Reply, Request, Result,
+    Site, VolumeId, VolumeRecord,
+};
+use tessera_metadata::{MemoryEngine, Metadata};
+use tessera_objects::{Bucket, MemoryBucket, Payload, volume_in};
+use tessera_volumes::{Settings, Volumes};
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Fault {
+    Killed,
+    Frozen,
+    /// The server answers probes, and its disk nothing.
+    Stalled,
+    /// Every call but a probe takes so long.
+    Slow(Duration),
+    Full,
+}
+
+#[derive(Clone)]
+pub(crate) struct Cluster {
+    pub(crate) metadata: Metadata,
+    /// Each machine's disk, and its files.
+    pub(crate) machines: Vec<(DiskId, Arc<MemoryBucket>)>,
+    disks: MemoryDisks,
+    places: Arc<MemoryBucket>,
+    faults: Arc<Mutex<BTreeMap<DiskId, Fault>>>,
+    calls: Arc<Mutex<Vec<(DiskId, &'static str)>>>,
+}
+
+impl Cluster {
+    pub(crate) async fn start(count: usize) -> Self {
+        let (metadata, identity) = Metadata::open(Arc::new(MemoryEngine::default()), 4).await.unwrap();
+        metadata.raise_format_level().await.unwrap();
+        let (disks, mut machines) = (MemoryDisks::default(), Vec::new());
+        for number in 0..count {
+            let (address, files) = (number.to_string(), Arc::new(MemoryBucket::default()));
+            let site = Site { machine: address.clone(), address, ..Site::default() };
+            let bay = disks.start(site, Medium::roomy(files.clone())).await.unwrap();
+            bay.prove(&disks.membership(&metadata, identity)).await.unwrap();
+            machines.push((bay.id().unwrap(), files));
+        }
+        let (places, faults, calls) = Default::default();
+        Self { metadata, machines, disks, places, faults, calls }
+    }
+
+    /// A node that knows nothing yet, on the first machine.
+    pub(crate) fn node(&self) -> Volumes {
+        self.node_with(Settings { machine: "0".into(), ..Settings::default() })
+    }
+
+    pub(crate) fn node_with(&self, settings: Settings) -> Volumes {
+        Volumes::new(self.metadata.clone(), Arc::new(self.clone()), self.places.clone(), settings)
+    }
+
+    pub(crate) fn set(&self, machine: usize, fault: Fault) {
+        self.faults.lock().insert(self.machines[machine].0, fault);
+    }
+
+    pub(crate) fn heal(&self) {
+        self.faults.lock().clear();
+    }
+
+    /// The machines that were sent this call since the last time that anybody asked.
+    pub(crate) fn take_calls(&self, name: &str) -> Vec<usize> {
+        let calls = std::mem::take(&mut *self.calls.lock()).into_iter().filter(|it| it.1 == name);
+        calls.map(|(disk, _)| self.machines.iter().position(|it| it.0 == disk).unwrap()).collect()
+    }
+
+    pub(crate) async fn volumes(&self) -> Vec<VolumeRecord> {
+        VolumeRecord::all(&self.metadata).await.unwrap().into_iter().map(|it| it.value).collect()
+    }
+
+    /// The files of packs on a machine.
+    pub(crate) async fn files(&self, machine: usize) -> Vec<String> {
+        let files = self.machines[machine].1.list("volumes/").map_ok(|(name, _)| name);
+        let files: Vec<_> = files.try_collect().await.unwrap();
+        files.into_iter().filter(|it| it.contains("-vol.")).collect()
+    }
+
+    pub(crate) async fn lose_files(&self, machine: usize) {
+        for file in self.files(machine).await {
+            self.machines[machine].1.delete(&file).await.unwrap();
+        }
+    }
+
+    pub(crate) async fn rot_files(&self, machine: usize) {
+        let files = &self.machines[machine].1;
+        for file in self.files(machine).await {
+            let mut bytes = files.get(&file, 0..u64::MAX).await.unwrap().to_vec();
+            bytes[0] ^= 1;
+            files.put(&file, bytes.into()).await.unwrap();
+        }
+    }
+}
+
+impl Connector for Cluster {
+    fn connect(&self, record: &DiskRecord) -> Arc<dyn Disk> {
+        Arc::new(Faulty(self.clone(), record.clone()))
+    }
+}
+
+struct Faulty(Cluster, DiskRecord);
+
+#[tessera_runtime::boxed]
+impl Line for Faulty {
+    async fn call(&self, request: Request, body: Payload) -> Result<(Reply, Payload)> {
+        let Self(cluster, record) = self;
+        cluster.calls.lock().push((record.id, request.name()));
+        let fault = cluster.faults.lock().get(&record.id).copied();
+        match (fault, &request) {
+            (Some(Fault::Killed), _) => return Err(Error::unavailable("connection refused")),
+            (Some(Fault::Frozen), _) => pending().await,
+            (None, _) | (_, Request::Describe) => {}
+            (Some(Fault::Stalled), _) => pending().await,
+            (Some(Fault::Slow(time)), _) => tokio::time::sleep(time).await,
+            (Some(Fault::Full), Request::Put { .. }) => return Err(Error::Full),
+            (Some(Fault::Full), _) => {}
+        }
+        cluster.disks.line(record).call(request, body).await
+    }
+}
+
+pub(crate) fn noise(seed: u64, length: usize) -> Bytes {
+    let mut bytes = vec![0; length];
+    blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(&mut bytes);
+    bytes.into()
+}
+
+pub(crate) fn volume_of(name: &str) -> VolumeId {
+    volume_in(name).unwrap().parse().unwrap()
+}

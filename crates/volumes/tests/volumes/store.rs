@@ -1,0 +1,213 @@
+//! The chunk store, its collector and its second copies, on the cell.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{TryStreamExt, stream};
+use tessera_catalog::Catalog;
+use tessera_collector::{Collector, Depth, Options, Report};
+use tessera_copies::{Copies, Order};
+use tessera_disk::{Connector, DiskRecord, VolumeRecord};
+use tessera_metadata::Partition;
+use tessera_objects::{Bucket, Cell, MemoryBucket, Objects, Owner};
+use tessera_runtime::{ErrorKind, Throttle};
+use tessera_store::{
+    DeclaredFile, PackRecord, RepositoryId, Result, Root, Store, StoredLayout, WriteOptions,
+};
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::{Cluster, Fault, noise};
+
+fn store_on(cluster: &Cluster, others: &[Arc<dyn Bucket>]) -> Store {
+    let buckets = [&[Arc::new(cluster.node()) as Arc<dyn Bucket>], others].concat();
+    Store::new(cluster.metadata.clone(), Objects::new(Owner::default(), buckets), Default::default())
+}
+
+fn file(seed: u64) -> Bytes {
+    noise(seed, 200_000)
+}
+
+fn repository() -> RepositoryId {
+    RepositoryId::new(Partition(1), "ada")
+}
+
+async fn write_to(store: &Store, repository: RepositoryId, seed: u64) -> Result<Root> {
+    let declared = DeclaredFile { size: file(seed).len() as u64, sha256: None };
+    let body = stream::iter([Ok::<_, Infallible>(file(seed))]);
+    Ok(store.write(repository, declared, WriteOptions::default(), body).await?.1)
+}
+
+async fn write(store: &Store, seed: u64) -> Result<Root> {
+    write_to(store, repository(), seed).await
+}
+
+async fn assert_reads(store: &Store, roots: &[Root]) {
+    let cold = store.reopen(Default::default());
+    for (seed, root) in (0..).zip(roots) {
+        let read: Vec<_> = cold.read(root, 0..root.size).try_collect().await.unwrap();
+        assert!(read.concat() == file(seed), "file {seed} differs");
+    }
+}
+
+async fn write_some(store: &Store, seeds: std::ops::Range<u64>) -> Vec<Root> {
+    let mut roots = Vec::new();
+    for seed in seeds {
+        roots.push(write(store, seed).await.unwrap());
+    }
+    roots
+}
+
+fn collector(store: &Store) -> Collector {
+    Collector::new(store.clone(), Catalog::new(store.clone()), Default::default())
+}
+
+async fn collect(store: &Store) -> Report {
+    let options = Options { grace: Duration::ZERO, ..Options::default() };
+    collector(store).collect(&options, &Throttle::default()).await.unwrap()
+}
+
+async fn damaged_files(store: &Store) -> u64 {
+    collector(store).check(Depth::Data, &Throttle::default()).await.unwrap().damage.count
+}
+
+async fn file_count(cluster: &Cluster) -> usize {
+    let machines = (0..cluster.machines.len()).map(|it| cluster.files(it));
+    futures::future::join_all(machines).await.concat().len()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_pack_is_not_read_back_across_the_network_and_survives_any_two_disks() {
+    let cluster = Cluster::start(5).await;
+    let store = store_on(&cluster, &[]);
+    let roots = write_some(&store, 0..6).await;
+    assert_eq!(cluster.take_calls("get"), []);
+    for (one, other) in (0..5).flat_map(|one| (0..one).map(move |other| (one, other))) {
+        cluster.heal();
+        cluster.set(one, Fault::Killed);
+        cluster.set(other, Fault::Frozen);
+        assert_reads(&store, &roots).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_go_on_without_one_machine_of_four_and_what_they_abandon_is_collected() {
+    for fault in [Fault::Killed, Fault::Frozen, Fault::Stalled, Fault::Full] {
+        let cluster = Cluster::start(4).await;
+        let (store, began) = (store_on(&cluster, &[]), Instant::now());
+        cluster.set(3, fault);
+        let roots = write_some(&store, 0..12).await;
+        let limit = Duration::from_secs(if fault == Fault::Stalled { 11 } else { 2 });
+        assert!(began.elapsed() < limit, "{:?}", began.elapsed());
+        assert_reads(&store, &roots).await;
+        cluster.heal();
+        collect(&store).await;
+        assert_eq!((file_count(&cluster).await, damaged_files(&store).await), (3 * 12, 0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_volume_that_is_sealed_unnoticed_costs_an_upload_only_a_new_key() {
+    let cluster = Cluster::start(3).await;
+    let (store, began) = (store_on(&cluster, &[]), Instant::now());
+    let first = write(&store, 0).await.unwrap();
+    let volume = cluster.volumes().await[0].id;
+    VolumeRecord::seal(&cluster.metadata, volume, 0).await.unwrap();
+    let disks = DiskRecord::all(&cluster.metadata).await.unwrap();
+    cluster.connect(&disks[0]).follow(volume).await.unwrap();
+    let second = write(&store, 1).await.unwrap();
+    assert_eq!((began.elapsed(), cluster.volumes().await.len()), (Duration::ZERO, 2));
+    assert_reads(&store, &[first, second]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn under_three_machines_an_upload_is_held_and_then_refused_retryably() {
+    let cluster = Cluster::start(3).await;
+    let store = store_on(&cluster, &[]);
+    cluster.set(2, Fault::Killed);
+    assert_eq!(write(&store, 0).await.unwrap_err().kind(), ErrorKind::Retry);
+    assert!(cluster.files(0).await.len() <= 1, "each try has left a stray");
+    let comes_back = async {
+        sleep(Duration::from_secs(5)).await;
+        cluster.heal();
+    };
+    let (root, ()) = tokio::join!(write(&store, 0), comes_back);
+    assert_reads(&store, &[root.unwrap()]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_cluster_refuses_uploads_serves_reads_and_frees_space() {
+    let cluster = Cluster::start(4).await;
+    let (store, doomed) = (store_on(&cluster, &[]), repository());
+    let kept = [write(&store, 0).await.unwrap()];
+    write_to(&store, doomed, 1).await.unwrap();
+    (0..4).for_each(|machine| cluster.set(machine, Fault::Full));
+    assert_eq!(write(&store, 2).await.unwrap_err().kind(), ErrorKind::Full);
+    assert_reads(&store, &kept).await;
+    let files = store.list_roots(doomed, None, 9).await.unwrap();
+    store.purge(doomed, &[files[0].0]).await.unwrap();
+    assert_eq!((collect(&store).await.swept_packs, file_count(&cluster).await), (1, 3));
+    cluster.heal();
+    sleep(Duration::from_secs(1)).await;
+    write(&store, 2).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_check_finds_a_pack_that_every_disk_has_lost_and_an_upload_heals_it() {
+    let cluster = Cluster::start(3).await;
+    let (store, repository) = (store_on(&cluster, &[]), repository());
+    let root = write_to(&store, repository, 0).await.unwrap();
+    for machine in 0..3 {
+        assert_eq!(damaged_files(&store).await, 0);
+        cluster.lose_files(machine).await;
+    }
+    assert_eq!(damaged_files(&store).await, 1);
+    cluster.take_calls("list");
+    write_to(&store, repository, 0).await.unwrap();
+    assert_eq!(cluster.take_calls("list"), []);
+    assert_reads(&store, &[root]).await;
+}
+
+async fn obey(store: &Store, order: Order) {
+    let copies = Copies::new(store.clone());
+    copies.obey(order).await.unwrap();
+    assert!(copies.walk(&store.objects().layout(), &Throttle::default()).await.unwrap());
+}
+
+async fn cells_in_use(store: &Store) -> Vec<Cell> {
+    let records: Vec<_> = store.metadata().scan_table::<PackRecord>().try_collect().await.unwrap();
+    let copies = records.iter().flat_map(|(_, it)| it.value.copies().map(|copy| copy.cell));
+    std::collections::BTreeSet::from_iter(copies).into_iter().collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn disks_and_a_bucket_are_each_others_second_copy() {
+    let (cluster, bucket) = (Cluster::start(3).await, Arc::new(MemoryBucket::default()));
+    let store = store_on(&cluster, &[bucket]);
+    let mut roots = write_some(&store, 0..8).await;
+    obey(&store, Order::Copies { count: 2, lost_after_seconds: None }).await;
+
+    let without_bucket = store_on(&cluster, &[Arc::new(MemoryBucket::default())]);
+    StoredLayout::follow(&cluster.metadata, without_bucket.objects()).await.unwrap();
+    assert_eq!(file_count(&cluster).await, 3 * 8);
+    (0..3).for_each(|machine| cluster.set(machine, Fault::Killed));
+    roots.extend(write_some(&store, 8..12).await);
+    assert_reads(&store, &roots).await;
+    cluster.heal();
+    assert_reads(&without_bucket, &roots[..8]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_moves_from_a_bucket_to_disks_and_back() {
+    let cluster = Cluster::start(4).await;
+    let store = store_on(&cluster, &[Arc::new(MemoryBucket::default())]);
+    let roots = write_some(&store, 0..8).await;
+    for (from, to, files) in [(Cell(1), Cell(0), 3 * 8), (Cell(0), Cell(1), 0)] {
+        obey(&store, Order::Activate { cell: to }).await;
+        obey(&store, Order::Drain { cell: from }).await;
+        collect(&store).await;
+        assert_eq!((cells_in_use(&store).await, file_count(&cluster).await), (vec![to], files));
+        assert_reads(&store, &roots).await;
+    }
+}
