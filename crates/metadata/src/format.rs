@@ -62,6 +62,7 @@ impl FormatLevel {
     /// - stricter rules for removals, restores, switches and rights, which an older node would not keep
     /// - the marks of a legacy bucket's objects, the trial of its key, and the rooms of forwarded writes
     /// - git's objects, which an older node would drop in a rename
+    /// - the cell on the store's own disks, with its tables and the names that carry a volume
     pub const FIVE: Self = Self(5);
 
     /// The highest level that this release knows.

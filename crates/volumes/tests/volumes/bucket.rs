@@ -24,7 +24,7 @@ async fn put(node: &Volumes, number: u64) -> Result<String> {
 }
 
 async fn get(node: &Volumes, name: &str) -> Result<Bytes> {
-    node.get(name, 0..u64::MAX).await
+    node.get(name, 0..1000).await
 }
 
 async fn listed(node: &Volumes) -> Result<Vec<String>> {
@@ -137,7 +137,7 @@ async fn reads_go_to_the_own_disk_alone_unless_it_is_slow_and_an_idle_node_asks_
     cluster.set(0, Fault::Slow(Duration::from_millis(90)));
     assert_eq!(readers().await.iter().filter(|machine| **machine == 0).count(), 1);
     sleep(Duration::from_secs(3600)).await;
-    assert_eq!(cluster.take_calls("describe"), []);
+    assert!(cluster.take_calls("describe").is_empty());
 }
 
 #[tokio::test(start_paused = true)]

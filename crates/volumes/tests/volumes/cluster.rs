@@ -14,6 +14,7 @@ use tessera_disk::{
 };
 use tessera_metadata::{MemoryEngine, Metadata};
 use tessera_objects::{Bucket, MemoryBucket, Payload, volume_in};
+use tessera_runtime::simulation;
 use tessera_volumes::{Settings, Volumes};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -40,6 +41,10 @@ pub(crate) struct Cluster {
 
 impl Cluster {
     pub(crate) async fn start(count: usize) -> Self {
+        if !simulation::is_active() {
+            // Otherwise the paused clock would run on while another thread computes.
+            std::mem::forget(simulation::enter(1, None));
+        }
         let (metadata, identity) = Metadata::open(Arc::new(MemoryEngine::default()), 4).await.unwrap();
         metadata.raise_format_level().await.unwrap();
         let (disks, mut machines) = (MemoryDisks::default(), Vec::new());

@@ -82,7 +82,7 @@ async fn a_new_pack_is_not_read_back_across_the_network_and_survives_any_two_dis
     let cluster = Cluster::start(5).await;
     let store = store_on(&cluster, &[]);
     let roots = write_some(&store, 0..6).await;
-    assert_eq!(cluster.take_calls("get"), []);
+    assert!(cluster.take_calls("get").is_empty());
     for (one, other) in (0..5).flat_map(|one| (0..one).map(move |other| (one, other))) {
         cluster.heal();
         cluster.set(one, Fault::Killed);
@@ -102,6 +102,8 @@ async fn uploads_go_on_without_one_machine_of_four_and_what_they_abandon_is_coll
         assert!(began.elapsed() < limit, "{:?}", began.elapsed());
         assert_reads(&store, &roots).await;
         cluster.heal();
+        // Until then the intents of the abandoned objects protect them.
+        sleep(Duration::from_secs(601)).await;
         collect(&store).await;
         assert_eq!((file_count(&cluster).await, damaged_files(&store).await), (3 * 12, 0));
     }
@@ -165,7 +167,7 @@ async fn a_check_finds_a_pack_that_every_disk_has_lost_and_an_upload_heals_it() 
     assert_eq!(damaged_files(&store).await, 1);
     cluster.take_calls("list");
     write_to(&store, repository, 0).await.unwrap();
-    assert_eq!(cluster.take_calls("list"), []);
+    assert!(cluster.take_calls("list").is_empty());
     assert_reads(&store, &[root]).await;
 }
 
