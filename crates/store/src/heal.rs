@@ -13,7 +13,7 @@ use tessera_runtime::background;
 
 use crate::found::Found;
 use crate::manifest::PlacedRun;
-use crate::repair::{Unread, Search};
+use crate::repair::{Search, Unread};
 use crate::{Result, Root, Store};
 
 /// The manifest is walked once for each so many damaged packs.
@@ -45,7 +45,12 @@ impl Store {
                 // An object that fails takes minutes to be read. The upload does not wait for that.
                 let repair = tokio::spawn(async move {
                     let supply = |found| store.supply(found, &runs, &fresh);
-                    let repair = Box::pin(store.repair(&pack, &needed, (Unread::Stays, Search::Quick), supply));
+                    let repair = Box::pin(store.repair(
+                        &pack,
+                        &needed,
+                        (Unread::Stays, Search::Quick),
+                        supply,
+                    ));
                     if let Err(error) = repair.await {
                         tracing::warn!(%pack, %error, "a damaged pack could not be rewritten");
                     }

@@ -103,7 +103,9 @@ impl Bucket for Volumes {
     fn list(&self, prefix: &str) -> BoxStream<'static, Result<(String, u64)>> {
         let others = self.places.list(prefix);
         match may_start_volume_names(prefix) {
-            true => others.chain(self.list_each(self.records.metadata.scan_table(), prefix)).boxed(),
+            true => {
+                others.chain(self.list_each(self.records.metadata.scan_table(), prefix)).boxed()
+            }
             false => others,
         }
     }

@@ -60,7 +60,11 @@ pub(crate) enum Refusal {
 
 #[tessera_runtime::boxed]
 impl Link {
-    pub(crate) fn new(record: DiskRecord, metadata: Metadata, connector: Arc<dyn Connector>) -> Self {
+    pub(crate) fn new(
+        record: DiskRecord,
+        metadata: Metadata,
+        connector: Arc<dyn Connector>,
+    ) -> Self {
         let (id, now) = (record.id, Instant::now());
         let state = State {
             record: record.into(),

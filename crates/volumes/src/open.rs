@@ -87,8 +87,9 @@ impl Volumes {
                 return Ok(self.records.remember(found.value).await?.record.id);
             }
             // With both records in one partition, the loser of a race leaves no volume behind.
-            let is_beside =
-                |it: &VolumeRecord| VolumeRecord::key(metadata, it.id).partition() == key.partition();
+            let is_beside = |it: &VolumeRecord| {
+                VolumeRecord::key(metadata, it.id).partition() == key.partition()
+            };
             let mut drawn = std::iter::repeat_with(|| VolumeRecord::new(epoch, triple));
             let new = drawn.find(is_beside).expect("the draws never end");
             let mut transaction = Transaction::new(key.partition());

@@ -48,7 +48,12 @@ struct Failures {
 
 #[tessera_runtime::boxed]
 impl Volumes {
-    pub(crate) async fn read_range(&self, id: VolumeId, name: &str, range: Range<u64>) -> Result<Bytes> {
+    pub(crate) async fn read_range(
+        &self,
+        id: VolumeId,
+        name: &str,
+        range: Range<u64>,
+    ) -> Result<Bytes> {
         let bytes = range.end.saturating_sub(range.start).min(MAX_OBJECT_BYTES as u64);
         let get = |disk: Arc<dyn Disk>| {
             let range = range.clone();
@@ -127,7 +132,8 @@ impl Volumes {
             if is_down {
                 self.records.doubt(volume);
             }
-            let factor = if record.site.machine == self.settings.machine { 1 } else { OWN_DISK_FACTOR };
+            let factor =
+                if record.site.machine == self.settings.machine { 1 } else { OWN_DISK_FACTOR };
             let is_incomplete = !volume.record.is_complete_on(holder.id);
             (is_down, is_incomplete, holder.expected_read() * factor, random::<u8>())
         });

@@ -33,7 +33,11 @@ impl Volumes {
             let (cell, prefix) = (cell.clone(), prefix.clone());
             async move { cell.list_volume(record.value.id, &prefix).await }
         });
-        listings.try_buffered(VOLUMES_AT_ONCE).map_ok(|it| stream::iter(it).map(Ok)).try_flatten().boxed()
+        listings
+            .try_buffered(VOLUMES_AT_ONCE)
+            .map_ok(|it| stream::iter(it).map(Ok))
+            .try_flatten()
+            .boxed()
     }
 
     async fn list_volume(&self, id: VolumeId, prefix: &str) -> Result<BTreeMap<String, u64>> {
@@ -70,11 +74,12 @@ impl Volumes {
         call: &(impl Fn(Arc<dyn Disk>) -> F + Sync),
     ) -> Result<Vec<T>> {
         let record = &volume.record;
-        let spares = try_join_all(record.spares.iter().map(|it| self.records.link(it.disk))).await?;
+        let spares =
+            try_join_all(record.spares.iter().map(|it| self.records.link(it.disk))).await?;
         let disks = volume.holders.iter().chain(spares.iter().flatten());
-        let asked = disks.filter(|it| !it.is_given_up()).map(|disk| async move {
-            (disk.id, unless_silent(disk, disk.call(call)).await)
-        });
+        let asked = disks
+            .filter(|it| !it.is_given_up())
+            .map(|disk| async move { (disk.id, unless_silent(disk, disk.call(call)).await) });
         let (mut answers, mut holders, mut complete) = (Vec::new(), 0, 0);
         let mut outage = "a holder has no record".to_owned();
         for (disk, answer) in join_all(asked).await {

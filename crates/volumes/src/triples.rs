@@ -50,18 +50,25 @@ fn draw<T>(all: &[T], weight: impl Fn(&T) -> f64) -> Option<&T> {
 }
 
 /// Rendezvous hashing, weighted by the disks' sizes, since those do not change.
-fn led_by<'a>(leader: &'a DiskRecord, number: u64, disks: &'a [Arc<DiskRecord>]) -> Option<Disks<'a>> {
+fn led_by<'a>(
+    leader: &'a DiskRecord,
+    number: u64,
+    disks: &'a [Arc<DiskRecord>],
+) -> Option<Disks<'a>> {
     let seed = mix(mix(leader.id.0) ^ number);
     let distance = |disk: &DiskRecord| {
         let uniform = ((mix(seed ^ disk.id.0) >> 11) + 1) as f64 / (1_u64 << 53) as f64;
         -uniform.ln() / size(disk)
     };
     let partner = |taken: &[&DiskRecord]| {
-        let others = disks.iter().filter(|it| taken.iter().all(|t| t.site.machine != it.site.machine));
+        let others =
+            disks.iter().filter(|it| taken.iter().all(|t| t.site.machine != it.site.machine));
         let ranked = others.map(|it| {
             (taken.iter().any(|taken| taken.site.zone == it.site.zone), distance(it), &**it)
         });
-        ranked.min_by(|one, other| one.0.cmp(&other.0).then(one.1.total_cmp(&other.1))).map(|it| it.2)
+        ranked
+            .min_by(|one, other| one.0.cmp(&other.0).then(one.1.total_cmp(&other.1)))
+            .map(|it| it.2)
     };
     let second = partner(&[leader])?;
     Some([leader, second, partner(&[leader, second])?])
@@ -91,7 +98,11 @@ mod tests {
             let (machine, zone) = (number % machines, number % machines % zones);
             Arc::new(DiskRecord {
                 id: DiskId(number),
-                site: Site { machine: machine.to_string(), zone: zone.to_string(), ..Site::default() },
+                site: Site {
+                    machine: machine.to_string(),
+                    zone: zone.to_string(),
+                    ..Site::default()
+                },
                 state: DiskState::Active,
                 silent_since: None,
                 space: Space { total_bytes: 1000, free_bytes: 1000 },

@@ -13,7 +13,7 @@ use tessera_objects::{Layout, ObjectKey};
 use tessera_runtime::fault;
 
 use crate::read::PackReader;
-use crate::repair::{Repaired, Unread, Search};
+use crate::repair::{Repaired, Search, Unread};
 use crate::{PackRecord, Published, Result, Staged, Store, Wanted};
 
 /// Two steps can replace both copies. The rest are for races that were lost.
@@ -193,7 +193,8 @@ impl Store {
         }
         fault::gate("mend-before-repair").await;
         let none = ChunkSet::new();
-        let repair = self.repair(pack, &none, (Unread::Stays, Search::Quick), |found| async { Ok(found) });
+        let repair =
+            self.repair(pack, &none, (Unread::Stays, Search::Quick), |found| async { Ok(found) });
         Ok(match repair.await? {
             Repaired::Yes => Step::Wrote(record.object_bytes),
             Repaired::NotYet => Step::Again,

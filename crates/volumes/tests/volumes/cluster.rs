@@ -45,7 +45,8 @@ impl Cluster {
             // Otherwise the paused clock would run on while another thread computes.
             std::mem::forget(simulation::enter(1, None));
         }
-        let (metadata, identity) = Metadata::open(Arc::new(MemoryEngine::default()), 4).await.unwrap();
+        let (metadata, identity) =
+            Metadata::open(Arc::new(MemoryEngine::default()), 4).await.unwrap();
         metadata.raise_format_level().await.unwrap();
         let (disks, mut machines) = (MemoryDisks::default(), Vec::new());
         for number in 0..count {

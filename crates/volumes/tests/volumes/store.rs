@@ -22,7 +22,11 @@ use crate::cluster::{Cluster, Fault, noise};
 
 fn store_on(cluster: &Cluster, others: &[Arc<dyn Bucket>]) -> Store {
     let buckets = [&[Arc::new(cluster.node()) as Arc<dyn Bucket>], others].concat();
-    Store::new(cluster.metadata.clone(), Objects::new(Owner::default(), buckets), Default::default())
+    Store::new(
+        cluster.metadata.clone(),
+        Objects::new(Owner::default(), buckets),
+        Default::default(),
+    )
 }
 
 fn file(seed: u64) -> Bytes {
