@@ -870,6 +870,7 @@ components:
       type: object
       properties:
         id: { type: string }
+        trips: { type: integer, description: The trips that it made to the metadata store in a row. }
         seconds:
           type: object
           properties:

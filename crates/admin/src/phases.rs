@@ -27,6 +27,9 @@ pub struct SlowRequest {
     pub id: String,
     /// The seconds that it spent in each phase.
     pub seconds: BTreeMap<Phase, f64>,
+    /// The trips that it made to the metadata store in a row.
+    #[serde(default)]
+    pub trips: u32,
 }
 
 type Spent = [(Phase, Duration); Phase::ALL.len()];
@@ -54,7 +57,7 @@ pub(crate) struct Ended {
 pub(crate) struct Phases {
     pub(crate) very_slow: Mutex<VecDeque<Ended>>,
     totals: [Counter<f64, AtomicU64>; Phase::ALL.len()],
-    slow: Mutex<VecDeque<(u64, Spent)>>,
+    slow: Mutex<VecDeque<(u64, Spent, u32)>>,
 }
 
 impl Phases {
@@ -84,13 +87,14 @@ impl Phases {
         if total >= SLOW {
             let mut slow = self.slow.lock();
             slow.truncate(KEPT - 1);
-            slow.push_front((id, spent));
+            slow.push_front((id, spent, timer.trips()));
         }
     }
 
     /// The newest first.
     pub(crate) fn slow_requests(&self) -> Vec<SlowRequest> {
-        let describe = |(id, spent): (u64, Spent)| SlowRequest {
+        let describe = |(id, spent, trips): (u64, Spent, u32)| SlowRequest {
+            trips,
             id: format!("{id:016x}"),
             seconds: spent.into_iter().map(|(phase, time)| (phase, time.as_secs_f64())).collect(),
         };

@@ -100,6 +100,8 @@ struct State {
     spent: [Duration; Phase::ALL.len()],
     /// How many waits of each phase are in progress.
     waits: [u32; Phase::ALL.len()],
+    /// The longest chain of waits for metadata in which each began after the one before had ended.
+    trips: u32,
     is_sending: bool,
     counted_until: Instant,
 }
@@ -108,7 +110,8 @@ impl Timer {
     /// Starts to time a request.
     pub fn start() -> Self {
         let (spent, waits) = Default::default();
-        let state = State { spent, waits, is_sending: false, counted_until: Instant::now() };
+        let state =
+            State { spent, waits, trips: 0, is_sending: false, counted_until: Instant::now() };
         Self(Arc::new(Mutex::new(state)))
     }
 
@@ -132,6 +135,11 @@ impl Timer {
     pub fn spent(&self) -> [(Phase, Duration); Phase::ALL.len()] {
         let spent = self.change(|state| state.spent);
         Phase::ALL.map(|phase| (phase, spent[phase as usize]))
+    }
+
+    /// How many trips to the metadata store it has made in a row. Those side by side count once.
+    pub fn trips(&self) -> u32 {
+        self.0.lock().trips
     }
 
     fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
@@ -176,18 +184,30 @@ impl<F: Future> Future for Timed<F> {
     }
 }
 
-struct Waiting(Timer, Phase);
+struct Waiting {
+    timer: Timer,
+    phase: Phase,
+    trips_before: u32,
+}
 
 impl Waiting {
     fn begin(timer: Timer, phase: Phase) -> Self {
-        timer.change(|state| state.waits[phase as usize] += 1);
-        Self(timer, phase)
+        let trips_before = timer.change(|state| {
+            state.waits[phase as usize] += 1;
+            state.trips
+        });
+        Self { timer, phase, trips_before }
     }
 }
 
 impl Drop for Waiting {
     fn drop(&mut self) {
-        self.0.change(|state| state.waits[self.1 as usize] -= 1);
+        self.timer.change(|state| {
+            state.waits[self.phase as usize] -= 1;
+            if self.phase == Phase::Metadata {
+                state.trips = state.trips.max(self.trips_before + 1);
+            }
+        });
     }
 }
 
@@ -210,6 +230,18 @@ mod tests {
     use super::*;
 
     const STEP: Duration = Duration::from_millis(5);
+
+    #[tokio::test]
+    async fn trips_side_by_side_count_once() {
+        let (timer, wait) = (Timer::start(), |phase| timed(phase, tokio::task::yield_now()));
+        let work = async {
+            tokio::join!(wait(Phase::Metadata), wait(Phase::Metadata));
+            wait(Phase::ObjectStore).await;
+            wait(Phase::Metadata).await;
+        };
+        timer.scope(work).await;
+        assert_eq!(timer.trips(), 2);
+    }
 
     #[tokio::test]
     async fn each_instant_is_counted_once_and_reading_ahead_is_not_counted() {

@@ -42,6 +42,14 @@ impl Metrics {
         self.0.get(name).copied().unwrap_or(0.0)
     }
 
+    /// Each kind of metadata call, with its table and its count.
+    pub(crate) fn table_calls(&self) -> impl Iterator<Item = (&str, &str, f64)> {
+        self.0.iter().filter_map(|(name, count)| {
+            let (call, table) = name.strip_prefix("calls ")?.split_once(' ')?;
+            Some((call, table, *count))
+        })
+    }
+
     /// What has been counted since `earlier`.
     pub(crate) fn since(mut self, earlier: &Self) -> Self {
         self.0.iter_mut().for_each(|(name, value)| *value -= earlier.get(name));

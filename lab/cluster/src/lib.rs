@@ -18,7 +18,10 @@ mod ports;
 mod process;
 
 pub use binaries::{binary, choose_tessera};
-pub use cluster::{Cluster, Description, Lifetime, Machines, Options, Plan, ProcessEntry, Shape};
+pub use cluster::{
+    Cluster, DISK_DELETE_KEY, DISK_KEY, Description, Lifetime, Machines, Objects, Options, Plan,
+    ProcessEntry, Shape,
+};
 pub use gates::{Gate, Gates};
 pub use gitea::Gitea;
 pub use launch::{Launch, Ready};

@@ -1,22 +1,23 @@
 //! The operator, who migrates part of the estate before the run and the backlog during it.
 
 use std::collections::BTreeMap;
-use std::slice;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use futures::future::join_all;
 use lab_cluster::Operator;
 use serde_json::Value;
-use tokio::time::{Instant, Sleep, sleep_until, timeout};
+use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
+use super::causes::{self, Trips};
 use super::estate::Estate;
 use super::lateness::Phases;
 use super::record::{Operations, Record};
 use super::users;
 use super::workload::Workload;
 use crate::metrics::Metrics;
-use crate::processes::Processes;
+use crate::processes::{Processes, cached_bytes};
 
 /// How long the rest of the backlog may take once the load has ended, with no limit on its rate.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -24,14 +25,17 @@ const PATIENCE: Duration = Duration::from_secs(120);
 const ATTEMPTS: usize = 3;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const READ_TIMEOUT: Duration = Duration::from_secs(15);
+/// Longer than a node leaves the examination of a token to another.
+const QUIET: Duration = Duration::from_millis(2500);
+const EXAMINATION_PATIENCE: Duration = Duration::from_secs(300);
 
 /// Shows the store its users' tokens, and migrates everything but the backlog as fast as it will go.
 pub(crate) async fn prepare(
     estate: &Estate,
     gateways: &[String],
-    operator: &Operator,
+    nodes: &[Operator],
 ) -> Result<()> {
-    prepare_without_waiting(estate, gateways, slice::from_ref(operator)).await?.await;
+    prepare_without_waiting(estate, gateways, nodes).await?.await;
     Ok(())
 }
 
@@ -42,7 +46,11 @@ pub(crate) async fn prepare_without_waiting(
     nodes: &[Operator],
 ) -> Result<Sleep> {
     let began = Instant::now();
-    let tokens_are_stale = users::introduce(estate, gateways).await?;
+    users::introduce(estate, gateways).await?;
+    let examined = timeout(EXAMINATION_PATIENCE, until_tokens_are_examined(nodes)).await;
+    examined.context("the nodes never finished examining the tokens")?;
+    // Most real users were last seen too long ago for the hub's word on their token to count still.
+    let tokens_are_stale = sleep(users::TOKEN_LIFETIME - QUIET);
     let introduced = Instant::now();
     migrate(nodes, &["start", "--rate", "unlimited"], estate, Some(false)).await?;
     migrate(nodes, &["wait"], estate, Some(false)).await?;
@@ -52,6 +60,21 @@ pub(crate) async fn prepare_without_waiting(
         introduced.elapsed()
     );
     Ok(tokens_are_stale)
+}
+
+/// Nodes examine a new token after they have answered its request, and a restart would leave that
+/// work to the run. No release says when it is done, so this waits until their writes about tokens end.
+async fn until_tokens_are_examined(nodes: &[Operator]) {
+    let (http, mut before) = (&http(READ_TIMEOUT), None);
+    loop {
+        let each = join_all(nodes.iter().map(|node| Metrics::of_node(http, node))).await;
+        let commits = |counted| causes::calls(counted).get("tokens").map(|(_, commits)| *commits);
+        let now = Some(each.iter().flatten().filter_map(commits).sum::<f64>());
+        if std::mem::replace(&mut before, now) == now {
+            return;
+        }
+        sleep(QUIET).await;
+    }
 }
 
 /// Migrates the backlog from `start`, at its share of the load. `nodes` must list every node.
@@ -122,9 +145,10 @@ async fn watch_nodes(
     let (mut operations, mut notes) = (Operations { finished: true, ..Default::default() }, vec![]);
     for (node, outcome) in nodes.iter().zip(watched.await) {
         match outcome {
-            Ok((counted, phases)) => {
+            Ok((counted, (phases, trips))) => {
                 operations.counted.add(counted);
                 operations.phases.extend(phases);
+                operations.trips.extend(trips);
             }
             Err(error) => notes.push(format!("{} is not counted: {error}", node.admin_url)),
         }
@@ -134,18 +158,20 @@ async fn watch_nodes(
 }
 
 /// Where a node's latest requests spent their time. Releases before 0.2 do not say.
-async fn phases(http: &reqwest::Client, node: &Operator) -> Result<Phases> {
+async fn phases(http: &reqwest::Client, node: &Operator) -> Result<(Phases, Trips)> {
     #[derive(serde::Deserialize)]
     struct SlowRequest {
         id: String,
         seconds: BTreeMap<String, f64>,
+        trips: Option<u32>,
     }
     let request = http.get(format!("{}/api/slow-requests", node.admin_url));
     let requests = match request.bearer_auth(&node.token).send().await? {
         answer if answer.status() == 404 => Vec::new(),
         answer => answer.error_for_status()?.json::<Vec<SlowRequest>>().await?,
     };
-    Ok(requests.into_iter().map(|request| (request.id, request.seconds)).collect())
+    let trips = requests.iter().filter_map(|it| Some((it.id.clone(), it.trips?))).collect();
+    Ok((requests.into_iter().map(|request| (request.id, request.seconds)).collect(), trips))
 }
 
 /// Notes the processor time that daemons use while the load lasts.
@@ -153,6 +179,16 @@ pub(crate) async fn watch(workload: Workload, daemons: &Processes, start: Instan
     sleep_until(start).await;
     let ((), processor_seconds) = daemons.meter(sleep_until(start + workload.duration())).await;
     Record { processor_seconds, ..Record::new(workload) }
+}
+
+/// Notes what the kernel keeps of these disks when the load has ended. Only a deletion lowers that.
+pub(crate) async fn watch_page_cache(
+    workload: Workload,
+    disks: &[PathBuf],
+    start: Instant,
+) -> Result<Record> {
+    sleep_until(start + workload.aftermath()).await;
+    Ok(Record { page_cache_bytes: cached_bytes(disks).await?, ..Record::new(workload) })
 }
 
 /// Runs `tessera migrate` on the backlog, on the rest, or on both.

@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use lab_driver::Protocol;
 use serde::{Deserialize, Serialize};
 
+use super::causes::Trips;
 use super::lateness::{Phases, Stage};
 use super::users::Credential;
 use super::workload::{PUSH_ALLOWANCE, Workload, allowed_seconds};
@@ -21,6 +22,9 @@ pub(crate) struct Record {
     pub(crate) operations: Option<Operations>,
     /// By the role of the machine, where each has one, and then by its name.
     pub(crate) machines: BTreeMap<String, BTreeMap<String, MachineUse>>,
+    /// What the kernel kept of the disk servers' files when the load had ended.
+    #[serde(default)]
+    pub(crate) page_cache_bytes: u64,
     /// What went wrong around the transfers.
     pub(crate) notes: Vec<String>,
 }
@@ -90,6 +94,8 @@ pub(crate) struct Operations {
     /// What the nodes counted while the load lasted.
     pub(crate) counted: Metrics,
     pub(crate) phases: Phases,
+    #[serde(default)]
+    pub(crate) trips: Trips,
     /// The store's totals, once migration has ended.
     pub(crate) logical_bytes: u64,
     pub(crate) stored_bytes: u64,
@@ -100,7 +106,15 @@ pub(crate) struct Operations {
 impl Record {
     pub(crate) fn new(workload: Workload) -> Self {
         let (samples, processor_seconds, operations, machines, notes) = Default::default();
-        Self { workload, samples, processor_seconds, operations, machines, notes }
+        Self {
+            workload,
+            samples,
+            processor_seconds,
+            operations,
+            machines,
+            page_cache_bytes: 0,
+            notes,
+        }
     }
 
     pub(crate) fn merge(mut self, other: Self) -> Result<Self> {
@@ -112,6 +126,7 @@ impl Record {
         for (role, machines) in other.machines {
             self.machines.entry(role).or_default().extend(machines);
         }
+        self.page_cache_bytes += other.page_cache_bytes;
         self.notes.extend(other.notes);
         self.operations = self.operations.or(other.operations);
         Ok(self)

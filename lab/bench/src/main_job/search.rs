@@ -11,12 +11,12 @@ use tokio::time::Instant;
 
 use super::estate::Estate;
 use super::load::{Share, play};
-use super::operate::{operate, prepare, watch};
+use super::operate::{operate, prepare, watch, watch_page_cache};
 use super::record::Record;
 use super::report::Report;
 use super::workload::{Shape, Workload};
 use crate::processes::free_disk_bytes;
-use crate::site::{Site, SiteOptions};
+use crate::site::{Site, SiteOptions, disks_of};
 
 const LEAST_GBPS: f64 = 0.5;
 /// The search ends when a load that failed is within this factor of one that passed.
@@ -119,15 +119,17 @@ async fn run_once(workload: Workload, options: &SiteOptions) -> Result<Record> {
     let estate = Estate::of(&workload);
     eprintln!("Preparing {} for {:.1} Gb/s", lab_data::format_bytes(estate.bytes()), workload.gbps);
     let mut site = Site::start(&estate, workload.shape, options).await?;
-    prepare(&estate, &site.gateways, &site.operators[0]).await?;
+    prepare(&estate, &site.gateways, &site.operators).await?;
     site.make_cold().await?;
 
     let time_to_plan = TIME_TO_PLAN.mul_f64((workload.gbps / 20.0).max(1.0));
+    let disks = site.cluster().map(disks_of).unwrap_or_default();
     let (daemons, start) = (site.daemons(), Instant::now() + time_to_plan);
-    let (played, operated, watched) = tokio::join!(
+    let (played, operated, watched, cached) = tokio::join!(
         play(workload, &estate, &site.gateways, Share::ALL, start),
         operate(workload, &estate, &site.operators, start),
         watch(workload, &daemons, start),
+        watch_page_cache(workload, &disks, start),
     );
-    played?.merge(operated?)?.merge(watched)
+    played?.merge(operated?)?.merge(watched)?.merge(cached?)
 }

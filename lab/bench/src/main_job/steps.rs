@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use lab_cluster::Operator;
+use lab_cluster::{Objects, Operator};
 use serde_json::json;
 use tokio::time::Instant;
 
@@ -28,6 +28,9 @@ pub(crate) enum Step {
     Layout {
         /// As in 'm{0..263}'.
         machines: String,
+        /// Where they keep objects.
+        #[arg(long, env = "TESSERA_LAB_OBJECTS", value_enum, default_value_t)]
+        objects: Objects,
     },
     /// 1. Adds the estate to a stopped legacy hub, and prints how much all caches may hold.
     Seed {
@@ -132,8 +135,8 @@ impl Step {
         let record = match self {
             Self::Machine(args) => return super::machines::run(args).await,
             Self::Namespaces(args) => return super::machines::namespaces::run(args).await,
-            Self::Layout { machines } => {
-                print!("{}", super::machines::layout::deal(&machines)?);
+            Self::Layout { machines, objects } => {
+                print!("{}", super::machines::layout::deal(&machines, objects)?);
                 return Ok(());
             }
             Self::Seed { workload, data } => {
@@ -149,7 +152,7 @@ impl Step {
                 return crate::print(&summary, true);
             }
             Self::Prepare { workload, nodes, gateways } => {
-                return prepare(&Estate::of(&workload), &gateways, &nodes.operators()[0]).await;
+                return prepare(&Estate::of(&workload), &gateways, &nodes.operators()).await;
             }
             Self::Load { run, share, gateways } => {
                 ensure!(share.index < share.count, "--index must be less than --count");

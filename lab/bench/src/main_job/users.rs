@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lab_data::Dice;
 use lab_driver::{Client, Program, Protocol};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Sleep, sleep, timeout};
+use tokio::time::timeout;
 
 use super::estate::{Estate, Model, OWNERS, owner, path};
 
@@ -19,7 +19,7 @@ const ONE_ANONYMOUS_IN: u64 = 3;
 /// Of the transfers that have a token.
 const ONE_NEW_TOKEN_IN: u64 = 20;
 /// How long a node relies on the legacy hub's word about a token, by default.
-const TOKEN_LIFETIME: Duration = Duration::from_secs(30);
+pub(super) const TOKEN_LIFETIME: Duration = Duration::from_secs(30);
 const INTRODUCTIONS_AT_ONCE: usize = 64;
 const INTRODUCTION_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -106,10 +106,7 @@ pub(crate) fn list(seed: u64) -> String {
 }
 
 /// Has each user show the known token once, for a private file if the user's account has one.
-///
-/// Most real users were last seen too long ago for the hub's word on their token to count still.
-/// The returned timer ends when that is so of these users too.
-pub(crate) async fn introduce(estate: &Estate, gateways: &[String]) -> Result<Sleep> {
+pub(crate) async fn introduce(estate: &Estate, gateways: &[String]) -> Result<()> {
     let client = &Client::new(gateways.first().context("no gateway is present")?);
     let show_at = async |user: usize, turn: usize| {
         let client = client.at(&gateways[turn % gateways.len()]).token(&known_token(user));
@@ -130,6 +127,5 @@ pub(crate) async fn introduce(estate: &Estate, gateways: &[String]) -> Result<Sl
         show_at(user, user + 2).await
     };
     let at_once = INTRODUCTIONS_AT_ONCE.max(gateways.len());
-    stream::iter(0..USERS).map(Ok).try_for_each_concurrent(at_once, show).await?;
-    Ok(sleep(TOKEN_LIFETIME))
+    stream::iter(0..USERS).map(Ok).try_for_each_concurrent(at_once, show).await
 }

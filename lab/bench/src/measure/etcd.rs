@@ -16,7 +16,15 @@ pub(super) struct EtcdGroup {
 impl EtcdGroup {
     /// Pack records and hints are bucketed, as in a large store.
     pub(super) async fn start() -> Result<Self> {
-        let shape = Shape { nodes: 0, workers: 0, etcd_groups: 1, cells: 0, monitors: 0, osds: 0 };
+        let shape = Shape {
+            nodes: 0,
+            workers: 0,
+            etcd_groups: 1,
+            cells: 0,
+            monitors: 0,
+            osds: 0,
+            disks: 0,
+        };
         let options = Options { bucketed: true, ..Options::default() };
         let cluster = Cluster::temporary(shape, options).await?;
         Ok(Self { engine: EtcdEngine::connect(cluster.etcd_config()).await?, cluster })

@@ -58,7 +58,8 @@ struct Estate {
 }
 
 pub(super) async fn run(Args { records, bucketed, seconds, etcd_flags }: Args) -> Result<Table> {
-    let shape = Shape { nodes: 0, workers: 0, etcd_groups: 1, cells: 0, monitors: 0, osds: 0 };
+    let shape =
+        Shape { nodes: 0, workers: 0, etcd_groups: 1, cells: 0, monitors: 0, osds: 0, disks: 0 };
     let options = Options { bucketed, etcd_flags, ..Options::default() };
     let cluster = Cluster::temporary(shape, options.clone()).await?;
     let engine = EtcdEngine::connect(cluster.etcd_config()).await?;

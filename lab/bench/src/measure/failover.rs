@@ -47,7 +47,8 @@ impl Record for Note {
 }
 
 pub(super) async fn run(Args { rounds, etcd_flags }: Args) -> Result<Table> {
-    let shape = Shape { nodes: 0, workers: 0, etcd_groups: 1, cells: 0, monitors: 0, osds: 0 };
+    let shape =
+        Shape { nodes: 0, workers: 0, etcd_groups: 1, cells: 0, monitors: 0, osds: 0, disks: 0 };
     let cluster = Cluster::temporary(shape, Options { etcd_flags, ..Options::default() }).await?;
     let mut waits = BTreeMap::<_, Vec<_>>::new();
     for role in (0..rounds).flat_map(|_| ["the leader", "a follower"]) {

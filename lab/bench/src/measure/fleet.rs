@@ -148,7 +148,8 @@ async fn count_until<'a, F: Future<Output = bool>>(
 impl Site {
     async fn start(args: &Args, folder: &Path, cell: &S3) -> Result<Self> {
         let etcd_groups = args.groups;
-        let shape = Shape { nodes: 0, workers: 0, etcd_groups, cells: 0, monitors: 0, osds: 0 };
+        let shape =
+            Shape { nodes: 0, workers: 0, etcd_groups, cells: 0, monitors: 0, osds: 0, disks: 0 };
         let cluster = Cluster::temporary(shape, Options::default()).await?;
         let users = (0..args.tokens).map(|number| format!("user-{number}:{}\n", token(number)));
         let file = folder.join("users");

@@ -80,7 +80,7 @@ async fn suffer(fault: Fault, args: &Args, table: &mut Table) -> Result<()> {
     let mut site = Site::start_cluster_with(&estate, job, shape, options).await?;
     let operator = &site.operators[0].clone();
     operator.run(&["cell", "copies", &args.copies, "--lost-after", "5s"]).await?;
-    prepare(&estate, &site.gateways, operator).await?;
+    prepare(&estate, &site.gateways, &site.operators).await?;
     until_repaired(operator, None).await?.context("the estate did not get its second copies")?;
     site.make_cold().await?;
 

@@ -73,7 +73,7 @@ async fn pulls(
 ) -> Result<Vec<Sample>> {
     let estate = Estate::of(&workload);
     let mut site = Site::start(&estate, workload.shape, options).await?;
-    prepare(&estate, &site.gateways, &site.operators[0]).await?;
+    prepare(&estate, &site.gateways, &site.operators).await?;
     site.make_cold().await?;
     if let Some(few) = legacy_cores {
         cores::confine(site.legacy.process.pid(), few)?;

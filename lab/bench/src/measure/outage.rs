@@ -89,7 +89,7 @@ async fn suffer(victim: Victim, gbps: f64, cells: usize) -> Result<Vec<Sample>> 
     let mut site =
         Site::start_cluster(&estate, shape, Shape { workers: 1, cells, ..Shape::default() })
             .await?;
-    prepare(&estate, &site.gateways, &site.operators[0]).await?;
+    prepare(&estate, &site.gateways, &site.operators).await?;
     site.make_cold().await?;
 
     let (cluster, start) = (site.cluster().context("no cluster")?, Instant::now());

@@ -62,7 +62,7 @@ pub(super) async fn run(args: Args) -> Result<Table> {
     let (estate, shape) = (Estate::of(&workload), Shape { etcd_groups: 3, ..Shape::default() });
     let options = Options { spare_etcd_groups: 2, ..Options::default() };
     let mut site = Site::start_cluster_with(&estate, job, shape, options).await?;
-    prepare(&estate, &site.gateways, &site.operators[0]).await?;
+    prepare(&estate, &site.gateways, &site.operators).await?;
     site.make_cold().await?;
 
     let (cluster, mut table) = (site.cluster().context("no cluster")?, Table::default());

@@ -3,11 +3,12 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use lab_cluster::{Cluster, Lifetime, Machines, Options, Plan, Shape};
+use lab_cluster::{Cluster, Lifetime, Machines, Objects, Options, Plan, Shape};
 
 const EXAMPLES: &str = "\
 Examples:
   tessera-lab cluster up --dir /tmp/cluster --json
+  tessera-lab cluster up --dir /tmp/cluster --objects disks
   tessera-lab cluster start etcd-1 --dir /tmp/cluster
   tessera-lab cluster down --dir /tmp/cluster
   tessera-lab cluster share --dir /data --machine m4 --create \\
@@ -61,6 +62,12 @@ struct Up {
     /// Ceph storage daemons in each cell
     #[arg(long, default_value_t = Shape::default().osds)]
     osds: usize,
+    /// Where objects are kept. With `disks`, no Ceph is fetched or started
+    #[arg(long, env = "TESSERA_LAB_OBJECTS", value_enum, default_value_t)]
+    objects: Objects,
+    /// Tessera's own disk servers. There are four with `--objects disks`; with Ceph, they are one more cell
+    #[arg(long)]
+    disks: Option<usize>,
     /// Reach etcd and Ceph over TLS
     #[arg(long)]
     tls: bool,
@@ -89,11 +96,14 @@ struct Share {
     #[arg(long, num_args = 1.., value_delimiter = ',', required = true)]
     etcd: Vec<String>,
     /// Machines for Ceph's monitors, dealt to the cells in turn
-    #[arg(long, num_args = 1.., value_delimiter = ',', required = true)]
+    #[arg(long, num_args = 1.., value_delimiter = ',', required_unless_present = "disks")]
     monitors: Vec<String>,
     /// Machines for Ceph's storage daemons, dealt to the cells in turn
-    #[arg(long, num_args = 1.., value_delimiter = ',', required = true)]
+    #[arg(long, num_args = 1.., value_delimiter = ',', required_unless_present = "disks")]
     osds: Vec<String>,
+    /// Machines for Tessera's own disk servers, in place of Ceph or beside it
+    #[arg(long, num_args = 1.., value_delimiter = ',')]
+    disks: Vec<String>,
     /// Independent Ceph clusters
     #[arg(long, default_value_t = 1)]
     cells: usize,
@@ -174,7 +184,7 @@ pub(crate) async fn run(Args { verb, dir, json }: Args) -> Result<()> {
 }
 
 async fn run_up(dir: &Path, up: Up) -> Result<Cluster> {
-    let Up { nodes, workers, etcd_groups, cells, monitors, osds, tls, common } = up;
+    let Up { nodes, workers, etcd_groups, cells, monitors, osds, objects, disks, tls, common } = up;
     let options = common.options(tls);
     if let Some(existing) = Cluster::open(dir, Lifetime::ItsOwn)? {
         let mut plan = existing.plan().clone();
@@ -183,10 +193,9 @@ async fn run_up(dir: &Path, up: Up) -> Result<Cluster> {
         let cluster = Cluster::lay_out(dir, plan, Lifetime::ItsOwn)?;
         return cluster.up().await.map(|()| cluster);
     }
-    let plan = Plan::on_this_machine(
-        Shape { nodes, workers, etcd_groups, cells, monitors, osds },
-        options,
-    )?;
+    let shape = Shape { nodes, workers, etcd_groups, cells, monitors, osds, disks: 0 }.on(objects);
+    let shape = Shape { disks: disks.unwrap_or(shape.disks), ..shape };
+    let plan = Plan::on_this_machine(shape, options)?;
     let cluster = Cluster::lay_out(dir, plan, Lifetime::ItsOwn)?;
     cluster.found_etcd_groups()?;
     if let Err(error) = cluster.up().await {
@@ -197,9 +206,21 @@ async fn run_up(dir: &Path, up: Up) -> Result<Cluster> {
 }
 
 async fn run_share(dir: &Path, share: Share) -> Result<Cluster> {
-    let Share { machine, create, nodes, gateways, workers, etcd, monitors, osds, cells, common } =
-        share;
-    let machines = Machines { nodes, gateways, workers, etcd, monitors, osds, cells };
+    let Share {
+        machine,
+        create,
+        nodes,
+        gateways,
+        workers,
+        etcd,
+        monitors,
+        osds,
+        disks,
+        cells,
+        common,
+    } = share;
+    let cells = if osds.is_empty() { 0 } else { cells };
+    let machines = Machines { nodes, gateways, workers, etcd, monitors, osds, cells, disks };
     let plan = Plan::across(&machines, &machine, common.options(false))?;
     let cluster = Cluster::lay_out(dir, plan, Lifetime::ItsOwn)?;
     if create {

@@ -9,6 +9,7 @@ use futures::future::try_join_all;
 use tessera_etcd_guard::Disk;
 use tessera_metadata::EtcdSettings;
 
+use super::detour::Detour;
 use super::tracked::Tracked;
 use super::{Cluster, Daemon, Role};
 use crate::Launch;
@@ -23,8 +24,11 @@ const ELECTION_PATIENCE: Duration = Duration::from_secs(60);
 impl Cluster {
     /// What a client of this cluster's etcd groups needs. It has the members' first addresses.
     pub fn etcd_config(&self) -> EtcdSettings {
-        let urls =
-            |members: Vec<&Daemon>| members.iter().map(|m| self.plan.url(m, m.address)).collect();
+        let url = |member: &Daemon| {
+            let detour = self.detours.get(&member.name);
+            self.plan.url(member, detour.map_or(member.address, |it| it.address))
+        };
+        let urls = |members: Vec<&Daemon>| members.into_iter().map(url).collect();
         let bucketed_tables =
             if self.plan.options.bucketed { vec!["pack".into(), "hint".into()] } else { vec![] };
         let configured = self.etcd_group_count() - self.plan.options.spare_etcd_groups;
@@ -34,6 +38,15 @@ impl Cluster {
             tls: self.tls(),
             ..EtcdSettings::default()
         }
+    }
+
+    pub(super) async fn lay_detours(&mut self) -> Result<()> {
+        let delay = self.plan.options.etcd_delay;
+        for member in Vec::from_iter(self.plan.etcd_groups().flatten().filter(|_| !delay.is_zero()))
+        {
+            self.detours.insert(member.name.clone(), Detour::to(member.address, delay).await?);
+        }
+        Ok(())
     }
 
     /// How many etcd groups there are, the spare ones included.
@@ -99,7 +112,7 @@ impl Cluster {
     pub(super) fn prepare_etcd(&self, daemon: &Daemon, group: usize) -> Result<Launch> {
         let name = &daemon.name;
         let mut launch = self
-            .launch_tessera(daemon)?
+            .launch_tessera(name)?
             .args([
                 "etcd",
                 "run",

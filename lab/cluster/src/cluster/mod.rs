@@ -1,10 +1,12 @@
-//! A whole cluster as separate processes: etcd, Ceph and nodes, on one machine or on many.
+//! A whole cluster as separate processes: etcd, nodes, and Ceph or disk servers, on one machine or on many.
 //!
 //! All that is known about it lies in its folder, so any later command can take over:
 //! `NAME/` is a daemon's disk, `logs/NAME.log` its log, and `run/` holds the plan and the pids.
 
 mod ceph;
 mod certificates;
+mod detour;
+mod disks;
 mod etcd;
 mod node;
 mod plan;
@@ -23,8 +25,10 @@ use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
+use self::detour::Detour;
+pub use self::disks::{DISK_DELETE_KEY, DISK_KEY};
 use self::plan::{Daemon, Role};
-pub use self::plan::{Machines, Options, Plan, Shape};
+pub use self::plan::{Machines, Objects, Options, Plan, Shape};
 use self::tracked::Tracked;
 use crate::{ADMIN_TOKEN, Operator};
 
@@ -59,7 +63,7 @@ pub struct Description {
 pub struct ProcessEntry {
     /// What `cluster start` calls it.
     pub name: String,
-    /// `etcd`, `mon`, `osd`, `rgw` or `node`.
+    /// `etcd`, `mon`, `osd`, `rgw`, `disk` or `node`.
     pub role: String,
     /// `None` while it is down. For an etcd member that serves it is etcd's, and not its guard's.
     pub pid: Option<u32>,
@@ -73,6 +77,8 @@ pub struct Cluster {
     folder: PathBuf,
     plan: Plan,
     lifetime: Lifetime,
+    /// The longer way to each etcd member, by its name, if the options ask for a delay.
+    detours: BTreeMap<String, Detour>,
     _temporary: Option<TempDir>,
 }
 
@@ -83,6 +89,7 @@ impl Cluster {
         let plan = Plan::on_this_machine(shape, options)?;
         let mut cluster = Self::lay_out(folder.path(), plan, Lifetime::Ours)?;
         cluster._temporary = Some(folder);
+        cluster.lay_detours().await?;
         cluster.found_etcd_groups()?;
         cluster.up().await?;
         Ok(cluster)
@@ -90,8 +97,13 @@ impl Cluster {
 
     /// Writes `plan` into `folder`, in place of any earlier one, and starts nothing.
     pub fn lay_out(folder: &Path, plan: Plan, lifetime: Lifetime) -> Result<Self> {
-        let cluster =
-            Self { folder: std::path::absolute(folder)?, plan, lifetime, _temporary: None };
+        let cluster = Self {
+            folder: std::path::absolute(folder)?,
+            plan,
+            lifetime,
+            detours: BTreeMap::new(),
+            _temporary: None,
+        };
         fs::create_dir_all(cluster.run_file(""))?;
         fs::create_dir_all(cluster.folder.join("logs"))?;
         for daemon in cluster.daemons_here() {
@@ -115,7 +127,7 @@ impl Cluster {
             return Ok(None);
         }
         let plan = serde_json::from_slice(&fs::read(file)?)?;
-        Ok(Some(Self { folder, plan, lifetime, _temporary: None }))
+        Ok(Some(Self { folder, plan, lifetime, detours: BTreeMap::new(), _temporary: None }))
     }
 
     /// Its plan.

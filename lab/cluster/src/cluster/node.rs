@@ -28,12 +28,19 @@ fn without_defaults<S: Default + Serialize>(settings: &S) -> Result<toml::Table>
 }
 
 impl Cluster {
-    /// A configuration file with which `tessera serve` joins this cluster, knowing of `cells`.
+    /// A configuration file with which `tessera serve` joins this cluster, knowing of `cells` and
+    /// of its own disks, if it has any.
     pub fn node_configuration(&self, cells: Vec<S3Settings>) -> Result<String> {
         let (partitions, etcd) =
             (self.plan.options.partitions, without_defaults(&self.etcd_config())?);
-        let cells = cells.iter().map(without_defaults).collect::<Result<_>>()?;
+        let mut cells: Vec<_> = cells.iter().map(without_defaults).collect::<Result<_>>()?;
+        cells.extend(self.plan.has_disks().then(|| toml::toml! { disks = true }));
         Ok(toml::to_string(&Configuration { partitions, etcd, cells })?)
+    }
+
+    pub(super) fn configuration_of_node(&self, number: usize) -> Result<String> {
+        let cells = (0..self.plan.cells).map(|cell| self.cell(cell).client_configuration(number));
+        self.node_configuration(cells.collect())
     }
 
     pub(super) fn prepare_node(&self, daemon: &Daemon) -> Result<Launch> {
@@ -41,13 +48,12 @@ impl Cluster {
             unreachable!("not a node")
         };
         let file = self.run_file(&format!("{}.toml", daemon.name));
-        let cells = (0..self.plan.cells).map(|cell| self.cell(cell).client_configuration(number));
-        std::fs::write(&file, self.node_configuration(cells.collect())?)?;
+        std::fs::write(&file, self.configuration_of_node(number)?)?;
 
         let roles = [gateway.then_some("gateway"), worker.then_some("worker")];
         let roles = roles.into_iter().flatten().collect::<Vec<_>>().join(",");
         let mut launch = self
-            .launch_tessera(daemon)?
+            .launch_tessera(&daemon.name)?
             .args(["serve", "--name", &daemon.name, "--roles", &roles])
             .args(["--listen", &daemon.address.to_string()])
             .args(["--admin-listen", &daemon.second_address().to_string()])
@@ -57,6 +63,9 @@ impl Cluster {
             .arg(self.data(&daemon.name))
             .env("TESSERA_CREATE_STORE", "true")
             .env("TESSERA_ADMIN_TOKEN", self.admin_token());
+        if self.plan.has_disks() {
+            launch = launch.envs(self.disk_keys());
+        }
         // A variable and not a flag, since older builds are started in the same way.
         if number < self.plan.options.fronts {
             launch = launch.env("TESSERA_FRONT", "true");

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -33,12 +34,34 @@ pub struct Shape {
     pub monitors: usize,
     /// Storage daemons in each cell.
     pub osds: usize,
+    /// Tessera's own disk servers, each with one disk. Together they are the last cell.
+    pub disks: usize,
+}
+
+/// Where a cluster keeps its objects.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Objects {
+    /// In Ceph, through its S3 gateways.
+    #[default]
+    Ceph,
+    /// On Tessera's own disk servers.
+    Disks,
+}
+
+impl Shape {
+    /// The same with its objects there. Four disk servers can lose any one, and heal.
+    pub fn on(self, objects: Objects) -> Self {
+        match objects {
+            Objects::Ceph => self,
+            Objects::Disks => Self { cells: 0, disks: 4, ..self },
+        }
+    }
 }
 
 impl Default for Shape {
     /// The least that can lose any one disk and heal, with more than one etcd group to route to.
     fn default() -> Self {
-        Self { nodes: 3, workers: 0, etcd_groups: 2, cells: 1, monitors: 3, osds: 4 }
+        Self { nodes: 3, workers: 0, etcd_groups: 2, cells: 1, monitors: 3, osds: 4, disks: 0 }
     }
 }
 
@@ -59,6 +82,8 @@ pub struct Machines {
     pub osds: Vec<String>,
     /// Independent Ceph clusters.
     pub cells: usize,
+    /// Tessera's own disk servers.
+    pub disks: Vec<String>,
 }
 
 /// What is not a matter of layout.
@@ -99,6 +124,12 @@ pub struct Options {
     /// So many of the etcd groups, from the last, are left out of the nodes' settings.
     #[serde(default)]
     pub spare_etcd_groups: usize,
+    /// The zone of each machine that has one. Disk servers are told theirs.
+    #[serde(default)]
+    pub zones: BTreeMap<String, String>,
+    /// Added to each trip to etcd by a node or a disk server. For a temporary cluster only.
+    #[serde(skip)]
+    pub etcd_delay: Duration,
 }
 
 impl Default for Options {
@@ -110,6 +141,8 @@ impl Default for Options {
             s3_gateways_per_node: None,
             s3_addresses: Vec::new(),
             spare_etcd_groups: 0,
+            zones: BTreeMap::new(),
+            etcd_delay: Duration::ZERO,
             partitions: 64,
             osd_gib: 16,
             osd_grace_seconds: 3,
@@ -160,6 +193,7 @@ pub(super) enum Role {
     Monitor { cell: usize },
     Osd { cell: usize },
     S3Gateway { cell: usize },
+    Disk,
 }
 
 impl Role {
@@ -170,6 +204,7 @@ impl Role {
             Self::Monitor { .. } => "mon",
             Self::Osd { .. } => "osd",
             Self::S3Gateway { .. } => "rgw",
+            Self::Disk => "disk",
         }
     }
 }
@@ -177,6 +212,11 @@ impl Role {
 impl Daemon {
     pub(super) fn is_node(&self) -> bool {
         matches!(self.role, Role::Node { .. })
+    }
+
+    /// Whether it needs the store, which a node makes on the engines.
+    pub(super) fn is_tessera(&self) -> bool {
+        self.is_node() || self.role == Role::Disk
     }
 
     pub(super) fn second_address(&self) -> SocketAddr {
@@ -196,12 +236,13 @@ impl Plan {
             monitors: here(shape.cells * shape.monitors),
             osds: here(shape.cells * shape.osds),
             cells: shape.cells,
+            disks: here(shape.disks),
             ..Machines::default()
         };
         Ok(Self { id: rand::random(), ..Self::deal(&machines, LOOPBACK, free_block()?, options)? })
     }
 
-    /// How many cells there are.
+    /// How many cells of Ceph there are.
     pub fn cells(&self) -> usize {
         self.cells
     }
@@ -218,10 +259,11 @@ impl Plan {
         first_port: u16,
         options: Options,
     ) -> Result<Self> {
-        let Machines { nodes, gateways, workers, etcd, monitors, osds, cells } = machines;
+        let Machines { nodes, gateways, workers, etcd, monitors, osds, cells, disks } = machines;
         ensure!(etcd.len().is_multiple_of(3), "etcd members come in threes");
         ensure!(monitors.len() >= *cells, "each cell needs a monitor");
         ensure!(osds.len() >= 3 * cells, "each cell needs three storage daemons");
+        ensure!(disks.is_empty() || disks.len() >= 3, "each pack needs three disk servers");
 
         let mut wanted = Vec::new();
         for (machines, gateway, worker) in
@@ -245,6 +287,7 @@ impl Plan {
             ensure!(hosts.clone().next().is_some(), "each cell needs an S3 gateway");
             wanted.extend(hosts.map(|number| (Role::S3Gateway { cell }, beside[number])));
         }
+        wanted.extend(disks.iter().map(|machine| (Role::Disk, machine)));
 
         let (mut next_addresses, mut counts) = (BTreeMap::new(), BTreeMap::<_, usize>::new());
         let mut daemons = Vec::new();
@@ -286,12 +329,16 @@ impl Plan {
             .take_while(|members| !members.is_empty())
     }
 
+    pub(super) fn has_disks(&self) -> bool {
+        self.daemons.iter().any(|daemon| daemon.role == Role::Disk)
+    }
+
     pub(super) fn is_here(&self, daemon: &Daemon) -> bool {
         daemon.machine == self.this_machine
     }
 
     pub(super) fn url(&self, daemon: &Daemon, address: SocketAddr) -> String {
-        let secure = self.options.tls && !matches!(daemon.role, Role::Node { .. });
+        let secure = self.options.tls && !daemon.is_node();
         format!("{}://{address}", if secure { "https" } else { "http" })
     }
 }

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future;
+use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use super::tracked::Tracked;
@@ -40,16 +41,18 @@ impl Cluster {
         self.start_nodes().await
     }
 
-    /// The same for everything but the nodes.
+    /// The same for etcd and Ceph.
     pub async fn start_engines(&self) -> Result<()> {
-        let engines = self.daemons_here().filter(|daemon| !daemon.is_node());
+        let engines = self.daemons_here().filter(|daemon| !daemon.is_tessera());
         future::try_join_all(engines.map(|it| self.within_patience(it, false))).await.map(drop)
     }
 
-    /// The same for the nodes.
+    /// The same for the nodes and the disk servers, which wait for each other in a new store. If
+    /// the plan has no node to make the store, the disk servers are left waiting for it.
     pub async fn start_nodes(&self) -> Result<()> {
-        let nodes = self.daemons_here().filter(|daemon| daemon.is_node());
-        future::try_join_all(nodes.map(|it| self.within_patience(it, false))).await.map(drop)
+        let ours = self.daemons_here().filter(|daemon| daemon.is_tessera());
+        let may_wait = !self.plan.daemons.iter().any(Daemon::is_node);
+        future::try_join_all(ours.map(|it| self.within_patience(it, may_wait))).await.map(drop)
     }
 
     /// Starts one daemon unless it is running, and waits until it serves. If it cannot serve
@@ -112,6 +115,7 @@ impl Cluster {
         std::fs::create_dir_all(self.data(&daemon.name))?;
         match daemon.role {
             Role::Node { .. } => self.prepare_node(daemon).map(Some),
+            Role::Disk => self.prepare_disk(daemon).map(Some),
             Role::Etcd { group } => self.prepare_etcd(daemon, group).map(Some),
             Role::Monitor { cell } => {
                 self.cell(cell).prepare_monitor(daemon, circumstances).await.map(Some)
@@ -124,15 +128,16 @@ impl Cluster {
     }
 
     /// Variables that are set now win over those that the plan has kept.
-    pub(super) fn launch_tessera(&self, daemon: &Daemon) -> Result<Launch> {
+    pub(super) fn launch_tessera(&self, name: &str) -> Result<Launch> {
         let variables = self.plan.options.environment.iter();
         let kept = variables.filter(|(name, _)| std::env::var_os(name).is_none());
-        Ok(Launch::new(&daemon.name, binary("tessera")?, self.log_file(&daemon.name)).envs(kept))
+        Ok(Launch::new(name, binary("tessera")?, self.log_file(name)).envs(kept))
     }
 
     async fn serves(&self, daemon: &Daemon) -> bool {
         match daemon.role {
             Role::Node { .. } => self.node_serves(daemon).await,
+            Role::Disk => TcpStream::connect(daemon.address).await.is_ok(),
             Role::Etcd { .. } => self.family(&daemon.name).len() == 2,
             Role::Monitor { cell } => self.cell(cell).monitor_serves(daemon).await,
             Role::Osd { cell } => self.cell(cell).osd_serves(daemon).await,
@@ -171,12 +176,16 @@ impl Cluster {
             has_disks(cell)
                 && down(gateways) < 2.min(self.plan.with_role(Role::S3Gateway { cell }).len())
         };
+        let disks = self.plan.with_role(Role::Disk);
+        let own_disks_answer = !disks.is_empty() && down(disks) < 2;
         match daemon.role {
             // A node serves only once a cell has confirmed that its store owns it.
-            Role::Node { .. } if !(0..self.plan.cells).any(answers) => false,
+            Role::Node { .. } if !own_disks_answer && !(0..self.plan.cells).any(answers) => false,
+            // It waits for a store, which only a node makes.
+            Role::Disk if !self.plan.daemons.iter().any(Daemon::is_node) => false,
             // A guard waits to hear from both of the others.
             Role::Etcd { .. } => down(self.plan.with_role(daemon.role)) == 0,
-            Role::Node { .. } => self.founded_etcd_groups().all(|members| {
+            Role::Node { .. } | Role::Disk => self.founded_etcd_groups().all(|members| {
                 // With one member down, any other that has yet to pass its guard is kept out too.
                 let waiting = |member: &&&Daemon| {
                     self.plan.is_here(member) && self.family(&member.name).len() == 1

@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 use tessera_metadata::{EtcdEngine, Key, Metadata, Partition, Record, Transaction};
 
 const ONE_ETCD_GROUP: Shape =
-    Shape { nodes: 0, workers: 0, etcd_groups: 1, cells: 0, monitors: 0, osds: 0 };
+    Shape { nodes: 0, workers: 0, etcd_groups: 1, cells: 0, monitors: 0, osds: 0, disks: 0 };
 const BOTH_ENGINES: Shape = Shape { cells: 1, monitors: 1, osds: 3, ..ONE_ETCD_GROUP };
 const MEMBERS: [&str; 3] = ["etcd-0", "etcd-1", "etcd-2"];
 

@@ -181,7 +181,8 @@ async fn going_back_to_the_old_store_after_the_restored_one_has_collected() -> R
 
 #[tokio::test]
 async fn moving_from_the_embedded_store_to_etcd_and_s3_on_the_cluster() -> Result<()> {
-    let shape = Shape { nodes: 0, workers: 0, etcd_groups: 1, cells: 0, monitors: 0, osds: 0 };
+    let shape =
+        Shape { nodes: 0, workers: 0, etcd_groups: 1, cells: 0, monitors: 0, osds: 0, disks: 0 };
     let (cluster, cell) =
         tokio::try_join!(Cluster::temporary(shape, Options::default()), S3::start())?;
     let (old, new, bytes) = (Site::new(&[])?, Site::new(&[])?, noise(1, 2 * MIB));

@@ -98,7 +98,8 @@ async fn nobody_is_steered_to_a_gateway_that_lacks_a_cell_which_others_reach() -
 
 #[tokio::test]
 async fn nobody_is_steered_to_a_gateway_that_lacks_an_etcd_group() -> Result<()> {
-    let shape = Shape { nodes: 0, workers: 0, etcd_groups: 2, cells: 0, monitors: 0, osds: 0 };
+    let shape =
+        Shape { nodes: 0, workers: 0, etcd_groups: 2, cells: 0, monitors: 0, osds: 0, disks: 0 };
     let (cluster, cell) =
         (Cluster::temporary(shape, Options::default()).await?, S3::start().await?);
     let groups = cluster.etcd_config().groups;

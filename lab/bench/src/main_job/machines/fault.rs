@@ -32,6 +32,8 @@ pub(super) enum Victim {
     EtcdFollower,
     /// Ceph's first storage daemon.
     Osd,
+    /// The first of Tessera's own disk servers.
+    Disk,
     /// Every daemon on one in 50 of the machines of nodes and storage daemons.
     Servers,
     /// Every daemon of the last cell.
@@ -48,6 +50,7 @@ impl FromStr for Victim {
             "etcd" => Self::EtcdLeader,
             "etcd-follower" => Self::EtcdFollower,
             "osd" => Self::Osd,
+            "disk" => Self::Disk,
             "servers" => Self::Servers,
             "cell" => Self::Cell,
             _ => bail!("there is no victim {name}: see --help"),
@@ -70,6 +73,8 @@ impl Fault {
             Victim::Gateway => vec![format!("node-{}", layout.gateways.len() - 1)],
             Victim::Front => vec!["node-0".into()],
             Victim::Osd => vec!["osd-0".into()],
+            Victim::Disk => vec!["disk-0".into()],
+            Victim::Cell if layout.cells == 0 => cluster.disk_servers(),
             Victim::Cell => cluster.daemons_of_cell(cluster.plan().cells() - 1),
             Victim::Servers => {
                 let servers = layout.gateways.iter().chain(&layout.workers).chain(&layout.osds);

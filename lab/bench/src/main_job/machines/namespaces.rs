@@ -43,8 +43,10 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     std::fs::create_dir_all(&args.dir)?;
     ensure!(args.dir.read_dir()?.next().is_none(), "{} is not empty", args.dir.display());
     // Nothing can be fetched from inside the namespaces.
-    for fetch in [lab_tools::etcd, lab_tools::ceph, lab_tools::nginx_and_wrk] {
-        fetch()?;
+    lab_tools::etcd()?;
+    lab_tools::nginx_and_wrk()?;
+    if layout.cells > 0 {
+        lab_tools::ceph()?;
     }
     let tools = lab_tools::virtual_networks()?;
 
