@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::{StreamExt, stream};
 use lab_data::Checkpoint;
-use lab_driver::{Client, Content, Exchange, Program, Protocol, Repository, Resolved};
+use lab_driver::{Client, Content, Exchange, Program, Protocol, Repository, Resolved, XetSession};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -77,6 +77,17 @@ impl Share {
     }
 }
 
+/// What takes Tessera's place in the lower steps of the ladder. All of them send one file.
+#[derive(Clone)]
+pub(crate) enum Substitute {
+    /// A plain web server, which gets one request for each pull.
+    WebServer,
+    /// A [stand-in](super::stand_in), which gets all of a pull's requests.
+    StandIn,
+    /// These stand-ins send the bytes, once Tessera has answered all the requests before those.
+    ForBytes(Arc<[String]>),
+}
+
 /// Plays the schedule from `start`, and then reads back what it pushed.
 pub(crate) async fn play(
     workload: Workload,
@@ -122,18 +133,25 @@ pub(crate) async fn play_at_fronts(
     play_jobs(workload, mine.map(job).collect(), (gateways, preference), start).await
 }
 
-/// Plays the schedule's pulls against plain web servers, which all have the one file `reference`.
+/// Plays the schedule's pulls against a substitute, whose servers all have the one file `reference`.
 pub(crate) async fn play_reference(
     workload: Workload,
     estate: &Estate,
-    (servers, reference): (&[String], &Arc<Checkpoint>),
+    (servers, substitute, reference): (&[String], Substitute, &Arc<Checkpoint>),
     (share, preference): (Share, &Preference),
     start: Instant,
 ) -> Result<Record> {
     let mine = share.of(&workload, estate).into_iter();
     let job = |(transfer, turn): (Transfer, usize)| {
-        let client = Client::new(&servers[0]);
-        Job { reference: Some(reference.clone()), ..Job::new((transfer, turn), estate, client) }
+        let mut client = Client::new(&servers[0]);
+        if let Some(token) = transfer.credential.token(workload.seed) {
+            client = client.token(&token);
+        }
+        let client = client.in_process_of(transfer.program);
+        Job {
+            reference: Some((substitute.clone(), reference.clone())),
+            ..Job::new((transfer, turn), estate, client)
+        }
     };
     play_jobs(workload, mine.map(job).collect(), (servers, preference), start).await
 }
@@ -186,8 +204,8 @@ struct Job {
     is_private: bool,
     /// Whether the pull is made as `tessera pull` makes it.
     own_client: bool,
-    /// The file that is pulled in place of `checkpoint`, from a plain web server.
-    reference: Option<Arc<Checkpoint>>,
+    /// The file that is pulled in place of `checkpoint`, and from where.
+    reference: Option<(Substitute, Arc<Checkpoint>)>,
 }
 
 impl Job {
@@ -279,7 +297,7 @@ impl Job {
         puller: Puller,
         range: Range<u64>,
     ) -> lab_driver::Result<Outcome> {
-        if let Some(reference) = &self.reference {
+        if let Some((Substitute::WebServer, reference)) = &self.reference {
             return pull_reference(repository, reference, range).await;
         }
         let (path, range) = (&path(self.transfer.version), &range);
@@ -288,7 +306,16 @@ impl Job {
                 true => repository.commit_of("main").await?,
                 false => "main".into(),
             };
-            pull_at(&repository, puller, (&revision, path), &self.checkpoint, range.clone()).await
+            let (place, range) = ((&*revision, &**path), range.clone());
+            match &self.reference {
+                None => pull_at(&repository, puller, place, &self.checkpoint, range).await,
+                Some((Substitute::ForBytes(senders), reference)) => {
+                    ask_all_but_bytes(&repository, self.transfer.program, place, &range).await?;
+                    let sender = repository.at(&senders[rand::random_range(..senders.len())]);
+                    pull_reference(&sender, reference, range).await
+                }
+                Some((_, reference)) => pull_at(&repository, puller, place, reference, range).await,
+            }
         })
         .await
     }
@@ -362,6 +389,23 @@ async fn pull_at(
         return Ok(Outcome::Failed("the file is not offered as chunks".into()));
     }
     read(repository, puller, &file, expected, range).await
+}
+
+/// Makes the requests of a pull that come before its bytes.
+async fn ask_all_but_bytes(
+    repository: &Repository,
+    program: Program,
+    (revision, path): (&str, &str),
+    range: &Range<u64>,
+) -> lab_driver::Result<()> {
+    let file = repository.resolve_as(program, revision, path, Some(range)).await?;
+    if let (Protocol::Xet, Some((hash, token_url))) = (program.protocol(), file.xet) {
+        XetSession::open(repository.client(), &token_url)
+            .await?
+            .reconstruction(&hash, range)
+            .await?;
+    }
+    Ok(())
 }
 
 /// Pulls a range of the one file that a plain web server has, and checks it.

@@ -47,7 +47,7 @@ pub(super) fn steps(runs: &[Run], load_seconds: u64) -> Vec<Step> {
             phases.extend(previous.is_some_and(differs).then_some(Phase::StopNodes));
             phases.extend([Phase::StartNodes, Phase::Prepare]);
         }
-        if run.kind != Kind::Nginx {
+        if run.kind.needs_nodes() {
             phases.extend([Phase::StopNodes, Phase::MakeCold]);
             previous = Some(run);
         }
