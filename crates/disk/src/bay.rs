@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tessera_objects::Payload;
-use tessera_runtime::random;
+use tessera_runtime::{compute, random};
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::holder::{Holder, Label, Verdict};
 use crate::{Description, DiskId, Error, Medium, Membership, Reply, Request, Result, Site};
@@ -15,14 +15,14 @@ use crate::{Description, DiskId, Error, Medium, Membership, Reply, Request, Resu
 /// How often a disk makes a new mark, unless a setting says otherwise. A disk that loses less
 /// than this of its latest writes is found out only by a scrub.
 pub const MARK_INTERVAL: Duration = Duration::from_secs(60);
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const LEAST_PAUSE: Duration = Duration::from_secs(1);
 /// After so many marks, a disk compares its records with the store's again.
 const MARKS_BETWEEN_COMPARISONS: u32 = 30;
 
 /// One folder of a disk server, and whichever disk is in it now.
 pub struct Bay {
     site: Site,
-    open: Box<dyn Fn() -> Result<Medium> + Send + Sync>,
+    open: Arc<dyn Fn() -> Result<Medium> + Send + Sync>,
     holder: Mutex<Option<Arc<Holder>>>,
     /// What came of the latest attempt to prove its age, once there has been one.
     outcome: Mutex<Option<Result<()>>>,
@@ -34,7 +34,7 @@ impl Bay {
     /// A bay whose medium `open` gives. That is called again whenever the disk may have been replaced.
     pub fn new(site: Site, open: impl Fn() -> Result<Medium> + Send + Sync + 'static) -> Arc<Self> {
         let (holder, outcome, has_changed) = Default::default();
-        Arc::new(Self { site, open: Box::new(open), holder, outcome, has_changed })
+        Arc::new(Self { site, open: Arc::new(open), holder, outcome, has_changed })
     }
 
     /// Where it is.
@@ -60,7 +60,7 @@ impl Bay {
     /// Reads the label, if there is one. From then on the disk serves what it has, and describes itself.
     pub async fn load(&self) -> Result<()> {
         if self.id().is_none() {
-            let holder = Holder::open((self.open)()?, self.site.clone()).await?;
+            let holder = Holder::open(self.medium().await?, self.site.clone()).await?;
             *self.holder.lock() = holder;
         }
         Ok(())
@@ -73,10 +73,16 @@ impl Bay {
         request: Request,
         body: Payload,
     ) -> Result<(Reply, Payload)> {
+        let needs_store = matches!(request, Request::Put { .. } | Request::Follow { .. });
         let holder = self.holder.lock().clone().filter(|holder| holder.id == disk);
         let answer = holder.ok_or(Error::NoSuchDisk { disk })?.answer(request, body).await;
-        if matches!(answer, Err(Error::NoSuchDisk { .. })) {
-            self.has_changed.notify_one();
+        // The next mark shows whether the disk or the store is another by now.
+        match answer {
+            Err(Error::NoSuchDisk { .. }) => self.has_changed.notify_one(),
+            Err(Error::Unavailable { .. } | Error::Misconfigured { .. }) if needs_store => {
+                self.has_changed.notify_one();
+            }
+            _ => {}
         }
         answer
     }
@@ -98,15 +104,17 @@ impl Bay {
             {
                 tracing::warn!(path = self.site.path, %error, "a disk is not in order");
             }
-            let pause = if outcome.is_ok() { interval } else { interval.min(RETRY_INTERVAL) };
+            let pause = interval.mul_f64(0.75 + random::<f64>() / 4.0);
+            sleep(pause.min(LEAST_PAUSE)).await;
             last_failure = outcome.err();
-            let pause = pause.mul_f64(0.75 + random::<f64>() / 4.0);
-            let _either_will_do = timeout(pause, self.has_changed.notified()).await;
+            if last_failure.is_none() {
+                let rest = pause.saturating_sub(LEAST_PAUSE);
+                let _either_will_do = timeout(rest, self.has_changed.notified()).await;
+            }
         }
     }
 
     /// Makes one mark. An empty disk first gets an id, and so does one that turns out to be superseded.
-    /// Calls must not overlap.
     pub async fn prove(&self, membership: &Membership) -> Result<()> {
         let outcome = self.label_and_mark(membership).await;
         *self.outcome.lock() = Some(outcome.clone());
@@ -124,6 +132,11 @@ impl Bay {
         let Some(holder) = self.holder.lock().clone() else { return };
         holder.retire().await;
         *self.holder.lock() = None;
+    }
+
+    async fn medium(&self) -> Result<Medium> {
+        let open = self.open.clone();
+        compute(move || open()).await
     }
 
     async fn label_and_mark(&self, membership: &Membership) -> Result<()> {
@@ -147,7 +160,7 @@ impl Bay {
                 }
                 self.unload().await;
             }
-            Label::write_new(&(self.open)()?, membership.identity).await?;
+            Label::write_new(&self.medium().await?, membership.identity).await?;
         }
         Err(Error::unavailable("its label does not stay as it was written"))
     }

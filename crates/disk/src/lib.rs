@@ -16,6 +16,7 @@ mod ids;
 mod medium;
 mod memory;
 mod volume_record;
+mod wire;
 
 pub use bay::{Bay, MARK_INTERVAL};
 pub use calls::{Line, Reply, Request};
@@ -27,3 +28,4 @@ pub use ids::{DiskId, Generation, VolumeId};
 pub use medium::Medium;
 pub use memory::{MemoryDisks, MemoryLine};
 pub use volume_record::{COPIES, Coding, Holding, Tenure, VolumeRecord};
+pub use wire::{Acceptor, ClientSettings, Key, Server, ServerSettings, WireConnector, authority_of};

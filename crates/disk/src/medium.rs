@@ -1,11 +1,13 @@
 //! What a holder keeps its files on.
 
+use std::fs::{File, TryLockError};
+use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tessera_objects::Bucket;
+use tessera_objects::{Bucket, DirectoryBucket};
 use tessera_runtime::Reserve;
 
 use crate::{Error, Object, Result, Space, frames};
@@ -24,6 +26,24 @@ impl Medium {
     /// Any bucket, with a way to learn how full it is.
     pub fn new(bucket: Arc<dyn Bucket>, space: impl Fn() -> Space + Send + Sync + 'static) -> Self {
         Self { bucket, space: Arc::new(space) }
+    }
+
+    /// A folder, which must exist, and which stays locked for as long as the medium is in use.
+    pub fn directory(path: &Path) -> Result<Self> {
+        let wrong = |cause: String| Error::misconfigured(format!("{}: {cause}", path.display()));
+        let unopened = |error| wrong(format!("{error}; mount the disk, or make the folder"));
+        let lock = File::open(path).map_err(unopened)?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => wrong("it is being served already".into()),
+            TryLockError::Error(error) => wrong(error.to_string()),
+        })?;
+        let bucket = DirectoryBucket::open_uncached(path)?;
+        let reserve = Reserve::of(path).map_err(unopened)?;
+        Ok(Self::new(Arc::new(bucket), move || {
+            let _held_by_this_closure = &lock;
+            let (total_bytes, free_bytes) = reserve.total_and_free_bytes().unwrap_or_default();
+            Space { total_bytes, free_bytes }
+        }))
     }
 
     /// A bucket that always says that it has a terabyte free.

@@ -1,11 +1,14 @@
-//! Writes a new file past the kernel's cache.
+//! Writes a new file, and reads one, past the kernel's cache.
 //!
 //! Most packs are not read for days. Caching one costs a fresh page for every 4 KiB, pushes out
 //! what is being read, and leaves the whole pack for its sync, behind which other syncs then wait.
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
 
+use bytes::Bytes;
 use tessera_runtime::Buffer;
 
 use crate::Payload;
@@ -57,6 +60,33 @@ fn write_sectors(file: &mut File, mut bytes: &[u8]) -> io::Result<()> {
     Ok(())
 }
 
+/// Reads a range that lies within the file.
+pub(crate) fn read(file: &File, range: Range<u64>) -> io::Result<Bytes> {
+    let skipped = range.start as usize % SECTOR_BYTES;
+    let (first, wanted) = (range.start - skipped as u64, skipped + (range.end - range.start) as usize);
+    let length = wanted.next_multiple_of(SECTOR_BYTES);
+    let mut buffer = Buffer::new(length + SECTOR_BYTES);
+    let start = buffer.as_ptr().addr().wrapping_neg() % SECTOR_BYTES;
+    let sectors = &mut buffer[start..][..length];
+    set_direct(file, true).ok();
+    let filled = match file.read_at(sectors, first) {
+        Err(error) if error.kind() == ErrorKind::InvalidInput => 0,
+        outcome => outcome?,
+    };
+    if filled < wanted {
+        // As for a write, the cache takes over where the disk will not go on.
+        set_direct(file, false)?;
+        file.read_exact_at(&mut sectors[filled..wanted], first + filled as u64)?;
+    }
+    Ok(buffer.freeze().slice(start + skipped..start + wanted))
+}
+
+/// Drops a synced file from the cache. A refusal costs only memory.
+pub(crate) fn evict(file: &File) {
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).ok();
+}
+
 #[cfg(target_os = "linux")]
 fn set_direct(file: &File, is_direct: bool) -> io::Result<()> {
     use rustix::fs::{OFlags, fcntl_setfl};
@@ -70,7 +100,6 @@ fn set_direct(_: &File, _: bool) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use bytes::Bytes;
     use tempfile::NamedTempFile;
 
     use super::*;
@@ -83,6 +112,10 @@ mod tests {
             let mut file = NamedTempFile::new().unwrap();
             write(&Disk::new(), file.as_file_mut(), &parts.collect()).unwrap();
             assert!(std::fs::read(file.path()).unwrap() == all[..length], "{length} bytes");
+            for range in [0..length, length / 3..length / 2, length / 2..length, length..length] {
+                let found = read(file.as_file(), range.start as u64..range.end as u64).unwrap();
+                assert!(found == all[range.clone()], "{range:?} of {length}");
+            }
         }
     }
 

@@ -44,6 +44,7 @@ struct Directory {
     disk: Disk,
     reserve: Reserve,
     heir: FileOwner,
+    is_cached: bool,
 }
 
 /// The folder in which this process writes aside.
@@ -55,8 +56,16 @@ struct Staging {
 impl DirectoryBucket {
     /// Opens the folder, creating it if need be, and reclaims what a crash left half written.
     pub fn open(root: impl AsRef<Path>) -> Result<Self> {
-        let root = root.as_ref();
-        match Directory::open(root) {
+        Self::open_with(root.as_ref(), true)
+    }
+
+    /// The same, but no object stays in the kernel's cache, and every read comes from the disk itself.
+    pub fn open_uncached(root: impl AsRef<Path>) -> Result<Self> {
+        Self::open_with(root.as_ref(), false)
+    }
+
+    fn open_with(root: &Path, is_cached: bool) -> Result<Self> {
+        match Directory::open(root, is_cached) {
             Ok(directory) => Ok(Self(Arc::new(directory))),
             Err(error) if is_full(&error) => Err(Error::Full),
             Err(error) => {
@@ -93,7 +102,7 @@ impl Bucket for DirectoryBucket {
         // No upload heals a claim, a marker or the log, so their readers go on waiting.
         let (may_be_damaged, owned) = (!is_reserved(name), name.to_owned());
         let read = self.with_file(name, move |it, path| {
-            let read = || unless_missing(read_range(&it.disk, path, range.clone()));
+            let read = || unless_missing(it.read_range(path, range.clone()));
             let found = match read() {
                 Err(error) if may_be_damaged && is_damage(&error) && it.takes_writes() => read(),
                 found => return found.map(Ok),
@@ -164,7 +173,7 @@ impl Staging {
 }
 
 impl Directory {
-    fn open(root: &Path) -> io::Result<Self> {
+    fn open(root: &Path, is_cached: bool) -> io::Result<Self> {
         let root = std::path::absolute(root)?;
         fs::create_dir_all(root.join(STAGING))?;
         let (reserve, heir) = (Reserve::of(&root)?, FileOwner::of(&root)?);
@@ -172,7 +181,7 @@ impl Directory {
         make_private(&opened_root)?;
         let durable_folders = Mutex::new(HashSet::from([root.clone()]));
         let disk = Disk::new();
-        Ok(Self { root, opened_root, staging, durable_folders, disk, reserve, heir })
+        Ok(Self { root, opened_root, staging, durable_folders, disk, reserve, heir, is_cached })
     }
 
     fn put(&self, path: &Path, payload: &Payload, turn: Option<Turn>) -> io::Result<()> {
@@ -186,6 +195,9 @@ impl Directory {
             drop(turn);
             if durably {
                 file.sync_data()?;
+            }
+            if !self.is_cached {
+                direct::evict(&file);
             }
             // Nothing lies between us and the disk that could verify a checksum, but this is cheap.
             if file.metadata()?.len() != payload.content_length() as u64 {
@@ -211,6 +223,18 @@ impl Directory {
         }
         drop(staging);
         self.put(path, payload, None)
+    }
+
+    fn read_range(&self, path: &Path, range: Range<u64>) -> io::Result<Bytes> {
+        let file = File::open(path)?;
+        let size = file.metadata()?.len();
+        let (start, end) = (range.start.min(size), range.end.min(size));
+        if !self.is_cached {
+            return self.disk.read(end - start, || direct::read(&file, start..end));
+        }
+        let mut buffer = Buffer::new((end - start) as usize);
+        self.disk.read(end - start, || file.read_exact_at(&mut buffer, start))?;
+        Ok(buffer.freeze())
     }
 
     /// Tells a bad sector from a disk that is out of reach, whose objects may all be sound.
@@ -248,15 +272,6 @@ fn make_private(root: &File) -> io::Result<()> {
 
 fn sync_folder(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
-}
-
-fn read_range(disk: &Disk, path: &Path, range: Range<u64>) -> io::Result<Bytes> {
-    let file = File::open(path)?;
-    let size = file.metadata()?.len();
-    let (start, end) = (range.start.min(size), range.end.min(size));
-    let mut buffer = Buffer::new((end - start) as usize);
-    disk.read(end - start, || file.read_exact_at(&mut buffer, start))?;
-    Ok(buffer.freeze())
 }
 
 /// The objects under `prefix` in one folder. Folders that may hold more are added to `folders`.

@@ -76,11 +76,22 @@ impl Reserve {
         IS_LENT.try_with(|()| ()).is_ok()
     }
 
+    /// The size of the disk, and how much of it ordinary writes may still take.
+    pub fn total_and_free_bytes(&self) -> io::Result<(u64, u64)> {
+        let (total, free, reserve) = self.measure()?;
+        Ok((total, free.saturating_sub(reserve)))
+    }
+
+    /// The disk's size, what is free of it, and the reserve.
+    fn measure(&self) -> io::Result<(u64, u64, u64)> {
+        let disk = fstatvfs(&self.folder)?;
+        let [total, free] = [disk.f_blocks, disk.f_bavail].map(|it| it.saturating_mul(disk.f_frsize));
+        Ok((total, free, MOST_BYTES.min(total / PART_OF_DISK)))
+    }
+
     /// Says whether the current task may write so many bytes. If not, the error is `StorageFull`.
     pub fn admit(&self, bytes: u64) -> io::Result<()> {
-        let disk = fstatvfs(&self.folder)?;
-        let free = disk.f_bavail.saturating_mul(disk.f_frsize);
-        let reserve = MOST_BYTES.min(disk.f_blocks.saturating_mul(disk.f_frsize) / PART_OF_DISK);
+        let (_, free, reserve) = self.measure()?;
         let to_hold = MOST_HELD_BYTES.min(reserve / 2);
         let held =
             self.held.as_ref().map_or(Ok(to_hold), |file| file.metadata().map(|it| it.len()))?;

@@ -79,11 +79,15 @@ impl Label {
 
 #[tessera_runtime::boxed]
 impl Holder {
-    /// Makes a new mark, and reports the disk's site and space with it. Only one task may call this.
+    /// Makes a new mark, and reports the disk's site and space with it.
     pub(crate) async fn mark(self: Arc<Self>, membership: Membership) -> Result<Verdict> {
         self.change(move |holder| async move {
+            let _turn = holder.marking.lock().await;
             loop {
                 if let Some(verdict) = holder.try_to_mark(&membership).await? {
+                    if holder.membership().is_ok_and(|it| it.identity != membership.identity) {
+                        holder.forget_proof();
+                    }
                     *holder.proved.lock() = (verdict == Verdict::Current).then_some(membership);
                     return Ok(verdict);
                 }

@@ -9,6 +9,7 @@ mod objects;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use parking_lot::Mutex;
 use tessera_metadata::{Identity, Metadata};
@@ -38,6 +39,7 @@ pub(crate) struct Holder {
     site: Site,
     /// As it is on the medium.
     label: Mutex<Label>,
+    marking: tokio::sync::Mutex<()>,
     /// The store to which it has proved its age.
     proved: Mutex<Option<Membership>>,
     volumes: Mutex<BTreeMap<VolumeId, Arc<Volume>>>,
@@ -52,8 +54,8 @@ impl Holder {
         let Some(label) = Label::load(&medium).await? else { return Ok(None) };
         let volumes = Mutex::new(Volume::load_all(&medium, label.store).await?);
         let (id, label) = (label.id, Mutex::new(label));
-        let (proved, is_retired) = Default::default();
-        Ok(Some(Arc::new(Self { id, medium, site, label, proved, volumes, is_retired })))
+        let (marking, proved, is_retired) = Default::default();
+        Ok(Some(Arc::new(Self { id, medium, site, label, marking, proved, volumes, is_retired })))
     }
 
     /// Waits for the changes that are under way, and allows no more.
@@ -64,6 +66,7 @@ impl Holder {
 
     pub(crate) fn forget_proof(&self) {
         *self.proved.lock() = None;
+        self.volumes.lock().values().for_each(|it| it.is_followed.store(false, SeqCst));
     }
 
     pub(crate) fn describe(&self) -> Description {

@@ -8,6 +8,7 @@ mod check;
 mod completions;
 mod config;
 mod default_branch;
+mod disk;
 mod etcd;
 mod etcd_groups;
 mod gc;
@@ -64,6 +65,7 @@ pub(crate) enum Command {
     Block(block::Args),
     Audit(audit::Args),
     Cell(cell::Args),
+    Disk(disk::Args),
     Backup(backup::Args),
     Etcd(etcd::Args),
     Completions(completions::Args),
@@ -96,6 +98,7 @@ impl Command {
             Self::Block(args) => block::run(args, output).await,
             Self::Audit(args) => audit::run(args, output).await,
             Self::Cell(args) => cell::run(args, output).await,
+            Self::Disk(args) => disk::run(args, output).await,
             Self::Backup(args) => backup::run(args, output).await,
             Self::Etcd(args) => etcd::run(args, output).await,
             Self::Completions(args) => completions::run(args),

@@ -29,10 +29,10 @@ use crate::drop_privileges::become_owner_of;
 use crate::exit::failure;
 use crate::settings::{Settings, file};
 
-const METADATA: &str = "metadata.sqlite";
+pub(super) const METADATA: &str = "metadata.sqlite";
 const OBJECTS: &str = "objects";
-const EMBEDDED_PARTITIONS: u16 = 16;
-const CLUSTER_PARTITIONS: u16 = 4096;
+pub(super) const EMBEDDED_PARTITIONS: u16 = 16;
+pub(super) const CLUSTER_PARTITIONS: u16 = 4096;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// Where the store is.

@@ -6,6 +6,7 @@ mod cell_keys;
 mod check;
 mod client_routes;
 mod connections;
+pub(crate) mod disk_server;
 mod engines;
 mod first_cell;
 mod legacy;

@@ -27,7 +27,11 @@ pub(super) struct Tls {
 impl Tls {
     /// Loads the certificate, if one is set.
     pub(super) fn configured(network: &Network) -> Result<Option<Self>> {
-        let (certificate, key) = match (&network.tls_certificate, &network.tls_key) {
+        Self::of(&network.tls_certificate, &network.tls_key)
+    }
+
+    pub(super) fn of(certificate: &Option<PathBuf>, key: &Option<PathBuf>) -> Result<Option<Self>> {
+        let (certificate, key) = match (certificate, key) {
             (None, None) => return Ok(None),
             (Some(certificate), Some(key)) => (certificate.clone(), key.clone()),
             _ => return Err(failure(ErrorKind::Invalid, "set both tls_certificate and tls_key")),

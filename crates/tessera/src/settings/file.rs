@@ -4,11 +4,12 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use clap::{ArgMatches, Command};
+use clap::{Arg, ArgMatches, Args, Command};
 use serde::de::DeserializeOwned;
 use tessera_runtime::ErrorKind;
 use toml::{Table, Value};
 
+use super::{DiskServer, Settings};
 use crate::drop_privileges::as_operator;
 use crate::exit::failure;
 
@@ -54,7 +55,12 @@ fn with_defaults(mut command: Command, matches: &ArgMatches, file: Table) -> Res
         if SECTIONS.contains(&key.as_str()) {
             continue;
         }
-        if key == "config" || !command.get_arguments().any(|argument| argument.get_id() == &key) {
+        if key == "config" || !has(&command, &key) {
+            // Nodes and disk servers can share a file, and each passes over the other's keys.
+            let shared = [Settings::augment_args, DiskServer::augment_args];
+            if key != "config" && shared.iter().any(|add| has(&add(Command::new("")), &key)) {
+                continue;
+            }
             bail!("`{key}` is not a setting; `tessera config` lists them");
         }
         let values = match value {
@@ -69,10 +75,14 @@ fn with_defaults(mut command: Command, matches: &ArgMatches, file: Table) -> Res
     Ok(command)
 }
 
+fn has(command: &Command, key: &str) -> bool {
+    command.get_arguments().any(|argument| argument.get_id() == key)
+}
+
 /// Parses one value by itself, so that the error can name its key and not a flag that nobody used.
 fn check(command: &Command, key: &str, value: &str) -> Result<()> {
-    let flag = format!("--{}={value}", key.replace('_', "-"));
     let argument = command.get_arguments().find(|argument| argument.get_id() == key).cloned();
+    let flag = format!("--{}={value}", argument.as_ref().and_then(Arg::get_long).unwrap_or(key));
     match Command::new("").args(argument).try_get_matches_from(["", &flag]) {
         Ok(_) => Ok(()),
         Err(error) => match std::error::Error::source(&error) {

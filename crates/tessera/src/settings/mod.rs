@@ -3,6 +3,8 @@
 
 mod backups;
 pub(crate) mod collection;
+mod disk_server;
+mod disks;
 pub(crate) mod file;
 mod limits;
 mod logging;
@@ -18,6 +20,8 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tessera_admin::Role;
 use tessera_runtime::ErrorKind;
 
+pub(crate) use self::disk_server::DiskServer;
+pub(crate) use self::disks::DiskAccess;
 pub(crate) use self::limits::Limits;
 pub(crate) use self::logging::{LogFormat, Logging};
 pub(crate) use self::migration::Migration;
@@ -78,6 +82,8 @@ pub(crate) struct Settings {
     pub(crate) collection: collection::Collection,
     #[command(flatten)]
     pub(crate) backups: backups::Backups,
+    #[command(flatten)]
+    pub(crate) disks: DiskAccess,
     #[command(flatten)]
     pub(crate) migration: Migration,
     #[command(flatten)]

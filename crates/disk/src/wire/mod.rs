@@ -1,0 +1,41 @@
+//! The protocol between nodes and disk servers: plain or TLS connections, with one call at a time on each.
+//!
+//! A connection begins with a [greeting], in which both ends prove the store's key. Then come [message]s.
+
+mod client;
+mod greeting;
+mod message;
+mod metrics;
+mod server;
+
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader};
+
+pub use self::client::{ClientSettings, WireConnector, authority_of};
+pub use self::greeting::Key;
+pub use self::server::{Acceptor, Server, ServerSettings};
+use crate::{Description, DiskId, Reply, Request, Result};
+
+trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+/// The buffer lets one system call read a message's head. Longer reads pass it by.
+type Connection = BufReader<Box<dyn Stream>>;
+
+fn buffered(stream: impl Stream + 'static) -> Connection {
+    BufReader::with_capacity(2048, Box::new(stream))
+}
+
+#[derive(Serialize, Deserialize)]
+enum Call {
+    Disk(DiskId, Request),
+    /// Which disks the server has.
+    Census,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Answer {
+    Disk(Result<Reply>),
+    Census(Vec<Description>),
+}

@@ -1,0 +1,182 @@
+//! The disk server's end of the wire, with its limits.
+//!
+//! Each disk has its own turns for each kind of call. So a disk that hangs takes no thread from the
+//! others, and a pull never waits for a turn behind a write or a repair.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use prometheus_client::registry::Registry;
+use tessera_objects::Payload;
+use tessera_runtime::{Gate, Turn};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use super::greeting::{self, Rights};
+use super::metrics::Metrics;
+use super::{Answer, Call, Connection, Key, buffered, message};
+use crate::{Bay, DiskId, Error, MAX_OBJECT_BYTES, Reply, Request, Result};
+
+const GREETING_TIME: Duration = Duration::from_secs(5);
+const IDLE_TIME: Duration = Duration::from_secs(120);
+/// How long a call may wait for its turn at a disk.
+const QUEUE_TIME: Duration = Duration::from_secs(60);
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+const MOST_REQUEST_BYTES: usize = 4096;
+/// A read with no end is usually of a manifest. It is counted as this much until its length is known.
+const OPEN_READ_BYTES: u64 = 4 << 20;
+/// Calls at once on one disk: reads, writes, checks of whole objects, repairs, and all others.
+const TURNS: [usize; 5] = [32, 16, 8, 2, 16];
+
+/// Gives the certificate in use, which may be renewed.
+pub type Acceptor = Arc<dyn Fn() -> TlsAcceptor + Send + Sync>;
+
+/// What a disk server asks of its callers, and how much it takes on.
+#[derive(Clone)]
+pub struct ServerSettings {
+    /// Every call needs it.
+    pub key: Key,
+    /// A deletion needs it too.
+    pub delete_key: Key,
+    /// With it, every connection uses TLS.
+    pub tls: Option<Acceptor>,
+    /// Further connections are closed at once.
+    pub max_connections: usize,
+    /// For the bytes of calls under way. Half is for reads and half for writes, and further calls wait.
+    pub memory_bytes: u64,
+}
+
+/// Serves any number of disks at one address.
+pub struct Server {
+    bays: Vec<(Arc<Bay>, [Semaphore; TURNS.len()])>,
+    settings: ServerSettings,
+    incoming: Gate,
+    outgoing: Gate,
+    metrics: Metrics,
+}
+
+fn kind_of(request: &Request) -> usize {
+    match request {
+        Request::Get { .. } | Request::Stamp { .. } => 0,
+        Request::Put { .. } => 1,
+        Request::Verify { .. } => 2,
+        Request::Mend { .. } => 3,
+        _ => 4,
+    }
+}
+
+/// A short call passes long ones that came a little before it.
+async fn room_in(gate: &Gate, bytes: u64) -> Option<Turn> {
+    match (bytes, gate.try_enter(bytes)) {
+        (0, _) => None,
+        (_, Some(turn)) => Some(turn),
+        _ => Some(gate.enter(bytes, Instant::now() + Duration::from_nanos(bytes)).await),
+    }
+}
+
+#[tessera_runtime::boxed]
+impl Server {
+    /// The most threads that the calls to one disk can block.
+    pub const THREADS_FOR_ONE_DISK: usize = 96;
+
+    /// A server of whatever disks are in these bays. Someone else must [tend](Bay::tend) them.
+    pub fn new(bays: &[Arc<Bay>], settings: ServerSettings) -> Arc<Self> {
+        let metrics = Metrics::default();
+        let bays = bays.iter().map(|bay| (bay.clone(), TURNS.map(Semaphore::new))).collect();
+        let [incoming, outgoing] = [(); 2].map(|()| Gate::new(settings.memory_bytes / 2));
+        Arc::new(Self { bays, settings, incoming, outgoing, metrics })
+    }
+
+    /// Adds its calls, bytes, connections and disks, under `disk_server_`.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        self.metrics.register(registry, self.bays.iter().map(|(bay, _)| bay.clone()).collect());
+    }
+
+    /// Never returns. Dropping it closes every connection.
+    pub async fn serve(self: Arc<Self>, listener: TcpListener) {
+        let mut connections = JoinSet::new();
+        loop {
+            let Ok((stream, peer)) = listener.accept().await else {
+                sleep(ACCEPT_PAUSE).await;
+                continue;
+            };
+            while connections.try_join_next().is_some() {}
+            if connections.len() >= self.settings.max_connections {
+                self.metrics.refused("too_many");
+                continue;
+            }
+            let server = self.clone();
+            connections.spawn(async move {
+                server.metrics.connections.inc();
+                if let Err(error) = server.converse(stream).await {
+                    tracing::debug!(%peer, %error, "a connection has ended");
+                }
+                server.metrics.connections.dec();
+            });
+        }
+    }
+
+    async fn greet(&self, stream: TcpStream) -> io::Result<(Connection, Rights)> {
+        stream.set_nodelay(true)?;
+        let ServerSettings { key, delete_key, tls, .. } = &self.settings;
+        let mut connection = match tls {
+            Some(acceptor) => buffered(acceptor().accept(stream).await?),
+            None => buffered(stream),
+        };
+        let rights = greeting::as_server(&mut connection, key, delete_key).await?;
+        Ok((connection, rights))
+    }
+
+    async fn converse(&self, stream: TcpStream) -> io::Result<()> {
+        let (mut connection, rights) = timeout(GREETING_TIME, self.greet(stream)).await??;
+        if rights == Rights::Nothing {
+            self.metrics.refused("wrong_key");
+            return Ok(());
+        }
+        loop {
+            let head = message::receive_head(&mut connection, MOST_REQUEST_BYTES);
+            let (call, pending) = timeout(IDLE_TIME, head).await??;
+            let (began, is_put) = (Instant::now(), matches!(call, Call::Disk(_, Request::Put { .. })));
+            let _room_for_request = room_in(&self.incoming, pending.bytes as u64).await;
+            let body = message::receive_body(&mut connection, pending, !is_put).await?;
+            let Call::Disk(disk, request) = call else {
+                let census = self.bays.iter().filter_map(|(bay, _)| bay.describe()).collect();
+                message::send(&mut connection, &Answer::Census(census), &Payload::new(), true).await?;
+                continue;
+            };
+            let expected_bytes = match &request {
+                Request::Get { range, .. } if range.end > MAX_OBJECT_BYTES as u64 => OPEN_READ_BYTES,
+                Request::Get { range, .. } => range.end.saturating_sub(range.start),
+                _ => 0,
+            };
+            let (name, _room_for_reply) = (request.name(), room_in(&self.outgoing, expected_bytes).await);
+            let (reply, body) = match self.answer(disk, request, body, rights).await {
+                Ok((reply, body)) => (Ok(reply), body),
+                Err(error) => (Err(error), Payload::new()),
+            };
+            self.metrics.called(name, &reply, began, (pending.bytes, body.content_length()));
+            message::send(&mut connection, &Answer::Disk(reply), &body, true).await?;
+        }
+    }
+
+    async fn answer(
+        &self,
+        disk: DiskId,
+        request: Request,
+        body: Payload,
+        rights: Rights,
+    ) -> Result<(Reply, Payload)> {
+        if matches!(request, Request::Delete { .. }) && rights != Rights::Delete {
+            return Err(Error::Denied { cause: "deleting needs its TESSERA_DISK_DELETE_KEY".into() });
+        }
+        let found = self.bays.iter().find(|(bay, _)| bay.id() == Some(disk));
+        let (bay, turns) = found.ok_or(Error::NoSuchDisk { disk })?;
+        let turn = timeout(QUEUE_TIME, turns[kind_of(&request)].acquire()).await;
+        let _turn = turn.map_err(|_| Error::unavailable("it is overloaded, or hangs"))?;
+        bay.answer(disk, request, body).await
+    }
+}
