@@ -28,4 +28,6 @@ pub use ids::{DiskId, Generation, VolumeId};
 pub use medium::Medium;
 pub use memory::{MemoryDisks, MemoryLine};
 pub use volume_record::{COPIES, Coding, Holding, Tenure, VolumeRecord};
-pub use wire::{Acceptor, ClientSettings, Key, Server, ServerSettings, WireConnector, authority_of};
+pub use wire::{
+    Acceptor, ClientSettings, Key, Server, ServerSettings, WireConnector, authority_of,
+};

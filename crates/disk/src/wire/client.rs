@@ -74,7 +74,8 @@ pub fn authority_of(address: &str) -> Result<(bool, &str)> {
 }
 
 fn trusting(authorities: &str) -> Result<TlsConnector> {
-    let wrong = |error: String| Error::invalid(format!("the disks' authority is unusable: {error}"));
+    let wrong =
+        |error: String| Error::invalid(format!("the disks' authority is unusable: {error}"));
     let mut roots = RootCertStore::empty();
     for certificate in CertificateDer::pem_slice_iter(authorities.as_bytes()) {
         let certificate = certificate.map_err(|error| wrong(error.to_string()))?;
@@ -106,7 +107,12 @@ impl WireConnector {
         }
     }
 
-    async fn exchange(&self, address: &str, call: Call, body: Payload) -> Result<(Answer, Payload)> {
+    async fn exchange(
+        &self,
+        address: &str,
+        call: Call,
+        body: Payload,
+    ) -> Result<(Answer, Payload)> {
         if body.content_length() > MAX_OBJECT_BYTES {
             return Err(Error::invalid("the object is too large for a disk"));
         }

@@ -90,7 +90,9 @@ pub(super) async fn as_client(
     delete_key: Option<&Key>,
 ) -> io::Result<Result<()>> {
     if receive(connection).await? != PROTOCOL {
-        return Ok(Err(Error::misconfigured("its address leads to no disk server of this release")));
+        return Ok(Err(Error::misconfigured(
+            "its address leads to no disk server of this release",
+        )));
     }
     let numbers = [receive(connection).await?, random()];
     let second = delete_key.map_or([0; 32], |it| it.sign("delete", &numbers).into());

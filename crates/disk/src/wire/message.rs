@@ -79,7 +79,8 @@ pub(super) async fn receive_head<T: DeserializeOwned>(
     if checksum([fields[..3].as_flattened(), &head]) != of_head {
         return Err(malformed("a message was damaged on its way"));
     }
-    let head = postcard::from_bytes(&head).map_err(|_| malformed("a message is of another release"))?;
+    let head =
+        postcard::from_bytes(&head).map_err(|_| malformed("a message is of another release"))?;
     Ok((head, Pending { bytes: body_bytes as usize, checksum: of_body }))
 }
 

@@ -42,7 +42,11 @@ impl Metrics {
         let registry = registry.sub_registry_with_prefix("disk_server");
         registry.register("calls", "Calls, by kind and outcome", self.calls.clone());
         registry.register("call_seconds", "Time until a reply is ready", self.seconds.clone());
-        registry.register("received_bytes", "Bytes that came with calls", self.received_bytes.clone());
+        registry.register(
+            "received_bytes",
+            "Bytes that came with calls",
+            self.received_bytes.clone(),
+        );
         registry.register("sent_bytes", "Bytes that went with replies", self.sent_bytes.clone());
         registry.register("refusals", "Connections that were refused", self.refusals.clone());
         registry.register("connections", "Open connections", self.connections.clone());

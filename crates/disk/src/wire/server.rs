@@ -140,20 +140,25 @@ impl Server {
         loop {
             let head = message::receive_head(&mut connection, MOST_REQUEST_BYTES);
             let (call, pending) = timeout(IDLE_TIME, head).await??;
-            let (began, is_put) = (Instant::now(), matches!(call, Call::Disk(_, Request::Put { .. })));
+            let (began, is_put) =
+                (Instant::now(), matches!(call, Call::Disk(_, Request::Put { .. })));
             let _room_for_request = room_in(&self.incoming, pending.bytes as u64).await;
             let body = message::receive_body(&mut connection, pending, !is_put).await?;
             let Call::Disk(disk, request) = call else {
                 let census = self.bays.iter().filter_map(|(bay, _)| bay.describe()).collect();
-                message::send(&mut connection, &Answer::Census(census), &Payload::new(), true).await?;
+                message::send(&mut connection, &Answer::Census(census), &Payload::new(), true)
+                    .await?;
                 continue;
             };
             let expected_bytes = match &request {
-                Request::Get { range, .. } if range.end > MAX_OBJECT_BYTES as u64 => OPEN_READ_BYTES,
+                Request::Get { range, .. } if range.end > MAX_OBJECT_BYTES as u64 => {
+                    OPEN_READ_BYTES
+                }
                 Request::Get { range, .. } => range.end.saturating_sub(range.start),
                 _ => 0,
             };
-            let (name, _room_for_reply) = (request.name(), room_in(&self.outgoing, expected_bytes).await);
+            let (name, _room_for_reply) =
+                (request.name(), room_in(&self.outgoing, expected_bytes).await);
             let (reply, body) = match self.answer(disk, request, body, rights).await {
                 Ok((reply, body)) => (Ok(reply), body),
                 Err(error) => (Err(error), Payload::new()),
@@ -171,7 +176,9 @@ impl Server {
         rights: Rights,
     ) -> Result<(Reply, Payload)> {
         if matches!(request, Request::Delete { .. }) && rights != Rights::Delete {
-            return Err(Error::Denied { cause: "deleting needs its TESSERA_DISK_DELETE_KEY".into() });
+            return Err(Error::Denied {
+                cause: "deleting needs its TESSERA_DISK_DELETE_KEY".into(),
+            });
         }
         let found = self.bays.iter().find(|(bay, _)| bay.id() == Some(disk));
         let (bay, turns) = found.ok_or(Error::NoSuchDisk { disk })?;

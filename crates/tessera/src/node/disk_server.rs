@@ -109,7 +109,10 @@ fn address(settings: &DiskServer, bound: SocketAddr, has_tls: bool) -> Result<St
     let authority = match &settings.disk_advertise {
         Some(given) => {
             let parsed = authority_of(given.trim().trim_end_matches('/'));
-            parsed.map_err(|error| failure(ErrorKind::Invalid, format!("--advertise: {error}")))?.1.into()
+            parsed
+                .map_err(|error| failure(ErrorKind::Invalid, format!("--advertise: {error}")))?
+                .1
+                .into()
         }
         None if bound.ip().is_unspecified() => format!("{}:{}", process::host_name(), bound.port()),
         None => bound.to_string(),
@@ -192,7 +195,10 @@ async fn keep_tending(
     }
 }
 
-async fn wait_for_store(settings: &DiskServer, etcd: Option<&EtcdSettings>) -> (Metadata, Identity) {
+async fn wait_for_store(
+    settings: &DiskServer,
+    etcd: Option<&EtcdSettings>,
+) -> (Metadata, Identity) {
     let mut last_cause = String::new();
     loop {
         let cause = match open_store(settings, etcd).await {

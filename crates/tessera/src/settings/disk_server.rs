@@ -35,7 +35,12 @@ pub(crate) struct DiskServer {
     #[arg(long = "tls-key", env = "TESSERA_DISK_TLS_KEY", value_name = "FILE")]
     pub(crate) disk_tls_key: Option<PathBuf>,
     /// Memory for the bytes of calls under way. Further calls wait
-    #[arg(long = "memory", env = "TESSERA_DISK_MEMORY", value_name = "SIZE", default_value = "2GiB")]
+    #[arg(
+        long = "memory",
+        env = "TESSERA_DISK_MEMORY",
+        value_name = "SIZE",
+        default_value = "2GiB"
+    )]
     #[arg(value_parser = parse_bytes)]
     pub(crate) disk_memory: u64,
     /// How often each disk proves its age and reports its free space

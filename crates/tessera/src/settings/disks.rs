@@ -41,8 +41,9 @@ impl DiskAccess {
     /// The keys and the authority. The first key must be set.
     pub(crate) fn client(&self) -> Result<ClientSettings> {
         let read = |path: &PathBuf| {
-            at_named_path(path, || crate::text::read(path))
-                .map_err(|error| failure(ErrorKind::Invalid, format!("{}: {error}", path.display())))
+            at_named_path(path, || crate::text::read(path)).map_err(|error| {
+                failure(ErrorKind::Invalid, format!("{}: {error}", path.display()))
+            })
         };
         Ok(ClientSettings {
             key: key(KEY, self.disk_key_file.as_deref())?.ok_or_else(|| unset(KEY))?,

@@ -1,0 +1,148 @@
+//! Disks that come back empty, old, cloned, swapped or foreign, and stores that come back from a backup.
+
+use std::sync::Arc;
+
+use tessera_disk::*;
+use tessera_metadata::{Identity, Metadata};
+use tessera_objects::Bucket;
+
+use crate::rig::*;
+
+#[tokio::test]
+async fn until_it_has_proved_its_age_a_disk_serves_but_neither_denies_nor_takes() {
+    let mut rig = Rig::in_memory().await;
+    let (volume, disk) = (rig.volume().await, rig.disk(0));
+    rig.write(volume, "a", 5).await;
+    rig.restart(0, rig.buckets[0].clone()).await;
+    assert_eq!(disk.get(volume, "a", 0..9).await, Ok(content(5)));
+    assert!(matches!(disk.get(volume, "b", 0..9).await, Err(Error::Unavailable { .. })));
+    assert!(matches!(disk.list(volume, "").await, Err(Error::Unavailable { .. })));
+    assert!(matches!(disk.put(volume, "b", object(1)).await, Err(Error::Unavailable { .. })));
+    rig.prove(0).await.unwrap();
+    assert!(matches!(disk.get(volume, "b", 0..9).await, Err(Error::NotFound { .. })));
+}
+
+#[tokio::test]
+async fn an_empty_or_swapped_disk_never_answers_for_the_one_that_was_there() {
+    let mut rig = Rig::in_memory().await;
+    let (volume, disk, id) = (rig.volume().await, rig.disk(0), rig.id(0));
+    rig.write(volume, "a", 5).await;
+    for bucket in [Arc::default(), rig.buckets[3].clone()] {
+        rig.restart(0, bucket).await;
+        rig.prove(0).await.unwrap();
+        assert_eq!(disk.get(volume, "a", 0..9).await, Err(Error::NoSuchDisk { disk: id }));
+    }
+    assert_eq!(rig.id(0), rig.id(3));
+}
+
+#[tokio::test]
+async fn an_old_disk_gets_a_new_id_and_is_a_source_and_nothing_more() {
+    let mut rig = Rig::in_memory().await;
+    let (volume, id) = (rig.volume().await, rig.id(0));
+    rig.write(volume, "early", 5).await;
+    let old = copy_of(&rig.buckets[0]).await;
+    rig.write(volume, "late", 5).await;
+    rig.prove(0).await.unwrap();
+    rig.restart(0, old).await;
+    rig.prove(0).await.unwrap();
+    assert_ne!(rig.id(0), id);
+    assert_eq!(rig.disk(0).get(volume, "early", 0..9).await, Ok(content(5)));
+    assert_eq!(rig.disk(0).get(volume, "late", 0..9).await, Err(Error::NotHeld { volume }));
+    let record = rig.read(volume).await;
+    assert!(record.is_sealed && !record.holding(rig.id(0)).unwrap().is_complete);
+}
+
+#[tokio::test]
+async fn of_a_disk_and_its_clone_only_one_keeps_the_id() {
+    let mut rig = Rig::in_memory().await;
+    let id = rig.id(0);
+    rig.restart(3, copy_of(&rig.buckets[0]).await).await;
+    for number in [3, 0, 3, 0] {
+        rig.prove(number).await.unwrap();
+    }
+    assert_eq!((rig.id(3) == id, rig.id(0) == id), (true, false));
+}
+
+#[tokio::test]
+async fn a_mark_that_lands_late_does_not_make_the_disk_look_old() {
+    let rig = Rig::in_memory().await;
+    let (id, metadata) = (rig.id(0), &rig.membership.metadata);
+    let read = async || metadata.get(&DiskRecord::key(id)).await.unwrap().unwrap().value;
+    let before = read().await;
+    rig.prove(0).await.unwrap();
+    let late = read().await;
+    for record in [&before, &before, &late] {
+        metadata.put(&DiskRecord::key(id), record).await.unwrap();
+        rig.prove(0).await.unwrap();
+    }
+    assert_eq!(rig.id(0), id);
+}
+
+#[tokio::test]
+async fn a_holder_that_lost_its_seal_unseen_reads_the_record_before_it_takes_a_write() {
+    let mut rig = Rig::in_memory().await;
+    let (volume, id) = (rig.volume().await, rig.id(0));
+    rig.write(volume, "a", 5).await;
+    let unsealed = copy_of(&rig.buckets[0]).await;
+    rig.change(volume, |_| {}).await;
+    rig.disk(0).follow(volume).await.unwrap();
+    rig.restart(0, unsealed).await;
+    rig.bays[0].prove(&rig.membership).await.unwrap();
+    assert_eq!(rig.id(0), id);
+    assert_eq!(rig.disk(0).put(volume, "b", object(1)).await, Err(Error::Sealed { volume }));
+}
+
+#[tokio::test]
+async fn a_disk_is_left_alone_by_another_store_and_by_metadata_that_is_older_than_it() {
+    let rig = Rig::in_memory().await;
+    let (volume, id) = (rig.volume().await, rig.id(0));
+    rig.write(volume, "a", 5).await;
+    let (empty, old) = (Metadata::in_memory(4), Metadata::in_memory(4));
+    let record =
+        DiskRecord::all(&rig.membership.metadata).await.unwrap().into_iter().find(|it| it.id == id);
+    old.put(&DiskRecord::key(id), &record.unwrap()).await.unwrap();
+    for _ in 0..2 {
+        rig.prove(0).await.unwrap();
+    }
+    let foreign = Identity { store: 8, ..IDENTITY };
+    for (metadata, identity) in [(&empty, foreign), (&empty, IDENTITY), (&old, IDENTITY)] {
+        let outcome = rig.bays[0].prove(&rig.memory.membership(metadata, identity)).await;
+        assert!(matches!(outcome, Err(Error::Misconfigured { .. })), "{outcome:?}");
+        assert_eq!(rig.id(0), id);
+    }
+    rig.buckets[0].delete("label").await.unwrap();
+    let outcome = rig.bays[0].prove(&rig.memory.membership(&empty, foreign)).await;
+    assert!(matches!(outcome, Err(Error::Misconfigured { .. })), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn after_a_restore_disks_keep_their_ids_and_tell_the_store_of_their_volumes() {
+    let mut rig = Rig::in_memory().await;
+    let (moved, backup) = (rig.volume().await, Metadata::in_memory(4));
+    rig.write(moved, "a", 5).await;
+    backup.put(&VolumeRecord::key(&backup, moved), &rig.read(moved).await).await.unwrap();
+    for record in DiskRecord::all(&rig.membership.metadata).await.unwrap() {
+        if record.id != rig.id(3) {
+            backup.put(&DiskRecord::key(record.id), &record).await.unwrap();
+        }
+    }
+    let later = rig.volume().await;
+    rig.write(later, "b", 5).await;
+    rig.add_spare(moved, 3).await;
+    rig.disk(3).mend(moved, "a").await.unwrap();
+    rig.order_erasure(moved, 0).await;
+    let ids = [0, 1, 2, 3].map(|number| rig.id(number));
+    for number in [0, 1, 2, 3, 0, 1, 2, 3] {
+        rig.prove(number).await.unwrap();
+    }
+
+    rig.membership = rig.memory.membership(&backup, Identity { epoch: 1, ..IDENTITY });
+    for number in [3, 2, 1, 0] {
+        rig.prove(number).await.unwrap();
+        assert_eq!(rig.id(number), ids[number]);
+    }
+    let record = rig.read(moved).await;
+    assert!(record.holding(ids[0]).is_none() && record.holding(ids[3]).is_some());
+    assert!(rig.read(later).await.is_sealed);
+    assert_eq!(rig.disk(0).list(later, "").await.unwrap().len(), 1);
+}

@@ -1,0 +1,8 @@
+//! One disk's promises, in memory, on files and over the wire.
+
+mod age;
+mod conformance;
+mod files;
+mod orders;
+mod rig;
+mod wire;
