@@ -63,7 +63,8 @@ fn write_sectors(file: &mut File, mut bytes: &[u8]) -> io::Result<()> {
 /// Reads a range that lies within the file.
 pub(crate) fn read(file: &File, range: Range<u64>) -> io::Result<Bytes> {
     let skipped = range.start as usize % SECTOR_BYTES;
-    let (first, wanted) = (range.start - skipped as u64, skipped + (range.end - range.start) as usize);
+    let (first, wanted) =
+        (range.start - skipped as u64, skipped + (range.end - range.start) as usize);
     let length = wanted.next_multiple_of(SECTOR_BYTES);
     let mut buffer = Buffer::new(length + SECTOR_BYTES);
     let start = buffer.as_ptr().addr().wrapping_neg() % SECTOR_BYTES;

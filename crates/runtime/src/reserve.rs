@@ -85,7 +85,8 @@ impl Reserve {
     /// The disk's size, what is free of it, and the reserve.
     fn measure(&self) -> io::Result<(u64, u64, u64)> {
         let disk = fstatvfs(&self.folder)?;
-        let [total, free] = [disk.f_blocks, disk.f_bavail].map(|it| it.saturating_mul(disk.f_frsize));
+        let [total, free] =
+            [disk.f_blocks, disk.f_bavail].map(|it| it.saturating_mul(disk.f_frsize));
         Ok((total, free, MOST_BYTES.min(total / PART_OF_DISK)))
     }
 
