@@ -16,6 +16,7 @@ The testers and reviewers that these pages name are models.
 | | [Three heuristics, each compared once](heuristics-compared.md) | |
 | Storing | [Chunking](chunking.md) | That our four-lane scan beat the library's. |
 | | [The stored formats](formats.md), [the codec](codec.md), [trees](trees.md) | That serving as stored would at least be quicker for Xet clients. |
+| | [The delta codec](delta-codec.md) | |
 | | [Finding earlier chunks](deduplication.md) | That an account's latest files are what a new one resembles. |
 | | [A base with a thousand fine-tunes](popular-base.md) | That naming a public base reveals nothing private. |
 | | [A short part that many accounts share](short-shared-parts.md) | That denser samples could be given to every file. |

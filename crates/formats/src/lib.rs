@@ -26,7 +26,7 @@ mod pack;
 mod table;
 
 pub use chunk_set::ChunkSet;
-pub use codec::{Codec, Encoded, checksum, encode};
+pub use codec::{Alignment, Codec, Encoded, Width, checksum, decode_delta, encode, encode_delta};
 pub use error::{Error, Result};
 pub use frame::{Frame, FrameParser};
 pub use manifest::{Built, Index, ManifestBuilder, Page, Run};

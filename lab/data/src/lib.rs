@@ -14,6 +14,7 @@ mod checkpoint;
 mod dedup;
 mod dice;
 mod recipe;
+mod training;
 mod units;
 mod weights;
 
@@ -21,5 +22,6 @@ pub use checkpoint::Checkpoint;
 pub use dedup::DedupCounter;
 pub use dice::Dice;
 pub use recipe::{Fork, Overlap, Recipe};
+pub use training::{Training, TrainingRun};
 pub use units::{format_bytes, parse_bytes};
 pub use weights::Precision;

@@ -2,6 +2,7 @@
 //!
 //! A chunk never grows: if nothing saves a sixteenth of it, it is stored raw.
 
+mod delta;
 mod planes;
 mod sample;
 mod tree;
@@ -11,6 +12,7 @@ use bytes::Bytes;
 use tessera_chunking::MAX_CHUNK_BYTES;
 use tessera_runtime::Buffer;
 
+pub use self::delta::{Alignment, Width, decode_delta, encode_delta};
 use self::sample::Shape;
 
 /// How a chunk is stored. The numbers are part of the pack format.

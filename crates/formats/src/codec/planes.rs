@@ -44,7 +44,7 @@ pub(super) fn encode(plain: &[u8], layout: Layout, stored: &mut Vec<u8>) {
     stored.put_slice(rest);
 }
 
-fn encode_plane(plane: &[u8], coded: bool, stored: &mut Vec<u8>) {
+pub(super) fn encode_plane(plane: &[u8], coded: bool, stored: &mut Vec<u8>) {
     let header = stored.len();
     stored.put_bytes(0, 5);
     let body = stored.len();
@@ -71,18 +71,26 @@ pub(super) fn decode(mut stored: &[u8], plain: &mut [u8]) -> Option<()> {
     PLANES.with_borrow_mut(|room| {
         let mut planes: [&[u8]; 4] = Default::default();
         for (plane, room) in planes.iter_mut().zip(room.chunks_exact_mut(count)).take(width) {
-            let coding = stored.try_get_u8().ok()?;
-            let length = stored.try_get_u32_le().ok()? as usize;
-            let body = stored.split_off(..length)?;
-            *plane = match coding {
-                RAW if length == count => body,
-                TREE => tree::decode(body, room).map(|()| room)?,
-                _ => return None,
-            };
+            *plane = decode_plane(&mut stored, room)?;
         }
         join(&planes[..width], numbers);
         (stored.len() == rest.len()).then(|| rest.copy_from_slice(stored))
     })
+}
+
+/// The next plane, which is as long as `room`, and is decoded into that if need be.
+pub(super) fn decode_plane<'a, 'b: 'a>(
+    stored: &mut &'b [u8],
+    room: &'a mut [u8],
+) -> Option<&'a [u8]> {
+    let coding = stored.try_get_u8().ok()?;
+    let length = stored.try_get_u32_le().ok()? as usize;
+    let body = stored.split_off(..length)?;
+    match coding {
+        RAW if length == room.len() => Some(body),
+        TREE => tree::decode(body, room).map(|()| &*room),
+        _ => None,
+    }
 }
 
 // The compiler vectorises these loops, provided that each width is spelt out.

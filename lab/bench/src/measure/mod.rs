@@ -11,6 +11,7 @@ mod crowd;
 mod damaged_scrub;
 mod dashboard;
 mod dedup;
+mod delta_codec;
 mod engine_calls;
 mod etcd;
 mod etcd_capacity;
@@ -87,6 +88,8 @@ enum Benchmark {
     Client(client::Args),
     /// One core's speed at cutting, hashing and compressing, and the sizes that result.
     Codec(codec::Args),
+    /// What deltas would store of training runs, and one core's speed at them.
+    DeltaCodec(delta_codec::Args),
     /// The space that collection gives back, and the cost of a mark.
     Collection(collection::Args),
     /// A thousand clients on one cold file.
@@ -189,6 +192,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::BucketTakeover(args) => bucket_takeover::run(args).await?,
         Benchmark::Client(args) => client::run(args).await?,
         Benchmark::Codec(args) => codec::run(args)?,
+        Benchmark::DeltaCodec(args) => delta_codec::run(args)?,
         Benchmark::Collection(args) => collection::run(args).await?,
         Benchmark::Crowd(args) => crowd::run(args).await?,
         Benchmark::DamagedScrub(args) => damaged_scrub::run(args)?,
