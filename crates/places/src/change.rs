@@ -72,6 +72,8 @@ impl PlacesBucket {
         promised.extend(self.promise_as_newcomers(&view, to, &again).await?);
         newcomers.extend(again);
         view.floor = promised.iter().chain(&sources).map(|it| it.floor).fold(view.floor, u64::max);
+        // No late write of the filling may land behind the catching up.
+        view.floor += 1;
         self.catch_up(&view, to, &sources, &newcomers).await?;
 
         fault::gate("places-before-publishing").await;

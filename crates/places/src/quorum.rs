@@ -260,9 +260,9 @@ impl PlacesBucket {
                 let now = self.view();
                 (now.number(), now.floor) != (view.number(), view.floor)
             };
-            let is_late = Instant::now() >= *deadline.get_or_insert(Instant::now() + PATIENCE);
+            let mut is_late = || Instant::now() >= *deadline.get_or_insert(Instant::now() + PATIENCE);
             match failure {
-                Failure::Stale if is_late => {
+                Failure::Stale if is_late() => {
                     return Err(unavailable("one of the logs' disks is being replaced"));
                 }
                 Failure::Stale if has_learned() => {}

@@ -121,6 +121,52 @@ async fn a_write_that_arrives_after_its_tombstone_has_gone_is_refused() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_write_outranks_a_tombstone_that_only_some_places_have_forgotten() {
+    let cluster = Cluster::new(5).await;
+    let (client, sweeper) = (cluster.client(), cluster.client());
+    put(&client, "entry", "old").await.unwrap();
+    client.delete("entry").await.unwrap();
+    settle().await;
+    cluster.set([4], State::Slow);
+    tokio::spawn(async move { sweeper.sweep_tombstones().await });
+    sleep(Duration::from_secs(11)).await;
+    cluster.set([4], State::Down);
+    put(&client, "entry", "new").await.unwrap();
+    cluster.set([4], State::Up);
+    cluster.set([0, 1], State::Down);
+    assert_eq!(get(&client, "entry").await.unwrap().unwrap(), "new");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletions_first_attempt_cannot_hide_a_later_write() {
+    let cluster = Cluster::new(5).await;
+    let (client, deleter) = (cluster.client(), cluster.client());
+    for _ in 0..10 {
+        put(&client, "entry", "old").await.unwrap();
+    }
+    settle().await;
+    // As if each of those writes had broken off after one place.
+    for disk in &cluster.disks[1..5] {
+        disk.files.delete(&disk.entries().await[0]).await.unwrap();
+        disk.restart();
+    }
+    // The first tombstone reaches that place, and finds the others on a new list.
+    cluster.set([1, 2], State::Slow);
+    cluster.set([3, 4], State::Down);
+    let deletion = tokio::spawn(async move { deleter.delete("entry").await });
+    sleep(Duration::from_secs(15)).await;
+    cluster.set(1..5, State::Up);
+    cluster.set([0], State::Down);
+    client.change(members(0..5)).await.unwrap();
+    deletion.await.unwrap().unwrap();
+
+    put(&client, "entry", "new").await.unwrap();
+    cluster.set([0], State::Up);
+    cluster.set([3, 4], State::Down);
+    assert_eq!(get(&client, "entry").await.unwrap().unwrap(), "new");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_place_that_is_old_or_has_lost_its_shelf_is_not_believed() {
     for has_lost_its_shelf in [false, true] {
         let cluster = Cluster::new(5).await;

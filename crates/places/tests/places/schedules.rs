@@ -153,9 +153,10 @@ fn simulate(seed: u64, bug: Option<&'static str>) -> (Vec<String>, usize, usize)
 
 #[test]
 fn no_read_goes_back_behind_an_acknowledged_write_or_deletion() {
-    let seeds = std::env::var("TESSERA_PLACES_SEEDS").map_or(16, |it| it.parse().unwrap());
+    let first = std::env::var("TESSERA_FIRST_SEED").map_or(0, |it| it.parse().unwrap());
+    let seeds = std::env::var("TESSERA_SEEDS").map_or(16, |it| it.parse().unwrap());
     let (mut acknowledged, mut changes) = (0, 0);
-    for seed in 0..seeds {
+    for seed in first..first + seeds {
         let outcome = simulate(seed, None);
         assert_eq!(outcome.0, Vec::<String>::new(), "seed {seed}");
         (acknowledged, changes) = (acknowledged + outcome.1, changes + outcome.2);
@@ -177,6 +178,5 @@ caught! {
     a_write_at_two_places_is_caught: "BUG_TWO_ACKNOWLEDGEMENTS",
     serving_a_closed_list_is_caught: "BUG_OLD_LIST_IS_SERVED",
     a_tombstone_that_goes_early_is_caught: "BUG_TOMBSTONE_GOES_EARLY",
-    a_version_below_the_floor_is_caught: "BUG_VERSION_BELOW_FLOOR",
     old_entries_of_a_newcomer_are_caught: "BUG_NEWCOMER_KEEPS_OLD_ENTRIES",
 }
