@@ -37,7 +37,7 @@ A URL that the hub has signed names no repository, and gateways refuse those fro
 ## Several restores
 
 A restore of an older backup goes on under ids that a newer backup has left, or imports a repository anew. The first version looked only at the id that the records have, so a second restore served a file that had been purged in between.
-Removals are now followed to the renamed incarnation, and merged by the hub's `_id`. An upload under an id that no removal names is still missed, so such a file is purged again, and named.
+Removals are now followed to the renamed incarnation, and merged by the hub's `_id`. What a later store undoes under an earlier name is [undone under the later ones too](bugs/second_restore_repeats_an_undone_removal.md).
 
 ## Room
 

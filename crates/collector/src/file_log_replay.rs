@@ -10,7 +10,8 @@
 //!
 //! A file's undelete is logged as an upload is. A repository's makes another incarnation, its heir, and a
 //! file then counts as removed only if the heir has lost it too. What happens after a rename counts under the
-//! earlier names as well, since the records may have any of them.
+//! earlier names as well, since the records may have any of them. A store that was restored from an older
+//! backup goes on under an earlier name, so what it undoes there is undone under the later ones too.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::Hash;
@@ -53,6 +54,8 @@ pub(crate) struct FileEvents {
     undone: Vec<(FileId, Timestamp)>,
     /// For each incarnation, the purges of its files and their undoings.
     pasts: BTreeMap<RepositoryId, BTreeMap<Sha256, Past>>,
+    /// The incarnation that each renamed one had been.
+    earlier: HashMap<RepositoryId, RepositoryId>,
     /// The heirs that are known to have got their names.
     named: BTreeSet<RepositoryId>,
     /// The last epoch whose takeover kept removed files of each incarnation.
@@ -109,18 +112,48 @@ impl FileEvents {
         let date_of_records = store.metadata().date_of_records().await?.unwrap_or_default();
         let LoggedEvents { events, damaged } = store.logged_file_events().await?;
         let mut fates = Self { settled_before, date_of_records, damaged, ..Self::default() };
-        let earlier = HashMap::<_, _>::from_iter(events.iter().filter_map(|(_, it)| match it {
+        fates.earlier = HashMap::from_iter(events.iter().filter_map(|(_, it)| match it {
             FileEvent::Renamed(old, new) => Some((*new, *old)),
             _ => None,
         }));
         for (logged, mut event) in events {
-            while let Some(old) = earlier.get(event.subject()) {
+            while let Some(&old) = fates.earlier.get(event.subject()) {
                 fates.add(logged, event.clone());
-                *event.subject() = *old;
+                *event.subject() = old;
             }
             fates.add(logged, event);
         }
+        for id in Vec::from_iter(fates.earlier.keys().copied()) {
+            fates.pass_on_returns(id);
+        }
         Ok(fates)
+    }
+
+    /// An incarnation before its first rename. All that happened under any later name counts there.
+    fn first(&self, id: RepositoryId) -> RepositoryId {
+        self.earlier.get(&id).map_or(id, |old| self.first(*old))
+    }
+
+    /// Undoes the purges from an incarnation if a later store brought the file back under another name,
+    /// and nobody has purged it since under any.
+    fn pass_on_returns(&mut self, id: RepositoryId) {
+        let (first, Some(own)) = (self.first(id), self.pasts.get(&id).cloned()) else { return };
+        let all = self.pasts_in(first);
+        for (sha256, own) in own {
+            let (Some(purge), Past { purged, tried, returned, .. }) = (own.purged, all[&sha256]) else {
+                continue;
+            };
+            let undoes = |it: &Moment| it.epoch > purge.epoch && Some(*it) >= purged;
+            let (tried, returned) = (tried.filter(undoes), returned.filter(undoes));
+            let [file, theirs] = [id, first].map(|repository| FileId { repository, sha256 });
+            self.note(file, Past { tried, returned, ..Past::default() });
+            // The file's earlier chunks may have been swept, so only a logged root explains it again.
+            let roots = Vec::from_iter(self.replacements(theirs).into_iter().cloned());
+            if let Some(revival) = returned.filter(|_| !roots.is_empty()) {
+                advance(&mut self.revived, file, revival);
+                self.replaced.insert(file, roots);
+            }
+        }
     }
 
     fn add(&mut self, logged: Moment, event: FileEvent) {
@@ -237,6 +270,11 @@ impl FileEvents {
             matches!(removal.what, Removed::Repository | Removed::LegacyRepository)
         });
         let heirs = self.heirs.get(&id).into_iter().flatten().filter(|it| it.1 >= deletion.epoch);
+        // A later store may have repeated the deletion under an earlier name, and then undone it.
+        let first = self.first(id);
+        let last_deletion = self.deleted.get(&first).map_or(0, |it| it.epoch);
+        let others = self.heirs.get(&first).into_iter().flatten();
+        let heirs = heirs.chain(others.filter(|it| it.1 > deletion.epoch && it.1 >= last_deletion));
         let of_heir = |&(heir, _): &(_, u64)| match self.deleted.contains_key(&heir) {
             true => self.deletion_of(heir),
             // An earlier release logged no request, and confirmed no undelete.

@@ -29,6 +29,9 @@ pub struct Forgotten {
     pub purged: Vec<Sha256>,
     /// Those to prune.
     pub pruned: Vec<Sha256>,
+    /// Purged files that the records never had. With a tombstone, an upload of one is logged as a return,
+    /// which a restore of a later backup must know of.
+    pub unrecorded: Vec<Sha256>,
     /// Whether to delete it.
     pub is_deleted: bool,
     /// Whether it had switched when it was deleted, so that the legacy hub still has it.
@@ -113,7 +116,7 @@ impl Collector {
             }
         }
         let mut all = merged;
-        all.retain(|it| it.removes_anything() || !it.requests.is_empty());
+        all.retain(|it| it.removes_anything() || !it.requests.is_empty() || !it.unrecorded.is_empty());
         Ok(all)
     }
 
@@ -186,7 +189,10 @@ impl Collector {
                 if id != logged_as && !asked.is_some_and(|it| fates.is_of_a_later_store(&it)) {
                     continue;
                 }
-                if stands(asked) {
+                let is_unrecorded = is_switched && !is_bucket && root.is_none() && !is_gone;
+                if is_unrecorded && asked > returned && asked.is_some_and(|it| fates.is_unsettled(&it)) {
+                    found.unrecorded.push(sha256);
+                } else if stands(asked) {
                     // A key's return is not confirmed.
                     found.purged.extend((!may_be_back || !is_bucket).then_some(sha256));
                     found.doubtful_files.extend((may_be_back && !is_bucket).then_some(sha256));

@@ -69,6 +69,7 @@ pub(super) async fn repeat(store: &Store, catalog: &Catalog, found: &Unreadable)
             found.removed.get(&ours.id).into_iter().flatten().for_each(|it| _ = whole.remove(it));
             store.keep_remains(ours.id, &Vec::from_iter(whole)).await?;
             store.purge_as(ours.id, &one.pruned, PurgeKind::Prune).await?;
+            store.purge_unless_stored(ours.id, &one.unrecorded).await?;
         }
         match (&copies, &ours) {
             _ if one.purged.is_empty() => {}

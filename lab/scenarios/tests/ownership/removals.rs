@@ -94,6 +94,55 @@ async fn a_removal_is_repeated_in_a_backup_that_has_its_repository_under_a_later
 }
 
 #[tokio::test]
+async fn a_removal_that_was_undone_under_an_earlier_name_is_not_repeated() -> Result<()> {
+    for (is_purge, is_removed_again) in [(true, false), (false, false), (true, true), (false, true)] {
+        let (cell, first, second) = Site::two_on_one_cell().await?;
+        let (node, third) = (first.start().await?, Site::new(&[&cell])?);
+        let sha256 = push(&node, PATH, &bytes()).await?;
+        let (older, newer) = (first.back_up().await?, first.path("newer").display().to_string());
+        let names = json!({ "fromRepo": "ada/engine", "toRepo": "ada/motor" });
+        let (client, file) = (model_at(&node).client().clone(), is_purge.then_some(&*sha256));
+        client.post("/api/repos/move", &names).await?;
+        first.run(&["create", &newer]).await?;
+        remove(&client.model("ada/motor"), file).await?;
+        drop(node);
+        second.run(&["restore", &older]).await?;
+        let node = second.start().await?;
+        undelete(&node, file).await?;
+        if is_removed_again {
+            remove(&model_at(&node), file).await?;
+        }
+        drop(node);
+
+        third.run(&["restore", &newer]).await?;
+        let node = third.start().await?;
+        let renamed = model_at(&node).client().model("ada/motor");
+        match is_removed_again {
+            true => ensure_gone(&renamed, PATH).await?,
+            false => lab_scenarios::ensure_file(&renamed, "main", PATH, &bytes()).await?,
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_purge_is_not_repeated_after_an_upload_to_a_store_that_never_had_the_file() -> Result<()> {
+    let (cell, first, second) = Site::two_on_one_cell().await?;
+    let (node, third) = (first.start().await?, Site::new(&[&cell])?);
+    push(&node, "other.bin", &noise(2, 100_000)).await?;
+    let (older, newer) = (first.back_up().await?, first.path("newer").display().to_string());
+    let sha256 = push(&node, PATH, &bytes()).await?;
+    first.run(&["create", &newer]).await?;
+    model_at(&node).purge(&sha256).await?;
+    drop(node);
+    second.run(&["restore", &older]).await?;
+    push(&second.start().await?, PATH, &bytes()).await?;
+
+    third.run(&["restore", &newer]).await?;
+    ensure_file(&third.start().await?, PATH, &bytes()).await
+}
+
+#[tokio::test]
 async fn the_operator_can_keep_a_restore_from_repeating_a_removal() -> Result<()> {
     for is_purge in [true, false] {
         let (cell, old, new) = Site::two_on_one_cell().await?;
