@@ -140,7 +140,8 @@ impl FileEvents {
         let (first, Some(own)) = (self.first(id), self.pasts.get(&id).cloned()) else { return };
         let all = self.pasts_in(first);
         for (sha256, own) in own {
-            let (Some(purge), Past { purged, tried, returned, .. }) = (own.purged, all[&sha256]) else {
+            let (Some(purge), Past { purged, tried, returned, .. }) = (own.purged, all[&sha256])
+            else {
                 continue;
             };
             let undoes = |it: &Moment| it.epoch > purge.epoch && Some(*it) >= purged;

@@ -116,7 +116,9 @@ impl Collector {
             }
         }
         let mut all = merged;
-        all.retain(|it| it.removes_anything() || !it.requests.is_empty() || !it.unrecorded.is_empty());
+        all.retain(|it| {
+            it.removes_anything() || !it.requests.is_empty() || !it.unrecorded.is_empty()
+        });
         Ok(all)
     }
 
@@ -190,7 +192,10 @@ impl Collector {
                     continue;
                 }
                 let is_unrecorded = is_switched && !is_bucket && root.is_none() && !is_gone;
-                if is_unrecorded && asked > returned && asked.is_some_and(|it| fates.is_unsettled(&it)) {
+                if is_unrecorded
+                    && asked > returned
+                    && asked.is_some_and(|it| fates.is_unsettled(&it))
+                {
                     found.unrecorded.push(sha256);
                 } else if stands(asked) {
                     // A key's return is not confirmed.

@@ -73,11 +73,13 @@ impl Bay {
         request: Request,
         body: Payload,
     ) -> Result<(Reply, Payload)> {
+        let is_hastened = matches!(request, Request::HastenMark);
         let needs_store = matches!(request, Request::Put { .. } | Request::Follow { .. });
         let holder = self.holder.lock().clone().filter(|holder| holder.id == disk);
         let answer = holder.ok_or(Error::NoSuchDisk { disk })?.answer(request, body).await;
         // The next mark shows whether the disk or the store is another by now.
         match answer {
+            Ok(_) if is_hastened => self.has_changed.notify_one(),
             Err(Error::NoSuchDisk { .. }) => self.has_changed.notify_one(),
             Err(Error::Unavailable { .. } | Error::Misconfigured { .. }) if needs_store => {
                 self.has_changed.notify_one();

@@ -26,6 +26,9 @@ pub enum Request {
     Mend { volume: VolumeId, name: String },
     Describe,
     Volumes,
+    Inventory { volume: VolumeId, prefix: String },
+    AskPlace,
+    HastenMark,
 }
 
 /// An answer, without the bytes that go with it.
@@ -56,6 +59,9 @@ impl Request {
             Self::Mend { .. } => "mend",
             Self::Describe => "describe",
             Self::Volumes => "volumes",
+            Self::Inventory { .. } => "inventory",
+            Self::AskPlace => "ask_place",
+            Self::HastenMark => "hasten_mark",
         }
     }
 }
@@ -126,5 +132,17 @@ impl<L: Line> Disk for L {
 
     async fn volumes(&self) -> Result<Vec<VolumeRecord>> {
         ask!(self, Request::Volumes, Records)
+    }
+
+    async fn inventory(&self, volume: VolumeId, prefix: &str) -> Result<Vec<(String, u64)>> {
+        ask!(self, Request::Inventory { volume, prefix: prefix.into() }, Listing)
+    }
+
+    async fn ask_place(&self, request: Bytes) -> Result<Bytes> {
+        Ok(self.call(Request::AskPlace, request.into()).await?.1.into())
+    }
+
+    async fn hasten_mark(&self) -> Result<()> {
+        self.call(Request::HastenMark, Payload::new()).await.map(drop)
     }
 }

@@ -56,6 +56,15 @@ pub trait Disk: Send + Sync + 'static {
 
     /// The disk's own copy of the record of each volume that it holds or has erased. It needs no metadata store.
     async fn volumes(&self) -> Result<Vec<VolumeRecord>>;
+
+    /// Like [`Self::list`], for a restore. It needs no metadata store, and so proves no absence.
+    async fn inventory(&self, volume: VolumeId, prefix: &str) -> Result<Vec<(String, u64)>>;
+
+    /// Delivers a request to the disk's [shelf](tessera_places::Shelf). It needs no metadata store.
+    async fn ask_place(&self, request: Bytes) -> Result<Bytes>;
+
+    /// Has the disk make its next mark now, and so notice that its store has been restored.
+    async fn hasten_mark(&self) -> Result<()>;
 }
 
 /// The way to each disk.

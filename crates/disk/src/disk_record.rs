@@ -27,6 +27,8 @@ pub struct DiskRecord {
     pub marked_at: Timestamp,
     /// What its label must show.
     pub proof: Proof,
+    /// The address under which the log of disks has it. Until it is there, a restore could not miss it.
+    pub logged_address: Option<String>,
 }
 
 /// Where a disk is.
@@ -82,8 +84,17 @@ impl Record for DiskRecord {
 impl DiskRecord {
     /// An active disk of which nothing else is known yet.
     pub fn new(id: DiskId) -> Self {
-        let (site, silent_since, space, marked_at, proof) = Default::default();
-        Self { id, site, state: DiskState::Active, silent_since, space, marked_at, proof }
+        let (site, silent_since, space, marked_at, proof, logged_address) = Default::default();
+        Self {
+            id,
+            site,
+            state: DiskState::Active,
+            silent_since,
+            space,
+            marked_at,
+            proof,
+            logged_address,
+        }
     }
 
     /// Where the record of this disk is.
@@ -119,6 +130,8 @@ impl DiskRecord {
 
     /// Whether a new volume or a spare may be put there, if it has the room.
     pub fn takes_volumes(&self) -> bool {
-        self.state == DiskState::Active && self.silent_since.is_none()
+        self.state == DiskState::Active
+            && self.silent_since.is_none()
+            && self.logged_address.is_some()
     }
 }

@@ -34,7 +34,7 @@ impl MemoryDisks {
         Ok(bay)
     }
 
-    /// Adds an empty disk, which joins the store at once. Its address is its machine's name.
+    /// Adds an empty disk, which joins the store at once and counts as logged. Its address is its machine's name.
     pub async fn add(
         &self,
         metadata: &Metadata,
@@ -45,7 +45,14 @@ impl MemoryDisks {
         let (address, machine, zone) = (machine.into(), machine.into(), zone.into());
         let site = Site { address, machine, zone, path: String::new() };
         let bay = self.start(site, Medium::roomy(Arc::new(MemoryBucket::default()))).await?;
-        bay.prove(&self.membership(metadata, identity)).await.map(|()| bay)
+        self.join(&bay, metadata, identity).await.map(|()| bay)
+    }
+
+    /// Has a disk prove its age, and counts it as logged, as a worker soon would.
+    pub async fn join(&self, bay: &Bay, metadata: &Metadata, identity: Identity) -> Result<()> {
+        bay.prove(&self.membership(metadata, identity)).await?;
+        let log = |it: &mut DiskRecord| it.logged_address = Some(it.site.address.clone());
+        DiskRecord::change(metadata, bay.id().expect("it has proved its age"), log).await.map(drop)
     }
 
     /// Stops the server at this address, if there is one.

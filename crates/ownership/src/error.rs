@@ -13,6 +13,15 @@ pub enum Error {
     Metadata(#[from] tessera_metadata::Error),
     #[error(transparent)]
     Objects(#[from] tessera_objects::Error),
+    #[error(transparent)]
+    Disk(#[from] tessera_disk::Error),
+    #[error(
+        "none of the disks that answer knows where the logs are; start the disk servers, and name \
+         some of them with --disk-server"
+    )]
+    NoPlaces,
+    #[error("the disks that answer belong to several stores; name only this store's servers")]
+    MixedDisks,
     #[error(
         "this metadata file is a copy, or was moved from another disk, and the original may still \
          be using the same objects; if the original is gone for good, run `tessera backup take-over`"
@@ -80,6 +89,7 @@ impl Error {
             Self::Objects(tessera_objects::Error::Unclaimed { .. }) => ErrorKind::Internal,
             Self::Metadata(error) => error.kind(),
             Self::Objects(error) => error.kind(),
+            Self::Disk(error) => error.kind(),
             Self::Unconfirmed { .. } => ErrorKind::Retry,
             Self::Copied | Self::AddedMeanwhile { .. } | Self::StillACell { .. } => {
                 ErrorKind::Conflict
@@ -91,6 +101,8 @@ impl Error {
             | Self::Moved
             | Self::CopyUnfinished
             | Self::NoCellLeft
+            | Self::NoPlaces
+            | Self::MixedDisks
             | Self::NothingToCopy => ErrorKind::Invalid,
         }
     }

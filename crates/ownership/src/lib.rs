@@ -15,11 +15,13 @@
 //! | how a restored or moved store takes the cells | `takeover.rs` |
 //! | why a takeover that is refused has changed nothing | `rehearsal/` |
 //! | why a cell that has moved has one live bucket | `copy.rs` |
+//! | where claims and logs lie on own disks, and how a restore finds the disks | `disks/` |
 //! | why a node that missed that deletes nothing of value | `deletions.rs` in the crate `objects` |
 
 mod add;
 mod copy;
 mod count;
+mod disks;
 mod error;
 mod join;
 mod layout;
@@ -32,6 +34,7 @@ mod watch;
 
 pub use add::NewCell;
 pub use count::check_all_named;
+pub use disks::{DiskPlaces, FoundDisks};
 pub use error::{Error, Result};
 pub use join::join;
 pub use layout::retirements;

@@ -104,14 +104,21 @@ impl PlacesBucket {
             let is_gone =
                 |latest: &Latest| latest.entry.content.is_none() && latest.holders.len() >= COPIES;
             let earlier = *tried.lock();
-            if content.is_none() && earlier.is_none() && merge(&answers).get(name).is_none_or(is_gone) {
+            if content.is_none()
+                && earlier.is_none()
+                && merge(&answers).get(name).is_none_or(is_gone)
+            {
                 return Ok(());
             }
             // The tombstones that have been forgotten are below the floor.
             view.floor = answers.iter().map(|it| it.floor).fold(view.floor, u64::max);
             let seen = answers.iter().filter_map(|it| it.value.get(name));
             let least = if fault::planted("BUG_VERSION_BELOW_FLOOR") { 0 } else { view.floor };
-            let counter = seen.map(|it| it.version.counter).chain(earlier).map(|it| it + 1).fold(least, u64::max);
+            let counter = seen
+                .map(|it| it.version.counter)
+                .chain(earlier)
+                .map(|it| it + 1)
+                .fold(least, u64::max);
             *tried.lock() = Some(counter);
             let version = Version { counter, random: random() };
             let entry = Entry { version, content, is_damaged: false };

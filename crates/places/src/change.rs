@@ -50,6 +50,21 @@ impl PlacesBucket {
         Err(unavailable("somebody else is changing the logs' disks"))
     }
 
+    /// Tells a disk which list is current, so that a restore can begin there. Unless it is a place, it also
+    /// removes what it has kept from a time when it was one.
+    pub async fn introduce(&self, disk: &Member) -> Result<()> {
+        self.persist(|view| async move {
+            let is_place = view.list.as_ref().is_some_and(|it| it.has(&disk.disk));
+            match self.call(&view, disk, if is_place { Call::Describe } else { Call::Clear }).await
+            {
+                // It is being filled, or was for a change that broke off.
+                Ok(_) | Err(Failure::Stale) => Ok(()),
+                Err(failure) => Err(failure),
+            }
+        })
+        .await
+    }
+
     async fn change_to(&self, to: &PlaceList, open: View) -> Attempt<()> {
         let mut view = View { proposal: Some(to.number), ..open.clone() };
         let is_new = |it: &&Member| open.list.as_ref().is_none_or(|from| !from.has(&it.disk));

@@ -199,21 +199,26 @@ impl PlacesBucket {
         }
     }
 
-    /// Tells these disks the list that this handle knows, and learns theirs. Returns those that have
-    /// answered, each with whether it is open, and complete as far as anyone can tell.
-    pub async fn ask_around(&self, disks: &[Member]) -> Vec<(Member, bool)> {
+    /// The later of `list`, which must have been published, and the one that this handle knew.
+    pub fn known_list(&self, list: Option<PlaceList>) -> Option<PlaceList> {
+        self.learn_list(list);
+        self.view().list
+    }
+
+    /// Tells these disks the list that this handle knows, and learns theirs. Returns false if one that
+    /// answers is closed, or is not believed.
+    pub async fn ask_around(&self, disks: &[Member]) -> bool {
         let view = &self.view();
         let ask = |member| async move {
             let answer = timeout(LONG_GRACE, self.call(view, member, Call::Describe)).await;
-            let answer = answer.ok()?.ok()?;
-            let is_open = matches!(answer.value, Outcome::Described(it) if it.promises.is_empty());
-            Some((answer.member, answer.is_believed && is_open))
+            let Ok(Ok(Answer { is_believed, value, .. })) = answer else { return true };
+            is_believed && matches!(value, Outcome::Described(it) if it.promises.is_empty())
         };
         let proposed =
             self.0.known.lock().proposal.clone().map(|it| it.members).unwrap_or_default();
         let others = proposed.iter().filter(|it| disks.iter().all(|disk| disk.disk != it.disk));
         let asked = Vec::from_iter(disks.iter().chain(others).map(ask));
-        join_all(asked).await.into_iter().take(disks.len()).flatten().collect()
+        join_all(asked).await.into_iter().take(disks.len()).all(|is_open| is_open)
     }
 
     pub(crate) fn view(&self) -> View {
@@ -260,7 +265,8 @@ impl PlacesBucket {
                 let now = self.view();
                 (now.number(), now.floor) != (view.number(), view.floor)
             };
-            let mut is_late = || Instant::now() >= *deadline.get_or_insert(Instant::now() + PATIENCE);
+            let mut is_late =
+                || Instant::now() >= *deadline.get_or_insert(Instant::now() + PATIENCE);
             match failure {
                 Failure::Stale if is_late() => {
                     return Err(unavailable("one of the logs' disks is being replaced"));

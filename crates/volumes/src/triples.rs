@@ -97,6 +97,7 @@ mod tests {
         let disk = |number| {
             let (machine, zone) = (number % machines, number % machines % zones);
             Arc::new(DiskRecord {
+                logged_address: Some(String::new()),
                 id: DiskId(number),
                 site: Site {
                     machine: machine.to_string(),

@@ -1,6 +1,7 @@
 //! The far end of every call: one disk under one id, with the rules that it keeps.
 //!
-//! On its medium it has a `label`, a copy of each volume's record in `records/`, and the objects in `volumes/`.
+//! On its medium it has a `label`, a copy of each volume's record in `records/`, the objects in `volumes/`,
+//! and its part of the logs in `places/`.
 
 mod age;
 mod following;
@@ -14,6 +15,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use parking_lot::Mutex;
 use tessera_metadata::{Identity, Metadata};
 use tessera_objects::Payload;
+use tessera_places::Shelf;
 use tokio::sync::RwLock;
 
 pub(crate) use self::age::{Label, Verdict};
@@ -37,6 +39,7 @@ pub(crate) struct Holder {
     pub(crate) id: DiskId,
     medium: Medium,
     site: Site,
+    shelf: Shelf,
     /// As it is on the medium.
     label: Mutex<Label>,
     marking: tokio::sync::Mutex<()>,
@@ -54,8 +57,19 @@ impl Holder {
         let Some(label) = Label::load(&medium).await? else { return Ok(None) };
         let volumes = Mutex::new(Volume::load_all(&medium, label.store).await?);
         let (id, label) = (label.id, Mutex::new(label));
+        let shelf = Shelf::new(medium.bucket.clone(), &id.to_string());
         let (marking, proved, is_retired) = Default::default();
-        Ok(Some(Arc::new(Self { id, medium, site, label, marking, proved, volumes, is_retired })))
+        Ok(Some(Arc::new(Self {
+            id,
+            medium,
+            site,
+            shelf,
+            label,
+            marking,
+            proved,
+            volumes,
+            is_retired,
+        })))
     }
 
     /// Waits for the changes that are under way, and allows no more.
@@ -114,6 +128,19 @@ impl Holder {
                 Reply::Description(self.describe())
             }
             Request::Volumes => Reply::Records(self.records()),
+            Request::Inventory { volume, prefix } => {
+                let listing = self.files(volume, &prefix).await?;
+                self.check_label().await.map(|()| Reply::Listing(listing))?
+            }
+            Request::AskPlace => {
+                let answer = self.change(move |it| async move {
+                    let is_proved = it.proved.lock().is_some();
+                    let answer = it.shelf.answer(body.into(), is_proved).await;
+                    it.check_label().await.map(|()| answer)
+                });
+                return Ok((Reply::Done, answer.await?.into()));
+            }
+            Request::HastenMark => Reply::Done,
         };
         Ok((reply, Payload::new()))
     }

@@ -29,8 +29,8 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 const MOST_REQUEST_BYTES: usize = 4096;
 /// A read with no end is usually of a manifest. It is counted as this much until its length is known.
 const OPEN_READ_BYTES: u64 = 4 << 20;
-/// Calls at once on one disk: reads, writes, checks of whole objects, repairs, and all others.
-const TURNS: [usize; 5] = [32, 16, 8, 2, 16];
+/// Calls at once on one disk: reads, writes, checks of whole objects, repairs, all others, and the logs.
+const TURNS: [usize; 6] = [32, 16, 8, 2, 16, 32];
 
 /// Gives the certificate in use, which may be renewed.
 pub type Acceptor = Arc<dyn Fn() -> TlsAcceptor + Send + Sync>;
@@ -65,6 +65,8 @@ fn kind_of(request: &Request) -> usize {
         Request::Put { .. } => 1,
         Request::Verify { .. } => 2,
         Request::Mend { .. } => 3,
+        // No listing or sealing of volumes may hold up the logs.
+        Request::AskPlace => 5,
         _ => 4,
     }
 }

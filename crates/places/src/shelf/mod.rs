@@ -39,10 +39,10 @@ struct Inner {
 
 #[tessera_runtime::boxed]
 impl Shelf {
-    /// The shelf in `bucket`, which nothing else may use. It is read at the first request.
-    pub fn new(bucket: Arc<dyn Bucket>) -> Self {
+    /// The shelf of the disk with this id, under `places/` in its `bucket`. It is read at the first request.
+    pub fn new(bucket: Arc<dyn Bucket>, disk: &str) -> Self {
         let (standing, index, is_loaded, names) = Default::default();
-        Self(Arc::new(Inner { files: Files(bucket), standing, index, is_loaded, names }))
+        Self(Arc::new(Inner { files: Files::new(bucket, disk), standing, index, is_loaded, names }))
     }
 
     /// Answers a request that a [`PlaceLink`](crate::PlaceLink) has delivered. `is_proved` says whether
@@ -128,6 +128,7 @@ impl Inner {
                     self.index.lock().iter().map(|(name, it)| (name.clone(), it.version)),
                 );
                 self.forget(&all).await?;
+                self.files.remove_earlier_shelves().await?;
             }
         }
         Ok(Outcome::Done)
@@ -199,6 +200,9 @@ impl Inner {
 
     /// Returns the name after which to go on.
     async fn check(&self, after: &str) -> Result<Option<String>> {
+        if after.is_empty() {
+            self.files.remove_earlier_shelves().await?;
+        }
         let ((page, next), mut bytes) = (self.page("", after, false), 0);
         for (name, _) in page {
             bytes += self.read(&name, u64::MAX).await?.1.map_or(0, |body| body.len() as u64);

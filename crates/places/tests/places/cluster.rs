@@ -32,11 +32,16 @@ pub(crate) struct Disk {
 
 impl Disk {
     pub(crate) fn restart(&self) {
-        *self.shelf.lock() = Shelf::new(self.files.clone());
+        *self.shelf.lock() = Shelf::new(self.files.clone(), "disk");
     }
 
     pub(crate) async fn entries(&self) -> Vec<String> {
-        self.files.list("entries/").map_ok(|(name, _)| name).try_collect().await.unwrap()
+        self.files
+            .list("places/disk/entries/")
+            .map_ok(|(name, _)| name)
+            .try_collect()
+            .await
+            .unwrap()
     }
 }
 
@@ -98,7 +103,7 @@ impl Cluster {
 
     pub(crate) async fn on(buckets: impl Iterator<Item = Arc<dyn Bucket>>, places: usize) -> Self {
         let disks = Vec::from_iter(buckets.map(|files| {
-            let (shelf, state) = (Shelf::new(files.clone()).into(), State::Up.into());
+            let (shelf, state) = (Shelf::new(files.clone(), "disk").into(), State::Up.into());
             Arc::new(Disk { files, shelf, state, is_proved: true.into() })
         }));
         let cluster = Self { directory: directory(&disks), disks };

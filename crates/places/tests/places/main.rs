@@ -175,7 +175,7 @@ async fn a_place_that_is_old_or_has_lost_its_shelf_is_not_believed() {
         put(&client, "entry", "text").await.unwrap();
         disk.files.delete(&disk.entries().await[0]).await.unwrap();
         match has_lost_its_shelf {
-            true => disk.files.delete("standing").await.unwrap(),
+            true => disk.files.delete("places/disk/standing").await.unwrap(),
             false => disk.is_proved.store(false, SeqCst),
         }
         disk.restart();

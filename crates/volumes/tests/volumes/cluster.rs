@@ -53,7 +53,7 @@ impl Cluster {
             let (address, files) = (number.to_string(), Arc::new(MemoryBucket::default()));
             let site = Site { machine: address.clone(), address, ..Site::default() };
             let bay = disks.start(site, Medium::roomy(files.clone())).await.unwrap();
-            bay.prove(&disks.membership(&metadata, identity)).await.unwrap();
+            disks.join(&bay, &metadata, identity).await.unwrap();
             machines.push((bay.id().unwrap(), files));
         }
         let (places, faults, calls) = Default::default();

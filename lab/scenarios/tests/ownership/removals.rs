@@ -95,7 +95,8 @@ async fn a_removal_is_repeated_in_a_backup_that_has_its_repository_under_a_later
 
 #[tokio::test]
 async fn a_removal_that_was_undone_under_an_earlier_name_is_not_repeated() -> Result<()> {
-    for (is_purge, is_removed_again) in [(true, false), (false, false), (true, true), (false, true)] {
+    for (is_purge, is_removed_again) in [(true, false), (false, false), (true, true), (false, true)]
+    {
         let (cell, first, second) = Site::two_on_one_cell().await?;
         let (node, third) = (first.start().await?, Site::new(&[&cell])?);
         let sha256 = push(&node, PATH, &bytes()).await?;
@@ -126,7 +127,8 @@ async fn a_removal_that_was_undone_under_an_earlier_name_is_not_repeated() -> Re
 }
 
 #[tokio::test]
-async fn a_purge_is_not_repeated_after_an_upload_to_a_store_that_never_had_the_file() -> Result<()> {
+async fn a_purge_is_not_repeated_after_an_upload_to_a_store_that_never_had_the_file() -> Result<()>
+{
     let (cell, first, second) = Site::two_on_one_cell().await?;
     let (node, third) = (first.start().await?, Site::new(&[&cell])?);
     push(&node, "other.bin", &noise(2, 100_000)).await?;
