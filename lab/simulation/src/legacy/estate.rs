@@ -94,6 +94,11 @@ impl Incarnation {
         new
     }
 
+    /// Whether `main` has a file at this path.
+    pub(crate) fn has(&self, path: &str) -> bool {
+        self.version("main").is_ok_and(|it| it.files.contains_key(path))
+    }
+
     pub(super) fn describe(&self, name: &RepositoryName, version: &Version) -> Repository {
         Repository {
             name: name.clone(),

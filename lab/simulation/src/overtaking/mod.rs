@@ -22,7 +22,7 @@ use tokio_util::sync::CancellationToken;
 pub use self::pruning::{
     versions_kept_for_a_deleted_branch, versions_kept_for_a_week, wrong_prunes,
 };
-use self::requests::{Answer, Request};
+use self::requests::{Answer, Request, SECOND_PATH};
 pub use self::scene::Rival;
 use self::scene::{Beginning, Scene};
 pub use self::undeleting::wrong_undeletes;
@@ -185,23 +185,12 @@ impl Race {
         }
         let ending = (answer, scene.look().await);
         match &ending.0 {
-            Answer::Unknown(_) if is_lost => Ok(()),
-            // The legacy hub has made this commit, so it must not be called refused. Here it must still
-            // leave all that a refusal would.
-            Answer::Unknown(error)
-                if self.rival == Rival::SwitchAndPurge
-                    && matches!(self.request, Request::CommitLarge | Request::CommitCopy)
-                    && error.contains("moved to new storage")
-                    && orders.iter().any(|(answer, state)| {
-                        matches!(answer, Answer::Refused(_)) && *state == ending.1
-                    }) =>
-            {
-                Ok(())
-            }
+            Answer::Unknown(_) | Answer::Crossed if is_lost => Ok(()),
             Answer::Unknown(error) => Err(format!("it failed with no fault: {error}")),
-            Answer::Gone | Answer::Refused(_) if meanwhile != at_first => {
+            Answer::Gone | Answer::Refused(_) | Answer::Crossed if meanwhile != at_first => {
                 Err(format!("{ending:?}, though {at_first} had become {meanwhile}"))
             }
+            Answer::Crossed => self.judge_crossing(&scene, &ending.1, orders),
             // The legacy hub takes a shard's files one by one, and by name: some may come after.
             Answer::Given(_)
                 if (self.request, self.beginning, self.rival)
@@ -211,6 +200,23 @@ impl Race {
             }
             _ if orders.contains(&ending) => Ok(()),
             _ => Err(format!("{ending:?} is not among {orders:?}")),
+        }
+    }
+
+    /// A commit that the legacy hub has made must not be called refused, even if the switch missed it
+    /// and its file has been purged since. Here it must still leave all that a refusal would.
+    fn judge_crossing(self, scene: &Scene, state: &str, orders: &[Ending]) -> Result<(), String> {
+        let names_the_purged_file = self.rival == Rival::SwitchAndPurge
+            && matches!(self.request, Request::CommitLarge | Request::CommitCopy);
+        let is_a_refusals = |it: &Ending| matches!(it.0, Answer::Refused(_)) && it.1 == state;
+        if !names_the_purged_file {
+            Err("it crossed the switch, and was not applied anew".into())
+        } else if !scene.legacy_hub_has(SECOND_PATH) {
+            Err("it is said to have crossed the switch, but the legacy hub never made it".into())
+        } else if !orders.iter().any(is_a_refusals) {
+            Err(format!("it crossed the switch and left {state}, as no refusal of {orders:?} does"))
+        } else {
+            Ok(())
         }
     }
 }

@@ -11,6 +11,7 @@ use tessera_hub::upstream::Absent;
 use tessera_hub::{
     Access, Announced, CommitHeader, Error, Filter, Object, Operation, Result, UploadTicket,
 };
+use tessera_hub_takeover::Error as TakeoverError;
 use tessera_runtime::ErrorKind;
 use tessera_store::Error as StoreError;
 
@@ -20,6 +21,9 @@ use crate::content::{Content, by_hash};
 use crate::node::Node;
 use crate::promises::exact;
 
+/// Where the commits of a large file put `kept` once more.
+pub(super) const SECOND_PATH: &str = "again";
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Answer {
     Given(String),
@@ -28,6 +32,8 @@ pub(super) enum Answer {
     Refused(String),
     /// A 5xx, after which a write may or may not have happened.
     Unknown(String),
+    /// The 503 for a write that reached the legacy hub too late for the switch.
+    Crossed,
 }
 
 macro_rules! requests {
@@ -61,6 +67,11 @@ impl Request {
                 ),
             ) => Answer::Gone,
             Err(Error::Legacy(error)) if error.absent() == Some(Absent::Repository) => Answer::Gone,
+            Err(Error::Takeover { kind: ErrorKind::Retry | ErrorKind::OutcomeUnknown, error })
+                if matches!(error.downcast_ref(), Some(TakeoverError::CrossedTheSwitch)) =>
+            {
+                Answer::Crossed
+            }
             Err(error) => match error.kind() {
                 ErrorKind::NotFound if is_download => Answer::Gone,
                 ErrorKind::Retry
@@ -77,7 +88,7 @@ impl Request {
         let (Node { hub, caller, .. }, Scene { name, other, kept, old, purged, new, .. }) =
             (node, scene);
         let (top, paths) = (("main", ""), ["kept", "purged"].map(String::from));
-        let large = |size| Operation::Lfs("again".into(), kept.sha256, size);
+        let large = |size| Operation::Lfs(SECOND_PATH.into(), kept.sha256, size);
         Ok(match self {
             Self::Info => show(hub.info(caller, name, "main", true).await?.files, |it| it),
             Self::Tree => {

@@ -122,6 +122,10 @@ impl Scene {
         }
     }
 
+    pub(super) fn legacy_hub_has(&self, path: &str) -> bool {
+        self.world.legacy.lock().open(&self.name).is_ok_and(|it| it.has(path))
+    }
+
     /// All that a write can change, as a client sees it now.
     pub(super) async fn look(&self) -> String {
         let (Node { hub, caller, .. }, name) = (&Node::start(&self.world, "onlooker"), &self.name);

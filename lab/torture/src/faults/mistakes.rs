@@ -13,6 +13,7 @@ use rustix::process::Signal;
 use tokio::time::{sleep, timeout};
 
 use super::disk;
+use super::orders::until;
 use crate::stage::{Member, Role, Stage};
 
 const METADATA: &str = "metadata.sqlite";
@@ -110,14 +111,7 @@ pub(super) async fn restore_cluster(stage: &Stage) -> Result<()> {
     operator.run(&["backup", "release", "--config", &config]).await?;
     stage.revive(&nodes).await?;
     // A restore pauses the migration.
-    let operator = Operator { admin_url: stage.admin_urls[0].clone(), ..operator };
-    let resume = async {
-        while operator.run(&["migrate", "resume"]).await.is_err() {
-            sleep(STOPPING).await;
-        }
-    };
-    let _the_next_restore_tries_again = timeout(START_PATIENCE, resume).await;
-    Ok(())
+    until(stage, &["migrate", "resume"], |_| true).await.map(drop)
 }
 
 /// A folder on the store's own disk, which a loss of power therefore strikes too.
