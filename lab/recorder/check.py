@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Records what clients send and get back while nodes fail under load, and judges the record against docs/promises.md.
 
-    TESSERA_TOOLS=DIR python3 check.py BIN_DIR --seed N [--embedded] [--acts NAME...] [--out DIR]
+    TESSERA_TOOLS=DIR python3 check.py BIN_DIR --seed N [--embedded | --disks] [--acts NAME...] [--out DIR]
 
 It needs root, `unshare`, `nft` and loop devices. It exits with 0 only if every promise held, each act did enough, and the judges caught each
 wrong answer that was then planted in a copy of the record. It exits with 3 if known issues alone were in the way. README.md says more.
@@ -15,25 +15,29 @@ import tempfile
 import programs
 import stage
 import verdict
-from acts import (addresses, attacks, buckets, cells, clones, copies, crowds, cuts, damage, full, lies, load, markers, members, memory, mistakes, mixed, names, newcomers,
-                  oddities, parts, power, prunes, pushes, readings, refusals, regroups, rejoins, renames, rescues, restores, resumes, rights, space, splits, takeover,
-                  undeletes, upgrade)
+from acts import (absentees, addresses, attacks, buckets, cells, clones, copies, crowds, cuts, damage, full, impostors, lies, load, locks, losses, markers, members, memory,
+                  mistakes, mixed, names, newcomers, oddities, parts, power, prunes, pushes, readings, refusals, regroups, rejoins, renames, rescues, restores, resumes,
+                  rights, shortages, space, splits, takeover, undeletes, upgrade)
 
 SHORT_ACTS = {act.__name__.removeprefix("acts."): act.play
               for act in (names, oddities, lies, rescues, rights, damage, cuts, power, restores, mistakes, clones, full, attacks, memory, upgrade,
                           mixed, markers, copies, rejoins, refusals, space, members, readings, newcomers, buckets, pushes, takeover, cells, crowds, parts,
-                          resumes, prunes, undeletes, renames, regroups, addresses, splits)}
+                          resumes, prunes, undeletes, renames, regroups, addresses, splits, losses, impostors, absentees, locks, shortages)}
 ACTS = ["load", *SHORT_ACTS]
 LEFT_OUT = {("clones", "cluster"): "only the embedded store has one disk to clone", ("rejoins", "embedded"): "only the cluster has etcd members",
             ("regroups", "embedded"): "only the cluster has etcd groups", ("addresses", "embedded"): "only the cluster has etcd members",
-            ("cells", "cluster"): "its cells are MinIO servers, and torture has two cells of Ceph"}
+            **{("cells", store): "its cells are MinIO servers, and torture has two cells of Ceph" for store in ("cluster", "disks")},
+            **{(act, store): "it needs --disks" for act in ("losses", "impostors", "absentees", "locks", "shortages") for store in ("embedded", "cluster")},
+            ("clones", "disks"): "`impostors` clones disks", ("full", "disks"): "`shortages` fills disks", ("markers", "disks"): "it knows only a bucket's markers"}
 
 
 def parse_options():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("binaries", type=os.path.abspath, help="the folder with tessera and tessera-lab")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--embedded", action="store_true", help="three nodes on SQLite and a directory, and not on etcd and Ceph")
+    store = parser.add_mutually_exclusive_group()
+    store.add_argument("--disks", action="store_true", help="six of Tessera's own disk servers, and no Ceph")
+    store.add_argument("--embedded", action="store_true", help="three nodes on SQLite and a directory, and not on etcd and Ceph")
     parser.add_argument("--acts", nargs="+", choices=ACTS, default=ACTS, metavar="NAME", help=f"some of: {', '.join(ACTS)} [default: all]")
     parser.add_argument("--older", type=os.path.abspath, help="the binaries that `upgrade`, `mixed` and `regroups` begin with [default: the same]")
     parser.add_argument("--out", type=os.path.abspath, help="where to keep the records and the logs [default: a new temporary folder]")
@@ -66,7 +70,7 @@ def main():
         return load.run(options, options.inside) if act == "load" else stage.run(act, SHORT_ACTS[act], options, options.inside)
     out, summary, codes = options.out or tempfile.mkdtemp(prefix="promises-"), [], {verdict.PASSED}
     for act in options.acts:
-        if reason := LEFT_OUT.get((act, "embedded" if options.embedded else "cluster")):
+        if reason := LEFT_OUT.get((act, "embedded" if options.embedded else "disks" if options.disks else "cluster")):
             summary.append(f"{act}: left out, since {reason}")
             continue
         print(f"\n== {act}", flush=True)

@@ -17,6 +17,9 @@ LARGE = 2_500_000  # so that the pack of such a file is larger than any other in
 class Cell:
     """The embedded store's folder of objects, or the cluster's bucket."""
 
+    def __new__(cls, estate):
+        return super().__new__(OwnDisks if estate.has_disks else cls)
+
     def __init__(self, estate):
         self.folder = estate.embedded and f"{estate.store[1]}/objects"
         self.bucket = None if estate.embedded else estate.settings()["cells"][0]
@@ -53,13 +56,46 @@ class Cell:
     def rewrite(self, key, change):
         if not self.folder:
             return self.s3("PUT", f"/{key}", change(self.s3("GET", f"/{key}")))
-        with open(f"{self.folder}/{key}", "r+b") as file:
-            data = change(file.read())
-            os.pwrite(file.fileno(), data, 0)
-            file.truncate(len(data))
+        rewrite(f"{self.folder}/{key}", change)
 
     def rot(self, key):
         self.rewrite(key, lambda data: flipped(data, len(data) // 2 * 8))
+
+
+class OwnDisks(Cell):
+    """The volumes on the cluster's own disks. A key is a file's path on each of its holders, and harm is done to all of its copies."""
+
+    def __init__(self, estate):
+        self.cluster, self.folder = estate.cluster, None
+
+    def sizes(self):
+        listing = subprocess.run(["find", *glob.glob(f"{self.cluster}/disk-*/volumes"), "-type", "f", "-printf", r"%P %s\n"], capture_output=True, text=True).stdout
+        return {key: int(size) for key, size in map(str.split, listing.splitlines())}
+
+    def copies_of(self, key):
+        return sorted(glob.glob(f"{self.cluster}/disk-*/volumes/{key}"))
+
+    def holders_of(self, key):
+        return [os.path.relpath(path, self.cluster).partition("/")[0] for path in self.copies_of(key)]
+
+    def versions_of(self, key):
+        """The digest of each copy that differs."""
+        return set(subprocess.run(["sha256sum", *self.copies_of(key)], stdin=subprocess.DEVNULL, capture_output=True, text=True).stdout.split()[::2])
+
+    def lose(self, key):
+        for path in self.copies_of(key):
+            os.remove(path)
+
+    def rewrite(self, key, change):
+        for path in self.copies_of(key):
+            rewrite(path, change)
+
+
+def rewrite(path, change):
+    with open(path, "r+b") as file:
+        data = change(file.read())
+        os.pwrite(file.fileno(), data, 0)
+        file.truncate(len(data))
 
 
 def flipped(data, bit):
@@ -83,8 +119,8 @@ def save_large(stage, owner, repo, family):
 
 
 def harm(stage, how, key, identity, family):
-    how(Cell(stage.estate), key)
-    stage.record.add(op="damage", how=how.__name__, key=key, identity=identity, family=family, t1=now())
+    getattr(Cell(stage.estate), how)(key)
+    stage.record.add(op="damage", how=how, key=key, identity=identity, family=family, t1=now())
 
 
 # The metadata.
@@ -145,13 +181,17 @@ def put_back_metadata(stage, name):
 
 def empty_metadata(stage):
     estate = stage.estate
-    stop_metadata(estate)
     for file in sqlite_files(estate):
         os.remove(file)
+    empty_etcd(estate)
+    start_metadata(stage)
+
+
+def empty_etcd(estate):
+    stop_metadata(estate)
     for member in estate.named("etcd"):
         estate.empty_disk(member)
         subprocess.run([estate.tessera, "etcd", "create", "--data", f"{estate.cluster}/{member}"], check=True, capture_output=True)
-    start_metadata(stage)
 
 
 def restore(stage, backup, promise="P39", flags=()):

@@ -17,6 +17,8 @@ LEGACY_PORT = 7000
 USERS = ["ada", "bob", "quinn"]  # each one's token is their name
 SETTINGS = {"TESSERA_LEGACY_TOKEN": "operator", "TESSERA_RESUME_INTERVAL": "1MiB", "TESSERA_MIGRATION_LEASE": "3s", "TESSERA_CACHE_MEMORY": "32MiB",
             "TESSERA_GC_INTERVAL": "0s", "TESSERA_GC_MAX_DELETE": "unlimited", "TOKIO_WORKER_THREADS": "4"}
+DISK_SERVERS, REPAIR_AFTER = 6, 3  # the second in seconds
+DISK_KEYS = {"TESSERA_DISK_KEY": "laboratory-disk-key-0123456789abcdef", "TESSERA_DISK_DELETE_KEY": "laboratory-disk-delete-key-0123456789"}
 
 
 class Stuck(Exception):
@@ -42,11 +44,15 @@ def alive(pid):
 class Estate:
     """Each process has a group id of its own, by which the firewall knows its packets."""
 
-    def __init__(self, binaries, folder, embedded, git):
+    def __init__(self, options, folder, git):
+        binaries, embedded, self.has_disks = options.binaries, options.embedded, options.disks
         self.tessera, self.lab, self.folder, self.embedded = f"{binaries}/tessera", f"{binaries}/tessera-lab", folder, embedded
         self.legacy, self.cluster = f"http://127.0.0.1:{LEGACY_PORT}", f"{folder}/cluster"
         self.hub_for_nodes = self.legacy  # or a proxy in front of it
         self.env, self.own_env = {**os.environ, **SETTINGS, "TESSERA_ADMIN_TOKEN": ADMIN_TOKEN, "TESSERA_CREATE_STORE": "true"}, collections.defaultdict(dict)
+        if self.has_disks:  # with a mark each minute, a disk is mostly not known to have gone back
+            self.env |= {**DISK_KEYS, "TESSERA_REPAIR_AFTER": f"{REPAIR_AFTER}s", "TESSERA_DISK_SCRUB_INTERVAL": "20s",
+                         "TESSERA_DISK_MARK_INTERVAL": "2s" if options.seed % 2 else "60s"}
         self.store_flags = []  # for the embedded store
         self.others = {}  # an act's own processes, each with its command and the URL that shows it ready
         self.s3_port_offset = None  # from each gateway's port, if the nodes are to speak S3
@@ -59,13 +65,14 @@ class Estate:
             self.gateways, self.admins = ([f"http://127.0.0.1:{port + 2 * i}" for i in range(3)] for port in (7010, 7011))
             self.store = ["--data", f"{self.folder}/store", *self.store_flags]
         else:
-            described = json.loads(self.lab_cluster("up", "--json", *self.legacy_of_nodes(), "--osd-gib", "4", *flags))
+            objects = ["--objects", "disks", "--disks", str(DISK_SERVERS)] if self.has_disks else ["--osd-gib", "4"]
+            described = json.loads(self.lab_cluster("up", "--json", *self.legacy_of_nodes(), *objects, *flags))
             self.gateways, self.admins = described["gateways"], described["admin_urls"]
             self.store = ["--config", f"{self.cluster}/run/node-0.toml"]
             self.pids.update({p["name"]: os.getpgid(p["pid"]) for p in described["processes"]})
         for node in self.nodes if self.s3_port_offset else []:
             self.own_env[node]["TESSERA_S3_LISTEN"] = f"127.0.0.1:{self.port(node) + self.s3_port_offset}"
-        for name in self.named("etcd") + self.nodes:  # started again, to give each its group id
+        for name in self.named("etcd") + self.named("disk") + self.nodes:  # started again, to give each its group id
             self.kill(name)
             if not self.embedded and name in ("node-0", "etcd-1"):
                 self.copy_disk(name)
@@ -106,6 +113,16 @@ class Estate:
         self.spawn(name, [self.tessera, "serve", "--name", name, "--listen", f"127.0.0.1:{port}", "--admin-listen", f"127.0.0.1:{port + 1}",
                           *self.legacy_of_nodes(), *flags], f"http://127.0.0.1:{port}/health/ready")
 
+    def serve_disk(self, name, machine, folder, port, env=()):
+        """A disk server that the cluster's plan does not have. It is not waited for."""
+        command = [self.tessera, "disk", "serve", "--machine", machine, "--listen", f"127.0.0.1:{port}", "--disk", folder, *self.store]
+        with open(f"{self.cluster}/logs/{name}.log", "ab") as log:
+            self.pids[name] = subprocess.Popen(command, env={**self.env, **dict(env)}, stdout=log, stderr=log, start_new_session=True).pid
+
+    def disk_port(self, name):
+        with open(f"/proc/{self.pids[name]}/cmdline") as words:
+            return int(re.search(r"--listen\0[\d.]+:(\d+)", words.read())[1])
+
     def start(self, name, *flags):
         if name in self.others:
             self.spawn(name, *self.others[name])
@@ -135,7 +152,7 @@ class Estate:
             time.sleep(.1)
 
     def ended_by_itself(self):
-        return [name for name in self.nodes + self.named("etcd") if name not in self.down and not alive(self.pids[name])]
+        return [name for name in self.nodes + self.named("etcd") + self.named("disk") if name not in self.down and not alive(self.pids[name])]
 
     def metric(self, node, name):
         found = re.search(rf"^{name} (\S+)", send("GET", self.admins[self.nodes.index(node)] + "/metrics").body.decode(), re.M)
@@ -174,6 +191,9 @@ class Estate:
             rules = {"all": [f"{own} tcp sport != {{ {port}, {port + 1} }}", f"{own} meta l4proto udp", f"meta skgid {{ {others} }} tcp dport {port}"],
                      "legacy": [f"{own} tcp dport {LEGACY_PORT}"],
                      "engines": [f"{own} tcp sport != {{ {port}, {port + 1} }} tcp dport != {LEGACY_PORT}"]}
+        elif name in self.named("disk"):
+            port = self.disk_port(name)
+            rules = {"all": [own, f"tcp dport {port}"], "replies": [f"tcp sport {port}"], "metadata": [f"{own} tcp sport != {port}"]}
         else:
             with open(self.store[1]) as settings:
                 client = int(re.findall(r":(\d+)", re.search("groups = .*", settings.read())[0])[self.named("etcd").index(name)])
@@ -182,8 +202,9 @@ class Estate:
         return self.firewall(name, rules[how])
 
     def cut_from_cell(self, nodes):
-        """The nodes reach everything but the S3 gateways."""
+        """The nodes reach everything but the S3 gateways and the disk servers."""
         ports = {port for node in self.nodes for port in re.findall(r"//[\d.]+:(\d+)", str(self.settings(node)["cells"]))}
+        ports |= {str(self.disk_port(name)) for name in self.named("disk")}
         return self.firewall("cell", [f"meta skgid {self.group(node)} tcp dport {{ {', '.join(ports)} }}" for node in nodes])
 
     @contextlib.contextmanager

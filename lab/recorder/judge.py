@@ -189,6 +189,8 @@ class Judge:
         role, port = fault["target"].split("-")[0], self.run["nodes"].get(fault["target"])
         if port:  # a frozen node may hold the embedded store's lock
             return port in e.get("ports", [port]) or self.run["embedded"] and fault["kind"] not in ("kill", "term")
+        if role in ("disk", "disks"):  # one disk server excuses nothing, and two no read
+            return role == "disks" and e["op"] not in (*LOOKUPS, "read", "download", "fetch")
         if e["phase"] == "restored" or e["t0"] < self.known_switched(e) or kind(e["repo"]) not in ("shelf", "long", "churn"):
             return True
         if role == "legacy":  # these need a fresh word on their token, or on a name
@@ -571,7 +573,7 @@ class Judge:
                  **{f"P11 {action}s of a branch by an old hf_xet": 2 for action in ("download", "snapshot")},
                  **{f"P11 {tool} {way}": 2 for tool in ("tessera", "hf_xet", "git-lfs") for way in ("reads", "writes")}}
         short = [f"{name}: {counts[name]}, of at least {number}" for name, number in least.items() if counts[name] < number]
-        for words in ["node kill", "node pause|node frozen", "node cut"] + ([] if embedded else ["etcd", "osd|mon|rgw", "disk"]):
+        for words in ["node kill", "node pause|node frozen", "node cut"] + ([] if embedded else ["etcd", "osd|mon|rgw|disk ", "-disk"]):
             short += [] if any(re.match(f"fault: .*({words})", name) for name in counts) else [f"no fault of the kind `{words}`"]
         return short
 

@@ -46,6 +46,11 @@ LEAST = {"names": {"acknowledged rename": 30, "acknowledged purge": 10, "P34 ans
          "regroups": {"P68 saved files read": 2000, "P20 removed files refused": 50, "P68 amounts judged": 1, "P39 restores": 1},
          "addresses": {"P69 saved files read": 1000, "P20 removed files refused": 20},
          "splits": {"P70 saved files read": 300, "P70 forbidden requests judged": 20, "P39 restores": 2},
+         "losses": {"P119 saved files read": 300, "P119 amounts judged": 4, "P123 runs of disks drain judged": 1},
+         "impostors": {"P120 saved files read": 300, "P120 amounts judged": 6},
+         "absentees": {"P121 saved files read": 300, "P121 amounts judged": 4, "P20 removed files refused": 10},
+         "locks": {"P122 saved files read": 100, "P122 amounts judged": 8, "P122 runs of disk serve judged": 2},
+         "shortages": {"P123 saved files read": 30, "P123 amounts judged": 2, "refusals that were fair": 3},
          "space": {"P36 amounts judged": 4, "P36 saved files read": 10}}
 
 

@@ -3,7 +3,7 @@ import collections
 import math
 
 from content import digest
-from judge import Judge, kind, ok
+from judge import SLACK, Judge, kind, ok
 from ledger import THERE, Ledger, effects
 
 
@@ -116,9 +116,16 @@ def missed_plants_in_act(entries):
     since = backups[-1]["t1"] if backups and restores and backups[-1]["t1"] < restores[-1]["t0"] else math.inf
     repeated = {(e["identity"], e["etag"]) for e in entries if e["op"] == "purge" and ok(e) and since < e["t0"] < restores[-1]["t0"]} if since < math.inf else set()
     repeated -= {thing for e in entries if e.get("t1", 0) > since for thing, state in effects(e) if state == THERE}
+    faults = [e for e in entries if e["op"] == "fault"]
+    def only_disks_struck(e):
+        targets = [f["target"] for f in faults if f["t0"] - SLACK < e["t1"] and e["t0"] < f["t1"] + SLACK]
+        return targets and all(target.startswith("disk") for target in targets)
     plants = {"a restore serves what was purged": ("read", lambda e: e["status"] == 404 and (e["identity"], e["etag"]) in repeated and e["t0"] > restores[-1]["t1"],
                                                   dict(status=200, whole=False, length=0, digest=digest(b""))),
               "a file vanishes": ("read", lambda e: ok(e) and e["commit"] == oldest, dict(status=404)),
+              "a struck disk fails a read": ("read", lambda e: ok(e) and only_disks_struck(e), dict(status=503)),
+              "a disk brings a purged file back": ("read", lambda e: e["status"] == 404 and e["who"] == "changer",
+                                                  dict(status=200, whole=False, length=0, digest=digest(b""))),
               "a byte is wrong": ("read", lambda e: ok(e) and not e.get("last"), dict(digest="0" * 64)),
               "an answer changes": ("answer", lambda e: ok(e) and e["moment"].startswith("after"), dict(value="another")),
               "a forbidden request passes": ("attempt", lambda e: e["forbidden"] and not ok(e), dict(status=200)),

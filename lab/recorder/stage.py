@@ -46,7 +46,7 @@ class ShortPlan(stories.Plan):
 class Stage:
     def __init__(self, act, options, folder):
         self.act, self.options, self.rng = act, options, random.Random(f"{options.seed}/{act}")
-        self.estate, self.plan = Estate(options.binaries, folder, options.embedded, git=False), ShortPlan(options.seed)
+        self.estate, self.plan = Estate(options, folder, git=False), ShortPlan(options.seed)
         self.shared, self.record = Record(f"{options.out}/record.jsonl"), ActRecord(f"{options.out}/record.jsonl")
         self.faults, self.operator = Operator(self.estate, self.shared, self.plan), Operator(self.estate, self.record, self.plan)
         self.operator.struck, self.record.phase = self.faults.struck, "load"

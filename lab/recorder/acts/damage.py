@@ -4,7 +4,7 @@ import itertools
 import re
 from urllib.parse import urlsplit
 
-from disks import LARGE, Cell, etcd_members, flip_bits, harm, leads, save_large
+from disks import LARGE, etcd_members, flip_bits, harm, leads, save_large
 
 
 def play(stage):
@@ -22,9 +22,9 @@ def play(stage):
 
 def damage_objects(stage, owner):
     """After each kind of harm, the next thing is a read, an upload of the same file or of a relative, or the import of a relative."""
-    cases, files = [*itertools.product([Cell.rot, Cell.lose], ["read", "same", "relative"]), (Cell.rot, "import")], {}
+    cases, files = [*itertools.product(["rot", "lose"], ["read", "same", "relative"]), ("rot", "import")], {}
     for how, then in cases:
-        assert owner.make(repo := f"ada/{how.__name__}-{then}")
+        assert owner.make(repo := f"ada/{how}-{then}")
         files[repo], key = save_large(stage, owner, repo, family=repo)
         harm(stage, how, key, owner.holders[repo], family=repo)
     stage.restart(stage.estate.nodes)

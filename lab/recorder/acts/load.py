@@ -1,4 +1,5 @@
 """The long act: every story at once, while the estate migrates and every kind of process is struck."""
+import functools
 import multiprocessing
 import os
 import random
@@ -11,6 +12,7 @@ import judge
 import programs
 import stories
 from cast import play, read_back, together
+from disks import empty_etcd
 from estate import Estate, Stuck
 from operators import Operator
 from wire import Client, Record, now
@@ -60,6 +62,10 @@ def restore(estate, operator, record, plan):
         for name in os.listdir(store[1]):
             if name.startswith("metadata.sqlite"):
                 os.remove(f"{store[1]}/{name}")
+    elif estate.has_disks:  # into the groups that the disk servers know
+        store = estate.store
+        empty_etcd(estate)
+        together(record, [functools.partial(estate.start, member) for member in estate.named("etcd")])
     else:  # into SQLite, over the same buckets
         store = ["--data", f"{estate.folder}/restored", "--config", f"{estate.folder}/restored.toml"]
         with open(estate.store[1]) as old, open(os.open(store[3], os.O_WRONLY | os.O_CREAT, 0o600), "w") as new:
@@ -94,7 +100,7 @@ def restore(estate, operator, record, plan):
 
 
 def run(options, folder):
-    record, estate = Record(f"{options.out}/record.jsonl"), Estate(options.binaries, folder, options.embedded, options.git)
+    record, estate = Record(f"{options.out}/record.jsonl"), Estate(options, folder, options.git)
     plan = stories.Plan(options.seed, options.seconds, options.stint, options.calm)
     operator = Operator(estate, record, plan)
     plan.tessera, plan.scratch = estate.tessera, tempfile.mkdtemp(dir=folder)

@@ -4,6 +4,7 @@ import time
 
 from disks import etcd_members
 from drives import Drive
+from estate import DISK_SERVERS
 
 
 def play(stage):
@@ -11,11 +12,12 @@ def play(stage):
     if estate.embedded:
         drives = dict.fromkeys(estate.nodes, Drive(estate, f"{estate.folder}/store"))
     else:
-        drives = {name: Drive(estate, f"{estate.cluster}/{name}") for name in estate.nodes + [f"etcd-{number}" for number in range(6)]}
+        disk_servers = [f"disk-{number}" for number in range(DISK_SERVERS * estate.has_disks)]
+        drives = {name: Drive(estate, f"{estate.cluster}/{name}") for name in estate.nodes + [f"etcd-{number}" for number in range(6)] + disk_servers}
     stage.open()
     owners = [stage.owner(f"saver{number}", "P53") for number in range(4)]
     assert all(owner.make(f"ada/{owner.name}") for owner in owners)
-    everything = estate.nodes + [name for role in ("etcd", "mon", "osd", "rgw") for name in estate.named(role)]
+    everything = estate.nodes + [name for role in ("etcd", "mon", "osd", "rgw", "disk") for name in estate.named(role)]
 
     def cut_power(names):
         time.sleep(stage.rng.uniform(1, 3))

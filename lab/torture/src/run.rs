@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use lab_cluster::ADMIN_TOKEN;
+use lab_cluster::{ADMIN_TOKEN, Objects};
 use tokio::time::Instant;
 
 use crate::faults::{Kind, Nemesis, disk};
@@ -32,6 +32,9 @@ pub struct Options {
     /// How many nodes. Embedded ones share a data directory.
     #[arg(long, default_value_t = 3)]
     pub nodes: usize,
+    /// Where a cluster keeps its objects.
+    #[arg(long, value_enum, default_value_t, conflicts_with_all = ["embedded", "cells"])]
+    pub objects: Objects,
     /// How many independent Ceph clusters.
     #[arg(long, default_value_t = 1, conflicts_with = "embedded")]
     pub cells: usize,
@@ -77,6 +80,8 @@ pub fn supervise(options: &Options) -> Result<bool> {
     let tools = lab_tools::saboteurs()?;
     if !options.embedded {
         lab_tools::etcd()?;
+    }
+    if !options.embedded && options.objects == Objects::Ceph {
         lab_tools::ceph()?;
     }
     if options.bucket {

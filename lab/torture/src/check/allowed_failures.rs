@@ -42,6 +42,9 @@ impl<'a> Circumstances<'a> {
             "legacy-hub" => self.may_need_the_legacy_hub() || self.lacked_a_fresh_yes(),
             // A write may lose its reply with the member. A read must be asked of another.
             "etcd" => is_write(call) || ran_out_of_patience,
+            // Every volume has another holder, and a write can go to another volume.
+            "disk" => false,
+            "two-disks" => is_write(call),
             role => role.starts_with("ceph") && needs_objects(call),
         })
     }

@@ -3,6 +3,7 @@
 mod cells;
 pub(crate) mod disk;
 mod groups;
+pub(crate) mod holders;
 mod lies;
 mod mistakes;
 mod network;
@@ -12,7 +13,7 @@ mod plan;
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -50,8 +51,8 @@ pub(crate) struct Nemesis<'a> {
     turn: RwLock<()>,
     /// For each etcd group. It is not founded again while one of its members is struck.
     group_turns: Vec<tokio::sync::Mutex<()>>,
-    /// The storage daemon whose disk was damaged first, in any round.
-    bad_osd: OnceLock<String>,
+    /// The storage daemon or disk server whose disk was damaged first, in any round.
+    bad_disk: OnceLock<String>,
 }
 
 impl<'a> Nemesis<'a> {
@@ -90,7 +91,7 @@ impl<'a> Nemesis<'a> {
             network: None,
             disks: BTreeMap::new(),
             damaged_us: Mutex::default(),
-            bad_osd: OnceLock::new(),
+            bad_disk: OnceLock::new(),
             turn: RwLock::new(()),
             group_turns: (0..groups).map(|_| Default::default()).collect(),
         };
@@ -129,20 +130,21 @@ impl<'a> Nemesis<'a> {
             deck.extend(kinds.map(|&kind| (kind, role)));
         }
         deck.shuffle(&mut random);
-        // Ceph refills a disk long after its daemon serves again, so all damage goes to one.
-        let bad_osd = self.stage.with_role(Role::Osd).choose(&mut random).copied();
+        // A disk can be refilled long after its daemon serves again, so all damage goes to one.
+        let keepers = [Role::Osd, Role::Disk].map(|role| self.stage.with_role(role)).concat();
+        let bad_disk = keepers.choose(&mut random).copied();
         for &(kind, role) in deck.iter().cycle() {
             // Nodes have the most kinds of fault, and a fault elsewhere tends to stall them all.
-            let longest_rest_s = if role == Role::Node { 4.0 } else { 14.0 };
+            let longest_rest_s = if matches!(role, Role::Node | Role::Disk) { 4.0 } else { 14.0 };
             let rested =
                 Instant::now() + Duration::from_secs_f64(random.random_range(1.0..longest_rest_s));
             if rested >= end {
                 break;
             }
             tokio::time::sleep_until(rested).await;
-            let member = match bad_osd {
-                Some(osd) if role == Role::Osd && kind.damages_a_disk() => {
-                    let bad = self.bad_osd.get_or_init(|| osd.name.clone());
+            let member = match bad_disk {
+                Some(disk) if role == disk.role && kind.needs_the_bad_disk(role) => {
+                    let bad = self.bad_disk.get_or_init(|| disk.name.clone());
                     self.stage.members.iter().find(|it| it.name == *bad).expect("it is a member")
                 }
                 _ => *self.stage.with_role(role).choose(&mut random).expect("the role is present"),
@@ -173,6 +175,7 @@ impl<'a> Nemesis<'a> {
         let (role, target) = match kind.strikes_everything() {
             _ if kind.is_hidden() => ("operator".to_owned(), "a cell".to_owned()),
             true => ("all".to_owned(), "everything".to_owned()),
+            false if kind.strikes_two_disks() => ("two-disks".to_owned(), member.name.clone()),
             false => (member.role.name().to_owned(), member.name.clone()),
         };
         eprintln!("  {} of {target}", kind.name());
@@ -241,12 +244,10 @@ impl<'a> Nemesis<'a> {
             }
             Kind::OldDisk => {
                 let snapshot = stage.control_file(member, "snapshot");
-                stage.signal(member, Signal::STOP);
-                // The process takes a moment to stop.
-                sleep(Duration::from_millis(200)).await;
-                let copied = disk::copy(&member.data, &snapshot).await;
-                stage.signal(member, Signal::CONT);
-                copied?;
+                if member.role == Role::Disk {
+                    holders::await_repair(stage).await?;
+                }
+                copy_while_frozen(stage, member, &snapshot).await?;
                 if member.role == Role::Osd {
                     // Only a copy from before the daemon's last start is promised to be noticed.
                     stage.kill(&[member]).await?;
@@ -257,6 +258,7 @@ impl<'a> Nemesis<'a> {
                 disk::copy(&snapshot, &member.data).await?;
                 disk::empty(&snapshot).await?;
             }
+            Kind::EmptyDisk if member.role == Role::Disk => holders::lose_one(stage, member).await?,
             Kind::EmptyDisk => {
                 stage.kill(&[member]).await?;
                 disk::empty(&member.data).await?;
@@ -285,8 +287,20 @@ impl<'a> Nemesis<'a> {
                 // It serves from the bad disk, which is then replaced, lest two be bad at once.
                 disk::rot(&member.data, random);
                 sleep(long).await;
+                if member.role == Role::Disk {
+                    return holders::lose_one(stage, member).await;
+                }
                 stage.kill(&[member]).await?;
                 disk::empty(&member.data).await?;
+            }
+            Kind::ClonedDisk => holders::run_a_clone(stage, member, long).await?,
+            Kind::WrongKeys => holders::mistype_keys(stage, member, long).await?,
+            Kind::SwappedDisks => {
+                holders::swap(stage, [member, holders::another(stage, member, random)], long).await?
+            }
+            Kind::TwoDisksLost | Kind::LossDuringRepair => {
+                let both = [member, holders::another(stage, member, random)];
+                holders::lose_two(stage, both, kind == Kind::TwoDisksLost, random).await?
             }
             Kind::ClockJump => {
                 self.set_clock(member, CLOCK_JUMPS.choose(random).expect("there are jumps"))?;
@@ -378,4 +392,14 @@ impl<'a> Nemesis<'a> {
     fn users_of_disk(&self, member: &Member) -> Vec<&'a Member> {
         self.stage.members.iter().filter(|other| other.data == member.data).collect()
     }
+}
+
+/// Copies a member's disk as it is at one instant.
+async fn copy_while_frozen(stage: &Stage, member: &Member, to: &Path) -> Result<()> {
+    stage.signal(member, Signal::STOP);
+    // The process takes a moment to stop.
+    sleep(Duration::from_millis(200)).await;
+    let copied = disk::copy(&member.data, to).await;
+    stage.signal(member, Signal::CONT);
+    copied
 }

@@ -33,6 +33,16 @@ pub enum Kind {
     PowerLoss,
     /// The same, for every process at once.
     Blackout,
+    /// A second disk server runs for a while on a copy of its disk.
+    ClonedDisk,
+    /// Two disk servers run for a while with each other's disks.
+    SwappedDisks,
+    /// A disk server runs for a while with keys that no node has.
+    WrongKeys,
+    /// Two disk servers lose their disks at once, and the operator gives those up.
+    TwoDisksLost,
+    /// The same, but the second is lost as the repair of the first begins.
+    LossDuringRepair,
     /// Beside the other faults, the operator keeps retiring an etcd group, and adding an empty one.
     Regroup,
     /// A crowd asks it for far more bytes than it can send.
@@ -131,6 +141,20 @@ impl Kind {
         matches!(self, Self::OldDisk | Self::EmptyDisk | Self::FlippedBits)
     }
 
+    pub(super) fn strikes_two_disks(self) -> bool {
+        matches!(self, Self::SwappedDisks | Self::TwoDisksLost | Self::LossDuringRepair)
+    }
+
+    /// Whether it must strike the one disk of this role that may have damage which nobody has noticed.
+    pub(super) fn needs_the_bad_disk(self, role: Role) -> bool {
+        match self {
+            Self::ClonedDisk | Self::TwoDisksLost | Self::LossDuringRepair => true,
+            // The store says when it has repaired this.
+            Self::EmptyDisk if role == Role::Disk => false,
+            _ => self.damages_a_disk(),
+        }
+    }
+
     pub(super) fn needs_own_network(self) -> bool {
         matches!(self, Self::Partition | Self::OneWayPartition)
     }
@@ -144,6 +168,8 @@ impl Kind {
             (_, Role::Minio) => false,
             _ if self.is_lie() => role == Role::Legacy,
             _ if self.is_of_a_cell() => role == Role::S3Gateway,
+            (Self::ClonedDisk | Self::WrongKeys, _) => role == Role::Disk,
+            _ if self.strikes_two_disks() => role == Role::Disk,
             (Self::NewAddress, _) => role == Role::Etcd,
             // It has a lane of its own.
             (Self::Regroup, _) => false,
@@ -164,9 +190,9 @@ impl Kind {
 }
 
 /// Roles that are struck one fault at a time. The lanes run side by side, so faults overlap, but
-/// no engine ever loses two members.
+/// no engine loses two members, unless one fault strikes both.
 pub(super) const LANES: [&[Role]; 3] = [
     &[Role::Node],
     &[Role::Legacy, Role::Minio, Role::Etcd],
-    &[Role::Osd, Role::Monitor, Role::S3Gateway],
+    &[Role::Osd, Role::Monitor, Role::S3Gateway, Role::Disk],
 ];

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
 use lab_cluster::{
-    Cluster, LEGACY_TOKEN, Launch, Liar, Lifetime, Minio, Options, Plan, Process, ProcessEntry,
+    Cluster, LEGACY_TOKEN, Launch, Liar, Lifetime, Minio, Objects, Options, Plan, Process, ProcessEntry,
     Ready, Shape, binary, free_address,
 };
 use parking_lot::Mutex;
@@ -19,11 +19,13 @@ use tokio::time::{sleep, timeout};
 
 use crate::keys::BUCKET;
 use crate::run;
-use crate::settings::{cluster_settings, settings};
+use crate::settings::{cluster_settings, disk_settings, settings};
 use crate::workload::Access;
 
 const OWNER_TOKEN: &str = "torture-owner-token";
 const OUTSIDER_TOKEN: &str = "torture-outsider-token";
+/// When two are lost, the others have a choice of where to write.
+const DISK_SERVERS: usize = 6;
 const DRAIN_PATIENCE: Duration = Duration::from_secs(90);
 
 /// What a process is for.
@@ -36,6 +38,7 @@ pub(crate) enum Role {
     Monitor,
     Osd,
     S3Gateway,
+    Disk,
 }
 
 /// One process, over all its restarts.
@@ -79,6 +82,7 @@ impl Role {
             Self::Monitor => "ceph-monitor",
             Self::Osd => "ceph-osd",
             Self::S3Gateway => "ceph-gateway",
+            Self::Disk => "disk",
         }
     }
 
@@ -89,6 +93,7 @@ impl Role {
             "mon" => Self::Monitor,
             "osd" => Self::Osd,
             "rgw" => Self::S3Gateway,
+            "disk" => Self::Disk,
             _ => bail!("the cluster has a role, {name}, for which no faults are defined"),
         })
     }
@@ -148,7 +153,10 @@ impl Stage {
                 stage.add_embedded_node(&format!("node-{number}"))?;
             }
         } else {
-            let shape = Shape { nodes, cells: options.cells, ..Shape::default() };
+            let shape = match options.objects {
+                Objects::Ceph => Shape { nodes, cells: options.cells, ..Shape::default() },
+                Objects::Disks => Shape { nodes, cells: 0, disks: DISK_SERVERS, ..Shape::default() },
+            };
             stage.add_cluster(shape, options.spare_groups, seed)?;
         }
         Ok(stage)
@@ -218,6 +226,7 @@ impl Stage {
     fn add_cluster(&mut self, mut shape: Shape, spare_etcd_groups: usize, seed: u64) -> Result<()> {
         let (s3_addresses, mut environment) = (self.s3_addresses(), cluster_settings(seed));
         environment.extend(self.legacy_settings());
+        environment.extend(disk_settings(seed).into_iter().filter(|_| shape.disks > 0));
         let legacy = environment.remove("TESSERA_LEGACY");
         // A front needs a choice of two other nodes, or a fault of one would leave it none.
         let fronts = usize::from(shape.nodes >= 3);
