@@ -25,12 +25,12 @@ class Stuck(Exception):
     pass
 
 
-def until(what, condition, seconds=120):
+def until(what, condition, seconds=120, pause=.05):
     deadline = now() + seconds
     while not condition():
         if now() > deadline:
             raise Stuck(f"{what}: not within {seconds} s")
-        time.sleep(.05)
+        time.sleep(pause)
 
 
 def alive(pid):

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from acts.regroups import write_and_read
-from disks import Cell, save_large
+from disks import OwnDisks, save_large
 from estate import REPAIR_AFTER, until
 from judge import SLACK
 
@@ -19,7 +19,7 @@ class Holders:
         self.stage, self.estate, self.promise = stage, stage.estate, promise
         stage.open()
         stage.migrate()
-        self.cell, self.names = Cell(self.estate), self.estate.named("disk")
+        self.cell, self.names = OwnDisks(self.estate), self.estate.named("disk")
         self.keeper = stage.owner("keeper", promise)
         assert self.keeper.make("ada/kept")
         self.keys = [save_large(stage, self.keeper, "ada/kept", f"kept-{number}")[1] for number in range(LARGE_FILES)]
@@ -57,7 +57,7 @@ class Holders:
             return listed.get("short_of_copies") == 0 and not any(it["volumes"] for it in listed["disks"] if it["id"] in (lost or []))
 
         time.sleep(REPAIR_AFTER + SLACK)
-        until("the disks are repaired", is_repaired, 150)
+        until("the disks are repaired", is_repaired, 150, pause=0.5)
 
     def count_copies(self) -> None:
         short = sum(len(self.cell.holders_of(key)) < 3 for key in self.keys)

@@ -13,7 +13,8 @@ KEYS = [f"shared/{name}" for name in ("a", "b", "c d", "c/é", "e+f", "g", "h")]
 
 def play(stage: Any) -> None:
     clients = open_bucket(stage, "weights", 9)
-    engines = [(kind, name) for role in ("etcd", "osd", "rgw", "disk") for name in stage.estate.named(role)[:2] for kind in ("kill", "pause")]
+    roles = ("etcd", "osd", "rgw", "disk")
+    engines = [(kind, name) for role in roles for name in stage.estate.named(role)[:2] for kind in ("kill", "pause")]
     strikes = shuffled(stage.rng, engines)
 
     def strike_an_engine() -> None:

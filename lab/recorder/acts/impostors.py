@@ -82,5 +82,5 @@ def rot(holders: Holders) -> None:
     def unmended() -> int:
         return sum(cell.versions_of(key) != sound[key] for key in holders.keys)
 
-    until("the scrub has mended the rot", lambda: time.sleep(1) is None and not unmended(), 150)
+    until("the scrub has mended the rot", lambda: not unmended(), 150, pause=1)
     stage.measure("P120", "the large files that have a rotten copy after a scrub", unmended(), most=0)

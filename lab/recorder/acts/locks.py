@@ -24,7 +24,7 @@ def play(stage: Any) -> None:
         (name,) = holders.some(1)
         with stage.faults.fault("wrong-keys", name):
             estate.kill(name)
-            estate.serve_disk("misfit", name, f"{estate.cluster}/{name}", PORT, dict.fromkeys(DISK_KEYS, WRONG) | {DELETE_KEY: WRONG + "-too"})
+            estate.serve_disk("misfit", name, f"{estate.cluster}/{name}", PORT, {KEY: WRONG, DELETE_KEY: WRONG + "-too"})
             time.sleep(8)
             estate.kill("misfit")
             estate.start(name)

@@ -2,12 +2,10 @@
 
 import os
 import subprocess
-import time
 from typing import Any
 
 from estate import DISK_SERVERS, until
 from holders import Holders
-from judge import SLACK
 
 
 def play(stage: Any) -> None:
@@ -40,7 +38,7 @@ def play(stage: Any) -> None:
             owner.purge(repo, file.etag)
         stage.collect("--grace", "0s")
         with owner.noting(tolerated=[507]):
-            until("there is room again", lambda: time.sleep(SLACK) is None and owner.save(repo, owner.weights(3_000_000)), 90)
+            until("there is room again", lambda: owner.save(repo, owner.weights(3_000_000)), 90, pause=2)
     holders.owners.append(owner)
     holders.count_copies()
     holders.end()

@@ -349,6 +349,8 @@ fn a_struck_engine_excuses_only_what_cannot_be_waited_out() {
     assert!(!is_excused(read(1), of("etcd")));
     assert!(is_excused(fetch(None), of("ceph-osd")));
     assert!(!is_excused(read(1), of("ceph-osd")));
+    assert!(!is_excused(commit(1), of("disk")) && !is_excused(fetch(None), of("disk")));
+    assert!(is_excused(commit(1), of("two-disks")) && !is_excused(fetch(None), of("two-disks")));
     assert!(is_excused(read(1), of("legacy-hub")));
     assert!(!is_excused(read(1), |history| {
         of("legacy-hub")(history);
