@@ -124,7 +124,11 @@ pub(super) async fn mistype_keys(stage: &Stage, member: &Member, length: Duratio
     stage.kill(&[member]).await?;
     let keys = ["TESSERA_DISK_KEY", "TESSERA_DISK_DELETE_KEY"];
     let launch = stand_in(stage, member, &member.data)?;
-    serve_for([launch.envs(keys.map(|it| (it, format!("a mistyped {it} of 32 bytes or more"))))], length).await?;
+    serve_for(
+        [launch.envs(keys.map(|it| (it, format!("a mistyped {it} of 32 bytes or more"))))],
+        length,
+    )
+    .await?;
     stage.revive(&[member]).await
 }
 

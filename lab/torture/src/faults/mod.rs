@@ -258,7 +258,9 @@ impl<'a> Nemesis<'a> {
                 disk::copy(&snapshot, &member.data).await?;
                 disk::empty(&snapshot).await?;
             }
-            Kind::EmptyDisk if member.role == Role::Disk => holders::lose_one(stage, member).await?,
+            Kind::EmptyDisk if member.role == Role::Disk => {
+                holders::lose_one(stage, member).await?
+            }
             Kind::EmptyDisk => {
                 stage.kill(&[member]).await?;
                 disk::empty(&member.data).await?;
@@ -296,7 +298,8 @@ impl<'a> Nemesis<'a> {
             Kind::ClonedDisk => holders::run_a_clone(stage, member, long).await?,
             Kind::WrongKeys => holders::mistype_keys(stage, member, long).await?,
             Kind::SwappedDisks => {
-                holders::swap(stage, [member, holders::another(stage, member, random)], long).await?
+                holders::swap(stage, [member, holders::another(stage, member, random)], long)
+                    .await?
             }
             Kind::TwoDisksLost | Kind::LossDuringRepair => {
                 let both = [member, holders::another(stage, member, random)];

@@ -10,8 +10,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
 use lab_cluster::{
-    Cluster, LEGACY_TOKEN, Launch, Liar, Lifetime, Minio, Objects, Options, Plan, Process, ProcessEntry,
-    Ready, Shape, binary, free_address,
+    Cluster, LEGACY_TOKEN, Launch, Liar, Lifetime, Minio, Objects, Options, Plan, Process,
+    ProcessEntry, Ready, Shape, binary, free_address,
 };
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
@@ -155,7 +155,9 @@ impl Stage {
         } else {
             let shape = match options.objects {
                 Objects::Ceph => Shape { nodes, cells: options.cells, ..Shape::default() },
-                Objects::Disks => Shape { nodes, cells: 0, disks: DISK_SERVERS, ..Shape::default() },
+                Objects::Disks => {
+                    Shape { nodes, cells: 0, disks: DISK_SERVERS, ..Shape::default() }
+                }
             };
             stage.add_cluster(shape, options.spare_groups, seed)?;
         }
