@@ -39,6 +39,7 @@ pub use error::{Error, Result};
 pub use join::join;
 pub use layout::retirements;
 pub use location::Location;
+pub use register::is_new;
 pub use rehearsal::Rehearsal;
 pub use takeover::{Claimed, Takeover};
 pub use watch::Watch;

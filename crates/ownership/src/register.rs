@@ -144,6 +144,14 @@ pub(crate) async fn has_packs_in(metadata: &Metadata, cell: Cell) -> Result<bool
     Ok(cells_of_packs(metadata).try_any(|found| future::ready(found == cell)).await?)
 }
 
+/// Whether the store has never had a cell.
+#[tessera_runtime::boxed]
+pub async fn is_new(metadata: &Metadata) -> Result<bool> {
+    // Version 0.1 kept no list.
+    Ok(metadata.get(&Register::key()).await?.is_none()
+        && cells_of_packs(metadata).try_next().await?.is_none())
+}
+
 /// The cell of each copy of each pack.
 pub(crate) fn cells_of_packs(metadata: &Metadata) -> BoxStream<'_, tessera_metadata::Result<Cell>> {
     let cells = metadata.scan_table::<PackRecord>().map_ok(|(_, record)| {

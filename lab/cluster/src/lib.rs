@@ -5,6 +5,7 @@
 
 mod binaries;
 mod cluster;
+mod disk_servers;
 mod gates;
 mod gitea;
 mod launch;
@@ -22,6 +23,7 @@ pub use cluster::{
     Cluster, DISK_DELETE_KEY, DISK_KEY, Description, Lifetime, Machines, Objects, Options, Plan,
     ProcessEntry, Shape,
 };
+pub use disk_servers::DiskServers;
 pub use gates::{Gate, Gates};
 pub use gitea::Gitea;
 pub use launch::{Launch, Ready};

@@ -1,23 +1,22 @@
 //! Reads the cells' keys from the configuration file again, so that they can change without a restart.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use tessera_objects::{S3Bucket, S3Settings};
+use tessera_objects::S3Bucket;
 use tokio::time::sleep;
 
-use crate::settings::file;
+use crate::settings::{Settings, file};
 
 const INTERVAL: Duration = Duration::from_secs(2);
 
-pub(super) async fn keep_reloading(config: PathBuf, buckets: BTreeMap<usize, Arc<S3Bucket>>) {
+pub(super) async fn keep_reloading(settings: Settings, buckets: BTreeMap<usize, Arc<S3Bucket>>) {
     let mut last_problem = None;
     loop {
         sleep(INTERVAL).await;
-        let problem = reload(&config, &buckets).err().map(|error| format!("{error:#}"));
+        let problem = reload(&settings, &buckets).err().map(|error| format!("{error:#}"));
         if let Some(problem) = problem.as_ref().filter(|_| problem != last_problem) {
             tracing::error!("keeping the cells' old keys: {problem}");
         }
@@ -25,9 +24,9 @@ pub(super) async fn keep_reloading(config: PathBuf, buckets: BTreeMap<usize, Arc
     }
 }
 
-fn reload(config: &Path, buckets: &BTreeMap<usize, Arc<S3Bucket>>) -> Result<()> {
-    let cells: Vec<S3Settings> = file::section(Some(config), "cells")?.unwrap_or_default();
-    for (cell, settings) in cells.iter().enumerate().filter(|(_, settings)| !settings.retired) {
+fn reload(settings: &Settings, buckets: &BTreeMap<usize, Arc<S3Bucket>>) -> Result<()> {
+    let cells = file::cells(settings)?;
+    for (cell, settings) in cells.iter().enumerate().filter(|(_, settings)| settings.is_bucket()) {
         if buckets.get(&cell).map(|bucket| bucket.reload_keys(settings)).transpose()? == Some(true)
         {
             tracing::info!(cell, "reloaded a cell's keys");

@@ -8,6 +8,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use axum::http::HeaderMap;
+use tessera_admin::Role;
 use tessera_runtime::ErrorKind;
 
 use super::legacy::Legacy;
@@ -31,7 +32,12 @@ pub(crate) fn check(settings: &Settings) -> Result<()> {
     secret("TESSERA_METRICS_TOKEN", network.metrics_token_file.as_deref())?;
     LegacyBuckets::configured(&settings.migration)?;
     Legacy::configured(&settings.migration, &HeaderMap::new())?;
-    Ok(Engines::configured(settings)?.check()?)
+    let engines = Engines::configured(settings)?;
+    engines.check()?;
+    if engines.has_disks() && settings.roles.contains(&Role::Worker) {
+        settings.disks.both_keys()?;
+    }
+    Ok(())
 }
 
 /// One that is missing may yet be made by a service manager, which has more rights than we have.

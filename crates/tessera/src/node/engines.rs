@@ -1,4 +1,4 @@
-//! Opens the two engines: SQLite or etcd, and a directory or S3.
+//! Opens the two engines: SQLite or etcd, and a directory, S3 or own disks.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -24,6 +24,7 @@ use tessera_store::StoredLayout;
 
 use super::address_book::CellAddressBook;
 use super::first_cell;
+use super::own_disks::{self, OwnDisks};
 use super::witness::{CellWitness, Whereabouts};
 use crate::drop_privileges::become_owner_of;
 use crate::exit::failure;
@@ -47,6 +48,7 @@ pub(crate) struct Engines {
     expect_store: bool,
     /// The buckets that were last opened, by their place in `cells`.
     opened: Mutex<BTreeMap<usize, Arc<S3Bucket>>>,
+    pub(crate) disks: OwnDisks,
     pub(crate) partitions: u16,
 }
 
@@ -56,16 +58,16 @@ impl Engines {
     pub(crate) fn configured(settings: &Settings) -> Result<Self> {
         become_owner_of(&settings.data)?;
         let etcd: Option<EtcdSettings> = file::section(settings.config.as_deref(), "etcd")?;
-        let cells: Vec<S3Settings> =
-            file::section(settings.config.as_deref(), "cells")?.unwrap_or_default();
+        let cells = file::cells(settings)?;
         if etcd.is_some() && cells.is_empty() {
-            let fix = "nodes that share etcd must share their objects too; add [[cells]]";
+            let fix = "nodes that share etcd must share their objects too; give `--objects disks`, \
+                       or add [[cells]]";
             return Err(failure(ErrorKind::Invalid, fix));
         }
         let address_book = Arc::new(CellAddressBook::new(cells.clone()));
         let etcd = etcd.map(|etcd| EtcdSettings {
             address_book: Some(address_book.clone()),
-            cell_addresses: cells.iter().filter(|it| !it.retired).flat_map(addresses_of).collect(),
+            cell_addresses: cells.iter().filter(|it| it.is_bucket()).flat_map(addresses_of).collect(),
             ..etcd
         });
         let usual = if etcd.is_some() { CLUSTER_PARTITIONS } else { EMBEDDED_PARTITIONS };
@@ -75,6 +77,7 @@ impl Engines {
             write_cells: settings.write_cells.iter().copied().map(Cell).collect(),
             expect_store: expects_store(settings),
             opened: Mutex::default(),
+            disks: OwnDisks::configured(settings),
             has_directory: cells.is_empty(),
             etcd,
             address_book,
@@ -102,9 +105,12 @@ impl Engines {
         self.etcd.iter().try_for_each(EtcdSettings::check)?;
         let invalid = |fix: String| Err(AdminError::new(ErrorKind::Invalid, fix));
         for (number, cell) in self.cells.iter().enumerate().filter(|(_, cell)| !cell.retired) {
-            S3Bucket::new(cell.clone())?;
+            match cell.disks {
+                true => cell.check_disks().map_err(AdminError::from).and(self.disks.connector()).map(drop)?,
+                false => S3Bucket::new(cell.clone()).map(drop)?,
+            }
             let is_same =
-                |it: &S3Settings| it.bucket == cell.bucket && it.endpoint == cell.endpoint;
+                |it: &S3Settings| it.disks == cell.disks && it.bucket == cell.bucket && it.endpoint == cell.endpoint;
             if self.cells[..number].iter().any(is_same) {
                 return invalid(format!("cell {number} repeats another; give each its own bucket"));
             }
@@ -127,6 +133,16 @@ impl Engines {
     /// Whether objects are far enough away to be worth caching as they are stored.
     pub(crate) fn has_cells(&self) -> bool {
         !self.cells.is_empty()
+    }
+
+    /// Whether the settings name a cell on the store's own disks.
+    pub(crate) fn has_disks(&self) -> bool {
+        self.cells.iter().any(|it| it.disks && !it.retired)
+    }
+
+    /// Whether they name one in S3.
+    pub(crate) fn has_s3(&self) -> bool {
+        self.cells.iter().any(S3Settings::is_bucket)
     }
 
     /// The etcd groups, if the metadata is in etcd.
@@ -187,6 +203,10 @@ impl Engines {
             if cell.retired {
                 // A restore finds it empty, and no node writes to it.
                 buckets.push(Arc::new(MemoryBucket::default()));
+                continue;
+            }
+            if cell.disks {
+                buckets.push(self.disks.bucket()?);
                 continue;
             }
             let bucket = Arc::new(S3Bucket::new(cell.clone())?);
@@ -288,7 +308,11 @@ impl Engines {
         .await?;
         until_answered(&tell, || self.check_retired(&metadata)).await?;
         let owner = Owner { store: identity.store, epoch: identity.epoch };
-        let mut objects = Objects::new(owner, self.buckets()?);
+        if self.has_disks() {
+            until_answered(&tell, || own_disks::require_format(&metadata)).await?;
+        }
+        self.disks.attach(&metadata, identity.epoch);
+        let mut objects = Objects::new(owner, self.buckets()?).with_own_disks(self.disks.bucket().ok());
         if !self.write_cells.is_empty() {
             objects = objects.writing_to(self.write_cells.clone())?;
         }
@@ -356,13 +380,12 @@ impl fmt::Display for Engines {
             None => write!(formatter, "SQLite in {}", self.data.display())?,
         }
         write!(formatter, " with {} partitions, and ", self.partitions)?;
-        let directory = self.data.join(OBJECTS);
-        match self.cells.len() {
-            0 => write!(formatter, "the directory {}", directory.display()),
-            cells if self.has_directory => {
-                write!(formatter, "the directory {} with {cells} S3 cell(s)", directory.display())
-            }
-            cells => write!(formatter, "{cells} S3 cell(s)"),
-        }
+        let in_s3 = self.cells.iter().filter(|it| !it.disks).count();
+        let kinds = [
+            self.has_directory.then(|| format!("the directory {}", self.data.join(OBJECTS).display())),
+            self.has_disks().then(|| "its own disks".to_owned()),
+            (in_s3 > 0).then(|| format!("{in_s3} S3 cell(s)")),
+        ];
+        formatter.write_str(&Vec::from_iter(kinds.into_iter().flatten()).join(" with "))
     }
 }

@@ -21,7 +21,7 @@ pub(super) async fn is_directory(directory: PathBuf, sections: &[S3Settings]) ->
     let directory = CellBucket::as_claimed(Arc::new(DirectoryBucket::open(directory)?)).await?;
     let Some(directory) = directory else { return Ok(false) };
     let mut answers = FuturesUnordered::new();
-    for (place, section) in (0..).zip(sections).filter(|(_, section)| !section.retired) {
+    for (place, section) in (0..).zip(sections).filter(|(_, section)| section.is_bucket()) {
         let claimed = CellBucket::as_claimed(Arc::new(S3Bucket::new(section.clone())?));
         answers.push(async move { (place, claimed.await) });
     }

@@ -13,6 +13,7 @@ mod legacy;
 mod legacy_buckets;
 mod listener;
 mod only_gateway;
+mod own_disks;
 mod own_requests;
 mod peers;
 mod process;

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use clap::{Arg, ArgMatches, Args, Command};
 use serde::de::DeserializeOwned;
+use tessera_objects::S3Settings;
 use tessera_runtime::ErrorKind;
 use toml::{Table, Value};
 
@@ -34,6 +35,15 @@ pub(crate) fn section<T: DeserializeOwned>(path: Option<&Path>, name: &str) -> R
         file.remove(name).map(Value::try_into).transpose().with_context(|| format!("in `{name}`"))
     };
     read(path).and_then(parse).map_err(|error| invalid(path, &error))
+}
+
+/// A node's cells, apart from a directory. `--objects disks` stands for a first section, if none has the disks.
+pub(crate) fn cells(settings: &Settings) -> Result<Vec<S3Settings>> {
+    let mut cells: Vec<S3Settings> = section(settings.config.as_deref(), "cells")?.unwrap_or_default();
+    if settings.objects.is_some() && !cells.iter().any(|it| it.disks) {
+        cells.insert(0, S3Settings::own_disks());
+    }
+    Ok(cells)
 }
 
 /// The arguments of the command that will run.

@@ -71,6 +71,12 @@ pub(crate) struct Settings {
     #[arg(long, env = "TESSERA_PARTITIONS", value_name = "COUNT")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     pub(crate) partitions: Option<u16>,
+    /// With `disks`, cell 0 is on the store's own disks, and any `[[cells]]` follow it
+    #[arg(long, env = "TESSERA_OBJECTS", value_name = "KIND", value_parser = ["disks"])]
+    pub(crate) objects: Option<String>,
+    /// The node reads from the disks of this machine where it can [default: the host's name]
+    #[arg(long, env = "TESSERA_MACHINE", value_name = "NAME")]
+    pub(crate) machine: Option<String>,
     /// The cells that take new objects, numbered from 0 as the file lists them [default: all]
     #[arg(long, env = "TESSERA_WRITE_CELLS", value_name = "NUMBERS", value_delimiter = ',')]
     pub(crate) write_cells: Vec<u16>,

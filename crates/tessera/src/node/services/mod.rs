@@ -76,6 +76,10 @@ impl Assembly {
             secret("TESSERA_METRICS_TOKEN", settings.network.metrics_token_file.as_deref())?;
         let engines = Engines::locate(settings).await?;
         let (metadata, objects) = engines.open().await?;
+        if let Some(cell) = engines.disks.cell().filter(|_| engines.has_disks()) {
+            // Whatever it fails to read is looked up when it is needed.
+            tokio::spawn(async move { cell.warm_up().await.ok() });
+        }
         let upgrade = || Upgrade::begin(&metadata, &objects, &node.name);
         let upgrade = until_answered(log_wait, upgrade).await?;
         let store =

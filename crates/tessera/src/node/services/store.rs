@@ -32,7 +32,8 @@ pub(super) fn settings(settings: &Settings, engines: &Engines) -> Result<tessera
         } else {
             16 << 20
         }),
-        has_congestion_windows: engines.has_cells() && limits.read_depth.is_none(),
+        // A window is for a whole cell, so one slow disk would shrink it for all the others.
+        has_congestion_windows: engines.has_s3() && limits.read_depth.is_none(),
         upload_memory_bytes: limits.upload_memory,
         resume_bytes: limits.resume_interval.max(1 << 20),
         // Otherwise a damaged file could move to a repository that `verify` has already read.

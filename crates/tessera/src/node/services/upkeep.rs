@@ -37,9 +37,9 @@ impl Wiring<'_> {
             self.is_worker,
             self.signals.signal(),
         ));
-        if let Some(config) = settings.config.clone() {
+        if settings.config.is_some() {
             self.workers
-                .spawn(crate::node::cell_keys::keep_reloading(config, engines.opened_buckets()));
+                .spawn(crate::node::cell_keys::keep_reloading(settings.clone(), engines.opened_buckets()));
         }
         if self.is_worker {
             if engines.has_cells() {

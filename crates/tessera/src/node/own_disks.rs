@@ -1,0 +1,70 @@
+//! A node's cell on the store's own disks.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tessera_admin::{Error as AdminError, Result};
+use tessera_disk::Connector;
+use tessera_metadata::{FormatLevel, Metadata};
+use tessera_objects::Bucket;
+use tessera_runtime::ErrorKind;
+use tessera_volumes::{Volumes, places_bucket};
+
+use super::process;
+use crate::settings::Settings;
+
+pub(crate) struct OwnDisks {
+    /// Or why there is none, which matters only to a store that has disks.
+    connector: Result<Arc<dyn Connector>, String>,
+    machine: String,
+    cell: Mutex<Option<Volumes>>,
+}
+
+impl OwnDisks {
+    pub(super) fn configured(settings: &Settings) -> Self {
+        let connector = settings.disks.connector().map_err(|error| format!("{error:#}"));
+        let machine = settings.machine.clone().unwrap_or_else(process::host_name);
+        Self {
+            connector: connector.map(|it| Arc::new(it) as _),
+            machine: machine.trim().into(),
+            cell: Mutex::default(),
+        }
+    }
+
+    /// Fails if the settings do not say how to call a disk.
+    pub(crate) fn connector(&self) -> Result<Arc<dyn Connector>> {
+        self.connector.clone().map_err(|cause| AdminError::new(ErrorKind::Invalid, cause))
+    }
+
+    /// From now on the cell is that of this store. It sends no request.
+    pub(crate) fn attach(&self, metadata: &Metadata, epoch: u64) {
+        let Ok(connector) = self.connector() else { return };
+        let places = places_bucket(metadata.clone(), connector.clone());
+        let machine = self.machine.clone();
+        let settings = tessera_volumes::Settings { epoch, machine, ..Default::default() };
+        *self.cell.lock() = Some(Volumes::new(metadata.clone(), connector, places, settings));
+    }
+
+    /// The cell, if the node has a key and the store has been opened.
+    pub(crate) fn cell(&self) -> Option<Volumes> {
+        self.cell.lock().clone()
+    }
+
+    pub(super) fn bucket(&self) -> Result<Arc<dyn Bucket>> {
+        self.connector()?;
+        let problem = "the store's own disks are found through its metadata, which is not open";
+        Ok(Arc::new(self.cell().ok_or_else(|| AdminError::new(ErrorKind::Invalid, problem))?))
+    }
+}
+
+/// Nodes of older releases cannot read disks. A store that has never had a cell has none of those.
+#[tessera_runtime::boxed]
+pub(super) async fn require_format(metadata: &Metadata) -> Result<()> {
+    if !metadata.has_format(FormatLevel::FIVE).await? && tessera_ownership::is_new(metadata).await? {
+        metadata.raise_format_level().await?;
+    }
+    let fix = "this store cannot have disks until its upgrade has finished; start every node \
+               without them first, and then see `tessera cell add --help`";
+    let has_format = metadata.has_format(FormatLevel::FIVE).await?;
+    has_format.then_some(()).ok_or_else(|| AdminError::new(ErrorKind::Invalid, fix))
+}

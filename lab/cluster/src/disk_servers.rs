@@ -1,0 +1,60 @@
+//! Disk servers beside a node whose metadata is embedded, for tests that need disks but no etcd.
+
+use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
+
+use anyhow::Result;
+use tempfile::TempDir;
+
+use crate::{DISK_DELETE_KEY, DISK_KEY, Launch, Node, NodeOptions, Process, Ready, binary, free_address};
+
+/// Servers of one disk each. Each counts as a machine.
+#[derive(Debug)]
+pub struct DiskServers {
+    /// Crashes, freezes and restarts them.
+    pub servers: Vec<Process>,
+    /// The directory of their store's nodes.
+    pub data: Arc<TempDir>,
+    folder: TempDir,
+}
+
+impl DiskServers {
+    /// The variables that a process needs to use these disks.
+    pub const KEYS: [(&str, &str); 2] = [
+        ("TESSERA_DISK_KEY", DISK_KEY),
+        ("TESSERA_DISK_DELETE_KEY", DISK_DELETE_KEY),
+    ];
+
+    /// They wait for a node to make their store.
+    pub async fn start(count: usize) -> Result<Self> {
+        let (data, folder, mut servers) = (Arc::new(TempDir::new()?), TempDir::new()?, Vec::new());
+        for name in (0..count).map(|it| format!("disk-{it}")) {
+            let (disk, address) = (folder.path().join(&name), free_address()?);
+            std::fs::create_dir(&disk)?;
+            let launch = Launch::new(&name, binary("tessera")?, disk.with_extension("log"))
+                .args(["disk", "serve", "--machine", &name, "--listen", &address.to_string()])
+                .args([Path::new("--disk"), &disk, Path::new("--data"), data.path()])
+                .envs(Self::KEYS);
+            servers.push(launch.ready_when(Ready::Listening(address)).start().await?);
+        }
+        Ok(Self { servers, data, folder })
+    }
+
+    /// A node whose first cell is on these disks.
+    pub fn node(&self) -> NodeOptions {
+        self.node_with_keys().args(&["--objects", "disks"])
+    }
+
+    /// A node that could use them, if they were added as a cell.
+    pub fn node_with_keys(&self) -> NodeOptions {
+        let options = Node::options().data(self.data.clone());
+        Self::KEYS.iter().fold(options, |options, (name, value)| options.env(name, value))
+    }
+
+    /// How many files of packs all the disks have.
+    pub fn pack_files(&self) -> Result<usize> {
+        let found = Command::new("find").arg(self.folder.path()).args(["-name", "*-vol.*"]).output()?;
+        Ok(String::from_utf8(found.stdout)?.lines().count())
+    }
+}

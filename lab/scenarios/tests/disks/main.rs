@@ -1,0 +1,4 @@
+//! Stores whose packs lie on their own disks.
+
+mod cells;
+mod guide;
