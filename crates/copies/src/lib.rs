@@ -28,6 +28,7 @@ use std::sync::Arc;
 
 use tessera_metadata::Metadata;
 use tessera_objects::{NoDeleting, Objects};
+use tessera_ownership::DiskPlaces;
 use tessera_store::Store;
 
 pub use error::{Error, Result};
@@ -35,17 +36,24 @@ pub use orders::Order;
 pub use survey::Waiting;
 pub use walk::Progress;
 
-/// A handle to the work on copies. It holds nothing but metrics.
+/// A handle to the work on copies.
 #[derive(Clone)]
 pub struct Copies {
     store: Store,
     metrics: Arc<metrics::Metrics>,
+    disks: Option<DiskPlaces>,
 }
 
 impl Copies {
     /// For this store.
     pub fn new(store: Store) -> Self {
-        Self { store, metrics: Arc::default() }
+        Self { store, metrics: Arc::default(), disks: None }
+    }
+
+    /// Gives it the places on the store's own disks, which must be chosen before those can be added as a cell.
+    #[must_use]
+    pub fn with_disks(self, disks: Option<DiskPlaces>) -> Self {
+        Self { disks, ..self }
     }
 
     fn metadata(&self) -> &Metadata {

@@ -7,7 +7,7 @@ use tessera_jobs::Signal;
 use tessera_metadata::{FormatLevel, Partition, Transaction, Version};
 use tessera_objects::{Cell, CellPlan, CellState, Layout, S3Settings};
 use tessera_ownership::NewCell;
-use tessera_runtime::{Reserve, fault};
+use tessera_runtime::{ErrorKind, patiently, Reserve, fault};
 use tessera_store::StoredLayout;
 use tokio::time::{sleep, timeout};
 
@@ -15,6 +15,9 @@ use crate::{Copies, Error, Result};
 
 /// Every running node has heard of a change after this long.
 pub(crate) const NOTICE: Duration = Duration::from_secs(5);
+
+/// Disk servers that have just been started have joined the store within this time.
+const JOINING: Duration = Duration::from_secs(10);
 
 /// What an operator can ask for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -128,6 +131,10 @@ impl Copies {
 
     async fn add_closed(&self, settings: S3Settings) -> Result<Cell> {
         let bucket = self.objects().open_bucket(&settings)?;
+        if let Some(places) = self.disks.as_ref().filter(|_| settings.disks) {
+            let may_pass = |error: &tessera_ownership::Error| error.kind() == ErrorKind::Retry;
+            patiently(JOINING, may_pass, || places.open()).await?;
+        }
         let new = NewCell::claim(self.metadata(), self.objects(), bucket).await?;
         loop {
             let (listing, id) = new.listing(self.metadata()).await?;

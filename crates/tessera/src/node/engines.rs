@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tessera_admin::Error as AdminError;
 use tessera_metadata::engine::Engine;
@@ -21,6 +22,7 @@ use tessera_objects::{
 use tessera_ownership::{Location, join};
 use tessera_runtime::ErrorKind;
 use tessera_store::StoredLayout;
+use tokio::time::timeout;
 
 use super::address_book::CellAddressBook;
 use super::first_cell;
@@ -34,6 +36,7 @@ pub(super) const METADATA: &str = "metadata.sqlite";
 const OBJECTS: &str = "objects";
 pub(super) const EMBEDDED_PARTITIONS: u16 = 16;
 pub(super) const CLUSTER_PARTITIONS: u16 = 4096;
+const LOG_PATIENCE: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// Where the store is.
@@ -317,8 +320,21 @@ impl Engines {
             objects = objects.writing_to(self.write_cells.clone())?;
         }
         let location = self.location()?;
-        let join = || async { Ok(join(&metadata, objects.clone(), location).await?) };
+        let places = self.disks.cell().filter(|_| self.has_disks()).map(|it| it.places);
+        let join = || async {
+            // With another cell, a node starts although its disks are down.
+            let opened = OptionFuture::from(places.as_ref().map(|it| it.open())).await;
+            match join(&metadata, objects.clone(), location).await {
+                Err(error) if error.kind() == ErrorKind::Retry => {
+                    Err(opened.and_then(Result::err).unwrap_or(error).into())
+                }
+                joined => Ok(joined?),
+            }
+        };
         let objects = until_answered(&tell, join).await?;
+        if let Some(places) = places {
+            let _a_worker_does_it_otherwise = timeout(LOG_PATIENCE, places.log_disks()).await;
+        }
         self.address_book.follow(&objects);
         let witness =
             Arc::new(CellWitness::new(&objects, self.whereabouts_of_objects(), self.data.clone()));

@@ -6,9 +6,10 @@ use parking_lot::Mutex;
 use tessera_admin::{Error as AdminError, Result};
 use tessera_disk::Connector;
 use tessera_metadata::{FormatLevel, Metadata};
-use tessera_objects::Bucket;
+use tessera_objects::{Bucket, NoDeleting, Objects};
+use tessera_ownership::DiskPlaces;
 use tessera_runtime::ErrorKind;
-use tessera_volumes::{Volumes, places_bucket};
+use tessera_volumes::Volumes;
 
 use super::process;
 use crate::settings::Settings;
@@ -17,7 +18,14 @@ pub(crate) struct OwnDisks {
     /// Or why there is none, which matters only to a store that has disks.
     connector: Result<Arc<dyn Connector>, String>,
     machine: String,
-    cell: Mutex<Option<Volumes>>,
+    cell: Mutex<Option<DiskCell>>,
+}
+
+/// The parts of an open cell.
+#[derive(Clone)]
+pub(crate) struct DiskCell {
+    pub(crate) volumes: Volumes,
+    pub(crate) places: DiskPlaces,
 }
 
 impl OwnDisks {
@@ -39,21 +47,22 @@ impl OwnDisks {
     /// From now on the cell is that of this store. It sends no request.
     pub(crate) fn attach(&self, metadata: &Metadata, epoch: u64) {
         let Ok(connector) = self.connector() else { return };
-        let places = places_bucket(metadata.clone(), connector.clone());
+        let places = DiskPlaces::new(metadata.clone(), epoch, connector.clone());
         let machine = self.machine.clone();
         let settings = tessera_volumes::Settings { epoch, machine, ..Default::default() };
-        *self.cell.lock() = Some(Volumes::new(metadata.clone(), connector, places, settings));
+        let volumes = Volumes::new(metadata.clone(), connector, places.bucket(), settings);
+        *self.cell.lock() = Some(DiskCell { volumes, places });
     }
 
-    /// The cell, if the node has a key and the store has been opened.
-    pub(crate) fn cell(&self) -> Option<Volumes> {
+    /// The cell, if the node has a key and the store has been opened. The store may not use it.
+    pub(crate) fn cell(&self) -> Option<DiskCell> {
         self.cell.lock().clone()
     }
 
     pub(super) fn bucket(&self) -> Result<Arc<dyn Bucket>> {
         self.connector()?;
         let problem = "the store's own disks are found through its metadata, which is not open";
-        Ok(Arc::new(self.cell().ok_or_else(|| AdminError::new(ErrorKind::Invalid, problem))?))
+        Ok(Arc::new(self.cell().ok_or_else(|| AdminError::new(ErrorKind::Invalid, problem))?.volumes))
     }
 }
 
@@ -67,4 +76,13 @@ pub(super) async fn require_format(metadata: &Metadata) -> Result<()> {
                without them first, and then see `tessera cell add --help`";
     let has_format = metadata.has_format(FormatLevel::FIVE).await?;
     has_format.then_some(()).ok_or_else(|| AdminError::new(ErrorKind::Invalid, fix))
+}
+
+/// Returns once the store has a cell on its disks, which may be added at any time.
+#[tessera_runtime::boxed]
+pub(super) async fn until_in_use(objects: &Objects<NoDeleting>) {
+    let mut layouts = objects.layouts();
+    while !objects.cells().any(|cell| objects.has_volumes(cell)) {
+        layouts.changed().await.expect("the handle has the sender");
+    }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use lab_cluster::{Minio, Node};
+use lab_cluster::{DiskServers, Minio, Node};
 use tessera_catalog::{Catalog, RepositoryName};
 use tessera_metadata::{Metadata, Record, SqliteEngine};
 use tessera_objects::Objects;
@@ -56,6 +56,18 @@ async fn five_clients_read_what_the_others_wrote_before_during_and_after() -> Re
     minio.process.kill();
     write_and_read(&site, "after", &mut written).await?;
     operator.run(&["check", "--read-data"]).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_bucket_is_taken_over_onto_own_disks() -> Result<()> {
+    let (mut minio, disks) = (Minio::start(&["weights"]).await?, DiskServers::start(3).await?);
+    let site = Site::in_front_of(&minio, "weights:1", disks.node()).await?;
+    site.call("taking_over", "write_to_both_sides").await?;
+    site.node.operator.migrate().await?;
+    minio.process.kill();
+    site.call("taking_over", "find_both_sides_served").await?;
+    ensure!(disks.pack_files()? > 0);
+    site.node.operator.run(&["check", "--read-data"]).await.map(drop)
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! Puts a node together from its parts. This is the one place that knows them all.
 
+mod disks;
 mod gateway;
 mod hub;
 mod s3;
@@ -76,10 +77,6 @@ impl Assembly {
             secret("TESSERA_METRICS_TOKEN", settings.network.metrics_token_file.as_deref())?;
         let engines = Engines::locate(settings).await?;
         let (metadata, objects) = engines.open().await?;
-        if let Some(cell) = engines.disks.cell().filter(|_| engines.has_disks()) {
-            // Whatever it fails to read is looked up when it is needed.
-            tokio::spawn(async move { cell.warm_up().await.ok() });
-        }
         let upgrade = || Upgrade::begin(&metadata, &objects, &node.name);
         let upgrade = until_answered(log_wait, upgrade).await?;
         let store =
@@ -116,6 +113,7 @@ impl Assembly {
             Wiring { settings, is_worker, is_gateway, registry, workers: JoinSet::new(), signals };
 
         wiring.watch_attachment(attachment.clone());
+        wiring.start_disks(&engines, &store);
         let Upkeep { collector, pruner, copies } =
             wiring.start_upkeep(&engines, (&hub, &store), &audit_log);
         if let Some(migration) = migration.clone() {

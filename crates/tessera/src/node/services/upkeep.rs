@@ -26,7 +26,7 @@ impl Wiring<'_> {
         let (settings, metadata) = (self.settings, store.metadata());
         let collector = Collector::new(store.clone(), hub.catalog().clone(), Default::default());
         let pruner = Pruner::new(hub.clone(), Some(audit_log.clone()));
-        let copies = Copies::new(store.clone());
+        let copies = Copies::new(store.clone()).with_disks(engines.disks.cell().map(|it| it.places));
         collector.register_metrics(&mut self.registry);
         copies.register_metrics(&mut self.registry);
 
