@@ -7,7 +7,7 @@ use tessera_jobs::Signal;
 use tessera_metadata::{FormatLevel, Partition, Transaction, Version};
 use tessera_objects::{Cell, CellPlan, CellState, Layout, S3Settings};
 use tessera_ownership::NewCell;
-use tessera_runtime::{ErrorKind, patiently, Reserve, fault};
+use tessera_runtime::{ErrorKind, Reserve, fault, patiently};
 use tessera_store::StoredLayout;
 use tokio::time::{sleep, timeout};
 

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use anyhow::Result;
 use tempfile::TempDir;
 
-use crate::{DISK_DELETE_KEY, DISK_KEY, Launch, Node, NodeOptions, Process, Ready, binary, free_address};
+use crate::{
+    DISK_DELETE_KEY, DISK_KEY, Launch, Node, NodeOptions, Process, Ready, binary, free_address,
+};
 
 /// Servers of one disk each. Each counts as a machine.
 #[derive(Debug)]
@@ -21,10 +23,8 @@ pub struct DiskServers {
 
 impl DiskServers {
     /// The variables that a process needs to use these disks.
-    pub const KEYS: [(&str, &str); 2] = [
-        ("TESSERA_DISK_KEY", DISK_KEY),
-        ("TESSERA_DISK_DELETE_KEY", DISK_DELETE_KEY),
-    ];
+    pub const KEYS: [(&str, &str); 2] =
+        [("TESSERA_DISK_KEY", DISK_KEY), ("TESSERA_DISK_DELETE_KEY", DISK_DELETE_KEY)];
 
     /// They wait for a node to make their store.
     pub async fn start(count: usize) -> Result<Self> {
@@ -54,7 +54,8 @@ impl DiskServers {
 
     /// How many files of packs all the disks have.
     pub fn pack_files(&self) -> Result<usize> {
-        let found = Command::new("find").arg(self.folder.path()).args(["-name", "*-vol.*"]).output()?;
+        let found =
+            Command::new("find").arg(self.folder.path()).args(["-name", "*-vol.*"]).output()?;
         Ok(String::from_utf8(found.stdout)?.lines().count())
     }
 }

@@ -34,7 +34,8 @@ impl CellAddressBook {
     fn in_added_cells(&self) -> Vec<Markers> {
         let Some(objects) = self.opened.lock().clone() else { return Vec::new() };
         let places = objects.places();
-        let is_added = |number: u16| self.configured.get(usize::from(number)).is_none_or(|it| it.disks);
+        let is_added =
+            |number: u16| self.configured.get(usize::from(number)).is_none_or(|it| it.disks);
         let added = places.all().filter(|place| is_added(place.0));
         added.map(|place| places.lasting_markers(place, ETCD_ADDRESSES)).collect()
     }

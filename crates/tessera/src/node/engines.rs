@@ -70,7 +70,11 @@ impl Engines {
         let address_book = Arc::new(CellAddressBook::new(cells.clone()));
         let etcd = etcd.map(|etcd| EtcdSettings {
             address_book: Some(address_book.clone()),
-            cell_addresses: cells.iter().filter(|it| it.is_bucket()).flat_map(addresses_of).collect(),
+            cell_addresses: cells
+                .iter()
+                .filter(|it| it.is_bucket())
+                .flat_map(addresses_of)
+                .collect(),
             ..etcd
         });
         let usual = if etcd.is_some() { CLUSTER_PARTITIONS } else { EMBEDDED_PARTITIONS };
@@ -109,11 +113,16 @@ impl Engines {
         let invalid = |fix: String| Err(AdminError::new(ErrorKind::Invalid, fix));
         for (number, cell) in self.cells.iter().enumerate().filter(|(_, cell)| !cell.retired) {
             match cell.disks {
-                true => cell.check_disks().map_err(AdminError::from).and(self.disks.connector()).map(drop)?,
+                true => cell
+                    .check_disks()
+                    .map_err(AdminError::from)
+                    .and(self.disks.connector())
+                    .map(drop)?,
                 false => S3Bucket::new(cell.clone()).map(drop)?,
             }
-            let is_same =
-                |it: &S3Settings| it.disks == cell.disks && it.bucket == cell.bucket && it.endpoint == cell.endpoint;
+            let is_same = |it: &S3Settings| {
+                it.disks == cell.disks && it.bucket == cell.bucket && it.endpoint == cell.endpoint
+            };
             if self.cells[..number].iter().any(is_same) {
                 return invalid(format!("cell {number} repeats another; give each its own bucket"));
             }
@@ -315,7 +324,8 @@ impl Engines {
             until_answered(&tell, || own_disks::require_format(&metadata)).await?;
         }
         self.disks.attach(&metadata, identity.epoch);
-        let mut objects = Objects::new(owner, self.buckets()?).with_own_disks(self.disks.bucket().ok());
+        let mut objects =
+            Objects::new(owner, self.buckets()?).with_own_disks(self.disks.bucket().ok());
         if !self.write_cells.is_empty() {
             objects = objects.writing_to(self.write_cells.clone())?;
         }
@@ -398,7 +408,8 @@ impl fmt::Display for Engines {
         write!(formatter, " with {} partitions, and ", self.partitions)?;
         let in_s3 = self.cells.iter().filter(|it| !it.disks).count();
         let kinds = [
-            self.has_directory.then(|| format!("the directory {}", self.data.join(OBJECTS).display())),
+            self.has_directory
+                .then(|| format!("the directory {}", self.data.join(OBJECTS).display())),
             self.has_disks().then(|| "its own disks".to_owned()),
             (in_s3 > 0).then(|| format!("{in_s3} S3 cell(s)")),
         ];

@@ -62,14 +62,17 @@ impl OwnDisks {
     pub(super) fn bucket(&self) -> Result<Arc<dyn Bucket>> {
         self.connector()?;
         let problem = "the store's own disks are found through its metadata, which is not open";
-        Ok(Arc::new(self.cell().ok_or_else(|| AdminError::new(ErrorKind::Invalid, problem))?.volumes))
+        Ok(Arc::new(
+            self.cell().ok_or_else(|| AdminError::new(ErrorKind::Invalid, problem))?.volumes,
+        ))
     }
 }
 
 /// Nodes of older releases cannot read disks. A store that has never had a cell has none of those.
 #[tessera_runtime::boxed]
 pub(super) async fn require_format(metadata: &Metadata) -> Result<()> {
-    if !metadata.has_format(FormatLevel::FIVE).await? && tessera_ownership::is_new(metadata).await? {
+    if !metadata.has_format(FormatLevel::FIVE).await? && tessera_ownership::is_new(metadata).await?
+    {
         metadata.raise_format_level().await?;
     }
     let fix = "this store cannot have disks until its upgrade has finished; start every node \

@@ -39,7 +39,8 @@ pub(crate) fn section<T: DeserializeOwned>(path: Option<&Path>, name: &str) -> R
 
 /// A node's cells, apart from a directory. `--objects disks` stands for a first section, if none has the disks.
 pub(crate) fn cells(settings: &Settings) -> Result<Vec<S3Settings>> {
-    let mut cells: Vec<S3Settings> = section(settings.config.as_deref(), "cells")?.unwrap_or_default();
+    let mut cells: Vec<S3Settings> =
+        section(settings.config.as_deref(), "cells")?.unwrap_or_default();
     if settings.objects.is_some() && !cells.iter().any(|it| it.disks) {
         cells.insert(0, S3Settings::own_disks());
     }

@@ -41,7 +41,11 @@ async fn files_are_pushed_and_pulled_with_any_one_server_dead_or_frozen() -> Res
     model.create(false).await?;
     for (number, seed) in (0..4).zip((0..).step_by(2)) {
         let (server, freezes) = (&mut disks.servers[number], number % 2 == 1);
-        if freezes { server.pause()? } else { server.kill() }
+        if freezes {
+            server.pause()?
+        } else {
+            server.kill()
+        }
         push(&model, seed).await?;
         push(&model, seed + 1).await?;
         ensure_files(&model, 0..seed + 2).await?;
@@ -54,7 +58,8 @@ async fn files_are_pushed_and_pulled_with_any_one_server_dead_or_frozen() -> Res
 async fn a_collection_frees_every_copy_of_a_deleted_repository_and_no_other() -> Result<()> {
     let disks = DiskServers::start(4).await?;
     let node = disks.node().args(NO_CACHE).start().await?;
-    let (kept, doomed) = (model_at(&node), Client::new(&node.url).token(ADMIN_TOKEN).model("ada/old"));
+    let (kept, doomed) =
+        (model_at(&node), Client::new(&node.url).token(ADMIN_TOKEN).model("ada/old"));
     kept.create(false).await?;
     push(&kept, 0).await?;
     let files = disks.pack_files()?;
@@ -71,7 +76,8 @@ async fn a_collection_frees_every_copy_of_a_deleted_repository_and_no_other() ->
 
 #[tokio::test]
 async fn a_store_moves_from_s3_to_disks_and_back_while_it_serves() -> Result<()> {
-    let (mut disks, old, new) = (DiskServers::start(3).await?, S3::start().await?, S3::start().await?);
+    let (mut disks, old, new) =
+        (DiskServers::start(3).await?, S3::start().await?, S3::start().await?);
     let config = Config::new("", &[&old])?;
     let mut node = disks.node_with_keys().args(&config.arguments()).args(NO_CACHE).start().await?;
     let model = model_at(&node);

@@ -26,7 +26,8 @@ impl Wiring<'_> {
         let (settings, metadata) = (self.settings, store.metadata());
         let collector = Collector::new(store.clone(), hub.catalog().clone(), Default::default());
         let pruner = Pruner::new(hub.clone(), Some(audit_log.clone()));
-        let copies = Copies::new(store.clone()).with_disks(engines.disks.cell().map(|it| it.places));
+        let copies =
+            Copies::new(store.clone()).with_disks(engines.disks.cell().map(|it| it.places));
         collector.register_metrics(&mut self.registry);
         copies.register_metrics(&mut self.registry);
 
@@ -38,8 +39,10 @@ impl Wiring<'_> {
             self.signals.signal(),
         ));
         if settings.config.is_some() {
-            self.workers
-                .spawn(crate::node::cell_keys::keep_reloading(settings.clone(), engines.opened_buckets()));
+            self.workers.spawn(crate::node::cell_keys::keep_reloading(
+                settings.clone(),
+                engines.opened_buckets(),
+            ));
         }
         if self.is_worker {
             if engines.has_cells() {
