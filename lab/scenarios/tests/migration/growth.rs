@@ -1,4 +1,6 @@
-//! Answers that are remembered, so that their cost does not grow with a history or an estate, stay right.
+//! What the legacy hub is asked stays within bounds as a history or an estate grows, and the answers stay right.
+
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -38,6 +40,27 @@ async fn a_resume_looks_only_at_new_commits_but_at_all_that_a_merge_brings() -> 
     // The log has the other version below the commit whose answer is known.
     git.commit("main").merge("work").make()?;
     assert_eq!(resume(&site).await?, 412);
+    Ok(())
+}
+
+#[tokio::test]
+async fn every_request_of_a_whole_migration_counts_against_the_limit() -> Result<()> {
+    const PER_SECOND: f64 = 25.0;
+    let world = World::start().await?;
+    let _second_worker = world.another_worker().await?;
+    for number in 0..12 {
+        world.old_model(&format!("lab/model-{number}")).await?;
+    }
+    Client::new(&world.gateway.url).token(ADA).get("/api/whoami-v2").await?;
+    let (before, began) = (world.legacy.requests().await?, Instant::now());
+    world.migrate(&["start", "--request-rate=25"]).await?;
+    world.wait().await?;
+    world.migrate(&["verify"]).await?;
+    let mut made = world.legacy.requests().await?;
+    made.iter_mut().for_each(|(route, count)| *count -= before.get(route).unwrap_or(&0));
+    // A busy machine only makes the time longer. The operator's own commands take no turns.
+    let allowed = PER_SECOND * (began.elapsed().as_secs_f64() + 3.0);
+    ensure!(made.values().sum::<u64>() as f64 <= allowed, "{allowed} were allowed: {made:?}");
     Ok(())
 }
 
