@@ -174,6 +174,7 @@ impl Catalog {
             FileAdded::note(&mut transaction, repository.id, sizes);
             let head = commit.put(&mut transaction, repository.id, proposal.id);
             branch.put(&mut transaction, repository.id, Some(head));
+            self.add_guide(&mut transaction, repository, &branch, head).await?;
             if own_claim.is_some() {
                 transaction.delete(&race.key);
             }

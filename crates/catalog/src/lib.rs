@@ -18,6 +18,7 @@ mod downloaded;
 mod error;
 mod first_release;
 mod git;
+mod guide;
 mod history;
 mod id;
 mod imported;

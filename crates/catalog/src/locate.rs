@@ -9,6 +9,7 @@ use tessera_metadata::{Key, Keys, MAX_OPERATIONS, Version};
 use tessera_store::{BlocklistChanged, FileId, Purged, Purges, RepositoryId, Root};
 use tokio::time::Instant;
 
+use crate::guide::Guess;
 use crate::keys::head_at;
 use crate::squash::MayHaveDropped;
 use crate::{
@@ -84,33 +85,29 @@ impl Catalog {
     /// or [`DEFAULT_BRANCH`]. This takes one call, or two the first time that a node meets the
     /// name. The revisions of `revision.rs` take more.
     pub async fn locate(&self, name: &RepositoryName, revision: &str) -> Result<Option<Located>> {
-        self.locate_and_read(name, revision, None::<Key<Purges>>, &mut None).await
+        self.locate_and_read(name, revision, None, |_| None::<Key<Purges>>, &mut None).await
     }
 
-    /// The same, with other records of the name's partition as they were at the snapshot's instant.
+    /// The same, for a caller who will read `path` next, or the tree if that is empty. If this node can
+    /// guess the file, it also gives that with its records as they were at the snapshot's instant.
     pub async fn locate_with<K: Keys>(
         &self,
         name: &RepositoryName,
-        revision: &str,
-        others: K,
-    ) -> Result<(Option<Located>, Option<K::Records>)> {
+        (revision, path): (&str, &str),
+        keys_of: impl Fn(FileId) -> K,
+    ) -> Result<(Option<Located>, Option<(FileId, K::Records)>)> {
         let mut records = None;
-        Ok((self.locate_and_read(name, revision, Some(others), &mut records).await?, records))
-    }
-
-    /// A guess, from memory alone, at the file that a path names.
-    pub fn likely_file(&self, name: &RepositoryName, path: &str) -> Option<FileId> {
-        let repository = self.memory.likely_ids.get(name)?;
-        let file = self.tree(repository, self.memory.likely_trees.get(&repository)?).peek(path)?;
-        Some(FileId { repository, sha256: file.sha256 })
+        let located = self.locate_and_read(name, revision, Some(path), keys_of, &mut records).await?;
+        Ok((located, records))
     }
 
     async fn locate_and_read<K: Keys>(
         &self,
         name: &RepositoryName,
         revision: &str,
-        others: Option<K>,
-        records: &mut Option<K::Records>,
+        path: Option<&str>,
+        keys_of: impl Fn(FileId) -> K,
+        records: &mut Option<(FileId, K::Records)>,
     ) -> Result<Option<Located>> {
         let (began, (commit, [mut first, mut second])) = (Instant::now(), meanings(revision));
         let mut means_default = revision == DEFAULT_BRANCH;
@@ -119,7 +116,11 @@ impl Catalog {
         let mut guess = self.memory.likely_ids.get(name);
         for _ in 0..MAX_ATTEMPTS {
             let Some(id) = guess.filter(|_| first.fits_a_key()) else {
-                let Some(repository) = self.lookup(name).await? else { return Ok(None) };
+                let found = match path {
+                    Some(_) => self.lookup_with_guide(name).await?,
+                    None => self.lookup(name).await?,
+                };
+                let Some(repository) = found else { return Ok(None) };
                 if repository.deleted || !repository.authority.is_switched() || !first.fits_a_key()
                 {
                     return Ok(Some(Located { repository, snapshot: None }));
@@ -135,10 +136,18 @@ impl Catalog {
                 commit.filter(|commit| !self.memory.heads.contains_key(&(id, None, *commit)));
             let unmet = unmet.map(|commit| Commit::key(id, commit));
             let by_id = (unmet, may_be_an_id.then(|| id.key::<MayHaveDropped>()));
+            let Guess { file, node, guide } =
+                path.map(|path| self.guess(name, id, path)).unwrap_or_default();
+            let others = (file.map(&keys_of), node, guide);
             let ((record, first_found, second_found, purges), of_bucket, blocklist, by_id, read) =
-                self.metadata.get_together((keys, of_bucket, blocklist, by_id, &others)).await?;
+                self.metadata.get_together((keys, of_bucket, blocklist, by_id, others)).await?;
             let (stored, may_have_dropped) = by_id;
-            *records = read;
+            let (of_file, node, guide) = read;
+            *records = file.zip(of_file);
+            if let Some(node) = node.flatten() {
+                self.remember_node(node.value);
+            }
+            self.follow_guide(guide.flatten());
             let blocklist = blocklist.map(|changed| changed.version);
             let Some(repository) = record.map(|record| Repository::read(name, record)) else {
                 return Ok(None);

@@ -223,7 +223,7 @@ impl Catalog {
         Ok((self.looked_up(name, found), guess.zip(records)))
     }
 
-    fn looked_up(
+    pub(crate) fn looked_up(
         &self,
         name: &RepositoryName,
         found: Option<Versioned<RepositoryRecord>>,
@@ -265,6 +265,7 @@ impl Catalog {
             seen.filter(|seen| !seen.deleted && (record.deleted || !same_incarnation))
         {
             self.store.retire(&mut transaction, ended.id);
+            transaction.delete(&self.guide_key(name));
         }
         transaction
     }
@@ -277,6 +278,7 @@ impl Catalog {
         let mut transaction = Transaction::new(key.partition());
         transaction.require(&key, Some(seen.version));
         transaction.put(&key, tombstone);
+        transaction.delete(&self.guide_key(&seen.name));
         transaction
     }
 

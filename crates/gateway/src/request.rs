@@ -9,6 +9,9 @@ use axum::http::header::{AUTHORIZATION, HOST};
 use axum::http::request::Parts;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use futures::FutureExt;
+use futures::future::{Either, OptionFuture, ready, select};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tessera_hub::{
     Access, Caller, DEFAULT_BRANCH, EarlyLookup, Error as HubError, Hub, Kind, RepositoryName,
@@ -156,24 +159,28 @@ impl RevisionReader {
         Target { name, revision, path }: &Target,
         read: impl Fn(Caller) -> F,
     ) -> Result<(T, Caller)> {
-        let (reader, ahead) = {
-            let mut reader = pin!(async {
-                match Reader::of(hub, self.0, name).await? {
-                    new @ Reader::New { .. } if hub.visibilities().seems_private(name) => {
-                        Ok(Reader::Known(new.identify(hub, (name, Access::Read)).await?))
-                    }
-                    reader => Result::<_>::Ok(reader),
+        let mut reader = pin!(async {
+            match Reader::of(hub, self.0, name).await? {
+                new @ Reader::New { .. } if hub.visibilities().seems_private(name) => {
+                    Ok(Reader::Known(new.identify(hub, (name, Access::Read)).await?))
                 }
-            });
-            match futures::poll!(&mut reader) {
-                Poll::Ready(reader) => (reader?, None),
-                Poll::Pending => {
-                    let ahead = Box::pin(async { Ok(hub.look_ahead(name, revision, path).await) });
-                    futures::try_join!(reader, ahead)?
-                }
+                reader => Result::<_>::Ok(reader),
             }
+        });
+        let (reader, ahead) = match futures::poll!(&mut reader) {
+            Poll::Ready(reader) => (reader?, None),
+            Poll::Pending => match select(reader, hub.look_ahead(name, revision, path).boxed()).await {
+                Either::Left((reader, ahead)) => (reader?, Some(ahead)),
+                Either::Right((ahead, reader)) => (reader.await?, Some(ready(ahead).boxed())),
+            },
         };
-        Ok(EarlyLookup::spare(ahead, pin!(reader.read(hub, name, read))).await?)
+        // The first try waits for the rest of that lookup, so that a new token is kept meanwhile.
+        let (ahead, read) = (&Mutex::new(ahead), &read);
+        let read = |caller| async move {
+            let ahead = OptionFuture::from(ahead.lock().take());
+            EarlyLookup::spare(ahead.await.flatten(), read(caller)).await
+        };
+        Ok(reader.read(hub, name, read).await?)
     }
 }
 

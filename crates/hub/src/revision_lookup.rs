@@ -37,7 +37,7 @@ pub struct EarlyLookup {
 }
 
 impl EarlyLookup {
-    /// Runs the rest of the request for which it was made, whose first door may use it.
+    /// Runs the read for which it was made, whose first door may use it.
     pub async fn spare<F: Future>(ahead: Option<Box<Self>>, request: F) -> F::Output {
         AHEAD.scope(Cell::new(ahead), request).await
     }
@@ -90,16 +90,14 @@ impl Hub {
             let located = Some(Located { repository, snapshot: None });
             return Ok(RevisionLookup { sighting, located, file: None });
         }
-        let guess = self.catalog.likely_file(name, path);
-        if let Some(file) = guess.filter(|file| !self.served.has_resolved(file)) {
-            match Box::pin(self.catalog.locate_with(name, revision, file_keys(file))).await {
-                // The damaged record may be none of this request's business.
-                Err(error) if error.kind() != ErrorKind::Retry => {}
-                found => {
-                    let (located, records) = found?;
-                    let file = records.map(|records| Box::new((file, records)));
-                    return Ok(RevisionLookup { sighting, located, file });
-                }
+        let keys_of = |file| (!self.served.has_resolved(&file)).then(|| file_keys(file));
+        match self.catalog.locate_with(name, (revision, path), keys_of).await {
+            // The damaged record may be none of this request's business.
+            Err(error) if error.kind() != ErrorKind::Retry => {}
+            found => {
+                let (located, guessed) = found?;
+                let file = guessed.and_then(|(file, records)| Some(Box::new((file, records?))));
+                return Ok(RevisionLookup { sighting, located, file });
             }
         }
         Ok(RevisionLookup {

@@ -61,6 +61,7 @@ impl FormatLevel {
     /// It adds:
     /// - stricter rules for removals, restores, switches and rights, which an older node would not keep
     /// - the marks of a legacy bucket's objects, the trial of its key, and the rooms of forwarded writes
+    /// - the guides under repositories' names, which an older node would not delete with them
     /// - git's objects, which an older node would drop in a rename
     /// - the cell on the store's own disks, with its tables and the names that carry a volume
     pub const FIVE: Self = Self(5);

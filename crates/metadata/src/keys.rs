@@ -34,6 +34,21 @@ impl<R: Record> Keys for Key<R> {
     }
 }
 
+/// The key of a record that only spares work. If that is damaged it reads as absent, and fails no other.
+pub struct IfSound<R>(pub Key<R>);
+
+impl<R: Record> Keys for IfSound<R> {
+    type Records = Option<Versioned<R>>;
+
+    fn encode(&self, encoded: &mut Vec<(Partition, Bytes)>) {
+        self.0.encode(encoded);
+    }
+
+    fn decode(&self, entries: &mut slice::Iter<'_, Option<Entry>>) -> Result<Self::Records> {
+        Ok(self.0.decode(entries).unwrap_or(None))
+    }
+}
+
 impl<K: Keys> Keys for &K {
     type Records = K::Records;
 

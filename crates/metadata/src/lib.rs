@@ -79,7 +79,7 @@ pub use format::FormatLevel;
 pub use handle::Metadata;
 pub use identity::Identity;
 pub use key::Key;
-pub use keys::Keys;
+pub use keys::{IfSound, Keys};
 pub use memory::MemoryEngine;
 pub use position::Position;
 pub use record::{Record, Versioned};

@@ -64,18 +64,18 @@ fn each_request_of_a_cold_pull_keeps_to_its_round_trips() {
     let unswitched = |pull| Pull { is_switched: false, ..pull };
     let new = |pull| Pull { has_new_token: true, ..pull };
     let expected: [(_, [&[u32]; 2]); _] = [
-        (plain, [&[4, 1], &[1, 1]]),
-        (snapshot, [&[3, 1, 0, 0, 1], &[1, 1, 0, 0, 1]]),
-        (divided, [&[4, 0, 1, 1], &[1, 0, 1, 1]]),
-        (private(plain), [&[4, 1], &[2, 1]]),
-        (private(snapshot), [&[3, 1, 0, 0, 1], &[2, 1, 0, 0, 1]]),
-        (private(divided), [&[4, 0, 2, 1], &[2, 0, 2, 1]]),
-        (private(Pull { ends_elsewhere: true, ..plain }), [&[4, 2], &[2, 2]]),
+        (plain, [&[2, 1], &[1, 1]]),
+        (snapshot, [&[2, 1, 0, 0, 1], &[1, 1, 0, 0, 1]]),
+        (divided, [&[2, 0, 1, 1], &[1, 0, 1, 1]]),
+        (private(plain), [&[2, 1], &[2, 1]]),
+        (private(snapshot), [&[2, 1, 0, 0, 1], &[2, 1, 0, 0, 1]]),
+        (private(divided), [&[2, 0, 2, 1], &[2, 0, 2, 1]]),
+        (private(Pull { ends_elsewhere: true, ..plain }), [&[2, 2], &[2, 2]]),
         (unswitched(plain), [&[3, 1], &[2, 1]]),
         (unswitched(snapshot), [&[4, 4, 1, 0, 1], &[4, 2, 1, 0, 1]]),
         (unswitched(private(divided)), [&[4, 1, 2, 1], &[4, 1, 2, 1]]),
-        (new(plain), [&[6, 1], &[1, 1]]),
-        (new(private(snapshot)), [&[8, 1, 1, 2, 1], &[2, 1, 0, 0, 1]]),
+        (new(plain), [&[5, 1], &[1, 1]]),
+        (new(private(snapshot)), [&[7, 1, 1, 2, 1], &[2, 1, 0, 0, 1]]),
         (new(unswitched(private(snapshot))), [&[10, 5, 2, 2, 1], &[6, 2, 1, 0, 1]]),
     ];
     let mut wrong = String::new();

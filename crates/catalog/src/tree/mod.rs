@@ -91,6 +91,14 @@ impl Entry {
     }
 }
 
+/// What a node's memory alone says of a path.
+pub(crate) enum Peek {
+    Found(File),
+    Absent,
+    /// The way to it leads through this node.
+    Unread(NodeId),
+}
+
 /// A tree, open for reading. It knows nothing of purges: see [`Catalog::file_hashes`].
 pub struct Tree<'a> {
     catalog: &'a Catalog,
@@ -127,18 +135,32 @@ impl Tree<'_> {
         Ok(found.filter(|(found, _)| found == path).map(|(_, file)| file))
     }
 
-    /// The same, if the nodes that lead to it are in memory.
-    pub(crate) fn peek(&self, path: &str) -> Option<File> {
-        let mut id = self.id.0?;
-        loop {
-            match &*self.catalog.memory.nodes.peek(&id)? {
-                Node::Branch(children) => id = at_or_after(children, path).first()?.1,
-                Node::Leaf(files) => {
-                    let (found, file) = at_or_after(files, path).first()?;
-                    return (found == path).then_some(*file);
+    /// The same, as far as the nodes that lead to it are in memory.
+    pub(crate) fn peek(&self, path: &str) -> Peek {
+        let mut next = self.top_id();
+        while let Some(id) = next {
+            match self.catalog.memory.nodes.peek(&id).as_deref() {
+                None => return Peek::Unread(id),
+                Some(Node::Branch(children)) => {
+                    next = at_or_after(children, path).first().map(|(_, child)| *child)
+                }
+                Some(Node::Leaf(files)) => {
+                    let found = at_or_after(files, path).first().filter(|it| it.0 == path);
+                    return found.map_or(Peek::Absent, |(_, file)| Peek::Found(*file));
                 }
             }
         }
+        Peek::Absent
+    }
+
+    /// Its first node, unless it is empty or stands for a bucket's keys.
+    pub(crate) async fn top(&self) -> Result<Option<Arc<Node>>> {
+        let Some(id) = self.top_id() else { return Ok(None) };
+        self.node(id).await.map(Some)
+    }
+
+    fn top_id(&self) -> Option<NodeId> {
+        self.id.0.filter(|_| !self.id.is_of_keys())
     }
 
     /// Whether any file lies beneath `path`.

@@ -37,7 +37,7 @@ impl Node {
         repository.key().with(id.0)
     }
 
-    pub(super) fn id(&self) -> NodeId {
+    pub(crate) fn id(&self) -> NodeId {
         NodeId(blake3::hash(&postcard::to_stdvec(self).expect("nodes can be encoded")).into())
     }
 

@@ -2,6 +2,7 @@
 
 mod commits;
 mod costs;
+mod guides;
 mod keys;
 mod late_writes;
 mod memos;

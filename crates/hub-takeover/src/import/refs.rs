@@ -60,7 +60,7 @@ impl RefRecords {
         let longest = changes.iter().map(|(name, ..)| name.short().len()).max().unwrap_or(1);
         let that_fit = MAX_BYTES / 2 / (NAMES_PER_CHANGE * longest).max(1);
         let mut to_come = changes.len() as u64;
-        for batch in changes.chunks(that_fit.clamp(1, (MAX_OPERATIONS - 1) / 2)) {
+        for batch in changes.chunks(that_fit.clamp(1, (MAX_OPERATIONS - 2) / 2)) {
             let mut transaction = Transaction::new(seen.id.partition());
             transaction.require(&self.catalog.name_key(&seen.name), Some(version));
             to_come -= batch.len() as u64;
@@ -73,7 +73,10 @@ impl RefRecords {
                 }
                 name.put(&mut transaction, seen.id, new.as_ref().map(|new| new.1));
                 match new {
-                    Some(new) => transaction.put(&key, new),
+                    Some(new) => {
+                        transaction.put(&key, new);
+                        self.catalog.add_guide(&mut transaction, seen, name, new.1).await?;
+                    }
                     None => transaction.delete(&key),
                 }
             }
