@@ -78,7 +78,7 @@ pub use imported::{
 pub use listed_paths::Digest;
 pub use listed_refs::SinceListing;
 pub use locate::{Located, Snapshot, XetFile};
-pub use memos::{Subject, Topic};
+pub use memos::{Board, Subject, Topic};
 pub use name::{Kind, MAX_PATH_BYTES, RefName, RepositoryName, check_path};
 pub use outdated::{Outdated, OutdatedFile};
 pub use paths::{IndexedFromStart, Twin};

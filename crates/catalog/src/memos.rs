@@ -12,9 +12,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
-use tessera_metadata::{Key, Outcome, Partition, Record, Version};
+use tessera_metadata::{Key, Outcome, Partition, Record, Version, Versioned};
 use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{ErrorKind, Reserve, Timestamp, patiently};
+use tessera_store::FileId;
 use tokio::time::{Instant, timeout};
 
 use crate::{Catalog, Error, MAX_ATTEMPTS, Result};
@@ -71,7 +72,14 @@ pub struct Subject {
 }
 
 impl Subject {
-    fn board(&self) -> Key<Board> {
+    /// That of the memo which says that a file could not be read.
+    pub fn damage_in(FileId { repository, sha256 }: FileId) -> Self {
+        let name = Sha256::of(format!("damage in {repository} {sha256}").as_bytes());
+        Self { topic: Topic::Damage, partition: repository.partition(), name }
+    }
+
+    /// Where its memo is, for a caller who reads that with other records. See [`Catalog::memo_on`].
+    pub fn board(&self) -> Key<Board> {
         let board = Key::new(self.partition).with([self.name.0[0]]);
         match self.topic {
             Topic::Requests => board,
@@ -87,9 +95,9 @@ pub(crate) struct Memo {
     at: Timestamp,
 }
 
-/// The oldest memo comes first.
+/// Some memos, of which the oldest comes first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Board(Vec<Memo>);
+pub struct Board(Vec<Memo>);
 
 impl Record for Board {
     const TABLE: &'static str = tessera_metadata::table!("memos", Anywhere);
@@ -113,10 +121,15 @@ impl Catalog {
     /// What was last said of `subject`, if that was in the last ten minutes.
     pub async fn memo(&self, subject: Subject) -> Result<Option<u64>> {
         let board = unless_lasting(self.metadata.get(&subject.board()).await.map_err(Error::from))?;
-        let shared = board.flatten().and_then(|board| board.value.find(subject));
+        Ok(self.memo_on(board.flatten(), subject))
+    }
+
+    /// The same, given the subject's board.
+    pub fn memo_on(&self, board: Option<Versioned<Board>>, subject: Subject) -> Option<u64> {
+        let shared = board.and_then(|board| board.value.find(subject));
         let both = shared.into_iter().chain(self.memory.unshared_memos.get(&subject));
         let newest = both.max_by_key(|memo| memo.at).filter(|memo| memo.at.age() < LIFETIME);
-        Ok(newest.and_then(|memo| memo.number))
+        newest.and_then(|memo| memo.number)
     }
 
     /// Says `number` of `subject`, or takes back what was said.

@@ -26,6 +26,7 @@ use tessera_store::{
 };
 use tokio::time::{Instant, sleep};
 
+use crate::damage_memo::memo_key;
 use crate::upstream::FailedHash;
 use crate::{ContentTicket, Hub, Result, hold};
 
@@ -83,6 +84,8 @@ pub(crate) struct DownloadCache {
     resolved: Cache<FileId, [Option<Version>; 2]>,
     /// Files that the legacy hub has just named, and whether each has failed its hash.
     rootless: Cache<FileId, (bool, ReadStart)>,
+    /// Files that have been seen to have no memo of damage.
+    sound: Cache<FileId, ReadStart>,
     /// Repositories that have been seen to be public.
     public: Cache<RepositoryId, ReadStart>,
     /// The records by which the holders of URLs have been judged.
@@ -115,6 +118,7 @@ impl DownloadCache {
             roots: Cache::new(SERVED_FILES),
             resolved: Cache::new(SERVED_FILES),
             rootless: Cache::new(SERVED_FILES),
+            sound: Cache::new(SERVED_FILES),
             public: Cache::new(SERVED_FILES),
             records: Cache::new(SERVED_FILES),
             admissions: Cache::new(SERVED_FILES),
@@ -183,6 +187,14 @@ impl DownloadCache {
         if is_public && self.seen_public(file.repository).is_none() {
             self.saw_public(file.repository, sighting);
         }
+    }
+
+    pub(crate) fn saw_sound(&self, file: FileId, sighting: ReadStart) {
+        self.sound.insert(file, sighting);
+    }
+
+    pub(crate) fn seen_sound(&self, file: FileId) -> Option<ReadStart> {
+        self.sound.get(&file).filter(|sighting| self.is_recent(*sighting))
     }
 
     pub(crate) fn saw_public(&self, repository: RepositoryId, sighting: ReadStart) {
@@ -417,7 +429,9 @@ impl Hub {
         fault::gate("download-before-recheck").await;
         let name_key = public.map(|name| self.catalog.name_key(name));
         let keys = (file_keys(file), name_key, Remains::key(repository, &file.sha256));
-        let (mut records, named, remains) = self.store.metadata().get_together(keys).await?;
+        let ((mut records, named, remains), board) =
+            self.store.metadata().get_together((keys, memo_key(file))).await?;
+        self.saw_memo(file, board, sighting);
         // It was neither purged nor deleted with its repository, so it has lost its last key.
         if let ((root @ None, None, None, _), ..) = &mut records {
             *root = remains.map(|it| Versioned { value: it.value.root, version: it.version });

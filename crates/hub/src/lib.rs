@@ -18,6 +18,7 @@ mod concurrent_delete;
 mod content;
 mod copy;
 mod directory;
+mod damage_memo;
 mod download;
 mod download_cache;
 mod download_urls;

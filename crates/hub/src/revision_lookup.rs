@@ -15,6 +15,7 @@ use tessera_runtime::ErrorKind;
 use tessera_store::FileId;
 
 use crate::access::admit_by_our_rules;
+use crate::damage_memo::memo_key;
 use crate::download_cache::{FileRecords, ReadStart, file_keys};
 use crate::{Hub, Result, hold};
 
@@ -90,13 +91,16 @@ impl Hub {
             let located = Some(Located { repository, snapshot: None });
             return Ok(RevisionLookup { sighting, located, file: None });
         }
-        let keys_of = |file| (!self.served.has_resolved(&file)).then(|| file_keys(file));
+        let keys_of = |file| ((!self.served.has_resolved(&file)).then(|| file_keys(file)), memo_key(file));
         match self.catalog.locate_with(name, (revision, path), keys_of).await {
             // The damaged record may be none of this request's business.
             Err(error) if error.kind() != ErrorKind::Retry => {}
             found => {
                 let (located, guessed) = found?;
-                let file = guessed.and_then(|(file, records)| Some(Box::new((file, records?))));
+                let file = guessed.and_then(|(file, (records, board))| {
+                    self.saw_memo(file, board, sighting);
+                    Some(Box::new((file, records?)))
+                });
                 return Ok(RevisionLookup { sighting, located, file });
             }
         }

@@ -13,11 +13,10 @@ use std::time::Duration;
 use axum::http::{HeaderMap, StatusCode};
 use futures::future::{Either, select};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future, stream};
-use tessera_catalog::{Subject, Topic};
-use tessera_chunking::Sha256;
-use tessera_hub::{ContentTicket, Error as HubError, Hub, hold};
+use tessera_hub::{ContentTicket, Error as HubError, Hub};
 use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{ErrorKind, fault};
+use tessera_store::FileId;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::releases::may_sleep;
@@ -41,7 +40,7 @@ const OUTAGE: u64 = 3;
 #[derive(Clone)]
 pub(crate) struct Fetch {
     hub: Hub,
-    file: Subject,
+    file: FileId,
     may_sleep: bool,
 }
 
@@ -51,20 +50,19 @@ impl Fetch {
         ContentTicket { repository, sha256, .. }: &ContentTicket,
         request: &HeaderMap,
     ) -> Self {
-        let name = Sha256::of(format!("damage in {repository} {sha256}").as_bytes());
-        let file = Subject { topic: Topic::Damage, partition: repository.partition(), name };
+        let file = FileId { repository: *repository, sha256: *sha256 };
         Self { hub: hub.clone(), file, may_sleep: may_sleep(request) }
     }
 
     /// What `begin` gives, unless the file has shown damage lately, and these bytes stay damaged. The memo
-    /// is read meanwhile. A fetch that is sent elsewhere does not wait for it, since it is read there.
+    /// is read meanwhile, unless it has just been. A fetch that is sent elsewhere does not wait for it, since it is read there.
     pub(crate) async fn admit<F: Future<Output = Result<Served>>>(
         &self,
         ticket: &ContentTicket,
         range: Range<u64>,
         begin: impl Fn() -> F,
     ) -> Result<Served> {
-        let memo = hold(|| self.hub.catalog().memo(self.file));
+        let memo = self.hub.known_damage(self.file);
         let memo = Box::pin(memo.map_ok(|it| it.filter(|it| *it != OUTAGE || self.may_sleep)));
         let served = match select(memo, Box::pin(begin())).await {
             Either::Right((Ok(elsewhere @ Served::Elsewhere(_)), _)) => return Ok(elsewhere),
@@ -165,8 +163,7 @@ impl Fetch {
     }
 
     async fn note(&self, damage: u64) {
-        let leave = || self.hub.catalog().leave_memo(self.file, Some(damage));
-        if let Err(error) = hold(leave).await {
+        if let Err(error) = self.hub.note_damage(self.file, damage).await {
             tracing::warn!(%error, "other gateways have not been told of a damaged file");
         }
     }
