@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tessera_chunking::Sha256;
-use tessera_runtime::Stopwatch;
+use tessera_runtime::{Stopwatch, Timestamp};
+use tokio::time::Instant;
 
 use crate::caller::{Member, Who};
 use crate::pending_revocations::TokenCheck;
@@ -29,6 +31,9 @@ pub(crate) struct Recent {
     begun: Cache<TokenId, (Token, Stopwatch)>,
     /// Counts the changes made through this node, so that a read which overlaps one is not kept.
     pub(crate) changes: AtomicU64,
+    /// When the last of them was: for each token, and for all.
+    changed_at: Cache<TokenId, Instant>,
+    all_changed_at: Mutex<Option<Instant>>,
     pub(crate) heard: Cache<TokenId, TokenCheck>,
     /// The limits that may be unsettled, by whether they were read after the last older node had gone.
     pub(crate) limited: Cache<bool, Arc<[Limited]>>,
@@ -41,6 +46,8 @@ impl Default for Recent {
             provisional: Cache::new(RECENT_TOKENS),
             begun: Cache::new(BEGUN_TOKENS),
             changes: AtomicU64::new(0),
+            changed_at: Cache::new(RECENT_TOKENS),
+            all_changed_at: Mutex::default(),
             heard: Cache::new(RECENT_TOKENS),
             limited: Cache::new(BEGUN_TOKENS),
         }
@@ -50,6 +57,7 @@ impl Default for Recent {
 impl Recent {
     pub(crate) fn forget(&self, id: TokenId) {
         self.changes.fetch_add(1, Ordering::SeqCst);
+        self.changed_at.insert(id, Instant::now());
         self.members.remove(&id);
         self.provisional.remove(&id);
         self.begun.remove(&id);
@@ -57,6 +65,7 @@ impl Recent {
 
     pub(crate) fn forget_all(&self) {
         self.changes.fetch_add(1, Ordering::SeqCst);
+        *self.all_changed_at.lock() = Some(Instant::now());
         self.members.clear();
         self.provisional.clear();
         self.begun.clear();
@@ -138,14 +147,25 @@ impl Accounts {
 
     /// Whether a caller who was authenticated earlier is sure to be given the same rights now.
     pub fn is_current(&self, caller: &Caller) -> bool {
-        let Who::User(member) = &caller.who else { return true };
+        self.trusted_for(caller).is_some()
+    }
+
+    /// For how much longer [`Self::is_current`] will say so, unless something changes through this node.
+    pub fn trusted_for(&self, caller: &Caller) -> Option<Duration> {
+        let Who::User(member) = &caller.who else { return Some(Duration::MAX) };
         let Recent { members, provisional, .. } = &*self.recent;
         let recent = if caller.is_provisional() { provisional } else { members };
-        recent.get(&member.token.id()).is_some_and(|(recent, read_at)| {
-            Arc::ptr_eq(&recent, member)
-                && read_at.elapsed() < REVOCATION_DELAY
-                && member.token.is_valid()
-        })
+        let (recent, read_at) = recent.get(&member.token.id())?;
+        let expires_in = |at: Timestamp| Duration::from_millis(at.0.saturating_sub(Timestamp::now().0));
+        let left = REVOCATION_DELAY.saturating_sub(read_at.elapsed());
+        let left = left.min(member.token.scope.expires.map_or(left, expires_in));
+        (Arc::ptr_eq(&recent, member) && member.token.is_valid() && !left.is_zero()).then_some(left)
+    }
+
+    /// Whether a token's rights may have changed through this node `within` this time.
+    pub fn has_changed(&self, id: TokenId, within: Duration) -> bool {
+        let times = [self.recent.changed_at.get(&id), *self.recent.all_changed_at.lock()];
+        times.into_iter().flatten().any(|at| at.elapsed() <= within)
     }
 
     /// Makes the next request with this token read its record, which another node may have changed.

@@ -325,7 +325,7 @@ impl Hub {
         bytes: u64,
     ) -> Result<(u64, Vec<(Hash, u32)>)> {
         // A remembered root may be of the file's earlier life, whose packs have been swept.
-        let file = FileId { repository: ticket.repository, sha256: ticket.sha256 };
+        let file = ticket.file();
         let root = hold(|| self.check(file)).await?.root();
         let root = root.ok_or(Error::ObjectNotFound(ticket.sha256));
         let root = self.unless_renamed(ticket.repository, root).await?;

@@ -55,7 +55,7 @@ impl Hub {
 
     /// Whether anyone can have been sent wrong bytes of a ticket's file, and kept them.
     pub async fn was_spoiled(&self, ticket: &ContentTicket) -> Result<bool> {
-        let file = FileId { repository: ticket.repository, sha256: ticket.sha256 };
+        let file = ticket.file();
         // Earlier releases wrote only the second mark.
         let keys = (&CorruptPartial::key(file), &FailedHash::key(file.repository, file.sha256));
         let read = || self.store.metadata().get_together(keys).err_into::<StoreError>();
@@ -118,7 +118,7 @@ impl Hub {
                     .await;
             }
         };
-        let file = FileId { repository: ticket.repository, sha256: ticket.sha256 };
+        let file = ticket.file();
         let frames = self.read_root((file, ticket.commit), &root, range, form, is_crowded);
         Ok(Frames { frames, are_relayed: false })
     }

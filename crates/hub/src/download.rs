@@ -89,6 +89,11 @@ impl ContentTicket {
         }
     }
 
+    /// The file that it is for.
+    pub fn file(&self) -> FileId {
+        FileId { repository: self.repository, sha256: self.sha256 }
+    }
+
     /// The SHA-256 of the file's bytes, if it is known.
     pub fn digest(&self) -> Option<Sha256> {
         self.unhashed_path.is_none().then_some(self.sha256)

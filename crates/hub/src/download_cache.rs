@@ -14,7 +14,6 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use serde::{Deserialize, Serialize};
 use tessera_accounts::TokenId;
 use tessera_catalog::{CommitId, ProbablyDeleted, Repository, RepositoryName, Snapshot, XetFile};
 use tessera_chunking::{Hash, Sha256};
@@ -22,7 +21,7 @@ use tessera_metadata::{Key, Keys, Version, Versioned};
 use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{Stopwatch, fault};
 use tessera_store::{
-    Blocked, Blocklist, FileId, Manifest, Purged, Purges, Remains, RepositoryId, Retired, Root,
+    Blocked, Blocklist, FileId, Purged, Purges, Remains, RepositoryId, Retired, Root,
 };
 use tokio::time::{Instant, sleep};
 
@@ -52,11 +51,6 @@ impl FileLocation {
         if let Self::Rooted(root) = self { Some(root) } else { None }
     }
 }
-
-/// A root that one gateway has just read, for another that is about to serve the file. The flag says
-/// that its repository was public then.
-#[derive(Serialize, Deserialize)]
-pub struct RecentRoot(FileId, Arc<Root>, bool);
 
 type FileKeys = (
     (Key<Root>, Key<Retired>, Key<Purged>, Key<FailedHash>),
@@ -90,6 +84,10 @@ pub(crate) struct DownloadCache {
     public: Cache<RepositoryId, ReadStart>,
     /// The records by which the holders of URLs have been judged.
     pub(crate) records: Cache<RepositoryId, (Repository, ReadStart)>,
+    /// The holders of URLs whom this gateway has admitted to each file, for a [handover](crate::handover).
+    pub(crate) verdicts: Cache<(TokenId, FileId), ReadStart>,
+    /// Those whom another gateway has.
+    pub(crate) handed_verdicts: Cache<(TokenId, FileId), ReadStart>,
     /// Who has been let into which incarnation.
     admissions: Cache<(TokenId, RepositoryId), (Repository, ReadStart)>,
     /// The incarnation in which a path was resolved at a commit.
@@ -111,6 +109,21 @@ pub struct ReadStart {
     deletions: u64,
 }
 
+impl ReadStart {
+    /// For how much longer the read is trusted.
+    pub(crate) fn left(self) -> Duration {
+        DELETION_DELAY.saturating_sub(self.at.elapsed())
+    }
+
+    /// The same, made as much older as it takes to have no more than this `left`.
+    pub(crate) fn with_at_most(self, left: Duration) -> Self {
+        match left < self.left() {
+            true => Self { at: Stopwatch::since(Instant::now() + left - DELETION_DELAY), ..self },
+            false => self,
+        }
+    }
+}
+
 #[tessera_runtime::boxed]
 impl DownloadCache {
     pub(crate) fn new(is_only_gateway: impl Fn() -> bool + Send + Sync + 'static) -> Self {
@@ -121,6 +134,8 @@ impl DownloadCache {
             sound: Cache::new(SERVED_FILES),
             public: Cache::new(SERVED_FILES),
             records: Cache::new(SERVED_FILES),
+            verdicts: Cache::new(SERVED_FILES),
+            handed_verdicts: Cache::new(SERVED_FILES),
             admissions: Cache::new(SERVED_FILES),
             commits: Cache::new(SERVED_FILES),
             last_files: Cache::new(SERVED_FILES),
@@ -174,18 +189,32 @@ impl DownloadCache {
             && sighting.deletions == self.deletions.load(Ordering::SeqCst)
     }
 
-    /// Keeps a root that another gateway began to read no earlier than `at`. Its message may be late
-    /// or repeated, so it never replaces a later read, and never undoes a deletion through this node.
-    fn accept(&self, file: FileId, root: Arc<Root>, is_public: bool, at: Instant) {
+    /// What `cache` has for `key`, if that is still trusted.
+    pub(crate) fn recent<K: Eq + std::hash::Hash>(
+        &self,
+        cache: &Cache<K, ReadStart>,
+        key: K,
+    ) -> Option<ReadStart> {
+        cache.get(&key).filter(|sighting| self.is_recent(*sighting))
+    }
+
+    pub(crate) fn recent_root(&self, file: FileId) -> Option<(Arc<Root>, ReadStart)> {
+        self.roots.get(&file).filter(|(_, sighting)| self.is_recent(*sighting))
+    }
+
+    /// The earliest start of a read that another gateway trusts until then. Its message may be late or
+    /// repeated, so it never undoes a deletion through this node.
+    pub(crate) fn of_another_gateway(&self, trusted_until: std::time::Instant) -> Option<ReadStart> {
+        let at = Instant::from(trusted_until.checked_sub(DELETION_DELAY)?);
         let sighting = ReadStart { at: Stopwatch::since(at), ..self.now() };
-        if !self.is_recent(sighting) || self.deleted_at.lock().is_some_and(|then| at <= then) {
-            return;
-        }
-        if self.roots.peek(&file).is_none_or(|(_, known)| at > known.at.started()) {
+        let is_after_deletions = self.deleted_at.lock().is_none_or(|then| at > then);
+        (is_after_deletions && self.is_recent(sighting)).then_some(sighting)
+    }
+
+    /// Keeps a root that another gateway has read, unless this one has read it later.
+    pub(crate) fn accept_root(&self, file: FileId, root: Arc<Root>, sighting: ReadStart) {
+        if self.roots.peek(&file).is_none_or(|(_, known)| sighting.at.started() > known.at.started()) {
             self.roots.insert(file, (root, sighting));
-        }
-        if is_public && self.seen_public(file.repository).is_none() {
-            self.saw_public(file.repository, sighting);
         }
     }
 
@@ -194,15 +223,15 @@ impl DownloadCache {
     }
 
     pub(crate) fn seen_sound(&self, file: FileId) -> Option<ReadStart> {
-        self.sound.get(&file).filter(|sighting| self.is_recent(*sighting))
+        self.recent(&self.sound, file)
     }
 
     pub(crate) fn saw_public(&self, repository: RepositoryId, sighting: ReadStart) {
         self.public.insert(repository, sighting);
     }
 
-    fn seen_public(&self, repository: RepositoryId) -> Option<ReadStart> {
-        self.public.get(&repository).filter(|sighting| self.is_recent(*sighting))
+    pub(crate) fn seen_public(&self, repository: RepositoryId) -> Option<ReadStart> {
+        self.recent(&self.public, repository)
     }
 
     pub(crate) fn admit(&self, token: TokenId, repository: &Repository, sighting: ReadStart) {
@@ -211,8 +240,12 @@ impl DownloadCache {
 
     /// An incarnation, if this token was let into it a moment ago.
     pub(crate) fn admitted(&self, token: TokenId, id: RepositoryId) -> Option<Repository> {
-        let (repository, sighting) = self.admissions.get(&(token, id))?;
-        self.is_recent(sighting).then_some(repository)
+        Some(self.admission(token, id)?.0)
+    }
+
+    /// The same, with when its record was read.
+    pub(crate) fn admission(&self, token: TokenId, id: RepositoryId) -> Option<(Repository, ReadStart)> {
+        self.admissions.get(&(token, id)).filter(|(_, sighting)| self.is_recent(*sighting))
     }
 
     pub(crate) fn saw_file(&self, token: TokenId, FileId { repository, sha256 }: FileId) {
@@ -253,30 +286,6 @@ impl Hub {
     /// Makes this node read anew what it remembers of a repository's files.
     pub fn forget_served(&self, repository: RepositoryId) {
         self.served.forget(repository);
-    }
-
-    /// The root of a ticket's file if this node trusts one, and for how much longer it does.
-    pub fn recent_root(&self, ticket: &ContentTicket) -> Option<(RecentRoot, Duration)> {
-        let file = FileId { repository: ticket.repository, sha256: ticket.sha256 };
-        let (root, sighting) =
-            self.served.roots.get(&file).filter(|(_, seen)| self.served.is_recent(*seen))?;
-        let public = self.served.seen_public(file.repository).filter(|_| ticket.token.is_none());
-        let age = sighting.at.elapsed().max(public.map(|it| it.at.elapsed()).unwrap_or_default());
-        let left = DELETION_DELAY.checked_sub(age)?;
-        // Such a root holds the file's bytes, and gateways send roots to each other unencrypted.
-        let holds_bytes = matches!(root.manifest, Manifest::Embedded(_));
-        (!holds_bytes).then_some((RecentRoot(file, root, public.is_some()), left))
-    }
-
-    /// Trusts another gateway's [`Self::recent_root`] for no longer than that gateway would.
-    pub fn accept_root(
-        &self,
-        RecentRoot(file, root, is_public): RecentRoot,
-        trusted_until: std::time::Instant,
-    ) {
-        if let Some(at) = trusted_until.checked_sub(DELETION_DELAY) {
-            self.served.accept(file, root, is_public, at.into());
-        }
     }
 
     /// Makes sure that the root of a file which has just been resolved is at hand for its download.
@@ -390,11 +399,9 @@ impl Hub {
     }
 
     async fn check_unless_rooted(&self, file: FileId) -> Result<FileLocation> {
-        match self.served.roots.get(&file) {
-            Some((root, sighting)) if self.served.is_recent(sighting) => {
-                Ok(FileLocation::Rooted(root))
-            }
-            _ => hold(|| self.check(file)).await,
+        match self.served.recent_root(file) {
+            Some((root, _)) => Ok(FileLocation::Rooted(root)),
+            None => hold(|| self.check(file)).await,
         }
     }
 
@@ -405,7 +412,7 @@ impl Hub {
         ticket: &ContentTicket,
         name: &RepositoryName,
     ) -> Result<bool> {
-        let file = FileId { repository: ticket.repository, sha256: ticket.sha256 };
+        let file = ticket.file();
         if self.served.seen_public(file.repository).is_some() {
             return Ok(true);
         }

@@ -27,6 +27,7 @@ mod duplicate;
 mod duplicate_catch_up;
 mod error;
 mod fences;
+mod handover;
 mod idempotency;
 mod ignored;
 mod key_commit;
@@ -76,7 +77,7 @@ pub use download::{ContentTicket, Resolved};
 pub use error::{Error, Result};
 pub use responses::{FileInfo, Info, Item, LfsFile, LogEntry, Object, Page, Summary, TreeEntry};
 
-pub use download_cache::RecentRoot;
+pub use handover::Handover;
 pub use idempotency::Effect;
 pub use legacy_rights_log::LegacyRightsLog;
 pub use list_by_date::{Order, SortBy};

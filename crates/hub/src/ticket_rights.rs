@@ -6,9 +6,10 @@
 use tessera_accounts::{Access, Caller, EncryptedToken, Origin, TokenId};
 use tessera_catalog::{Repository, RepositoryName};
 use tessera_runtime::Timestamp;
-use tessera_store::{FileId, RepositoryId};
+use tessera_store::RepositoryId;
 
 use crate::access::Holder;
+use crate::download_cache::ReadStart;
 use crate::upstream::{Receipt, Whereabouts};
 use crate::{ContentTicket, Error, Hub, Result, download, hold};
 
@@ -72,9 +73,11 @@ impl Hub {
         }
         let (token, id) =
             (ticket.token.or(ticket.issued.as_ref().map(|it| it.1)), ticket.repository);
-        let record = self.present_record(token.unwrap_or(TokenId::ANONYMOUS), id);
+        let mut sighting = None;
         let place = async {
-            match (record.await?, &self.takeover_records) {
+            let record;
+            (record, sighting) = self.present_record(token.unwrap_or(TokenId::ANONYMOUS), id).await?;
+            match (record, &self.takeover_records) {
                 (None, Some(records)) => hold(|| records.whereabouts(id)).await,
                 (record, _) => Ok(record.map(|it| Whereabouts::At(it.into()))),
             }
@@ -115,10 +118,17 @@ impl Hub {
         if let Some((upstream, receipt)) = self.upstream().zip(receipt_in(ticket)) {
             upstream.honour(&receipt);
         }
+        if self.has_handed_verdict(ticket) {
+            return Ok(());
+        }
         let name = hold(|| self.catalog.name_of(id)).await?;
         let name = name.or(ticket.unrecorded.as_ref().map(|it| it.0.clone()));
         let (place, caller) = futures::try_join!(place, self.holder_in(ticket, name.as_ref()))?;
-        match self.admit_holder(ticket, caller, place).await {
+        match self.admit_holder(ticket, caller.clone(), place).await {
+            Ok(()) => {
+                sighting.inspect(|sighting| self.note_verdict(ticket, &caller, *sighting));
+                Ok(())
+            }
             // An earlier release signed it, with nothing by which to ask the legacy hub.
             Err(Error::TokenNotShown | Error::TokenUntried) if ticket.legacy_token.is_none() => {
                 is_in_time.then_some(()).ok_or(Error::RightsEnded)
@@ -168,18 +178,22 @@ impl Hub {
         self.readmit_as(caller, record, Access::Read).await.map(drop)
     }
 
-    /// An incarnation as it was a moment ago, or what a rename has made of it.
-    async fn present_record(&self, token: TokenId, id: RepositoryId) -> Result<Option<Repository>> {
+    /// An incarnation as it was a moment ago, and when that was; or else what a rename has made of it.
+    async fn present_record(
+        &self,
+        token: TokenId,
+        id: RepositoryId,
+    ) -> Result<(Option<Repository>, Option<ReadStart>)> {
         let recent = || self.served.records.get(&id).filter(|it| self.served.is_recent(it.1));
-        if let Some(found) = self.served.admitted(token, id).or_else(|| Some(recent()?.0)) {
-            return Ok(Some(found));
+        if let Some((found, sighting)) = self.served.admission(token, id).or_else(recent) {
+            return Ok((Some(found), Some(sighting)));
         }
         let sighting = self.served.now();
         let Some(found) = hold(|| self.catalog.find(id)).await? else {
-            return hold(|| self.catalog.renamed_to(id)).await;
+            return Ok((hold(|| self.catalog.renamed_to(id)).await?, None));
         };
         self.served.records.insert(id, (found.clone(), sighting));
-        Ok(Some(found))
+        Ok((Some(found), Some(sighting)))
     }
 
     /// A copy is set aside whenever the legacy hub renames or falsely denies its repository, and downloads
@@ -205,7 +219,7 @@ impl Hub {
 /// Any other may rest on an earlier yes, which it must not prolong.
 fn receipt_in(ticket: &ContentTicket) -> Option<Receipt> {
     let (token, (_, at)) = ticket.token.zip(ticket.legacy_token.as_ref())?;
-    let file = FileId { repository: ticket.repository, sha256: ticket.sha256 };
+    let file = ticket.file();
     (ticket.commit.is_some() && ticket.blob.is_none()).then(|| Receipt {
         token,
         file,

@@ -109,7 +109,7 @@ impl Steerable {
                 let (sampler, file, range) = (hub.clone(), ticket.clone(), range.clone());
                 let samples = Box::pin(async move { sampler.sample_chunks(&file, range).await });
                 // Boxed, so that a gateway that does not steer allocates no room for it.
-                Box::pin(steering.choose(content, samples, || hub.recent_root(ticket))).await
+                Box::pin(steering.choose(content, samples, || hub.handover(ticket))).await
             }
         };
         if let Some(node) = choice.elsewhere {

@@ -169,7 +169,7 @@ impl Assembly {
             steering.answer_probes(
                 socket,
                 move || is_available(&admin, &name),
-                move |root, until| hub.accept_root(root, until),
+                move |handover, until| hub.accept_handover(handover, until),
             )?;
         }
         let (beating, following) = (admin.clone().beat(), admin.clone().follow(signals, upgrade));
