@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use futures::FutureExt;
 use tessera_chunking::Sha256;
 use tessera_runtime::Stopwatch;
 
@@ -20,12 +21,16 @@ use crate::{
 impl Accounts {
     /// The holder of a token of which the legacy hub has `stated` this, and to which it has given this
     /// access in `repository`, since `asked_at`. `None` if the token has a record after all, or no role there.
+    ///
+    /// Other requests share an admission as soon as it is made, so it waits for a yes from `may_admit`.
+    /// That runs while the records are read.
     pub async fn admit_provisionally(
         &self,
         secret: &str,
         mut stated: ReportedRights,
         (repository, access): (&str, Access),
         asked_at: Stopwatch,
+        may_admit: impl Future<Output = bool> + Send,
     ) -> Result<Option<Caller>> {
         let hash = Sha256::of(secret.as_bytes());
         // A stated scope would override the doubt about a limited token.
@@ -35,11 +40,12 @@ impl Accounts {
         (stated.access, stated.limits) = (Some(access), vec![repository.parse()?]);
         let owner = repository.split('/').nth(1).unwrap_or_default();
         let (id, recent) = (TokenId::of(hash), &self.recent);
+        let may_admit = may_admit.shared();
         for _ in 0..MAX_ATTEMPTS {
             let changes = recent.changes.load(Ordering::SeqCst);
-            let member =
-                self.member_without_record(hash, &stated, TokenStatus::Provisional).await?;
-            let Some(member) = member else { break };
+            let member = self.member_without_record(hash, &stated, TokenStatus::Provisional);
+            let (member, is_allowed) = futures::join!(member, may_admit.clone());
+            let Some(member) = member?.filter(|_| is_allowed) else { break };
             if member.token.access_under(owner) < Some(access) {
                 break;
             }
@@ -66,6 +72,11 @@ impl Accounts {
             && member.token.scope.access >= access
             && member.token.scope.limits.iter().any(|it| it.to_string() == repository);
         fits.then(|| Caller { who: Who::User(member), secret: Some(secret.into()) })
+    }
+
+    /// Whether a token was admitted without a record a moment ago, to whichever repository.
+    pub fn seems_provisional(&self, id: TokenId) -> bool {
+        self.recent.provisional.get(&id).is_some_and(|(_, at)| at.elapsed() < REVOCATION_DELAY)
     }
 
     /// The holder of a legacy token that there is no room to store, which has no rights unless the hub

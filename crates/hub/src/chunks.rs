@@ -438,8 +438,11 @@ impl Hub {
         }
     }
 
-    /// Who has the token for which a pass or a ticket was signed, or nobody if it has ended.
+    /// Who has the token for which a pass or a ticket was signed, or nobody if it has ended or has no record yet.
     pub async fn holder_of(&self, token: TokenId) -> Result<Caller> {
+        if self.accounts.seems_provisional(token) {
+            return Ok(Caller::anonymous());
+        }
         Ok(hold(|| self.accounts.caller(token)).await?.unwrap_or_else(Caller::anonymous))
     }
 

@@ -72,11 +72,11 @@ fn each_request_of_a_cold_pull_keeps_to_its_round_trips() {
         (private(divided), [&[2, 0, 2, 1], &[2, 0, 2, 1]]),
         (private(Pull { ends_elsewhere: true, ..plain }), [&[2, 2], &[2, 2]]),
         (unswitched(plain), [&[3, 1], &[2, 1]]),
-        (unswitched(snapshot), [&[4, 4, 1, 0, 1], &[4, 2, 1, 0, 1]]),
+        (unswitched(snapshot), [&[4, 3, 1, 0, 1], &[4, 2, 1, 0, 1]]),
         (unswitched(private(divided)), [&[4, 1, 2, 1], &[4, 1, 2, 1]]),
-        (new(plain), [&[5, 1], &[1, 1]]),
-        (new(private(snapshot)), [&[7, 1, 1, 2, 1], &[2, 1, 0, 0, 1]]),
-        (new(unswitched(private(snapshot))), [&[10, 5, 2, 2, 1], &[6, 2, 1, 0, 1]]),
+        (new(plain), [&[4, 1], &[1, 1]]),
+        (new(private(snapshot)), [&[4, 1, 0, 0, 1], &[2, 1, 0, 0, 1]]),
+        (new(unswitched(private(snapshot))), [&[7, 3, 1, 0, 1], &[6, 2, 1, 0, 1]]),
     ];
     let mut wrong = String::new();
     for (pull, counts) in expected {

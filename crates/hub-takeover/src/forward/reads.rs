@@ -132,7 +132,7 @@ impl<'a> There<'a> {
             .parse()
             .ok()
             .map(|commit| migration.pinned_commits.is_noted(self.repository.id, commit));
-        let (resolved, _) = futures::try_join!(resolve, OptionFuture::from(note).map(Ok))?;
+        let (resolved, was_noted) = futures::try_join!(resolve, OptionFuture::from(note).map(Ok))?;
         let mut given = vec![Given::Commit(resolved.commit)];
         if let Some(Content::Large(object)) = resolved.content {
             given.push(Given::File(object.sha256));
@@ -143,7 +143,12 @@ impl<'a> There<'a> {
                 .record_to_judge_by(self.repository, &self.credential, &given, 1)
                 .await?;
         }
-        self.note_served(revision, Some(resolved.commit)).await;
+        match was_noted {
+            Some(false) if revision.parse().ok() == Some(resolved.commit) && self.repository.is_recorded() => {
+                migration.pinned_commits.note(self.repository.id, resolved.commit).await
+            }
+            _ => self.note_served(revision, Some(resolved.commit)).await,
+        }
         if let Some(Content::Large(object)) = resolved.content {
             self.remember_size(object).await?;
         }

@@ -44,7 +44,7 @@ impl Rights for Forwarding {
     }
 
     async fn begin_authenticating(&self, secret: &str) {
-        self.migration.rights.begin_authenticating(secret).await.ok();
+        self.migration.rights.look_up_ahead(secret).await
     }
 
     async fn after_trials(&self, caller: Option<Caller>) -> Result<Option<Caller>> {

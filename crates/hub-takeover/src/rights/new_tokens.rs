@@ -231,6 +231,6 @@ impl TokenRights {
     }
 }
 
-fn id_of(secret: &str) -> TokenId {
+pub(super) fn id_of(secret: &str) -> TokenId {
     TokenId::of(Sha256::of(secret.as_bytes()))
 }

@@ -52,6 +52,13 @@ impl StoredTokens {
 
     /// Lists a token as untried, unless it is listed already. Returns whether it was not.
     pub(crate) async fn note_new(&self, owner: &str, secret: &str) -> Result<bool> {
+        // A request is waiting, and the entry is seldom there, so it is not read first.
+        if let Some(token) = self.accounts.keep(secret) {
+            let (key, entry) = (self.list(owner).with(token.id), Entry { token, is_tried: false });
+            if self.metadata.put_if(&key, None, &entry).await?.is_committed() {
+                return Ok(true);
+            }
+        }
         self.change(owner, secret, |is_tried| is_tried.unwrap_or(false)).await
     }
 

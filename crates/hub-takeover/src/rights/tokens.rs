@@ -42,8 +42,15 @@ impl TokenRights {
     ) -> Result<Option<Caller>> {
         let (known, is_doubted) = match (self.accounts.authenticate_from_memory(secret), intent) {
             (Some(caller), _) => (Some(caller), false),
-            (None, Some(intent)) if !is_made_here(secret) => {
-                Box::pin(self.read_and_confirm(secret, intent)).await?
+            (None, Some(intent @ (name, access))) if !is_made_here(secret) => {
+                let admitted = self.accounts.provisional_caller(secret, &name.to_string(), access);
+                if admitted.is_some() {
+                    return Ok(admitted);
+                }
+                match self.first_uses.take_miss(secret) {
+                    true => (None, false),
+                    false => Box::pin(self.read_and_confirm(secret, intent)).await?,
+                }
             }
             (None, _) => (self.accounts.authenticate(secret).await?, false),
         };
@@ -55,8 +62,15 @@ impl TokenRights {
         Ok(caller)
     }
 
+    /// Makes the first read of [`Self::authenticate`] ahead of it.
+    pub(crate) async fn look_up_ahead(&self, secret: &str) {
+        if let Ok(None) = self.begin_authenticating(secret).await {
+            self.first_uses.note_miss(secret);
+        }
+    }
+
     /// A token's valid record. The orders are wanted next if it is due, so they are read meanwhile.
-    pub(crate) async fn begin_authenticating(&self, secret: &str) -> Result<Option<Token>> {
+    async fn begin_authenticating(&self, secret: &str) -> Result<Option<Token>> {
         let orders = self.orders.clone();
         let mut reading = Box::pin(async move { orders.recent().await });
         if (&mut reading).now_or_never().is_none() {

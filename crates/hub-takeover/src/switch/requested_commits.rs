@@ -44,9 +44,13 @@ impl RequestedCommits {
         let is_id = revision.len() >= FewestDigits::IN_GIT
             && commit.to_string().starts_with(&revision.to_ascii_lowercase());
         // Usually another gateway has noted it, and a read is far cheaper than a commit.
-        if !is_id || self.is_noted(repository, commit).await {
-            return;
+        if is_id && !self.is_noted(repository, commit).await {
+            self.note(repository, commit).await;
         }
+    }
+
+    /// The same for a commit that was named by its id, and has just been found to have no note.
+    pub(crate) async fn note(&self, repository: RepositoryId, commit: CommitId) {
         let mut transaction = Transaction::new(repository.partition());
         self.store.require_alive(&mut transaction, repository);
         transaction.put(&repository.key().with(commit.0), &PinnedCommit(commit));
