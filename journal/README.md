@@ -110,7 +110,7 @@ The testers and reviewers that these pages name are models.
 | | [Asking etcd less, and waiting for it less](metadata-calls.md) | That a frozen leader costs only its election. |
 | | [Who calls the metadata](fewer-calls.md) | That a push's reads were many because a lane splits them. |
 | | [The round trips of a cold pull](round-trips.md) | That making a stream begins its fetch. |
-| | [A pull decides each thing once](deciding-once.md) | That the test of round trips counted all that a new token waits for. |
+| | [A pull decides each thing once](deciding-once.md), [which requests a client is spared](client-requests.md) | That the test of round trips counted all that a new token waits for. |
 | | [What a frozen etcd follower costs](frozen-follower.md) | That it caused the run's longest wait, and that small pages are gentle. |
 | | [What a push waits for](pushes.md) | |
 | | [More partitions](splitting.md), [an etcd member at a new address](member-addresses.md) | That a record's key says where it belongs. |
