@@ -156,7 +156,8 @@ impl Accounts {
         let Recent { members, provisional, .. } = &*self.recent;
         let recent = if caller.is_provisional() { provisional } else { members };
         let (recent, read_at) = recent.get(&member.token.id())?;
-        let expires_in = |at: Timestamp| Duration::from_millis(at.0.saturating_sub(Timestamp::now().0));
+        let expires_in =
+            |at: Timestamp| Duration::from_millis(at.0.saturating_sub(Timestamp::now().0));
         let left = REVOCATION_DELAY.saturating_sub(read_at.elapsed());
         let left = left.min(member.token.scope.expires.map_or(left, expires_in));
         (Arc::ptr_eq(&recent, member) && member.token.is_valid() && !left.is_zero()).then_some(left)

@@ -84,7 +84,12 @@ impl Catalog {
     }
 
     /// An empty `path` stands for the tree as a whole.
-    pub(crate) fn guess(&self, name: &RepositoryName, repository: RepositoryId, path: &str) -> Guess {
+    pub(crate) fn guess(
+        &self,
+        name: &RepositoryName,
+        repository: RepositoryId,
+        path: &str,
+    ) -> Guess {
         let tree = self.memory.likely_trees.get(&repository);
         match tree.map(|tree| self.tree(repository, tree).peek(path)) {
             Some(Peek::Found(file)) => {

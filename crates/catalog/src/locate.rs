@@ -97,7 +97,8 @@ impl Catalog {
         keys_of: impl Fn(FileId) -> K,
     ) -> Result<(Option<Located>, Option<(FileId, K::Records)>)> {
         let mut records = None;
-        let located = self.locate_and_read(name, revision, Some(path), keys_of, &mut records).await?;
+        let located =
+            self.locate_and_read(name, revision, Some(path), keys_of, &mut records).await?;
         Ok((located, records))
     }
 

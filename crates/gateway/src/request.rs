@@ -169,10 +169,12 @@ impl RevisionReader {
         });
         let (reader, ahead) = match futures::poll!(&mut reader) {
             Poll::Ready(reader) => (reader?, None),
-            Poll::Pending => match select(reader, hub.look_ahead(name, revision, path).boxed()).await {
-                Either::Left((reader, ahead)) => (reader?, Some(ahead)),
-                Either::Right((ahead, reader)) => (reader.await?, Some(ready(ahead).boxed())),
-            },
+            Poll::Pending => {
+                match select(reader, hub.look_ahead(name, revision, path).boxed()).await {
+                    Either::Left((reader, ahead)) => (reader?, Some(ahead)),
+                    Either::Right((ahead, reader)) => (reader.await?, Some(ready(ahead).boxed())),
+                }
+            }
         };
         // The first try waits for the rest of that lookup, so that a new token is kept meanwhile.
         let (ahead, read) = (&Mutex::new(ahead), &read);

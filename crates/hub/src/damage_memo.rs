@@ -39,7 +39,12 @@ impl Hub {
     }
 
     /// Takes note of what a read that began at `sighting` has found under [`memo_key`].
-    pub(crate) fn saw_memo(&self, file: FileId, board: Option<Versioned<Board>>, sighting: ReadStart) {
+    pub(crate) fn saw_memo(
+        &self,
+        file: FileId,
+        board: Option<Versioned<Board>>,
+        sighting: ReadStart,
+    ) {
         if self.catalog.memo_on(board, Subject::damage_in(file)).is_none() {
             self.served.saw_sound(file, sighting);
         }

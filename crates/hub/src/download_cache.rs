@@ -204,7 +204,10 @@ impl DownloadCache {
 
     /// The earliest start of a read that another gateway trusts until then. Its message may be late or
     /// repeated, so it never undoes a deletion through this node.
-    pub(crate) fn of_another_gateway(&self, trusted_until: std::time::Instant) -> Option<ReadStart> {
+    pub(crate) fn of_another_gateway(
+        &self,
+        trusted_until: std::time::Instant,
+    ) -> Option<ReadStart> {
         let at = Instant::from(trusted_until.checked_sub(DELETION_DELAY)?);
         let sighting = ReadStart { at: Stopwatch::since(at), ..self.now() };
         let is_after_deletions = self.deleted_at.lock().is_none_or(|then| at > then);
@@ -213,7 +216,11 @@ impl DownloadCache {
 
     /// Keeps a root that another gateway has read, unless this one has read it later.
     pub(crate) fn accept_root(&self, file: FileId, root: Arc<Root>, sighting: ReadStart) {
-        if self.roots.peek(&file).is_none_or(|(_, known)| sighting.at.started() > known.at.started()) {
+        if self
+            .roots
+            .peek(&file)
+            .is_none_or(|(_, known)| sighting.at.started() > known.at.started())
+        {
             self.roots.insert(file, (root, sighting));
         }
     }
@@ -244,7 +251,11 @@ impl DownloadCache {
     }
 
     /// The same, with when its record was read.
-    pub(crate) fn admission(&self, token: TokenId, id: RepositoryId) -> Option<(Repository, ReadStart)> {
+    pub(crate) fn admission(
+        &self,
+        token: TokenId,
+        id: RepositoryId,
+    ) -> Option<(Repository, ReadStart)> {
         self.admissions.get(&(token, id)).filter(|(_, sighting)| self.is_recent(*sighting))
     }
 

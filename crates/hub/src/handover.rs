@@ -32,8 +32,9 @@ impl Hub {
     pub fn handover(&self, ticket: &ContentTicket) -> Option<(Handover, Duration)> {
         let (served, file) = (&self.served, ticket.file());
         // Such a root holds the file's bytes, and gateways send roots to each other unencrypted.
-        let (root, sighting) =
-            served.recent_root(file).filter(|it| !matches!(it.0.manifest, Manifest::Embedded(_)))?;
+        let (root, sighting) = served
+            .recent_root(file)
+            .filter(|it| !matches!(it.0.manifest, Manifest::Embedded(_)))?;
         let public = served.seen_public(file.repository).filter(|_| ticket.token.is_none());
         let verdict = ticket.token.and_then(|token| served.recent(&served.verdicts, (token, file)));
         let sound = served.seen_sound(file);
@@ -46,7 +47,8 @@ impl Hub {
 
     /// Trusts another gateway's [`Self::handover`] for no longer than that gateway would.
     pub fn accept_handover(&self, handover: Handover, trusted_until: Instant) {
-        let (Handover { file, root, is_public, is_sound, admitted }, served) = (handover, &self.served);
+        let (Handover { file, root, is_public, is_sound, admitted }, served) =
+            (handover, &self.served);
         let Some(sighting) = served.of_another_gateway(trusted_until) else { return };
         served.accept_root(file, root, sighting);
         if is_public && served.seen_public(file.repository).is_none() {
@@ -61,7 +63,12 @@ impl Hub {
     }
 
     /// Notes that a ticket's holder has the right to its file, by a record that was read at `sighting`.
-    pub(crate) fn note_verdict(&self, ticket: &ContentTicket, caller: &Caller, sighting: ReadStart) {
+    pub(crate) fn note_verdict(
+        &self,
+        ticket: &ContentTicket,
+        caller: &Caller,
+        sighting: ReadStart,
+    ) {
         if let Some((token, left)) = ticket.token.zip(self.accounts.trusted_for(caller)) {
             self.served.verdicts.insert((token, ticket.file()), sighting.with_at_most(left));
         }
@@ -72,6 +79,8 @@ impl Hub {
         let Some(token) = ticket.token else { return false };
         let verdict = self.served.recent(&self.served.handed_verdicts, (token, ticket.file()));
         // That gateway may have read the token so long ago.
-        verdict.is_some_and(|it| !self.accounts.has_changed(token, REVOCATION_DELAY.saturating_sub(it.left())))
+        verdict.is_some_and(|it| {
+            !self.accounts.has_changed(token, REVOCATION_DELAY.saturating_sub(it.left()))
+        })
     }
 }

@@ -91,7 +91,8 @@ impl Hub {
             let located = Some(Located { repository, snapshot: None });
             return Ok(RevisionLookup { sighting, located, file: None });
         }
-        let keys_of = |file| ((!self.served.has_resolved(&file)).then(|| file_keys(file)), memo_key(file));
+        let keys_of =
+            |file| ((!self.served.has_resolved(&file)).then(|| file_keys(file)), memo_key(file));
         match self.catalog.locate_with(name, (revision, path), keys_of).await {
             // The damaged record may be none of this request's business.
             Err(error) if error.kind() != ErrorKind::Retry => {}

@@ -76,7 +76,8 @@ impl Hub {
         let mut sighting = None;
         let place = async {
             let record;
-            (record, sighting) = self.present_record(token.unwrap_or(TokenId::ANONYMOUS), id).await?;
+            (record, sighting) =
+                self.present_record(token.unwrap_or(TokenId::ANONYMOUS), id).await?;
             match (record, &self.takeover_records) {
                 (None, Some(records)) => hold(|| records.whereabouts(id)).await,
                 (record, _) => Ok(record.map(|it| Whereabouts::At(it.into()))),

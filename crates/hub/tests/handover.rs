@@ -37,7 +37,8 @@ impl Site {
             let store = Store::new(metadata.clone(), objects.clone(), Default::default());
             Hub::new(store, Accounts::new(metadata.clone(), []), signer.clone(), Default::default())
         });
-        let (token, secret) = other.accounts().create_token("ada", Scope::everything()).await.unwrap();
+        let (token, secret) =
+            other.accounts().create_token("ada", Scope::everything()).await.unwrap();
         let name: RepositoryName = "ada/model".parse().unwrap();
         let id = other.catalog().new_id(&name);
         let repository = other.catalog().create(&name, id, true, "ada").await.unwrap();

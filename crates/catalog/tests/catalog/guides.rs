@@ -12,7 +12,8 @@ use crate::{World, create, proposal, put};
 async fn resolve(world: &World, node: &Catalog, place: (&str, &str)) -> (Option<File>, usize) {
     let root_of = |file: FileId| Root::key(file.repository, &file.sha256);
     world.engine.take_cost();
-    let (located, guessed) = node.locate_with(&world.repository.name, place, root_of).await.unwrap();
+    let (located, guessed) =
+        node.locate_with(&world.repository.name, place, root_of).await.unwrap();
     let snapshot = located.unwrap().snapshot.unwrap();
     let file = node.tree(snapshot.repository, snapshot.head.tree).get(place.1).await.unwrap();
     let lacks_root = file.is_some_and(|file| guessed.is_none_or(|it| it.0.sha256 != file.sha256));

@@ -54,7 +54,9 @@ pub(crate) fn withholds_xet(
 /// and a reconstruction. Such a file can have no holes either. A release that can ask for Xet gets what it asks
 /// for. `journal/client-requests.md` has the gain.
 pub(crate) fn is_quicker_plain(head: &HeaderMap, file: &FileInfo) -> bool {
-    Client::of(head) == Some(Client::Library) && !Quirk::SaysIfXetIsOff.applies(head) && file.size <= SEGMENT_BYTES
+    Client::of(head) == Some(Client::Library)
+        && !Quirk::SaysIfXetIsOff.applies(head)
+        && file.size <= SEGMENT_BYTES
 }
 
 #[cfg(test)]

@@ -144,7 +144,10 @@ impl<'a> There<'a> {
                 .await?;
         }
         match was_noted {
-            Some(false) if revision.parse().ok() == Some(resolved.commit) && self.repository.is_recorded() => {
+            Some(false)
+                if revision.parse().ok() == Some(resolved.commit)
+                    && self.repository.is_recorded() =>
+            {
                 migration.pinned_commits.note(self.repository.id, resolved.commit).await
             }
             _ => self.note_served(revision, Some(resolved.commit)).await,

@@ -56,7 +56,8 @@ async fn the_library_pulls_a_file_of_one_fetch_without_xet() -> Result<()> {
     let (model, small) = (client.model(MODEL), noise(2, 16 * MIB));
     model.create(false).await?;
     model.push(Protocol::WholeFile, "main", "small", small.clone()).await?;
-    let commit = model.push(Protocol::WholeFile, "main", PATH, noise(3, 16 * MIB + 1)).await?.commit;
+    let commit =
+        model.push(Protocol::WholeFile, "main", PATH, noise(3, 16 * MIB + 1)).await?.commit;
     for (hub, xet) in [((0, 36), (1, 2)), ((1, 8), (1, 4)), ((2, 9), (1, 8))] {
         let program = Program::Library { hub, xet: Some(xet) };
         let model = client.in_process_of(program).model(MODEL);
