@@ -1,0 +1,154 @@
+//! Moves volumes from disks that have more than their share to those that have less.
+//!
+//! A share is counted in volumes, which is known at once and also spreads the reads. Free space is a minute
+//! old, so it decides only where it differs widely.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tessera_disk::{COPIES, DiskId, DiskRecord, VolumeId, VolumeRecord};
+
+use crate::plan::{Plan, Planner, distance, has_room, is_apart};
+
+/// Disks whose shares differ by less than this factor are even.
+const TOLERANCE: f64 = 1.2;
+/// A disk gives volumes away whatever its share, to one that has this much more of itself free.
+const WIDE_GAP: f64 = 0.2;
+/// It gives none to a disk that is fuller by this much.
+const NARROW_GAP: f64 = 0.05;
+/// How many of the disks that have most are tried for each taker.
+const GIVERS: usize = 16;
+
+struct Load<'a> {
+    disk: &'a DiskRecord,
+    volumes: Vec<&'a VolumeRecord>,
+    sealed: usize,
+}
+
+impl Load<'_> {
+    fn share(&self, volumes: usize) -> f64 {
+        volumes as f64 / self.disk.space.total_bytes.max(1) as f64
+    }
+
+    fn free(&self) -> f64 {
+        self.disk.space.free_bytes as f64 / self.disk.space.total_bytes.max(1) as f64
+    }
+
+    /// Writers replace an open volume that is moved, so those go only to a disk that has next to nothing.
+    fn may_give(&self, taker: &Self, is_sealed: bool) -> bool {
+        let (ours, theirs, factor) = match is_sealed {
+            true => (self.sealed, taker.sealed, TOLERANCE),
+            false => (self.volumes.len(), taker.volumes.len(), 2.0),
+        };
+        let is_uneven = self.share(ours) > factor * taker.share(theirs)
+            && self.share(ours.saturating_sub(1)) >= taker.share(theirs + 1);
+        let gap = taker.free() - self.free();
+        is_uneven && gap > -NARROW_GAP || is_sealed && gap > WIDE_GAP
+    }
+}
+
+impl Planner<'_> {
+    /// Moves that share no disk, among the disks that are `at_rest`.
+    pub(crate) fn even_out(
+        &self,
+        volumes: &[VolumeRecord],
+        at_rest: impl Fn(&DiskRecord) -> bool,
+    ) -> Vec<(VolumeId, Plan)> {
+        let usable = self.fleet.members().filter(|it| it.takes_volumes() && at_rest(it));
+        let mut loads =
+            BTreeMap::from_iter(usable.map(|disk| (disk.id, Load { disk, volumes: Vec::new(), sealed: 0 })));
+        for volume in volumes {
+            for holder in &volume.holders {
+                if let Some(load) = loads.get_mut(&holder.disk) {
+                    load.volumes.push(volume);
+                    load.sealed += usize::from(volume.is_sealed);
+                }
+            }
+        }
+        let mut by_share = Vec::from_iter(loads.values());
+        by_share.sort_by(|a, b| a.share(a.volumes.len()).total_cmp(&b.share(b.volumes.len())));
+        let mut by_space = by_share.clone();
+        by_space.sort_by(|a, b| a.free().total_cmp(&b.free()));
+
+        let (mut moves, mut taken) = (Vec::<(VolumeId, Plan)>::new(), BTreeSet::<DiskId>::new());
+        for taker in by_share.iter().filter(|it| self.may_fill(it.disk) && has_room(it.disk)) {
+            let is_free = |load: &&&Load| !taken.contains(&load.disk.id);
+            let fullest = by_space.iter().filter(is_free).take(GIVERS);
+            let mut givers = by_share.iter().rev().filter(is_free).take(GIVERS).chain(fullest);
+            let found = givers.find_map(|giver| Some((giver.disk.id, self.best_move(giver, taker)?)));
+            if let Some((giver, (volume, plan))) = found
+                && is_free(&taker)
+                && moves.iter().all(|(other, _)| *other != volume)
+            {
+                taken.extend([giver, taker.disk.id]);
+                moves.push((volume, plan));
+            }
+        }
+        moves
+    }
+
+    fn best_move(&self, giver: &Load, taker: &Load) -> Option<(VolumeId, Plan)> {
+        let (may_give_open, may_give_sealed) = (giver.may_give(taker, false), giver.may_give(taker, true));
+        let is_given = |it: &&&VolumeRecord| may_give_sealed && it.is_sealed || may_give_open && !it.is_sealed;
+        let moves = giver.volumes.iter().filter(is_given).filter_map(|volume| {
+            let others = volume.holders.iter().filter(|it| it.disk != giver.disk.id);
+            let others = Vec::from_iter(others.filter_map(|it| self.fleet.get(it.disk)));
+            let shares_zone = |disk: &DiskRecord| others.iter().any(|it| it.site.zone == disk.site.zone);
+            let is_fit = volume.disks().count() == COPIES
+                && self.fleet.copies(volume) == COPIES
+                && is_apart(taker.disk, &others)
+                && shares_zone(taker.disk) <= shares_zone(giver.disk);
+            let keepers = others.iter().map(|it| it.id).chain([taker.disk.id]).collect();
+            is_fit.then(|| (distance(volume, &others, taker.disk), volume.id, keepers))
+        });
+        moves.min().map(|(_, volume, keepers)| (volume, Plan { keepers, copies: COPIES }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::fleet::Fleet;
+    use crate::plan::tests::disks;
+
+    /// Makes every move until there is none, and counts each disk's volumes.
+    fn settle(disks: &[DiskRecord], volumes: &mut [VolumeRecord]) -> Vec<usize> {
+        let (fleet, shunned) = (Fleet::of(disks.to_vec()), BTreeSet::new());
+        let planner = Planner { fleet: &fleet, repair_after: Duration::ZERO, shunned: &shunned };
+        for _ in 0..1000 {
+            let moves = planner.even_out(volumes, |_| true);
+            if moves.is_empty() {
+                let count = |disk| volumes.iter().filter(|it| it.holding(disk).is_some()).count();
+                return disks.iter().map(|it| count(it.id)).collect();
+            }
+            for (id, plan) in moves {
+                let volume = volumes.iter_mut().find(|it| it.id == id).unwrap();
+                volume.holders = VolumeRecord::new(0, plan.keepers.try_into().unwrap()).holders;
+            }
+        }
+        panic!("the moves never end");
+    }
+
+    #[test]
+    fn new_disks_get_their_share_by_size_and_every_volume_keeps_its_three_zones() {
+        let mut disks = disks(12);
+        disks[11].space.total_bytes *= 2;
+        disks[11].space.free_bytes *= 2;
+        let sealed = |_| VolumeRecord::new(0, [0, 2, 4].map(|it| disks[it].id)).next(0);
+        let mut volumes = Vec::from_iter((0..200).map(sealed));
+        let counts = settle(&disks, &mut volumes);
+        assert!(counts[..11].iter().all(|it| (34..=58).contains(it)), "{counts:?}");
+        assert!((68..=92).contains(&counts[11]), "{counts:?}");
+        let zone = |id| &disks.iter().find(|it| it.id == id).unwrap().site.zone;
+        assert!(volumes.iter().all(|it| BTreeSet::from_iter(it.disks().map(zone)).len() == 3));
+    }
+
+    #[test]
+    fn nothing_moves_to_a_disk_that_is_fuller() {
+        let mut disks = disks(6);
+        [1, 3, 5].into_iter().for_each(|it| disks[it].space.free_bytes = 400);
+        let sealed = |_| VolumeRecord::new(0, [0, 2, 4].map(|it| disks[it].id)).next(0);
+        assert_eq!(settle(&disks, &mut Vec::from_iter((0..9).map(sealed))), [9, 0, 9, 0, 9, 0]);
+    }
+}

@@ -1,0 +1,278 @@
+//! The worker that leads: it watches the disks, starts the most urgent copies, and reports.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tessera_disk::{COPIES, DiskId, DiskRecord, DiskState, Error, Result, VolumeId, VolumeRecord};
+use tessera_jobs::{Lease, has_passed};
+use tessera_metadata::{Key, Partition, Record};
+use tessera_runtime::{Reserve, Timestamp};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::Repair;
+use crate::fleet::Fleet;
+use crate::plan::{Plan, Planner};
+use crate::refill::Outcome;
+use crate::scrub::Tables;
+use crate::status::Survey;
+use crate::watch::Watch;
+
+/// With nothing happening, the table of volumes is read once in so many rounds.
+const ROUNDS_BETWEEN_SCANS: u32 = 12;
+const MOST_COPIES_AT_ONCE: usize = 256;
+/// A disk that is full, or has failed so many copies of one volume, is passed over for a while.
+const FAILURES_BEFORE_SHUNNING: u32 = 3;
+const ROUNDS_OF_SHUNNING: u32 = 60;
+/// A copy that could not be finished is tried again when a holder returns, and after so many rounds.
+const ROUNDS_BETWEEN_UNFINISHED: u32 = 720;
+
+/// The lease.
+#[derive(Serialize, Deserialize)]
+struct Leader(Timestamp);
+
+impl Record for Leader {
+    const TABLE: &'static str = tessera_metadata::table!("disk-leader", Dropped);
+    const REPEATABLE: bool = true;
+}
+
+/// Why a volume is not being worked on just now.
+struct Setback {
+    failures: u32,
+    until: Instant,
+    /// If these change, so may the outcome.
+    circumstances: Vec<(DiskId, bool, bool)>,
+    problem: String,
+}
+
+struct Leading {
+    repair: Repair,
+    round: Duration,
+    tables: Tables,
+    tasks: JoinSet<(VolumeId, Result<Outcome>)>,
+    /// The disks that each task fills.
+    running: BTreeMap<VolumeId, Vec<DiskId>>,
+    setbacks: BTreeMap<VolumeId, Setback>,
+    shunned: BTreeMap<DiskId, Instant>,
+    /// From when each disk may take part in evening out.
+    at_rest_from: BTreeMap<DiskId, Instant>,
+}
+
+#[tessera_runtime::boxed]
+impl Repair {
+    /// Leads whenever no other worker does. It never returns.
+    pub async fn run(self) {
+        let stalled_after = (self.round() * 4).max(Duration::from_secs(4));
+        loop {
+            match Reserve::lend_to(self.lead_if_vacant(stalled_after)).await {
+                Ok(()) => {}
+                Err(error) => tracing::warn!(%error, "the disks could not be watched, and will be again"),
+            }
+            sleep(stalled_after / 2).await;
+        }
+    }
+
+    /// How often the disks are asked.
+    fn round(&self) -> Duration {
+        (self.settings.repair_after / 6).clamp(Duration::from_millis(250), Duration::from_secs(5))
+    }
+
+    async fn lead_if_vacant(&self, stalled_after: Duration) -> Result<()> {
+        let key = Key::<Leader>::new(Partition(0));
+        let seen = self.metadata.glance().get(&key).await?;
+        if seen.as_ref().is_some_and(|it| !has_passed(it.value.0, stalled_after)) {
+            return Ok(());
+        }
+        let mut lease = Lease::new(&self.metadata, key, seen.map(|it| it.version), stalled_after);
+        let work = async { Ok::<_, Error>(self.lead().await) };
+        if lease.hold(|| Leader(Timestamp::now()), work).await?.is_some() {
+            lease.write(&Leader(Timestamp(0))).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns if it hears so few disks that another worker had better try.
+    async fn lead(&self) {
+        let (publish, published) = watch::channel(Tables::default());
+        let mut checks = JoinSet::new();
+        checks.spawn(Reserve::lend_to(self.clone().keep_scrubbing(published)));
+        let (tables, tasks, running, setbacks, shunned, at_rest_from) = Default::default();
+        let (repair, round) = (self.clone(), self.round());
+        let mut leading = Leading { repair, round, tables, tasks, running, setbacks, shunned, at_rest_from };
+        let (mut watch, mut scanned_at) = (Watch::default(), None::<Instant>);
+        loop {
+            let next_round = Instant::now() + round;
+            let turn = async {
+                let asked = self.ask_disks(&mut watch).await?;
+                let is_due = scanned_at.is_none_or(|it| it.elapsed() > round * ROUNDS_BETWEEN_SCANS)
+                    || !asked.returned.is_empty()
+                    || !leading.running.is_empty()
+                    || standing(&asked.fleet) != standing(&leading.tables.fleet);
+                leading.tables.fleet = asked.fleet.into();
+                if is_due {
+                    leading.scan().await?;
+                    let (repair, tables) = (self.clone(), leading.tables.clone());
+                    // A disk may have restarted, and lost its last writes, while nobody watched.
+                    let is_first = scanned_at.replace(Instant::now()).is_none();
+                    while checks.try_join_next().is_some() {}
+                    checks.spawn(async move { repair.check_after_absence(tables, is_first, asked.returned).await });
+                }
+                publish.send_replace(leading.tables.clone());
+                leading.start_what_is_due();
+                leading.report().await?;
+                leading.work_until(next_round).await?;
+                Ok::<_, Error>(asked.is_doubtful && leading.running.is_empty())
+            };
+            match turn.await {
+                Ok(true) => return,
+                Ok(false) => {}
+                Err(error) => {
+                    tracing::warn!(%error, "the disks could not be surveyed, and will be again");
+                    scanned_at = None;
+                    sleep(round).await;
+                }
+            }
+        }
+    }
+
+    async fn check_after_absence(&self, tables: Tables, is_first: bool, returned: Vec<DiskId>) {
+        self.compare(&tables, |it| is_first && !it.is_sealed).await;
+        for disk in returned {
+            if let Err(error) = self.welcome(&tables, disk).await {
+                tracing::warn!(%disk, %error, "a disk that has returned could not be checked");
+            }
+        }
+    }
+}
+
+fn standing(fleet: &Fleet) -> Vec<(DiskId, DiskState, bool)> {
+    fleet.members().map(|it| (it.id, it.state, it.silent_since.is_some())).collect()
+}
+
+fn circumstances(fleet: &Fleet, volume: &VolumeRecord) -> Vec<(DiskId, bool, bool)> {
+    volume.disks().map(|disk| (disk, fleet.answers(disk), fleet.is_given_up(disk))).collect()
+}
+
+impl Leading {
+    async fn scan(&mut self) -> Result<()> {
+        let volumes = VolumeRecord::all(&self.repair.metadata).await?;
+        let mut volumes = Vec::from_iter(volumes.into_iter().map(|it| it.value));
+        volumes.sort_by_key(|it| it.id);
+        let named = volumes.iter().flat_map(VolumeRecord::disks);
+        for disk in BTreeSet::from_iter(named.filter(|it| self.tables.fleet.get(*it).is_none())) {
+            self.repair.enter_unknown(disk).await?;
+        }
+        self.tables.volumes = volumes.into();
+        Ok(())
+    }
+
+    fn volume(&self, id: VolumeId) -> Option<&VolumeRecord> {
+        let volumes = &self.tables.volumes;
+        volumes.binary_search_by_key(&id, |it| it.id).ok().map(|at| &volumes[at])
+    }
+
+    /// Starts further copies as others end.
+    async fn work_until(&mut self, end: Instant) -> Result<()> {
+        loop {
+            let ended = tokio::select! {
+                biased;
+                Some(ended) = self.tasks.join_next() => ended,
+                () = sleep_until(end) => return Ok(()),
+            };
+            let (id, outcome) = ended.unwrap_or_else(|it| std::panic::resume_unwind(it.into_panic()));
+            let targets = self.running.remove(&id).unwrap_or_default();
+            let current = VolumeRecord::read(&self.repair.metadata, id).await?;
+            if let (Some(current), Ok(at)) = (current, self.tables.volumes.binary_search_by_key(&id, |it| it.id)) {
+                Arc::make_mut(&mut self.tables.volumes)[at] = current.value;
+            }
+            self.note(id, targets, outcome);
+            if Instant::now() >= end {
+                return Ok(());
+            }
+            if self.tasks.is_empty() || self.tables.volumes.len() < 4 * MOST_COPIES_AT_ONCE {
+                self.start_what_is_due();
+            }
+        }
+    }
+
+    fn note(&mut self, id: VolumeId, targets: Vec<DiskId>, outcome: Result<Outcome>) {
+        let failures = self.setbacks.remove(&id).map_or(0, |it| it.failures) + 1;
+        let (rounds, problem) = match outcome {
+            Ok(Outcome::Done | Outcome::Overtaken) => return,
+            Ok(Outcome::Unfinished(problem)) => (ROUNDS_BETWEEN_UNFINISHED.min(1 << failures.min(16)), problem),
+            Err(error) => {
+                if error == Error::Full || failures.is_multiple_of(FAILURES_BEFORE_SHUNNING) {
+                    let until = Instant::now() + self.round * ROUNDS_OF_SHUNNING;
+                    self.shunned.extend(targets.into_iter().map(|disk| (disk, until)));
+                }
+                (failures.min(ROUNDS_BETWEEN_SCANS), error.to_string())
+            }
+        };
+        tracing::warn!(volume = %id, problem, "a volume's repair is held up");
+        let circumstances = self.volume(id).map_or(Vec::new(), |it| circumstances(&self.tables.fleet, it));
+        let (until, problem) = (Instant::now() + self.round * rounds, format!("volume {id}: {problem}"));
+        self.setbacks.insert(id, Setback { failures, until, circumstances, problem });
+    }
+
+    fn start_what_is_due(&mut self) {
+        let (Tables { fleet, volumes }, now) = (self.tables.clone(), Instant::now());
+        let repair_after = self.repair.settings.repair_after;
+        self.shunned.retain(|_, until| *until > now);
+        let shunned = self.shunned.keys().copied().collect();
+        let planner = Planner { fleet: &fleet, repair_after, shunned: &shunned };
+        let mut due = Vec::new();
+        for volume in volumes.iter().filter(|it| !self.running.contains_key(&it.id)) {
+            let plan = planner.plan(volume);
+            let is_held_up = |it: &Setback| it.until > now && it.circumstances == circumstances(&fleet, volume);
+            if plan.is_none() && volume.erasures.is_empty() {
+                self.setbacks.remove(&volume.id);
+            } else if !self.setbacks.get(&volume.id).is_some_and(is_held_up) {
+                due.push((volume.id, plan));
+            }
+        }
+        due.sort_by_key(|(_, plan)| plan.as_ref().map(|it| it.copies));
+        for disk in fleet.members() {
+            self.at_rest_from.entry(disk.id).or_insert(now + repair_after);
+        }
+        if due.is_empty() && self.running.is_empty() {
+            let is_at_rest = |disk: &DiskRecord| self.at_rest_from[&disk.id] <= now;
+            due.extend(planner.even_out(&volumes, is_at_rest).into_iter().map(|(id, plan)| (id, Some(plan))));
+        }
+        for (id, plan) in due {
+            self.start(id, plan);
+        }
+    }
+
+    /// Does nothing if a disk is too busy. The fewer copies a volume has, the more it may crowd in.
+    /// Without a plan, only its orders to erase are passed on.
+    fn start(&mut self, id: VolumeId, plan: Option<Plan>) {
+        let Some(volume) = self.volume(id).cloned() else { return };
+        let targets = Vec::from_iter(plan.iter().flat_map(|it| it.targets(&volume)));
+        let allowed = COPIES + 1 - plan.as_ref().map_or(COPIES, |it| it.copies.clamp(1, COPIES));
+        let is_busy = |disk| self.running.values().filter(|it| it.contains(disk)).count() >= allowed;
+        if self.running.len() >= MOST_COPIES_AT_ONCE * allowed || targets.iter().any(is_busy) {
+            return;
+        }
+        self.running.insert(id, targets);
+        let (repair, fleet) = (self.repair.clone(), self.tables.fleet.clone());
+        let work = async move {
+            match plan {
+                Some(plan) => repair.refill(&fleet, &volume, &plan).await,
+                None => match VolumeRecord::read(&repair.metadata, id).await? {
+                    Some(stored) => repair.announce(&fleet, &stored).await.map(|()| Outcome::Done),
+                    None => Ok(Outcome::Done),
+                },
+            }
+        };
+        self.tasks.spawn(Reserve::lend_to(async move { (id, work.await) }));
+    }
+
+    async fn report(&self) -> Result<()> {
+        let problem = self.setbacks.values().next().map(|it| it.problem.clone());
+        let survey = Survey::of(&self.tables.fleet, &self.tables.volumes, self.running.len(), problem);
+        self.repair.publish(survey, &self.tables).await
+    }
+}

@@ -1,0 +1,36 @@
+//! Whether the store still has a use for an object, which decides what a repair may leave behind.
+
+use tessera_disk::Result;
+use tessera_objects::ObjectKey;
+use tessera_store::{Intent, PackRecord, Store, Trashed};
+
+/// Knows which objects matter.
+#[tessera_runtime::boxed]
+pub trait Needs: Send + Sync + 'static {
+    /// Whether anything names an object that a disk has listed. In doubt it does.
+    async fn is_needed(&self, name: &str) -> Result<bool>;
+}
+
+/// An object passes from its intent to a record and on to the trash, so all three are read at one instant.
+#[tessera_runtime::boxed]
+impl Needs for Store {
+    async fn is_needed(&self, name: &str) -> Result<bool> {
+        let (metadata, objects) = (self.metadata(), self.objects());
+        let Some(cell) = objects.cells_ever().find(|cell| objects.has_volumes(*cell)) else {
+            return Ok(true);
+        };
+        let object = ObjectKey { cell, name: name.into() };
+        let Some(pack) = Intent::pack_of(&object) else { return Ok(true) };
+        let keys = (
+            Intent::key(metadata, &pack, &object),
+            PackRecord::key(metadata, &pack),
+            Trashed::stray(pack, object.clone(), 0).key(metadata),
+        );
+        let (intent, record, trashed) = metadata.get_together((&keys.0, &keys.1, &keys.2)).await?;
+        // A restored store may yet find what its backup did not know of.
+        Ok(intent.is_some()
+            || record.is_some_and(|it| it.value.seems_to_name(&object))
+            || trashed.is_some()
+            || metadata.hold().await?.is_some())
+    }
+}

@@ -1,0 +1,194 @@
+//! What operators see of the disks. The leading worker counts the volumes, so that a reader need not.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tessera_disk::{COPIES, DiskId, DiskRecord, DiskState, Result, VolumeRecord};
+use tessera_metadata::{Key, Metadata, Partition, Record};
+use tessera_runtime::Timestamp;
+
+use crate::Repair;
+use crate::fleet::Fleet;
+use crate::scrub::{ScrubbedUntil, Tables};
+
+/// A report that has not changed is written again after this long, to show that someone is watching.
+const REPORT_INTERVAL: Duration = Duration::from_secs(60);
+
+/// The disks, and how the volumes on them are.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// All that have not been given up, by machine.
+    pub disks: Vec<DiskStatus>,
+    /// The volumes.
+    #[serde(flatten)]
+    pub survey: Survey,
+    /// What repair and scrubbing have done since the store was made or restored.
+    #[serde(flatten)]
+    pub totals: Totals,
+    /// When the volumes were last counted. If that is minutes ago, no worker is watching the disks.
+    pub surveyed_at: Option<Timestamp>,
+    /// The scrub has done all that was due by this time.
+    pub scrubbed_until: Option<Timestamp>,
+}
+
+/// One disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DiskStatus {
+    /// Its id.
+    pub id: String,
+    /// Its machine.
+    pub machine: String,
+    /// Its zone, which may be empty.
+    pub zone: String,
+    /// Its server.
+    pub address: String,
+    /// Its folder.
+    pub path: String,
+    /// How it is.
+    pub state: Condition,
+    /// Since when it has not answered.
+    pub silent_since: Option<Timestamp>,
+    /// The size of its file system.
+    pub total_bytes: u64,
+    /// What objects may still take.
+    pub free_bytes: u64,
+    /// How many volumes name it.
+    pub volumes: u64,
+}
+
+/// How a disk is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    /// It answers, and takes new volumes.
+    Up,
+    /// It does not answer.
+    Silent,
+    /// It does not answer, and another disk does in its folder.
+    Replaced,
+    /// Its volumes are being moved.
+    Draining,
+    /// Nothing needs it any longer.
+    Drained,
+}
+
+/// A count of the volumes. A copy counts if its holder is complete and answers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Survey {
+    /// All of them.
+    pub volumes: u64,
+    /// Those with fewer than three copies.
+    pub short_of_copies: u64,
+    /// Of those, the ones with one.
+    pub one_copy: u64,
+    /// And the ones with none.
+    pub no_copy: u64,
+    /// Those that are being copied now.
+    pub moving: u64,
+    /// Why one of them is held up.
+    pub problem: Option<String>,
+}
+
+/// Counters.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    /// What disks have copied from each other.
+    pub copied_bytes: u64,
+    /// Copies that were found damaged, and replaced.
+    pub damaged_copies: u64,
+    /// How often the scrub has met a copy of a needed object of which no disk has a sound one.
+    pub unmendable_copies: u64,
+}
+
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Report {
+    at: Timestamp,
+    survey: Survey,
+    totals: Totals,
+    /// For each disk, how many volumes name it, and the order that it had when they were counted.
+    disks: BTreeMap<DiskId, (u64, DiskState)>,
+}
+
+impl Record for Report {
+    const TABLE: &'static str = tessera_metadata::table!("disk-report", Dropped);
+    const REPEATABLE: bool = true;
+}
+
+impl Survey {
+    pub(crate) fn of(fleet: &Fleet, volumes: &[VolumeRecord], moving: usize, problem: Option<String>) -> Self {
+        let mut with = [0; COPIES + 1];
+        volumes.iter().for_each(|it| with[fleet.copies(it).min(COPIES)] += 1);
+        Self {
+            volumes: volumes.len() as u64,
+            short_of_copies: with[..COPIES].iter().sum(),
+            one_copy: with[1],
+            no_copy: with[0],
+            moving: moving as u64,
+            problem,
+        }
+    }
+}
+
+#[tessera_runtime::boxed]
+impl Repair {
+    pub(crate) async fn publish(&self, survey: Survey, tables: &Tables) -> Result<()> {
+        let mut disks = BTreeMap::from_iter(tables.fleet.members().map(|it| (it.id, (0, it.state))));
+        for disk in tables.volumes.iter().flat_map(VolumeRecord::disks) {
+            disks.entry(disk).and_modify(|(count, _)| *count += 1);
+        }
+        let key = Key::<Report>::new(Partition(0));
+        let last = self.metadata.get(&key).await?.map(|it| it.value).unwrap_or_default();
+        let done = std::mem::take(&mut *self.done.lock());
+        let totals = Totals {
+            copied_bytes: last.totals.copied_bytes + done.copied_bytes,
+            damaged_copies: last.totals.damaged_copies + done.damaged_copies,
+            unmendable_copies: last.totals.unmendable_copies + done.unmendable_copies,
+        };
+        let report = Report { at: last.at, survey, totals, disks };
+        if report != last || tessera_jobs::has_passed(last.at, REPORT_INTERVAL) {
+            self.metadata.put(&key, &Report { at: Timestamp::now(), ..report }).await?;
+        }
+        Ok(())
+    }
+}
+
+#[tessera_runtime::boxed]
+impl Status {
+    /// Reads the table of disks and two records. A store without own disks has none of them.
+    pub async fn read(metadata: &Metadata) -> Result<Self> {
+        let keys = (Key::<Report>::new(Partition(0)), Key::<ScrubbedUntil>::new(Partition(0)));
+        let (report, scrubbed) = metadata.get_together((&keys.0, &keys.1)).await?;
+        let (fleet, surveyed_at) = (Fleet::read(metadata).await?, report.as_ref().map(|it| it.value.at));
+        let report = report.map(|it| it.value).unwrap_or_default();
+        let describe = |record: &DiskRecord| {
+            let DiskRecord { id, site, state, silent_since, space, .. } = record.clone();
+            let counted = report.disks.get(&id).copied();
+            let is_empty = counted == Some((0, state));
+            let state = match (state, silent_since) {
+                (DiskState::Draining, _) if is_empty => Condition::Drained,
+                (DiskState::Draining, _) => Condition::Draining,
+                (_, None) => Condition::Up,
+                _ if fleet.is_replaced(id) && is_empty => Condition::Drained,
+                _ if fleet.is_replaced(id) => Condition::Replaced,
+                _ => Condition::Silent,
+            };
+            DiskStatus {
+                id: id.to_string(),
+                machine: site.machine,
+                zone: site.zone,
+                address: site.address,
+                path: site.path,
+                state,
+                silent_since,
+                total_bytes: space.total_bytes,
+                free_bytes: space.free_bytes,
+                volumes: counted.map_or(0, |(count, _)| count),
+            }
+        };
+        let mut disks = Vec::from_iter(fleet.members().map(describe));
+        disks.sort_by(|a, b| (&a.machine, &a.path).cmp(&(&b.machine, &b.path)));
+        let (Report { survey, totals, .. }, scrubbed_until) = (report, scrubbed.map(|it| it.value.0));
+        Ok(Self { disks, survey, totals, surveyed_at, scrubbed_until })
+    }
+}

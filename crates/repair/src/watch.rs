@@ -1,0 +1,78 @@
+//! Asks every disk whether it is there, and records each change.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use tessera_disk::{COPIES, DiskId, DiskRecord, Result};
+use tessera_runtime::Timestamp;
+
+use crate::fleet::Fleet;
+use crate::{Repair, within};
+
+const PROBE_TIME: Duration = Duration::from_secs(3);
+/// A disk that has made a mark within this time was alive.
+const MARK_LIFE: Duration = Duration::from_secs(180);
+
+/// What the leading worker remembers from one round of questions to the next.
+#[derive(Default)]
+pub(crate) struct Watch {
+    /// Those that did not answer last time. It takes two rounds to be called silent.
+    missed: BTreeSet<DiskId>,
+    /// What each said of its start.
+    starts: BTreeMap<DiskId, u64>,
+}
+
+pub(crate) struct Round {
+    pub(crate) fleet: Fleet,
+    /// Those that answer again, or have restarted. They may have missed or lost something.
+    pub(crate) returned: Vec<DiskId>,
+    /// Whether too few answer for a write, so that the fault may lie with this worker.
+    pub(crate) is_doubtful: bool,
+}
+
+#[tessera_runtime::boxed]
+impl Repair {
+    pub(crate) async fn ask_disks(&self, watch: &mut Watch) -> Result<Round> {
+        let fleet = Fleet::read(&self.metadata).await?;
+        let probes = fleet.members().map(|record| async move {
+            let found = within(PROBE_TIME, self.connector.connect(record).describe()).await;
+            (record, found.ok().filter(|it| it.is_proved).map(|it| it.start))
+        });
+        let answers = join_all(probes).await;
+        let answering = answers.iter().filter(|(_, start)| start.is_some());
+        let machines = BTreeSet::from_iter(answering.map(|(record, _)| &record.site.machine)).len();
+        let (mut returned, mut has_changed) = (Vec::new(), false);
+        for &(record, start) in &answers {
+            let (id, was_silent) = (record.id, record.silent_since.is_some());
+            let is_silent = match start {
+                Some(start) => {
+                    watch.missed.remove(&id);
+                    let has_restarted = watch.starts.insert(id, start).is_some_and(|it| it != start);
+                    returned.extend((was_silent || has_restarted).then_some(id));
+                    false
+                }
+                None if machines == 0 && record.marked_at.age() < MARK_LIFE => was_silent,
+                None => !watch.missed.insert(id) || was_silent,
+            };
+            if is_silent != was_silent {
+                tracing::warn!(disk = %id, machine = record.site.machine, is_silent, "a disk's state has changed");
+                let note = |it: &mut DiskRecord| {
+                    it.silent_since = is_silent.then(|| it.silent_since.unwrap_or_else(Timestamp::now));
+                };
+                DiskRecord::change(&self.metadata, id, note).await?;
+                has_changed = true;
+            }
+        }
+        let is_doubtful = machines < COPIES && answers.iter().any(|(it, start)| start.is_none() && it.silent_since.is_some() || machines == 0);
+        let fleet = if has_changed { Fleet::read(&self.metadata).await? } else { fleet };
+        Ok(Round { fleet, returned, is_doubtful })
+    }
+
+    /// A restored volume can name a disk that the backup did not know. With a record it can be listed and given up.
+    pub(crate) async fn enter_unknown(&self, id: DiskId) -> Result<()> {
+        let record = DiskRecord { silent_since: Some(Timestamp::now()), ..DiskRecord::new(id) };
+        let _it_may_have_come_itself = self.metadata.put_if(&DiskRecord::key(id), None, &record).await?;
+        Ok(())
+    }
+}
