@@ -1,0 +1,7 @@
+//! Repair, draining, evening out and scrubbing, on the real holders in virtual time.
+
+mod cluster;
+mod losses;
+mod operating;
+mod schedules;
+mod scrubbing;
