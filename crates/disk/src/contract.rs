@@ -144,4 +144,6 @@ pub struct Description {
     pub space: Space,
     /// Whether it has proved its age since its server started.
     pub is_proved: bool,
+    /// Drawn anew whenever the disk is opened, since it may have lost its last writes before that.
+    pub start: u64,
 }

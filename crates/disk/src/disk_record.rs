@@ -128,10 +128,25 @@ impl DiskRecord {
         }
     }
 
+    /// For rendezvous hashing: whoever has the same `seed` and `draw` finds the same disk nearest. It is
+    /// weighted by the disks' sizes, since those do not change.
+    pub fn distance_from(&self, seed: u64, draw: u64) -> f64 {
+        let hash = mix(mix(mix(seed) ^ draw) ^ self.id.0);
+        let uniform = ((hash >> 11) + 1) as f64 / (1_u64 << 53) as f64;
+        uniform.ln().abs() / self.space.total_bytes.max(1) as f64
+    }
+
     /// Whether a new volume or a spare may be put there, if it has the room.
     pub fn takes_volumes(&self) -> bool {
         self.state == DiskState::Active
             && self.silent_since.is_none()
             && self.logged_address.is_some()
     }
+}
+
+/// The last step of SplitMix64. Every release must give the same, so no library's default will do.
+fn mix(value: u64) -> u64 {
+    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ (value >> 31)
 }

@@ -23,6 +23,8 @@ use crate::watch::Watch;
 
 /// With nothing happening, the table of volumes is read once in so many rounds.
 const ROUNDS_BETWEEN_SCANS: u32 = 12;
+/// After hearing too few disks for so many rounds, a worker lets another lead.
+const ROUNDS_OF_DOUBT: u32 = 6;
 const MOST_COPIES_AT_ONCE: usize = 256;
 /// A disk that is full, or has failed so many copies of one volume, is passed over for a while.
 const FAILURES_BEFORE_SHUNNING: u32 = 3;
@@ -103,6 +105,7 @@ impl Repair {
         let (repair, round) = (self.clone(), self.round());
         let mut leading = Leading { repair, round, tables, tasks, running, setbacks, shunned, at_rest_from };
         let (mut watch, mut scanned_at) = (Watch::default(), None::<Instant>);
+        let mut hopeful_at = Instant::now();
         loop {
             let next_round = Instant::now() + round;
             let turn = async {
@@ -127,8 +130,9 @@ impl Repair {
                 Ok::<_, Error>(asked.is_doubtful && leading.running.is_empty())
             };
             match turn.await {
-                Ok(true) => return,
-                Ok(false) => {}
+                Ok(false) => hopeful_at = Instant::now(),
+                Ok(true) if hopeful_at.elapsed() > round * ROUNDS_OF_DOUBT => return,
+                Ok(true) => {}
                 Err(error) => {
                     tracing::warn!(%error, "the disks could not be surveyed, and will be again");
                     scanned_at = None;

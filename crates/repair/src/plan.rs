@@ -100,9 +100,9 @@ pub(crate) fn has_room(disk: &DiskRecord) -> bool {
 
 /// Volumes that keep the same disks prefer the same few spares, so that a repair adds few triples.
 pub(crate) fn distance(volume: &VolumeRecord, keepers: &[&DiskRecord], spare: &DiskRecord) -> u64 {
-    let seed = keepers.iter().fold(volume.id.number % SPARES_FOR_ONE_TRIPLE, |seed, it| seed ^ it.id.0);
+    let seed = keepers.iter().fold(0, |seed, it| seed ^ it.id.0);
     // Distances are never negative, and the bits of such numbers sort as the numbers do.
-    spare.distance_from(seed).to_bits()
+    spare.distance_from(seed, volume.id.number % SPARES_FOR_ONE_TRIPLE).to_bits()
 }
 
 #[cfg(test)]
@@ -122,7 +122,7 @@ pub(crate) mod tests {
                 ..Site::default()
             },
             space: Space { total_bytes: 1000, free_bytes: 500 },
-            is_logged: true,
+            logged_address: Some(String::new()),
             ..DiskRecord::new(DiskId(random()))
         };
         (0..count).map(disk).collect()

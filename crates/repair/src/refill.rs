@@ -128,9 +128,7 @@ impl Repair {
         let Some(own) = listings.get(&keeper) else { return Ok(Vec::new()) };
         let throttle = &Throttle::new(Some(self.settings.repair_bytes_per_second));
         let is_complete = record.is_complete_on(keeper);
-        let due = union(listings).into_iter().filter(|(name, _)| {
-            !(is_complete || fault::planted("BUG_NO_READ_BACK_OF_SPARE")) || !own.objects.contains_key(name)
-        });
+        let due = union(listings).into_iter().filter(|(name, _)| !is_complete || !own.objects.contains_key(name));
         let copies = stream::iter(due).map(|(name, bytes)| async move {
             let denials = listings.iter().filter(|(disk, listing)| {
                 record.is_complete_on(**disk) && !listing.objects.contains_key(&name)

@@ -138,7 +138,7 @@ impl Repair {
                     }
                 }
             }
-            Result::Ok(outcome)
+            Ok::<_, Error>(outcome)
         });
         try_join_all(checks).await?.into_iter().collect()
     }

@@ -64,7 +64,7 @@ impl Repair {
                 has_changed = true;
             }
         }
-        let is_doubtful = machines < COPIES && answers.iter().any(|(it, start)| start.is_none() && it.silent_since.is_some() || machines == 0);
+        let is_doubtful = machines < COPIES && answers.iter().any(|(_, start)| start.is_none());
         let fleet = if has_changed { Fleet::read(&self.metadata).await? } else { fleet };
         Ok(Round { fleet, returned, is_doubtful })
     }

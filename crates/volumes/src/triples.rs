@@ -49,17 +49,12 @@ fn draw<T>(all: &[T], weight: impl Fn(&T) -> f64) -> Option<&T> {
     all.iter().find(is_reached).or(all.last())
 }
 
-/// Rendezvous hashing, weighted by the disks' sizes, since those do not change.
 fn led_by<'a>(
     leader: &'a DiskRecord,
     number: u64,
     disks: &'a [Arc<DiskRecord>],
 ) -> Option<Disks<'a>> {
-    let seed = mix(mix(leader.id.0) ^ number);
-    let distance = |disk: &DiskRecord| {
-        let uniform = ((mix(seed ^ disk.id.0) >> 11) + 1) as f64 / (1_u64 << 53) as f64;
-        -uniform.ln() / size(disk)
-    };
+    let distance = |disk: &DiskRecord| disk.distance_from(leader.id.0, number);
     let partner = |taken: &[&DiskRecord]| {
         let others =
             disks.iter().filter(|it| taken.iter().all(|t| t.site.machine != it.site.machine));
@@ -76,13 +71,6 @@ fn led_by<'a>(
 
 fn size(disk: &DiskRecord) -> f64 {
     disk.space.total_bytes.max(1) as f64
-}
-
-/// The last step of SplitMix64. Every release must give the same, so no library's default will do.
-fn mix(value: u64) -> u64 {
-    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-    value ^ (value >> 31)
 }
 
 #[cfg(test)]

@@ -117,13 +117,16 @@ impl Holder {
         self.medium.save(LABEL, &label).await?;
         *self.label.lock() = label;
 
+        let record = record.unwrap_or_else(|| DiskRecord::new(self.id));
         let record = DiskRecord {
+            // Writes can then resume with no worker. Later marks leave it, since they show no way in.
+            silent_since: record.silent_since.filter(|_| self.membership().is_ok()),
             id: self.id,
             site: self.site.clone(),
             space: self.medium.space(),
             marked_at: Timestamp::now(),
             proof,
-            ..record.unwrap_or_else(|| DiskRecord::new(self.id))
+            ..record
         };
         let swap = tessera_runtime::Reserve::open_to(metadata.put_if(&key, version, &record));
         Ok(swap.await?.is_committed().then_some(Verdict::Current))

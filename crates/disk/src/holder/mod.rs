@@ -37,6 +37,7 @@ pub struct Membership {
 
 pub(crate) struct Holder {
     pub(crate) id: DiskId,
+    start: u64,
     medium: Medium,
     site: Site,
     shelf: Shelf,
@@ -61,6 +62,7 @@ impl Holder {
         let (marking, proved, is_retired) = Default::default();
         Ok(Some(Arc::new(Self {
             id,
+            start: tessera_runtime::random(),
             medium,
             site,
             shelf,
@@ -93,6 +95,7 @@ impl Holder {
             site: self.site.clone(),
             space: self.medium.space(),
             is_proved: proved_epoch.is_some(),
+            start: self.start,
         }
     }
 
