@@ -416,6 +416,34 @@ paths:
           description: Done
           content: { application/json: { schema: { $ref: "#/components/schemas/Cells" } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/disks:
+    get:
+      summary: The store's own disks, and how many volumes are short of copies. A store may have none
+      responses:
+        "200":
+          description: Done
+          content: { application/json: { schema: { $ref: "#/components/schemas/Disks" } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      summary: Drain some, activate them again, or give them up. The disks do any copying afterwards
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [order, disks]
+              properties:
+                order: { type: string, enum: [drain, activate, give_up] }
+                disks: { type: array, items: { type: string }, description: "Ids of disks, or names of machines." }
+                lose_data: { type: boolean, description: For give_up. }
+      responses:
+        "200":
+          description: The ids of the disks that the order named
+          content:
+            application/json:
+              schema: { type: object, properties: { disks: { type: array, items: { type: string } } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/etcd/groups:
     get:
       summary: The etcd groups, and how many partitions are still to move. An embedded store has none
@@ -1012,6 +1040,39 @@ components:
             packs: { type: integer }
             bytes: { type: integer }
             seconds: { type: integer }
+    Disks:
+      description: Times are milliseconds since 1970. A copy counts if its holder is complete and answers.
+      type: object
+      properties:
+        disks:
+          type: array
+          items:
+            type: object
+            properties:
+              id: { type: string }
+              machine: { type: string }
+              zone: { type: string }
+              address: { type: string }
+              path: { type: string }
+              state: { type: string, enum: [up, silent, replaced, draining, drained] }
+              silent_since: { type: [integer, "null"] }
+              total_bytes: { type: integer }
+              free_bytes: { type: integer }
+              volumes: { type: integer }
+              is_place: { type: boolean, description: Whether it keeps the logs. }
+        places: { type: integer, description: How many of the disks that keep the logs answer. }
+        wanted_places: { type: integer }
+        volumes: { type: integer }
+        short_of_copies: { type: integer }
+        one_copy: { type: integer }
+        no_copy: { type: integer }
+        moving: { type: integer }
+        problem: { type: [string, "null"] }
+        copied_bytes: { type: integer }
+        damaged_copies: { type: integer }
+        unmendable_copies: { type: integer }
+        surveyed_at: { type: [integer, "null"] }
+        scrubbed_until: { type: [integer, "null"] }
     AuditEntry:
       description: One action. It has no status while it runs, or if it was interrupted.
       type: object

@@ -72,6 +72,7 @@ convert! {
     tessera_catalog::Error,
     tessera_collector::Error,
     tessera_copies::Error,
+    tessera_repair::Error,
     tessera_pruning::Error,
     tessera_hub::Error, tessera_hub_takeover::Error,
     tessera_migration::Error,

@@ -27,6 +27,7 @@
 //! | Scheduled backups | `collector/src/backups/` | `keep_making` | [`Lease`] |
 //! | Second copies, and draining a cell | `copies/src/` | `Copies::run` | [`Lease`] |
 //! | Keeping the logs' own disks | `ownership/src/disks/keeper.rs` | `DiskPlaces::keep` | [`Lease`] |
+//! | Repairing, evening out and scrubbing own disks | `repair/src/` | `Repair::run` | [`Lease`] |
 //! | Moving partitions between etcd groups | `admin/src/regrouping.rs` | `keep_regrouping` | [`Lease`], [`Signal`] |
 //! | Adding records that earlier releases did not write | `hub-takeover/src/backfill/` | `keep_trying` | nothing: it ends |
 //!

@@ -27,12 +27,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tessera_disk::{Connector, Error, Result};
+use tessera_disk::{Connector, Result};
 use tessera_metadata::Metadata;
 
 pub use needs::Needs;
 pub use orders::{Order, obey};
 pub use status::{Condition, DiskStatus, Status, Survey, Totals};
+pub use tessera_disk::Error;
 
 /// When and how fast volumes are repaired and scrubbed.
 #[derive(Clone, Copy, Debug)]

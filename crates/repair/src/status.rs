@@ -1,11 +1,13 @@
 //! What operators see of the disks. The leading worker counts the volumes, so that a reader need not.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessera_disk::{COPIES, DiskId, DiskRecord, DiskState, Result, VolumeRecord};
+use tessera_disk::{COPIES, DiskId, DiskRecord, DiskState, Error, Result, VolumeRecord};
 use tessera_metadata::{Key, Metadata, Partition, Record};
+use tessera_ownership::DiskPlaces;
+use tessera_places::MOST_PLACES;
 use tessera_runtime::Timestamp;
 
 use crate::Repair;
@@ -20,6 +22,10 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(60);
 pub struct Status {
     /// All that have not been given up, by machine.
     pub disks: Vec<DiskStatus>,
+    /// How many of the disks that keep the logs answer.
+    pub places: usize,
+    /// How many there should be, with the machines that take volumes or are waited for.
+    pub wanted_places: usize,
     /// The volumes.
     #[serde(flatten)]
     pub survey: Survey,
@@ -55,6 +61,8 @@ pub struct DiskStatus {
     pub free_bytes: u64,
     /// How many volumes name it.
     pub volumes: u64,
+    /// Whether it keeps the logs.
+    pub is_place: bool,
 }
 
 /// How a disk is.
@@ -155,16 +163,17 @@ impl Repair {
 
 #[tessera_runtime::boxed]
 impl Status {
-    /// Reads the table of disks and two records. A store without own disks has none of them.
+    /// Reads the table of disks and three records. A store without own disks has none of them.
     pub async fn read(metadata: &Metadata) -> Result<Self> {
         let keys = (Key::<Report>::new(Partition(0)), Key::<ScrubbedUntil>::new(Partition(0)));
         let (report, scrubbed) = metadata.get_together((&keys.0, &keys.1)).await?;
         let (fleet, surveyed_at) = (Fleet::read(metadata).await?, report.as_ref().map(|it| it.value.at));
         let report = report.map(|it| it.value).unwrap_or_default();
+        let places = DiskPlaces::disks(metadata).await.map_err(Error::unavailable)?;
         let describe = |record: &DiskRecord| {
             let DiskRecord { id, site, state, silent_since, space, .. } = record.clone();
             let counted = report.disks.get(&id).copied();
-            let is_empty = counted == Some((0, state));
+            let is_empty = counted == Some((0, state)) && !places.contains(&id);
             let state = match (state, silent_since) {
                 (DiskState::Draining, _) if is_empty => Condition::Drained,
                 (DiskState::Draining, _) => Condition::Draining,
@@ -184,11 +193,16 @@ impl Status {
                 total_bytes: space.total_bytes,
                 free_bytes: space.free_bytes,
                 volumes: counted.map_or(0, |(count, _)| count),
+                is_place: places.contains(&id),
             }
         };
         let mut disks = Vec::from_iter(fleet.members().map(describe));
         disks.sort_by(|a, b| (&a.machine, &a.path).cmp(&(&b.machine, &b.path)));
         let (Report { survey, totals, .. }, scrubbed_until) = (report, scrubbed.map(|it| it.value.0));
-        Ok(Self { disks, survey, totals, surveyed_at, scrubbed_until })
+        let places = places.into_iter().filter(|it| fleet.answers(*it)).count();
+        let staying = disks.iter().filter(|it| [Condition::Up, Condition::Silent].contains(&it.state));
+        let staying = staying.filter(|it| it.state == Condition::Up || it.volumes > 0 || it.is_place);
+        let wanted_places = BTreeSet::from_iter(staying.map(|it| &it.machine)).len().min(MOST_PLACES);
+        Ok(Self { disks, places, wanted_places, survey, totals, surveyed_at, scrubbed_until })
     }
 }

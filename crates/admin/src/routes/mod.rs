@@ -5,6 +5,7 @@ pub mod audit;
 pub mod blocks;
 pub mod cells;
 pub mod collection;
+pub mod disks;
 pub mod etcd_groups;
 pub mod keys;
 pub mod migration;
@@ -39,6 +40,7 @@ impl Admin {
             .merge(blocks::routes())
             .merge(cells::routes())
             .merge(collection::routes())
+            .merge(disks::routes())
             .merge(estate::routes())
             .merge(etcd_groups::routes())
             .merge(keys::routes())

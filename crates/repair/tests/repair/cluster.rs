@@ -180,7 +180,7 @@ impl Cluster {
         for holder in &volume.holders {
             let object = Object::new(content(name).into());
             let written = self.disk(holder.disk).await.put(volume.id, name, object).await;
-            written.inspect_err(|_| drop(self.needed.lock().remove(name)))?;
+            written.inspect_err(|_| _ = self.needed.lock().remove(name))?;
         }
         self.acknowledged.lock().insert(name.into(), volume.id);
         Ok(())

@@ -52,8 +52,8 @@ async fn schedule() {
         match below(8) {
             _ if gone.contains(&machine) => {}
             0 | 1 => drop(cluster.order(Order::Drain { disks }).await),
-            2 => drop(cluster.cut.lock().insert(machine)),
-            3 => drop(cluster.cut.lock().pop_first()),
+            2 => _ = cluster.cut.lock().insert(machine),
+            3 => _ = cluster.cut.lock().pop_first(),
             4 => std::mem::replace(&mut workers[below(2)], cluster.repairer(4 * AFTER)).abort(),
             5.. if losses < 2 => {
                 losses += 1;

@@ -9,6 +9,7 @@ mod completions;
 mod config;
 mod default_branch;
 mod disk;
+mod disks;
 mod etcd;
 mod etcd_groups;
 mod gc;
@@ -66,6 +67,7 @@ pub(crate) enum Command {
     Audit(audit::Args),
     Cell(cell::Args),
     Disk(disk::Args),
+    Disks(disks::Args),
     Backup(backup::Args),
     Etcd(etcd::Args),
     Completions(completions::Args),
@@ -99,6 +101,7 @@ impl Command {
             Self::Audit(args) => audit::run(args, output).await,
             Self::Cell(args) => cell::run(args, output).await,
             Self::Disk(args) => disk::run(args, output).await,
+            Self::Disks(args) => disks::run(args, output).await,
             Self::Backup(args) => backup::run(args, output).await,
             Self::Etcd(args) => etcd::run(args, output).await,
             Self::Completions(args) => completions::run(args),

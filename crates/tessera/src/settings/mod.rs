@@ -11,6 +11,7 @@ mod logging;
 mod memory;
 mod migration;
 mod network;
+mod repair;
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -90,6 +91,8 @@ pub(crate) struct Settings {
     pub(crate) backups: backups::Backups,
     #[command(flatten)]
     pub(crate) disks: DiskAccess,
+    #[command(flatten)]
+    pub(crate) repair: repair::Repair,
     #[command(flatten)]
     pub(crate) migration: Migration,
     #[command(flatten)]

@@ -207,6 +207,7 @@ async fn every_route_needs_the_token_and_answers_as_specified() -> Result<()> {
             "/api/prune-rule/{name}" => json!({"keep_last": 1}),
             "/api/undelete/{name}" => json!({"files": []}),
             "/api/cells" => json!({"order": "weight", "cell": 0, "weight": 50}),
+            "/api/disks" => json!({"order": "activate", "disks": []}),
             "/api/etcd/groups" => json!({"urls": []}),
             "/api/tokens" | "/api/keys" => json!({"user": "ada"}),
             "/api/migration/start" => json!({"goal": "switch"}),
