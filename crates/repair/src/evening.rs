@@ -54,8 +54,9 @@ impl Planner<'_> {
         at_rest: impl Fn(&DiskRecord) -> bool,
     ) -> Vec<(VolumeId, Plan)> {
         let usable = self.fleet.members().filter(|it| it.takes_volumes() && at_rest(it));
-        let mut loads =
-            BTreeMap::from_iter(usable.map(|disk| (disk.id, Load { disk, volumes: Vec::new(), sealed: 0 })));
+        let mut loads = BTreeMap::from_iter(
+            usable.map(|disk| (disk.id, Load { disk, volumes: Vec::new(), sealed: 0 })),
+        );
         for volume in volumes {
             for holder in &volume.holders {
                 if let Some(load) = loads.get_mut(&holder.disk) {
@@ -74,7 +75,8 @@ impl Planner<'_> {
             let is_free = |load: &&&Load| !taken.contains(&load.disk.id);
             let fullest = by_space.iter().filter(is_free).take(GIVERS);
             let mut givers = by_share.iter().rev().filter(is_free).take(GIVERS).chain(fullest);
-            let found = givers.find_map(|giver| Some((giver.disk.id, self.best_move(giver, taker)?)));
+            let found =
+                givers.find_map(|giver| Some((giver.disk.id, self.best_move(giver, taker)?)));
             if let Some((giver, (volume, plan))) = found
                 && is_free(&taker)
                 && moves.iter().all(|(other, _)| *other != volume)
@@ -87,12 +89,15 @@ impl Planner<'_> {
     }
 
     fn best_move(&self, giver: &Load, taker: &Load) -> Option<(VolumeId, Plan)> {
-        let (may_give_open, may_give_sealed) = (giver.may_give(taker, false), giver.may_give(taker, true));
-        let is_given = |it: &&&VolumeRecord| may_give_sealed && it.is_sealed || may_give_open && !it.is_sealed;
+        let (may_give_open, may_give_sealed) =
+            (giver.may_give(taker, false), giver.may_give(taker, true));
+        let is_given =
+            |it: &&&VolumeRecord| may_give_sealed && it.is_sealed || may_give_open && !it.is_sealed;
         let moves = giver.volumes.iter().filter(is_given).filter_map(|volume| {
             let others = volume.holders.iter().filter(|it| it.disk != giver.disk.id);
             let others = Vec::from_iter(others.filter_map(|it| self.fleet.get(it.disk)));
-            let shares_zone = |disk: &DiskRecord| others.iter().any(|it| it.site.zone == disk.site.zone);
+            let shares_zone =
+                |disk: &DiskRecord| others.iter().any(|it| it.site.zone == disk.site.zone);
             let is_fit = volume.disks().count() == COPIES
                 && self.fleet.copies(volume) == COPIES
                 && is_apart(taker.disk, &others)

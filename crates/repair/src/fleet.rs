@@ -24,7 +24,8 @@ impl Fleet {
         let bay = |it: &DiskRecord| (it.site.machine.clone(), it.site.path.clone());
         let (answering, silent): (Vec<_>, Vec<_>) = records.iter().partition(|it| answers(it));
         let taken = BTreeSet::from_iter(answering.into_iter().map(bay));
-        let replaced = silent.into_iter().filter(|it| taken.contains(&bay(it))).map(|it| it.id).collect();
+        let replaced =
+            silent.into_iter().filter(|it| taken.contains(&bay(it))).map(|it| it.id).collect();
         Self { disks: records.into_iter().map(|it| (it.id, it)).collect(), replaced }
     }
 
@@ -52,7 +53,9 @@ impl Fleet {
     /// Whether a volume may stay on this disk, if it waits for `patience` for one that is silent.
     pub(crate) fn may_keep(&self, id: DiskId, patience: Duration) -> bool {
         let is_awaited = |since| !self.is_replaced(id) && !has_passed(since, patience);
-        self.get(id).is_some_and(|it| it.state == DiskState::Active && it.silent_since.is_none_or(is_awaited))
+        self.get(id).is_some_and(|it| {
+            it.state == DiskState::Active && it.silent_since.is_none_or(is_awaited)
+        })
     }
 
     /// On how many machines a complete holder of the volume answers.

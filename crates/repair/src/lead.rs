@@ -71,7 +71,9 @@ impl Repair {
         loop {
             match Reserve::lend_to(self.lead_if_vacant(stalled_after)).await {
                 Ok(()) => {}
-                Err(error) => tracing::warn!(%error, "the disks could not be watched, and will be again"),
+                Err(error) => {
+                    tracing::warn!(%error, "the disks could not be watched, and will be again")
+                }
             }
             sleep(stalled_after / 2).await;
         }
@@ -103,14 +105,16 @@ impl Repair {
         checks.spawn(Reserve::lend_to(self.clone().keep_scrubbing(published)));
         let (tables, tasks, running, setbacks, shunned, at_rest_from) = Default::default();
         let (repair, round) = (self.clone(), self.round());
-        let mut leading = Leading { repair, round, tables, tasks, running, setbacks, shunned, at_rest_from };
+        let mut leading =
+            Leading { repair, round, tables, tasks, running, setbacks, shunned, at_rest_from };
         let (mut watch, mut scanned_at) = (Watch::default(), None::<Instant>);
         let mut hopeful_at = Instant::now();
         loop {
             let next_round = Instant::now() + round;
             let turn = async {
                 let asked = self.ask_disks(&mut watch).await?;
-                let is_due = scanned_at.is_none_or(|it| it.elapsed() > round * ROUNDS_BETWEEN_SCANS)
+                let is_due = scanned_at
+                    .is_none_or(|it| it.elapsed() > round * ROUNDS_BETWEEN_SCANS)
                     || !asked.returned.is_empty()
                     || !leading.running.is_empty()
                     || standing(&asked.fleet) != standing(&leading.tables.fleet);
@@ -121,7 +125,9 @@ impl Repair {
                     // A disk may have restarted, and lost its last writes, while nobody watched.
                     let is_first = scanned_at.replace(Instant::now()).is_none();
                     while checks.try_join_next().is_some() {}
-                    checks.spawn(async move { repair.check_after_absence(tables, is_first, asked.returned).await });
+                    checks.spawn(async move {
+                        repair.check_after_absence(tables, is_first, asked.returned).await
+                    });
                 }
                 publish.send_replace(leading.tables.clone());
                 leading.start_what_is_due();
@@ -186,10 +192,13 @@ impl Leading {
                 Some(ended) = self.tasks.join_next() => ended,
                 () = sleep_until(end) => return Ok(()),
             };
-            let (id, outcome) = ended.unwrap_or_else(|it| std::panic::resume_unwind(it.into_panic()));
+            let (id, outcome) =
+                ended.unwrap_or_else(|it| std::panic::resume_unwind(it.into_panic()));
             let targets = self.running.remove(&id).unwrap_or_default();
             let current = VolumeRecord::read(&self.repair.metadata, id).await?;
-            if let (Some(current), Ok(at)) = (current, self.tables.volumes.binary_search_by_key(&id, |it| it.id)) {
+            if let (Some(current), Ok(at)) =
+                (current, self.tables.volumes.binary_search_by_key(&id, |it| it.id))
+            {
                 Arc::make_mut(&mut self.tables.volumes)[at] = current.value;
             }
             self.note(id, targets, outcome);
@@ -206,7 +215,9 @@ impl Leading {
         let failures = self.setbacks.remove(&id).map_or(0, |it| it.failures) + 1;
         let (rounds, problem) = match outcome {
             Ok(Outcome::Done | Outcome::Overtaken) => return,
-            Ok(Outcome::Unfinished(problem)) => (ROUNDS_BETWEEN_UNFINISHED.min(1 << failures.min(16)), problem),
+            Ok(Outcome::Unfinished(problem)) => {
+                (ROUNDS_BETWEEN_UNFINISHED.min(1 << failures.min(16)), problem)
+            }
             Err(error) => {
                 if error == Error::Full || failures.is_multiple_of(FAILURES_BEFORE_SHUNNING) {
                     let until = Instant::now() + self.round * ROUNDS_OF_SHUNNING;
@@ -216,8 +227,10 @@ impl Leading {
             }
         };
         tracing::warn!(volume = %id, problem, "a volume's repair is held up");
-        let circumstances = self.volume(id).map_or(Vec::new(), |it| circumstances(&self.tables.fleet, it));
-        let (until, problem) = (Instant::now() + self.round * rounds, format!("volume {id}: {problem}"));
+        let circumstances =
+            self.volume(id).map_or(Vec::new(), |it| circumstances(&self.tables.fleet, it));
+        let (until, problem) =
+            (Instant::now() + self.round * rounds, format!("volume {id}: {problem}"));
         self.setbacks.insert(id, Setback { failures, until, circumstances, problem });
     }
 
@@ -230,7 +243,8 @@ impl Leading {
         let mut due = Vec::new();
         for volume in volumes.iter().filter(|it| !self.running.contains_key(&it.id)) {
             let plan = planner.plan(volume);
-            let is_held_up = |it: &Setback| it.until > now && it.circumstances == circumstances(&fleet, volume);
+            let is_held_up =
+                |it: &Setback| it.until > now && it.circumstances == circumstances(&fleet, volume);
             if plan.is_none() && volume.erasures.is_empty() {
                 self.setbacks.remove(&volume.id);
             } else if !self.setbacks.get(&volume.id).is_some_and(is_held_up) {
@@ -243,7 +257,12 @@ impl Leading {
         }
         if due.is_empty() && self.running.is_empty() {
             let is_at_rest = |disk: &DiskRecord| self.at_rest_from[&disk.id] <= now;
-            due.extend(planner.even_out(&volumes, is_at_rest).into_iter().map(|(id, plan)| (id, Some(plan))));
+            due.extend(
+                planner
+                    .even_out(&volumes, is_at_rest)
+                    .into_iter()
+                    .map(|(id, plan)| (id, Some(plan))),
+            );
         }
         for (id, plan) in due {
             self.start(id, plan);
@@ -256,7 +275,8 @@ impl Leading {
         let Some(volume) = self.volume(id).cloned() else { return };
         let targets = Vec::from_iter(plan.iter().flat_map(|it| it.targets(&volume)));
         let allowed = COPIES + 1 - plan.as_ref().map_or(COPIES, |it| it.copies.clamp(1, COPIES));
-        let is_busy = |disk| self.running.values().filter(|it| it.contains(disk)).count() >= allowed;
+        let is_busy =
+            |disk| self.running.values().filter(|it| it.contains(disk)).count() >= allowed;
         if self.running.len() >= MOST_COPIES_AT_ONCE * allowed || targets.iter().any(is_busy) {
             return;
         }
@@ -276,7 +296,8 @@ impl Leading {
 
     async fn report(&self) -> Result<()> {
         let problem = self.setbacks.values().next().map(|it| it.problem.clone());
-        let survey = Survey::of(&self.tables.fleet, &self.tables.volumes, self.running.len(), problem);
+        let survey =
+            Survey::of(&self.tables.fleet, &self.tables.volumes, self.running.len(), problem);
         self.repair.publish(survey, &self.tables).await
     }
 }

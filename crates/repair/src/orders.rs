@@ -54,10 +54,14 @@ pub async fn obey(metadata: &Metadata, order: &Order) -> Result<Vec<DiskId>> {
 fn find(fleet: &Fleet, names: &[String]) -> Result<BTreeSet<DiskId>> {
     let mut found = BTreeSet::new();
     for name in names.iter().map(|it| it.trim()) {
-        let is_named = |it: &&DiskRecord| name.parse() == Ok(it.id) || !name.is_empty() && it.site.machine == name;
+        let is_named = |it: &&DiskRecord| {
+            name.parse() == Ok(it.id) || !name.is_empty() && it.site.machine == name
+        };
         let named = Vec::from_iter(fleet.members().filter(is_named).map(|it| it.id));
         if named.is_empty() {
-            return Err(Error::invalid(format!("no disk or machine is called {name:?}; see `tessera disks list`")));
+            return Err(Error::invalid(format!(
+                "no disk or machine is called {name:?}; see `tessera disks list`"
+            )));
         }
         found.extend(named);
     }
@@ -68,9 +72,11 @@ fn find(fleet: &Fleet, names: &[String]) -> Result<BTreeSet<DiskId>> {
 fn check_drain(fleet: &Fleet, disks: &BTreeSet<DiskId>) -> Result<()> {
     let staying = fleet.members().filter(|it| it.takes_volumes() && !disks.contains(&it.id));
     match BTreeSet::from_iter(staying.map(|it| &it.site.machine)).len() {
-        left if left < COPIES && disks.iter().any(|it| fleet.answers(*it)) => Err(Error::invalid(format!(
-            "that would leave disks on {left} machine(s), and a volume needs {COPIES}; add the new disk or machine first"
-        ))),
+        left if left < COPIES && disks.iter().any(|it| fleet.answers(*it)) => {
+            Err(Error::invalid(format!(
+                "that would leave disks on {left} machine(s), and a volume needs {COPIES}; add the new disk or machine first"
+            )))
+        }
         _ => Ok(()),
     }
 }
@@ -82,7 +88,9 @@ async fn check_giving_up(
     may_lose_data: bool,
 ) -> Result<()> {
     if let Some(disk) = disks.iter().find(|it| fleet.answers(**it)) {
-        return Err(Error::invalid(format!("disk {disk} still answers; drain it, and stop its server first")));
+        return Err(Error::invalid(format!(
+            "disk {disk} still answers; drain it, and stop its server first"
+        )));
     }
     let is_lost = |volume: &VolumeRecord| {
         let complete = || volume.holders.iter().filter(|it| it.is_complete).map(|it| it.disk);

@@ -32,7 +32,10 @@ pub(crate) struct Planner<'a> {
 
 impl Plan {
     /// The keepers that have yet to be filled.
-    pub(crate) fn targets<'a>(&'a self, volume: &'a VolumeRecord) -> impl Iterator<Item = DiskId> + 'a {
+    pub(crate) fn targets<'a>(
+        &'a self,
+        volume: &'a VolumeRecord,
+    ) -> impl Iterator<Item = DiskId> + 'a {
         self.keepers.iter().copied().filter(|disk| !volume.is_complete_on(*disk))
     }
 }
@@ -47,7 +50,8 @@ impl Planner<'_> {
         };
         let holders = || volume.holders.iter().map(|it| it.disk);
         let mut complete = Vec::from_iter(
-            holders().filter(|disk| volume.is_complete_on(*disk) && fleet.may_keep(*disk, patience)),
+            holders()
+                .filter(|disk| volume.is_complete_on(*disk) && fleet.may_keep(*disk, patience)),
         );
         complete.sort_by_key(|disk| !fleet.answers(*disk));
         let begun = holders().chain(volume.spares.iter().map(|it| it.disk));

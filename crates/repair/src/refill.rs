@@ -58,7 +58,9 @@ impl Repair {
         planned_for: &VolumeRecord,
         plan: &Plan,
     ) -> Result<Outcome> {
-        let Some(sealed) = self.seal(planned_for, plan).await? else { return Ok(Outcome::Overtaken) };
+        let Some(sealed) = self.seal(planned_for, plan).await? else {
+            return Ok(Outcome::Overtaken);
+        };
         let record = &sealed.value;
         let listings = self.list(fleet, record, !fault::planted("BUG_SEAL_ONLY_IN_RECORD")).await;
         fault::gate("repair-listed").await;
@@ -75,7 +77,9 @@ impl Repair {
         };
         let next = conclude(record.next(self.epoch), plan, &listings, doubt.is_none());
         if (&next.holders, &next.spares) != (&record.holders, &record.spares) {
-            let Some(stored) = self.swap(&sealed, next).await? else { return Ok(Outcome::Overtaken) };
+            let Some(stored) = self.swap(&sealed, next).await? else {
+                return Ok(Outcome::Overtaken);
+            };
             self.announce(fleet, &stored).await?;
         }
         Ok(doubt.map_or(Outcome::Done, Outcome::Unfinished))
@@ -89,7 +93,8 @@ impl Repair {
     ) -> Result<Option<Versioned<VolumeRecord>>> {
         let seen = VolumeRecord::read(&self.metadata, planned_for.id).await?;
         let Some(seen) = seen.filter(|it| it.value == *planned_for) else { return Ok(None) };
-        let new = Vec::from_iter(plan.keepers.iter().filter(|it| seen.value.held_since(**it).is_none()));
+        let new =
+            Vec::from_iter(plan.keepers.iter().filter(|it| seen.value.held_since(**it).is_none()));
         if seen.value.is_sealed && new.is_empty() {
             return Ok(Some(seen));
         }
@@ -111,10 +116,14 @@ impl Repair {
 
     /// The listings of the holders and spares that answer, each of which may first be made to follow the record.
     pub(crate) async fn list(&self, fleet: &Fleet, record: &VolumeRecord, seals: bool) -> Listings {
-        let asked = record.disks().filter(|it| record.held_since(*it).is_some() && fleet.answers(*it));
+        let asked =
+            record.disks().filter(|it| record.held_since(*it).is_some() && fleet.answers(*it));
         let listings = asked.filter_map(|id| fleet.get(id)).map(|found| async move {
             let disk = self.connector.connect(found);
-            if seals && within(CALL_TIME, disk.follow(record.id)).await.ok()?.generation < record.generation {
+            if seals
+                && within(CALL_TIME, disk.follow(record.id)).await.ok()?.generation
+                    < record.generation
+            {
                 return None;
             }
             let objects = within(CALL_TIME, disk.list(record.id, "")).await.ok()?;
@@ -124,17 +133,25 @@ impl Repair {
     }
 
     /// Gives one keeper what it lacks. Returns the needed objects that no disk could send.
-    async fn fill(&self, record: &VolumeRecord, listings: &Listings, keeper: DiskId) -> Result<Vec<String>> {
+    async fn fill(
+        &self,
+        record: &VolumeRecord,
+        listings: &Listings,
+        keeper: DiskId,
+    ) -> Result<Vec<String>> {
         let Some(own) = listings.get(&keeper) else { return Ok(Vec::new()) };
         let throttle = &Throttle::new(Some(self.settings.repair_bytes_per_second));
         let is_complete = record.is_complete_on(keeper);
-        let due = union(listings).into_iter().filter(|(name, _)| !is_complete || !own.objects.contains_key(name));
+        let due = union(listings)
+            .into_iter()
+            .filter(|(name, _)| !is_complete || !own.objects.contains_key(name));
         let copies = stream::iter(due).map(|(name, bytes)| async move {
             let denials = listings.iter().filter(|(disk, listing)| {
                 record.is_complete_on(**disk) && !listing.objects.contains_key(&name)
             });
             // What was deleted while a holder was away must not spread from there.
-            if (is_complete || denials.count() >= WITNESSES) && !self.needs.is_needed(&name).await? {
+            if (is_complete || denials.count() >= WITNESSES) && !self.needs.is_needed(&name).await?
+            {
                 return Ok(None);
             }
             throttle.admit(bytes).await;
@@ -144,11 +161,21 @@ impl Repair {
                 Err(_) => Ok(self.needs.is_needed(&name).await?.then_some(name)),
             }
         });
-        copies.buffer_unordered(OBJECTS_AT_ONCE).try_filter_map(async |it| Ok(it)).try_collect().await
+        copies
+            .buffer_unordered(OBJECTS_AT_ONCE)
+            .try_filter_map(async |it| Ok(it))
+            .try_collect()
+            .await
     }
 
     /// Has one disk make sure of its copy, and counts what that took.
-    pub(crate) async fn mend(&self, disk: &dyn Disk, volume: VolumeId, name: &str, bytes: u64) -> Result<()> {
+    pub(crate) async fn mend(
+        &self,
+        disk: &dyn Disk,
+        volume: VolumeId,
+        name: &str,
+        bytes: u64,
+    ) -> Result<()> {
         let mended = within(MEND_TIME, disk.mend(volume, name)).await?;
         let mut done = self.done.lock();
         done.copied_bytes += if mended == Mended::WasSound { 0 } else { bytes };
@@ -158,7 +185,11 @@ impl Repair {
 
     /// Tells the holders of a new record, and only then those that must erase. So at every moment the
     /// disks alone can say where the volume is. Orders that have been obeyed, or cannot be, leave the record.
-    pub(crate) async fn announce(&self, fleet: &Fleet, stored: &Versioned<VolumeRecord>) -> Result<()> {
+    pub(crate) async fn announce(
+        &self,
+        fleet: &Fleet,
+        stored: &Versioned<VolumeRecord>,
+    ) -> Result<()> {
         let record = &stored.value;
         let tell = |id: DiskId| async move {
             let Some(found) = fleet.get(id).filter(|_| fleet.answers(id)) else { return Ok(id) };
@@ -168,7 +199,8 @@ impl Repair {
         // A disk that misses its order offers its copy when it returns, and is given another.
         let settled = try_join_all(record.erasures.iter().map(|it| tell(it.disk))).await?;
         if !settled.is_empty() {
-            self.swap(stored, VolumeRecord { erasures: Vec::new(), ..record.next(self.epoch) }).await?;
+            self.swap(stored, VolumeRecord { erasures: Vec::new(), ..record.next(self.epoch) })
+                .await?;
         }
         Ok(())
     }
@@ -184,19 +216,30 @@ pub(crate) async fn is_beyond_mending(listings: &Listings, volume: VolumeId, nam
 
 /// Why these listings may lack an acknowledged object, if they may.
 fn doubt(fleet: &Fleet, record: &VolumeRecord, listings: &Listings) -> Option<String> {
-    let complete = BTreeSet::from_iter(record.holders.iter().filter(|it| it.is_complete).map(|it| it.disk));
-    let (heard, unheard): (Vec<DiskId>, _) = complete.iter().partition(|it| listings.contains_key(it));
+    let complete =
+        BTreeSet::from_iter(record.holders.iter().filter(|it| it.is_complete).map(|it| it.disk));
+    let (heard, unheard): (Vec<DiskId>, _) =
+        complete.iter().partition(|it| listings.contains_key(it));
     let witnesses = if fault::planted("BUG_ONE_LISTING") { 1 } else { WITNESSES };
     match unheard.iter().find(|disk| !fleet.is_given_up(**disk)) {
         _ if heard.len() >= witnesses => None,
-        Some(disk) => Some(format!("it waits for disk {disk}; bring that back, or see `tessera disks give-up`")),
-        None if complete.is_empty() => Some("it waits for the disks that a restore did not find".into()),
+        Some(disk) => Some(format!(
+            "it waits for disk {disk}; bring that back, or see `tessera disks give-up`"
+        )),
+        None if complete.is_empty() => {
+            Some("it waits for the disks that a restore did not find".into())
+        }
         None => None,
     }
 }
 
 /// The record after a copy. Only if the listings were `sure` does anyone become complete, or leave.
-fn conclude(mut record: VolumeRecord, plan: &Plan, listings: &Listings, is_sure: bool) -> VolumeRecord {
+fn conclude(
+    mut record: VolumeRecord,
+    plan: &Plan,
+    listings: &Listings,
+    is_sure: bool,
+) -> VolumeRecord {
     for Tenure { disk, since } in std::mem::take(&mut record.spares) {
         record.holders.push(Holding { disk, since, is_complete: false });
     }
@@ -210,7 +253,9 @@ fn conclude(mut record: VolumeRecord, plan: &Plan, listings: &Listings, is_sure:
             if !plan.keepers.contains(&disk) {
                 record.forget(disk);
                 // Nothing is erased that has not been compared.
-                record.erasures.extend(listings.contains_key(&disk).then_some(Tenure { disk, since }));
+                record
+                    .erasures
+                    .extend(listings.contains_key(&disk).then_some(Tenure { disk, since }));
             }
         }
     }

@@ -65,13 +65,20 @@ impl Repair {
     }
 
     /// Returns whether more is due.
-    async fn scrub_due(&self, Tables { fleet, volumes }: &Tables, interval_ms: u64) -> Result<bool> {
+    async fn scrub_due(
+        &self,
+        Tables { fleet, volumes }: &Tables,
+        interval_ms: u64,
+    ) -> Result<bool> {
         let (key, now) = (Key::<ScrubbedUntil>::new(Partition(0)), Timestamp::now().0);
         let since = self.metadata.get(&key).await?.map_or(now, |it| it.value.0.0.min(now));
         // Rounds that were missed are not made up for.
         let since = since + (now - since).saturating_sub(interval_ms) / interval_ms * interval_ms;
         let moment = |volume: &VolumeRecord| {
-            since + 1 + (volume.id.number % interval_ms + interval_ms - (since + 1) % interval_ms) % interval_ms
+            since
+                + 1
+                + (volume.id.number % interval_ms + interval_ms - (since + 1) % interval_ms)
+                    % interval_ms
         };
         let mut moments = Vec::from_iter(volumes.iter().map(moment).filter(|it| *it <= now));
         moments.sort_unstable();
@@ -84,7 +91,11 @@ impl Repair {
     }
 
     /// Compares the listings of the volumes that `is_due`.
-    pub(crate) async fn compare(&self, tables: &Tables, is_due: impl Fn(&VolumeRecord) -> bool + Send) {
+    pub(crate) async fn compare(
+        &self,
+        tables: &Tables,
+        is_due: impl Fn(&VolumeRecord) -> bool + Send,
+    ) {
         let due = Vec::from_iter(tables.volumes.iter().filter(|it| is_due(it)));
         self.check_all(&tables.fleet, due, Depth::Listings, COMPARED_AT_ONCE).await;
     }
@@ -102,7 +113,13 @@ impl Repair {
         Ok(())
     }
 
-    async fn check_all(&self, fleet: &Fleet, volumes: Vec<&VolumeRecord>, depth: Depth, at_once: usize) {
+    async fn check_all(
+        &self,
+        fleet: &Fleet,
+        volumes: Vec<&VolumeRecord>,
+        depth: Depth,
+        at_once: usize,
+    ) {
         let checks = Vec::from_iter(volumes.into_iter().map(|volume| async move {
             if let Err(error) = self.check(fleet, volume, depth).await {
                 tracing::warn!(volume = %volume.id, %error, "a volume could not be scrubbed");
@@ -115,7 +132,8 @@ impl Repair {
         let listings = &self.list(fleet, volume, false).await;
         let holders = listings.iter().filter(|(disk, _)| volume.holding(**disk).is_some());
         let checks = holders.map(|(_, own)| async move {
-            let (throttle, mut outcome) = (Throttle::new(Some(self.settings.scrub_bytes_per_second)), Ok(()));
+            let (throttle, mut outcome) =
+                (Throttle::new(Some(self.settings.scrub_bytes_per_second)), Ok(()));
             for (name, bytes) in union(listings) {
                 let is_due = match own.objects.contains_key(&name) {
                     true => depth == Depth::Bytes,
@@ -126,12 +144,18 @@ impl Repair {
                     continue;
                 }
                 throttle.admit(bytes).await;
-                if !own.objects.contains_key(&name) || !is_sound_or_gone(own, volume, &name).await? {
+                if !own.objects.contains_key(&name) || !is_sound_or_gone(own, volume, &name).await?
+                {
                     match self.mend(&*own.disk, volume.id, &name, bytes).await {
                         Ok(()) => {}
-                        Err(error) if !is_beyond_mending(listings, volume.id, &name).await => outcome = Err(error),
+                        Err(error) if !is_beyond_mending(listings, volume.id, &name).await => {
+                            outcome = Err(error)
+                        }
                         Err(_) if self.needs.is_needed(&name).await? => {
-                            tracing::error!(name, "no disk has a sound copy of an object; run `tessera check`");
+                            tracing::error!(
+                                name,
+                                "no disk has a sound copy of an object; run `tessera check`"
+                            );
                             self.done.lock().unmendable_copies += 1;
                         }
                         Err(_) => {}

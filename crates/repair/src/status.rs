@@ -124,7 +124,12 @@ impl Record for Report {
 }
 
 impl Survey {
-    pub(crate) fn of(fleet: &Fleet, volumes: &[VolumeRecord], moving: usize, problem: Option<String>) -> Self {
+    pub(crate) fn of(
+        fleet: &Fleet,
+        volumes: &[VolumeRecord],
+        moving: usize,
+        problem: Option<String>,
+    ) -> Self {
         let mut with = [0; COPIES + 1];
         volumes.iter().for_each(|it| with[fleet.copies(it).min(COPIES)] += 1);
         Self {
@@ -141,7 +146,8 @@ impl Survey {
 #[tessera_runtime::boxed]
 impl Repair {
     pub(crate) async fn publish(&self, survey: Survey, tables: &Tables) -> Result<()> {
-        let mut disks = BTreeMap::from_iter(tables.fleet.members().map(|it| (it.id, (0, it.state))));
+        let mut disks =
+            BTreeMap::from_iter(tables.fleet.members().map(|it| (it.id, (0, it.state))));
         for disk in tables.volumes.iter().flat_map(VolumeRecord::disks) {
             disks.entry(disk).and_modify(|(count, _)| *count += 1);
         }
@@ -167,7 +173,8 @@ impl Status {
     pub async fn read(metadata: &Metadata) -> Result<Self> {
         let keys = (Key::<Report>::new(Partition(0)), Key::<ScrubbedUntil>::new(Partition(0)));
         let (report, scrubbed) = metadata.get_together((&keys.0, &keys.1)).await?;
-        let (fleet, surveyed_at) = (Fleet::read(metadata).await?, report.as_ref().map(|it| it.value.at));
+        let (fleet, surveyed_at) =
+            (Fleet::read(metadata).await?, report.as_ref().map(|it| it.value.at));
         let report = report.map(|it| it.value).unwrap_or_default();
         let places = DiskPlaces::disks(metadata).await.map_err(Error::unavailable)?;
         let describe = |record: &DiskRecord| {
@@ -198,11 +205,15 @@ impl Status {
         };
         let mut disks = Vec::from_iter(fleet.members().map(describe));
         disks.sort_by(|a, b| (&a.machine, &a.path).cmp(&(&b.machine, &b.path)));
-        let (Report { survey, totals, .. }, scrubbed_until) = (report, scrubbed.map(|it| it.value.0));
+        let (Report { survey, totals, .. }, scrubbed_until) =
+            (report, scrubbed.map(|it| it.value.0));
         let places = places.into_iter().filter(|it| fleet.answers(*it)).count();
-        let staying = disks.iter().filter(|it| [Condition::Up, Condition::Silent].contains(&it.state));
-        let staying = staying.filter(|it| it.state == Condition::Up || it.volumes > 0 || it.is_place);
-        let wanted_places = BTreeSet::from_iter(staying.map(|it| &it.machine)).len().min(MOST_PLACES);
+        let staying =
+            disks.iter().filter(|it| [Condition::Up, Condition::Silent].contains(&it.state));
+        let staying =
+            staying.filter(|it| it.state == Condition::Up || it.volumes > 0 || it.is_place);
+        let wanted_places =
+            BTreeSet::from_iter(staying.map(|it| &it.machine)).len().min(MOST_PLACES);
         Ok(Self { disks, places, wanted_places, survey, totals, surveyed_at, scrubbed_until })
     }
 }

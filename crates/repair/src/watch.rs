@@ -48,7 +48,8 @@ impl Repair {
             let is_silent = match start {
                 Some(start) => {
                     watch.missed.remove(&id);
-                    let has_restarted = watch.starts.insert(id, start).is_some_and(|it| it != start);
+                    let has_restarted =
+                        watch.starts.insert(id, start).is_some_and(|it| it != start);
                     returned.extend((was_silent || has_restarted).then_some(id));
                     false
                 }
@@ -58,7 +59,8 @@ impl Repair {
             if is_silent != was_silent {
                 tracing::warn!(disk = %id, machine = record.site.machine, is_silent, "a disk's state has changed");
                 let note = |it: &mut DiskRecord| {
-                    it.silent_since = is_silent.then(|| it.silent_since.unwrap_or_else(Timestamp::now));
+                    it.silent_since =
+                        is_silent.then(|| it.silent_since.unwrap_or_else(Timestamp::now));
                 };
                 DiskRecord::change(&self.metadata, id, note).await?;
                 has_changed = true;
@@ -72,7 +74,8 @@ impl Repair {
     /// A restored volume can name a disk that the backup did not know. With a record it can be listed and given up.
     pub(crate) async fn enter_unknown(&self, id: DiskId) -> Result<()> {
         let record = DiskRecord { silent_since: Some(Timestamp::now()), ..DiskRecord::new(id) };
-        let _it_may_have_come_itself = self.metadata.put_if(&DiskRecord::key(id), None, &record).await?;
+        let _it_may_have_come_itself =
+            self.metadata.put_if(&DiskRecord::key(id), None, &record).await?;
         Ok(())
     }
 }

@@ -96,7 +96,15 @@ impl Cluster {
     pub(crate) async fn of(machines: usize) -> Self {
         let (memory, servers, cut, interference, needed, acknowledged) = Default::default();
         let metadata = Metadata::in_memory(4);
-        let cluster = Self(Arc::new(Shared { metadata, memory, servers, cut, interference, needed, acknowledged }));
+        let cluster = Self(Arc::new(Shared {
+            metadata,
+            memory,
+            servers,
+            cut,
+            interference,
+            needed,
+            acknowledged,
+        }));
         for machine in 0..machines {
             cluster.start(machine, Arc::default()).await;
         }
@@ -112,10 +120,15 @@ impl Cluster {
     /// Starts a machine's server on this disk, in place of any that runs there.
     pub(crate) async fn start(&self, machine: usize, bucket: Arc<MemoryBucket>) {
         self.stop(machine).await;
-        let site = Site { address: machine.to_string(), machine: format!("m{machine}"), ..Site::default() };
+        let site = Site {
+            address: machine.to_string(),
+            machine: format!("m{machine}"),
+            ..Site::default()
+        };
         let bay = self.memory.start(site, Medium::roomy(bucket.clone())).await.unwrap();
         self.memory.join(&bay, &self.metadata, IDENTITY).await.unwrap();
-        let (metadata, connector, tended) = (self.metadata.clone(), Arc::new(self.clone()), bay.clone());
+        let (metadata, connector, tended) =
+            (self.metadata.clone(), Arc::new(self.clone()), bay.clone());
         let membership = Membership { metadata, identity: IDENTITY, connector };
         let tending = tokio::spawn(async move { tended.tend(membership, MARK_INTERVAL).await });
         self.servers.lock().insert(machine, Running { bay, bucket, tending });
@@ -144,12 +157,16 @@ impl Cluster {
 
     /// The names of the objects on a machine's disk, whatever any record says.
     pub(crate) async fn files(&self, machine: usize) -> Vec<String> {
-        let names = self.bucket(machine).list("volumes/").map_ok(|it| it.0.rsplit('/').next().unwrap().to_owned());
+        let names = self
+            .bucket(machine)
+            .list("volumes/")
+            .map_ok(|it| it.0.rsplit('/').next().unwrap().to_owned());
         names.try_collect().await.unwrap()
     }
 
     pub(crate) async fn rot(&self, machine: usize, name: &str) {
-        let (bucket, file) = (self.bucket(machine), format!("volumes/{}/{name}", self.acknowledged.lock()[name]));
+        let (bucket, file) =
+            (self.bucket(machine), format!("volumes/{}/{name}", self.acknowledged.lock()[name]));
         let mut bytes = bucket.get(&file, 0..u64::MAX).await.unwrap().to_vec();
         bytes[3] ^= 1;
         bucket.put(&file, bytes.into()).await.unwrap();
@@ -166,7 +183,12 @@ impl Cluster {
     }
 
     /// A new volume with so many objects, which are called `PREFIX0` and so on.
-    pub(crate) async fn volume(&self, machines: [usize; 3], prefix: &str, objects: usize) -> VolumeRecord {
+    pub(crate) async fn volume(
+        &self,
+        machines: [usize; 3],
+        prefix: &str,
+        objects: usize,
+    ) -> VolumeRecord {
         let record = self.open(machines.map(|it| self.id(it))).await;
         for number in 0..objects {
             self.write(&record, &format!("{prefix}{number}")).await.unwrap();
@@ -200,8 +222,13 @@ impl Cluster {
 
     /// Every volume has three complete holders and nothing else, and each of those has every acknowledged object.
     pub(crate) async fn assert_whole(&self) {
-        for volume in VolumeRecord::all(&self.metadata).await.unwrap().into_iter().map(|it| it.value) {
-            assert!(volume.disks().count() == 3 && volume.disks().all(|it| volume.is_complete_on(it)), "{volume:?}");
+        for volume in
+            VolumeRecord::all(&self.metadata).await.unwrap().into_iter().map(|it| it.value)
+        {
+            assert!(
+                volume.disks().count() == 3 && volume.disks().all(|it| volume.is_complete_on(it)),
+                "{volume:?}"
+            );
         }
         let acknowledged = self.acknowledged.lock().clone();
         for (name, volume) in acknowledged {

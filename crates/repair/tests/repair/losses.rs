@@ -46,7 +46,9 @@ fn losing_any_two_disks_loses_nothing() {
         simulate(1, None, async {
             let cluster = Cluster::of(5).await;
             for first in 0..5 {
-                cluster.volume([first, (first + 1) % 5, (first + 3) % 5], &format!("v{first}-"), 3).await;
+                cluster
+                    .volume([first, (first + 1) % 5, (first + 3) % 5], &format!("v{first}-"), 3)
+                    .await;
             }
             cluster.repairer(NEVER);
             cluster.cut.lock().extend([one, other]);
@@ -57,7 +59,10 @@ fn losing_any_two_disks_loses_nothing() {
             // One listing is not enough to call a copy complete.
             let survey = cluster.status().await.survey;
             assert!(survey.one_copy > 0 && survey.problem.unwrap().contains("give-up"));
-            cluster.order(give_up(&[&format!("m{one}"), &format!("m{other}")], false)).await.unwrap();
+            cluster
+                .order(give_up(&[&format!("m{one}"), &format!("m{other}")], false))
+                .await
+                .unwrap();
             sleep(AFTER).await;
             cluster.assert_whole().await;
         });
@@ -110,7 +115,14 @@ fn an_empty_old_or_swapped_disk_is_refilled_without_a_wait_or_an_order() {
             sleep(AFTER / 2).await;
             cluster.assert_whole().await;
             let copied = cluster.status().await.totals.copied_bytes;
-            assert_eq!(copied, [("empty", 440), ("old", 80), ("swapped", 0)].into_iter().find(|it| it.0 == fault).unwrap().1);
+            assert_eq!(
+                copied,
+                [("empty", 440), ("old", 80), ("swapped", 0)]
+                    .into_iter()
+                    .find(|it| it.0 == fault)
+                    .unwrap()
+                    .1
+            );
         });
     }
 }
@@ -125,7 +137,10 @@ fn one_listing_is_all_there_is(planted: Option<&'static str>) {
         cluster.repairer(NEVER);
         sleep(3 * AFTER).await;
         let record = cluster.record(volume.id).await;
-        assert!(record.holders.len() == 5 && record.holders.iter().filter(|it| it.is_complete).count() == 3);
+        assert!(
+            record.holders.len() == 5
+                && record.holders.iter().filter(|it| it.is_complete).count() == 3
+        );
         cluster.cut.lock().remove(&1);
         sleep(3 * AFTER).await;
         cluster.assert_whole().await;
@@ -174,7 +189,9 @@ fn a_spare_that_is_full_is_passed_over() {
         cluster.volume([0, 1, 2], "a", 3).await;
         let full = Mutex::new(None);
         *cluster.interference.lock() = Some(Box::new(move |machine, request| match request {
-            Request::Mend { .. } if *full.lock().get_or_insert(machine) == machine => Err(Error::Full),
+            Request::Mend { .. } if *full.lock().get_or_insert(machine) == machine => {
+                Err(Error::Full)
+            }
             _ => Ok(()),
         }));
         cluster.repairer(NEVER);
@@ -213,7 +230,14 @@ fn giving_up_the_last_holder_takes_a_further_word_and_its_return_still_helps() {
         let cluster = Cluster::of(6).await;
         cluster.volume([0, 1, 2], "a", 3).await;
         cluster.repairer(NEVER);
-        assert!(cluster.order(give_up(&["m0"], true)).await.unwrap_err().to_string().contains("still answers"));
+        assert!(
+            cluster
+                .order(give_up(&["m0"], true))
+                .await
+                .unwrap_err()
+                .to_string()
+                .contains("still answers")
+        );
         for machine in 0..3 {
             cluster.stop(machine).await;
         }

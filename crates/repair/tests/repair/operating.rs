@@ -79,7 +79,8 @@ fn another_worker_goes_on_when_the_leader_dies_in_a_repair() {
 fn a_worker_that_hears_no_disk_stops_no_writes_and_a_restart_ends_a_silence_without_a_worker() {
     simulate(1, None, async {
         let cluster = Cluster::of(4).await;
-        let states = async || Vec::from_iter(cluster.status().await.disks.iter().map(|it| it.state));
+        let states =
+            async || Vec::from_iter(cluster.status().await.disks.iter().map(|it| it.state));
         cluster.cut.lock().extend(0..4);
         let worker = cluster.repairer(Duration::ZERO);
         sleep(10 * AFTER).await;

@@ -29,7 +29,9 @@ async fn keep_writing(cluster: Cluster, writer: usize) {
             let (volume, mut refusals) = (cluster.open([a.id, b.id, c.id]).await, 0);
             while refusals < 20 {
                 number += 1;
-                refusals += usize::from(cluster.write(&volume, &format!("{writer}-{number}")).await.is_err());
+                refusals += usize::from(
+                    cluster.write(&volume, &format!("{writer}-{number}")).await.is_err(),
+                );
                 sleep(Duration::from_millis(below(1500) as u64)).await;
             }
         }
@@ -41,7 +43,9 @@ async fn keep_writing(cluster: Cluster, writer: usize) {
 async fn schedule() {
     let cluster = Cluster::of(MACHINES).await;
     *cluster.interference.lock() =
-        Some(Box::new(|_, _| if below(50) == 0 { Err(Error::unavailable("lost")) } else { Ok(()) }));
+        Some(Box::new(
+            |_, _| if below(50) == 0 { Err(Error::unavailable("lost")) } else { Ok(()) },
+        ));
     let mut workers = [(); 2].map(|()| cluster.repairer(4 * AFTER));
     let writers = [0, 1].map(|writer| tokio::spawn(keep_writing(cluster.clone(), writer)));
     let (mut losses, mut gone) = (0, Vec::new());

@@ -53,7 +53,9 @@ fn an_object_with_no_sound_copy_keeps_its_holders_until_nothing_needs_it() {
         cluster.order(Order::Drain { disks: vec!["m0".into()] }).await.unwrap();
         sleep(2 * AFTER).await;
         let status = cluster.status().await;
-        assert!(status.survey.problem.unwrap().contains("a1") && status.totals.unmendable_copies > 0);
+        assert!(
+            status.survey.problem.unwrap().contains("a1") && status.totals.unmendable_copies > 0
+        );
         assert_eq!((status.disks[0].state, cluster.files(0).await.len()), (Condition::Draining, 3));
         assert_eq!(cluster.files(3).await, ["a0", "a2"]);
 

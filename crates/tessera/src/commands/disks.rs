@@ -76,7 +76,8 @@ struct Named {
 }
 
 pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result<()> {
-    let order = async |order: Order| operator.post::<Ordered>(ROUTE, &order).await.map(|it| it.disks);
+    let order =
+        async |order: Order| operator.post::<Ordered>(ROUTE, &order).await.map(|it| it.disks);
     match verb {
         Verb::List => {}
         Verb::Activate(Named { disks }) => drop(order(Order::Activate { disks }).await?),
@@ -90,7 +91,8 @@ pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result
             let disks = order(Order::Drain { disks }).await?;
             let drained = until_drained(&disks, &operator, output).await?;
             let silent = drained.into_iter().filter(|it| it.silent_since.is_some());
-            order(Order::GiveUp { disks: silent.map(|it| it.id).collect(), lose_data: false }).await?;
+            order(Order::GiveUp { disks: silent.map(|it| it.id).collect(), lose_data: false })
+                .await?;
         }
         Verb::GiveUp { named: Named { disks }, lose_data, confirmation } => {
             if confirmation.is_needed(output) {
@@ -104,7 +106,11 @@ pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result
     Ok(())
 }
 
-async fn until_drained(ids: &[String], operator: &Operator, output: Output) -> Result<Vec<DiskStatus>> {
+async fn until_drained(
+    ids: &[String],
+    operator: &Operator,
+    output: Output,
+) -> Result<Vec<DiskStatus>> {
     let mut said = String::new();
     loop {
         let mut status: Status = operator.get(ROUTE).await?;
@@ -112,8 +118,12 @@ async fn until_drained(ids: &[String], operator: &Operator, output: Output) -> R
         if status.disks.iter().all(|it| it.state == Condition::Drained) {
             return Ok(status.disks);
         }
-        let is_called_off = |it: &DiskStatus| ![Condition::Draining, Condition::Drained].contains(&it.state);
-        anyhow::ensure!(!status.disks.iter().any(is_called_off), "someone has activated a disk again");
+        let is_called_off =
+            |it: &DiskStatus| ![Condition::Draining, Condition::Drained].contains(&it.state);
+        anyhow::ensure!(
+            !status.disks.iter().any(is_called_off),
+            "someone has activated a disk again"
+        );
         let left: u64 = status.disks.iter().map(|it| it.volumes).sum();
         let problem = problem(&status).map_or(String::new(), |it| format!("; HELD UP: {it}"));
         let line = format!("Draining: {left} volume(s) left{problem}");
@@ -141,10 +151,19 @@ fn describe(status: &Status) -> String {
     let (free, total) = (up().map(|it| it.free_bytes).sum(), up().map(|it| it.total_bytes).sum());
     let short = match survey.short_of_copies {
         0 => "none is short of copies".to_owned(),
-        count => format!("{count} SHORT OF COPIES, {} with one and {} with none", survey.one_copy, survey.no_copy),
+        count => format!(
+            "{count} SHORT OF COPIES, {} with one and {} with none",
+            survey.one_copy, survey.no_copy
+        ),
     };
     let mut lines = vec![
-        format!("Disks      {} of {} up, with {} of {} free", up().count(), disks.len(), bytes(free), bytes(total)),
+        format!(
+            "Disks      {} of {} up, with {} of {} free",
+            up().count(),
+            disks.len(),
+            bytes(free),
+            bytes(total)
+        ),
         format!("Volumes    {}; {short}", survey.volumes),
         format!("Logs       on {places} of {wanted_places} disks"),
         format!(
