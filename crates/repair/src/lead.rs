@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use tessera_disk::{COPIES, DiskId, DiskRecord, DiskState, Error, Result, VolumeId, VolumeRecord};
 use tessera_jobs::{Lease, has_passed};
@@ -91,7 +92,7 @@ impl Repair {
             return Ok(());
         }
         let mut lease = Lease::new(&self.metadata, key, seen.map(|it| it.version), stalled_after);
-        let work = async { Ok::<_, Error>(self.lead().await) };
+        let work = self.lead().map(Ok::<_, Error>);
         if lease.hold(|| Leader(Timestamp::now()), work).await?.is_some() {
             lease.write(&Leader(Timestamp(0))).await?;
         }
