@@ -14,7 +14,7 @@ use tessera_disk::{
     COPIES, Disk, DiskId, Error, Holding, Mended, Result, Tenure, VolumeId, VolumeRecord,
 };
 use tessera_metadata::Versioned;
-use tessera_runtime::{Throttle, fault};
+use tessera_runtime::{Throttle, fault, patiently};
 
 use crate::fleet::Fleet;
 use crate::plan::Plan;
@@ -24,6 +24,8 @@ use crate::{Repair, within};
 const WITNESSES: usize = 2;
 const OBJECTS_AT_ONCE: usize = 2;
 pub(crate) const CALL_TIME: Duration = Duration::from_secs(60);
+/// After a failure a spare reads all that it has again, so a passing one is waited out.
+const MEND_PATIENCE: Duration = Duration::from_secs(1);
 const MEND_TIME: Duration = Duration::from_secs(300);
 
 /// How an attempt has ended, if no call has failed.
@@ -176,7 +178,9 @@ impl Repair {
         name: &str,
         bytes: u64,
     ) -> Result<()> {
-        let mended = within(MEND_TIME, disk.mend(volume, name)).await?;
+        let may_pass = |error: &Error| matches!(error, Error::Unavailable { .. });
+        let mend = || within(MEND_TIME, disk.mend(volume, name));
+        let mended = patiently(MEND_PATIENCE, may_pass, mend).await?;
         let mut done = self.done.lock();
         done.copied_bytes += if mended == Mended::WasSound { 0 } else { bytes };
         done.damaged_copies += u64::from(mended == Mended::WasDamaged);

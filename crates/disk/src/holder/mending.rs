@@ -11,7 +11,7 @@ use tokio::time::{Duration, Instant, timeout};
 
 use super::Holder;
 use super::objects::file_of;
-use crate::{Disk, DiskRecord, Error, Mended, Object, Result, VolumeId, frames};
+use crate::{Disk, DiskRecord, DiskState, Error, Mended, Object, Result, VolumeId, frames};
 
 /// Each piece may come from another holder, so copies that have rotted in different places still make one.
 const PIECE_BYTES: u64 = 2 << 20;
@@ -57,10 +57,12 @@ impl Holder {
             return Ok(known);
         }
         let (membership, record) = (self.membership()?, self.obey(id).await?);
-        let others = record.holders.iter().filter(|it| it.disk != self.id);
-        let keys = Vec::from_iter(others.map(|it| DiskRecord::key(it.disk)));
+        // A spare may have the last copy, if its own source has been lost since.
+        let others = record.disks().filter(|it| *it != self.id && record.held_since(*it).is_some());
+        let keys = Vec::from_iter(others.map(DiskRecord::key));
         let found = membership.metadata.get_many(&keys).await?;
         let mut records = Vec::from_iter(found.into_iter().flatten().map(|it| it.value));
+        records.retain(|it| it.state != DiskState::GivenUp);
         records.sort_by_cached_key(|it| (it.silent_since.is_some(), random::<u32>()));
         let disks = records.iter().map(|it| membership.connector.connect(it)).collect();
         Ok(Sources { found_at: Instant::now(), disks })
@@ -105,8 +107,9 @@ impl Sources {
                 Ok(Ok(answer)) => return Ok(answer),
                 Ok(Err(Error::NotFound { .. } | Error::NotHeld { .. })) => {}
                 Ok(Err(Error::Damaged { .. })) if matches!(failure, Error::Unavailable { .. }) => {}
-                Ok(Err(error @ Error::Damaged { .. })) => failure = error,
-                Ok(Err(error)) | Err(error) => failure = Error::unavailable(error),
+                Ok(Err(error @ (Error::Damaged { .. } | Error::Unavailable { .. }))) => failure = error,
+                Ok(Err(error)) => failure = Error::unavailable(error),
+                Err(silence) => failure = silence,
             }
             self.disks.rotate_left(1);
         }

@@ -136,5 +136,7 @@ async fn a_spare_copies_from_the_holders_and_denies_nothing(rig: &Rig) {
     assert_eq!(spare.mend(volume, "a").await, Ok(Mended::WasSound));
     assert!(spare.get(volume, "a", 0..u64::MAX).await.unwrap() == content(3 << 20));
     assert!(matches!(spare.mend(volume, "b").await, Err(Error::NotFound { .. })));
+    rig.disk(1).delete(volume, "a").await.unwrap();
+    assert_eq!(rig.disk(0).mend(volume, "a").await, Ok(Mended::WasMissing));
     assert!(spare.volumes().await.unwrap().contains(&rig.read(volume).await));
 }

@@ -222,12 +222,13 @@ impl Cluster {
 
     /// Every volume has three complete holders and nothing else, and each of those has every acknowledged object.
     pub(crate) async fn assert_whole(&self) {
+        let status = self.status().await;
         for volume in
             VolumeRecord::all(&self.metadata).await.unwrap().into_iter().map(|it| it.value)
         {
             assert!(
                 volume.disks().count() == 3 && volume.disks().all(|it| volume.is_complete_on(it)),
-                "{volume:?}"
+                "{volume:?} {status:#?}"
             );
         }
         let acknowledged = self.acknowledged.lock().clone();
@@ -237,6 +238,6 @@ impl Cluster {
                 assert_eq!(found, Ok(content(&name)), "{name} on {disk}");
             }
         }
-        assert_eq!(self.status().await.survey.short_of_copies, 0);
+        assert_eq!(status.survey.short_of_copies, 0);
     }
 }

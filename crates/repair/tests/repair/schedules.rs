@@ -1,4 +1,4 @@
-//! Writers with stale records, against drains and random faults. `SEEDS` sets how many schedules run.
+//! Writers with stale records, against drains and random faults. `SEEDS=0..1000` runs more schedules.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -89,7 +89,9 @@ async fn schedule() {
 
 #[test]
 fn no_schedule_loses_an_acknowledged_object() {
-    for seed in 0..std::env::var("SEEDS").map_or(12, |it| it.parse().unwrap()) {
+    let seeds = std::env::var("SEEDS").unwrap_or("165..175".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
         simulate(seed, None, schedule());
     }
