@@ -12,6 +12,7 @@ mod damaged_scrub;
 mod dashboard;
 mod dedup;
 mod delta_codec;
+mod disk_server;
 mod engine_calls;
 mod etcd;
 mod etcd_capacity;
@@ -100,6 +101,8 @@ enum Benchmark {
     Dashboard(dashboard::Args),
     /// What chains of checkpoints take, against exact deduplication.
     Dedup(dedup::Args),
+    /// What a byte and a call cost a disk server, against the bare system calls.
+    DiskServer(disk_server::Args),
     /// What one call to etcd or to Ceph costs.
     EngineCalls(engine_calls::Args),
     /// What a pack takes in etcd, with its hints and grants, and how many groups a store needs.
@@ -198,6 +201,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::DamagedScrub(args) => damaged_scrub::run(args)?,
         Benchmark::Dashboard(args) => dashboard::run(args).await?,
         Benchmark::Dedup(args) => dedup::run(args).await?,
+        Benchmark::DiskServer(args) => disk_server::run(args).await?,
         Benchmark::EngineCalls(args) => engine_calls::run(args).await?,
         Benchmark::EtcdCapacity(args) => etcd_capacity::run(args).await?,
         Benchmark::EtcdGroup(args) => etcd_group::run(args).await?,
