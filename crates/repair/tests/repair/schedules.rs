@@ -39,8 +39,8 @@ async fn keep_writing(cluster: Cluster, writer: usize) {
     }
 }
 
-/// At most two disks lose data, and at most one of them unseen.
-async fn schedule() {
+/// At most two disks lose data, and at most one of them unseen. Returns how many writes were acknowledged.
+async fn schedule() -> usize {
     let cluster = Cluster::of(MACHINES).await;
     *cluster.interference.lock() =
         Some(Box::new(
@@ -83,18 +83,21 @@ async fn schedule() {
     let disks = silent.map(|it| it.id).collect();
     cluster.order(Order::GiveUp { disks, lose_data: false }).await.unwrap();
     sleep(12 * AFTER).await;
-    assert!(cluster.acknowledged.lock().len() > 20);
     cluster.assert_whole().await;
+    cluster.acknowledged.lock().len()
 }
 
 #[test]
 fn no_schedule_loses_an_acknowledged_object() {
     let seeds = std::env::var("SEEDS").unwrap_or("165..175".into());
     let (first, end) = seeds.split_once("..").unwrap();
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
+    let (seeds, mut writes) = (first.parse().unwrap()..end.parse().unwrap(), 0);
+    for seed in seeds.clone() {
         println!("seed {seed}");
-        simulate(seed, None, schedule());
+        simulate(seed, None, async { writes += schedule().await });
     }
+    println!("{writes} writes");
+    assert!(writes > 50 * seeds.count());
 }
 
 /// No scrub runs, which would hide the gap.
