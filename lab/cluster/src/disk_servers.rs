@@ -1,6 +1,6 @@
 //! Disk servers beside a node whose metadata is embedded, for tests that need disks but no etcd.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
@@ -28,17 +28,30 @@ impl DiskServers {
 
     /// They wait for a node to make their store.
     pub async fn start(count: usize) -> Result<Self> {
-        let (data, folder, mut servers) = (Arc::new(TempDir::new()?), TempDir::new()?, Vec::new());
-        for name in (0..count).map(|it| format!("disk-{it}")) {
-            let (disk, address) = (folder.path().join(&name), free_address()?);
-            std::fs::create_dir(&disk)?;
-            let launch = Launch::new(&name, binary("tessera")?, disk.with_extension("log"))
-                .args(["disk", "serve", "--machine", &name, "--listen", &address.to_string()])
-                .args([Path::new("--disk"), &disk, Path::new("--data"), data.path()])
-                .envs(Self::KEYS);
-            servers.push(launch.ready_when(Ready::Listening(address)).start().await?);
+        let (data, folder) = (Arc::new(TempDir::new()?), TempDir::new()?);
+        let mut disks = Self { servers: Vec::new(), data, folder };
+        for _ in 0..count {
+            disks.add().await?;
         }
-        Ok(Self { servers, data, folder })
+        Ok(disks)
+    }
+
+    /// Starts one more, whose machine is called `disk-NUMBER`.
+    pub async fn add(&mut self) -> Result<()> {
+        let (name, disk) = (format!("disk-{}", self.servers.len()), self.disk(self.servers.len()));
+        let address = free_address()?;
+        std::fs::create_dir(&disk)?;
+        let launch = Launch::new(&name, binary("tessera")?, disk.with_extension("log"))
+            .args(["disk", "serve", "--machine", &name, "--listen", &address.to_string()])
+            .args([Path::new("--disk"), &disk, Path::new("--data"), self.data.path()])
+            .envs(Self::KEYS);
+        self.servers.push(launch.ready_when(Ready::Listening(address)).start().await?);
+        Ok(())
+    }
+
+    /// The folder of one server's disk.
+    pub fn disk(&self, number: usize) -> PathBuf {
+        self.folder.path().join(format!("disk-{number}"))
     }
 
     /// A node whose first cell is on these disks.

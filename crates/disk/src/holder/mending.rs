@@ -107,7 +107,9 @@ impl Sources {
                 Ok(Ok(answer)) => return Ok(answer),
                 Ok(Err(Error::NotFound { .. } | Error::NotHeld { .. })) => {}
                 Ok(Err(Error::Damaged { .. })) if matches!(failure, Error::Unavailable { .. }) => {}
-                Ok(Err(error @ (Error::Damaged { .. } | Error::Unavailable { .. }))) => failure = error,
+                Ok(Err(error @ (Error::Damaged { .. } | Error::Unavailable { .. }))) => {
+                    failure = error
+                }
                 Ok(Err(error)) => failure = Error::unavailable(error),
                 Err(silence) => failure = silence,
             }

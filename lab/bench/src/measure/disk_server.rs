@@ -79,12 +79,14 @@ pub(super) async fn run(Args { bytes, depth }: Args) -> Result<Table> {
             anyhow::ensure!(found == content[start..][..length], "wrong bytes");
             Ok(())
         };
-        let (all, began) = (stream::iter(0..calls).map(call).buffer_unordered(depth), Instant::now());
+        let (all, began) =
+            (stream::iter(0..calls).map(call).buffer_unordered(depth), Instant::now());
         let (outcome, used) = processes.meter(all.try_collect::<()>()).await;
         outcome?;
         let seconds = began.elapsed().as_secs_f64();
         let floor = floor(&data.path().join("floor"), size, calls, read_bytes.is_some())?;
-        let case = format!("{} {} KiB", if read_bytes.is_some() { "read" } else { "write" }, size >> 10);
+        let case =
+            format!("{} {} KiB", if read_bytes.is_some() { "read" } else { "write" }, size >> 10);
         table.add(&case, "GB/s", gigabytes / seconds);
         table.add(&case, "core seconds a GB", used[DISK] / gigabytes);
         table.add(&case, "the floor's", floor / gigabytes);
@@ -98,12 +100,15 @@ pub(super) async fn run(Args { bytes, depth }: Args) -> Result<Table> {
 /// The processor seconds in which one thread moves so many blocks between a file and a socket.
 fn floor(path: &Path, size: usize, calls: usize, reads: bool) -> Result<f64> {
     let mut options = File::options();
-    let direct = options.read(true).write(true).create(true).custom_flags(OFlags::DIRECT.bits() as i32);
+    let direct =
+        options.read(true).write(true).create(true).custom_flags(OFlags::DIRECT.bits() as i32);
     let (file, listener) = (direct.open(path)?, TcpListener::bind("127.0.0.1:0")?);
     let (mut far, mut near) = (TcpStream::connect(listener.local_addr()?)?, listener.accept()?.0);
     let caller = std::thread::spawn(move || {
         let mut block = vec![7; size];
-        (0..calls).try_for_each(|_| if reads { far.read_exact(&mut block) } else { far.write_all(&block) })
+        (0..calls).try_for_each(|_| {
+            if reads { far.read_exact(&mut block) } else { far.write_all(&block) }
+        })
     });
     let mut memory = vec![1; size + SECTOR_BYTES];
     let start = memory.as_ptr().addr().wrapping_neg() % SECTOR_BYTES;

@@ -7,21 +7,21 @@ use lab_s3::{Config, Fault, S3};
 use lab_scenarios::ensure_file;
 use lab_scenarios::files::{MIB, noise};
 
-const COLLECT: &[&str] = &["gc", "run", "--grace", "0s"];
-const CHECK: &[&str] = &["check", "--read-data"];
-const NO_CACHE: &[&str] = &["--cache-memory", "0"];
+pub(super) const COLLECT: &[&str] = &["gc", "run", "--grace", "0s"];
+pub(super) const CHECK: &[&str] = &["check", "--read-data"];
+pub(super) const NO_CACHE: &[&str] = &["--cache-memory", "0"];
 
-fn model_at(node: &Node) -> Repository {
+pub(super) fn model_at(node: &Node) -> Repository {
     Client::new(&node.url).token(ADMIN_TOKEN).model("ada/engine")
 }
 
 /// Returns the file's SHA-256.
-async fn push(model: &Repository, seed: u64) -> Result<String> {
+pub(super) async fn push(model: &Repository, seed: u64) -> Result<String> {
     let (protocol, path) = (Protocol::BOTH[seed as usize % 2], format!("{seed}.bin"));
     Ok(model.push(protocol, "main", &path, noise(seed, MIB)).await?.pointer.sha256)
 }
 
-async fn ensure_files(model: &Repository, seeds: std::ops::Range<u64>) -> Result<()> {
+pub(super) async fn ensure_files(model: &Repository, seeds: std::ops::Range<u64>) -> Result<()> {
     for seed in seeds {
         ensure_file(model, "main", &format!("{seed}.bin"), &noise(seed, MIB)).await?;
     }

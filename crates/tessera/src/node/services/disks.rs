@@ -1,5 +1,8 @@
 //! Starts the work for a cell on the store's own disks, as soon as the store has one.
 
+use std::sync::Arc;
+
+use tessera_repair::Repair;
 use tessera_store::Store;
 
 use super::Wiring;
@@ -8,13 +11,18 @@ use crate::node::own_disks::until_in_use;
 
 impl Wiring<'_> {
     pub(super) fn start_disks(&mut self, engines: &Engines, store: &Store) {
-        let Some(cell) = engines.disks.cell() else { return };
+        let (Some(cell), Ok(connector)) = (engines.disks.cell(), engines.disks.connector()) else {
+            return;
+        };
         let (objects, is_worker) = (store.objects().clone(), self.is_worker);
+        let (metadata, epoch) = (store.metadata().clone(), objects.owner().epoch);
+        let settings = self.settings.repair.settings();
+        let repair = Repair::new(metadata, epoch, connector, Arc::new(store.clone()), settings);
         self.workers.spawn(async move {
             until_in_use(&objects).await;
             let _the_rest_is_looked_up_when_needed = cell.volumes.warm_up().await;
             if is_worker {
-                cell.places.keep().await;
+                tokio::join!(cell.places.keep(), repair.run());
             }
         });
     }

@@ -1,0 +1,144 @@
+//! What `docs/disks.md` says of adding, draining, replacing and repairing disks, on real servers.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use lab_cluster::{DiskServers, Node};
+use lab_driver::Repository;
+use lab_scenarios::eventually;
+use serde_json::Value;
+
+use super::cells::{CHECK, COLLECT, NO_CACHE, ensure_files, model_at, push};
+
+const FILES: u64 = 6;
+
+async fn store_on(disks: &DiskServers, arguments: &[&str]) -> Result<(Node, Repository)> {
+    let node = disks.node().args(NO_CACHE).args(&["--repair-after", "3s"]).args(arguments);
+    let node = node.start().await?;
+    let model = model_at(&node);
+    model.create(false).await?;
+    for seed in 0..FILES {
+        push(&model, seed).await?;
+    }
+    Ok((node, model))
+}
+
+async fn list(node: &Node) -> Result<Value> {
+    node.operator.json(&["disks", "list"]).await
+}
+
+async fn until_states(node: &Node, expected: &[&str]) -> Result<()> {
+    eventually(&format!("the disks are {expected:?}, with nothing short"), async || {
+        let status = list(node).await?;
+        let mut states = Vec::from_iter(
+            status["disks"]
+                .as_array()
+                .context("no disks")?
+                .iter()
+                .flat_map(|it| it["state"].as_str()),
+        );
+        states.sort();
+        Ok(states == expected && status["short_of_copies"] == 0 && status["moving"] == 0)
+    })
+    .await
+}
+
+fn packs_on(disk: &Path) -> Result<Vec<PathBuf>> {
+    let volumes = fs::read_dir(disk.join("volumes")).into_iter().flatten();
+    let files =
+        volumes.map(|volume| fs::read_dir(volume?.path())).collect::<Result<Vec<_>, _>>()?;
+    Ok(files.into_iter().flatten().map(|it| Ok(it?.path())).collect::<std::io::Result<_>>()?)
+}
+
+#[tokio::test]
+async fn every_machine_is_exchanged_by_a_drain_a_loss_or_an_empty_disk_while_files_are_pushed()
+-> Result<()> {
+    let mut disks = DiskServers::start(3).await?;
+    let (node, model) = store_on(&disks, &[]).await?;
+    let refusal =
+        node.operator.run(&["disks", "drain", "disk-0"]).await.err().context("drained")?;
+    ensure!(format!("{refusal:#}").contains("add the new disk or machine first"), "{refusal:#}");
+
+    let add = async |disks: &mut DiskServers, states: &[&str]| {
+        disks.add().await?;
+        until_states(&node, states).await
+    };
+    add(&mut disks, &["up"; 4]).await?;
+    tokio::try_join!(node.operator.run(&["disks", "drain", "disk-0"]), push(&model, FILES))?;
+    ensure!(packs_on(&disks.disk(0))?.is_empty());
+    disks.servers[0].kill();
+
+    add(&mut disks, &["drained", "up", "up", "up", "up"]).await?;
+    disks.servers[1].kill();
+    tokio::try_join!(node.operator.run(&["disks", "replace", "disk-1"]), push(&model, FILES + 1))?;
+
+    // The server goes on running while its disk is changed.
+    fs::rename(disks.disk(2), disks.disk(2).with_extension("failed"))?;
+    fs::create_dir(disks.disk(2))?;
+    eventually("the new disk has been filled", async || {
+        let status = list(&node).await?;
+        let all = status["disks"].as_array().context("no disks")?;
+        Ok(all.iter().any(|it| it["machine"] == "disk-2" && it["state"] == "drained"))
+    })
+    .await?;
+    push(&model, FILES + 2).await?;
+    node.operator.run(CHECK).await?;
+
+    // No copy that it has was there at first.
+    disks.servers[3].kill();
+    disks.servers[4].kill();
+    ensure_files(&model, 0..FILES + 3).await
+}
+
+#[tokio::test]
+async fn two_lost_machines_are_repaired_unasked_and_then_given_up() -> Result<()> {
+    let mut disks = DiskServers::start(3).await?;
+    let (node, model) = store_on(&disks, &[]).await?;
+    disks.add().await?;
+    disks.add().await?;
+    until_states(&node, &["up"; 5]).await?;
+    disks.servers[0].kill();
+    disks.servers[1].kill();
+    eventually("the last copy has been copied", async || {
+        Ok(list(&node).await?["problem"].as_str().is_some_and(|it| it.contains("give-up")))
+    })
+    .await?;
+    ensure!(node.operator.run(&["disks", "list"]).await?.contains("SHORT OF COPIES"));
+    node.operator.run(&["disks", "give-up", "disk-0", "disk-1"]).await?;
+    until_states(&node, &["up"; 3]).await?;
+    push(&model, FILES).await?;
+    disks.servers[2].kill();
+    disks.servers[3].kill();
+    ensure_files(&model, 0..FILES + 1).await
+}
+
+#[tokio::test]
+async fn the_scrub_mends_rot_and_restores_what_a_disk_has_lost_but_not_what_was_deleted()
+-> Result<()> {
+    let disks = DiskServers::start(3).await?;
+    let (node, model) = store_on(&disks, &["--disk-scrub-interval", "1s"]).await?;
+    let read_all = |disk: usize| -> Result<Vec<(PathBuf, Vec<u8>)>> {
+        let mut paths = packs_on(&disks.disk(disk))?;
+        paths.sort();
+        paths.into_iter().map(|path| Ok((path.clone(), fs::read(path)?))).collect()
+    };
+    let sound = read_all(0)?;
+    for (number, (path, bytes)) in sound.iter().enumerate() {
+        let mut rotten = bytes.clone();
+        rotten[bytes.len() / 2] ^= 1;
+        if number % 2 == 0 { fs::write(path, rotten)? } else { fs::remove_file(path)? }
+    }
+    eventually("every copy is sound", async || Ok(read_all(0)? == sound)).await?;
+
+    model.delete().await?;
+    node.operator.run(COLLECT).await?;
+    node.operator.run(COLLECT).await?;
+    // As if this disk had missed the deletions.
+    sound.iter().try_for_each(|(path, bytes)| fs::write(path, bytes))?;
+    let scrubbed = async || list(&node).await?["scrubbed_until"].as_u64().context("no scrub");
+    let since = scrubbed().await?;
+    eventually("two more rounds have ended", async || Ok(scrubbed().await? > since + 3000)).await?;
+    ensure!(read_all(1)?.is_empty() && read_all(2)?.is_empty());
+    Ok(())
+}
