@@ -70,7 +70,8 @@ fn find(fleet: &Fleet, names: &[String]) -> Result<BTreeSet<DiskId>> {
 
 /// A draining disk takes no writes, so this could stop them all.
 fn check_drain(fleet: &Fleet, disks: &BTreeSet<DiskId>) -> Result<()> {
-    let staying = fleet.members().filter(|it| it.takes_volumes() && !disks.contains(&it.id));
+    let is_up = |it: &&DiskRecord| it.state == DiskState::Active && fleet.answers(it.id);
+    let staying = fleet.members().filter(is_up).filter(|it| !disks.contains(&it.id));
     match BTreeSet::from_iter(staying.map(|it| &it.site.machine)).len() {
         left if left < COPIES && disks.iter().any(|it| fleet.answers(*it)) => {
             Err(Error::invalid(format!(

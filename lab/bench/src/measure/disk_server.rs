@@ -69,7 +69,7 @@ pub(super) async fn run(Args { bytes, depth }: Args) -> Result<Table> {
     for read_bytes in [None].into_iter().chain(READ_BYTES.map(Some)) {
         let size = read_bytes.unwrap_or(OBJECT_BYTES);
         let (calls, content) = (objects * OBJECT_BYTES / size, &content);
-        let call = async move |number: usize| {
+        let call = |number: usize| async move {
             let name = (number % objects).to_string();
             let Some(length) = read_bytes else {
                 return Ok(disk.put(volume, &name, object.clone()).await.map(drop)?);
