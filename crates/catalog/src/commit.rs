@@ -4,15 +4,15 @@
 //! nothing has been purged since. Or else it gets one in the same transaction: [`Proposal::inline`].
 //!
 //! Invariant (fresh): a proposal takes effect at most once. Its id is stored in the transaction
-//! that moves the branch, and every attempt first looks for it.
+//! that moves the branch, as a [`Receipt`] or as the commit's own, and every attempt first looks for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
+use futures::{FutureExt, TryFutureExt};
 use tessera_chunking::Sha256;
-use tessera_metadata::{MAX_BYTES, Transaction, Version, Versioned};
+use tessera_metadata::{FormatLevel, MAX_BYTES, MAX_OPERATIONS, Transaction, Version, Versioned};
 use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{Timestamp, fault, random};
 use tessera_store::{
@@ -22,9 +22,10 @@ use tessera_store::{
 use tokio::time::Instant;
 
 use crate::commit_priority::Race;
+use crate::git::{InGit, Receipt, Tip};
 use crate::{
     Catalog, Commit, CommitId, Edit, Error, File, Head, MAX_ATTEMPTS, Rebase, RefName, Repository,
-    Result, Tree, check_path,
+    Result, Tree, check_git_path, check_path,
 };
 
 /// How many roots are held in memory at a time.
@@ -52,7 +53,7 @@ impl Change {
 /// A commit that someone wants to make.
 #[derive(Clone, Debug)]
 pub struct Proposal {
-    /// From [`CommitId::random`].
+    /// From [`CommitId::random`]. The commit has it only if its parent has no git objects, or during an upgrade.
     pub id: CommitId,
     /// The branch to move.
     pub branch: String,
@@ -96,11 +97,13 @@ impl Catalog {
         let race = Race::new(self, repository.id, proposal);
         for attempt in 1..=MAX_ATTEMPTS {
             let began = Instant::now();
-            let (standing, first, claim) =
-                self.standing_with(repository, proposal, &first_files).await?;
-            let (parent, version) = match standing {
+            let ((standing, first, claim), knows_git) = tokio::try_join!(biased;
+                self.standing_with(repository, proposal, &first_files),
+                self.metadata.has_format(FormatLevel::FIVE).err_into(),
+            )?;
+            let (parent, version, tip) = match standing {
                 Standing::Landed(head) => return Ok(head),
-                Standing::At(parent, version) => (parent, version),
+                Standing::At(parent, version, tip) => (parent, version, tip),
             };
             let is_next = claim.as_ref().is_some_and(|it| it.value.commit == proposal.id.0);
             // Its client may have gone on to other commits, and this must not land over those.
@@ -118,8 +121,10 @@ impl Catalog {
                 {
                     return Err(Error::StaleParent(commit));
                 }
-                let (tree, edit, clears_the_way) =
-                    self.draft_tree(repository.id, parent, proposal).await?;
+                let ((tree, edit, clears_the_way), in_git) = tokio::try_join!(biased;
+                    self.draft_tree(repository.id, parent, proposal),
+                    self.parent_in_git(repository.id, parent.filter(|_| knows_git), tip.as_ref(), proposal).boxed(),
+                )?;
                 let seen = first_files.iter().copied().zip(&first.roots).collect();
                 let (relies_on_roots, rootless) =
                     self.require_roots(repository.id, &edit, proposal, &seen).await?;
@@ -138,9 +143,15 @@ impl Catalog {
                     return Ok(None);
                 }
                 let roots = self.store.prepare_roots(repository.id, &proposal.inline, &rootless);
-                Ok(Some((tree, edit, conditions, roots.boxed().await?)))
+                let mut git = None;
+                if knows_git && in_git.is_some() == parent.is_some() {
+                    let base = (repository.id, in_git.map(|it| it.tree));
+                    let draft = self.draft_git_trees(base, (&edit, &tree), &proposal.inline).await?;
+                    git = Some((draft, Vec::from_iter(in_git.map(|it| it.id))));
+                }
+                Ok(Some((tree, edit, git, conditions, roots.boxed().await?)))
             };
-            let (tree, edit, conditions, returning) = match drafted.await {
+            let (tree, edit, git, conditions, returning) = match drafted.await {
                 Ok(Some(drafted)) => drafted,
                 Ok(None) => continue,
                 // What is missing may have been cleared away with the whole repository.
@@ -159,31 +170,46 @@ impl Catalog {
                 date: Timestamp::now(),
                 merge: None,
             };
-            let mut transaction = tree.save().await?;
-            self.index_paths(&mut transaction, repository.id, proposal.id, Some(&branch), &edit)
-                .await?;
-            // The commit's message needs room too.
-            if transaction.bytes() + returning.transaction().bytes() > MAX_BYTES * 3 / 4 {
-                let empty = Transaction::new(repository.id.partition());
-                let nodes = std::mem::replace(&mut transaction, empty);
-                self.commit_while_alive(repository.id, nodes).await?;
+            let mut own = conditions;
+            let id = git.as_ref().map_or(proposal.id, |(draft, parents)| {
+                draft.put_commit(&mut own, repository.id, (&commit, parents), proposal.id).into()
+            });
+            let git = git.map(|(draft, _)| draft);
+            let head = commit.put(&mut own, repository.id, id);
+            branch.put(&mut own, repository.id, Some(head));
+            FileAdded::note(&mut own, repository.id, edit.puts("").map(|(_, file)| file.size));
+            if knows_git {
+                own.put(&Tip::key(repository.id, &proposal.branch), &Tip::after(id, git.as_ref()));
             }
-            transaction.include(&conditions);
+            if id != proposal.id {
+                own.put(&Receipt::key(repository.id, proposal.id), &Receipt(head));
+            }
+            own.include(returning.transaction());
+            let mut transaction = tree.save().await?;
+            self.index_paths(&mut transaction, repository.id, id, Some(&branch), &edit).await?;
+            self.add_guide(&mut own, repository, &branch, head).await?;
+            let mut objects = Transaction::new(repository.id.partition());
+            git.iter().for_each(|draft| objects.include(&draft.rest));
+            let parts = [&own, &transaction, &objects];
+            // The race's conditions need room too.
+            let goes_ahead = parts.iter().map(|it| it.bytes()).sum::<usize>() > MAX_BYTES * 7 / 8
+                || parts.iter().map(|it| it.operations()).sum::<usize>() > MAX_OPERATIONS * 7 / 8;
+            tokio::try_join!(biased;
+                self.flush_if(goes_ahead && !transaction.is_empty(), repository.id, &mut transaction),
+                self.flush_if(goes_ahead && !objects.is_empty(), repository.id, &mut objects),
+            )?;
+            transaction.include(&objects);
+            transaction.include(&own);
             transaction.include(&race.conditions_now(own_claim).await?);
-            let sizes = edit.puts("").map(|(_, file)| file.size);
-            FileAdded::note(&mut transaction, repository.id, sizes);
-            let head = commit.put(&mut transaction, repository.id, proposal.id);
-            branch.put(&mut transaction, repository.id, Some(head));
-            self.add_guide(&mut transaction, repository, &branch, head).await?;
             if own_claim.is_some() {
                 transaction.delete(&race.key);
             }
-            transaction.include(returning.transaction());
 
             fault::gate("commit-before-ref").await;
             let is_committed = self.metadata.commit(transaction).await?.is_committed();
             self.store.end_return(returning, is_committed).await;
             if is_committed {
+                git.into_iter().for_each(|draft| draft.remember(self, repository.id));
                 return Ok(head);
             }
             race.lose(attempt, began.elapsed()).await;
@@ -196,7 +222,7 @@ impl Catalog {
 
     /// Refuses what [`Self::commit`] would refuse just now, absent roots aside, and writes nothing.
     pub async fn rehearse(&self, repository: &Repository, proposal: &Proposal) -> Result<()> {
-        if let Standing::At(parent, _) = self.standing(repository, proposal).await? {
+        if let Standing::At(parent, ..) = self.standing(repository, proposal).await? {
             self.draft_tree(repository.id, parent, proposal).await?;
         }
         Ok(())
@@ -220,10 +246,14 @@ impl Catalog {
         }
         let id = repository.id;
         let keys = (Commit::key(id, proposal.id), id.key::<Retired>(), branch.key(id));
-        let keys =
-            (keys, ObservedRoots::keys(id, files), CommitPriority::key(id, &proposal.branch));
-        let (found, roots, claim) = self.metadata.get_together(keys).await?;
+        let of_git = (Receipt::key(id, proposal.id), Tip::key(id, &proposal.branch));
+        let claim_key = CommitPriority::key(id, &proposal.branch);
+        let keys = (keys, ObservedRoots::keys(id, files), claim_key, of_git);
+        let (found, roots, claim, (receipt, tip)) = self.metadata.get_together(keys).await?;
         let witness = ObservedRoots::read(id, roots);
+        if let Some(receipt) = receipt {
+            return Ok((Standing::Landed(receipt.value.0), witness, claim));
+        }
         let seen = match found {
             (Some(ours), ..) => {
                 return Ok((Standing::Landed(ours.value.head(proposal.id)), witness, claim));
@@ -233,7 +263,7 @@ impl Catalog {
             (None, None, None) if branch == RefName::main() && proposal.parent.is_none() => {
                 let is_the_default = self.conventions(id).await?.default_branch() == branch;
                 return is_the_default
-                    .then_some((Standing::At(None, None), witness, claim))
+                    .then_some((Standing::At(None, None, None), witness, claim))
                     .ok_or_else(no_branch);
             }
             (None, None, seen) => seen.ok_or_else(no_branch)?,
@@ -243,8 +273,25 @@ impl Catalog {
             Some(digits) if !head.commit.to_string().starts_with(&digits.to_ascii_lowercase()) => {
                 Err(Error::StaleParent(head.commit))
             }
-            _ => Ok((Standing::At(Some(head), Some(seen.version)), witness, claim)),
+            _ => Ok((Standing::At(Some(head), Some(seen.version), tip.map(|it| it.value)), witness, claim)),
         }
+    }
+
+    /// What git knows the parent as. It reads the trees that the changes touch, while the catalog's are read.
+    async fn parent_in_git(
+        &self,
+        repository: RepositoryId,
+        parent: Option<Head>,
+        tip: Option<&Tip>,
+        proposal: &Proposal,
+    ) -> Result<Option<InGit>> {
+        let Some(parent) = parent else { return Ok(None) };
+        let in_git = self.in_git(repository, parent.commit, tip).await?;
+        if let Some(InGit { tree, .. }) = in_git {
+            let paths = Vec::from_iter(proposal.changes.iter().map(Change::path));
+            self.prepare_git_trees(repository, tree, &paths).await?;
+        }
+        Ok(in_git)
     }
 
     /// Checks the changes against the parent's tree, and applies them in memory. Also returns
@@ -267,6 +314,7 @@ impl Catalog {
             let found = match change {
                 Change::Put(path, file) => {
                     check_path(path)?;
+                    check_git_path(path, false)?;
                     edit.put(path.clone(), *file);
                     true
                 }
@@ -335,5 +383,5 @@ enum Standing {
     /// An earlier attempt made the commit.
     Landed(Head),
     /// The branch stands here, and its record has this version, unless it has yet to begin.
-    At(Option<Head>, Option<Version>),
+    At(Option<Head>, Option<Version>, Option<Tip>),
 }

@@ -87,6 +87,8 @@ pub enum Error {
     TagOfPruned { path: String, sha256: Sha256 },
     #[error("the branch has moved on to {0}: commit again with that as the parent")]
     StaleParent(CommitId),
+    #[error("{0} has moved since you last fetched it: fetch first")]
+    RefMoved(RefName),
     #[error("this commit has lost both its client and its turn: send it again")]
     Abandoned,
     #[error("too many writers are changing this repository at once: try again")]
@@ -128,6 +130,7 @@ impl Error {
             | Self::RefExists(_)
             | Self::TagOfPruned { .. }
             | Self::StaleParent(_)
+            | Self::RefMoved(_)
             | Self::Abandoned => ErrorKind::Conflict,
             Self::BeyondRecall(_) => ErrorKind::NotFound,
             Self::NameInUse(_) | Self::UndeleteOvertaken => ErrorKind::Conflict,

@@ -68,6 +68,12 @@ impl GitId {
     }
 }
 
+impl From<&gix_hash::oid> for GitId {
+    fn from(id: &gix_hash::oid) -> Self {
+        Self(id.as_bytes().try_into().expect("only SHA-1 is asked for"))
+    }
+}
+
 impl From<CommitId> for GitId {
     fn from(id: CommitId) -> Self {
         Self(id.0)

@@ -81,14 +81,13 @@ impl Catalog {
     ) -> Result<()> {
         self.copy_table::<Conventions>(from, to, |_| true).await?;
         self.copy_table::<FewestDigits>(from, to, |_| true).await?;
-        self.copy_table::<TagObject>(from, to, |_| true).await?;
         self.copy_table::<PointerLength>(from, to, |_| true).await?;
         self.copy_table::<IndexedFromStart>(from, to, |_| true).await?;
         self.copy_table::<LastAdded>(from, to, |_| true).await?;
         self.copy_table::<DeletedHead>(from, to, |_| true).await?;
         self.copy_table::<Squashed>(from, to, |_| true).await?;
         self.copy_table::<MayHaveDropped>(from, to, |_| true).await?;
-        self.copy_git_objects(from, to).await?;
+        self.copy_git_records(from, to).await?;
         self.copy_table::<Node>(from, to, |_| true).await?;
         self.copy_table::<Commit>(from, to, |key| commits.binary_search(key).is_ok()).await
     }
@@ -175,7 +174,7 @@ impl Catalog {
         self.metadata.delete_all(id.key::<StandingRule>()).await?;
         self.metadata.delete_all(id.key::<Commit>()).await?;
         self.metadata.delete_all(id.key::<Node>()).await?;
-        self.clear_git_objects(id).await?;
+        self.clear_git_records(id).await?;
         Ok(self.metadata.delete_all(id.key::<Incarnation>()).await?)
     }
 

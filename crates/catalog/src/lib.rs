@@ -67,7 +67,7 @@ pub use copied_refs::CopiedRefs;
 pub use corrupt_partials::CorruptPartial;
 pub use downloaded::Download;
 pub use error::{Error, Result};
-pub use git::{GitKind, GitObject, GitWriter, SpecialEntry, SpecialKind};
+pub use git::{GitKind, GitObject, GitReader, GitRef, GitRefMove, GitWriter, PushedCommit, SpecialEntry, SpecialKind, check_git_path};
 pub use history::{Commit, HistoryCursor, Merge, Run};
 pub use id::{BlobId, CommitId, GitId, lfs_pointer};
 pub use imported::{
@@ -117,6 +117,7 @@ pub struct Catalog {
 /// What one node remembers. Losing any of it costs only time.
 struct Memory {
     nodes: tree::NodeCache,
+    git: git::recent::RecentCache,
     heads: Cache<(RepositoryId, Option<Version>, CommitId), Head>,
     /// The commits that squashes have dropped, in order.
     dropped: Cache<(RepositoryId, Version), Arc<[CommitId]>, squash::ByCommits>,
@@ -145,6 +146,7 @@ impl Catalog {
         store.learn_tenures(|metadata, ids| Box::pin(incarnation::tenures(metadata, ids)));
         let memory = Memory {
             nodes: Cache::with_weighter(CACHED_ITEMS / 4, NODE_CACHE_BYTES, tree::ByWeight),
+            git: git::recent::new_cache(),
             heads: Cache::new(CACHED_ITEMS),
             // With so few expected items it has one shard, and the longest history fits.
             dropped: Cache::with_weighter(32, DROPPED_CACHE_BYTES, squash::ByCommits),
@@ -165,6 +167,15 @@ impl Catalog {
             memory: Arc::new(memory),
             kept_private: Arc::default(),
         }
+    }
+
+    /// Writes and empties a `batch` of such records as the next method takes, if that `is_due`.
+    async fn flush_if(&self, is_due: bool, repository: RepositoryId, batch: &mut Transaction) -> Result<()> {
+        if !is_due {
+            return Ok(());
+        }
+        let full = std::mem::replace(batch, Transaction::new(repository.partition()));
+        self.commit_while_alive(repository, full).await
     }
 
     /// Writes immutable records, but not behind the collector, which clears deleted repositories.

@@ -61,7 +61,8 @@ impl Rebase {
         for _ in (base.height..head.height).take(Self::MAX_COMMITS) {
             let commit = catalog.stored_commit(id, next).await?;
             later.turn_to(commit.tree);
-            if !later.has_exactly(&expected, &mut compared).await? {
+            // The branch may have stood at any of a merge's parents.
+            if commit.merge.is_some() || !later.has_exactly(&expected, &mut compared).await? {
                 break;
             }
             next = commit.parent.ok_or_else(stale)?;

@@ -10,11 +10,12 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_accounts::Grants;
 use tessera_metadata::{
-    Error as MetadataError, Key, Keys, Metadata, Outcome, Record, Transaction, Version, Versioned,
+    Error as MetadataError, FormatLevel, Key, Keys, Metadata, Outcome, Record, Transaction, Version, Versioned,
 };
 use tessera_runtime::{ErrorKind, Timestamp, patiently};
 use tessera_store::{RepositoryId, Retired};
 
+use crate::git::{GitDraft, Tip};
 use crate::incarnation::Incarnation;
 use crate::{
     Catalog, Commit, CommitId, Error, MAX_ATTEMPTS, RefName, RepositoryName, Result, TreeId,
@@ -291,6 +292,7 @@ impl Catalog {
         private: bool,
         author: &str,
     ) -> Result<Repository> {
+        let has_git = self.metadata.has_format(FormatLevel::FIVE).await?;
         let add_first_commit = |transaction: &mut Transaction, record: &mut RepositoryRecord| {
             let first = Commit {
                 parent: None,
@@ -302,7 +304,14 @@ impl Catalog {
                 date: record.created_at,
                 merge: None,
             };
-            let head = first.put(transaction, id, CommitId::random());
+            let mut commit = CommitId::random();
+            if has_git {
+                let draft = GitDraft::empty(id);
+                transaction.include(&draft.rest);
+                commit = draft.put_commit(transaction, id, (&first, &[]), commit).into();
+                transaction.put(&Tip::key(id, RefName::main().short()), &Tip::after(commit, Some(&draft)));
+            }
+            let head = first.put(transaction, id, commit);
             RefName::main().put(transaction, id, Some(head));
             transaction.put(&id.key(), &crate::IndexedFromStart);
         };

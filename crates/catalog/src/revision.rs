@@ -57,7 +57,7 @@ impl Conventions {
     }
 }
 
-/// An annotated tag's git object. The legacy hub listed its id in place of the commit's.
+/// Another id for a commit: that of an annotated tag's object, or of the commit's twin in git.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TagObject {
     /// The commit that it stands for.

@@ -16,6 +16,7 @@ use tessera_metadata::{FormatLevel, Key, Record, Transaction, Version};
 use tessera_runtime::Timestamp;
 use tessera_store::{CommitPriority, RepositoryId, Retired};
 
+use crate::git::{GitDraft, Receipt};
 use crate::outdated::DeletedHead;
 use crate::{
     Catalog, Commit, CommitId, Error, MAX_ATTEMPTS, RefName, Repository, Result, Snapshot,
@@ -54,7 +55,7 @@ fn key(repository: RepositoryId, commit: CommitId) -> Key<Squashed> {
 
 #[tessera_runtime::boxed]
 impl Catalog {
-    /// Squashes a branch into the new commit `new`. Safe to repeat with the same id.
+    /// Squashes a branch into a new commit. Safe to repeat with the same random id `new`.
     pub async fn squash(
         &self,
         repository: &Repository,
@@ -66,10 +67,10 @@ impl Catalog {
         let (id, name) = (repository.id, RefName::Branch(branch.to_owned()));
         let missing = || Error::RevisionNotFound(branch.to_owned());
         let ref_key = name.fits_a_key().then(|| name.key(id)).ok_or_else(missing)?;
-        let (claim_key, mark) = (CommitPriority::key(id, branch), key(id, new));
+        let (claim_key, receipt) = (CommitPriority::key(id, branch), Receipt::key(id, new));
         let (title, message) = text.split_once('\n').unwrap_or((text, ""));
         for _ in 0..MAX_ATTEMPTS {
-            let keys = (&ref_key, &claim_key, &mark, id.key::<Retired>());
+            let keys = (&ref_key, &claim_key, &receipt, id.key::<Retired>());
             let (seen, claim) = match self.metadata.get_together(keys).await? {
                 (_, _, Some(_landed), _) => return Ok(()),
                 (.., Some(_retired)) => return Err(repository.not_found()),
@@ -98,10 +99,18 @@ impl Catalog {
             self.store.require_alive(&mut transaction, id);
             transaction.require(&ref_key, Some(version));
             transaction.require(&claim_key, None);
-            transaction.put(&mark, &Squashed);
+            let made = match self.in_git(id, head.commit, None).await? {
+                Some(theirs) => {
+                    let draft = GitDraft::of_stored(id, theirs.tree);
+                    draft.put_commit(&mut transaction, id, (&commit, &[]), new).into()
+                }
+                None => new,
+            };
+            transaction.put(&key(id, made), &Squashed);
             transaction.put(&id.key(), &MayHaveDropped);
             DeletedHead::note(&mut transaction, id, head);
-            let head = commit.put(&mut transaction, id, new);
+            let head = commit.put(&mut transaction, id, made);
+            transaction.put(&receipt, &Receipt(head));
             name.put(&mut transaction, id, Some(head));
             if self.metadata.commit(transaction).await?.is_committed() {
                 return Ok(());

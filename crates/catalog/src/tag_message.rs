@@ -9,7 +9,7 @@ use tessera_metadata::{Key, Record, Transaction};
 use tessera_runtime::charge;
 use tessera_store::{RepositoryId, Retired};
 
-use crate::{Catalog, CommitId, Error, MAX_ATTEMPTS, RefName, Result};
+use crate::{Catalog, CommitId, Error, GitId, MAX_ATTEMPTS, RefName, Result};
 
 /// The message that a tag was created with.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,6 +33,14 @@ pub(crate) enum Event {
     DeletedThere,
     /// The tag was made or deleted here, and so after all that the legacy hub did to it.
     ChangedHere,
+    /// The same, but git made it, with this object. It needs format level five.
+    Pushed(GitId),
+}
+
+impl Event {
+    fn is_here(self) -> bool {
+        matches!(self, Self::ChangedHere | Self::Pushed(_))
+    }
 }
 
 impl Record for TagMessage {
@@ -48,9 +56,18 @@ impl TagMessage {
         commit: CommitId,
         text: &str,
     ) {
-        let (key, text) = (key(repository, tag), text.to_owned());
         // Even with no words it outdates a late answer of the legacy hub, and an imported tag's object.
-        let event = Event::ChangedHere;
+        Self::set_as(transaction, repository, tag, (commit, text), Event::ChangedHere);
+    }
+
+    pub(crate) fn set_as(
+        transaction: &mut Transaction,
+        repository: RepositoryId,
+        tag: &str,
+        (commit, text): (CommitId, &str),
+        event: Event,
+    ) {
+        let (key, text) = (key(repository, tag), text.to_owned());
         transaction.put(&key, &Self { commit, text, unused: 0, event, generation: 0 });
     }
 }
@@ -92,9 +109,8 @@ impl Catalog {
         transaction.require(&key, seen.as_ref().map(|seen| seen.version));
         let seen = seen.map(|seen| seen.value);
         let (commit, text, event) = match (made, &seen) {
-            (None, None) | (_, Some(TagMessage { event: Event::ChangedHere, .. })) => {
-                return Ok(transaction);
-            }
+            (None, None) => return Ok(transaction),
+            (_, Some(seen)) if seen.event.is_here() => return Ok(transaction),
             (Some((commit, text)), _) => (commit, text.to_owned(), Event::MadeThere),
             (None, Some(seen)) => (seen.commit, String::new(), Event::DeletedThere),
         };
@@ -128,7 +144,7 @@ impl Catalog {
     /// The tags that have been made or deleted here, and so are no longer the legacy hub's.
     pub(crate) async fn tags_changed_here(&self, id: RepositoryId) -> Result<BTreeSet<RefName>> {
         let records = self.metadata.scan_all(id.key::<TagMessage>());
-        let changed = records.try_filter(|(_, it)| ready(it.value.event == Event::ChangedHere));
+        let changed = records.try_filter(|(_, it)| ready(it.value.event.is_here()));
         Ok(changed.map_ok(|(key, _)| tag_in(&key)).try_collect().await?)
     }
 
@@ -150,7 +166,7 @@ impl Catalog {
         message: &TagMessage,
     ) -> Result<()> {
         let stays = |own: &TagMessage| {
-            own.event == Event::ChangedHere || own.generation >= message.generation
+            own.event.is_here() || own.generation >= message.generation
         };
         for _ in 0..MAX_ATTEMPTS {
             let (own, retired) = self.metadata.get_together((key, heir.key::<Retired>())).await?;

@@ -10,7 +10,7 @@ use crate::csrf::refuse_passed_forgery;
 use crate::error::{Error, Result};
 use crate::request::BaseUrl;
 use crate::spellings::Patterns;
-use crate::{Shared, renamed};
+use crate::{Shared, git, renamed};
 
 const CHUNK_API: &str = "/-/cas/";
 /// Only we give out such paths. Their tickets and passes are not for another server to see.
@@ -64,7 +64,10 @@ impl<'a> Elsewhere<'a> {
 
 pub(crate) async fn answer(gateway: Shared, ours: Patterns, request: Request) -> Result<Response> {
     let meter = meter_for(request.extensions(), gateway.limits.memory());
-    meter.run(Box::pin(redirect_or_pass(&gateway, &ours, request))).await?
+    match git::Route::of(&request) {
+        Some(route) => meter.run(Box::pin(git::answer(&gateway, route, request))).await?,
+        None => meter.run(Box::pin(redirect_or_pass(&gateway, &ours, request))).await?,
+    }
 }
 
 /// For a path that we serve only with other methods.

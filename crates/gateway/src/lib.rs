@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `api/` | the Hub API: repositories, refs, trees, commits, and `resolve` |
 //! | `lfs/` | Git LFS: batches, and whole-file uploads to signed URLs |
+//! | `git/` | git's smart HTTP: clones, fetches and pushes |
 //! | `bridge/` | whole files and byte ranges, rebuilt from chunks |
 //! | `chunk_api/` | Xet: tokens, deduplication, packs, shards and reconstructions |
 //! | `compat/` | workarounds for particular clients, which the routes call |
@@ -18,6 +19,7 @@ mod cors;
 mod csrf;
 mod error;
 mod fallback;
+mod git;
 mod lfs;
 mod refusals;
 mod renamed;
@@ -47,6 +49,8 @@ pub use crate::compat::stale_cache::{Closing, guard_caches, needs_cache_guard};
 pub use crate::cors::Cors;
 pub use crate::error::Error;
 pub use crate::fallback::FallbackServer;
+pub use crate::git::bodies::{FetchBody, PushStart};
+pub use crate::git::refusals::{refuse_advertisement, refuse_request};
 pub use crate::request::shown_token;
 use crate::spellings::Patterns;
 pub use crate::unserved::spaces_in;

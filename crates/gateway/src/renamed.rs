@@ -98,7 +98,7 @@ fn ownerless_name(path: &str) -> Option<(usize, RepositoryName)> {
 }
 
 /// To the same path and query, with `new` in the place of these segments.
-async fn redirect_to(
+pub(crate) async fn redirect_to(
     gateway: &Shared,
     head: &mut Parts,
     old: Range<usize>,

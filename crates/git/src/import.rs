@@ -7,13 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::stream;
-use gix_object::TreeRef;
 use tessera_catalog::{
     CommitId, File, GitId, GitKind, GitObject, GitWriter, SpecialEntry, SpecialKind, Tree,
 };
 use tessera_store::{DeclaredFile, Origin, WriteOptions};
 
-use crate::pack::id_of;
+use crate::parse::{links, parse_tree};
 use crate::{Error, Objects, Pack, Result};
 
 /// The deepest folder that git itself reads.
@@ -178,13 +177,13 @@ impl Import<'_> {
         }
         let (mut steps, mut not_sent) = (Vec::new(), Vec::new());
         for entry in &tree.entries {
-            let (id, mode) = (id_of(entry.oid), entry.mode);
+            let (id, mode) = (GitId::from(entry.oid), entry.mode);
             let path = format!("{prefix}{}", String::from_utf8_lossy(entry.filename));
             let old = before.get(entry.filename).copied();
             if mode.is_tree() {
                 let prefix = path + "/";
                 listed.remove(&prefix);
-                let before = old.filter(|old| old.mode.is_tree()).map(|old| id_of(old.oid));
+                let before = old.filter(|old| old.mode.is_tree()).map(|old| GitId::from(old.oid));
                 steps.extend((before != Some(id)).then_some(Step::Enter { id, prefix, before }));
                 continue;
             }
@@ -294,12 +293,4 @@ impl Objects<'_> {
             Err(error) => Err(error),
         }
     }
-}
-
-fn links(kind: GitKind, id: GitId, bytes: &[u8]) -> Result<Vec<GitId>> {
-    kind.links(bytes).ok_or_else(|| Error::malformed(format!("the object {id}")))
-}
-
-fn parse_tree(bytes: &[u8]) -> Result<TreeRef<'_>> {
-    TreeRef::from_bytes(bytes, gix_hash::Kind::Sha1).map_err(Error::malformed)
 }

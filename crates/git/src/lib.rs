@@ -1,4 +1,4 @@
-//! Git's formats, and the way between them and the catalog's table of objects. It makes no request.
+//! Git's protocol and formats, and the way between them and the catalog's table of objects. It makes no request.
 //!
 //! | File | Its job |
 //! |---|---|
@@ -6,11 +6,18 @@
 //! | `pack.rs` | Holds a pack, and finds its objects by the ids that their bytes have |
 //! | `plan.rs` | Which fetches bring what the table lacks |
 //! | `import.rs` | Checks a pack against the catalog's files, and stores it |
-//! | `read.rs` | Any object's exact bytes |
+//! | `read.rs`, `parse.rs` | Any object's exact bytes, and what they say |
+//! | `advertise.rs` | The refs as git is shown them |
+//! | `fetch/` | Serves clones and fetches |
+//! | `push/` | Checks and stores a push |
 
+mod advertise;
+mod fetch;
 mod import;
 mod pack;
+mod parse;
 mod plan;
+mod push;
 mod read;
 pub mod wire;
 
@@ -18,6 +25,9 @@ use tessera_catalog::{Catalog, CommitId, GitId};
 use tessera_runtime::ErrorKind;
 use tessera_store::{RepositoryId, Store};
 
+pub use advertise::{Refs, Service};
+pub use fetch::{Command, Reply, Sender};
+pub use push::{Allowed, Commands, MAX_INLINE_BYTES, Push, Update};
 pub use import::Differences;
 pub use pack::{Pack, Spool};
 pub use wire::Fetch;
@@ -39,7 +49,19 @@ pub enum Error {
     Differs { commit: CommitId, path: String },
     #[error("the blob {0} is a file that has been purged or blocked")]
     Withheld(GitId),
-    #[error("the object {0} does not have the bytes of its id: run `tessera check`")]
+    #[error("{0:?} has been purged or blocked, and git cannot do without it. Delete that path by the API, and then clone with --depth 1 or squash the branch. Or clone with --filter=blob:none")]
+    WithheldAt(String),
+    #[error("{0:?} has the bytes of a purged file, which git may not bring back: take it out of these commits")]
+    Purged(String),
+    #[error("not our ref {0}")]
+    NotOffered(GitId),
+    #[error("this server does not have {0}")]
+    Unsupported(String),
+    #[error("a push is limited to {0}: push some of it first")]
+    TooMuch(&'static str),
+    #[error("{0}")]
+    Declined(String),
+    #[error("the object {0} is missing, or does not have the bytes of its id: run `tessera check`")]
     Damaged(GitId),
     #[error("a pack could not be kept in a temporary file: {0}. Set TMPDIR to a folder with room")]
     Spool(#[from] std::io::Error),
@@ -55,7 +77,8 @@ impl Error {
         match self {
             Self::Malformed(_) | Self::Refused(_) | Self::Missing(_) => ErrorKind::Invalid,
             Self::Differs { .. } => ErrorKind::Conflict,
-            Self::Withheld(_) => ErrorKind::NotFound,
+            Self::Purged(_) | Self::Unsupported(_) | Self::TooMuch(_) | Self::Declined(_) => ErrorKind::Invalid,
+            Self::Withheld(_) | Self::WithheldAt(_) | Self::NotOffered(_) => ErrorKind::NotFound,
             Self::Damaged(_) => ErrorKind::Corrupt,
             Self::Spool(_) => ErrorKind::Retry,
             Self::Catalog(error) => error.kind(),

@@ -1,13 +1,21 @@
-//! Git's packet lines, and the messages of a fetch over HTTP.
+//! Git's packet lines, and the messages by which we fetch from another server.
 
 use bytes::{Buf, Bytes, BytesMut};
 use gix_packetline::blocking_io::encode;
-use gix_packetline::{PacketLineRef, decode};
+use gix_packetline::{Channel, PacketLineRef, decode};
 use tessera_catalog::GitId;
 
 use crate::{Error, Result};
 
-const DATA_BAND: u8 = 1;
+/// Ends a list of lines.
+pub const FLUSH: &[u8] = b"0000";
+/// Parts the sections of a message in protocol 2.
+pub(crate) const DELIMITER: &[u8] = b"0001";
+/// Stands for no object.
+pub const NO_ID: &str = "0000000000000000000000000000000000000000";
+
+const MOST_BAND_BYTES: usize = 65_515;
+pub(crate) const DATA_BAND: u8 = 1;
 const PROGRESS_BAND: u8 = 2;
 const ERROR_BAND: u8 = 3;
 
@@ -36,6 +44,27 @@ pub fn next_line<'a>(bytes: &mut &'a [u8]) -> Line<'a> {
         PacketLineRef::Flush => Line::Flush,
         PacketLineRef::Delimiter | PacketLineRef::ResponseEnd => Line::Malformed,
     }
+}
+
+/// Adds a line of text, which must be short and not empty.
+pub fn put_line(out: &mut Vec<u8>, text: &str) {
+    encode::text_to_write(text.as_bytes(), out).expect("the line is short");
+}
+
+/// Bytes as the lines of the band that carries a pack or a report.
+pub(crate) fn in_data_band(bytes: &[u8]) -> Vec<u8> {
+    let mut out = Vec::with_capacity(bytes.len() + bytes.len() / 1024 + 16);
+    for some in bytes.chunks(MOST_BAND_BYTES) {
+        encode::band_to_write(Channel::Data, some, &mut out).expect("the line is short");
+    }
+    out
+}
+
+/// The line that ends a reply in bands, and makes git show these words.
+pub fn in_error_band(words: &str) -> Vec<u8> {
+    let mut out = Vec::new();
+    encode::band_to_write(Channel::Error, format!("{words:.2000}\n").as_bytes(), &mut out).expect("the line is short");
+    out
 }
 
 /// The lines of so many `lists`, without capabilities. `None` unless all are whole.
@@ -78,9 +107,7 @@ impl Fetch {
         rest.push("done".into());
         let lines = |lines: &[String]| {
             let mut bytes = Vec::new();
-            for line in lines {
-                encode::text_to_write(line.as_bytes(), &mut bytes).expect("the line is short");
-            }
+            lines.iter().for_each(|line| put_line(&mut bytes, line));
             bytes
         };
         match protocol {

@@ -23,10 +23,7 @@ use tokio::time::Instant;
 
 use crate::concurrent_delete::leaves_doubt;
 use crate::key_commit::KeyCommit;
-use crate::{Error, Hub, Result, hold};
-
-/// The largest file that a commit may carry inline.
-pub const MAX_INLINE_BYTES: usize = 10 << 20;
+use crate::{Error, Hub, MAX_INLINE_BYTES, Result, hold};
 
 const MAX_OPERATIONS: usize = 100_000;
 pub(crate) const MAX_MESSAGE_BYTES: usize = 128 << 10;

@@ -17,6 +17,11 @@ impl Hub {
         if !hold(|| self.catalog.is_dropped(snapshot, snapshot.head.commit)).await? {
             return Ok(true);
         }
+        self.is_writer(caller, repository).await
+    }
+
+    /// Whether a caller who was admitted to read the repository may write to it too.
+    pub(crate) async fn is_writer(&self, caller: &Caller, repository: &Repository) -> Result<bool> {
         // A legacy token may have been examined for a read only.
         let intent = Some((&repository.name, Access::Write));
         let caller = match caller.secret() {

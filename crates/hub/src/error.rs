@@ -148,6 +148,10 @@ pub enum Error {
         "markers/narrowings/{0} is damaged in every cell. It records a right that was taken away: delete it from the cells, run this again, and then take that right away again"
     )]
     NarrowingDamaged(String),
+    #[error("the git history of {} has yet to be fetched from the legacy hub: try again later, or ask an operator to run `migrate verify`", .0.owner_and_name())]
+    GitNotImported(RepositoryName),
+    #[error(transparent)]
+    Git(tessera_git::Error),
     #[error(transparent)]
     Legacy(#[from] upstream::Error),
     /// A step of the takeover's own failed. It may have been a write that is safe to repeat, so `kind`
@@ -202,6 +206,8 @@ impl Error {
             Self::InvalidRebase | Self::UnsupportedOption(_) => ErrorKind::Invalid,
             Self::NoLegacyHub => ErrorKind::Internal,
             Self::DamagedOnLegacy(_) | Self::NarrowingDamaged(_) => ErrorKind::Corrupt,
+            Self::GitNotImported(_) => ErrorKind::Conflict,
+            Self::Git(error) => error.kind(),
             Self::Legacy(error) => error.kind(),
             Self::Takeover { kind, .. } => *kind,
             Self::Accounts(error) => error.kind(),

@@ -50,6 +50,10 @@ impl Hub {
         if hold(|| self.catalog.has_keys(name, *repository)).await? {
             return Ok(true);
         }
+        // Like a squash, a forced push hides earlier versions. It may also return to a commit that is known here.
+        if hold(|| self.catalog.was_rewritten(*repository)).await? {
+            return Ok(true);
+        }
         let etag = file.etag();
         let key = |commit| Sha256::of(format!("{name}\0{commit}\0{etag}\0{path}").as_bytes());
         if let Some(known) = self.overwrites.known.get(&key(*commit)) {

@@ -1,23 +1,16 @@
 //! Which of git's objects a request asks for. The hub serves one by its id although no ref reaches it.
 
 use std::collections::BTreeSet;
-use std::io::Read;
 
-use axum::http::header::CONTENT_ENCODING;
-use axum::http::{HeaderMap, StatusCode, Uri};
+use axum::http::{HeaderMap, Uri};
 use bytes::Bytes;
-use flate2::read::MultiGzDecoder;
 use percent_encoding::percent_decode_str;
-use tessera_gateway::Error;
+use tessera_gateway::FetchBody;
 use tessera_http::{Incoming, try_charge};
 use tessera_legacy::plain_segments;
 
 use crate::Result;
 
-/// Git's own server takes no more.
-const MAX_FETCH_BYTES: usize = 10 << 20;
-const FETCH_LIMIT: &str = "the request of a fetch is limited to 10 MiB";
-const MOST_EXPANSION: usize = 1032;
 const SHORTEST_ID: usize = 4;
 const WHOLE_ID: usize = 40;
 
@@ -37,23 +30,7 @@ pub(crate) async fn in_fetch(
     headers: &HeaderMap,
     body: &mut Incoming,
 ) -> Result<(Bytes, BTreeSet<String>, bool)> {
-    let sent = Bytes::from(body.whole(MAX_FETCH_BYTES, FETCH_LIMIT).await?);
-    let text = match headers.get(CONTENT_ENCODING).map(|it| it.as_bytes()) {
-        None => sent.clone(),
-        Some(b"gzip" | b"x-gzip") => {
-            try_charge(MAX_FETCH_BYTES.min(MOST_EXPANSION * sent.len())).await?;
-            let mut text = Vec::new();
-            let mut decoder = MultiGzDecoder::new(&sent[..]).take(MAX_FETCH_BYTES as u64 + 1);
-            if decoder.read_to_end(&mut text).map_err(Error::invalid)? > MAX_FETCH_BYTES {
-                return Err(Error::too_large(FETCH_LIMIT));
-            }
-            text.into()
-        }
-        Some(_) => {
-            let refusal = "compress a fetch with gzip, or not at all";
-            return Err(Error::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, refusal));
-        }
-    };
+    let FetchBody { sent, text } = FetchBody::read(headers, body).await?;
     try_charge(2 * text.len()).await?;
     let words = || text.split(|byte| *byte == b' ');
     // A clone that says where it is shallow can ask for what lies behind that.
@@ -70,6 +47,9 @@ fn is_id(word: &[u8]) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Read;
+
+    use axum::http::header::CONTENT_ENCODING;
     use flate2::Compression;
     use flate2::read::GzEncoder;
 

@@ -14,7 +14,7 @@
 //! | `ids.rs` | which of git's objects a request asks for |
 //! | `links.rs` | ties a URL that the hub has signed to its repository |
 //! | `reads.rs`, `writes.rs`, `unnamed.rs`, `rename.rs`, `spaces.rs` | each kind of request, from start to end |
-//! | `git.rs` | what a push asks for and was given, and refusals that git shows |
+//! | `git.rs` | what a push asks for and was given |
 
 mod credentials;
 mod git;
@@ -39,7 +39,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::Response;
 use bytes::Bytes;
-use tessera_gateway::{Error, FallbackServer};
+use tessera_gateway::{Error, FallbackServer, PushStart, refuse_advertisement, refuse_request};
 use tessera_http::Incoming;
 use tessera_hub::{Caller, Error as HubError, Hub, Repository, RepositoryName, hold};
 use tessera_hub_takeover::ProxyRules;
@@ -138,10 +138,10 @@ impl FallbackServer for Site {
         let body = Incoming::new(body).of_stranger(visit.caller.is_anonymous());
         match visit.answer(body).await {
             _ if let Some(refusal) = overflow.refusal().await => match action {
-                Action::Push => git::refuse_request(refusal, true),
+                Action::Push => refuse_request(refusal, true),
                 _ => Err(refusal),
             },
-            Err(refusal) if is_advertisement => Ok(git::refuse_advertisement(refusal)),
+            Err(refusal) if is_advertisement => Ok(refuse_advertisement(refusal)),
             answer => answer,
         }
     }
@@ -227,11 +227,13 @@ impl Visit {
                 format!("{name} has moved to new storage: ask again, by exactly that name");
             return self.refusal(of, Error::new(StatusCode::CONFLICT, message)).await;
         }
-        let lost = if self.route.is_git() { "git" } else { "this route" };
-        let message = format!(
-            "{name} has moved to new storage, which does not serve {lost}. All its files and history \
-             are there: use `hf download {name}` and `hf upload {name}`"
-        );
+        let message = match self.route.is_git() {
+            true => format!("{name} has moved to new storage: run this again, with exactly that name in the URL"),
+            false => format!(
+                "{name} has moved to new storage, which does not serve this route. All its files and history \
+                 are there: use git, or `hf download {name}` and `hf upload {name}`"
+            ),
+        };
         self.refusal(of, Error::new(StatusCode::GONE, message)).await
     }
 
@@ -249,11 +251,11 @@ impl Visit {
     /// Refuses a request whose body has not been read.
     async fn refuse(&self, refusal: Error, mut body: Incoming) -> Result<Response> {
         match self.route.action {
-            Action::Push => match git::Push::read(&mut body).await {
-                Ok(push) => git::refuse_request(refusal, push.has_bands),
+            Action::Push => match PushStart::read(&mut body).await {
+                Ok(push) => refuse_request(refusal, push.commands.has_bands),
                 Err(_) => Err(refusal),
             },
-            Action::Fetch if !self.head.method.is_safe() => git::refuse_request(refusal, false),
+            Action::Fetch if !self.head.method.is_safe() => refuse_request(refusal, false),
             _ => Err(refusal),
         }
     }

@@ -9,7 +9,7 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use tessera_gateway::Error;
+use tessera_gateway::{Error, refuse_request};
 use tessera_http::Incoming;
 use tessera_hub::{Repository, hold};
 use tessera_hub_takeover::Content;
@@ -17,7 +17,7 @@ use tessera_legacy::Error as LegacyError;
 use tessera_runtime::fault;
 
 use crate::route::Action;
-use crate::{Result, Visit, failed, git, ids};
+use crate::{Result, Visit, failed, ids};
 
 #[tessera_runtime::boxed]
 impl Visit {
@@ -36,7 +36,7 @@ impl Visit {
         fault::gate("passed-after-read").await;
         match self.check(of.as_ref(), reply.status, &reply.headers).await {
             Err(refusal) if self.route.is_git() && !self.head.method.is_safe() => {
-                return git::refuse_request(refusal, false);
+                return refuse_request(refusal, false);
             }
             checked => checked?,
         }

@@ -9,7 +9,8 @@ use axum::response::Response;
 use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use tessera_gateway::Error;
+use tessera_gateway::{Error, PushStart, refuse_request};
+use tessera_git::Commands;
 use tessera_http::Incoming;
 use tessera_hub::{Repository, hold};
 use tessera_hub_takeover::Error as TakeoverError;
@@ -17,8 +18,7 @@ use tessera_legacy::{self as legacy, PassedReply, PassedRequest};
 use tessera_runtime::ErrorKind;
 use tracing::Instrument;
 
-use crate::git::{self, Push};
-use crate::{Result, Visit, failed};
+use crate::{Result, Visit, failed, git};
 
 /// The reply to a push has a line for each ref, and whatever the hub's hooks print.
 const MAX_REPORT_BYTES: usize = 8 << 20;
@@ -38,22 +38,22 @@ impl Visit {
             let refusal = "send a push without compressing it again";
             return Err(Error::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, refusal));
         }
-        let push = Push::read(&mut body).await?;
+        let PushStart { commands: push, start, .. } = PushStart::read(&mut body).await?;
         let has_bands = push.has_bands;
-        let mut request = self.onward(std::slice::from_ref(&to), push.start.clone(), body).await?;
+        let mut request = self.onward(std::slice::from_ref(&to), start, body).await?;
         request.headers.remove(ACCEPT_ENCODING);
         // Before a large push, git tries its credentials with one that asks for nothing.
-        if push.is_empty() {
+        if push.updates.is_empty() {
             return self.relay(self.send(request).await?);
         }
         let pushed = to_the_end(async move { self.send_push(to, push, request).await }).await;
-        pushed.or_else(|refusal| git::refuse_request(refusal, has_bands))
+        pushed.or_else(|refusal| refuse_request(refusal, has_bands))
     }
 
     async fn send_push(
         self,
         to: Repository,
-        push: Push,
+        push: Commands,
         request: PassedRequest,
     ) -> Result<Response> {
         let passing = &self.site.passing;
@@ -74,9 +74,9 @@ impl Visit {
             Outcome::Unknown(_) => None,
         };
         let Some((moves, reply)) =
-            reply.and_then(|(report, reply)| Some((push.made(&report)?, reply)))
+            reply.and_then(|(report, reply)| Some((git::made(&push, &report)?, reply)))
         else {
-            passing.conclude_unanswered_push(write, push.asked()).await;
+            passing.conclude_unanswered_push(write, git::asked(&push)).await;
             return Err(unknown("the old hub did not say what became of it"));
         };
         let noted = self.note_use(Some(&to), reply.status).await;

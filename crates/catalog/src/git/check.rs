@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use futures::TryStreamExt;
 use tessera_store::RepositoryId;
 
+use super::reader::Held;
 use super::{GitKind, Stored, id_in};
 use crate::{Catalog, Error, GitId, Result};
 
@@ -19,7 +20,7 @@ impl Catalog {
             present.insert(id);
             let is_sound = match record.value {
                 Stored::File(file) => file.blob.0 == id.0,
-                Stored::Exact(kind, cut) => match cut.join(&self.metadata, repository).await {
+                Stored::Exact(kind, cut) => match cut.join(&mut Held::new(&self.metadata, repository)).await {
                     Err(Error::BrokenHistory) => false,
                     Err(error) => return Err(error),
                     Ok(bytes) => {

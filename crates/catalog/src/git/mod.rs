@@ -3,11 +3,28 @@
 //! A blob that is one of the catalog's files is stored as that [`File`], so its bytes are kept once, and
 //! purges, blocks and quotas apply to them. `tessera-git` fills the table and reads files' bytes.
 //!
+//! | File | Its job |
+//! |---|---|
+//! | `pieces.rs`, `reader.rs` | How long objects are stored, and how many objects are read |
+//! | `draft.rs`, `folders.rs`, `attributes.rs`, `recent.rs` | The objects of a commit by the API |
+//! | `twins.rs` | Those of a commit whose id is not git's |
+//! | `pushed_commits.rs`, `refs.rs` | What a push stores, and refs as git sees and moves them |
+//! | `copy.rs`, `check.rs` | The table as a whole |
+//!
 //! Invariant (kept): an object is stored after its pieces, and after every object that it names, a
 //! submodule's commit aside. So a commit that is here has its whole history here.
 
+mod attributes;
 mod check;
+mod copy;
+mod draft;
+mod folders;
 mod pieces;
+mod pushed_commits;
+mod reader;
+pub(crate) mod recent;
+mod refs;
+mod twins;
 
 use std::collections::BTreeSet;
 
@@ -17,9 +34,15 @@ use serde::{Deserialize, Serialize};
 use tessera_metadata::{FormatLevel, Key, Record, Transaction};
 use tessera_store::RepositoryId;
 
+pub(crate) use self::draft::{GitDraft, InGit, Receipt};
+pub use self::folders::check_git_path;
 use self::pieces::{Cut, Piece, PieceId};
+pub use self::pushed_commits::PushedCommit;
+pub use self::reader::GitReader;
+pub(crate) use self::recent::Tip;
+pub use self::refs::{GitRef, GitRefMove};
 use crate::tree::is_half_full;
-use crate::{Catalog, CommitId, Error, File, GitId, MAX_ATTEMPTS, Result};
+use crate::{Catalog, CommitId, File, GitId, Result};
 
 /// How many records are held in memory only to see that they are there.
 const READ_AT_ONCE: usize = 1000;
@@ -43,7 +66,7 @@ pub enum GitObject {
     File(File),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 enum Stored {
     Exact(GitKind, Cut),
     File(File),
@@ -52,6 +75,15 @@ enum Stored {
 impl Record for Stored {
     const TABLE: &'static str = tessera_metadata::table!("git-object", WithRepository);
     const REPEATABLE: bool = true;
+}
+
+impl reader::Holdable for Stored {
+    fn bytes(&self) -> usize {
+        match self {
+            Self::Exact(_, cut) => cut.bytes(),
+            Self::File(_) => 0,
+        }
+    }
 }
 
 impl Stored {
@@ -117,11 +149,7 @@ impl GitWriter<'_> {
 
     /// Stores what is left.
     pub async fn flush(&mut self) -> Result<()> {
-        let empty = Transaction::new(self.repository.partition());
-        match std::mem::replace(&mut self.batch, empty) {
-            batch if batch.operations() == 0 => Ok(()),
-            batch => self.catalog.commit_while_alive(self.repository, batch).await,
-        }
+        self.catalog.flush_if(!self.batch.is_empty(), self.repository, &mut self.batch).await
     }
 
     /// Most pieces of a large tree are those of its last version, and a read is cheaper than a write.
@@ -161,16 +189,9 @@ impl Catalog {
         repository: RepositoryId,
         ids: &[GitId],
     ) -> Result<Vec<Option<GitObject>>> {
-        let keys = Vec::from_iter(ids.iter().map(|id| Stored::key(repository, *id)));
-        let mut objects = Vec::with_capacity(ids.len());
-        for stored in self.metadata.get_many(&keys).await? {
-            objects.push(match stored.map(|it| it.value) {
-                Some(Stored::Exact(kind, cut)) => {
-                    Some(GitObject::Exact(kind, cut.join(&self.metadata, repository).await?))
-                }
-                Some(Stored::File(file)) => Some(GitObject::File(file)),
-                None => None,
-            });
+        let (mut reader, mut objects) = (self.git_reader(repository), Vec::with_capacity(ids.len()));
+        for (id, is_there) in ids.iter().zip(reader.prepare(ids).await?) {
+            objects.push(if is_there { reader.get(*id).await? } else { None });
         }
         Ok(objects)
     }
@@ -194,36 +215,6 @@ impl Catalog {
     pub async fn special_entries(&self, repository: RepositoryId) -> Result<Vec<SpecialEntry>> {
         let entries = self.metadata.scan_all(repository.key::<SpecialEntry>());
         Ok(entries.map_ok(|(_, it)| it.value).try_collect().await?)
-    }
-
-    /// A scan may pass an object's place before it is written, and then meet one that names it. So the
-    /// table is scanned until a scan finds nothing new.
-    pub(crate) async fn copy_git_objects(
-        &self,
-        from: RepositoryId,
-        to: RepositoryId,
-    ) -> Result<()> {
-        let copied = parking_lot::Mutex::new(BTreeSet::new());
-        if self.metadata.scan(&from.key::<Stored>(), None, 1).await?.is_empty() {
-            return Ok(());
-        }
-        let always = Transaction::new(to.partition());
-        for _ in 0..MAX_ATTEMPTS {
-            let before = copied.lock().len();
-            let is_new = |key: &Key<Stored>| copied.lock().insert(id_in(key));
-            self.copy_table_if(&always, from, to, is_new).await?;
-            if copied.lock().len() == before {
-                self.copy_table_if::<Piece>(&always, from, to, |_| true).await?;
-                return self.copy_table_if::<SpecialEntry>(&always, from, to, |_| true).await;
-            }
-        }
-        Err(Error::Contended)
-    }
-
-    pub(crate) async fn clear_git_objects(&self, id: RepositoryId) -> Result<()> {
-        self.metadata.delete_all(id.key::<Stored>()).await?;
-        self.metadata.delete_all(id.key::<Piece>()).await?;
-        Ok(self.metadata.delete_all(id.key::<SpecialEntry>()).await?)
     }
 }
 

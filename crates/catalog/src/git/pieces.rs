@@ -3,13 +3,14 @@
 
 use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, Metadata, Record};
+use tessera_metadata::{Key, Record};
 use tessera_store::RepositoryId;
 
 use super::GitKind;
+use super::reader::{Held, Holdable};
 use crate::{Error, Result};
 
-const MOST_BYTES: usize = 4096;
+pub(super) const MOST_BYTES: usize = 4096;
 const LEAST_BYTES: usize = 512;
 /// One item in so many may end a piece.
 const ITEMS_TO_A_CUT: u8 = 32;
@@ -18,12 +19,18 @@ const ID_BYTES: usize = 32;
 /// The BLAKE3 hash of a piece.
 pub(super) type PieceId = [u8; ID_BYTES];
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Piece(Bytes);
 
 impl Record for Piece {
     const TABLE: &'static str = tessera_metadata::table!("git-piece", WithRepository);
     const REPEATABLE: bool = true;
+}
+
+impl Holdable for Piece {
+    fn bytes(&self) -> usize {
+        self.0.len()
+    }
 }
 
 impl Piece {
@@ -33,7 +40,7 @@ impl Piece {
 }
 
 /// At depth 0, `top` is the object. Otherwise it lists the pieces of what it would be one level lower.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Cut {
     depth: u8,
     top: Bytes,
@@ -46,8 +53,7 @@ type Item = fn(&[u8]) -> (usize, bool);
 impl Cut {
     pub(super) fn of(kind: GitKind, bytes: Bytes) -> (Self, Vec<(PieceId, Piece)>) {
         let (mut cut, mut pieces) = (Self { depth: 0, top: bytes }, Vec::new());
-        let mut item: Item =
-            if kind == GitKind::Tree { tree_entry } else { |_| (MOST_BYTES, true) };
+        let mut item: Item = if kind == GitKind::Tree { tree_entry } else { line };
         while cut.top.len() > MOST_BYTES {
             let mut list = Vec::new();
             while !cut.top.is_empty() {
@@ -62,14 +68,18 @@ impl Cut {
         (cut, pieces)
     }
 
+    /// The length of what its own record holds.
+    pub(super) fn bytes(&self) -> usize {
+        self.top.len()
+    }
+
     /// The object's bytes.
-    pub(super) async fn join(self, metadata: &Metadata, repository: RepositoryId) -> Result<Bytes> {
+    pub(super) async fn join(self, pieces: &mut Held<Piece>) -> Result<Bytes> {
         let mut bytes = self.top;
         for _ in 0..self.depth {
-            let keys = Vec::from_iter(bytes.chunks(ID_BYTES).map(|id| Piece::key(repository, id)));
             let mut lower = BytesMut::new();
-            for piece in metadata.get_many(&keys).await? {
-                lower.extend_from_slice(&piece.ok_or(Error::BrokenHistory)?.value.0);
+            for piece in pieces.get(&Vec::from_iter(bytes.chunks(ID_BYTES))).await? {
+                lower.extend_from_slice(&piece.ok_or(Error::BrokenHistory)?.0);
             }
             bytes = lower.freeze();
         }
@@ -96,6 +106,12 @@ fn first_piece_bytes(bytes: &[u8], item: Item) -> usize {
 fn tree_entry(bytes: &[u8]) -> (usize, bool) {
     let head = bytes.iter().take(MOST_BYTES).take_while(|byte| **byte != 0).count();
     (head + 21, blake3::hash(&bytes[..head]).as_bytes()[0].is_multiple_of(ITEMS_TO_A_CUT))
+}
+
+/// The versions of a long `.gitattributes` share most of their lines.
+fn line(bytes: &[u8]) -> (usize, bool) {
+    let length = bytes.iter().take(MOST_BYTES).take_while(|byte| **byte != b'\n').count();
+    (length + 1, blake3::hash(&bytes[..length]).as_bytes()[0].is_multiple_of(ITEMS_TO_A_CUT))
 }
 
 #[cfg(test)]

@@ -52,8 +52,18 @@ impl Edit {
             .filter_map(|(path, file)| Some((path.as_str(), (*file)?)))
     }
 
+    /// The paths that it puts or deletes, apart from those in folders that it empties.
+    pub(crate) fn changes(&self) -> impl Iterator<Item = (&str, Option<File>)> {
+        self.files.iter().map(|(path, file)| (path.as_str(), *file))
+    }
+
+    /// The folders that it empties, each with its `/`.
+    pub(crate) fn emptied(&self) -> impl Iterator<Item = &str> {
+        self.emptied.iter().map(String::as_str)
+    }
+
     /// The outermost emptied folder that holds `path`.
-    fn emptied_around<'a>(&self, path: &'a str) -> Option<&'a str> {
+    pub(crate) fn emptied_around<'a>(&self, path: &'a str) -> Option<&'a str> {
         let mut folders = path.match_indices('/').map(|(at, _)| &path[..=at]);
         folders.find(|folder| self.emptied.contains(*folder))
     }

@@ -2,14 +2,14 @@
 //! It only gets them sooner: `verify` fetches whatever is still lacking.
 
 use serde::{Deserialize, Serialize};
-use tessera_catalog::GitId;
+use tessera_catalog::{GitId, Repository};
 use tessera_metadata::{FormatLevel, Key, Record};
 use tessera_migration::HOME;
 use tokio::time::sleep;
 
 use super::RETRY;
 use crate::work::Task;
-use crate::{Migration, Result};
+use crate::{Migration, Obstacle, Reason, Result};
 
 /// A hub has no git if it shows none for so many repositories in a row, before it has shown any.
 const TRIED_FOR_GIT: usize = 8;
@@ -32,6 +32,25 @@ impl Migration {
         }
     }
 
+    /// Whether a switched repository lacks imported commits' objects that the hub may still give.
+    pub(crate) async fn may_yet_give_git(&self, switched: &Repository) -> Result<bool> {
+        if switched.authority.legacy_id().is_none() && switched.on_the_hub.is_none()
+            || self.orders.recent().await?.hub_is_released()
+            || !self.lacks_objects(switched).await?
+        {
+            return Ok(false);
+        }
+        let lack = vec![Obstacle::new(Reason::GitObjects, "its git objects have not been fetched")];
+        let is_waived = self.waivers.apply(&switched.name.to_string(), lack).await?.standing.is_empty();
+        Ok(!is_waived && self.legacy.speaks_git(&switched.as_on_the_hub().name).await?)
+    }
+
+    async fn lacks_objects(&self, ours: &Repository) -> Result<bool> {
+        let heads = self.importer.ref_records.imported_refs(ours.id).await?.into_values();
+        let heads = Vec::from_iter(heads.map(|head| GitId::from(head.commit)));
+        Ok(!self.catalog.lacking_git_objects(ours.id, &heads).await?.is_empty())
+    }
+
     async fn try_to_queue_git_imports(&self) -> Result<()> {
         let key = Key::<Queued>::new(HOME);
         self.metadata.require_format(FormatLevel::FIVE).await?;
@@ -48,9 +67,7 @@ impl Migration {
         let (mut has_git, mut tried) = (false, 0);
         for partition in self.metadata.partitions() {
             for ours in self.verifier.records_in(partition).await?.iter().filter(|it| !it.deleted) {
-                let heads = self.importer.ref_records.imported_refs(ours.id).await?.into_values();
-                let heads = Vec::from_iter(heads.map(|head| GitId::from(head.commit)));
-                if self.catalog.lacking_git_objects(ours.id, &heads).await?.is_empty() {
+                if !self.lacks_objects(ours).await? {
                     continue;
                 }
                 if !has_git {

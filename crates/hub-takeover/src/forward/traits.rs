@@ -96,6 +96,10 @@ impl Names for Forwarding {
         self.migration.rule.likely_legacy(name)
     }
 
+    async fn may_yet_give_git(&self, switched: &Repository) -> Result<bool> {
+        Ok(self.migration.may_yet_give_git(switched).await?)
+    }
+
     async fn confirm(
         &self,
         name: &RepositoryName,

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
 use tessera_accounts::Access;
-use tessera_catalog::{CommitId, RefName, Repository, RepositoryName, SpecialKind};
+use tessera_catalog::{CommitId, Error as CatalogError, RefName, Repository, RepositoryName, SpecialKind};
 use tessera_git::{Differences, Error as GitError, Fetch, Objects, Spool};
 use tessera_migration::record_limits::PATH_BYTES;
 use tessera_runtime::ErrorKind;
@@ -48,7 +48,7 @@ impl RepositoryImporter {
         let import = async {
             // The API may list an annotated tag by its commit.
             let advertised = match occasion {
-                Occasion::Sealed => Vec::new(),
+                Occasion::Sealed if !listed.iter().any(|it| is_a_tag(&it.0)) => Vec::new(),
                 _ => match self.legacy.refs_in_git(&of.name, Access::Read).await? {
                     Some(refs) => refs,
                     None if self.legacy.speaks_git(&of.name).await? => {
@@ -57,14 +57,23 @@ impl RepositoryImporter {
                     None => return Ok(GitImport::NoGit),
                 },
             };
-            let peeled = BTreeMap::from_iter(commits.iter().copied());
+            let mut peeled = BTreeMap::from_iter(commits.iter().copied().filter(|it| is_a_tag(it.0)));
+            // A seal names only the commits that are new to it.
+            let mut earlier = BTreeMap::new();
+            if occasion == Occasion::Sealed && !advertised.is_empty() {
+                earlier = self.ref_records.imported_refs(of.id).await?;
+            }
+            earlier.iter().filter(|it| is_a_tag(it.0)).for_each(|(name, head)| _ = peeled.entry(name).or_insert(head.commit));
             let tags = listed.iter().chain(&advertised).filter_map(|(name, id)| {
-                let commit = *peeled.get(name).filter(|_| matches!(name, RefName::Tag(_)))?;
-                (commit != *id).then_some(((*id).into(), commit))
+                let commit = *peeled.get(name)?;
+                (commit != *id).then_some((name.short(), ((*id).into(), commit)))
             });
-            let (tips, tags) =
-                (Vec::from_iter(commits.iter().map(|it| it.1)), Vec::from_iter(tags));
-            self.fetch_history(of, occasion, &tips, &tags).await?;
+            let (tips, tags) = (Vec::from_iter(commits.iter().map(|it| it.1)), BTreeMap::from_iter(tags));
+            self.fetch_history(of, occasion, &tips, &Vec::from_iter(tags.values().copied())).await?;
+            match self.catalog.keep_git_tags(of, &tags).await {
+                Err(CatalogError::Contended) => return Err(Error::Overtaken),
+                kept => kept?,
+            }
             if occasion == Occasion::Late {
                 self.fetch_unreached(of).await?;
             }
@@ -174,4 +183,8 @@ impl RepositoryImporter {
         }
         Ok(spool)
     }
+}
+
+fn is_a_tag(name: &RefName) -> bool {
+    matches!(name, RefName::Tag(_))
 }

@@ -15,6 +15,9 @@ pub trait Names: Send + Sync {
     /// A record with which a read was lately forwarded. It may be stale, so it only spares a lookup.
     fn likely_legacy(&self, name: &RepositoryName) -> Option<Repository>;
 
+    /// Whether git's objects may still come from the upstream, for a switched repository that lacks some.
+    async fn may_yet_give_git(&self, switched: &Repository) -> Result<bool>;
+
     /// The name's record, brought into step with the upstream unless `seen` can be relied on.
     async fn confirm(
         &self,

@@ -1,0 +1,70 @@
+//! Copies and clears all of a repository's git records.
+//!
+//! Invariant (kept): the copy has all that its objects name, however busy its source is.
+
+use std::collections::BTreeSet;
+
+use parking_lot::Mutex;
+use tessera_metadata::{Key, Transaction};
+use tessera_store::RepositoryId;
+
+use super::draft::Receipt;
+use super::pieces::Piece;
+use super::recent::Tip;
+use super::refs::{GitTag, Rewritten};
+use super::twins::GitTwin;
+use super::{GitObject, SpecialEntry, Stored, id_in};
+use crate::{Catalog, Error, Result, TagObject};
+
+#[tessera_runtime::boxed]
+impl Catalog {
+    /// Each table is copied before those that its records name.
+    ///
+    /// A scan may pass an object's place before it is written, and then meet one that names it. A second scan
+    /// finds all such objects. Those are few, and what they name in turn is found by following it.
+    pub(crate) async fn copy_git_records(&self, from: RepositoryId, to: RepositoryId) -> Result<()> {
+        let always = Transaction::new(to.partition());
+        self.copy_table_if::<Rewritten>(&always, from, to, |_| true).await?;
+        self.copy_table_if::<GitTag>(&always, from, to, |_| true).await?;
+        self.copy_table_if::<GitTwin>(&always, from, to, |_| true).await?;
+        self.copy_table_if::<TagObject>(&always, from, to, |_| true).await?;
+        let (copied, late) = (Mutex::new(BTreeSet::new()), Mutex::new(Vec::new()));
+        self.copy_table_if(&always, from, to, |key| copied.lock().insert(id_in(key))).await?;
+        if copied.lock().is_empty() {
+            return Ok(());
+        }
+        let note_if_late = |key: &Key<Stored>| {
+            late.lock().extend(copied.lock().insert(id_in(key)).then(|| id_in(key)));
+            false
+        };
+        self.copy_table_if(&always, from, to, note_if_late).await?;
+        let (mut copied, mut late) = (copied.into_inner(), late.into_inner());
+        let (mut reader, mut writer) = (self.git_reader(from), self.git_writer(to).await?);
+        while !late.is_empty() {
+            reader.prepare(&late).await?;
+            for id in std::mem::take(&mut late) {
+                // It is missing if the source is damaged, and `tessera check` then says so of the copy too.
+                let Some(object) = reader.get(id).await? else { continue };
+                if let GitObject::Exact(kind, bytes) = &object {
+                    let links = kind.links(bytes).ok_or(Error::BrokenHistory)?;
+                    late.extend(links.into_iter().filter(|it| copied.insert(*it)));
+                }
+                writer.put(id, object).await?;
+            }
+        }
+        writer.flush().await?;
+        self.copy_table_if::<Piece>(&always, from, to, |_| true).await?;
+        self.copy_table_if::<SpecialEntry>(&always, from, to, |_| true).await
+    }
+
+    pub(crate) async fn clear_git_records(&self, id: RepositoryId) -> Result<()> {
+        self.metadata.delete_all(id.key::<Receipt>()).await?;
+        self.metadata.delete_all(id.key::<Tip>()).await?;
+        self.metadata.delete_all(id.key::<Rewritten>()).await?;
+        self.metadata.delete_all(id.key::<GitTag>()).await?;
+        self.metadata.delete_all(id.key::<GitTwin>()).await?;
+        self.metadata.delete_all(id.key::<Stored>()).await?;
+        self.metadata.delete_all(id.key::<Piece>()).await?;
+        Ok(self.metadata.delete_all(id.key::<SpecialEntry>()).await?)
+    }
+}

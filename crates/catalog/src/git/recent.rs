@@ -1,0 +1,158 @@
+//! The trees and attributes that commits by the API start from. A node keeps those that it has lately used, and
+//! a branch's [`Tip`] brings it the newest ones in the call that reads the branch.
+//!
+//! Nothing is served from here, since it may hold a `.gitattributes` that has been purged.
+
+use bytes::{Bytes, BytesMut};
+use futures::TryStreamExt;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use serde::{Deserialize, Serialize};
+use tessera_metadata::{Key, Record};
+use tessera_runtime::ErrorKind;
+use tessera_store::{RepositoryId, Root, Unrooted};
+
+use super::{GitKind, GitObject, pieces};
+use crate::{Catalog, CommitId, Error, File, GitId, Result};
+
+const CACHE_BYTES: u64 = 64 << 20;
+const TIP_BYTES: usize = 8 << 10;
+/// A longer `.gitattributes` is not read.
+const ATTRIBUTES_BYTES: u64 = 1 << 20;
+
+/// An object's bytes.
+#[derive(Clone, Default)]
+pub(crate) struct Recent {
+    pub(super) bytes: Bytes,
+    /// Whether the table is known to have its pieces, so that a newer version need not store them.
+    pub(super) has_pieces: bool,
+}
+
+pub(crate) type RecentCache = Cache<(RepositoryId, GitId), Recent, ByBytes>;
+
+#[derive(Clone)]
+pub(crate) struct ByBytes;
+
+impl Weighter<(RepositoryId, GitId), Recent> for ByBytes {
+    fn weight(&self, _: &(RepositoryId, GitId), recent: &Recent) -> u64 {
+        recent.bytes.len() as u64 + 128
+    }
+}
+
+/// With so few expected items it has few shards, and the tree of a very large folder fits.
+pub(crate) fn new_cache() -> RecentCache {
+    Cache::with_weighter(256, CACHE_BYTES, ByBytes)
+}
+
+/// What the next commit on a branch needs of the last. It counts only while the branch stands at `commit`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Tip {
+    pub(super) commit: CommitId,
+    /// `None` if that commit has no objects.
+    pub(super) tree: Option<GitId>,
+    objects: Vec<(GitKind, Bytes)>,
+}
+
+impl Record for Tip {
+    const TABLE: &'static str = tessera_metadata::table!("git-tip", WithRepository);
+    const REPEATABLE: bool = true;
+}
+
+impl Tip {
+    pub(crate) fn key(repository: RepositoryId, branch: &str) -> Key<Self> {
+        repository.key().with(branch)
+    }
+
+    /// It takes the first of `objects` that it has room for.
+    pub(super) fn new(
+        commit: CommitId,
+        tree: Option<GitId>,
+        objects: impl Iterator<Item = (GitKind, Bytes)>,
+    ) -> Self {
+        let mut room = TIP_BYTES;
+        let objects = objects.filter(|(_, bytes)| {
+            let fits = bytes.len() <= room.min(pieces::MOST_BYTES);
+            room -= if fits { bytes.len() } else { 0 };
+            fits
+        });
+        Self { commit, tree, objects: objects.collect() }
+    }
+
+    pub(super) fn remember(&self, catalog: &Catalog, repository: RepositoryId) {
+        for (kind, bytes) in &self.objects {
+            let recent = Recent { bytes: bytes.clone(), has_pieces: false };
+            catalog.memory.git.insert((repository, GitId::of(*kind, bytes)), recent);
+        }
+    }
+}
+
+#[tessera_runtime::boxed]
+impl Catalog {
+    /// Trees that the table must have.
+    pub(super) async fn recent_trees(
+        &self,
+        repository: RepositoryId,
+        ids: &[GitId],
+    ) -> Result<Vec<Recent>> {
+        let cached = Vec::from_iter(ids.iter().map(|id| self.memory.git.get(&(repository, *id))));
+        let cold = ids.iter().zip(&cached).filter_map(|(id, it)| it.is_none().then_some(*id));
+        let mut read = self.git_objects(repository, &Vec::from_iter(cold)).await?.into_iter();
+        let tree = |(id, cached): (&GitId, Option<Recent>)| {
+            if let Some(cached) = cached {
+                return Ok(cached);
+            }
+            let Some(GitObject::Exact(GitKind::Tree, bytes)) = read.next().flatten() else {
+                return Err(Error::BrokenHistory);
+            };
+            let tree = Recent { bytes, has_pieces: true };
+            self.memory.git.insert((repository, *id), tree.clone());
+            Ok(tree)
+        };
+        ids.iter().zip(cached).map(tree).collect()
+    }
+
+    /// The text of a `.gitattributes` that a tree of the table has. `None` if it cannot be had.
+    pub(super) async fn recent_attributes(
+        &self,
+        repository: RepositoryId,
+        id: GitId,
+    ) -> Result<Option<Recent>> {
+        if let Some(cached) = self.memory.git.get(&(repository, id)) {
+            return Ok(Some(cached));
+        }
+        let recent = match self.git_objects(repository, &[id]).await?.pop().flatten() {
+            Some(GitObject::Exact(_, bytes)) => Some(Recent { bytes, has_pieces: true }),
+            Some(GitObject::File(file)) => {
+                let text = self.attributes_in(repository, file, &Unrooted::default()).await?;
+                text.map(|bytes| Recent { bytes, has_pieces: false })
+            }
+            None => return Err(Error::BrokenHistory),
+        };
+        Ok(recent.inspect(|it| self.memory.git.insert((repository, id), it.clone())))
+    }
+
+    /// The same for one of the catalog's files, which may be among the `inline` files of a new commit.
+    pub(super) async fn attributes_in(
+        &self,
+        repository: RepositoryId,
+        file: File,
+        inline: &Unrooted,
+    ) -> Result<Option<Bytes>> {
+        if file.lfs || file.size > ATTRIBUTES_BYTES {
+            return Ok(None);
+        }
+        if let Some(cached) = self.memory.git.get(&(repository, GitId(file.blob.0))) {
+            return Ok(Some(cached.bytes));
+        }
+        let root = match inline.get(&file.sha256) {
+            Some(root) => Some(root.clone()),
+            None => self.metadata.get(&Root::key(repository, &file.sha256)).await?.map(|it| it.value),
+        };
+        let Some(root) = root else { return Ok(None) };
+        match self.store.read(&root, 0..root.size).try_collect::<BytesMut>().await {
+            Err(error) if error.kind() == ErrorKind::Retry => Err(error.into()),
+            // A damaged file must not keep its owner from committing another.
+            text => Ok(text.ok().map(BytesMut::freeze)),
+        }
+    }
+}

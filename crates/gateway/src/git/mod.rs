@@ -1,0 +1,199 @@
+//! Git's smart HTTP. Until a repository has switched, its requests are passed on to the legacy hub.
+//!
+//! These are not among the router's routes, so that a request which is passed on meets none of their layers.
+
+pub(crate) mod bodies;
+pub(crate) mod refusals;
+
+use std::io;
+
+use axum::body::Body;
+use axum::extract::Request;
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::http::request::Parts;
+use axum::http::{Method, StatusCode};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use tessera_git::wire::in_error_band;
+use tessera_git::{Command, Refs, Reply, Sender, Service, Spool};
+use tessera_http::{Incoming, try_charge};
+use tessera_hub::{Access, Caller, Error as HubError, Kind, Repository, RepositoryName, git_words, hold};
+use tessera_runtime::Meter;
+
+use self::bodies::{FetchBody, PushStart};
+use self::refusals::{refuse_advertisement, refuse_request};
+use crate::csrf::refuse_forgery;
+use crate::error::{Error, Result};
+use crate::fallback::Elsewhere;
+use crate::request::{count_against, shown_token};
+use crate::{Shared, renamed};
+
+/// Large files come by Git LFS, and the pack waits on disk.
+const MAX_PACK_BYTES: u64 = 2 << 30;
+const SPOOL_BYTES: usize = 2 << 20;
+
+/// One of git's three routes.
+pub(crate) struct Route {
+    name: RepositoryName,
+    /// Which segment of the path is the owner.
+    owner_at: usize,
+    service: Service,
+    is_advertisement: bool,
+}
+
+impl Route {
+    pub(crate) fn of(request: &Request) -> Option<Self> {
+        let named = |text| [Service::Fetch, Service::Push].into_iter().find(|it| it.name() == text);
+        let segments = Vec::from_iter(request.uri().path().split('/'));
+        let (name, service, is_advertisement) = match (request.method(), &segments[..]) {
+            (&Method::GET, [name @ .., "info", "refs"]) => {
+                (name, named(request.uri().query()?.strip_prefix("service=")?)?, true)
+            }
+            (&Method::POST, [name @ .., last]) => (name, named(last)?, false),
+            _ => return None,
+        };
+        let (kind, owner_at, owner, name) = match *name {
+            ["", "datasets", owner, name] => (Kind::Dataset, 2, owner, name),
+            ["", owner, name] => (Kind::Model, 1, owner, name),
+            _ => return None,
+        };
+        let name = RepositoryName::new(kind, owner, name.strip_suffix(".git").unwrap_or(name)).ok()?;
+        Some(Self { name, owner_at, service, is_advertisement })
+    }
+
+    async fn caller(&self, gateway: &Shared, head: &Parts) -> Result<Caller> {
+        let access = if self.service == Service::Push { Access::Write } else { Access::Read };
+        let token = shown_token(&head.headers);
+        let caller = gateway.hub.authenticate_for(token.as_deref(), Some((&self.name, access))).await?;
+        count_against(&caller);
+        Ok(caller)
+    }
+
+    fn reply(&self, body: impl Into<Body>) -> Response {
+        let part = if self.is_advertisement { "advertisement" } else { "result" };
+        let kind = format!("application/x-{}-{part}", self.service.name());
+        ([(CONTENT_TYPE, &*kind), (CACHE_CONTROL, "no-cache")], body.into()).into_response()
+    }
+}
+
+pub(crate) async fn answer(gateway: &Shared, route: Route, request: Request) -> Result<Response> {
+    let (mut head, body) = request.into_parts();
+    if let Some(redirect) = renamed::redirect_ownerless(gateway, &mut head).await? {
+        return Ok(redirect);
+    }
+    let Some(elsewhere) = Elsewhere::if_open(gateway).await? else {
+        return serve(gateway, &route, head, body).await;
+    };
+    if is_ours_to_show(gateway, &route, &mut head).await? {
+        return serve(gateway, &route, head, body).await;
+    }
+    let passed = elsewhere.pass(Request::from_parts(head.clone(), body)).await;
+    let status = passed.as_ref().map_or_else(Error::status, Response::status);
+    // It has switched meanwhile, or this is an old name of one that has.
+    if status == StatusCode::GONE && route.is_advertisement {
+        return serve(gateway, &route, head, Body::empty()).await;
+    }
+    passed
+}
+
+/// Someone who may not see a repository is told what the legacy hub's site says of a missing one.
+async fn is_ours_to_show(gateway: &Shared, route: &Route, head: &mut Parts) -> Result<bool> {
+    let hub = &gateway.hub;
+    let Some(found) = hold(|| hub.catalog().lookup(&route.name)).await?.filter(|it| it.authority.is_switched()) else {
+        return Ok(false);
+    };
+    if !found.private && !found.deleted {
+        return Ok(true);
+    }
+    let caller = hub.authenticate_for(shown_token(&head.headers).as_deref(), None).await?;
+    if found.deleted {
+        return Ok(hub.new_name(&caller, &route.name).await?.is_some());
+    }
+    match hub.admit(&caller, &route.name, Some(found), Access::Read).await {
+        Err(error) if error.is_refusal() => Ok(false),
+        admitted => Ok(admitted.map(|_| true)?),
+    }
+}
+
+async fn serve(gateway: &Shared, route: &Route, mut head: Parts, body: Body) -> Result<Response> {
+    let work = Box::pin(async {
+        refuse_forgery(&head)?;
+        let caller = route.caller(gateway, &head).await?;
+        let mut body = Incoming::new(body).of_stranger(caller.is_anonymous());
+        let repository = match gateway.hub.open_for_git(&caller, &route.name, route.service).await {
+            Err(error) if error.is_refusal() => {
+                let Some(new) = gateway.hub.new_name(&caller, &route.name).await? else { return Err(error.into()) };
+                return renamed::redirect_to(gateway, &mut head, route.owner_at..route.owner_at + 2, &new).await;
+            }
+            opened => opened?,
+        };
+        let version = head.headers.get("git-protocol").and_then(|it| it.to_str().ok());
+        let is_version_two = version.is_some_and(|it| it.split(':').any(|it| it == "version=2"));
+        Ok(route.reply(match (route.is_advertisement, route.service) {
+            (true, Service::Fetch) if is_version_two => Refs::capabilities().into(),
+            (true, service) => gateway.hub.git_refs(&repository).await?.advertisement(service).into(),
+            (false, Service::Push) => push(gateway, &caller, &repository, &mut body).await?.into(),
+            (false, Service::Fetch) => {
+                let text = FetchBody::read(&head.headers, &mut body).await?.text;
+                try_charge(8 * text.len()).await?;
+                let command = Command::parse(&text).map_err(HubError::from)?;
+                body_of(gateway.hub.git_fetch(&caller, &repository, &command).await?)
+            }
+        }))
+    });
+    let meter = Meter::current().expect("every request without a route is metered");
+    match gateway.limits.in_turns(&meter, work).await {
+        Err(refusal) if route.is_advertisement => Ok(refuse_advertisement(refusal)),
+        Err(refusal) if route.service == Service::Fetch => refuse_request(refusal, false),
+        answer => answer,
+    }
+}
+
+/// The pack stays within its request's limits while it is sent.
+fn body_of(Reply { start, pack }: Reply) -> Body {
+    let meter = Meter::current().expect("every request without a route is metered");
+    let next = move |pack: Option<Sender>| {
+        let meter = meter.clone();
+        async move {
+            let mut pack = pack?;
+            let words = match meter.run(pack.next()).await {
+                Ok(Ok(bytes)) => return Some((Ok(bytes?), Some(pack))),
+                Ok(Err(error)) => git_words(error),
+                Err(refusal) => Error::from(refusal).message,
+            };
+            tracing::info!(reason = words, "a pack was broken off");
+            let last = pack.has_bands().then(|| in_error_band(&words).into());
+            Some((last.ok_or_else(|| io::Error::other(words)), None))
+        }
+    };
+    Body::from_stream(stream::iter([Ok(Bytes::from(start))]).chain(stream::unfold(pack, next)))
+}
+
+async fn push(gateway: &Shared, caller: &Caller, to: &Repository, body: &mut Incoming) -> Result<Vec<u8>> {
+    let PushStart { commands, start, length } = PushStart::read(body).await?;
+    if commands.updates.is_empty() {
+        return Ok(Vec::new());
+    }
+    // For the report, which must not be refused once refs have moved.
+    try_charge(commands.updates.len() * 2048).await?;
+    let (mut pack, mut piece) = (Spool::default(), Some(start.slice(length..)));
+    let (mut refusal, mut is_charged) = (None, false);
+    // A client that is still sending would not see its refusal, so a little too much is read to the end.
+    while let Some(bytes) = piece.filter(|_| body.received_bytes < 2 * MAX_PACK_BYTES) {
+        if body.received_bytes > MAX_PACK_BYTES {
+            refusal = Some(git_words(tessera_git::Error::TooMuch("2 GiB apart from its large files")));
+        }
+        if body.received_bytes > Meter::FREE_BYTES && !std::mem::replace(&mut is_charged, true) {
+            try_charge(SPOOL_BYTES).await?;
+        }
+        refusal = refusal.or_else(|| pack.write(&bytes).err().map(git_words));
+        piece = body.next_to_keep().await?;
+    }
+    let refusals = match refusal {
+        None => gateway.hub.git_push(caller, to, &commands, pack).await.map_err(git_words),
+        Some(refusal) => Err(refusal),
+    };
+    let for_all = |words: String| vec![Some(words); commands.updates.len()];
+    Ok(commands.report(&refusals.unwrap_or_else(for_all)))
+}

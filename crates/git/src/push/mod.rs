@@ -1,0 +1,219 @@
+//! Takes a push, up to the moves of its refs, which the catalog makes (`models/git_push.pml`).
+//!
+//! Invariant: nothing is stored until the whole pack has been checked. Then come inline files, objects and
+//! commits, each after all that it names, so a push that is broken off leaves only what can be read by its id.
+
+mod changes;
+mod commands;
+mod commits;
+mod order;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tessera_catalog::{
+    BlobId, Error as CatalogError, File, GitId, GitKind, GitObject, GitReader, GitRef, GitRefMove,
+    PushedCommit, RefName, TreeId,
+};
+use tessera_chunking::Sha256;
+use tessera_runtime::charge;
+
+pub use self::changes::MAX_INLINE_BYTES;
+pub use self::commands::{Commands, Update};
+use self::order::Node;
+use crate::advertise::folders_of;
+use crate::{Error, Objects, Pack, Refs, Result};
+
+const FILES_AT_ONCE: usize = 1000;
+const WRITES_AT_ONCE: usize = 32;
+const WRITE_BYTES: u64 = 8 << 20;
+
+/// An update that its ref allows.
+#[derive(Clone)]
+pub struct Allowed {
+    name: RefName,
+    from: Option<GitRef>,
+    new: Option<GitId>,
+}
+
+impl Refs {
+    /// Judges each update by the refs alone.
+    pub fn judge(&self, updates: &[Update]) -> Vec<Result<Allowed>> {
+        let known = BTreeMap::from_iter(self.all.iter().map(|it| (it.name.to_string(), it)));
+        let (mut names, mut asked) = (BTreeSet::from_iter(known.keys().cloned()), BTreeSet::new());
+        let judge = |Update { name: full, old, new }: &Update| {
+            let (name, from) = (RefName::in_git(full), known.get(full).copied());
+            let refusal = if matches!(name, RefName::Other(_)) {
+                "only branches and tags can be pushed".to_owned()
+            } else if !asked.insert(full.clone()) {
+                "a push may name a ref only once".to_owned()
+            } else if from.map(GitRef::id) != *old {
+                return Err(CatalogError::RefMoved(name).into());
+            } else if from.is_some() {
+                return Ok(Allowed { name, from: from.cloned(), new: *new });
+            } else if new.is_none() {
+                "there is no such ref".to_owned()
+            } else {
+                name.check()?;
+                let inner = names.range(format!("{full}/")..format!("{full}0")).next().map(String::as_str);
+                match folders_of(full).find(|it| names.contains(*it)).or(inner) {
+                    Some(other) => format!("git cannot keep it beside {other}"),
+                    None => {
+                        names.insert(full.clone());
+                        return Ok(Allowed { name, from: None, new: *new });
+                    }
+                }
+            };
+            Err(Error::Declined(refusal))
+        };
+        updates.iter().map(judge).collect()
+    }
+}
+
+/// What an update's new id stands for.
+struct Target {
+    commit: GitId,
+    tag: Option<(GitId, String)>,
+    /// How many of the push's files had been met once this had been checked.
+    files: usize,
+}
+
+/// A push whose pack has been checked.
+pub struct Push<'a> {
+    objects: Objects<'a>,
+    pack: Pack,
+    reader: GitReader,
+    updates: Vec<(Allowed, Option<Target>)>,
+    /// The commits that have been met.
+    nodes: BTreeMap<GitId, Node>,
+    /// The objects to store, each after those that it names.
+    new: Vec<(GitId, GitKind)>,
+    listed: BTreeSet<GitId>,
+    /// The commits that the catalog lacks, each after its parents.
+    commits: Vec<PushedCommit>,
+    /// The blobs that have been met, apart from those that the table has as files and the pack lacks.
+    blobs: BTreeMap<GitId, File>,
+    /// The same, each with the first path that it has.
+    files: Vec<(String, File)>,
+    /// The lengths of the unusual pointers among them.
+    pointers: BTreeMap<BlobId, u64>,
+    changes: usize,
+}
+
+#[tessera_runtime::boxed]
+impl<'a> Push<'a> {
+    /// Checks that the pack has all that these updates need, and that the catalog can hold it. It writes nothing.
+    pub async fn check(objects: Objects<'a>, updates: Vec<Allowed>, pack: Bytes) -> Result<Self> {
+        let mut push = Self {
+            objects,
+            pack: Pack::of_push(pack, objects).await?,
+            reader: objects.catalog.git_reader(objects.repository),
+            updates: Vec::new(),
+            nodes: BTreeMap::new(),
+            new: Vec::new(),
+            listed: BTreeSet::new(),
+            commits: Vec::new(),
+            blobs: BTreeMap::new(),
+            files: Vec::new(),
+            pointers: BTreeMap::new(),
+            changes: 0,
+        };
+        push.meet_stored_commits().await?;
+        for update in updates {
+            let target = match update.new {
+                Some(id) => Some(push.check_target(&update.name, id).await?),
+                None => None,
+            };
+            push.updates.push((update, target));
+        }
+        let (large, inline): (Vec<_>, Vec<_>) = push.files.iter().cloned().partition(|it| it.1.lfs);
+        objects.catalog.require_stored(objects.repository, &large).await?;
+        for some in inline.chunks(FILES_AT_ONCE) {
+            let hashes = Vec::from_iter(some.iter().map(|it| it.1.sha256));
+            // Any clone that is older than a purge still has the file, and would bring it back unasked.
+            let purged = objects.store.purged(objects.repository, &hashes).await?;
+            if let Some(((path, _), _)) = some.iter().zip(purged).find(|it| it.1) {
+                return Err(Error::Purged(path.clone()));
+            }
+        }
+        Ok(push)
+    }
+
+    /// The size and the hash of each inline file that it may store.
+    pub fn inline_sizes(&self) -> Vec<(u64, Option<Sha256>)> {
+        self.files.iter().filter(|it| !it.1.lfs).map(|(_, file)| (file.size, Some(file.sha256))).collect()
+    }
+
+    /// Stores all but the refs. Safe to repeat.
+    pub async fn store(&mut self) -> Result<()> {
+        let Objects { catalog, repository, .. } = self.objects;
+        self.store_inline_files().await?;
+        let mut writer = catalog.git_writer(repository).await?;
+        for &(id, kind) in &self.new {
+            let object = match self.blobs.get(&id) {
+                Some(file) if !file.has_unusual_pointer() => GitObject::File(*file),
+                _ => GitObject::Exact(kind, self.pack.get(id, kind)?),
+            };
+            writer.put(id, object).await?;
+        }
+        writer.flush().await?;
+        Ok(catalog.store_pushed_commits(repository, &self.pointers, &self.commits).await?)
+    }
+
+    /// What is left to do once it is stored, for each update in turn.
+    pub async fn moves(&self, refs: &Refs) -> Result<Vec<GitRefMove>> {
+        let Objects { catalog, repository, .. } = self.objects;
+        let (mut moves, mut sent_from) = (Vec::new(), 0);
+        for (Allowed { name, from, .. }, target) in &self.updates {
+            let mut it = GitRefMove { name: name.clone(), from: from.clone(), to: None, tag: None, files: Vec::new() };
+            if let Some(Target { commit, tag, files }) = target {
+                let (id, record) = self.stored(*commit).await?;
+                // The pack may only repeat what a refused push has stored, so the head's files are checked too.
+                let before = match from {
+                    Some(from) => from.head.tree,
+                    None => self.tree_before(*commit, refs).await?,
+                };
+                it.files = catalog.gained_files(repository, before, record.tree).await?;
+                it.files.extend_from_slice(&self.files[sent_from..*files]);
+                (it.to, it.tag, sent_from) = (Some(record.head(id)), tag.clone(), *files);
+            }
+            moves.push(it);
+        }
+        Ok(moves)
+    }
+
+    /// The files that a new ref at `commit` starts from: those of the last commit that the client did not send.
+    async fn tree_before(&self, mut commit: GitId, refs: &Refs) -> Result<TreeId> {
+        while self.pack.has(commit, GitKind::Commit) {
+            match self.nodes.get(&commit).and_then(|it| it.ancestry.parents.first()) {
+                Some(parent) => commit = *parent,
+                None => return Ok(refs.head().map(|it| it.head.tree).unwrap_or_default()),
+            }
+        }
+        Ok(self.stored(commit).await?.1.tree)
+    }
+
+    async fn store_inline_files(&mut self) -> Result<()> {
+        let (objects, mut charged_bytes) = (self.objects, 0);
+        let inline = Vec::from_iter(self.files.iter().map(|it| it.1).filter(|it| !it.lfs));
+        for some in inline.chunks(FILES_AT_ONCE) {
+            let hashes = Vec::from_iter(some.iter().map(|it| it.sha256));
+            let roots = objects.store.roots(objects.repository, &hashes).await?;
+            let lacking = some.iter().zip(roots).filter_map(|(file, root)| root.is_none().then_some(*file));
+            let mut lacking = Vec::from_iter(lacking);
+            while !lacking.is_empty() {
+                let (mut contents, mut bytes) = (Vec::new(), 0);
+                while let Some(file) = lacking.pop_if(|_| bytes < WRITE_BYTES) {
+                    bytes += file.size;
+                    charge(bytes.saturating_sub(charged_bytes) as usize).await;
+                    charged_bytes = charged_bytes.max(bytes);
+                    contents.push(self.bytes(GitId(file.blob.0), GitKind::Blob).await?);
+                }
+                let writes = stream::iter(contents).map(|content| async move { objects.import_inline(content).await });
+                writes.buffer_unordered(WRITES_AT_ONCE).boxed().try_collect::<Vec<_>>().await?;
+            }
+        }
+        Ok(())
+    }
+}

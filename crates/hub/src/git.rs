@@ -1,0 +1,148 @@
+//! Git's requests, for a repository that Tessera has authority over. `tessera-git` has the protocol.
+//!
+//! Invariant (saved): a ref is reported as moved only after the transaction that moves it.
+
+use tessera_accounts::{Access, Caller};
+use tessera_catalog::{Error as CatalogError, GitRefMove, Repository, RepositoryName};
+use tessera_git::{Allowed, Command, Commands, Error as GitError, Objects, Push, Refs, Reply, Service, Spool};
+use tessera_metadata::FormatLevel;
+use tessera_runtime::{ErrorKind, fault};
+use tokio::sync::Mutex;
+
+use crate::pending_copy::repeat;
+use crate::{Error, Hub, Result, hold};
+
+#[tessera_runtime::boxed]
+impl Hub {
+    /// Admits a request of git's.
+    pub async fn open_for_git(&self, caller: &Caller, name: &RepositoryName, service: Service) -> Result<Repository> {
+        let access = if service == Service::Push { Access::Write } else { Access::Read };
+        let repository = self.open_switched(caller, name, access).await?;
+        if hold(|| self.catalog.has_keys(name, repository.id)).await? {
+            return Err(CatalogError::OnlyKeys.into());
+        }
+        // Outside `hold`, which would keep the client waiting for the upgrade.
+        self.store.metadata().require_format(FormatLevel::FIVE).await.map_err(CatalogError::from)?;
+        Ok(repository)
+    }
+
+    /// The refs of a repository that has just been opened for git, by a linearizable read.
+    pub async fn git_refs(&self, repository: &Repository) -> Result<Refs> {
+        let (catalog, id) = (&self.catalog, repository.id);
+        let read = || async {
+            let read = || async { tokio::try_join!(biased; catalog.git_refs(id), catalog.conventions(id)) };
+            let ((mut refs, lacking), conventions) = read().await?;
+            if !lacking.is_empty() {
+                // A twin never changes, so it would part old clones from their history for good.
+                if let Some(upstream) = self.upstream()
+                    && upstream.may_yet_give_git(repository).await?
+                {
+                    return Err(Error::GitNotImported(repository.name.clone()));
+                }
+                for it in lacking {
+                    refs.push(catalog.make_twins(id, it).await?);
+                }
+            }
+            Ok(Refs::new(refs, conventions.default_branch()))
+        };
+        self.fail_if_deleted(repository, hold(read).await).await
+    }
+
+    /// Answers a step of a fetch.
+    pub async fn git_fetch(&self, caller: &Caller, opened: &Repository, command: &Command<'_>) -> Result<Reply> {
+        // Its client has decided how long the request took to arrive.
+        let repository = &self.open_for_git(caller, &opened.name, Service::Fetch).await?;
+        let was_squashed = hold(|| self.catalog.was_squashed(repository.id));
+        let (refs, was_squashed) = tokio::try_join!(biased; self.git_refs(repository), was_squashed)?;
+        let only_reached = was_squashed && !self.is_writer(caller, repository).await?;
+        let objects = self.git_objects(repository);
+        self.explain_by_deletion(repository, hold(|| objects.answer(command, &refs, only_reached)).await).await
+    }
+
+    /// Takes a push that has arrived whole. Returns each update's refusal, or `None` if it has been made.
+    pub async fn git_push(
+        &self,
+        caller: &Caller,
+        repository: &Repository,
+        commands: &Commands,
+        pack: Spool,
+    ) -> Result<Vec<Option<String>>> {
+        self.require_writer(caller, repository).await?;
+        let refs = self.git_refs(repository).await?;
+        let (mut refusals, mut allowed, mut places) = (Vec::new(), Vec::new(), Vec::new());
+        for (place, verdict) in refs.judge(&commands.updates).into_iter().enumerate() {
+            refusals.push(verdict.map(|it| (allowed.push(it), places.push(place))).err().map(words));
+        }
+        if allowed.is_empty() || commands.is_atomic && allowed.len() < refusals.len() {
+            return Ok(refusals.into_iter().map(|it| it.or(Some("another ref was refused".into()))).collect());
+        }
+        let stored = self.store_push(caller, repository, &refs, allowed, pack).await;
+        let mut moves = self.explain_by_deletion(repository, stored).await?;
+        if commands.is_atomic && GitRefMove::fitting(&moves) < moves.len() {
+            return Err(GitError::TooMuch("100 refs if it is atomic").into());
+        }
+        // After a refusal the moves go one by one, so that each gets its own answer.
+        let mut alone = 0;
+        while !moves.is_empty() {
+            let count = if alone > 0 { 1 } else { GitRefMove::fitting(&moves) };
+            let moved = hold(|| self.catalog.move_git_refs(repository, &moves[..count])).await;
+            let refusal = self.explain_by_deletion(repository, moved).await.err();
+            let is_refused = |it: &Error| matches!(it.kind(), ErrorKind::Conflict | ErrorKind::Invalid);
+            if count > 1 && !commands.is_atomic && refusal.as_ref().is_some_and(is_refused) {
+                alone = count;
+                continue;
+            }
+            let refusal = refusal.map(words);
+            places.drain(..count).for_each(|place| refusals[place].clone_from(&refusal));
+            moves.drain(..count);
+            alone = alone.saturating_sub(1);
+        }
+        Ok(refusals)
+    }
+
+    async fn store_push(
+        &self,
+        caller: &Caller,
+        repository: &Repository,
+        refs: &Refs,
+        updates: Vec<Allowed>,
+        pack: Spool,
+    ) -> Result<Vec<GitRefMove>> {
+        let (objects, pack) = (self.git_objects(repository), pack.into_bytes()?);
+        let push = hold(|| Push::check(objects, updates.clone(), pack.clone())).await?;
+        let sizes = push.inline_sizes();
+        let _room = hold(|| self.store.reserve(repository.id, &sizes)).await?;
+        fault::gate("push-before-storing").await;
+        let push = &Mutex::new(push);
+        repeat(|| async { Ok(push.lock().await.store().await?) }).await?;
+        let moves = hold(|| async { push.lock().await.moves(refs).await }).await?;
+        self.require_writer(caller, repository).await.map(|()| moves)
+    }
+
+    fn git_objects(&self, repository: &Repository) -> Objects<'_> {
+        Objects { catalog: &self.catalog, store: &self.store, repository: repository.id }
+    }
+}
+
+/// What git shows beside a ref that was not moved.
+pub fn words(error: impl Into<Error>) -> String {
+    match error.into() {
+        Error::Catalog(CatalogError::NotUploaded(path)) => format!(
+            "{path:?} has not been uploaded, or has been purged or pruned: upload it with `git lfs push --all`, or leave it out"
+        ),
+        error if error.kind() == ErrorKind::OutcomeUnknown => {
+            "this may or may not have happened: fetch, and look before pushing again".into()
+        }
+        error => error.for_users(),
+    }
+}
+
+impl From<GitError> for Error {
+    fn from(error: GitError) -> Self {
+        match error {
+            GitError::Catalog(error) => error.into(),
+            GitError::Store(error) => error.into(),
+            error => Self::Git(error),
+        }
+    }
+}
