@@ -2,7 +2,7 @@
  * Each run tells one of five stories:
  *   Pushes: two pushes to one branch, a pass and a worker. The second push may be forced, which
  *           its gateway learns only afterwards. The hub's list of refs may be stale.
- *   Fetch:  a fetch and a worker, who may lack the operator's word.
+ *   Fetch:  a fetch and a worker, who must learn of it.
  *   Rename: a rename, the switch of the repository, and a creation under the new name.
  *   Pages:  two writes whose effects no gateway learns, and two workers with their markers
  *           (crates/hub-takeover/src/refs/marker.rs). A replica lists any earlier state.
@@ -18,7 +18,7 @@ byte legacy, chunked;     /* bit w: push w is on the branch in that store */
 byte logged, imported;    /* bit w: a gateway has recorded it; a pass has imported it */
 byte late;                /* bit w: the forced push had been recorded before push w was sent, or is w */
 bit rewritten;            /* a forced push is on record */
-bit marked, waived;       /* git has reached the repository; the operator lets it switch all the same */
+bit marked, searched;     /* git has reached the repository; the switch has looked for refs that only git lists */
 
 bit started = 1;          /* `migrate start` has been given */
 
@@ -120,7 +120,7 @@ proctype worker() {
   listAndCheck();
   if :: renamed -> goto refused :: else fi;
 #ifndef BUG_GIT_IGNORED
-  if :: marked && !waived -> goto refused :: else fi;
+  searched = marked;
 #endif
   atomic { if :: rev == sealed -> chunked = listed; state = Switched; rev++ :: else fi };
 refused: skip
@@ -224,7 +224,7 @@ proctype create() {
 active proctype invariant() {
   end: if
   :: atomic { state == Switched && (OWED & ~chunked) != 0 -> assert(false) }
-  :: atomic { state == Switched && usedGit && !waived -> assert(false) }
+  :: atomic { state == Switched && usedGit && !searched -> assert(false) }
   :: atomic { renameAcknowledged && (state == Switched || born) -> assert(false) }
   :: atomic { renamed && born && !tired -> assert(false) }
   fi
@@ -233,11 +233,10 @@ active proctype invariant() {
 init {
   atomic {
     if
-    :: waived = 1; run push(1, 0);
+    :: run push(1, 0);
        if :: run push(2, 0) :: run push(2, 1) fi;
        run pass(); run worker(); run breakSeal()
-    :: if :: waived = 1 :: skip fi;
-       run fetch(); run worker(); run breakSeal()
+    :: run fetch(); run worker(); run breakSeal()
     :: run page(1); run page(2); run replicate(); run markingWorker(); run markingWorker(); run breakSeal()
     :: started = 0; run unnamed(1); run start(); run replicate(); run breakSeal()
     :: run rename(); run create(); run worker(); run breakSeal()

@@ -98,7 +98,7 @@ impl Catalog {
         self.copy_table::<LastAdded>(from, to, |_| true).await?;
         self.copy_table::<Node>(from, to, |_| true).await?;
         self.copy_table::<Commit>(from, to, |_| true).await?;
-        self.copy_git_objects(from, to).await
+        self.copy_git_records(from, to).await
     }
 
     /// Gives `to` what a rename keeps and a duplicate does not.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use futures::stream;
 use tessera_catalog::{
-    CommitId, File, GitId, GitKind, GitObject, GitWriter, SpecialEntry, SpecialKind, Tree,
+    CommitId, File, GitId, GitKind, GitObject, GitWriter, Tree,
 };
 use tessera_store::{DeclaredFile, Origin, WriteOptions};
 
@@ -17,7 +17,6 @@ use crate::{Error, Objects, Pack, Result};
 
 /// The deepest folder that git itself reads.
 const MOST_DEPTH: usize = 4096;
-const PATH_CHARACTERS_KEPT: usize = 200;
 
 /// What to do where the catalog's commit has other files than git's.
 #[derive(Clone, Copy, Debug)]
@@ -44,7 +43,6 @@ impl Objects<'_> {
             objects: *self,
             writer: catalog.git_writer(repository).await?,
             known: commits.into_iter().filter(|id| !new.contains(id)).collect(),
-            special: BTreeSet::new(),
             pack,
             differences,
         };
@@ -66,7 +64,6 @@ struct Import<'a> {
     differences: Differences,
     /// Objects that are stored, or have been given to the writer.
     known: BTreeSet<GitId>,
-    special: BTreeSet<SpecialKind>,
 }
 
 /// A step of the walk through a commit's new trees.
@@ -188,15 +185,6 @@ impl Import<'_> {
                 continue;
             }
             let file = listed.remove(&path).flatten().filter(|file| file.blob.0 == id.0);
-            let special = match mode {
-                _ if mode.is_commit() => Some(SpecialKind::Submodule),
-                _ if mode.is_link() => Some(SpecialKind::Link),
-                _ => mode.is_executable().then_some(SpecialKind::Executable),
-            };
-            if let Some(kind) = special.filter(|kind| self.special.insert(*kind)) {
-                let path = format!("{path:.PATH_CHARACTERS_KEPT$}");
-                self.writer.note(&SpecialEntry { kind, path, commit }).await?;
-            }
             if mode.is_commit() {
                 continue;
             }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tempfile::TempDir;
 use tessera_catalog::{
     Catalog, Change, CommitId, File, Flaw, GitId, GitKind, GitObject, Proposal, Repository,
-    SpecialKind, lfs_pointer,
+    lfs_pointer,
 };
 use tessera_chunking::Sha256;
 use tessera_git::wire::{PackReply, Protocol};
@@ -71,10 +71,11 @@ struct World {
 impl World {
     async fn new() -> Self {
         let (metadata, objects) = (Metadata::in_memory(4), tessera_objects::Objects::in_memory());
-        metadata.raise_format_level().await.unwrap();
         let store = Store::new(metadata, objects, Settings::default());
         let (catalog, name) = (Catalog::new(store.clone()), "ada/engine".parse().unwrap());
         let repository = catalog.create(&name, catalog.new_id(&name), false, "ada").await.unwrap();
+        // Its first commit then has no objects, so later ones keep their proposals' ids, as imported ones do.
+        store.metadata().raise_format_level().await.unwrap();
         let world = Self { source: TempDir::new().unwrap(), store, catalog, repository };
         world.lines(HISTORY);
         world
@@ -184,14 +185,6 @@ async fn a_repository_is_rebuilt_from_the_table_with_the_same_ids() {
         assert_eq!(world.objects().plan(&[first], &[]).await.unwrap(), []);
         world.assert_rebuilds(world.objects()).await;
         assert_eq!(world.flaws().await, []);
-
-        let special = world.catalog.special_entries(world.repository.id).await.unwrap();
-        let expected = [
-            (SpecialKind::Link, "link"),
-            (SpecialKind::Executable, "run.sh"),
-            (SpecialKind::Submodule, "vendor"),
-        ];
-        assert_eq!(Vec::from_iter(special.iter().map(|it| (it.kind, &*it.path))), expected);
     }
 }
 
@@ -248,9 +241,7 @@ async fn objects_go_with_a_copy_and_with_a_deletion() {
     catalog.delete(&world.repository).await.unwrap();
     catalog.clear(from).await.unwrap();
     assert_eq!(catalog.lacking_git_objects(from, &ids).await.unwrap(), ids);
-    assert!(catalog.special_entries(from).await.unwrap().is_empty());
     assert_eq!(catalog.git_objects(to, &ids).await.unwrap(), objects);
-    assert_eq!(catalog.special_entries(to).await.unwrap().len(), 3);
 }
 
 #[tokio::test]

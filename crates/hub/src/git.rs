@@ -16,8 +16,7 @@ use crate::{Error, Hub, Result, hold};
 impl Hub {
     /// Admits a request of git's.
     pub async fn open_for_git(&self, caller: &Caller, name: &RepositoryName, service: Service) -> Result<Repository> {
-        let access = if service == Service::Push { Access::Write } else { Access::Read };
-        let repository = self.open_switched(caller, name, access).await?;
+        let repository = self.open_switched(caller, name, access(service)).await?;
         if hold(|| self.catalog.has_keys(name, repository.id)).await? {
             return Err(CatalogError::OnlyKeys.into());
         }
@@ -122,6 +121,11 @@ impl Hub {
     fn git_objects(&self, repository: &Repository) -> Objects<'_> {
         Objects { catalog: &self.catalog, store: &self.store, repository: repository.id }
     }
+}
+
+/// The right that a service takes.
+pub fn access(service: Service) -> Access {
+    if service == Service::Push { Access::Write } else { Access::Read }
 }
 
 /// What git shows beside a ref that was not moved.

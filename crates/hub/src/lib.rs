@@ -74,7 +74,7 @@ pub use self::content::Frames;
 pub use access::RequestedAccess;
 pub use chunks::{IssuedPass, Pass};
 pub use commit::{CommitHeader, Draft, Operation};
-pub use git::words as git_words;
+pub use git::{access as git_access, words as git_words};
 pub use tessera_git::MAX_INLINE_BYTES;
 pub use download::{ContentTicket, Resolved};
 pub use error::{Error, Result};

@@ -13,7 +13,7 @@ use super::pieces::Piece;
 use super::recent::Tip;
 use super::refs::{GitTag, Rewritten};
 use super::twins::GitTwin;
-use super::{GitObject, SpecialEntry, Stored, id_in};
+use super::{GitObject, Stored, id_in};
 use crate::{Catalog, Error, Result, TagObject};
 
 #[tessera_runtime::boxed]
@@ -53,8 +53,7 @@ impl Catalog {
             }
         }
         writer.flush().await?;
-        self.copy_table_if::<Piece>(&always, from, to, |_| true).await?;
-        self.copy_table_if::<SpecialEntry>(&always, from, to, |_| true).await
+        self.copy_table_if::<Piece>(&always, from, to, |_| true).await
     }
 
     pub(crate) async fn clear_git_records(&self, id: RepositoryId) -> Result<()> {
@@ -64,7 +63,6 @@ impl Catalog {
         self.metadata.delete_all(id.key::<GitTag>()).await?;
         self.metadata.delete_all(id.key::<GitTwin>()).await?;
         self.metadata.delete_all(id.key::<Stored>()).await?;
-        self.metadata.delete_all(id.key::<Piece>()).await?;
-        Ok(self.metadata.delete_all(id.key::<SpecialEntry>()).await?)
+        Ok(self.metadata.delete_all(id.key::<Piece>()).await?)
     }
 }

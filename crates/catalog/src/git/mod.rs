@@ -29,7 +29,6 @@ mod twins;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{FormatLevel, Key, Record, Transaction};
 use tessera_store::RepositoryId;
@@ -42,7 +41,7 @@ pub use self::reader::GitReader;
 pub(crate) use self::recent::Tip;
 pub use self::refs::{GitRef, GitRefMove};
 use crate::tree::is_half_full;
-use crate::{Catalog, CommitId, File, GitId, Result};
+use crate::{Catalog, File, GitId, Result};
 
 /// How many records are held in memory only to see that they are there.
 const READ_AT_ONCE: usize = 1000;
@@ -92,31 +91,6 @@ impl Stored {
     }
 }
 
-/// An entry of a git tree that the Hub API shows as a plain file, or not at all.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "they are git's words")]
-pub enum SpecialKind {
-    Link,
-    Executable,
-    Submodule,
-}
-
-/// One example of a [`SpecialKind`] in a repository's history.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SpecialEntry {
-    /// What it is.
-    pub kind: SpecialKind,
-    /// The start of its path.
-    pub path: String,
-    /// A commit that has it.
-    pub commit: CommitId,
-}
-
-impl Record for SpecialEntry {
-    const TABLE: &'static str = tessera_metadata::table!("git-special-entry", WithRepository);
-    const REPEATABLE: bool = true;
-}
-
 /// Stores objects in the order in which it is given them, many to a transaction.
 pub struct GitWriter<'a> {
     catalog: &'a Catalog,
@@ -138,12 +112,6 @@ impl GitWriter<'_> {
             }
         };
         self.batch.put(&Stored::key(self.repository, id), &stored);
-        self.make_room().await
-    }
-
-    /// Notes a special entry. Call it before the tree that has the entry is added.
-    pub async fn note(&mut self, entry: &SpecialEntry) -> Result<()> {
-        self.batch.put(&self.repository.key().with([entry.kind as u8]), entry);
         self.make_room().await
     }
 
@@ -209,12 +177,6 @@ impl Catalog {
             lacking.extend(found.filter(|(_, found)| found.is_none()).map(|(id, _)| *id));
         }
         Ok(lacking)
-    }
-
-    /// One example of each kind of special entry that the repository's trees have.
-    pub async fn special_entries(&self, repository: RepositoryId) -> Result<Vec<SpecialEntry>> {
-        let entries = self.metadata.scan_all(repository.key::<SpecialEntry>());
-        Ok(entries.map_ok(|(_, it)| it.value).try_collect().await?)
     }
 }
 

@@ -18,7 +18,7 @@ use futures::{StreamExt, stream};
 use tessera_git::wire::in_error_band;
 use tessera_git::{Command, Refs, Reply, Sender, Service, Spool};
 use tessera_http::{Incoming, try_charge};
-use tessera_hub::{Access, Caller, Error as HubError, Kind, Repository, RepositoryName, git_words, hold};
+use tessera_hub::{Access, Caller, Error as HubError, Kind, Repository, RepositoryName, git_access, git_words, hold};
 use tessera_runtime::Meter;
 
 use self::bodies::{FetchBody, PushStart};
@@ -62,12 +62,16 @@ impl Route {
         Some(Self { name, owner_at, service, is_advertisement })
     }
 
-    async fn caller(&self, gateway: &Shared, head: &Parts) -> Result<Caller> {
-        let access = if self.service == Service::Push { Access::Write } else { Access::Read };
+    async fn caller(&self, gateway: &Shared, head: &Parts, access: Access) -> Result<Caller> {
         let token = shown_token(&head.headers);
         let caller = gateway.hub.authenticate_for(token.as_deref(), Some((&self.name, access))).await?;
         count_against(&caller);
         Ok(caller)
+    }
+
+    async fn new_name(&self, gateway: &Shared, head: &Parts) -> Result<Option<RepositoryName>> {
+        let caller = gateway.hub.authenticate(shown_token(&head.headers).as_deref()).await?;
+        Ok(gateway.hub.new_name(&caller, &self.name).await?)
     }
 
     fn reply(&self, body: impl Into<Body>) -> Response {
@@ -85,20 +89,23 @@ pub(crate) async fn answer(gateway: &Shared, route: Route, request: Request) -> 
     let Some(elsewhere) = Elsewhere::if_open(gateway).await? else {
         return serve(gateway, &route, head, body).await;
     };
-    if is_ours_to_show(gateway, &route, &mut head).await? {
+    if is_ours_to_show(gateway, &route, &head).await? {
         return serve(gateway, &route, head, body).await;
     }
     let passed = elsewhere.pass(Request::from_parts(head.clone(), body)).await;
     let status = passed.as_ref().map_or_else(Error::status, Response::status);
-    // It has switched meanwhile, or this is an old name of one that has.
-    if status == StatusCode::GONE && route.is_advertisement {
+    // It may have switched meanwhile, or this may be an old name of one that has.
+    if route.is_advertisement
+        && (status == StatusCode::GONE
+            || matches!(status.as_u16(), 401 | 404) && route.new_name(gateway, &head).await?.is_some())
+    {
         return serve(gateway, &route, head, Body::empty()).await;
     }
     passed
 }
 
 /// Someone who may not see a repository is told what the legacy hub's site says of a missing one.
-async fn is_ours_to_show(gateway: &Shared, route: &Route, head: &mut Parts) -> Result<bool> {
+async fn is_ours_to_show(gateway: &Shared, route: &Route, head: &Parts) -> Result<bool> {
     let hub = &gateway.hub;
     let Some(found) = hold(|| hub.catalog().lookup(&route.name)).await?.filter(|it| it.authority.is_switched()) else {
         return Ok(false);
@@ -106,10 +113,10 @@ async fn is_ours_to_show(gateway: &Shared, route: &Route, head: &mut Parts) -> R
     if !found.private && !found.deleted {
         return Ok(true);
     }
-    let caller = hub.authenticate_for(shown_token(&head.headers).as_deref(), None).await?;
     if found.deleted {
-        return Ok(hub.new_name(&caller, &route.name).await?.is_some());
+        return Ok(route.new_name(gateway, head).await?.is_some());
     }
+    let caller = route.caller(gateway, head, Access::Read).await?;
     match hub.admit(&caller, &route.name, Some(found), Access::Read).await {
         Err(error) if error.is_refusal() => Ok(false),
         admitted => Ok(admitted.map(|_| true)?),
@@ -119,11 +126,11 @@ async fn is_ours_to_show(gateway: &Shared, route: &Route, head: &mut Parts) -> R
 async fn serve(gateway: &Shared, route: &Route, mut head: Parts, body: Body) -> Result<Response> {
     let work = Box::pin(async {
         refuse_forgery(&head)?;
-        let caller = route.caller(gateway, &head).await?;
+        let caller = route.caller(gateway, &head, git_access(route.service)).await?;
         let mut body = Incoming::new(body).of_stranger(caller.is_anonymous());
         let repository = match gateway.hub.open_for_git(&caller, &route.name, route.service).await {
             Err(error) if error.is_refusal() => {
-                let Some(new) = gateway.hub.new_name(&caller, &route.name).await? else { return Err(error.into()) };
+                let Some(new) = route.new_name(gateway, &head).await? else { return Err(error.into()) };
                 return renamed::redirect_to(gateway, &mut head, route.owner_at..route.owner_at + 2, &new).await;
             }
             opened => opened?,

@@ -209,9 +209,9 @@ impl ForwardingRule {
         let (imported, changes, git) = tokio::try_join!(biased;
             self.ref_records.imported_ref(sealed.id, &main),
             self.write_log.ref_changes(sealed.id, Some(&main)),
-            self.uses.obstacle(sealed),
+            self.uses.is_used_by_git(sealed),
         )?;
-        let only_advances = git.is_none() && changes.iter().all(|change| change.creates);
+        let only_advances = !git && changes.iter().all(|change| change.creates);
         Ok(only_advances && imported.is_some_and(|head| head.commit == shown))
     }
 

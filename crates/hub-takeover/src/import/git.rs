@@ -1,13 +1,13 @@
 //! Fetches git's objects for the commits that have been imported. `tessera-git` checks and stores them.
 //!
 //! Invariant (kept): where the hub speaks git, a repository neither switches nor passes `verify` without
-//! the objects of its refs, nor with entries that only git can give back, unless the operator waives that.
+//! the objects of its refs, unless the operator waives that.
 
 use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
 use tessera_accounts::Access;
-use tessera_catalog::{CommitId, Error as CatalogError, RefName, Repository, RepositoryName, SpecialKind};
+use tessera_catalog::{CommitId, Error as CatalogError, RefName, Repository, RepositoryName};
 use tessera_git::{Differences, Error as GitError, Fetch, Objects, Spool};
 use tessera_migration::record_limits::PATH_BYTES;
 use tessera_runtime::ErrorKind;
@@ -28,6 +28,16 @@ pub(crate) enum GitImport {
     NoGit,
     Done,
     Blocked(Vec<Obstacle>),
+}
+
+impl GitImport {
+    /// What it puts in the way of a switch, and of `verify`.
+    pub(crate) fn obstacles(&self) -> Vec<Obstacle> {
+        match self {
+            Self::NoGit | Self::Done => Vec::new(),
+            Self::Blocked(obstacles) => obstacles.clone(),
+        }
+    }
 }
 
 #[tessera_runtime::boxed]
@@ -116,30 +126,6 @@ impl RepositoryImporter {
             }
         }
         Ok(())
-    }
-
-    /// What git puts in the way of a switch, and of `verify`.
-    pub(crate) async fn git_obstacles(
-        &self,
-        of: &Repository,
-        import: &GitImport,
-    ) -> Result<Vec<Obstacle>> {
-        let mut obstacles = match import {
-            GitImport::NoGit => return Ok(Vec::new()),
-            GitImport::Done => Vec::new(),
-            GitImport::Blocked(obstacles) => obstacles.clone(),
-        };
-        obstacles.extend(self.catalog.special_entries(of.id).await?.into_iter().map(|it| {
-            let what = match it.kind {
-                SpecialKind::Link => "symbolic links",
-                SpecialKind::Executable => "executable files",
-                SpecialKind::Submodule => "submodules",
-            };
-            let (path, commit) = (it.path, it.commit);
-            let detail = format!("only git can give back its {what}, such as {path:?} in {commit}");
-            Obstacle::new(Reason::LinksAndModes, detail)
-        }));
-        Ok(obstacles)
     }
 
     async fn fetch_history(

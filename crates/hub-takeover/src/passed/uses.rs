@@ -1,7 +1,7 @@
-//! Tracks the use of what only the legacy hub serves, such as git, which people lose when it is turned off.
+//! Tracks the use of what the legacy hub serves through gateways: git, and routes that end with that hub.
 //!
-//! Invariant: a repository that git has reached through a gateway switches only once the operator has
-//! waived `git`. A gateway marks it and then reads who has authority, and a worker seals it and then
+//! Invariant (kept): a switch knows whether git has reached its repository, which may then have refs that the
+//! API does not list. A gateway marks it and then reads who has authority, and a worker seals it and then
 //! looks for the mark (`models/passed.pml`).
 
 use std::time::Duration;
@@ -14,7 +14,7 @@ use tessera_migration::{HOME, LegacyOnlyUsage, Use, is_legacy};
 use tessera_runtime::{ErrorKind, Timestamp};
 
 use super::ProxyRules;
-use crate::{CACHED_ITEMS, Obstacle, Reason, Result};
+use crate::{CACHED_ITEMS, Result};
 
 /// A node records each use again after this long, so that the operator sees what has fallen out of use.
 const RENEWED_AFTER: Duration = Duration::from_secs(3600);
@@ -58,10 +58,9 @@ impl Uses {
         Self { metadata, catalog, recorded: Cache::new(CACHED_ITEMS) }
     }
 
-    /// What the repository would lose by a switch.
-    pub(crate) async fn obstacle(&self, of: &Repository) -> Result<Option<Obstacle>> {
-        let detail = "people reach it by git, which only the legacy hub can serve";
-        Ok(self.metadata.get(&git_key(of)).await?.map(|_| Obstacle::new(Reason::Git, detail)))
+    /// Whether git has reached the repository through a gateway.
+    pub(crate) async fn is_used_by_git(&self, of: &Repository) -> Result<bool> {
+        Ok(self.metadata.get(&git_key(of)).await?.is_some())
     }
 
     /// The routes, and those of the repositories that have not switched and are `wanted`.

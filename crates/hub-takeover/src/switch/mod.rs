@@ -414,7 +414,7 @@ impl Switcher {
             self.lookups.incarnation_there(&sealed.name),
             &mut other_refs,
             rights,
-            self.uses.obstacle(sealed),
+            self.uses.is_used_by_git(sealed),
             self.ref_checks.planned_markers(sealed),
             import.history(&to_import),
         );
@@ -426,8 +426,7 @@ impl Switcher {
         let exceptions = exceptions?;
         let mut obstacles = unsupported(&there, refs, &other_refs?);
         obstacles.extend(exceptions.obstacle(there.private));
-        if let Some(git) = git? {
-            obstacles.push(git);
+        if git? {
             let unlisted = self.ref_checks.keep_unlisted(sealed, Some(Occasion::Sealed));
             obstacles.extend(Box::pin(unlisted).await?);
         }
@@ -440,7 +439,7 @@ impl Switcher {
             let new = &heads[if unchanged < MANY_REFS { 0 } else { unchanged }..];
             let tips = new.iter().map(|(name, head)| (name, head.commit)).collect();
             let git = self.importer.import_git(sealed, Occasion::Sealed, refs, tips).await?;
-            let obstacles = self.importer.git_obstacles(sealed, &git).await?;
+            let obstacles = git.obstacles();
             require_waived(&self.waivers, &sealed.name, obstacles).await?;
         }
         heads.sort_by(|(one, _), (other, _)| one.cmp(other));

@@ -69,16 +69,14 @@ pub enum Reason {
     LongPath,
     /// The legacy hub has lost a large file, or gives wrong bytes for it.
     MissingFile,
-    /// People reach the repository by git, which Tessera does not serve.
+    /// Nothing is blocked for this, since git is served. Operators' scripts may still waive it.
     Git,
-    /// The legacy hub speaks git, and does not give the repository's objects.
-    GitObjects,
-    /// The repository has symbolic links, executable files or submodules, which only git can give back.
-    LinksAndModes,
-    /// The repository is in git's SHA-256 format.
-    Sha256Format,
     /// A ref under `refs/replace/` may hide commits from the hub's log, and git does not say which.
     ReplacedCommit,
+    /// The legacy hub speaks git, and does not give the repository's objects.
+    GitObjects,
+    /// The repository is in git's SHA-256 format.
+    Sha256Format,
     /// The legacy hub has failed its trial, or cannot be tried.
     UnfitHub,
 }
@@ -112,7 +110,6 @@ impl Reason {
         Self::MissingFile,
         Self::Git,
         Self::GitObjects,
-        Self::LinksAndModes,
         Self::Sha256Format,
         Self::ReplacedCommit,
         Self::UnfitHub,
@@ -188,20 +185,15 @@ impl Reason {
                 ("long-message", AnyRepositories, "such messages lose their middles")
             }
             Self::MissingFile => ("missing-file", AsShown, "only the named files are left behind"),
-            Self::Git => ("git", AnyRepositories, "git can no longer clone, pull or push it"),
+            Self::Git => ("git", AnyRepositories, "nothing changes, since git goes on working"),
             Self::GitObjects => (
                 "git-objects",
                 AnyRepositories,
-                "its signatures, links, modes and submodules may be lost with the legacy hub",
+                "git gets other ids for its commits, without their signatures, links, modes and submodules",
             ),
             Self::Sha256Format => {
                 ("sha256-format", AnyRepositories, "the repository is left behind")
             }
-            Self::LinksAndModes => (
-                "links-and-modes",
-                AnyRepositories,
-                "links download as text, no file is executable, and submodules are not shown",
-            ),
             Self::ReplacedCommit => (
                 "replaced-commit",
                 OneRepository,

@@ -68,7 +68,6 @@ impl Verifier {
         obstacles.extend(Box::pin(self.ref_checks.keep_unlisted(&ours, occasion)).await?);
         obstacles.extend(self.hidden_since_switch(&ours, &theirs).await?);
         if verdict.is_unswitched {
-            obstacles.extend(self.uses.obstacle(&ours).await?);
             obstacles.extend(Box::pin(self.rehearse_trials(&ours, theirs.private)).await?);
         } else {
             obstacles.extend(Box::pin(self.rights.try_tokens(name)).await?);
@@ -147,7 +146,7 @@ impl Verifier {
         let mut tips = Vec::from_iter(imported.iter().map(|(name, head)| (name, head.commit)));
         tips.extend(self.tips_to_list(ours, refs).await?);
         let git = self.importer.import_git(ours, Occasion::Late, refs, tips).await?;
-        let obstacles = self.importer.git_obstacles(ours, &git).await?;
+        let obstacles = git.obstacles();
         verdict.add(self.waivers.apply(&ours.name.to_string(), obstacles).await?);
         Ok(())
     }

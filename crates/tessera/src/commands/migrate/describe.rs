@@ -57,7 +57,7 @@ fn only_there(found: &LegacyOnlyUsage) -> Vec<String> {
         names + if has_more { " and more, which --json lists" } else { "" }
     };
     let git = format!(
-        "Used by git   {}. Git stops working at the switch, which waits for `tessera migrate waive NAME git`",
+        "Used by git   {}. Git goes on working after the switch, with a token as its password",
         names(&found.by_git, found.more_by_git)
     );
     let routes = format!(
