@@ -146,7 +146,8 @@ impl Catalog {
                 let mut git = None;
                 if knows_git && in_git.is_some() == parent.is_some() {
                     let base = (repository.id, in_git.map(|it| it.tree));
-                    let draft = self.draft_git_trees(base, (&edit, &tree), &proposal.inline).await?;
+                    let draft =
+                        self.draft_git_trees(base, (&edit, &tree), &proposal.inline).await?;
                     git = Some((draft, Vec::from_iter(in_git.map(|it| it.id))));
                 }
                 Ok(Some((tree, edit, git, conditions, roots.boxed().await?)))
@@ -273,7 +274,11 @@ impl Catalog {
             Some(digits) if !head.commit.to_string().starts_with(&digits.to_ascii_lowercase()) => {
                 Err(Error::StaleParent(head.commit))
             }
-            _ => Ok((Standing::At(Some(head), Some(seen.version), tip.map(|it| it.value)), witness, claim)),
+            _ => Ok((
+                Standing::At(Some(head), Some(seen.version), tip.map(|it| it.value)),
+                witness,
+                claim,
+            )),
         }
     }
 

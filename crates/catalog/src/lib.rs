@@ -67,7 +67,9 @@ pub use copied_refs::CopiedRefs;
 pub use corrupt_partials::CorruptPartial;
 pub use downloaded::Download;
 pub use error::{Error, Result};
-pub use git::{GitKind, GitObject, GitReader, GitRef, GitRefMove, GitWriter, PushedCommit, check_git_path};
+pub use git::{
+    GitKind, GitObject, GitReader, GitRef, GitRefMove, GitWriter, PushedCommit, check_git_path,
+};
 pub use history::{Commit, HistoryCursor, Merge, Run};
 pub use id::{BlobId, CommitId, GitId, lfs_pointer};
 pub use imported::{
@@ -170,7 +172,12 @@ impl Catalog {
     }
 
     /// Writes and empties a `batch` of such records as the next method takes, if that `is_due`.
-    async fn flush_if(&self, is_due: bool, repository: RepositoryId, batch: &mut Transaction) -> Result<()> {
+    async fn flush_if(
+        &self,
+        is_due: bool,
+        repository: RepositoryId,
+        batch: &mut Transaction,
+    ) -> Result<()> {
         if !is_due {
             return Ok(());
         }

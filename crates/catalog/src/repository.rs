@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_accounts::Grants;
 use tessera_metadata::{
-    Error as MetadataError, FormatLevel, Key, Keys, Metadata, Outcome, Record, Transaction, Version, Versioned,
+    Error as MetadataError, FormatLevel, Key, Keys, Metadata, Outcome, Record, Transaction,
+    Version, Versioned,
 };
 use tessera_runtime::{ErrorKind, Timestamp, patiently};
 use tessera_store::{RepositoryId, Retired};
@@ -309,7 +310,8 @@ impl Catalog {
                 let draft = GitDraft::empty(id);
                 transaction.include(&draft.rest);
                 commit = draft.put_commit(transaction, id, (&first, &[]), commit).into();
-                transaction.put(&Tip::key(id, RefName::main().short()), &Tip::after(commit, Some(&draft)));
+                transaction
+                    .put(&Tip::key(id, RefName::main().short()), &Tip::after(commit, Some(&draft)));
             }
             let head = first.put(transaction, id, commit);
             RefName::main().put(transaction, id, Some(head));

@@ -165,9 +165,7 @@ impl Catalog {
         key: &Key<TagMessage>,
         message: &TagMessage,
     ) -> Result<()> {
-        let stays = |own: &TagMessage| {
-            own.event.is_here() || own.generation >= message.generation
-        };
+        let stays = |own: &TagMessage| own.event.is_here() || own.generation >= message.generation;
         for _ in 0..MAX_ATTEMPTS {
             let (own, retired) = self.metadata.get_together((key, heir.key::<Retired>())).await?;
             if retired.is_some() || own.as_ref().is_some_and(|own| stays(&own.value)) {

@@ -91,11 +91,14 @@ impl Refs {
         let prefixes = arguments.iter().filter_map(|it| it.strip_prefix("ref-prefix "));
         let prefixes = BTreeSet::from_iter(prefixes);
         let is_asked = |name: &str| {
-            prefixes.is_empty() || (0..=name.len()).any(|end| name.get(..end).is_some_and(|it| prefixes.contains(it)))
+            prefixes.is_empty()
+                || (0..=name.len())
+                    .any(|end| name.get(..end).is_some_and(|it| prefixes.contains(it)))
         };
         let (mut reply, has) = (Vec::new(), |word| arguments.contains(&word));
         let (peels, id) = (has("peel"), self.head().map(|it| it.id().to_string()));
-        if let Some(id) = id.or(has("unborn").then(|| "unborn".into())).filter(|_| is_asked("HEAD")) {
+        if let Some(id) = id.or(has("unborn").then(|| "unborn".into())).filter(|_| is_asked("HEAD"))
+        {
             let target = has("symrefs").then(|| format!(" symref-target:{}", self.default_branch));
             put_line(&mut reply, &format!("{id} HEAD{}", target.unwrap_or_default()));
         }

@@ -7,9 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::stream;
-use tessera_catalog::{
-    CommitId, File, GitId, GitKind, GitObject, GitWriter, Tree,
-};
+use tessera_catalog::{CommitId, File, GitId, GitKind, GitObject, GitWriter, Tree};
 use tessera_store::{DeclaredFile, Origin, WriteOptions};
 
 use crate::parse::{links, parse_tree};

@@ -27,9 +27,9 @@ use tessera_store::{RepositoryId, Store};
 
 pub use advertise::{Refs, Service};
 pub use fetch::{Command, Reply, Sender};
-pub use push::{Allowed, Commands, MAX_INLINE_BYTES, Push, Update};
 pub use import::Differences;
 pub use pack::{Pack, Spool};
+pub use push::{Allowed, Commands, MAX_INLINE_BYTES, Push, Update};
 pub use wire::Fetch;
 
 /// The result of a call to this crate.
@@ -49,9 +49,13 @@ pub enum Error {
     Differs { commit: CommitId, path: String },
     #[error("the blob {0} is a file that has been purged or blocked")]
     Withheld(GitId),
-    #[error("{0:?} has been purged or blocked, and git cannot do without it. Delete that path by the API, and then clone with --depth 1 or squash the branch. Or clone with --filter=blob:none")]
+    #[error(
+        "{0:?} has been purged or blocked, and git cannot do without it. Delete that path by the API, and then clone with --depth 1 or squash the branch. Or clone with --filter=blob:none"
+    )]
     WithheldAt(String),
-    #[error("{0:?} has the bytes of a purged file, which git may not bring back: take it out of these commits")]
+    #[error(
+        "{0:?} has the bytes of a purged file, which git may not bring back: take it out of these commits"
+    )]
     Purged(String),
     #[error("not our ref {0}")]
     NotOffered(GitId),
@@ -77,7 +81,9 @@ impl Error {
         match self {
             Self::Malformed(_) | Self::Refused(_) | Self::Missing(_) => ErrorKind::Invalid,
             Self::Differs { .. } => ErrorKind::Conflict,
-            Self::Purged(_) | Self::Unsupported(_) | Self::TooMuch(_) | Self::Declined(_) => ErrorKind::Invalid,
+            Self::Purged(_) | Self::Unsupported(_) | Self::TooMuch(_) | Self::Declined(_) => {
+                ErrorKind::Invalid
+            }
             Self::Withheld(_) | Self::WithheldAt(_) | Self::NotOffered(_) => ErrorKind::NotFound,
             Self::Damaged(_) => ErrorKind::Corrupt,
             Self::Spool(_) => ErrorKind::Retry,

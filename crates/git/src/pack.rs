@@ -59,7 +59,8 @@ impl Spool {
 
     /// Reads the whole pack, which has come from the legacy hub.
     pub async fn finish(self) -> Result<Pack> {
-        let _turn = if self.file.is_some() { Some(LONG_PACKS_AT_ONCE.acquire().await) } else { None };
+        let _turn =
+            if self.file.is_some() { Some(LONG_PACKS_AT_ONCE.acquire().await) } else { None };
         let bytes = self.into_bytes()?;
         tessera_runtime::compute(|| Pack::read(bytes, MOST_OBJECT_BYTES, |_, _| {})).await
     }
@@ -127,7 +128,11 @@ impl Pack {
 
     /// Decodes each object, and shows it to `visit`. It fails if one has over `most_bytes`, or is a
     /// delta whose base does not come before it.
-    pub fn read(bytes: Bytes, most_bytes: usize, visit: impl FnMut(GitKind, &[u8])) -> Result<Self> {
+    pub fn read(
+        bytes: Bytes,
+        most_bytes: usize,
+        visit: impl FnMut(GitKind, &[u8]),
+    ) -> Result<Self> {
         let mut pack = Self::open(bytes, most_bytes, u64::MAX)?;
         match pack.index(u64::MAX, visit)? {
             Some(base) => Err(Error::Missing(base)),
@@ -162,7 +167,8 @@ impl Pack {
     }
 
     fn open(bytes: Bytes, most_bytes: usize, work_left: u64) -> Result<Self> {
-        if bytes.split_last_chunk::<20>().is_none_or(|(all, sum)| Sha1::digest(all)[..] != sum[..]) {
+        if bytes.split_last_chunk::<20>().is_none_or(|(all, sum)| Sha1::digest(all)[..] != sum[..])
+        {
             return Err(Error::malformed("its pack is cut short or damaged"));
         }
         let limits = DecodeLimits {
@@ -185,7 +191,11 @@ impl Pack {
     }
 
     /// Goes on with the index until it is whole, has taken so much work, or needs a base, which it returns.
-    fn index(&mut self, work_bytes: u64, mut visit: impl FnMut(GitKind, &[u8])) -> Result<Option<GitId>> {
+    fn index(
+        &mut self,
+        work_bytes: u64,
+        mut visit: impl FnMut(GitKind, &[u8]),
+    ) -> Result<Option<GitId>> {
         let until = self.work_left.saturating_sub(work_bytes);
         while self.left > 0 && self.work_left >= until {
             let (kind, bytes, next) = match self.decode(self.next)? {
@@ -196,7 +206,9 @@ impl Pack {
             let id = gix_object::compute_hash(gix_hash::Kind::Sha1, kind, &bytes);
             let kind = KINDS.into_iter().find(|it| it.0 == kind).expect("all are listed").1;
             visit(kind, &bytes);
-            self.objects.entry(GitId::from(&*id.map_err(Error::malformed)?)).or_insert((kind, self.next));
+            self.objects
+                .entry(GitId::from(&*id.map_err(Error::malformed)?))
+                .or_insert((kind, self.next));
             (self.next, self.left) = (next, self.left - 1);
         }
         Ok(None)
@@ -220,7 +232,8 @@ impl Pack {
     fn decode(&mut self, offset: u64) -> Result<Decoded> {
         let Self { file, objects, inflate, bases, outside, outside_bytes, .. } = self;
         let entry = file.entry(offset).map_err(Error::malformed)?;
-        let (lacking, failure, spooled) = (Cell::new(None), Cell::new(None), RefCell::new(outside_bytes));
+        let (lacking, failure, spooled) =
+            (Cell::new(None), Cell::new(None), RefCell::new(outside_bytes));
         let base = |id: &gix_hash::oid, out: &mut Vec<u8>| {
             if let Some(&(kind, at, end)) = outside.get(&id.into()) {
                 out.resize(end, 0);
@@ -241,7 +254,9 @@ impl Pack {
         }
         let decoded = decoded.map_err(|error| {
             let most = file.decode_limits().max_entry_bytes.unwrap_or_default() >> 20;
-            Error::malformed(format!("an object is damaged, or has over {most} MiB and belongs in Git LFS ({error})"))
+            Error::malformed(format!(
+                "an object is damaged, or has over {most} MiB and belongs in Git LFS ({error})"
+            ))
         })?;
         // The objects along a chain of deltas may be far longer than its result.
         let each = bytes.capacity() + INDEX_ENTRY_BYTES;

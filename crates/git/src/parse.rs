@@ -73,7 +73,9 @@ pub(crate) fn file_of(id: GitId, content: &[u8]) -> File {
     let pointed = || {
         let text = str::from_utf8(content).ok().filter(|it| it.len() < LONGEST_POINTER)?;
         let value = |key| text.lines().find_map(|line| line.trim().strip_prefix(key));
-        POINTER_VERSIONS.contains(&text.lines().next()?.trim().strip_prefix("version ")?).then_some(())?;
+        POINTER_VERSIONS
+            .contains(&text.lines().next()?.trim().strip_prefix("version ")?)
+            .then_some(())?;
         let (sha256, size) = (value("oid sha256:")?.parse().ok()?, value("size ")?.parse().ok()?);
         Some(File { sha256, size, blob: BlobId(id.0), lfs: true })
     };

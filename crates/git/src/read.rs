@@ -24,7 +24,12 @@ impl Objects<'_> {
     pub async fn read(&self, id: GitId) -> Result<Option<(GitKind, Bytes)>> {
         let found = self.catalog.git_objects(self.repository, &[id]).await?.pop().flatten();
         let Some(object) = found else { return Ok(None) };
-        self.bytes_of_all(vec![(id, object)]).await?.pop().flatten().ok_or(Error::Withheld(id)).map(Some)
+        self.bytes_of_all(vec![(id, object)])
+            .await?
+            .pop()
+            .flatten()
+            .ok_or(Error::Withheld(id))
+            .map(Some)
     }
 
     /// The bytes of what the table has for each id, or `None` if they are withheld.
@@ -37,10 +42,13 @@ impl Objects<'_> {
             _ => None,
         };
         let may_pass = |error: &StoreError| error.kind() == ErrorKind::Retry;
-        let (files, mut roots) = (Vec::from_iter(objects.iter().filter_map(|it| inline(&it.1))), Vec::new());
+        let (files, mut roots) =
+            (Vec::from_iter(objects.iter().filter_map(|it| inline(&it.1))), Vec::new());
         for some in files.chunks(ROOTS_AT_ONCE) {
             let (repository, partition) = (self.repository, self.repository.partition());
-            let keys = Vec::from_iter(some.iter().map(|it| (Root::key(repository, it), Blocked::key(partition, it))));
+            let keys = Vec::from_iter(
+                some.iter().map(|it| (Root::key(repository, it), Blocked::key(partition, it))),
+            );
             let read = || async { Ok(self.store.metadata().get_together(&keys).await?) };
             let found = patiently(LONGEST_OUTAGE, may_pass, read).await?;
             roots.extend(found.into_iter().map(|(root, block)| root.filter(|_| block.is_none())));
@@ -51,14 +59,24 @@ impl Objects<'_> {
             async move {
                 let (kind, bytes) = match (object, root) {
                     (GitObject::Exact(kind, bytes), _) => (kind, bytes),
-                    (GitObject::File(file), _) if file.lfs => (GitKind::Blob, lfs_pointer(file.sha256, file.size).into()),
+                    (GitObject::File(file), _) if file.lfs => {
+                        (GitKind::Blob, lfs_pointer(file.sha256, file.size).into())
+                    }
                     (GitObject::File(_), None) => return Ok(None),
                     (GitObject::File(_), Some(root)) => {
-                        let read = || self.store.read(&root.value, 0..root.value.size).try_collect::<BytesMut>();
+                        let read = || {
+                            self.store
+                                .read(&root.value, 0..root.value.size)
+                                .try_collect::<BytesMut>()
+                        };
                         (GitKind::Blob, patiently(LONGEST_OUTAGE, may_pass, read).await?.freeze())
                     }
                 };
-                if GitId::of(kind, &bytes) == id { Ok(Some((kind, bytes))) } else { Err(Error::Damaged(id)) }
+                if GitId::of(kind, &bytes) == id {
+                    Ok(Some((kind, bytes)))
+                } else {
+                    Err(Error::Damaged(id))
+                }
             }
         });
         stream::iter(Vec::from_iter(reads)).buffered(FILES_AT_ONCE).boxed().try_collect().await
@@ -75,6 +93,8 @@ impl Objects<'_> {
             object => self.bytes_of_all(vec![(id, object)]).await?.pop().flatten(),
         };
         let advice = "which is purged, blocked or too large: push with --no-thin";
-        object.ok_or_else(|| Error::Declined(format!("this is sent as a change to the blob {id}, {advice}")))
+        object.ok_or_else(|| {
+            Error::Declined(format!("this is sent as a change to the blob {id}, {advice}"))
+        })
     }
 }

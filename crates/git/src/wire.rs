@@ -63,7 +63,8 @@ pub(crate) fn in_data_band(bytes: &[u8]) -> Vec<u8> {
 /// The line that ends a reply in bands, and makes git show these words.
 pub fn in_error_band(words: &str) -> Vec<u8> {
     let mut out = Vec::new();
-    encode::band_to_write(Channel::Error, format!("{words:.2000}\n").as_bytes(), &mut out).expect("the line is short");
+    encode::band_to_write(Channel::Error, format!("{words:.2000}\n").as_bytes(), &mut out)
+        .expect("the line is short");
     out
 }
 

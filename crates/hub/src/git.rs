@@ -4,7 +4,9 @@
 
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{Error as CatalogError, GitRefMove, Repository, RepositoryName};
-use tessera_git::{Allowed, Command, Commands, Error as GitError, Objects, Push, Refs, Reply, Service, Spool};
+use tessera_git::{
+    Allowed, Command, Commands, Error as GitError, Objects, Push, Refs, Reply, Service, Spool,
+};
 use tessera_metadata::FormatLevel;
 use tessera_runtime::{ErrorKind, fault};
 use tokio::sync::Mutex;
@@ -15,13 +17,22 @@ use crate::{Error, Hub, Result, hold};
 #[tessera_runtime::boxed]
 impl Hub {
     /// Admits a request of git's.
-    pub async fn open_for_git(&self, caller: &Caller, name: &RepositoryName, service: Service) -> Result<Repository> {
+    pub async fn open_for_git(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        service: Service,
+    ) -> Result<Repository> {
         let repository = self.open_switched(caller, name, access(service)).await?;
         if hold(|| self.catalog.has_keys(name, repository.id)).await? {
             return Err(CatalogError::OnlyKeys.into());
         }
         // Outside `hold`, which would keep the client waiting for the upgrade.
-        self.store.metadata().require_format(FormatLevel::FIVE).await.map_err(CatalogError::from)?;
+        self.store
+            .metadata()
+            .require_format(FormatLevel::FIVE)
+            .await
+            .map_err(CatalogError::from)?;
         Ok(repository)
     }
 
@@ -29,7 +40,9 @@ impl Hub {
     pub async fn git_refs(&self, repository: &Repository) -> Result<Refs> {
         let (catalog, id) = (&self.catalog, repository.id);
         let read = || async {
-            let read = || async { tokio::try_join!(biased; catalog.git_refs(id), catalog.conventions(id)) };
+            let read = || async {
+                tokio::try_join!(biased; catalog.git_refs(id), catalog.conventions(id))
+            };
             let ((mut refs, lacking), conventions) = read().await?;
             if !lacking.is_empty() {
                 // A twin never changes, so it would part old clones from their history for good.
@@ -48,14 +61,24 @@ impl Hub {
     }
 
     /// Answers a step of a fetch.
-    pub async fn git_fetch(&self, caller: &Caller, opened: &Repository, command: &Command<'_>) -> Result<Reply> {
+    pub async fn git_fetch(
+        &self,
+        caller: &Caller,
+        opened: &Repository,
+        command: &Command<'_>,
+    ) -> Result<Reply> {
         // Its client has decided how long the request took to arrive.
         let repository = &self.open_for_git(caller, &opened.name, Service::Fetch).await?;
         let was_squashed = hold(|| self.catalog.was_squashed(repository.id));
-        let (refs, was_squashed) = tokio::try_join!(biased; self.git_refs(repository), was_squashed)?;
+        let (refs, was_squashed) =
+            tokio::try_join!(biased; self.git_refs(repository), was_squashed)?;
         let only_reached = was_squashed && !self.is_writer(caller, repository).await?;
         let objects = self.git_objects(repository);
-        self.explain_by_deletion(repository, hold(|| objects.answer(command, &refs, only_reached)).await).await
+        self.explain_by_deletion(
+            repository,
+            hold(|| objects.answer(command, &refs, only_reached)).await,
+        )
+        .await
     }
 
     /// Takes a push that has arrived whole. Returns each update's refusal, or `None` if it has been made.
@@ -70,10 +93,14 @@ impl Hub {
         let refs = self.git_refs(repository).await?;
         let (mut refusals, mut allowed, mut places) = (Vec::new(), Vec::new(), Vec::new());
         for (place, verdict) in refs.judge(&commands.updates).into_iter().enumerate() {
-            refusals.push(verdict.map(|it| (allowed.push(it), places.push(place))).err().map(words));
+            refusals
+                .push(verdict.map(|it| (allowed.push(it), places.push(place))).err().map(words));
         }
         if allowed.is_empty() || commands.is_atomic && allowed.len() < refusals.len() {
-            return Ok(refusals.into_iter().map(|it| it.or(Some("another ref was refused".into()))).collect());
+            return Ok(refusals
+                .into_iter()
+                .map(|it| it.or(Some("another ref was refused".into())))
+                .collect());
         }
         let stored = self.store_push(caller, repository, &refs, allowed, pack).await;
         let mut moves = self.explain_by_deletion(repository, stored).await?;
@@ -86,7 +113,8 @@ impl Hub {
             let count = if alone > 0 { 1 } else { GitRefMove::fitting(&moves) };
             let moved = hold(|| self.catalog.move_git_refs(repository, &moves[..count])).await;
             let refusal = self.explain_by_deletion(repository, moved).await.err();
-            let is_refused = |it: &Error| matches!(it.kind(), ErrorKind::Conflict | ErrorKind::Invalid);
+            let is_refused =
+                |it: &Error| matches!(it.kind(), ErrorKind::Conflict | ErrorKind::Invalid);
             if count > 1 && !commands.is_atomic && refusal.as_ref().is_some_and(is_refused) {
                 alone = count;
                 continue;

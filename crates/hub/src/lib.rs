@@ -74,11 +74,11 @@ pub use self::content::Frames;
 pub use access::RequestedAccess;
 pub use chunks::{IssuedPass, Pass};
 pub use commit::{CommitHeader, Draft, Operation};
-pub use git::{access as git_access, words as git_words};
-pub use tessera_git::MAX_INLINE_BYTES;
 pub use download::{ContentTicket, Resolved};
 pub use error::{Error, Result};
+pub use git::{access as git_access, words as git_words};
 pub use responses::{FileInfo, Info, Item, LfsFile, LogEntry, Object, Page, Summary, TreeEntry};
+pub use tessera_git::MAX_INLINE_BYTES;
 
 pub use handover::Handover;
 pub use idempotency::Effect;

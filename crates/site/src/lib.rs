@@ -228,7 +228,9 @@ impl Visit {
             return self.refusal(of, Error::new(StatusCode::CONFLICT, message)).await;
         }
         let message = match self.route.is_git() {
-            true => format!("{name} has moved to new storage: run this again, with exactly that name in the URL"),
+            true => format!(
+                "{name} has moved to new storage: run this again, with exactly that name in the URL"
+            ),
             false => format!(
                 "{name} has moved to new storage, which does not serve this route. All its files and history \
                  are there: use git, or `hf download {name}` and `hf upload {name}`"

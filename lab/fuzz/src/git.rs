@@ -1,13 +1,19 @@
-//! What another git sends: the reply to a fetch, the pack in it, and the objects in that.
+//! What another git sends: the reply to a fetch, the pack in it, and the objects in that. And what git's
+//! clients send: the request of a fetch, and a push.
 
-use tessera_catalog::{GitId, GitKind};
-use tessera_git::Pack;
-use tessera_git::wire::{PackReply, lines_in};
+use sha1::{Digest, Sha1};
+use tessera_catalog::{Catalog, GitId, GitKind, RefName};
+use tessera_git::wire::{FLUSH, NO_ID, PackReply, lines_in, put_line};
+use tessera_git::{Command, Commands, Objects, Pack, Push, Refs};
+use tessera_metadata::Metadata;
+use tessera_store::Store;
 
 use crate::Target;
 
 pub(crate) const PACK: Target = Target { name: "git-pack", seeds: replies, run: read_reply };
 pub(crate) const OBJECT: Target = Target { name: "git-object", seeds: objects, run: read_object };
+pub(crate) const PUSH: Target = Target { name: "git-push", seeds: pushes, run: push };
+pub(crate) const FETCH: Target = Target { name: "git-fetch", seeds: fetches, run: fetch };
 
 const KINDS: [GitKind; 4] = [GitKind::Commit, GitKind::Tree, GitKind::Blob, GitKind::Tag];
 const MOST_OBJECT_BYTES: usize = 64 << 10;
@@ -44,6 +50,14 @@ fn entry(kind: u8, base: &[u8], bytes: &[u8]) -> Vec<u8> {
     [&header[..], base, &block, bytes, &checksum].concat()
 }
 
+/// Gives a pack the checksum that it should have, or nearly every input would be refused for that alone.
+fn sealed(mut pack: Vec<u8>) -> Vec<u8> {
+    if let Some((all, checksum)) = pack.split_last_chunk_mut() {
+        *checksum = Sha1::digest(all).into();
+    }
+    pack
+}
+
 fn replies() -> Vec<Vec<u8>> {
     let samples = samples();
     let mut entries =
@@ -52,7 +66,7 @@ fn replies() -> Vec<Vec<u8>> {
     let delta = |last: u8| [10, 5, 0x90, 4, 1, last];
     entries.push(entry(6, &[(entries[2].len() + entries[3].len()) as u8], &delta(b'!')));
     entries.push(entry(7, &GitId::of(GitKind::Blob, &samples[2]).0, &delta(b'?')));
-    let pack = [&b"PACK\0\0\0\x02\0\0\0\x06"[..], &entries.concat(), &[0; 20]].concat();
+    let pack = sealed([&b"PACK\0\0\0\x02\0\0\0\x06"[..], &entries.concat(), &[0; 20]].concat());
     let band = [format!("{:04x}\x01", pack.len() + 5).as_bytes(), &pack, b"0000"].concat();
     [&b"000dpackfile\n"[..], b"0008NAK\n0007\x02.."].map(|start| [start, &band].concat()).into()
 }
@@ -68,7 +82,7 @@ fn read_reply(input: &[u8]) -> bool {
     };
     let bytes = in_pieces_of(usize::MAX);
     assert_eq!(bytes, in_pieces_of(1 + input.len() % 13));
-    let read = |bytes: Vec<u8>| Pack::read(bytes.into(), MOST_OBJECT_BYTES, |_, _| {}).ok();
+    let read = |bytes: Vec<u8>| Pack::read(sealed(bytes).into(), MOST_OBJECT_BYTES, |_, _| {}).ok();
     let Some(mut pack) = bytes.and_then(read) else { return false };
     for kind in KINDS {
         for id in pack.ids(kind) {
@@ -76,4 +90,90 @@ fn read_reply(input: &[u8]) -> bool {
         }
     }
     true
+}
+
+/// A push of a branch and a tag, and the id of its commit.
+fn sample_push() -> (Vec<u8>, GitId) {
+    let [_, tree, blob, _] = samples();
+    let root = [&b"40000 bin\0"[..], &GitId::of(GitKind::Tree, &tree).0].concat();
+    let who = "Ada <a@b.c> 1500000000 +0000";
+    let commit = format!(
+        "tree {}\nauthor {who}\ncommitter {who}\n\nTitle\n",
+        GitId::of(GitKind::Tree, &root)
+    );
+    let id = GitId::of(GitKind::Commit, commit.as_bytes());
+    let tag = format!("object {id}\ntype commit\ntag v1\ntagger {who}\n\nOne\n");
+    let mut body = Vec::new();
+    put_line(&mut body, &format!("{NO_ID} {id} refs/heads/side\0 report-status side-band-64k"));
+    put_line(
+        &mut body,
+        &format!("{NO_ID} {} refs/tags/v1", GitId::of(GitKind::Tag, tag.as_bytes())),
+    );
+    let objects = [(1, commit.as_bytes()), (2, &root), (2, &tree), (3, &blob), (4, tag.as_bytes())];
+    let entries = objects.map(|(kind, bytes)| entry(kind, &[], bytes)).concat();
+    ([&body, FLUSH, b"PACK\0\0\0\x02\0\0\0\x05", &entries, &[0; 20]].concat(), id)
+}
+
+fn pushes() -> Vec<Vec<u8>> {
+    vec![sample_push().0]
+}
+
+fn fetches() -> Vec<Vec<u8>> {
+    let id = sample_push().1;
+    let requests = [
+        format!("want {id} side-band-64k ofs-delta include-tag|deepen 1|filter blob:limit=5|done"),
+        format!("command=fetch|thin-pack|want {id}|shallow {id}|deepen-not main|have {id}|done"),
+        "command=ls-refs|peel|symrefs|unborn|ref-prefix refs/".into(),
+    ];
+    let framed = |request: String| {
+        let mut body = Vec::new();
+        request.split('|').for_each(|line| put_line(&mut body, line));
+        body
+    };
+    requests.map(framed).into()
+}
+
+/// Whatever a push is allowed to store must pass `tessera check`, and be fetched again.
+fn push(input: &[u8]) -> bool {
+    push_and_fetch(input, None).is_some()
+}
+
+fn fetch(input: &[u8]) -> bool {
+    push_and_fetch(&sample_push().0, Some(input)).is_some()
+}
+
+fn push_and_fetch(body: &[u8], request: Option<&[u8]>) -> Option<()> {
+    let mut commands = Commands::default();
+    let pack = sealed(body[commands.read(body).ok()??..].to_vec());
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    runtime.block_on(async {
+        let metadata = Metadata::in_memory(1);
+        metadata.raise_format_level().await.unwrap();
+        let store =
+            &Store::new(metadata, tessera_objects::Objects::in_memory(), Default::default());
+        let (catalog, name) = (&Catalog::new(store.clone()), "ada/model".parse().unwrap());
+        let repository = catalog.create(&name, catalog.new_id(&name), false, "ada").await.unwrap();
+        let objects = Objects { catalog, store, repository: repository.id };
+        let refs =
+            async || Refs::new(catalog.git_refs(repository.id).await.unwrap().0, RefName::main());
+        let before = refs().await;
+        let allowed = before.judge(&commands.updates).into_iter().flatten().collect();
+        let mut push = Push::check(objects, allowed, pack.into()).await.ok()?;
+        push.store().await.unwrap();
+        catalog.move_git_refs(&repository, &push.moves(&before).await.unwrap()).await.ok()?;
+        assert!(catalog.check(repository.id.partition()).await.unwrap().is_empty());
+
+        let mut everything = Vec::new();
+        for it in catalog.git_refs(repository.id).await.unwrap().0 {
+            put_line(&mut everything, &format!("want {}", it.id()));
+        }
+        put_line(&mut everything, "done");
+        let command = Command::parse(request.unwrap_or(&everything)).ok()?;
+        let reply = objects.answer(&command, &refs().await, true).await;
+        assert!(reply.is_ok() || request.is_some(), "what was pushed cannot be fetched");
+        if let Some(mut pack) = reply.ok()?.pack {
+            while pack.next().await.unwrap().is_some() {}
+        }
+        Some(())
+    })
 }

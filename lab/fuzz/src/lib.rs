@@ -37,6 +37,8 @@ pub const TARGETS: &[Target] = &[
     legacy::ANSWERS,
     git::PACK,
     git::OBJECT,
+    git::PUSH,
+    git::FETCH,
 ];
 
 /// What any input may cost, which is room for a few chunks and a request's fixed needs.

@@ -60,7 +60,13 @@ impl Attributes {
         let name_at = path.rfind('/').map(|at| at + 1);
         let matching = self.rules.iter().rfind(|(pattern, _)| {
             let (is_folder, mode) = (Some(false), Mode::NO_MATCH_SLASH_LITERAL);
-            pattern.matches_repo_relative_path(path.into(), name_at, is_folder, Case::Sensitive, mode)
+            pattern.matches_repo_relative_path(
+                path.into(),
+                name_at,
+                is_folder,
+                Case::Sensitive,
+                mode,
+            )
         });
         if let Some(is_large) = is_large.filter(|it| *it != matching.is_some_and(|rule| rule.1)) {
             self.add(pattern, is_large);
@@ -82,7 +88,11 @@ impl Attributes {
             text.extend((text.last().is_some_and(|it| *it != b'\n')).then_some(b'\n'));
             text.extend([BEGIN, b"\n"].concat());
             for (pattern, is_large) in &self.added {
-                text.extend([pattern.as_str(), if *is_large { LARGE } else { INLINE }, "\n"].concat().bytes());
+                text.extend(
+                    [pattern.as_str(), if *is_large { LARGE } else { INLINE }, "\n"]
+                        .concat()
+                        .bytes(),
+                );
             }
             text.extend([END, b"\n"].concat());
         }
@@ -91,7 +101,9 @@ impl Attributes {
 
     fn add(&mut self, pattern: String, is_large: bool) {
         let bytes = pattern.len() + LARGE.len();
-        if self.added_bytes + bytes <= MOST_ADDED_BYTES && self.added.insert(pattern, is_large).is_none() {
+        if self.added_bytes + bytes <= MOST_ADDED_BYTES
+            && self.added.insert(pattern, is_large).is_none()
+        {
             self.added_bytes += bytes;
         }
     }
@@ -145,7 +157,10 @@ mod tests {
         attributes.note("f.bin", Some(false));
         let text = String::from_utf8(attributes.text()).unwrap();
         let added = Vec::from_iter(text.lines().skip(4).take(2));
-        assert_eq!(added, [format!("/f.bin{INLINE}"), format!("/small/e[[:space:]]\\[1].bin{LARGE}")]);
+        assert_eq!(
+            added,
+            [format!("/f.bin{INLINE}"), format!("/small/e[[:space:]]\\[1].bin{LARGE}")]
+        );
 
         let mut attributes = Attributes::parse(format!("{text}*.pt filter=lfs\n").as_bytes());
         attributes.forget_folder("small/");

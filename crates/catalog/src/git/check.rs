@@ -20,14 +20,16 @@ impl Catalog {
             present.insert(id);
             let is_sound = match record.value {
                 Stored::File(file) => file.blob.0 == id.0,
-                Stored::Exact(kind, cut) => match cut.join(&mut Held::new(&self.metadata, repository)).await {
-                    Err(Error::BrokenHistory) => false,
-                    Err(error) => return Err(error),
-                    Ok(bytes) => {
-                        GitId::of(kind, &bytes) == id
-                            && kind.links(&bytes).map(|links| named.extend(links)).is_some()
+                Stored::Exact(kind, cut) => {
+                    match cut.join(&mut Held::new(&self.metadata, repository)).await {
+                        Err(Error::BrokenHistory) => false,
+                        Err(error) => return Err(error),
+                        Ok(bytes) => {
+                            GitId::of(kind, &bytes) == id
+                                && kind.links(&bytes).map(|links| named.extend(links)).is_some()
+                        }
                     }
-                },
+                }
             };
             flawed.extend((!is_sound).then_some(id));
         }

@@ -22,7 +22,11 @@ impl Catalog {
     ///
     /// A scan may pass an object's place before it is written, and then meet one that names it. A second scan
     /// finds all such objects. Those are few, and what they name in turn is found by following it.
-    pub(crate) async fn copy_git_records(&self, from: RepositoryId, to: RepositoryId) -> Result<()> {
+    pub(crate) async fn copy_git_records(
+        &self,
+        from: RepositoryId,
+        to: RepositoryId,
+    ) -> Result<()> {
         let always = Transaction::new(to.partition());
         self.copy_table_if::<Rewritten>(&always, from, to, |_| true).await?;
         self.copy_table_if::<GitTag>(&always, from, to, |_| true).await?;

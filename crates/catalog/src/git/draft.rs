@@ -110,7 +110,9 @@ impl Catalog {
             }
         }
         let entry = folders.in_root(attributes::NAME)?;
-        if let Some((before, text)) = self.attributes(repository, entry, (edit, files), inline).await? {
+        if let Some((before, text)) =
+            self.attributes(repository, entry, (edit, files), inline).await?
+        {
             let id = GitId::of(GitKind::Blob, &text);
             let put = edit.changes().find(|it| it.0 == attributes::NAME).map(|it| it.1);
             let has_it = put.map_or(entry.map(|it| it.1), |it| Some(GitId(it?.blob.0))) == Some(id);
@@ -131,7 +133,9 @@ impl Catalog {
         }
         let tree = trees.last().expect("the root is always among them").id;
         let trees = trees.into_iter().rev();
-        recent.extend(trees.map(|it| (GitKind::Tree, it.id, Recent { bytes: it.bytes, has_pieces: true })));
+        recent.extend(
+            trees.map(|it| (GitKind::Tree, it.id, Recent { bytes: it.bytes, has_pieces: true })),
+        );
         Ok(GitDraft { tree, rest: writer.batch, recent })
     }
 
@@ -208,7 +212,9 @@ impl GitDraft {
         let parents = String::from_iter(parents.iter().map(|id| format!("parent {id}\n")));
         let words = format!("{}\n\n{}", commit.title, commit.message).replace('\0', " ");
         let (tree, words) = (self.tree, words.trim_end());
-        let text = format!("tree {tree}\n{parents}author {who}\ncommitter {who}\nnonce {nonce}\n\n{words}\n");
+        let text = format!(
+            "tree {tree}\n{parents}author {who}\ncommitter {who}\nnonce {nonce}\n\n{words}\n"
+        );
         put_whole(transaction, repository, GitKind::Commit, text.into())
     }
 

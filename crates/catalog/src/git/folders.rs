@@ -153,7 +153,8 @@ impl Folder<'_> {
                 if entry.mode.is_tree() { (subfolder, file) } else { (file, subfolder) };
             same.is_none() && other.is_none_or(Option::is_none)
         });
-        let files = self.files.iter().filter(|it| !matches!(self.subfolders.get(it.0), Some(Some(_))));
+        let files =
+            self.files.iter().filter(|it| !matches!(self.subfolders.get(it.0), Some(Some(_))));
         let files =
             files.map(|(name, id)| (name, id, *programs.get(name).unwrap_or(&EntryKind::Blob)));
         let subfolders = self.subfolders.iter().map(|(name, id)| (name, id, EntryKind::Tree));

@@ -157,7 +157,8 @@ impl Catalog {
         repository: RepositoryId,
         ids: &[GitId],
     ) -> Result<Vec<Option<GitObject>>> {
-        let (mut reader, mut objects) = (self.git_reader(repository), Vec::with_capacity(ids.len()));
+        let (mut reader, mut objects) =
+            (self.git_reader(repository), Vec::with_capacity(ids.len()));
         for (id, is_there) in ids.iter().zip(reader.prepare(ids).await?) {
             objects.push(if is_there { reader.get(*id).await? } else { None });
         }

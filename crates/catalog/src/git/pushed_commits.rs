@@ -43,7 +43,8 @@ impl Catalog {
         self.flush_if(!batch.is_empty(), repository, &mut batch).await?;
         let mut trees = BTreeMap::new();
         while !commits.is_empty() {
-            let (mut tree, mut changes, mut count) = (self.tree(repository, TreeId::default()), 0, 0);
+            let (mut tree, mut changes, mut count) =
+                (self.tree(repository, TreeId::default()), 0, 0);
             while count < commits.len().min(COMMITS_TOGETHER) && changes < CHANGES_TOGETHER {
                 let PushedCommit { id, base, edit, .. } = &commits[count];
                 tree.turn_to(match base {
@@ -56,7 +57,9 @@ impl Catalog {
                 (changes, count) = (changes + edit.changes().count(), count + 1);
             }
             batch = tree.save().await?;
-            for PushedCommit { id, commit, edit, .. } in commits.split_off(..count).expect("there are so many") {
+            for PushedCommit { id, commit, edit, .. } in
+                commits.split_off(..count).expect("there are so many")
+            {
                 self.index_paths(&mut batch, repository, *id, None, edit).await?;
                 Commit { tree: trees[id], ..commit.clone() }.put(&mut batch, repository, *id);
                 self.flush_if(is_half_full(&batch), repository, &mut batch).await?;

@@ -109,7 +109,10 @@ impl Catalog {
     /// Makes no call.
     pub fn git_reader(&self, repository: RepositoryId) -> GitReader {
         let metadata = &self.metadata;
-        GitReader { objects: Held::new(metadata, repository), pieces: Held::new(metadata, repository) }
+        GitReader {
+            objects: Held::new(metadata, repository),
+            pieces: Held::new(metadata, repository),
+        }
     }
 }
 
@@ -128,7 +131,9 @@ impl GitReader {
     /// What the table has for an id.
     pub async fn get(&mut self, id: GitId) -> Result<Option<GitObject>> {
         Ok(match self.objects.get(&[&id.0]).await?.pop().flatten() {
-            Some(Stored::Exact(kind, cut)) => Some(GitObject::Exact(kind, cut.join(&mut self.pieces).await?)),
+            Some(Stored::Exact(kind, cut)) => {
+                Some(GitObject::Exact(kind, cut.join(&mut self.pieces).await?))
+            }
             Some(Stored::File(file)) => Some(GitObject::File(file)),
             None => None,
         })

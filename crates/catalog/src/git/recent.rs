@@ -146,7 +146,9 @@ impl Catalog {
         }
         let root = match inline.get(&file.sha256) {
             Some(root) => Some(root.clone()),
-            None => self.metadata.get(&Root::key(repository, &file.sha256)).await?.map(|it| it.value),
+            None => {
+                self.metadata.get(&Root::key(repository, &file.sha256)).await?.map(|it| it.value)
+            }
         };
         let Some(root) = root else { return Ok(None) };
         match self.store.read(&root, 0..root.size).try_collect::<BytesMut>().await {

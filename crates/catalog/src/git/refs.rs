@@ -18,8 +18,8 @@ use crate::squash::MayHaveDropped;
 use crate::tag_message::{self, Event};
 use crate::tree::is_half_full;
 use crate::{
-    Catalog, CommitId, Conventions, Error, File, FileAdded, GitId, Head, MAX_ATTEMPTS, Ref, RefName,
-    Repository, Result, TagMessage, TagObject, TreeId,
+    Catalog, CommitId, Conventions, Error, File, FileAdded, GitId, Head, MAX_ATTEMPTS, Ref,
+    RefName, Repository, Result, TagMessage, TagObject, TreeId,
 };
 
 const TAGS_AT_ONCE: usize = 100;
@@ -98,13 +98,16 @@ impl GitRefMove {
 #[tessera_runtime::boxed]
 impl Catalog {
     /// The refs whose commits have objects, and the others, which need [twins](Self::make_twins).
-    pub async fn git_refs(
-        &self,
-        repository: RepositoryId,
-    ) -> Result<(Vec<GitRef>, Vec<GitRef>)> {
+    pub async fn git_refs(&self, repository: RepositoryId) -> Result<(Vec<GitRef>, Vec<GitRef>)> {
         let listed = self.versioned_refs(repository).await?.into_iter();
         let (tags, mut refs): (Vec<_>, Vec<_>) = listed
-            .map(|(name, head, version)| GitRef { name, head, commit: head.commit.into(), tag: None, version })
+            .map(|(name, head, version)| GitRef {
+                name,
+                head,
+                commit: head.commit.into(),
+                tag: None,
+                version,
+            })
             .partition(|it| matches!(it.name, RefName::Tag(_)));
         let mut imported = BTreeMap::new();
         // A tag is read again with its object, or it could be shown as it never was.
@@ -115,7 +118,8 @@ impl Catalog {
             });
             let found = self.metadata.get_together(Vec::from_iter(keys)).await?;
             for (listed, (now, message, theirs)) in some.iter().zip(found) {
-                let Some((head, version)) = now.and_then(|it| Some((it.value.0?, it.version))) else {
+                let Some((head, version)) = now.and_then(|it| Some((it.value.0?, it.version)))
+                else {
                     continue;
                 };
                 let tag = match message.map(|it| it.value.event) {
@@ -127,10 +131,17 @@ impl Catalog {
                         None
                     }
                 };
-                refs.push(GitRef { head, version, tag, commit: head.commit.into(), ..listed.clone() });
+                refs.push(GitRef {
+                    head,
+                    version,
+                    tag,
+                    commit: head.commit.into(),
+                    ..listed.clone()
+                });
             }
         }
-        let ids = self.git_ids(repository, &Vec::from_iter(refs.iter().map(|it| it.head.commit))).await?;
+        let ids =
+            self.git_ids(repository, &Vec::from_iter(refs.iter().map(|it| it.head.commit))).await?;
         let (mut shown, mut lacking) = (Vec::new(), Vec::new());
         for (at, (it, commit)) in refs.into_iter().zip(ids).enumerate() {
             let Some(commit) = commit else {
@@ -210,13 +221,23 @@ impl Catalog {
     }
 
     /// Refuses unless each of these files has a root of its size.
-    pub async fn require_stored(&self, repository: RepositoryId, files: &[(String, File)]) -> Result<()> {
+    pub async fn require_stored(
+        &self,
+        repository: RepositoryId,
+        files: &[(String, File)],
+    ) -> Result<()> {
         for some in files.chunks(FILES_AT_ONCE) {
             let hashes = Vec::from_iter(some.iter().map(|it| it.1.sha256));
-            for ((path, file), root) in some.iter().zip(self.store.roots(repository, &hashes).await?) {
+            for ((path, file), root) in
+                some.iter().zip(self.store.roots(repository, &hashes).await?)
+            {
                 let stored = root.ok_or_else(|| Error::NotUploaded(path.clone()))?.size;
                 if stored != file.size {
-                    return Err(Error::WrongSize { path: path.clone(), stored, claimed: file.size });
+                    return Err(Error::WrongSize {
+                        path: path.clone(),
+                        stored,
+                        claimed: file.size,
+                    });
                 }
             }
         }
@@ -234,7 +255,9 @@ impl Catalog {
         let mut forced = Vec::new();
         for it in moves {
             forced.push(match (&it.name, &it.from, it.to) {
-                (RefName::Branch(_), Some(from), Some(to)) => !self.reaches(id, to.commit, from.head.commit).await?,
+                (RefName::Branch(_), Some(from), Some(to)) => {
+                    !self.reaches(id, to.commit, from.head.commit).await?
+                }
                 _ => false,
             });
         }
@@ -242,11 +265,13 @@ impl Catalog {
             let of_refs = Vec::from_iter(moves.iter().map(|it| (it.name.key(id), claim_key(it))));
             let shared = (id.key::<Retired>(), &conventions_key, &prunes_key, &dropped_key);
             let keys = (of_refs, shared, tessera_store::ObservedRoots::keys(id, &[]));
-            let (of_refs, (None, conventions, prunes, dropped), purges) = self.metadata.get_together(keys).await?
+            let (of_refs, (None, conventions, prunes, dropped), purges) =
+                self.metadata.get_together(keys).await?
             else {
                 return Err(repository.not_found());
             };
-            let default = conventions.as_ref().map_or_else(RefName::main, |it| it.value.default_branch());
+            let default =
+                conventions.as_ref().map_or_else(RefName::main, |it| it.value.default_branch());
             let mut transaction = Transaction::new(id.partition());
             for ((it, &is_forced), (seen, claim)) in moves.iter().zip(&forced).zip(of_refs) {
                 let live = seen.as_ref().filter(|it| it.value != Ref(None)).map(|it| it.version);
@@ -297,11 +322,19 @@ impl GitRefMove {
         let from = self.from.as_ref().map(|it| it.head);
         match (&self.name, self.to.or(from), &self.tag) {
             (RefName::Tag(name), Some(at), Some((object, text))) => {
-                TagMessage::set_as(transaction, repository, name, (at.commit, text), Event::Pushed(*object));
+                TagMessage::set_as(
+                    transaction,
+                    repository,
+                    name,
+                    (at.commit, text),
+                    Event::Pushed(*object),
+                );
                 let record = TagObject { commit: at.commit, tags: Vec::new() };
                 transaction.put(&TagObject::key(repository, (*object).into()), &record);
             }
-            (RefName::Tag(name), Some(at), None) => TagMessage::set(transaction, repository, name, at.commit, ""),
+            (RefName::Tag(name), Some(at), None) => {
+                TagMessage::set(transaction, repository, name, at.commit, "")
+            }
             _ => {
                 let is_dated = self.to.is_some_and(|to| to.date.age().as_secs() < RECENT_SECONDS);
                 if let Some(from) = from.filter(|_| is_forced || !is_dated) {

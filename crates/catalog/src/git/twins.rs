@@ -12,7 +12,9 @@ use tessera_store::{RepositoryId, Unrooted};
 use super::Stored;
 use super::draft::InGit;
 use super::recent::Tip;
-use crate::{Catalog, Commit, CommitId, Edit, Error, GitId, GitRef, RefName, Result, TagObject, TreeId};
+use crate::{
+    Catalog, Commit, CommitId, Edit, Error, GitId, GitRef, RefName, Result, TagObject, TreeId,
+};
 
 const READ_AT_ONCE: usize = 200;
 const COMMIT_BYTES: usize = 256;
@@ -41,9 +43,14 @@ impl Catalog {
     ) -> Result<Vec<Option<GitId>>> {
         let mut ids = Vec::with_capacity(commits.len());
         for some in commits.chunks(READ_AT_ONCE) {
-            let keys = some.iter().map(|&id| (GitTwin::key(repository, id), Stored::key(repository, id.into())));
+            let keys = some
+                .iter()
+                .map(|&id| (GitTwin::key(repository, id), Stored::key(repository, id.into())));
             let found = some.iter().zip(self.metadata.get_together(Vec::from_iter(keys)).await?);
-            ids.extend(found.map(|(&id, (twin, own))| twin.map(|it| it.value.0).or(own.map(|_| id.into()))));
+            ids.extend(
+                found
+                    .map(|(&id, (twin, own))| twin.map(|it| it.value.0).or(own.map(|_| id.into()))),
+            );
         }
         Ok(ids)
     }
@@ -56,8 +63,12 @@ impl Catalog {
     ) -> Result<Vec<Option<(CommitId, Commit)>>> {
         let mut commits = Vec::with_capacity(ids.len());
         for some in ids.chunks(READ_AT_ONCE) {
-            let keys = some.iter().map(|&id| (Commit::key(repository, id.into()), TagObject::key(repository, id.into())));
-            for (&id, found) in some.iter().zip(self.metadata.get_together(Vec::from_iter(keys)).await?) {
+            let keys = some.iter().map(|&id| {
+                (Commit::key(repository, id.into()), TagObject::key(repository, id.into()))
+            });
+            for (&id, found) in
+                some.iter().zip(self.metadata.get_together(Vec::from_iter(keys)).await?)
+            {
                 commits.push(match found {
                     (Some(own), _) => Some((id.into(), own.value)),
                     (None, Some(twin)) => {
@@ -75,7 +86,8 @@ impl Catalog {
     /// broken off has stored is not made again.
     pub async fn make_twins(&self, repository: RepositoryId, mut of: GitRef) -> Result<GitRef> {
         let head = of.head.commit;
-        let (mut next, mut seen, mut lacking) = (vec![head], BTreeSet::from([head]), BTreeSet::new());
+        let (mut next, mut seen, mut lacking) =
+            (vec![head], BTreeSet::from([head]), BTreeSet::new());
         while let Some(id) = next.pop() {
             if self.git_ids(repository, &[id]).await?[0].is_none() {
                 charge(COMMIT_BYTES).await;
@@ -128,7 +140,10 @@ impl Catalog {
         self.store.require_alive(&mut transaction, repository);
         transaction.require(&key, None);
         transaction.put(&key, &GitTwin(twin));
-        transaction.put(&TagObject::key(repository, twin.into()), &TagObject { commit: id, tags: Vec::new() });
+        transaction.put(
+            &TagObject::key(repository, twin.into()),
+            &TagObject { commit: id, tags: Vec::new() },
+        );
         let outcome = self.metadata.commit(transaction).await;
         if outcome.map_err(tessera_metadata::Error::repeatable)?.is_committed() {
             made.insert(id, InGit { id: twin, tree: draft.tree() });

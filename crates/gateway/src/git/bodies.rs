@@ -74,7 +74,8 @@ impl PushStart {
                 return Err(Error::too_large("push at most 30,000 refs at once"));
             }
             let piece = body.next_to_keep().await?;
-            let piece = piece.ok_or_else(|| Error::invalid("this push ends before its commands do"))?;
+            let piece =
+                piece.ok_or_else(|| Error::invalid("this push ends before its commands do"))?;
             // It is kept, and so are the commands that are made of it.
             try_charge(3 * piece.len()).await?;
             start.extend_from_slice(&piece);

@@ -18,7 +18,10 @@ use futures::{StreamExt, stream};
 use tessera_git::wire::in_error_band;
 use tessera_git::{Command, Refs, Reply, Sender, Service, Spool};
 use tessera_http::{Incoming, try_charge};
-use tessera_hub::{Access, Caller, Error as HubError, Kind, Repository, RepositoryName, git_access, git_words, hold};
+use tessera_hub::{
+    Access, Caller, Error as HubError, Kind, Repository, RepositoryName, git_access, git_words,
+    hold,
+};
 use tessera_runtime::Meter;
 
 use self::bodies::{FetchBody, PushStart};
@@ -58,13 +61,15 @@ impl Route {
             ["", owner, name] => (Kind::Model, 1, owner, name),
             _ => return None,
         };
-        let name = RepositoryName::new(kind, owner, name.strip_suffix(".git").unwrap_or(name)).ok()?;
+        let name =
+            RepositoryName::new(kind, owner, name.strip_suffix(".git").unwrap_or(name)).ok()?;
         Some(Self { name, owner_at, service, is_advertisement })
     }
 
     async fn caller(&self, gateway: &Shared, head: &Parts, access: Access) -> Result<Caller> {
         let token = shown_token(&head.headers);
-        let caller = gateway.hub.authenticate_for(token.as_deref(), Some((&self.name, access))).await?;
+        let caller =
+            gateway.hub.authenticate_for(token.as_deref(), Some((&self.name, access))).await?;
         count_against(&caller);
         Ok(caller)
     }
@@ -97,7 +102,8 @@ pub(crate) async fn answer(gateway: &Shared, route: Route, request: Request) -> 
     // It may have switched meanwhile, or this may be an old name of one that has.
     if route.is_advertisement
         && (status == StatusCode::GONE
-            || matches!(status.as_u16(), 401 | 404) && route.new_name(gateway, &head).await?.is_some())
+            || matches!(status.as_u16(), 401 | 404)
+                && route.new_name(gateway, &head).await?.is_some())
     {
         return serve(gateway, &route, head, Body::empty()).await;
     }
@@ -107,7 +113,9 @@ pub(crate) async fn answer(gateway: &Shared, route: Route, request: Request) -> 
 /// Someone who may not see a repository is told what the legacy hub's site says of a missing one.
 async fn is_ours_to_show(gateway: &Shared, route: &Route, head: &Parts) -> Result<bool> {
     let hub = &gateway.hub;
-    let Some(found) = hold(|| hub.catalog().lookup(&route.name)).await?.filter(|it| it.authority.is_switched()) else {
+    let Some(found) =
+        hold(|| hub.catalog().lookup(&route.name)).await?.filter(|it| it.authority.is_switched())
+    else {
         return Ok(false);
     };
     if !found.private && !found.deleted {
@@ -130,8 +138,16 @@ async fn serve(gateway: &Shared, route: &Route, mut head: Parts, body: Body) -> 
         let mut body = Incoming::new(body).of_stranger(caller.is_anonymous());
         let repository = match gateway.hub.open_for_git(&caller, &route.name, route.service).await {
             Err(error) if error.is_refusal() => {
-                let Some(new) = route.new_name(gateway, &head).await? else { return Err(error.into()) };
-                return renamed::redirect_to(gateway, &mut head, route.owner_at..route.owner_at + 2, &new).await;
+                let Some(new) = route.new_name(gateway, &head).await? else {
+                    return Err(error.into());
+                };
+                return renamed::redirect_to(
+                    gateway,
+                    &mut head,
+                    route.owner_at..route.owner_at + 2,
+                    &new,
+                )
+                .await;
             }
             opened => opened?,
         };
@@ -139,7 +155,9 @@ async fn serve(gateway: &Shared, route: &Route, mut head: Parts, body: Body) -> 
         let is_version_two = version.is_some_and(|it| it.split(':').any(|it| it == "version=2"));
         Ok(route.reply(match (route.is_advertisement, route.service) {
             (true, Service::Fetch) if is_version_two => Refs::capabilities().into(),
-            (true, service) => gateway.hub.git_refs(&repository).await?.advertisement(service).into(),
+            (true, service) => {
+                gateway.hub.git_refs(&repository).await?.advertisement(service).into()
+            }
             (false, Service::Push) => push(gateway, &caller, &repository, &mut body).await?.into(),
             (false, Service::Fetch) => {
                 let text = FetchBody::read(&head.headers, &mut body).await?.text;
@@ -177,7 +195,12 @@ fn body_of(Reply { start, pack }: Reply) -> Body {
     Body::from_stream(stream::iter([Ok(Bytes::from(start))]).chain(stream::unfold(pack, next)))
 }
 
-async fn push(gateway: &Shared, caller: &Caller, to: &Repository, body: &mut Incoming) -> Result<Vec<u8>> {
+async fn push(
+    gateway: &Shared,
+    caller: &Caller,
+    to: &Repository,
+    body: &mut Incoming,
+) -> Result<Vec<u8>> {
     let PushStart { commands, start, length } = PushStart::read(body).await?;
     if commands.updates.is_empty() {
         return Ok(Vec::new());
@@ -189,7 +212,8 @@ async fn push(gateway: &Shared, caller: &Caller, to: &Repository, body: &mut Inc
     // A client that is still sending would not see its refusal, so a little too much is read to the end.
     while let Some(bytes) = piece.filter(|_| body.received_bytes < 2 * MAX_PACK_BYTES) {
         if body.received_bytes > MAX_PACK_BYTES {
-            refusal = Some(git_words(tessera_git::Error::TooMuch("2 GiB apart from its large files")));
+            refusal =
+                Some(git_words(tessera_git::Error::TooMuch("2 GiB apart from its large files")));
         }
         if body.received_bytes > Meter::FREE_BYTES && !std::mem::replace(&mut is_charged, true) {
             try_charge(SPOOL_BYTES).await?;

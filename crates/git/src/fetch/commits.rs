@@ -123,7 +123,8 @@ impl History {
         let mut met = Vec::from_iter(held.chain(tips.iter().map(|id| (*id, false))));
         loop {
             for (id, is_had) in std::mem::take(&mut met) {
-                let is_news = if is_had { had.insert(id) } else { !had.contains(&id) && new.insert(id) };
+                let is_news =
+                    if is_had { had.insert(id) } else { !had.contains(&id) && new.insert(id) };
                 if is_news {
                     _ = if is_had { waiting.remove(&id) } else { waiting.insert(id) };
                     queue.push((self.commit(id).await?.seconds, is_had, id));
@@ -147,8 +148,13 @@ impl History {
     ) -> Result<(BTreeSet<GitId>, Vec<String>)> {
         let mut excluded = Vec::new();
         for name in BTreeSet::from_iter(&request.not) {
-            let found = refs.all.iter().find(|it| it.name.short() == *name || it.name.to_string() == *name);
-            excluded.push(found.ok_or_else(|| Error::Declined(format!("there is no ref {name:.200}")))?.commit);
+            let found =
+                refs.all.iter().find(|it| it.name.short() == *name || it.name.to_string() == *name);
+            excluded.push(
+                found
+                    .ok_or_else(|| Error::Declined(format!("there is no ref {name:.200}")))?
+                    .commit,
+            );
         }
         let excluded = self.reach(&excluded, &BTreeSet::new()).await?;
         let (mut all, mut from, mut limit) = (BTreeSet::new(), tips.to_vec(), request.depth);
@@ -165,7 +171,8 @@ impl History {
                 is_an_end = is_an_end
                     || limit.is_some_and(|limit| depth >= limit)
                     || excluded.contains(parent)
-                    || request.since.is_some() && Some(self.commit(*parent).await?.seconds) < request.since;
+                    || request.since.is_some()
+                        && Some(self.commit(*parent).await?.seconds) < request.since;
             }
             match (is_an_end, request.shallow.contains(&id)) {
                 (true, false) => news.push(format!("shallow {id}")),

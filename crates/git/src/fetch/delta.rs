@@ -26,7 +26,12 @@ pub(super) fn delta(base: &[u8], new: &[u8]) -> Vec<u8> {
     copy(&mut out, 0, start);
     let mut blocks = HashMap::new();
     if old.len().max(middle.len()) <= MOST_SEARCHED_BYTES {
-        blocks.extend(old.chunks_exact(BLOCK_BYTES).enumerate().rev().map(|(n, block)| (block, n * BLOCK_BYTES)));
+        blocks.extend(
+            old.chunks_exact(BLOCK_BYTES)
+                .enumerate()
+                .rev()
+                .map(|(n, block)| (block, n * BLOCK_BYTES)),
+        );
     }
     let (mut at, mut written) = (0, 0);
     while !blocks.is_empty() && at + BLOCK_BYTES <= middle.len() {

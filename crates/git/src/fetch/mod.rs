@@ -31,10 +31,17 @@ pub struct Reply {
 #[tessera_runtime::boxed]
 impl Objects<'_> {
     /// Answers a POST to `git-upload-pack`. With `only_reached`, it sends nothing that `refs` do not lead to.
-    pub async fn answer(&self, command: &Command<'_>, refs: &Refs, only_reached: bool) -> Result<Reply> {
+    pub async fn answer(
+        &self,
+        command: &Command<'_>,
+        refs: &Refs,
+        only_reached: bool,
+    ) -> Result<Reply> {
         let request = match command {
             Command::Nothing => return Ok(Reply { start: Vec::new(), pack: None }),
-            Command::ListRefs(arguments) => return Ok(Reply { start: refs.listing(arguments), pack: None }),
+            Command::ListRefs(arguments) => {
+                return Ok(Reply { start: refs.listing(arguments), pack: None });
+            }
             Command::Fetch(request) => request,
         };
         let mut history = History::new(self.catalog.git_reader(self.repository));
@@ -68,10 +75,13 @@ impl Objects<'_> {
             let last = common.last().filter(|_| request.is_done);
             put_line(&mut start, &last.map_or("NAK".into(), |id| format!("ACK {id}")));
         }
-        let Some(extent) = extent.filter(|_| request.is_done) else { return Ok(Reply { start, pack: None }) };
+        let Some(extent) = extent.filter(|_| request.is_done) else {
+            return Ok(Reply { start, pack: None });
+        };
         let mut selection = Selection::of(&mut history, request, &extent, &wanted).await?;
         if request.has("include-tag") {
-            let tags = refs.all.iter().filter(|it| selection.has(it.commit)).filter_map(|it| it.tag);
+            let tags =
+                refs.all.iter().filter(|it| selection.has(it.commit)).filter_map(|it| it.tag);
             selection.add_tags(&history.sort_out(&Vec::from_iter(tags)).await?.tags);
         }
         Ok(Reply { start, pack: Some(Sender::new(*self, history.reader, request, selection)) })

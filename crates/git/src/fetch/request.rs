@@ -45,9 +45,13 @@ impl<'a> Command<'a> {
         while !body.is_empty() {
             body = body.strip_prefix(DELIMITER).unwrap_or(body);
             match next_line(&mut body) {
-                Line::Text(line) => lines.push(str::from_utf8(line).map_err(Error::malformed)?.trim_end()),
+                Line::Text(line) => {
+                    lines.push(str::from_utf8(line).map_err(Error::malformed)?.trim_end())
+                }
                 Line::Flush => {}
-                Line::Incomplete | Line::Malformed => return Err(Error::malformed("its request has a broken line")),
+                Line::Incomplete | Line::Malformed => {
+                    return Err(Error::malformed("its request has a broken line"));
+                }
             }
         }
         let protocol = match lines.iter().find_map(|line| line.strip_prefix("command=")) {
@@ -65,9 +69,22 @@ impl<'a> Command<'a> {
 
 impl<'a> Request<'a> {
     pub(super) fn of_everything() -> Self {
-        let (wants, haves, shallow, depth, since, not, blob_limit, tree_limit, flags) = Default::default();
+        let (wants, haves, shallow, depth, since, not, blob_limit, tree_limit, flags) =
+            Default::default();
         let (protocol, is_done) = (Protocol::Two, true);
-        Self { protocol, wants, haves, shallow, depth, since, not, blob_limit, tree_limit, is_done, flags }
+        Self {
+            protocol,
+            wants,
+            haves,
+            shallow,
+            depth,
+            since,
+            not,
+            blob_limit,
+            tree_limit,
+            is_done,
+            flags,
+        }
     }
 
     pub(super) fn has(&self, flag: &str) -> bool {

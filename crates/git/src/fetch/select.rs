@@ -47,7 +47,8 @@ impl Selection {
         extent: &Extent,
         wanted: &Wanted,
     ) -> Result<Self> {
-        let mut selection = Self { items: Vec::new(), seen: BTreeSet::new(), places: BTreeMap::new() };
+        let mut selection =
+            Self { items: Vec::new(), seen: BTreeSet::new(), places: BTreeMap::new() };
         for &id in extent.new.iter().rev().chain(&wanted.tags).chain(&wanted.blobs) {
             selection.add(Item { id, place: NOWHERE, before: None });
         }
@@ -61,7 +62,11 @@ impl Selection {
                         before.push(history.commit(parent).await?.tree);
                     }
                 }
-                roots.push((Item { id: commit.tree, place: ROOT, before: before.first().copied() }, 0, before));
+                roots.push((
+                    Item { id: commit.tree, place: ROOT, before: before.first().copied() },
+                    0,
+                    before,
+                ));
             }
             history.reader.prepare(&Vec::from_iter(roots.iter().map(|it| it.0.id))).await?;
             for root in roots.into_iter().filter(|it| !it.2.contains(&it.0.id)) {
@@ -100,15 +105,24 @@ impl Selection {
     }
 
     /// Adds a tree and what it leads to, a level at a time.
-    async fn walk(&mut self, reader: &mut GitReader, request: &Request<'_>, root: Visit) -> Result<()> {
+    async fn walk(
+        &mut self,
+        reader: &mut GitReader,
+        request: &Request<'_>,
+        root: Visit,
+    ) -> Result<()> {
         let mut level = vec![root];
         while !level.is_empty() {
             level.retain(|visit| self.add(visit.0));
             let mut blobs = Vec::new();
             for some in std::mem::take(&mut level).chunks(READ_AT_ONCE) {
-                let ids = some.iter().flat_map(|(item, _, before)| before.iter().copied().chain([item.id]));
+                let ids = some
+                    .iter()
+                    .flat_map(|(item, _, before)| before.iter().copied().chain([item.id]));
                 reader.prepare(&Vec::from_iter(ids)).await?;
-                for visit in some.iter().filter(|it| request.tree_limit.is_none_or(|limit| it.1 + 1 < limit)) {
+                for visit in
+                    some.iter().filter(|it| request.tree_limit.is_none_or(|limit| it.1 + 1 < limit))
+                {
                     self.look_into(reader, visit, &mut level, &mut blobs).await?;
                 }
             }
@@ -117,7 +131,9 @@ impl Selection {
                     reader.prepare(&Vec::from_iter(some.iter().map(|it| it.id))).await?;
                 }
                 for blob in some {
-                    if request.blob_limit.is_none() || Some(length(reader, blob.id).await?) < request.blob_limit {
+                    if request.blob_limit.is_none()
+                        || Some(length(reader, blob.id).await?) < request.blob_limit
+                    {
                         self.add(*blob);
                     }
                 }
@@ -149,7 +165,10 @@ impl Selection {
                 continue;
             }
             let next = ROOT + 1 + self.places.len();
-            let place = *self.places.entry((folder.place, entry.filename.to_vec(), is_tree)).or_insert(next);
+            let place = *self
+                .places
+                .entry((folder.place, entry.filename.to_vec(), is_tree))
+                .or_insert(next);
             let item = Item { id, place, before: before.first().copied() };
             added_bytes += ITEM_BYTES + entry.filename.len();
             if is_tree { trees.push((item, depth + 1, before)) } else { blobs.push(item) }

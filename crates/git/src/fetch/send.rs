@@ -73,7 +73,8 @@ impl Sender {
         let mut items = std::mem::take(&mut selection.items);
         items.sort_by_key(|it| it.place);
         // A partial clone may lack any base.
-        let is_thin = request.has("thin-pack") && (request.blob_limit, request.tree_limit) == (None, None);
+        let is_thin =
+            request.has("thin-pack") && (request.blob_limit, request.tree_limit) == (None, None);
         let mut left = VecDeque::new();
         for versions in items.chunk_by(|one, other| one.place == other.place) {
             let base = versions[0].before.filter(|id| is_thin && !selection.has(*id));
@@ -141,14 +142,19 @@ impl Sender {
         // They are held as they are, packed, in bands, and as the next window's base.
         charge(4 * bytes.saturating_sub(self.charged_bytes) as usize).await;
         self.charged_bytes = self.charged_bytes.max(bytes);
-        let objects = Objects { catalog: &self.catalog, store: &self.store, repository: self.repository };
+        let objects =
+            Objects { catalog: &self.catalog, store: &self.store, repository: self.repository };
         let mut window = Vec::new();
         for found in objects.bytes_of_all(stored).await? {
             match (found, self.left.pop_front().expect("it was read from there")) {
                 (Some((kind, bytes)), (item, is_sent)) => window.push((item, is_sent, kind, bytes)),
                 (None, (_, false)) => {}
-                (None, (item, true)) if item.place == NOWHERE => return Err(Error::Withheld(item.id)),
-                (None, (item, true)) => return Err(Error::WithheldAt(self.selection.path(item.place))),
+                (None, (item, true)) if item.place == NOWHERE => {
+                    return Err(Error::Withheld(item.id));
+                }
+                (None, (item, true)) => {
+                    return Err(Error::WithheldAt(self.selection.path(item.place)));
+                }
             }
         }
         Ok(window)
@@ -183,7 +189,9 @@ impl Encoder {
                 chain = change.as_ref().map_or(0, |it| it.0.chain + 1);
                 let content = change.as_ref().map_or(&bytes[..], |it| &it.1);
                 let written = header.write_to(content.len() as u64, &mut out);
-                let packed = written.and(deflate.write_all(content)).and_then(|()| deflate.reset(Vec::new()));
+                let packed = written
+                    .and(deflate.write_all(content))
+                    .and_then(|()| deflate.reset(Vec::new()));
                 out.extend(packed.expect("memory takes every write"));
             }
             self.last = Some(Base { item, kind, bytes, offset: is_sent.then_some(offset), chain });

@@ -17,7 +17,7 @@ use crate::{Error, Result};
 pub const MAX_INLINE_BYTES: usize = 10 << 20;
 
 /// Files and folders. A few small trees that name each other many times can stand for billions.
-const MOST_CHANGES: usize = 2_000_000;
+const MOST_CHANGES: usize = 500_000;
 /// What one takes in all the steps of a push, apart from its path.
 const CHANGE_BYTES: usize = 512;
 const MODES: [u16; 6] = [0o40000, 0o100644, 0o100755, 0o100664, 0o120000, 0o160000];
@@ -32,14 +32,21 @@ enum Step {
 #[tessera_runtime::boxed]
 impl Push<'_> {
     /// What `commit`, whose tree is `root`, changes in the tree `before`.
-    pub(super) async fn check_trees(&mut self, commit: GitId, root: GitId, before: Option<GitId>) -> Result<Edit> {
-        let (mut edit, mut steps) = (Edit::default(), vec![Step::Enter(root, String::new(), before)]);
+    pub(super) async fn check_trees(
+        &mut self,
+        commit: GitId,
+        root: GitId,
+        before: Option<GitId>,
+    ) -> Result<Edit> {
+        let (mut edit, mut steps) =
+            (Edit::default(), vec![Step::Enter(root, String::new(), before)]);
         while let Some(step) = steps.pop() {
             match step {
                 Step::Enter(id, _, before) if before == Some(id) => {}
                 Step::Enter(id, prefix, before) => {
                     steps.push(Step::Leave(id));
-                    steps.extend(self.check_folder(commit, (id, before), &prefix, &mut edit).await?);
+                    steps
+                        .extend(self.check_folder(commit, (id, before), &prefix, &mut edit).await?);
                 }
                 Step::Leave(id) => self.list(id, GitKind::Tree),
             }
@@ -63,10 +70,13 @@ impl Push<'_> {
         tokio::task::coop::consume_budget().await;
         let (tree, before) = (parse_tree(&bytes)?, parse_tree(&before)?);
         if !is_in_order(&tree) {
-            return Err(Error::Declined(format!("a tree of commit {commit} is out of order, or has a name twice")));
+            return Err(Error::Declined(format!(
+                "a tree of commit {commit} is out of order, or has a name twice"
+            )));
         }
         let (new, old) = differing(&tree, &before);
-        let mut old = BTreeMap::from_iter(old.iter().map(|it| ((it.filename, it.mode.is_tree()), it)));
+        let mut old =
+            BTreeMap::from_iter(old.iter().map(|it| ((it.filename, it.mode.is_tree()), it)));
         let (mut steps, mut blobs) = (Vec::new(), Vec::new());
         for entry in new {
             let was = old.remove(&(entry.filename, entry.mode.is_tree()));
@@ -77,7 +87,9 @@ impl Push<'_> {
             let Some(name) = name.filter(|_| MODES.contains(&entry.mode.value())) else {
                 let name = entry.filename.to_str_lossy();
                 let reason = "its name is not UTF-8 or holds a `/`, or git has no such mode";
-                return Err(Error::Declined(format!("commit {commit} cannot have \"{prefix}{name:.200}\": {reason}")));
+                return Err(Error::Declined(format!(
+                    "commit {commit} cannot have \"{prefix}{name:.200}\": {reason}"
+                )));
             };
             let path = format!("{prefix}{name}");
             self.count(&path).await?;
@@ -100,7 +112,9 @@ impl Push<'_> {
             if is_tree { edit.delete_folder(&path) } else { edit.delete(path) }
         }
         let unsent = blobs.iter().map(|it| it.1).filter(|id| !self.pack.has(*id, GitKind::Blob));
-        self.reader.prepare(&Vec::from_iter(unsent.filter(|id| !self.blobs.contains_key(id)))).await?;
+        self.reader
+            .prepare(&Vec::from_iter(unsent.filter(|id| !self.blobs.contains_key(id))))
+            .await?;
         for (path, id) in blobs {
             let file = self.check_blob(&path, id).await?;
             edit.put(path, file);
@@ -124,7 +138,8 @@ impl Push<'_> {
         }
         tokio::task::coop::consume_budget().await;
         let file = file_of(id, &content);
-        self.pointers.extend(file.has_unusual_pointer().then_some((file.blob, content.len() as u64)));
+        self.pointers
+            .extend(file.has_unusual_pointer().then_some((file.blob, content.len() as u64)));
         self.blobs.insert(id, file);
         self.files.push((path.to_owned(), file));
         self.list(id, GitKind::Blob);
@@ -134,13 +149,19 @@ impl Push<'_> {
     async fn count(&mut self, path: &str) -> Result<()> {
         self.changes += 1;
         charge(CHANGE_BYTES + 4 * path.len()).await;
-        if self.changes > MOST_CHANGES { Err(Error::TooMuch("2,000,000 changed files and folders")) } else { Ok(()) }
+        if self.changes > MOST_CHANGES {
+            Err(Error::TooMuch("500,000 changed files and folders"))
+        } else {
+            Ok(())
+        }
     }
 }
 
 fn is_in_order(tree: &TreeRef<'_>) -> bool {
     // A file and a folder of one name need not be neighbours.
-    let folders = BTreeSet::from_iter(tree.entries.iter().filter(|it| it.mode.is_tree()).map(|it| it.filename));
+    let folders = BTreeSet::from_iter(
+        tree.entries.iter().filter(|it| it.mode.is_tree()).map(|it| it.filename),
+    );
     tree.entries.is_sorted_by(|one, other| one < other)
         && tree.entries.iter().all(|it| it.mode.is_tree() || !folders.contains(it.filename))
 }

@@ -42,7 +42,9 @@ impl Commands {
         loop {
             let mut rest = &start[self.parsed..];
             match next_line(&mut rest) {
-                Line::Text(line) => self.add(&String::from_utf8_lossy(line)).ok_or_else(malformed)?,
+                Line::Text(line) => {
+                    self.add(&String::from_utf8_lossy(line)).ok_or_else(malformed)?
+                }
                 Line::Flush => return Ok(Some(start.len() - rest.len())),
                 Line::Malformed => return Err(malformed()),
                 Line::Incomplete => return Ok(None),
@@ -100,7 +102,8 @@ impl Commands {
                 _ => continue,
             };
         }
-        let is_whole = self.updates.iter().all(|it| made.contains(&it.name) || refused.contains(&it.name));
+        let is_whole =
+            self.updates.iter().all(|it| made.contains(&it.name) || refused.contains(&it.name));
         is_whole.then(|| self.updates.iter().filter(|it| made.contains(&it.name)).collect())
     }
 }

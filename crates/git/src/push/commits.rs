@@ -26,7 +26,8 @@ impl Push<'_> {
         let Objects { catalog, repository, .. } = self.objects;
         let sent = self.pack.ids(GitKind::Commit);
         let lacking = catalog.lacking_git_objects(repository, &sent).await?;
-        let stored = Vec::from_iter(sent.into_iter().filter(|id| lacking.binary_search(id).is_err()));
+        let stored =
+            Vec::from_iter(sent.into_iter().filter(|id| lacking.binary_search(id).is_err()));
         for some in stored.chunks(READ_AT_ONCE) {
             for (&id, found) in some.iter().zip(catalog.commits_of_git(repository, some).await?) {
                 if let Some((ours, commit)) = found {
@@ -46,7 +47,11 @@ impl Push<'_> {
                 false => match self.reader.get(commit).await? {
                     Some(GitObject::Exact(GitKind::Commit, _)) => break,
                     Some(GitObject::Exact(GitKind::Tag, bytes)) => bytes,
-                    _ => return Err(Error::Declined(format!("{name} must lead to a commit that is sent, or is here"))),
+                    _ => {
+                        return Err(Error::Declined(format!(
+                            "{name} must lead to a commit that is sent, or is here"
+                        )));
+                    }
                 },
             };
             if !matches!(name, RefName::Tag(_)) || tags.len() == MOST_NESTED_TAGS {
@@ -85,8 +90,11 @@ impl Push<'_> {
     }
 
     async fn check_commit(&mut self, id: GitId, bytes: &[u8], ancestry: Ancestry) -> Result<()> {
-        let (Some((author, _)), Some(_)) = (person(bytes, "author "), person(bytes, "committer ")) else {
-            return Err(Error::Declined(format!("commit {id} lacks its author, its committer or their dates")));
+        let (Some((author, _)), Some(_)) = (person(bytes, "author "), person(bytes, "committer "))
+        else {
+            return Err(Error::Declined(format!(
+                "commit {id} lacks its author, its committer or their dates"
+            )));
         };
         let first = ancestry.parents.first().map(|it| &self.nodes[it]);
         let (base, before) = first.map(|it| (it.id, it.ancestry.tree)).unzip();
@@ -123,7 +131,8 @@ impl Push<'_> {
     async fn meet(&mut self, id: GitId, ours: CommitId, commit: &Commit) -> Result<()> {
         let ancestry = Ancestry::of(id, &self.bytes(id, GitKind::Commit).await?)?;
         charge(COMMIT_BYTES).await;
-        self.nodes.insert(id, Node { id: ours, height: commit.height, next: commit.parent, ancestry });
+        self.nodes
+            .insert(id, Node { id: ours, height: commit.height, next: commit.parent, ancestry });
         Ok(())
     }
 
@@ -156,6 +165,8 @@ impl Push<'_> {
 fn require_short(id: GitId, bytes: &[u8]) -> Result<()> {
     match bytes.len() <= MOST_TEXT_BYTES {
         true => Ok(()),
-        false => Err(Error::Declined(format!("the commit or tag {id} has over 128 KiB: put the rest in a file"))),
+        false => Err(Error::Declined(format!(
+            "the commit or tag {id} has over 128 KiB: put the rest in a file"
+        ))),
     }
 }

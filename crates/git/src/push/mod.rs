@@ -56,7 +56,8 @@ impl Refs {
                 "there is no such ref".to_owned()
             } else {
                 name.check()?;
-                let inner = names.range(format!("{full}/")..format!("{full}0")).next().map(String::as_str);
+                let inner =
+                    names.range(format!("{full}/")..format!("{full}0")).next().map(String::as_str);
                 match folders_of(full).find(|it| names.contains(*it)).or(inner) {
                     Some(other) => format!("git cannot keep it beside {other}"),
                     None => {
@@ -142,7 +143,11 @@ impl<'a> Push<'a> {
 
     /// The size and the hash of each inline file that it may store.
     pub fn inline_sizes(&self) -> Vec<(u64, Option<Sha256>)> {
-        self.files.iter().filter(|it| !it.1.lfs).map(|(_, file)| (file.size, Some(file.sha256))).collect()
+        self.files
+            .iter()
+            .filter(|it| !it.1.lfs)
+            .map(|(_, file)| (file.size, Some(file.sha256)))
+            .collect()
     }
 
     /// Stores all but the refs. Safe to repeat.
@@ -166,7 +171,13 @@ impl<'a> Push<'a> {
         let Objects { catalog, repository, .. } = self.objects;
         let (mut moves, mut sent_from) = (Vec::new(), 0);
         for (Allowed { name, from, .. }, target) in &self.updates {
-            let mut it = GitRefMove { name: name.clone(), from: from.clone(), to: None, tag: None, files: Vec::new() };
+            let mut it = GitRefMove {
+                name: name.clone(),
+                from: from.clone(),
+                to: None,
+                tag: None,
+                files: Vec::new(),
+            };
             if let Some(Target { commit, tag, files }) = target {
                 let (id, record) = self.stored(*commit).await?;
                 // The pack may only repeat what a refused push has stored, so the head's files are checked too.
@@ -200,7 +211,8 @@ impl<'a> Push<'a> {
         for some in inline.chunks(FILES_AT_ONCE) {
             let hashes = Vec::from_iter(some.iter().map(|it| it.sha256));
             let roots = objects.store.roots(objects.repository, &hashes).await?;
-            let lacking = some.iter().zip(roots).filter_map(|(file, root)| root.is_none().then_some(*file));
+            let lacking =
+                some.iter().zip(roots).filter_map(|(file, root)| root.is_none().then_some(*file));
             let mut lacking = Vec::from_iter(lacking);
             while !lacking.is_empty() {
                 let (mut contents, mut bytes) = (Vec::new(), 0);
@@ -210,7 +222,8 @@ impl<'a> Push<'a> {
                     charged_bytes = charged_bytes.max(bytes);
                     contents.push(self.bytes(GitId(file.blob.0), GitKind::Blob).await?);
                 }
-                let writes = stream::iter(contents).map(|content| async move { objects.import_inline(content).await });
+                let writes = stream::iter(contents)
+                    .map(|content| async move { objects.import_inline(content).await });
                 writes.buffer_unordered(WRITES_AT_ONCE).boxed().try_collect::<Vec<_>>().await?;
             }
         }

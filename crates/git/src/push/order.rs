@@ -29,7 +29,10 @@ impl Push<'_> {
     ///
     /// Git lists the newest of the commits that it has met. Once it has met only one, and has listed none of that
     /// one's ancestors, the rest is that commit's own history.
-    pub(super) async fn order(&mut self, parents: &[GitId]) -> Result<(Option<CommitId>, u64, Option<Merge>)> {
+    pub(super) async fn order(
+        &mut self,
+        parents: &[GitId],
+    ) -> Result<(Option<CommitId>, u64, Option<Merge>)> {
         let (mut queue, mut seen, mut met) = (BinaryHeap::new(), BTreeSet::new(), parents.to_vec());
         let (mut runs, mut follower) = (Vec::<Run>::new(), None);
         let (mut listed, mut lowest) = (0, u64::MAX);
@@ -51,7 +54,9 @@ impl Push<'_> {
                 None => runs.push(Run { newest: node.id, length: 1 }),
             }
             if runs.len() > MOST_RUNS {
-                return Err(Error::Declined("a merge joins two histories that alternate over 10,000 times".into()));
+                return Err(Error::Declined(
+                    "a merge joins two histories that alternate over 10,000 times".into(),
+                ));
             }
             (follower, listed, lowest) = (node.next, listed + 1, lowest.min(node.height));
             met.clone_from(&node.ancestry.parents);

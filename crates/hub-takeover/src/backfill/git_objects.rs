@@ -41,7 +41,8 @@ impl Migration {
             return Ok(false);
         }
         let lack = vec![Obstacle::new(Reason::GitObjects, "its git objects have not been fetched")];
-        let is_waived = self.waivers.apply(&switched.name.to_string(), lack).await?.standing.is_empty();
+        let is_waived =
+            self.waivers.apply(&switched.name.to_string(), lack).await?.standing.is_empty();
         Ok(!is_waived && self.legacy.speaks_git(&switched.as_on_the_hub().name).await?)
     }
 

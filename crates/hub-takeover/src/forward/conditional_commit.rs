@@ -5,14 +5,14 @@
 //! turn (`queue.rs`).
 //!
 //! Invariant (kept): a forwarded commit lands only on a tree in which no file or folder is in its
-//! way (`folders.rs`). An empty repository has no head to name, so all first writes to it take turns, and
-//! a first commit looks again once it has its own. Only one that outstays its turn, or that races a write
-//! which bypasses the gateways, can land on a tree that it has not seen.
+//! way (`folders.rs`). An empty repository has no head to name. Until `migrate start`, a rival may bypass the
+//! gateways, so it is first given an empty commit. After that, all first writes to it take turns, and a first
+//! commit looks again once it has its own. Only one that outstays its turn, or whose hub refuses empty commits,
+//! can land on a tree that it has not seen.
 //!
 //! The condition also keeps private or gated bytes out of the next repository of that name, which
 //! may be public. The legacy hub goes by names, and before `migrate start` a name can get a new
-//! repository while a commit is on its way. That one does not have the head. So for the sake of such
-//! bytes alone, an empty repository is first given an empty commit.
+//! repository while a commit is on its way. That one does not have the head.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -61,7 +61,8 @@ impl Forwarding {
         let (mut patience, mut refused) = (Patience::new(), BTreeSet::new());
         // An empty repository has nothing to delete, and the refusal must leave it empty.
         let only_adds = proposal.changes.iter().all(|it| matches!(it, Change::Put(..)));
-        if head.is_none() && proposal.parent.is_none() && only_adds && is_secret(draft) {
+        if head.is_none() && proposal.parent.is_none() && only_adds && !repository.seen_since_start
+        {
             // It holds nothing of this commit, which can still be refused.
             Effects::ignoring(self.make_first_commit(draft)).await?;
             *head = self.fitting_head(draft, &refused).await?;

@@ -67,19 +67,25 @@ impl RepositoryImporter {
                     None => return Ok(GitImport::NoGit),
                 },
             };
-            let mut peeled = BTreeMap::from_iter(commits.iter().copied().filter(|it| is_a_tag(it.0)));
+            let mut peeled =
+                BTreeMap::from_iter(commits.iter().copied().filter(|it| is_a_tag(it.0)));
             // A seal names only the commits that are new to it.
             let mut earlier = BTreeMap::new();
             if occasion == Occasion::Sealed && !advertised.is_empty() {
                 earlier = self.ref_records.imported_refs(of.id).await?;
             }
-            earlier.iter().filter(|it| is_a_tag(it.0)).for_each(|(name, head)| _ = peeled.entry(name).or_insert(head.commit));
+            earlier
+                .iter()
+                .filter(|it| is_a_tag(it.0))
+                .for_each(|(name, head)| _ = peeled.entry(name).or_insert(head.commit));
             let tags = listed.iter().chain(&advertised).filter_map(|(name, id)| {
                 let commit = *peeled.get(name)?;
                 (commit != *id).then_some((name.short(), ((*id).into(), commit)))
             });
-            let (tips, tags) = (Vec::from_iter(commits.iter().map(|it| it.1)), BTreeMap::from_iter(tags));
-            self.fetch_history(of, occasion, &tips, &Vec::from_iter(tags.values().copied())).await?;
+            let (tips, tags) =
+                (Vec::from_iter(commits.iter().map(|it| it.1)), BTreeMap::from_iter(tags));
+            self.fetch_history(of, occasion, &tips, &Vec::from_iter(tags.values().copied()))
+                .await?;
             match self.catalog.keep_git_tags(of, &tags).await {
                 Err(CatalogError::Contended) => return Err(Error::Overtaken),
                 kept => kept?,

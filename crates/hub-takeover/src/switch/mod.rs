@@ -176,7 +176,7 @@ impl Switcher {
             .await?;
             self.ref_checks.require_newer_than_restore(&seen).await?;
             let git = last_pass.git.ok_or(Error::Overtaken)?;
-            let of_git = self.importer.git_obstacles(&seen, &git).await?;
+            let of_git = git.obstacles();
             require_waived(&self.waivers, name, of_git).await?;
             self.aliases.keep_any_case(&seen).await?;
             self.importer.keep_short_ids(&seen).await?;

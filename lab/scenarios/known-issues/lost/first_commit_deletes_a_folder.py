@@ -1,4 +1,4 @@
-"""The first commit of a repository that a git hub made empty has no head to name as its condition. A direct push makes `runs/a` while a first
+"""The first commit of a repository that a git hub made empty has no head to name as its condition, if the hub refuses empty commits. A direct push makes `runs/a` while a first
 commit of the file `runs` is on its way through a gateway. Both succeed, and `runs/a` is gone from the branch. It is still in the history.
 The control is the same race in a repository that has a commit."""
 class BornEmpty(Legacy):
@@ -7,7 +7,9 @@ class BornEmpty(Legacy):
 hub = BornEmpty(); proxy = Proxy(hub.url); node = Node(proxy.url)
 def keeps_folder(repo):
     rivals = [{"runs/a": b"a"}]
+    empty = [] if repo == "ada/control" else [(400, {}, b'{"error": "nothing to commit"}')]
     def hook(method, target, forward):
+        if "/commit/" in target and empty: return empty.pop()
         if "/commit/" in target and rivals: hub.commit(repo, inline=rivals.pop())
     proxy.hook = hook
     try: node.commit(repo, inline={"runs": b"file"})

@@ -5,6 +5,7 @@ use lab_cluster::Lie;
 use lab_driver::{Content, Protocol};
 use serde_json::json;
 
+use crate::git::Checkout;
 use crate::git::rename;
 use crate::grants::id_of;
 use crate::trials::copy_all;
@@ -33,18 +34,19 @@ async fn promote_staging(world: &World) -> Result<()> {
 async fn a_waiver_follows_its_repository_and_not_its_name() -> Result<()> {
     let world = with_prod_and_staging().await?;
     for id in ["ada/prod", "ada/staging"] {
-        let advertisement =
-            format!("{}/{id}.git/info/refs?service=git-upload-pack", world.gateway.url);
-        reqwest::get(advertisement).await?.error_for_status()?;
+        Checkout::of(&world, id, ADA).await?.run("git push -q origin HEAD:refs/pr/1").await?;
     }
     copy_all(&world).await?;
-    ensure_refused(world.migrate(&["waive", "ada/absent", "git"]).await, &["no repository"])?;
-    world.migrate(&["waive", "ada/prod", "git"]).await?;
+    ensure_refused(
+        world.migrate(&["waive", "ada/absent", "pull-requests"]).await,
+        &["no repository"],
+    )?;
+    world.migrate(&["waive", "ada/prod", "pull-requests"]).await?;
     promote_staging(&world).await?;
 
     world.migrate(&["start"]).await?;
     world.migrate(&["wait", "--repository=ada/retired", "--timeout=2m"]).await?;
-    world.blocked_by("git").await?;
+    world.blocked_by("pull-requests").await?;
     ensure!(world.stage("ada/retired").await? == "switched");
     ensure!(world.stage("ada/prod").await? != "switched");
     Ok(())

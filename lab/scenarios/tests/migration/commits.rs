@@ -663,11 +663,26 @@ async fn commits_that_each_fit_the_quota_do_not_exceed_it_together_before_the_sw
 }
 
 #[tokio::test]
-async fn a_first_commit_that_the_hub_refuses_leaves_no_commit() -> Result<()> {
+async fn a_first_commit_does_not_replace_a_folder_that_is_pushed_meanwhile() -> Result<()> {
+    let world =
+        World::with(Setup { legacy: &["--git", "--born-empty"], ..Setup::default() }).await?;
+    let (model, direct) = (world.model(ID), world.direct(ID));
+    direct.create(false).await?;
+    let (file, folder) = ([Edit::Inline("runs", b"file")], [Edit::Inline("runs/a", b"a")]);
+    let gate = world.gateway.gates.close("write-before-forward")?;
+    let rival = async { Ok(direct.commit("main", &folder).await?) };
+    let (made, _) = overtake(gate, model.commit("main", &file), rival).await?;
+    ensure!(made.is_err(), "it has taken the folder's place");
+    ensure_file(&direct, "main", "runs/a", b"a").await
+}
+
+#[tokio::test]
+async fn after_the_start_a_first_commit_that_the_hub_refuses_leaves_no_commit() -> Result<()> {
     let setup = Setup { legacy: &["--git", "--born-empty"], ..Setup::default() };
     let (world, liar) = World::with_liar(setup).await?;
     let (model, direct) = (world.model(ID), world.direct(ID));
     direct.create(false).await?;
+    crate::git::copy(&world).await?;
     let is_commit = |_: &_, path: &str| path.contains("/commit/");
     let all = liar.tell(Lie::refuse(is_commit, 400, ""));
     assert_eq!((status(write_note(&model, "first").await), all.times()), (400, 1));
@@ -683,6 +698,7 @@ async fn a_first_push_waits_for_a_first_commit_that_is_on_its_way() -> Result<()
         World::with(Setup { legacy: &["--git", "--born-empty"], ..Setup::default() }).await?;
     let (model, direct) = (world.model(ID), world.direct(ID));
     direct.create(false).await?;
+    crate::git::copy(&world).await?;
     let checkout = crate::git::Checkout::of(&world, ID, ADA).await?;
     checkout.run("mkdir runs; echo a > runs/a; git add .; git commit -qm Runs").await?;
     let (on_its_way, began) = (world.gateway.gates.close("write-before-forward")?, Instant::now());

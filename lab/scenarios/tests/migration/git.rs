@@ -1,9 +1,10 @@
 //! Real git and git-lfs through a gateway, in front of a legacy hub whose repositories are git.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use lab_cluster::{Liar, Lie};
+use lab_cluster::{Liar, Lie, Node};
 use lab_driver::{Client, Protocol};
 use lab_legacy_hub::GitBackedHub;
 use lab_scenarios::eventually;
@@ -24,10 +25,20 @@ pub(crate) struct Checkout(Arc<TempDir>);
 
 impl Checkout {
     pub(crate) async fn of(world: &World, id: &str, token: &str) -> Result<Self> {
-        let (checkout, address) = (Self(TempDir::new()?.into()), world.gateway.address);
-        let script =
-            format!("git lfs install; git clone -q http://ada:{token}@{address}/{id} work");
+        Self::with(&world.gateway, id, token, "").await
+    }
+
+    /// A clone that is made with these options.
+    pub(crate) async fn with(gateway: &Node, id: &str, token: &str, options: &str) -> Result<Self> {
+        let (checkout, address) = (Self(TempDir::new()?.into()), gateway.address);
+        let script = format!(
+            "git lfs install; git clone -q {options} http://ada:{token}@{address}/{id} work"
+        );
         checkout.at_home(&script).await.map(|_| checkout)
+    }
+
+    pub(crate) fn path(&self, path: &str) -> PathBuf {
+        self.0.path().join("work").join(path)
     }
 
     /// Runs a script in the clone, and returns the last line of its output.
@@ -59,7 +70,6 @@ pub(crate) async fn world_with_git(setup: Setup<'_>) -> Result<(World, Liar)> {
 }
 
 pub(crate) async fn switch_with_the_word(world: &World) -> Result<()> {
-    world.migrate(&["waive", "*", "git"]).await?;
     world.migrate(&["start"]).await?;
     // `wait` would give a hub that seems to have gone backwards a minute to recover.
     eventually("everything has switched", async || {
@@ -70,17 +80,17 @@ pub(crate) async fn switch_with_the_word(world: &World) -> Result<()> {
     .await
 }
 
-async fn copy(world: &World) -> Result<()> {
+pub(crate) async fn copy(world: &World) -> Result<()> {
     world.migrate(&["start", "--no-switch"]).await?;
     world.wait().await
 }
 
 #[tokio::test]
-async fn git_works_until_the_operator_lets_its_repository_switch() -> Result<()> {
+async fn a_clone_keeps_working_through_the_switch_and_with_the_hub_off() -> Result<()> {
     let (mut world, _liar) = world_with_git(Setup::default()).await?;
-    let (model, other) = (world.model(ID), world.old_model("lab/other").await?);
+    let model = world.model(ID);
     let (checkout, mut head) = (Checkout::of(&world, ID, ADA).await?, String::new());
-    for stage in 1..=3 {
+    for stage in 1..=4 {
         let by_api = model.push(Protocol::Xet, "main", "api.bin", weights(10 + stage)).await?;
         ensure!(checkout.run("git pull -q; git rev-parse HEAD").await? == by_api.commit);
         // Over a megabyte that git itself carries, which it sends without a length.
@@ -95,35 +105,26 @@ async fn git_works_until_the_operator_lets_its_repository_switch() -> Result<()>
         match stage {
             1 => copy(&world).await?,
             2 => {
-                ensure_refused(world.migrate(&["verify"]).await, &["people reach it by git"])?;
-                world.migrate(&["start"]).await?;
-                world.blocked_by("git").await?;
+                for command in ["plan", "status"] {
+                    let by_git = &world.migrate(&[command]).await?["only_there"]["by_git"];
+                    ensure!(texts(by_git, "what") == ["models/lab/code"], "{command}: {by_git}");
+                    let text = world.gateway.operator.run(&["migrate", command]).await?;
+                    ensure!(text.contains("Used by git   models/lab/code"), "{text}");
+                }
+                let refs = checkout.run("git ls-remote | sort | md5sum").await?;
+                switch_with_the_word(&world).await?;
+                ensure!(checkout.run("git ls-remote | sort | md5sum").await? == refs);
             }
-            _ => {}
+            3 => {
+                ensure_file(&world.direct(ID), "main", NOTE, b"stage2").await?;
+                ensure!(world.turn_off().await?.is_empty());
+            }
+            _ => _ = fresh.run("git fsck --strict; test $(git cat-file -t v1) = tag").await?,
         }
     }
-    for command in ["plan", "status"] {
-        let by_git = &world.migrate(&[command]).await?["only_there"]["by_git"];
-        ensure!(texts(by_git, "what") == ["models/lab/code"], "{command}: {by_git}");
-        let text = world.gateway.operator.run(&["migrate", command]).await?;
-        ensure!(text.contains("Used by git   models/lab/code"), "{text}");
-    }
-    eventually("the other repository switches", async || {
-        Ok(world.stage(other.id()).await? == "switched")
-    })
-    .await?;
-    ensure!(world.stage(ID).await? != "switched");
-
-    switch_with_the_word(&world).await?;
-    let words = ["lab/code has moved to new storage", "hf download"];
-    ensure_refused(Checkout::of(&world, ID, ADA).await.map(drop), &words)?;
-    ensure_refused(checkout.run("git pull").await, &words)?;
-    ensure_refused(checkout.push_note("late", "").await, &words)?;
-    ensure_head(&world.direct(ID), &head, "stage3").await?;
-    ensure!(world.turn_off().await?.is_empty());
-    ensure_head(&model, &head, "stage3").await?;
-    ensure_file(&model, "main", "git.bin", &weights(3)).await?;
-    ensure_file(&model, "main", "inline.dat", &weights(23)).await?;
+    ensure_head(&model, &head, "stage4").await?;
+    ensure_file(&model, "main", "git.bin", &weights(4)).await?;
+    ensure_file(&model, "main", "inline.dat", &weights(24)).await?;
     ensure_file(&model, "v2", "git.bin", &weights(1)).await
 }
 
@@ -173,7 +174,6 @@ async fn forced_pushes_explain_themselves_across_renames() -> Result<()> {
                 checkout.run(&format!("git push -qf {} {push}", url.replace(ID, &name))).await?;
             }
         }
-        world.migrate(&["waive", "*", "git"]).await?;
         world.switch_all().await.map_err(|error| error.context(story))?;
         ensure!(world.model(&name).refs().await? == world.direct(&name).refs().await?, "{story}");
     }
@@ -236,11 +236,14 @@ async fn refs_that_were_fetched_before_the_switch_are_not_sent_after_it() -> Res
     let (world, _liar) = world_with_git(Setup::default()).await?;
     let checkout = Checkout::of(&world, ID, ADA).await?;
     let gate = world.gateway.gates.close("passed-after-read")?;
-    let fetching = tokio::spawn(async move { checkout.run("git ls-remote").await });
+    let list = "git -c protocol.version=0 ls-remote origin main";
+    let fetching = tokio::spawn(async move { checkout.run(list).await });
     gate.reached().await?;
     switch_with_the_word(&world).await?;
+    let newer = write_note(&world.model(ID), "newer").await?;
     gate.open();
-    ensure_refused(fetching.await?, &["has moved to new storage"])
+    ensure!(fetching.await??.starts_with(&newer));
+    Ok(())
 }
 
 #[tokio::test]
@@ -276,7 +279,7 @@ async fn a_private_repository_is_the_hubs_to_guard_and_stays_hidden_after_its_sw
     ensure_refused(Checkout::of(&world, ID, BOB).await?.push_note("bob", "").await, &["403"])?;
 
     switch_with_the_word(&world).await?;
-    ensure_refused(clone(id, ADA).await, &["has moved to new storage"])?;
+    clone(id, ADA).await?;
     let told = format!("{:#}", clone(id, BOB).await.unwrap_err());
     ensure!(told.contains("not found") && !told.contains("moved"), "{told}");
     // The hub still has what is deleted here.
@@ -298,14 +301,13 @@ async fn a_rename_is_passed_on_and_takes_git_and_the_history_with_it() -> Result
     world.model("lab/taken").create(false).await?;
     ensure!(rename(&ada, "lab/second", "lab/taken").await == 409);
     ensure!(rename(&ada, "lab/second", "lab/third").await == 200);
-    world.migrate(&["start"]).await?;
-    world.blocked_by("git").await?;
-    let head = checkout.push_note("renamed", "").await?;
+    checkout.push_note("passed", "").await?;
     switch_with_the_word(&world).await?;
-    ensure_refused(checkout.run("git pull").await, &["lab/third has moved to new storage"])?;
+    checkout.push_note("switched", "").await?;
     ensure!(rename(&ada, "lab/third", "lab/fourth").await == 200);
-    ensure_refused(checkout.run("git pull").await, &["not found"])?;
+    checkout.push_note("again", "").await?;
     world.turn_off().await?;
+    let head = checkout.push_note("renamed", "").await?;
     let first = ada.request(reqwest::Method::GET, &format!("/api/models/{ID}")).send().await?;
     ensure!(first.headers()["location"] == "/api/models/lab/fourth");
     ensure_head(&world.model("lab/fourth"), &head, "renamed").await

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use axum::http::Method;
 use lab_cluster::Lie;
+use lab_driver::Edit;
 use serde_json::{Value, json};
 
 use crate::git::{Checkout, ID, switch_with_the_word, world_with_git};
@@ -18,41 +19,51 @@ fn is_fetch(_: &Method, path: &str) -> bool {
     path.ends_with("/git-upload-pack")
 }
 
-#[tokio::test]
-async fn links_modes_and_submodules_block_the_switch_by_name() -> Result<()> {
-    let (mut world, _liar) = world_with_git(Setup::default()).await?;
-    Checkout::of(&world, ID, ADA).await?.run(SPECIAL).await?;
-    world.migrate(&["waive", ID, "git"]).await?;
-    world.migrate(&["start"]).await?;
-    world.blocked_by("links-and-modes").await?;
-    let blocked = world.migrate(&["status"]).await?["blocked"].to_string();
-    for words in ["symbolic links", "run.sh", "vendor"] {
-        ensure!(blocked.contains(words), "{blocked}");
-    }
-    world.migrate(&["waive", ID, "links-and-modes"]).await?;
-    switch_with_the_word(&world).await?;
-    world.turn_off().await?;
-    world.gateway.operator.run(&["check"]).await?;
-    ensure_file(&world.model(ID), "v1", "link", b"run.sh").await
+/// A new clone has what `old` has, to the last byte.
+async fn ensure_cloned_whole(world: &World, old: &Checkout) -> Result<()> {
+    let new = Checkout::of(world, ID, ADA).await?;
+    new.run("git fsck --strict; test -x run.sh; test -L link").await?;
+    let ids = "git rev-parse HEAD v1 | xargs";
+    ensure!(new.run(ids).await? == old.run(ids).await?);
+    Ok(())
 }
 
 #[tokio::test]
-async fn a_link_that_is_pushed_just_before_the_seal_blocks_the_switch() -> Result<()> {
+async fn links_modes_and_submodules_outlive_the_hub_and_a_commit_by_the_api() -> Result<()> {
+    let (mut world, _liar) = world_with_git(Setup::default()).await?;
+    let (old, model) = (Checkout::of(&world, ID, ADA).await?, world.model(ID));
+    old.run(SPECIAL).await?;
+    switch_with_the_word(&world).await?;
+    world.turn_off().await?;
+    ensure_cloned_whole(&world, &old).await?;
+    let made = model.commit("main", &[Edit::Inline("run.sh", b"false\n")]).await?;
+    ensure!(old.run("git pull -q --ff-only; git rev-parse HEAD").await? == made);
+    ensure!(
+        old.run("git ls-tree HEAD link run.sh vendor | cut -c-6 | xargs").await?
+            == "120000 100755 160000"
+    );
+    world.gateway.operator.run(&["check"]).await?;
+    ensure_file(&model, "v1", "link", b"run.sh").await
+}
+
+#[tokio::test]
+async fn a_link_and_a_tag_that_are_pushed_just_before_the_seal_are_kept() -> Result<()> {
     let (world, _liar) = world_with_git(Setup::default()).await?;
     let checkout = Checkout::of(&world, ID, ADA).await?;
-    world.migrate(&["waive", ID, "git"]).await?;
     let gate = world.worker.gates.close("worker-sealing")?;
     world.migrate(&["start"]).await?;
     gate.reached().await?;
     checkout.run(SPECIAL).await?;
     drop(gate);
-    world.blocked_by("links-and-modes").await
+    world.wait().await?;
+    ensure_cloned_whole(&world, &checkout).await
 }
 
 #[tokio::test]
 async fn a_hub_that_withholds_its_objects_blocks_the_switch_and_verify() -> Result<()> {
     let (mut world, liar) = world_with_git(Setup::default()).await?;
-    Checkout::of(&world, ID, ADA).await?.run(SPECIAL).await?;
+    let old = Checkout::of(&world, ID, ADA).await?;
+    old.run(SPECIAL).await?;
     let refusing = liar.tell(Lie::refuse(|_, path| path.ends_with("/info/refs"), 403, ""));
     world.migrate(&["start"]).await?;
     world.blocked_by("git-objects").await?;
@@ -62,13 +73,16 @@ async fn a_hub_that_withholds_its_objects_blocks_the_switch_and_verify() -> Resu
     let refusing = liar.tell(Lie::refuse(is_fetch, 403, ""));
     world.migrate(&["waive", ID, "git-objects"]).await?;
     switch_with_the_word(&world).await?;
-    write_note(&world.model(ID), "main").await?;
+    let made = write_note(&world.model(ID), "main").await?;
     world.migrate(&["waive", ID, "git-objects", "--withdraw"]).await?;
     ensure_refused(world.migrate(&["verify"]).await, &["git-objects"])?;
+    ensure_refused(old.run("git pull").await, &["has yet to be fetched"])?;
     refusing.end();
-    ensure_refused(world.migrate(&["verify"]).await, &["links-and-modes", "vendor"])?;
-    world.migrate(&["waive", ID, "links-and-modes"]).await?;
     world.migrate(&["verify"]).await?;
+    // The commit that was made meanwhile has a twin, which follows the hub's own commits.
+    let twin = old.run("git pull -q --ff-only; git rev-parse HEAD").await?;
+    ensure!(twin != made && world.model(ID).info(&twin).await?["sha"] == made);
+    ensure_cloned_whole(&world, &old).await?;
 
     let fetches = liar.tell(Lie::refuse(is_fetch, 403, ""));
     world.turn_off().await?;

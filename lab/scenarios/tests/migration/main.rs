@@ -18,6 +18,7 @@ mod forgotten;
 mod front;
 mod git;
 mod git_objects;
+mod git_served;
 mod grants;
 mod growth;
 mod habits;

@@ -20,10 +20,12 @@ async fn a_repository_with_no_commit_takes_its_first_before_or_after_the_switch(
     world.turn_off().await?;
     ensure!(late.info("main").await?["sha"].is_null());
     late.push(Protocol::WholeFile, "main", WEIGHTS, weights(0)).await?;
-    for model in [&early, &late] {
+    for (model, commits) in [(&early, 2), (&late, 1)] {
         ensure_file(model, "main", WEIGHTS, &weights(0)).await?;
-        ensure!(model.commits("main").await?.len() == 1);
+        ensure!(model.commits("main").await?.len() == commits);
     }
+    let first = early.commits("main").await?.remove(1);
+    ensure!(early.tree(first["id"].as_str().unwrap_or_default()).await?.is_empty());
     Ok(())
 }
 

@@ -217,7 +217,6 @@ async fn the_unchanged_folders_of_a_large_tree_are_not_listed_again() -> Result<
         .make()?;
     let liar = Liar::in_front_of(&hub.url).await?;
     let mut site = Site::through(&liar.url, hub).await?;
-    site.migrate(&["waive", "*", "links-and-modes"]).await?;
     site.migrate(&["start", "--no-switch"]).await?;
     site.migrate(&["wait", "--timeout=3m"]).await?;
 

@@ -69,7 +69,7 @@ async fn compare(seed: u64, quirks: Quirks, import: Import) -> Result<()> {
     let histories = histories.collect::<Result<Vec<_>>>()?;
     let node = Node::options().legacy(&hub.url).start().await?;
     // These refs stay readable, but the operator must accept that they stop changing.
-    for reason in ["links-and-modes", "pull-requests", "convert-refs"] {
+    for reason in ["pull-requests", "convert-refs"] {
         node.operator.run(&["migrate", "waive", "*", reason]).await?;
     }
     if import == Import::InTwoSteps {

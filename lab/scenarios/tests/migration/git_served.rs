@@ -1,0 +1,332 @@
+//! Real git and git-lfs, against repositories that Tessera has authority over.
+
+use anyhow::{Result, ensure};
+use lab_cluster::Node;
+use lab_driver::{Client, Edit, Protocol, Repository};
+use lab_scenarios::overtake;
+use serde_json::json;
+use tessera_chunking::Sha256;
+
+use crate::git::{Checkout, ID, switch_with_the_word};
+use crate::world::{
+    ADA, BOB, NOTE, WEIGHTS, World, ensure_file, ensure_head, ensure_refused, status, texts,
+    weights, write_note,
+};
+
+const MODEL: &str = "ada/model";
+/// Git trusts an unchanged time, so it is made to look at each file's bytes.
+const IS_SOUND: &str = r#"git fsck --strict; git ls-files -z | xargs -0r touch -hd 2001-01-01
+    test -z "$(git status --porcelain)""#;
+
+/// A node with no legacy hub, and a repository that was made there.
+struct Native {
+    node: Node,
+    token: String,
+    model: Repository,
+}
+
+impl Native {
+    async fn start() -> Result<Self> {
+        let node = Node::options().start().await?;
+        let token = node.operator.run(&["token", "create", "ada"]).await?.trim().to_owned();
+        let model = Client::new(&node.url).token(&token).model(MODEL);
+        model.create(false).await?;
+        Ok(Self { node, token, model })
+    }
+
+    async fn clone(&self, options: &str) -> Result<Checkout> {
+        Checkout::with(&self.node, MODEL, &self.token, options).await
+    }
+
+    /// The same for someone who may only read.
+    async fn strangers_clone(&self, options: &str) -> Result<Checkout> {
+        let token = self.node.operator.run(&["token", "create", "bob"]).await?;
+        Checkout::with(&self.node, MODEL, token.trim(), options).await
+    }
+}
+
+/// The API shows git's history in git's order, and git's files.
+async fn ensure_agree(model: &Repository, clone: &Checkout) -> Result<()> {
+    let log = texts(&model.commits("main").await?.into(), "id").join(" ");
+    ensure!(log == clone.run("git rev-list HEAD | xargs").await?, "the histories differ");
+    let files = model.tree("main").await?.into_iter().filter(|it| it["type"] == "file");
+    let mut blobs = texts(&files.filter(|it| it["path"] != ".gitattributes").collect(), "oid");
+    blobs.sort();
+    let theirs = "git ls-tree -r HEAD | grep -v gitattributes | cut -c13-52 | sort | xargs";
+    ensure!(blobs.join(" ") == clone.run(theirs).await?, "the files differ");
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_apis_commits_are_cloned_with_their_ids_and_their_large_files() -> Result<()> {
+    let it = Native::start().await?;
+    let odd = "data/all rows [1].txt";
+    it.model.push(Protocol::Xet, "main", WEIGHTS, weights(1)).await?;
+    it.model.push(Protocol::WholeFile, "main", odd, weights(2)).await?;
+    let rules = Edit::Inline(".gitattributes", b"*.bin filter=lfs -text\n");
+    it.model
+        .commit("main", &[Edit::Inline("small.bin", b"small"), Edit::Inline("a/b/c", b"c")])
+        .await?;
+    it.model
+        .commit("main", &[rules, Edit::Delete("a/b/c"), Edit::Inline("a", b"a file now")])
+        .await?;
+    for protocol in [0, 2] {
+        let clone = it.clone(&format!("-c protocol.version={protocol}")).await?;
+        clone.run(IS_SOUND).await?;
+        ensure!(
+            std::fs::read(clone.path(WEIGHTS))? == weights(1)
+                && std::fs::read(clone.path(odd))? == weights(2)
+        );
+        ensure_agree(&it.model, &clone).await?;
+    }
+    ensure_file(&it.model, "main", ".gitattributes", b"*.bin filter=lfs -text\n").await?;
+    ensure!(status(it.model.commit("main", &[Edit::Inline("git~1/config", b"")]).await) == 400);
+    it.node.operator.run(&["check"]).await.map(drop)
+}
+
+#[tokio::test]
+async fn merges_are_listed_in_gits_order_even_if_their_dates_are_wrong() -> Result<()> {
+    let it = Native::start().await?;
+    let clone = it.clone("").await?;
+    let script = r#"git branch b0; git branch b1; git branch b2
+        for n in $(seq 30); do
+            export GIT_COMMITTER_DATE="$((1500000000 + n * 7 % 11 + n)) +0000"
+            git checkout -q b$((n % 3)); mkdir -p d$((n % 4)); seq $n > d$((n % 4))/$n; git add .; git commit -qm $n
+            if [ $((n % 4)) = 0 ]; then git merge -q --no-edit b$(((n + 1) % 3)); fi
+            if [ $((n % 10)) = 0 ]; then git push -q origin b0 b1 b2; fi
+        done
+        git checkout -q main; git merge -q --no-ff --no-edit b0 b1 b2; git push -q"#;
+    clone.run(script).await?;
+    ensure_agree(&it.model, &clone).await?;
+    it.clone("").await?.run(IS_SOUND).await?;
+    it.node.operator.run(&["check"]).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_large_folder_is_changed_by_both_and_fetched_as_deltas() -> Result<()> {
+    let it = Native::start().await?;
+    let (clone, follower) = (it.clone("").await?, it.clone("").await?);
+    let fill =
+        "mkdir large; for n in $(seq 3000); do echo $((n % 7)) > large/$n; done; seq 9999 > long";
+    clone.run(&format!("{fill}; git add .; git commit -qm Fill; git push -q")).await?;
+    follower.run("git pull -q").await?;
+    for n in 0..10 {
+        let (early, late) = (format!("large/1{n}"), format!("large/999-{n}"));
+        it.model.commit("main", &[Edit::Delete(&early), Edit::Inline(&late, b"new")]).await?;
+    }
+    clone.run("git pull -q; sed -i '2d;9000d' long; git commit -qam Thin; git push -q").await?;
+    let fetch = "GIT_TRACE_PACKFILE=$HOME/pack git pull -q; wc -c < $HOME/pack";
+    let bytes: usize = follower.run(fetch).await?.parse()?;
+    ensure!(bytes < 8000, "eleven small changes took {bytes} bytes");
+    follower.run(IS_SOUND).await?;
+    ensure!(follower.run("git rev-parse HEAD").await? == it.model.info("main").await?["sha"]);
+    it.node.operator.run(&["check"]).await.map(drop)
+}
+
+#[tokio::test]
+async fn shallow_and_partial_clones_get_only_what_they_ask_for() -> Result<()> {
+    let it = Native::start().await?;
+    for protocol in [0, 2] {
+        for text in ["one", "two", "three"] {
+            it.model
+                .commit("main", &[Edit::Inline(&format!("{text}/{protocol}"), text.as_bytes())])
+                .await?;
+            write_note(&it.model, &format!("{text} {protocol}")).await?;
+        }
+        let version = format!("-c protocol.version={protocol}");
+        let (shallow, count) =
+            (it.clone(&format!("{version} --depth 1")).await?, "git rev-list --count HEAD");
+        shallow.push_note(&format!("shallow{protocol}"), "").await?;
+        ensure!(shallow.run(count).await? == "2");
+        ensure!(shallow.run(&format!("git fetch -q --deepen 2; {count}")).await? == "4");
+        shallow.run(&format!("git fetch -q --unshallow; {IS_SOUND}")).await?;
+        ensure_agree(&it.model, &shallow).await?;
+        for filter in ["blob:none", "blob:limit=4", "tree:0"] {
+            let partial = it.clone(&format!("{version} --filter={filter}")).await?;
+            partial.run("git rev-list --objects --all --missing=print | grep -q '^?'").await?;
+            let old = partial.run(&format!("git checkout -q HEAD~3; cat {NOTE}")).await?;
+            ensure!(old == format!("two {protocol}"), "{filter}: {old}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn tags_branches_and_forced_pushes_go_both_ways() -> Result<()> {
+    let it = Native::start().await?;
+    let (clone, model) = (it.clone("").await?, &it.model);
+    let first = clone.push_note("first", "").await?;
+    let tag = clone
+        .run("git tag -am Words v1; git push -q origin v1 HEAD:refs/heads/run; git rev-parse v1")
+        .await?;
+    ensure!(model.info(&tag).await?["sha"] == first && model.info("v1").await?["sha"] == first);
+    model.duplicate("ada/copy").await?;
+    ensure!(
+        Checkout::with(&it.node, "ada/copy", &it.token, "").await?.run("git rev-parse v1").await?
+            == tag
+    );
+    model.delete_tag("v1").await?;
+    model.create_tag("v1", "main").await?;
+    model.create_branch("run/1", "main").await?;
+    ensure!(it.clone("").await?.run("git rev-parse v1").await? == first);
+
+    for (refs, words) in [
+        (":main", "default branch"),
+        ("HEAD:refs/heads/main/x", "beside refs/heads/main"),
+        ("HEAD:refs/notes/x", "only branches and tags"),
+        ("--atomic HEAD:refs/heads/new :main", "default branch"),
+    ] {
+        ensure_refused(clone.run(&format!("git push origin {refs}")).await, &[words])?;
+    }
+    ensure!(status(model.info("new").await) == 404);
+    ensure_refused(
+        clone.run("git push origin HEAD:refs/heads/new :main").await,
+        &["default branch"],
+    )?;
+    ensure!(model.info("new").await?["sha"] == first);
+
+    clone.run("git reset -q --hard HEAD~").await?;
+    ensure_head(model, &clone.push_note("other", "--force").await?, "other").await?;
+    ensure_file(model, &first, NOTE, b"first").await?;
+    ensure_refused(it.strangers_clone("").await?.push_note("bob", "").await, &["may not write"])
+}
+
+#[tokio::test]
+async fn a_push_that_is_overtaken_is_refused_and_can_be_merged() -> Result<()> {
+    let it = Native::start().await?;
+    let clone = it.clone("").await?;
+    let rival = async { Ok(it.model.commit("main", &[Edit::Inline("theirs", b"theirs")]).await?) };
+    let gate = it.node.gates.close("push-before-refs")?;
+    let (pushed, theirs) = overtake(gate, clone.push_note("ours", ""), rival).await?;
+    ensure_refused(pushed, &["fetch first"])?;
+    ensure!(it.model.info("main").await?["sha"] == theirs);
+    clone.run("git pull -q --no-rebase --no-edit; git push -q").await?;
+    ensure_agree(&it.model, &clone).await
+}
+
+#[tokio::test]
+async fn no_branch_gets_a_large_file_that_is_absent_or_is_purged_meanwhile() -> Result<()> {
+    let it = Native::start().await?;
+    let (clone, before) = (it.clone("").await?, it.model.info("main").await?["sha"].clone());
+    std::fs::write(clone.path("a.bin"), weights(1))?;
+    let commit = clone
+        .run("git lfs track a.bin; git add .; git commit -qm Large; git rev-parse HEAD")
+        .await?;
+    ensure_refused(clone.run("git push --no-verify").await, &["a.bin", "has not been uploaded"])?;
+    ensure!(status(it.model.info(&commit).await) == 404, "a refused push has stored its commit");
+
+    let purge = async { Ok(it.model.purge(&Sha256::of(&weights(1)).to_string()).await?) };
+    let (pushed, ()) =
+        overtake(it.node.gates.close("push-before-refs")?, clone.run("git push"), purge).await?;
+    ensure_refused(pushed, &["has been purged"])?;
+    // Its commit is stored by now.
+    for to in ["main", "side"] {
+        let pushed = clone.run(&format!("git push --no-verify origin HEAD:refs/heads/{to}")).await;
+        ensure_refused(pushed, &["has been purged"])?;
+    }
+    ensure!(it.model.info("main").await?["sha"] == before);
+    clone.run("git push -q").await?;
+    ensure_file(&it.model, "main", "a.bin", &weights(1)).await
+}
+
+#[tokio::test]
+async fn git_neither_gives_nor_brings_back_what_is_blocked_purged_or_squashed() -> Result<()> {
+    let it = Native::start().await?;
+    let (secret, operator) = (Sha256::of(b"secret").to_string(), &it.node.operator);
+    let leak = write_note(&it.model, "secret").await?;
+    let old = it.clone("").await?;
+    write_note(&it.model, "mended").await?;
+    operator.run(&["block", "add", &secret]).await?;
+    ensure_refused(it.clone("").await.map(drop), &[NOTE, "purged or blocked"])?;
+    it.clone("--depth 1").await?;
+    operator.run(&["block", "remove", &secret]).await?;
+
+    it.model
+        .client()
+        .post(&it.model.api("super-squash/main"), &json!({ "message": "One" }))
+        .await?;
+    let stranger = it.strangers_clone("").await?;
+    ensure_agree(&it.model, &stranger).await?;
+    for id in [leak.clone(), old.run(&format!("git rev-parse HEAD:{NOTE}")).await?] {
+        ensure_refused(stranger.run(&format!("git fetch origin {id}")).await, &["not our ref"])?;
+    }
+    it.strangers_clone("--filter=blob:none").await?;
+    it.clone("").await?.run(&format!("git fetch -q origin {leak}")).await?;
+
+    it.model.purge(&secret).await?;
+    ensure_refused(old.run("git push --force").await, &[NOTE, "purged"])?;
+    ensure_refused(it.clone("").await?.push_note("secret", "").await, &["may not bring back"])?;
+    ensure_file(&it.model, "main", NOTE, b"mended").await
+}
+
+#[tokio::test]
+async fn a_push_that_the_catalog_cannot_hold_is_refused_in_words_and_stores_nothing() -> Result<()>
+{
+    let it = Native::start().await?;
+    let clone = it.clone("").await?;
+    let stored = async || {
+        let status = it.node.operator.run(&["status", "--json"]).await?;
+        anyhow::Ok(serde_json::from_str::<serde_json::Value>(&status)?["logical_bytes"].clone())
+    };
+    let before = stored().await?;
+    let tree = |entries: &str| format!("printf '{entries}' $blob $blob | git mktree");
+    let bomb = r#"tree=$(printf "100644 blob $blob\ta\n" | git mktree)
+        for level in 1 2 3 4 5 6 7 8 9; do
+            tree=$(for n in 0 1 2 3 4 5 6 7 8 9; do printf "40000 tree $tree\t$n\n"; done | git mktree)
+        done; echo $tree"#;
+    let large = |size| {
+        format!(
+            "blob=$(head -c {size} /dev/zero | git hash-object -w --stdin); {}",
+            tree(r"100644 blob %s\ta\n100644 blob %s\tb\n")
+        )
+    };
+    for (script, words) in [
+        (tree(r"100644 blob %s\tfine\n100644 blob %s\tgit~1\n"), "one of its own files"),
+        (tree(r"100644 blob %s\tfine\n100644 blob %s\t..\n"), "not a valid path"),
+        (tree(r"100644 blob %s\tfine\n100644 blob %s\t\377\n"), "not UTF-8"),
+        (tree(r"100644 blob %s\ttwice\n100644 blob %s\ttwice\n"), "a name twice"),
+        (large("11M"), "track it with Git LFS"),
+        (large("20M"), "belongs in Git LFS"),
+        (bomb.to_owned(), "500,000 changed files"),
+    ] {
+        let commit = format!("git commit-tree -p HEAD -m Bad $({script})");
+        let push = format!(
+            "blob=$(echo new | git hash-object -w --stdin); git push --no-verify origin $({commit}):main"
+        );
+        ensure_refused(clone.run(&push).await, &[words])?;
+    }
+    ensure!(stored().await? == before && it.model.commits("main").await?.len() == 1);
+    clone.push_note("sound", "").await.map(drop)
+}
+
+#[tokio::test]
+async fn a_history_from_a_hub_without_git_gets_twins_that_every_gateway_agrees_on() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    model.create_tag("v1", "main").await?;
+    switch_with_the_word(&world).await?;
+    let (made, other) = (write_note(&model, "second").await?, world.another_gateway().await?);
+    let (clone, second) =
+        tokio::try_join!(Checkout::of(&world, ID, ADA), Checkout::with(&other, ID, BOB, ""))?;
+    let twin = clone.run(&format!("{IS_SOUND}; git rev-parse HEAD")).await?;
+    ensure!(std::fs::read(clone.path(WEIGHTS))? == weights(0));
+    ensure!(
+        second.run("git rev-parse HEAD").await? == twin && model.info(&twin).await?["sha"] == made
+    );
+
+    // From now on a commit has one id.
+    let by_api = write_note(&model, "third").await?;
+    ensure!(clone.run("git pull -q --ff-only; git rev-parse HEAD").await? == by_api);
+    let pushed = clone.push_note("fourth", "").await?;
+    ensure_head(&model, &pushed, "fourth").await?;
+    ensure!(
+        texts(&model.commits("main").await?.into(), "id")[..3] == [pushed.clone(), by_api, made]
+    );
+    clone.run("git checkout -qb side v1").await?;
+    let side = clone.push_note("side", "origin side").await?;
+    ensure!(model.commits("side").await?[0]["id"] == side);
+
+    ensure!(crate::git::rename(model.client(), ID, "lab/renamed").await == 200);
+    ensure!(second.run("git pull -q --ff-only; git rev-parse HEAD").await? == pushed);
+    world.gateway.operator.run(&["check"]).await.map(drop)
+}
