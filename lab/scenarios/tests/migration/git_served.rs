@@ -251,7 +251,9 @@ async fn git_neither_gives_nor_brings_back_what_is_blocked_purged_or_squashed() 
         ensure_refused(stranger.run(&format!("git fetch origin {id}")).await, &["not our ref"])?;
     }
     it.strangers_clone("--filter=blob:none").await?;
-    it.clone("").await?.run(&format!("git fetch -q origin {leak}")).await?;
+    // Git shows its token for a public repository only if it is told to.
+    let as_writer = format!("git -c 'http.extraHeader=Authorization: Bearer {}'", it.token);
+    it.clone("").await?.run(&format!("{as_writer} fetch -q origin {leak}")).await?;
 
     it.model.purge(&secret).await?;
     ensure_refused(old.run("git push --force").await, &[NOTE, "purged"])?;
