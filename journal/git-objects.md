@@ -14,7 +14,7 @@ The catalog kept a commit's id, one parent, its text and its files. No imported 
 
 A tree of 100,000 files has 4.3 MB, and a record should have a few kilobytes. Pieces of fixed length would all shift when a file is added. So a tree is cut after an entry whose name hashes to one value in 32, within 512 to 4,096 bytes. The entry's id has no say, so a changed file moves no cut. The list of some 2,000 pieces would itself have 64 KB in every version, so it is cut in the same way. One more file in that tree adds 5,226 bytes (`one_more_file_in_a_large_tree_costs_a_few_pieces`).
 
-An object is written after all that it names. That one rule makes "are the refs' commits here?" the whole check before a switch, makes any stored commit a safe `have`, and needs no checkpoint. It has a price in copies: a scan is no snapshot, so a duplicate that races with an import could get a commit without its tree. The copy therefore scans until it finds nothing new. Once commits by the API write objects, a busy repository could starve that, and the copy should walk from its listed commits instead.
+An object is written after all that it names. That one rule makes "are the refs' commits here?" the whole check before a switch, makes any stored commit a safe `have`, and needs no checkpoint. It has a price in copies: a scan is no snapshot, so a duplicate that races with an import could get a commit without its tree. The copy at first scanned until it found nothing new, which a busy repository would starve once commits by the API wrote objects. It now scans twice, and follows the links of what only the second scan finds.
 
 ## How it is fetched
 
@@ -32,6 +32,5 @@ An object is written after all that it names. That one rule makes "are the refs'
 
 ## Not done
 
-- Nothing maps a tag's name to its object where the hub's API lists the tag by its commit. The object is stored and holds its name, so a server can build that index.
 - The names of refs like `refs/notes/*` are still not kept. Their commits and objects are.
 - Nothing was timed. The benchmark's hub has no git, and gains two requests for each switch and each `verify`.

@@ -6,6 +6,6 @@
 
 **Cause.** The import and `verify` both read trees through the Hub API, which shows no modes and no submodules. Two checks that share a blind spot are one check.
 
-**Fix.** The import fetches [git's own objects](../git-objects.md), so nothing is lost with the hub. While no gateway serves git, the first link, executable and submodule that the import meets block the switch and `verify` as `links-and-modes`. A hub that speaks git and does not give the objects blocks as `git-objects`, since nobody can then say what would be lost.
+**Fix.** The import fetches [git's own objects](../git-objects.md), so nothing is lost with the hub. Until gateways [served git](../serving-git.md), the first link, executable and submodule also blocked the switch. A hub that speaks git and does not give the objects blocks as `git-objects`, since nobody can then say what would be lost.
 
-**Tests.** `git_objects::links_modes_and_submodules_block_the_switch_by_name`, `a_link_that_is_pushed_just_before_the_seal_blocks_the_switch` and `a_hub_that_withholds_its_objects_blocks_the_switch_and_verify`.
+**Tests.** `git_objects::links_modes_and_submodules_outlive_the_hub_and_a_commit_by_the_api`, `a_link_and_a_tag_that_are_pushed_just_before_the_seal_are_kept` and `a_hub_that_withholds_its_objects_blocks_the_switch_and_verify`.
