@@ -8,13 +8,13 @@ use std::process::{Command, Stdio};
 use bytes::Bytes;
 use tempfile::TempDir;
 use tessera_catalog::{
-    Catalog, Change, CommitId, File, Flaw, GitId, GitKind, GitObject, Proposal, Repository,
-    lfs_pointer,
+    Catalog, Change, CommitId, File, Flaw, GitId, GitKind, GitObject, Proposal, RefName,
+    Repository, lfs_pointer,
 };
 use tessera_chunking::Sha256;
 use tessera_git::wire::{PackReply, Protocol};
 use tessera_git::{Differences, Error, Fetch, Objects, Pack, Spool};
-use tessera_metadata::Metadata;
+use tessera_metadata::{Metadata, Transaction};
 use tessera_store::{Settings, Store};
 
 const STRICT: Differences = Differences::Refuse(usize::MAX);
@@ -74,8 +74,13 @@ impl World {
         let store = Store::new(metadata, objects, Settings::default());
         let (catalog, name) = (Catalog::new(store.clone()), "ada/engine".parse().unwrap());
         let repository = catalog.create(&name, catalog.new_id(&name), false, "ada").await.unwrap();
-        // Its first commit then has no objects, so later ones keep their proposals' ids, as imported ones do.
-        store.metadata().raise_format_level().await.unwrap();
+        // After a commit without objects, later ones keep their proposals' ids, as imported ones do.
+        let (id, mut first) = (repository.id, Transaction::new(repository.id.partition()));
+        let head = catalog.refs(id).await.unwrap()[0].1;
+        let commit = catalog.commit_by_id(id, head.commit).await.unwrap().unwrap();
+        let head = commit.put(&mut first, id, CommitId::random());
+        RefName::main().put(&mut first, id, Some(head));
+        store.metadata().commit(first).await.unwrap();
         let world = Self { source: TempDir::new().unwrap(), store, catalog, repository };
         world.lines(HISTORY);
         world

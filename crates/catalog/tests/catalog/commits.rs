@@ -58,11 +58,12 @@ async fn a_commit_whose_reply_was_lost_is_not_applied_again_over_a_later_one() {
     let (old, new) = (world.upload("old").await, world.upload("new").await);
     let first = proposal([put("file", old)]);
     world.engine.plan(Mishap::ReplyLost);
-    assert_eq!(world.catalog.commit(&world.repository, &first).await.unwrap().commit, first.id);
+    let made = world.catalog.commit(&world.repository, &first).await.unwrap();
+    assert_eq!((made, made.height), (world.at("main").await.unwrap().head, 1));
     let later =
         world.other_node().commit(&world.repository, &proposal([put("file", new)])).await.unwrap();
 
-    assert_eq!(world.catalog.commit(&world.repository, &first).await.unwrap().commit, first.id);
+    assert_eq!(world.catalog.commit(&world.repository, &first).await.unwrap(), made);
     assert_eq!(world.at("main").await.unwrap().head, later);
 }
 
@@ -236,8 +237,8 @@ async fn the_check_misses_no_commit_on_the_other_side_of_a_merge() {
     let world = World::new().await;
     let (metadata, id) = (world.store.metadata(), world.repository.id);
     let first = proposal([put("a", world.upload("a").await)]);
-    world.catalog.commit(&world.repository, &first).await.unwrap();
-    let (key, lost) = (Commit::key(id, first.id), CommitId::random());
+    let first = world.catalog.commit(&world.repository, &first).await.unwrap();
+    let (key, lost) = (Commit::key(id, first.commit), CommitId::random());
     let mut commit = metadata.get(&key).await.unwrap().unwrap().value;
     commit.merge = Some(Merge { runs: vec![Run { newest: lost, length: 1 }], rest: None });
     metadata.put(&key, &commit).await.unwrap();

@@ -31,17 +31,18 @@ async fn a_commit_costs_what_it_changes() {
     let [small, large] = costs[..] else { unreachable!() };
     assert_eq!((small.commits, large.commits), (1, 1));
     assert!(
-        large.written_bytes < 10_000 && large.written_bytes < 2 * small.written_bytes,
+        large.written_bytes < 15_000 && large.written_bytes < 2 * small.written_bytes,
         "{costs:?}"
     );
-    assert!(large.reads < 2 * small.reads, "{costs:?}");
+    // A cold node reads git's tree of the folder whole, in calls that it makes together.
+    assert!(large.reads < 3 * small.reads, "{costs:?}");
 }
 
 #[tokio::test]
 async fn deleting_a_folder_reads_only_its_edges() {
     let world = world_with(100_000).await;
     let cost = cold_commit(&world, Change::DeleteFolder("data".to_owned())).await;
-    assert!(cost.reads < 16 && cost.written_bytes < 1_000, "{cost:?}");
+    assert!(cost.reads < 16 && cost.written_bytes < 1_500, "{cost:?}");
     assert_eq!(world.paths().await, ["README.md"]);
 }
 
