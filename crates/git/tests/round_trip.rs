@@ -80,7 +80,7 @@ impl World {
         let commit = catalog.commit_by_id(id, head.commit).await.unwrap().unwrap();
         let head = commit.put(&mut first, id, CommitId::random());
         RefName::main().put(&mut first, id, Some(head));
-        store.metadata().commit(first).await.unwrap();
+        assert!(store.metadata().commit(first).await.unwrap().is_committed());
         let world = Self { source: TempDir::new().unwrap(), store, catalog, repository };
         world.lines(HISTORY);
         world
