@@ -7,23 +7,23 @@ Seven late pulls in ten are under 8 MB, and a pull by Xet is late more often tha
 | Client | Requests for a short pull | Of those, the server can spare |
 |---|---|---|
 | `huggingface_hub` without Xet | HEAD, GET | None. It always sends the HEAD. |
-| The same with Xet, for a file of up to 16 MiB | HEAD, token, reconstruction, fetch | **Two,** by leaving Xet's headers out of the HEAD's reply |
+| The same with Xet, for a file of up to 16 MiB | HEAD, token, reconstruction, fetch | Two, by leaving Xet's headers out of the HEAD's reply. That is done only on a branch: see below. |
 | The same, for a range of a longer file | The same | None. It asks for a token at the URL that it is given, and its reconstruction must name fetches. |
 | A snapshot | One more, for the revision | None |
 | `curl`, `HfFileSystem` | GET, and the GET that it is redirected to | One, by serving the first in place. Not built: see below. |
 | Any, at a gateway that steers it | One more | A front already serves under 8 MB itself, and any other gateway under 1 MiB, unless it is busy. |
 
-## Small files go without Xet
+## Small files without Xet: built, and taken back
 
 Our reconstructions are fixed segments of 16 MiB, neither compressed nor deduplicated. So for a file of one segment, Xet makes one fetch of the same bytes, and has nothing to do in parallel.
-[On a branch](xet-on-branches.md) such files already went without it for releases before 2.9, which took a download of 4 MiB from five requests to two. That entry also shows that they can have no holes. The rule now holds for commits and snapshots too.
+[On a branch](xet-on-branches.md) such files already go without it for releases before 2.9, which took a download of 4 MiB from five requests to two. That entry also shows that they can have no holes.
+`trials/small-files-without-xet.patch`, against `739a9615`, extends the rule to commits and snapshots. Three real releases took snapshots through it with Xet's download removed from them.
 
-- **A release from 2.9 on still gets Xet,** since it says that it wants it. Our first version ignored that, and would have spared it two requests too.
-- A release that takes Xet's hashes from a listing sends no HEAD, and is not affected.
-- The price is that releases up to 1.23 do not retry a plain body that is reset, as hf_xet does. That needs a gateway to die within the fraction of a second that such a download takes.
+**The main job does not allow it.** It is a job for either protocol, and the benchmark counts a snapshot that is not offered chunks as an error. One short run had three such errors in 72 pulls. We had overlooked that check, and we did not loosen it:
 
-**This gains nothing for a real checkpoint,** only for tokenizers, adapters and other small files. The main job's files are a thousand times smaller than real ones, so there it affects many pulls.
-The benchmark counts those as pulls of whole files, in the row "xet not offered". `TESSERA_XET_FOR_SMALL_FILES=true` turns the rule off, so that a run can be made both ways. Tests of single nodes set that, so that they test Xet with small files.
+- The rule gains nothing for a real checkpoint, only for tokenizers, adapters and other small files. The main job's files are a thousand times smaller than real ones, so there it would mostly have taken the hardest pulls out of Xet's share.
+- Releases up to 1.23 do not retry a plain body that is reset, as hf_xet does.
+- Every test of Xet with a small file would have needed a setting to keep testing Xet.
 
 ## Not built
 

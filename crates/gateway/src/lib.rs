@@ -68,8 +68,6 @@ pub struct Settings {
     pub audit_log: Option<tessera_accounts::AuditLog>,
     /// Memory for the bodies and replies of all requests together, apart from the bytes of files.
     pub request_memory_bytes: u64,
-    /// Whether `huggingface_hub` is told of Xet for a file that is one fetch anyway.
-    pub xet_for_small_files: bool,
     /// Present if requests that have no route here are passed on.
     pub elsewhere: Option<Arc<dyn FallbackServer>>,
 }
@@ -82,7 +80,6 @@ impl Default for Settings {
             admission: None,
             audit_log: None,
             request_memory_bytes: 2 << 30,
-            xet_for_small_files: false,
             elsewhere: None,
         }
     }

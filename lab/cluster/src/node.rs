@@ -21,7 +21,6 @@ pub struct NodeOptions {
     environment: Vec<(String, String)>,
     data: Option<Arc<TempDir>>,
     may_be_unready: bool,
-    has_plain_small_files: bool,
 }
 
 impl NodeOptions {
@@ -77,12 +76,6 @@ impl NodeOptions {
         Self { may_be_unready: true, ..self }
     }
 
-    /// Leaves `xet_for_small_files` off, as the product does. Otherwise it is on, so that a test of Xet
-    /// needs no large file.
-    pub fn plain_small_files(self) -> Self {
-        Self { has_plain_small_files: true, ..self }
-    }
-
     /// Starts the node and waits until it is ready.
     pub async fn start(self) -> Result<Node> {
         let folder = TempDir::with_prefix("tessera-node-")?;
@@ -106,7 +99,6 @@ impl NodeOptions {
         .env("TESSERA_ADMIN_TOKEN", ADMIN_TOKEN)
         .env("TESSERA_CREATE_STORE", "true")
         .env("TESSERA_GATES", gates.folder())
-        .envs((!self.has_plain_small_files).then_some(("TESSERA_XET_FOR_SMALL_FILES", "true")))
         .envs(self.environment)
         .ready_when(Ready::Answering(format!("{url}/health/{health}")))
         .start()

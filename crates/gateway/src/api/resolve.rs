@@ -22,7 +22,7 @@ use crate::compat::cookies::set_cookies;
 use crate::compat::decoded_slashes::{lacks_revision, rejoin};
 use crate::compat::releases::Quirk;
 use crate::compat::resume::{ResolveRequest, Verdict};
-use crate::compat::xet_headers::{is_quicker_plain, withholds_xet};
+use crate::compat::xet_headers::withholds_xet;
 use crate::error::Result;
 use crate::request::{BaseUrl, Path, RevisionReader, Target};
 
@@ -51,10 +51,7 @@ pub(super) async fn resolve(
     if let Some(sha256) = resolved.file.lfs.filter(|_| route.as_str().ends_with(raw::ROUTE)) {
         return raw::pointer(&method, &headers, sha256, &resolved.file);
     }
-    if method == Method::HEAD
-        && (withholds_xet(&headers, target, resolved.commit, &resolved.file)
-            || !gateway.settings.xet_for_small_files && is_quicker_plain(&headers, &resolved.file))
-    {
+    if method == Method::HEAD && withholds_xet(&headers, target, resolved.commit, &resolved.file) {
         resolved.file.xet_hash = None;
     }
     let etag = format!("\"{}\"", resolved.file.etag());

@@ -50,15 +50,6 @@ pub(crate) fn withholds_xet(
         && Jar::new(head, target, &file.etag()).agrees(Note::Named) == Some(false)
 }
 
-/// Whether this is the library's HEAD of a file that Xet would fetch in one piece, after asking for a token
-/// and a reconstruction. Such a file can have no holes either. A release that can ask for Xet gets what it asks
-/// for. `journal/client-requests.md` has the gain.
-pub(crate) fn is_quicker_plain(head: &HeaderMap, file: &FileInfo) -> bool {
-    Client::of(head) == Some(Client::Library)
-        && !Quirk::SaysIfXetIsOff.applies(head)
-        && file.size <= SEGMENT_BYTES
-}
-
 #[cfg(test)]
 mod tests {
     use axum::http::header::USER_AGENT;

@@ -84,13 +84,6 @@ pub(crate) struct Network {
     #[arg(long, env = "TESSERA_PUBLIC_CACHE_TIME", value_name = "TIME", default_value = "0s")]
     #[arg(value_parser = parse_duration)]
     pub(crate) public_cache_time: Duration,
-    /// Tell huggingface_hub before 2.9 of Xet for a commit's files of up to 16MiB too. Xet fetches those in one piece,
-    /// after two more requests than a plain download takes
-    // It gains no speed, which is why it is off. Turn it on for a program that needs the Xet hash of every
-    // file from `get_hf_file_metadata`, or to test Xet with small files (journal/client-requests.md).
-    #[arg(long, env = "TESSERA_XET_FOR_SMALL_FILES", value_name = "BOOL", default_value_t = false)]
-    #[arg(action = clap::ArgAction::Set, num_args = 0..=1, default_missing_value = "true")]
-    pub(crate) xet_for_small_files: bool,
     /// The site whose pages may read from this hub in a browser, such as https://app.example.com; `*` for
     /// every site, or `none`. By default, the sites that the legacy hub lets in, and without one no site
     #[arg(long, env = "TESSERA_ALLOW_ORIGIN", value_name = "ORIGIN")]

@@ -39,7 +39,6 @@ impl Wiring<'_> {
             admission,
             audit_log: Some(audit_log.clone()),
             request_memory_bytes: self.settings.limits.request_memory,
-            xet_for_small_files: self.settings.network.xet_for_small_files,
             elsewhere: site,
         };
         tessera_gateway::router(hub.clone(), settings)
