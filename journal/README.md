@@ -123,6 +123,7 @@ The testers and reviewers that these pages name are models.
 | | [A frozen node at peak](frozen-storage.md) | That a cache hides it. |
 | | [Two copies, and second requests](two-copies.md) | That a reader knows which objects hold its pack. |
 | | [The models of own disks](own-disks-models.md) | That one sealed survivor is enough, and that a counter can tell a disk from its clone. |
+| | [All disks as one cell](own-disks-cell.md) | That weighting by free space would fill the disks evenly. |
 | | [Two releases on one store](upgrades.md) | That a rule in a comment keeps formats compatible. |
 | | [One format level](format-level.md) | That an embedded store's processes are upgraded together. |
 | | [A benchmark for a thousand machines](visits.md) | That a late cluster has busy processors. |

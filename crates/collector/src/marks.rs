@@ -16,7 +16,7 @@ use tessera_chunking::Hash;
 use tessera_formats::{ChunkSet, checksum};
 use tessera_metadata::Partition;
 use tessera_objects::{NoDeleting, ObjectKey, Objects};
-use tessera_runtime::{ErrorKind, Timestamp, random};
+use tessera_runtime::{ErrorKind, Timestamp};
 use tessera_store::Store;
 use tokio::sync::Mutex;
 
@@ -25,7 +25,10 @@ use crate::run::RunId;
 use crate::{Error, MarkCost, Result};
 
 /// The folder of all spills.
-pub(crate) const SPILLS: &str = "marks/";
+pub(crate) const SPILLS: &str = tessera_objects::TEMPORARY;
+
+/// Beyond this, the other partitions go to another object, since a disk takes none much larger than a pack.
+const SPILL_BYTES: usize = 32 << 20;
 
 pub(crate) const SPILLS_AT_ONCE: usize = 16;
 
@@ -156,19 +159,27 @@ impl Marks {
 
     /// Moves the marks that are in memory to the object store. If that fails, they stay.
     pub(crate) async fn spill(&mut self, store: &Store, run: RunId) -> Result<()> {
-        if self.packs_in_memory == 0 {
-            return Ok(());
+        self.spill_in_parts(store, &Spill::folder(run), SPILL_BYTES).await
+    }
+
+    async fn spill_in_parts(&mut self, store: &Store, folder: &str, part_bytes: usize) -> Result<()> {
+        let (mut spills, mut waiting) = (Vec::new(), self.in_memory.iter().peekable());
+        while waiting.peek().is_some() {
+            let (mut bytes, mut sections, none) = (Vec::new(), Vec::new(), MarkedPacks::default());
+            let mut taken = 0;
+            for partition in store.metadata().partitions() {
+                let start = bytes.len();
+                let next = waiting.next_if(|(it, _)| **it == partition && taken < part_bytes);
+                let marked = next.map_or(&none, |(_, marked)| marked);
+                bytes = postcard::to_extend(marked, bytes).expect("marks can be serialised");
+                sections.push((bytes.len() as u64, checksum(&bytes[start..])));
+                taken += next.map_or(0, |_| bytes.len() - start);
+            }
+            let object = store.objects().put_anywhere(folder, bytes.into()).await?;
+            spills.push(Spill { object, sections });
         }
-        let (mut bytes, mut sections, none) = (Vec::new(), Vec::new(), MarkedPacks::default());
-        for partition in store.metadata().partitions() {
-            let (start, marked) = (bytes.len(), self.in_memory.get(&partition).unwrap_or(&none));
-            bytes = postcard::to_extend(marked, bytes).expect("marks can be serialised");
-            sections.push((bytes.len() as u64, checksum(&bytes[start..])));
-        }
-        let name = format!("{}{:032x}", Spill::folder(run), random::<u128>());
-        let object = store.objects().put_anywhere(name, bytes.into()).await?;
-        self.spills.push(Spill { object, sections });
-        self.cost.spills += 1;
+        self.cost.spills += spills.len() as u64;
+        self.spills.append(&mut spills);
         self.in_memory.clear();
         self.packs_in_memory = 0;
         Ok(())
@@ -226,5 +237,26 @@ impl Marker {
 
     pub(crate) fn finish(self) -> Marks {
         self.marks.into_inner()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessera_metadata::Metadata;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_spill_in_several_objects_keeps_every_mark() {
+        let store = Store::new(Metadata::in_memory(8), Objects::in_memory(), Default::default());
+        let marked = (0..200).map(|it| (Hash::of_chunk(&[it]), ChunkSet::from_iter([it.into()])));
+        let mut marks = Marks::default();
+        marks.add(&store, marked.clone());
+        marks.spill_in_parts(&store, SPILLS, 2_000).await.unwrap();
+        assert!(marks.spills.len() > 1 && marks.in_memory.is_empty());
+        for (pack, chunks) in marked {
+            let partition = store.metadata().partition_of(pack.as_bytes());
+            assert_eq!(marks.load(store.objects(), partition).await.unwrap().of(&pack), chunks);
+        }
     }
 }

@@ -17,7 +17,7 @@ use tessera_chunking::Hash;
 use tessera_formats::checksum;
 use tessera_metadata::{FormatLevel, Key, Partition, Record, Version, Versioned};
 use tessera_objects::{Cell, ObjectKey};
-use tessera_runtime::{Timestamp, random};
+use tessera_runtime::{Timestamp};
 use tessera_store::{Garbage, RepositoryId};
 
 use crate::marks::{Marks, Spill};
@@ -224,7 +224,6 @@ impl Run<'_> {
         self.metadata().confirm_current().await?;
 
         let objects = self.store.objects();
-        let name = format!("{}{:032x}", Spill::folder(self.id), random::<u128>());
         let saved = SavedRun {
             format: PROGRESS_FORMAT,
             run: self.id,
@@ -232,7 +231,7 @@ impl Run<'_> {
             grace: self.options.grace,
             saved_at: Timestamp::now(),
             checksum: checksum(&bytes),
-            object: objects.put_anywhere(name, bytes.into()).await?,
+            object: objects.put_anywhere(&Spill::folder(self.id), bytes.into()).await?,
             report,
         };
         let (seen, earlier) = match saving {

@@ -359,9 +359,8 @@ impl Run<'_> {
     }
 
     async fn keep(&self, bytes: Vec<u8>) -> Result<Stored> {
-        let name = format!("{}{:032x}", Spill::folder(self.id), random::<u128>());
         let checksum = checksum(&bytes);
-        let object = self.store.objects().put_anywhere(name, bytes.into()).await?;
+        let object = self.store.objects().put_anywhere(&Spill::folder(self.id), bytes.into()).await?;
         Ok(Stored { object, checksum })
     }
 

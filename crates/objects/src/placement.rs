@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future;
 use tessera_runtime::random;
 
-use crate::{Cell, CellState, ObjectKey, Objects, Payload, Result};
+use crate::{Cell, CellState, Error, MOST_VOLUMES, ObjectKey, Objects, Payload, Result};
 
 /// Longer than it takes for a cell to count as stalled, so that a second try goes elsewhere.
 const OUTRUN_AFTER: Duration = Duration::from_secs(4);
@@ -79,18 +79,18 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
         self.writable_cells().len().max(2) - 1
     }
 
-    /// Stores an object that needs no intent, in the first cell that takes it.
-    pub async fn put_anywhere(&self, name: String, payload: Payload) -> Result<ObjectKey> {
-        let (mut key, mut left) =
-            (ObjectKey { cell: self.choose_cell(), name }, self.further_tries());
-        while let Err(error) = self.put(&key, payload.clone()).await {
-            // A cell that has just failed is not chosen again while there is another.
-            if left == 0 || !self.is_outrun(key.cell) {
-                return Err(error);
+    /// Stores a [temporary](crate::TEMPORARY) object under a new name in `folder`, wherever it is first taken.
+    pub async fn put_anywhere(&self, folder: &str, payload: Payload) -> Result<ObjectKey> {
+        let (mut cells_left, mut volumes_left) = (self.further_tries(), MOST_VOLUMES - 1);
+        loop {
+            let key = self.new_key(folder, &format!("{:032x}", random::<u128>())).await?;
+            match self.put(&key, payload.clone()).await {
+                Err(Error::NeedsNewKey { .. }) if volumes_left > 0 => volumes_left -= 1,
+                // A cell that has just failed is not chosen again while there is another.
+                Err(_) if cells_left > 0 && self.is_outrun(key.cell) => cells_left -= 1,
+                stored => return stored.map(|()| key),
             }
-            (key.cell, left) = (self.choose_cell(), left - 1);
         }
-        Ok(key)
     }
 
     /// Whether `cell` is stalled while another could take its writes.

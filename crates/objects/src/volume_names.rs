@@ -1,11 +1,16 @@
 //! How an object's name says which volume holds it, in a bucket that [has volumes](crate::Bucket::has_volumes).
 //!
-//! Such a name is `XX/STEM-vol.VOLUME-ENDING`, where `XX` is two hexadecimal digits. So it begins and
-//! ends as it would in any other cell.
+//! Such a name is `PREFIXvol.VOLUME-ENDING`, so it begins and ends as it would in any other cell. A pack's
+//! prefix is `XX/HASH-`, where `XX` is two hexadecimal digits. A temporary object's is a folder.
 
 use crate::{Cell, ObjectKey, Objects, Result};
 
-const MARK: &str = "-vol.";
+/// The folder of the collector's marks, which are large, short-lived and read by ranges.
+pub const TEMPORARY: &str = "marks/";
+/// In how many volumes of one cell an object is tried. Each try leaves out the disks that failed before.
+pub const MOST_VOLUMES: usize = 8;
+
+const MARK: &str = "vol.";
 
 /// The volume that a name carries, if it carries one.
 pub fn volume_in(name: &str) -> Option<&str> {
@@ -16,17 +21,18 @@ pub fn volume_in(name: &str) -> Option<&str> {
 /// Whether a name that carries a volume can start like this.
 pub fn may_start_volume_names(prefix: &str) -> bool {
     let mut bytes = prefix.bytes();
-    bytes.by_ref().take(2).all(|it| it.is_ascii_hexdigit())
-        && bytes.next().is_none_or(|it| it == b'/')
+    let is_of_packs = bytes.by_ref().take(2).all(|it| it.is_ascii_hexdigit())
+        && bytes.next().is_none_or(|it| it == b'/');
+    is_of_packs || prefix.starts_with(TEMPORARY) || TEMPORARY.starts_with(prefix)
 }
 
 #[tessera_runtime::boxed]
 impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
-    /// A key in `cell` for a new pack's object. Its `prefix` is `XX/STEM-`, and its `ending` is unique.
+    /// A key in `cell` for a new pack or temporary object. Its `ending` must be unique.
     pub async fn new_key_in(&self, cell: Cell, prefix: &str, ending: &str) -> Result<ObjectKey> {
         let volume = self.open_cell(cell)?.bucket.choose_volume().await;
         let name = match volume.inspect_err(|_| self.avoid(cell))? {
-            Some(volume) => format!("{prefix}{}{volume}-{ending}", &MARK[1..]),
+            Some(volume) => format!("{prefix}{MARK}{volume}-{ending}"),
             None => format!("{prefix}{ending}"),
         };
         Ok(ObjectKey { cell, name })
@@ -60,12 +66,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_name_in_a_folder_of_packs_carries_a_volume() {
+    fn only_a_name_in_a_folder_of_packs_or_marks_carries_a_volume() {
         assert_eq!(volume_in("0a/0a17-vol.3.f1-77-12.0"), Some("3.f1"));
+        assert_eq!(volume_in("marks/1-2/vol.3-4"), Some("3"));
         for name in ["0a/0a17-77", "0a/0a17-vol.3", "markers/a-vol.3-b", "0ab/c-vol.3-d"] {
             assert_eq!(volume_in(name), None, "{name}");
         }
         assert!(["", "d", "de", "de/", "de/de"].into_iter().all(may_start_volume_names));
-        assert!(!["m", "deletions/", "claims/"].into_iter().any(may_start_volume_names));
+        assert!(!["markers/", "deletions/", "claims/"].into_iter().any(may_start_volume_names));
     }
 }

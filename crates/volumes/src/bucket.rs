@@ -63,19 +63,28 @@ fn volume_of(name: &str) -> Result<Option<VolumeId>> {
     volume_in(name).map(parse).transpose()
 }
 
+/// The places are too few for packs, and no volume's listing would show one there.
+fn for_places(name: &str) -> Result<&str> {
+    let cause = || format!("{name} names no volume, so it cannot be kept on the store's own disks");
+    match name.contains('/') && may_start_volume_names(name) {
+        true => Err(Error::Misconfigured { cause: cause() }),
+        false => Ok(name),
+    }
+}
+
 #[tessera_runtime::boxed]
 impl Bucket for Volumes {
     async fn put(&self, name: &str, payload: Payload) -> Result<()> {
         match volume_of(name)? {
             Some(volume) => self.write(volume, name, payload).await,
-            None => self.places.put(name, payload).await,
+            None => self.places.put(for_places(name)?, payload).await,
         }
     }
 
     async fn put_without_retries(&self, name: &str, payload: Payload) -> Result<()> {
         match volume_of(name)? {
             Some(volume) => self.write(volume, name, payload).await,
-            None => self.places.put_without_retries(name, payload).await,
+            None => self.places.put_without_retries(for_places(name)?, payload).await,
         }
     }
 

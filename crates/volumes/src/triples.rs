@@ -14,6 +14,8 @@ use tessera_runtime::random;
 const TRIPLES_PER_LEADER: u64 = 3;
 /// Partners are named whatever their free space. So several triples are drawn, and then one by its fullest disk.
 const DRAWS: usize = 3;
+/// Some disks are in twice as many triples as others. With this power of their free share they still fill nearly evenly.
+const STEEPNESS: i32 = 8;
 
 /// In the order of their ids.
 pub(crate) type Triple = [DiskId; COPIES];
@@ -30,7 +32,7 @@ pub(crate) fn choose(disks: &[Arc<DiskRecord>]) -> Option<Triple> {
     let drawn: Vec<_> = (0..DRAWS).map(one).collect::<Option<_>>()?;
     let least_free_share =
         |triple: &Disks| triple.iter().map(|it| free(it) / size(it)).fold(f64::MAX, f64::min);
-    let mut triple = draw(&drawn, least_free_share)?.map(|disk| disk.id);
+    let mut triple = draw(&drawn, |it| least_free_share(it).powi(STEEPNESS))?.map(|disk| disk.id);
     triple.sort();
     Some(triple)
 }
@@ -131,6 +133,22 @@ mod tests {
         assert!((0..500).all(|_| before.contains(&choose(&disks).unwrap())));
         let after = all_triples(&disks[1..]);
         assert!(before.difference(&after).all(|triple| triple.contains(&DiskId(0))));
+    }
+
+    #[test]
+    fn the_disks_fill_nearly_evenly() {
+        let _seeded = tessera_runtime::simulation::enter(1, None);
+        let mut disks = cluster(60, 60, 3);
+        for disk in &mut disks {
+            Arc::make_mut(disk).space = Space { total_bytes: 300, free_bytes: 300 };
+        }
+        while disks.iter().all(|it| it.space.free_bytes > 15) {
+            for disk in choose(&disks).unwrap() {
+                Arc::make_mut(&mut disks[disk.0 as usize]).space.free_bytes -= 1;
+            }
+        }
+        let free_percent = disks.iter().map(|it| it.space.free_bytes).sum::<u64>() / (60 * 3);
+        assert!(free_percent <= 20, "the first disk is full while {free_percent}% is free");
     }
 
     #[test]

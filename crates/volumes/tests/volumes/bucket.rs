@@ -1,5 +1,6 @@
 //! What the cell promises of single objects.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,6 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
+use prometheus_client::encoding::text::encode;
+use prometheus_client::registry::Registry;
 use tessera_disk::{DiskRecord, DiskState, Holding, VolumeRecord};
 use tessera_objects::{Bucket, Error, Payload, Result, check_name, conformance};
 use tessera_volumes::{Settings, Volumes};
@@ -138,6 +141,30 @@ async fn reads_go_to_the_own_disk_alone_unless_it_is_slow_and_an_idle_node_asks_
     assert_eq!(readers().await.iter().filter(|machine| **machine == 0).count(), 1);
     sleep(Duration::from_secs(3600)).await;
     assert!(cluster.take_calls("describe").is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_warm_node_reads_without_asking_the_metadata() {
+    let (cluster, mut registry, mut names) = (Cluster::start(6).await, Registry::default(), Vec::new());
+    for number in 0..20 {
+        names.push(put(&cluster.node(), number).await.unwrap());
+    }
+    cluster.metadata.register_metrics(&mut registry);
+    let calls = || {
+        let mut text = String::new();
+        encode(&mut text, &registry).unwrap();
+        BTreeSet::from_iter(text.lines().map(str::to_owned))
+    };
+    let (cold, warm) = (cluster.node(), cluster.node());
+    warm.warm_up().await.unwrap();
+    for (node, asks) in [(&warm, false), (&cold, true), (&cold, false)] {
+        let before = calls();
+        sleep(Duration::from_secs(3600)).await;
+        for name in &names {
+            get(node, name).await.unwrap();
+        }
+        assert_eq!(calls() != before, asks);
+    }
 }
 
 #[tokio::test(start_paused = true)]

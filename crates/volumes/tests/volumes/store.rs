@@ -175,6 +175,28 @@ async fn a_check_finds_a_pack_that_every_disk_has_lost_and_an_upload_heals_it() 
     assert_reads(&store, &[root]).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_collection_spills_its_marks_to_volumes_while_a_machine_is_dead() {
+    let cluster = Cluster::start(4).await;
+    let store = store_on(&cluster, &[]);
+    let roots = write_some(&store, 0..8).await;
+    cluster.set(0, Fault::Killed);
+    cluster.take_calls("put");
+    let settings = tessera_collector::Settings { marked_packs: 2, ..Default::default() };
+    let small = Collector::new(store.clone(), Catalog::new(store.clone()), settings);
+    let options = Options { grace: Duration::ZERO, ..Options::default() };
+    let spills = small.collect(&options, &Throttle::default()).await.unwrap().mark.spills;
+    assert!(spills >= 4 && cluster.take_calls("put").len() as u64 >= 3 * spills);
+    assert_eq!(store.objects().list(Cell(0), "marks/").try_collect::<Vec<_>>().await.unwrap(), []);
+    assert_reads(&store, &roots).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pack_whose_name_has_no_volume_is_refused() {
+    let refusal = Cluster::start(3).await.node().put("0a/0a17-77", file(0).into()).await;
+    assert!(refusal.unwrap_err().to_string().contains("names no volume"));
+}
+
 async fn obey(store: &Store, order: Order) {
     let copies = Copies::new(store.clone());
     copies.obey(order).await.unwrap();
