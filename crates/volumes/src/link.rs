@@ -95,10 +95,15 @@ impl Link {
 
     /// Makes a call, and notes whether the disk answered.
     pub(crate) async fn call<T, F: Future<Output = Result<T>> + Send>(
-        &self,
+        self: &Arc<Self>,
         call: impl FnOnce(Arc<dyn Disk>) -> F + Send,
     ) -> Result<T> {
         let answer = call(self.connector.connect(&self.record())).await;
+        if let Err(Error::Denied { .. } | Error::Misconfigured { .. }) = answer {
+            // The probe shows whether it refuses everything, or only this kind of call.
+            self.probe();
+            return answer;
+        }
         let mut state = self.state.lock();
         state.has_failed =
             matches!(answer, Err(Error::Unavailable { .. } | Error::NoSuchDisk { .. }));

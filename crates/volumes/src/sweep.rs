@@ -81,7 +81,7 @@ impl Volumes {
             .filter(|it| !it.is_given_up())
             .map(|disk| async move { (disk.id, unless_silent(disk, disk.call(call)).await) });
         let (mut answers, mut holders, mut complete) = (Vec::new(), 0, 0);
-        let mut outage = "a holder has no record".to_owned();
+        let (mut outage, mut refusals) = ("a holder has no record".to_owned(), Vec::new());
         for (disk, answer) in join_all(asked).await {
             match answer {
                 Ok(answer) => {
@@ -90,13 +90,18 @@ impl Volumes {
                     complete += usize::from(record.is_complete_on(disk));
                 }
                 Err(error @ (DiskError::Denied { .. } | DiskError::Invalid { .. })) => {
-                    return Err(Error::Misconfigured { cause: format!("disk {disk}: {error}") });
+                    tracing::warn!(%disk, %error, "a disk refuses a listing or a deletion");
+                    refusals.push(format!("disk {disk}: {error}"));
+                    outage = format!("disk {disk}: {error}");
                 }
                 Err(error) => outage = format!("disk {disk}: {error}"),
             }
         }
         match complete >= WITNESSES || holders >= volume.awaited_holders() {
             true => Ok(answers),
+            false if refusals.len() >= WITNESSES => {
+                Err(Error::Misconfigured { cause: refusals.swap_remove(0) })
+            }
             false => Err(unavailable(format!("volume {}, {outage}", record.id))),
         }
     }

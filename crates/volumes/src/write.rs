@@ -60,9 +60,7 @@ impl Volumes {
             match error {
                 DiskError::Sealed { .. } | DiskError::NotHeld { .. } => self.open.forget(id),
                 DiskError::Full => holder.note_refusal(Refusal::Full),
-                DiskError::Invalid { .. } | DiskError::Denied { .. } => {
-                    return Error::Misconfigured { cause };
-                }
+                DiskError::Invalid { .. } => return Error::Misconfigured { cause },
                 _ => holder.note_refusal(Refusal::Failed),
             }
             tracing::debug!(cause, name, "a write needs another volume");

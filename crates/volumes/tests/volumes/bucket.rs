@@ -242,6 +242,21 @@ async fn a_deletion_that_one_holder_misses_leaves_a_stray_and_two_may_not_miss_i
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_server_with_a_wrong_key_counts_as_down_and_two_are_named_as_the_cause() {
+    let cluster = Cluster::start(3).await;
+    let node = cluster.node();
+    let name = put(&node, 0).await.unwrap();
+    cluster.set(0, Fault::WrongKey);
+    get(&node, &name).await.unwrap();
+    sleep(Duration::from_secs(60)).await;
+    assert!(matches!(node.choose_volume().await, Err(Error::Unavailable { .. })));
+    assert_eq!(listed(&node).await.unwrap(), [name.as_str()]);
+    node.delete(&name).await.unwrap();
+    cluster.set(1, Fault::WrongKey);
+    assert!(matches!(node.delete(&name).await, Err(Error::Misconfigured { .. })));
+}
+
+#[tokio::test(start_paused = true)]
 async fn nodes_share_the_open_volume_and_close_it_when_it_is_filled() {
     let cluster = Cluster::start(3).await;
     let settings = Settings { volume_bytes: 10_000, ..Settings::default() };

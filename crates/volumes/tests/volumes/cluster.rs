@@ -26,6 +26,8 @@ pub(crate) enum Fault {
     /// Every call but a probe takes so long.
     Slow(Duration),
     Full,
+    /// Its server has another key than the nodes.
+    WrongKey,
 }
 
 #[derive(Clone)]
@@ -126,6 +128,7 @@ impl Line for Faulty {
         let fault = cluster.faults.lock().get(&record.id).copied();
         match (fault, &request) {
             (Some(Fault::Killed), _) => return Err(Error::unavailable("connection refused")),
+            (Some(Fault::WrongKey), _) => return Err(Error::Denied { cause: "wrong key".into() }),
             (Some(Fault::Frozen), _) => pending().await,
             (None, _) | (_, Request::Describe) => {}
             (Some(Fault::Stalled), _) => pending().await,

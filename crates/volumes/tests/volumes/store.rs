@@ -97,7 +97,7 @@ async fn a_new_pack_is_not_read_back_across_the_network_and_survives_any_two_dis
 
 #[tokio::test(start_paused = true)]
 async fn uploads_go_on_without_one_machine_of_four_and_what_they_abandon_is_collected() {
-    for fault in [Fault::Killed, Fault::Frozen, Fault::Stalled, Fault::Full] {
+    for fault in [Fault::Killed, Fault::Frozen, Fault::Stalled, Fault::Full, Fault::WrongKey] {
         let cluster = Cluster::start(4).await;
         let (store, began) = (store_on(&cluster, &[]), Instant::now());
         cluster.set(3, fault);
