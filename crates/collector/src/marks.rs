@@ -162,7 +162,12 @@ impl Marks {
         self.spill_in_parts(store, &Spill::folder(run), SPILL_BYTES).await
     }
 
-    async fn spill_in_parts(&mut self, store: &Store, folder: &str, part_bytes: usize) -> Result<()> {
+    async fn spill_in_parts(
+        &mut self,
+        store: &Store,
+        folder: &str,
+        part_bytes: usize,
+    ) -> Result<()> {
         let (mut spills, mut waiting) = (Vec::new(), self.in_memory.iter().peekable());
         while waiting.peek().is_some() {
             let (mut bytes, mut sections, none) = (Vec::new(), Vec::new(), MarkedPacks::default());

@@ -17,7 +17,7 @@ use tessera_chunking::Hash;
 use tessera_formats::checksum;
 use tessera_metadata::{FormatLevel, Key, Partition, Record, Version, Versioned};
 use tessera_objects::{Cell, ObjectKey};
-use tessera_runtime::{Timestamp};
+use tessera_runtime::Timestamp;
 use tessera_store::{Garbage, RepositoryId};
 
 use crate::marks::{Marks, Spill};

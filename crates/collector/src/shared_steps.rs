@@ -360,7 +360,8 @@ impl Run<'_> {
 
     async fn keep(&self, bytes: Vec<u8>) -> Result<Stored> {
         let checksum = checksum(&bytes);
-        let object = self.store.objects().put_anywhere(&Spill::folder(self.id), bytes.into()).await?;
+        let object =
+            self.store.objects().put_anywhere(&Spill::folder(self.id), bytes.into()).await?;
         Ok(Stored { object, checksum })
     }
 

@@ -145,7 +145,8 @@ async fn reads_go_to_the_own_disk_alone_unless_it_is_slow_and_an_idle_node_asks_
 
 #[tokio::test(start_paused = true)]
 async fn a_warm_node_reads_without_asking_the_metadata() {
-    let (cluster, mut registry, mut names) = (Cluster::start(6).await, Registry::default(), Vec::new());
+    let (cluster, mut registry, mut names) =
+        (Cluster::start(6).await, Registry::default(), Vec::new());
     for number in 0..20 {
         names.push(put(&cluster.node(), number).await.unwrap());
     }

@@ -6,8 +6,8 @@ use anyhow::{Context, Result, ensure};
 use lab_cluster::{ADMIN_TOKEN, DiskServers, LEGACY_TOKEN, LegacyHub, Node};
 use lab_driver::{Client, Protocol, Repository};
 use lab_s3::{Config, Fault, S3};
-use lab_scenarios::{ensure_file, eventually};
 use lab_scenarios::files::{MIB, noise};
+use lab_scenarios::{ensure_file, eventually};
 
 pub(super) const COLLECT: &[&str] = &["gc", "run", "--grace", "0s"];
 pub(super) const CHECK: &[&str] = &["check", "--read-data"];
@@ -80,7 +80,8 @@ async fn a_collection_frees_every_copy_of_a_deleted_repository_and_no_other() ->
 async fn make_small(disks: &mut DiskServers, bytes: usize) -> Result<()> {
     for server in &mut disks.servers {
         let launch = &mut server.launch;
-        let disk = launch.arguments.iter().skip_while(|it| *it != "--disk").nth(1).context("none")?;
+        let disk =
+            launch.arguments.iter().skip_while(|it| *it != "--disk").nth(1).context("none")?;
         let script = format!("mount -t tmpfs -o size={bytes} tmpfs {disk:?} && exec \"$0\" \"$@\"");
         let program = std::mem::replace(&mut launch.program, "unshare".into());
         let wrapper = ["--map-root-user", "--mount", "sh", "-c", &script].map(OsString::from);
@@ -95,7 +96,8 @@ async fn a_full_cluster_refuses_pushes_serves_pulls_and_frees_space() -> Result<
     let mut disks = DiskServers::start(4).await?;
     make_small(&mut disks, 48 * MIB).await?;
     let mut node = disks.node().args(NO_CACHE).start().await?;
-    let (kept, doomed) = (model_at(&node), Client::new(&node.url).token(ADMIN_TOKEN).model("ada/old"));
+    let (kept, doomed) =
+        (model_at(&node), Client::new(&node.url).token(ADMIN_TOKEN).model("ada/old"));
     kept.create(false).await?;
     doomed.create(false).await?;
     push(&kept, 0).await?;
@@ -103,7 +105,9 @@ async fn a_full_cluster_refuses_pushes_serves_pulls_and_frees_space() -> Result<
     for bytes in [4 * MIB, MIB / 4, MIB / 32] {
         let refusal = loop {
             let file = noise(seeds.next().context("the disks never fill")?, bytes);
-            if let Err(refusal) = doomed.push(Protocol::WholeFile, "main", "ballast.bin", file).await {
+            if let Err(refusal) =
+                doomed.push(Protocol::WholeFile, "main", "ballast.bin", file).await
+            {
                 break format!("{refusal:#}");
             }
         };
