@@ -1,7 +1,7 @@
 # The models of own disks
 
 Packs are to lie on the cluster's own disks, in three copies, with no S3 anywhere. From then on a lost pack is our fault alone, so the models came before any code.
-**Nothing here is built yet.** This page says which rules the code must keep, and why each is there.
+This page says which rules the code must keep, and why each is there.
 
 | Model | What it covers | States | Planted bugs, all caught |
 |---|---|---|---|
