@@ -58,6 +58,14 @@ impl PlacesBucket {
         answers: &[Answer<Listing>],
     ) -> Attempt<BTreeMap<String, Latest>> {
         let mut all = merge(answers);
+        // One place may have answered before it got a tombstone, and the others after that had gone.
+        let is_doubtful = |it: &Latest| it.entry.content.is_some() && it.holders.len() < COPIES;
+        if answers.iter().any(|it| it.floor > view.floor)
+            && all.values().any(is_doubtful)
+            && !fault::planted("BUG_READ_ACROSS_A_SWEEP")
+        {
+            return Err(Failure::Stale);
+        }
         if believed(answers) >= COPIES && !fault::planted("BUG_READ_IS_NOT_WRITTEN_BACK") {
             let short = all.iter().filter(|(_, latest)| latest.holders.len() < COPIES);
             let writes = short.map(|(name, latest)| self.write_back(view, name, latest));

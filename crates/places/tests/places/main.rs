@@ -138,6 +138,24 @@ async fn a_write_outranks_a_tombstone_that_only_some_places_have_forgotten() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_read_that_a_sweep_overtakes_does_not_find_what_was_deleted() {
+    let cluster = Cluster::new(4).await;
+    let (client, reader) = (cluster.client(), cluster.client());
+    put(&client, "entry", "text").await.unwrap();
+    settle().await;
+    cluster.set([0], State::Down);
+    client.delete("entry").await.unwrap();
+    cluster.set([0], State::Up);
+    cluster.set([1], State::Slow);
+    cluster.set([2, 3], State::Down);
+    let read = tokio::spawn(async move { get(&reader, "entry").await });
+    settle().await;
+    cluster.set(1..4, State::Up);
+    assert_eq!(client.sweep_tombstones().await.unwrap().forgotten, 1);
+    assert_eq!(read.await.unwrap().unwrap(), None);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_deletions_first_attempt_cannot_hide_a_later_write() {
     let cluster = Cluster::new(5).await;
     let (client, deleter) = (cluster.client(), cluster.client());
