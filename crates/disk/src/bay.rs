@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tessera_metadata::Identity;
 use tessera_objects::Payload;
 use tessera_runtime::{compute, random};
 use tokio::sync::Notify;
@@ -64,6 +65,15 @@ impl Bay {
             *self.holder.lock() = holder;
         }
         Ok(())
+    }
+
+    /// Gives an empty disk an id in a store that is being restored, which may need it for its logs.
+    pub async fn label_if_empty(&self, identity: Identity) -> Result<()> {
+        self.load().await?;
+        if self.id().is_none() {
+            Label::write_new(&(self.open)()?, identity).await?;
+        }
+        self.load().await
     }
 
     /// Answers one call, if the disk that it names is here.

@@ -148,6 +148,11 @@ impl Metadata {
         Err(Error::Unsettled.repeatable())
     }
 
+    /// The identity of the store in the engine, even of one that is still being made or restored.
+    pub async fn stored_identity(&self) -> Result<Option<Identity>> {
+        Ok(self.get(&Origin::key()).await?.map(|origin| origin.value.identity))
+    }
+
     /// Whether a store has been created in the engine.
     pub async fn has_store(&self) -> Result<bool> {
         Ok(self.get(&Origin::key()).await?.is_some())

@@ -20,6 +20,12 @@ pub enum Error {
          some of them with --disk-server"
     )]
     NoPlaces,
+    #[error(
+        "these disks keep the logs and backups, and over two of them do not answer:{disks}\nStart \
+         their servers, and name any that has moved with --disk-server. If they are gone for good, \
+         give --lost-cell with the number of the disks' cell"
+    )]
+    PlacesLost { disks: String },
     #[error("the disks that answer belong to several stores; name only this store's servers")]
     MixedDisks,
     #[error(
@@ -102,6 +108,7 @@ impl Error {
             | Self::CopyUnfinished
             | Self::NoCellLeft
             | Self::NoPlaces
+            | Self::PlacesLost { .. }
             | Self::MixedDisks
             | Self::NothingToCopy => ErrorKind::Invalid,
         }

@@ -27,6 +27,16 @@ const ATTEMPTS: usize = 3;
 impl PlacesBucket {
     /// Makes `members` the places. Those that are new must answer, and three in all.
     pub async fn change(&self, members: Vec<Member>) -> Result<PlaceList> {
+        self.change_with(members, false).await
+    }
+
+    /// The same, when over two places are lost for good. It keeps what the others have, so it may lose
+    /// acknowledged writes and deletions. Only an operator can know that the lost ones will not be written to.
+    pub async fn salvage(&self, members: Vec<Member>) -> Result<PlaceList> {
+        self.change_with(members, true).await
+    }
+
+    async fn change_with(&self, members: Vec<Member>, accepts_loss: bool) -> Result<PlaceList> {
         let machines = BTreeSet::from_iter(members.iter().map(|it| &it.machine));
         if machines.len() != members.len() || !(COPIES..=MOST_PLACES).contains(&members.len()) {
             let cause =
@@ -40,7 +50,7 @@ impl PlacesBucket {
             if view.list.as_ref().is_some_and(|from| from.number > number) {
                 break;
             }
-            match self.change_to(&to, view).await {
+            match self.change_to(&to, view, accepts_loss).await {
                 Ok(()) => return Ok(to),
                 Err(Failure::Error(error)) => return Err(error),
                 Err(Failure::Stale) if self.latest_number().epoch > number.epoch => break,
@@ -65,7 +75,7 @@ impl PlacesBucket {
         .await
     }
 
-    async fn change_to(&self, to: &PlaceList, open: View) -> Attempt<()> {
+    async fn change_to(&self, to: &PlaceList, open: View, accepts_loss: bool) -> Attempt<()> {
         let mut view = View { proposal: Some(to.number), ..open.clone() };
         let is_new = |it: &&Member| open.list.as_ref().is_none_or(|from| !from.has(&it.disk));
         let mut newcomers = Vec::from_iter(to.members.iter().filter(is_new).cloned());
@@ -75,7 +85,7 @@ impl PlacesBucket {
         }
 
         fault::gate("places-before-closing").await;
-        let closed = self.close(&view, to, &newcomers).await?;
+        let closed = self.close(&view, to, &newcomers, accepts_loss).await?;
         fault::gate("places-after-closing").await;
         let (sources, doubtful): (Vec<_>, Vec<_>) =
             closed.into_iter().partition(|it| it.is_believed);
@@ -154,10 +164,12 @@ impl PlacesBucket {
         view: &View,
         to: &PlaceList,
         newcomers: &[Member],
+        accepts_loss: bool,
     ) -> Attempt<Vec<Answer<Standing>>> {
         let Some(from) = &view.list else { return Ok(Vec::new()) };
         let needed =
             from.to_meet_every_write() - usize::from(fault::planted("BUG_CATCH_UP_FROM_TWO"));
+        let least = |needed| if accepts_loss { 0 } else { needed };
         let promises = |list: &'_ PlaceList| {
             let promise = |it: Member| async move { self.promise(view, &it, to, false).await };
             Vec::from_iter(list.members.iter().cloned().map(promise))
@@ -166,7 +178,7 @@ impl PlacesBucket {
             let kept = answers.iter().filter(|it| to.has(&it.member.disk)).count();
             (believed(answers) >= needed && kept + newcomers.len() >= COPIES).then_some(GRACE)
         };
-        let closed = gather(promises(from), is_enough).await.at_least(needed)?;
+        let closed = gather(promises(from), is_enough).await.at_least(least(needed))?;
 
         let rivals_in = |answers: &[Answer<Standing>]| {
             Vec::from_iter(answers.iter().flat_map(|it| it.value.promises.clone()))
@@ -180,7 +192,8 @@ impl PlacesBucket {
                     Ok(Answer { is_believed: true, ..promise.await? })
                 });
                 let is_enough = |all: &[Answer<_>]| (all.len() >= needed).then_some(GRACE);
-                let answers = gather(Vec::from_iter(promises), is_enough).await.at_least(needed)?;
+                let answers =
+                    gather(Vec::from_iter(promises), is_enough).await.at_least(least(needed))?;
                 rivals.extend(rivals_in(&answers));
             }
         }

@@ -99,7 +99,10 @@ impl Holder {
     /// Gives `None` if someone else changed the record meanwhile.
     async fn try_to_mark(&self, membership: &Membership) -> Result<Option<Verdict>> {
         let (Membership { metadata, identity, .. }, key) = (membership, DiskRecord::key(self.id));
-        let seen = metadata.get(&key).await?;
+        let (seen, stored) = futures::try_join!(metadata.get(&key), metadata.stored_identity())?;
+        if stored.is_some_and(|it| it.store == identity.store && it.epoch > identity.epoch) {
+            return Err(Error::unavailable("its store has entered a later epoch"));
+        }
         let (version, record) = seen.map(|it| (it.version, it.value)).unzip();
         self.check_label().await?;
         let mut label = self.label.lock().clone();

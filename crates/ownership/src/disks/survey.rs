@@ -13,7 +13,7 @@ use tessera_disk::{
 };
 use tessera_metadata::Metadata;
 use tessera_objects::Bucket;
-use tessera_places::{COPIES, LocalDirectory, PlaceList, PlacesBucket, choose};
+use tessera_places::{COPIES, LocalDirectory, Member, PlaceList, PlacesBucket, choose};
 use tessera_runtime::{Timestamp, fault};
 use tokio::time::{sleep, timeout};
 
@@ -44,10 +44,12 @@ pub struct FoundDisks {
 impl FoundDisks {
     /// Finds the places, which is enough to read claims, logs and backups. It begins at the disks
     /// that some servers have `described`, and at those in the records of a store, if there is one.
+    /// Only if it `accepts_loss` does it go on when over two places are gone, with what the others have.
     pub async fn reach(
         connector: Arc<dyn Connector>,
         described: Vec<Description>,
         records: Option<&Metadata>,
+        accepts_loss: bool,
     ) -> Result<Self> {
         let addresses = Addresses::new(connector, None);
         let links = addresses.clone();
@@ -66,7 +68,16 @@ impl FoundDisks {
         }
         let list = found.list().await?;
         found.ask(list.members.iter().map(record_of).collect::<Result<_, _>>()?).await?;
-        if !found.is_open(&list).await {
+        let is_away = |it: &&Member| found.answering.iter().all(|id| id.to_string() != it.disk);
+        let away = Vec::from_iter(list.members.iter().filter(is_away));
+        if list.members.len() - away.len() < list.to_meet_every_write() {
+            let name =
+                |it: &Member| format!("\n  disk {} of {} at {}", it.disk, it.machine, it.url);
+            if !accepts_loss {
+                return Err(Error::PlacesLost { disks: away.into_iter().map(name).collect() });
+            }
+            found.places.salvage(choose(&found.members(), &list.members)).await?;
+        } else if !found.is_open(&list).await {
             sleep(CHANGE_PATIENCE).await;
             if !found.is_open(&found.list().await?).await {
                 found.renew_list().await?;
@@ -183,7 +194,7 @@ impl FoundDisks {
     }
 
     /// The disks that answer, and could be places.
-    fn members(&self) -> Vec<tessera_places::Member> {
+    fn members(&self) -> Vec<Member> {
         let disks = self.answering.iter().map(|id| &self.disks[id]);
         disks.filter(|it| it.state != DiskState::GivenUp).map(member_of).collect()
     }

@@ -139,7 +139,8 @@ fn hide_other_settings() -> impl Fn(clap::Arg) -> clap::Arg {
     let settings = <Settings as clap::Args>::augment_args(clap::Command::new("settings"));
     move |argument| {
         let id = argument.get_id();
-        let is_hidden = !["config", "data", "partitions"].contains(&id.as_str())
+        let is_hidden = !["config", "data", "partitions", "objects", "disk_server"]
+            .contains(&id.as_str())
             && settings.get_arguments().any(|it| it.get_id() == id);
         argument.hide(is_hidden)
     }
@@ -162,8 +163,15 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
         Verb::Restore { file, split, options, store } => {
             let engines = Engines::locate(&store.settings).await?;
             let contents = check_partitions(&file, &engines, split).await?;
-            let takeover = options.checked(&engines, contents.label.identity).await?;
-            let candidate = load(&file, &contents, &engines).await?;
+            options.check_source(&engines)?;
+            // Own disks are found through the records. Other cells may refuse before those are loaded.
+            let (takeover, candidate) = if engines.has_disks() {
+                let candidate = load(&file, &contents, &engines).await?;
+                (options.checked_for(&engines, &candidate).await?, candidate)
+            } else {
+                let takeover = options.checked(&engines, contents.label.identity).await?;
+                (takeover, load(&file, &contents, &engines).await?)
+            };
             output.note("The records are back.");
             value = take_over::run(candidate, (&engines, takeover), false, options, output).await?;
             ("Restored", contents)
@@ -172,7 +180,8 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
             let engines = Engines::locate(&store.settings).await?;
             let candidate = Candidate::existing(engines.metadata_engine().await?).await;
             let candidate = candidate.map_err(AdminError::from)?;
-            let takeover = options.checked(&engines, candidate.identity()).await?;
+            options.check_source(&engines)?;
+            let takeover = options.checked_for(&engines, &candidate).await?;
             let is_old = engines.is_from_an_old_disk(candidate.identity()).await?;
             let value =
                 take_over::run(candidate, (&engines, takeover), is_old, options, output).await?;

@@ -12,6 +12,7 @@ mod disk;
 mod disks;
 mod etcd;
 mod etcd_groups;
+mod found_disks;
 mod gc;
 mod init;
 mod key;

@@ -97,6 +97,7 @@ struct Found {
 
 /// It fails if no cell can be searched.
 async fn find(engines: &Engines) -> Result<Found, AdminError> {
+    super::found_disks::reach(engines).await?;
     let mut buckets = engines.buckets()?;
     let objects = Objects::new(Owner::default(), buckets.clone());
     let (archive, mut backups) = (BackupArchive(objects.without_deleting()), Vec::new());

@@ -20,6 +20,7 @@ use tessera_ownership::{Rehearsal, Takeover};
 use tessera_runtime::{ErrorKind, fault};
 use tessera_store::{RepositoryId, Store};
 
+use super::found_disks;
 use super::repeated_removals::{self, BringBack, parse_bring_back};
 use crate::node::Engines;
 use crate::output::Output;
@@ -60,13 +61,33 @@ pub(super) struct Options {
 
 #[tessera_runtime::boxed]
 impl Options {
-    /// The takeover that is asked for, unless the buckets alone show that `store` cannot make it.
-    pub(super) async fn checked(&self, engines: &Engines, store: Identity) -> Result<Takeover> {
+    /// Fails if objects are to be copied that cannot be.
+    pub(super) fn check_source(&self, engines: &Engines) -> Result<()> {
+        if self.copy_objects_from.is_some() && engines.disks_cell() == Some(Cell(0)) {
+            let problem = "objects cannot be copied onto own disks in this way; add the disks to \
+                           the running store with `tessera cell add`, and retire its first cell";
+            return Err(Error::new(ErrorKind::Invalid, problem));
+        }
         if self.copy_objects_from.as_ref().is_some_and(|it| engines.is_first_cell(it)) {
             let problem = "that directory is this store's first cell, so nothing would be copied; \
                            put the section of the bucket that is to replace it first in [[cells]]";
             return Err(Error::new(ErrorKind::Invalid, problem));
         }
+        Ok(())
+    }
+
+    /// Like [`Self::checked`], for a store whose records can say where its own disks were.
+    pub(super) async fn checked_for(
+        &self,
+        engines: &Engines,
+        store: &Candidate,
+    ) -> Result<Takeover> {
+        found_disks::survey(engines, &store.metadata, &self.lost_cell).await?;
+        self.checked(engines, store.identity()).await
+    }
+
+    /// The takeover that is asked for, unless the buckets alone show that `store` cannot make it.
+    pub(super) async fn checked(&self, engines: &Engines, store: Identity) -> Result<Takeover> {
         let retired_cells = engines.retired_cells();
         let takeover = Takeover {
             buckets: engines.buckets()?,
@@ -106,11 +127,22 @@ pub(super) async fn run(
     output: Output,
 ) -> Result<Value> {
     let takeover = Takeover { location: engines.location()?, ..takeover };
+    let (lines, missing_disks) = found_disks::missing(engines);
+    let away = match missing_disks.len() {
+        0 => String::new(),
+        count => format!("{count} disk(s) do not answer:\n{lines}"),
+    };
+    // Even under `--quiet`.
+    if !output.json {
+        eprint!("{away}");
+    }
     output.note("Looking for every pack, before anything is changed.");
     let in_silence = async |metadata, objects| {
         let store = Store::new(metadata, objects, Default::default());
         let silent = Output { json: true, quiet: true };
-        settle(&store, TakeoverProgress::unsaved(), (&options, UNCLAIMED), silent).await.map(drop)
+        settle(&store, TakeoverProgress::unsaved(), (&options, &away, UNCLAIMED), silent)
+            .await
+            .map(drop)
     };
     if takeover.rehearse(&candidate, in_silence).await? == Rehearsal::TooLarge {
         output.note("Too much must be mended to try it all beforehand.");
@@ -124,22 +156,31 @@ pub(super) async fn run(
     let epoch = objects.owner().epoch;
     output.note(format!("The cells are claimed at epoch {epoch}. Looking for every pack."));
     fault::gate("takeover-after-claims").await;
+    engines.disks.attach(&metadata, epoch);
+    if let Some((found, cell)) = engines.disks.found().zip(engines.disks.cell()) {
+        found.enter(&metadata, epoch, Arc::new(cell.volumes)).await?;
+    }
     let store = Store::new(metadata, objects, Default::default());
     let interrupted_epoch = claimed.interrupted_epoch.filter(|_| options.resume);
     let progress = TakeoverProgress::begin(&store, interrupted_epoch).await?;
-    let settled = settle(&store, progress, (&options, CLAIMED), output).await?;
+    let settled = settle(&store, progress, (&options, &away, CLAIMED), output).await?;
     claimed.finish().await?;
     if !options.lost_cell.is_empty() {
         output.note("A revocation, a block or a removal that only a lost cell had logged cannot be repeated.");
     }
-    Ok(report(&store, settled, output))
+    let mut value = report(&store, settled, output);
+    if engines.has_disks() {
+        value["missing_disks"] = missing_disks.into();
+    }
+    Ok(value)
 }
 
-/// Mends the records and repeats the logs. A refusal says that the store is left in this `state`.
+/// Mends the records and repeats the logs. A refusal names the disks that are `away`, and says that the
+/// store is left in this `state`.
 async fn settle(
     store: &Store,
     progress: TakeoverProgress,
-    (options, state): (&Options, &str),
+    (options, away, state): (&Options, &str, &str),
     output: Output,
 ) -> Result<Settled> {
     let mut packs = relink(store, &progress).await?;
@@ -154,7 +195,7 @@ async fn settle(
     let blocked = BlockLog(store).replay().await?;
     let narrowed = RevokedRightsLog(store).replay(&accounts, &catalog).await?;
     let lost = &files.lost;
-    require_consent(&files, &narrowed.unknown, options.give_up.as_deref(), state)?;
+    require_consent(&files, &narrowed.unknown, options.give_up.as_deref(), (away, state))?;
 
     RevokedRightsLog(store).give_up(&narrowed).await?;
     if !lost.is_empty() && withdraw_release(store.metadata()).await? {
@@ -277,7 +318,7 @@ fn require_consent(
     found: &Unreadable,
     unknown: &[RepositoryId],
     give_up: Option<&str>,
-    state: &str,
+    (away, state): (&str, &str),
 ) -> Result<()> {
     let (lost, doubts) = (&found.lost, repeated_removals::doubts(found));
     let files = lost.iter().map(|file| format!("{} {}\n", file.repository, file.sha256));
@@ -310,6 +351,12 @@ fn require_consent(
     };
     message += &match lost.len() {
         0 => format!("{state}. To go on, run this again with --give-up {code}"),
+        count if !away.is_empty() => format!(
+            "{count} file(s) need chunks that are on no disk that answers:\n{}{away}{state}. Start \
+             those disks' servers, name any that has moved with --disk-server, and run this again. \
+             If the disks are gone for good, run it again with --give-up {code}",
+            lost.iter().map(line).collect::<String>(),
+        ),
         count => format!(
             "{count} file(s) need chunks that are in none of the cells:\n{}{state}. Check that \
              [[cells]] names every bucket, and run this again. If the chunks are gone for good, run \

@@ -19,7 +19,7 @@ use tessera_disk::{
     Acceptor, Bay, Connector, Medium, Membership, Server, ServerSettings, Site, authority_of,
 };
 use tessera_metadata::engine::Engine;
-use tessera_metadata::{EtcdEngine, EtcdSettings, Identity, Metadata, SqliteEngine};
+use tessera_metadata::{Candidate, EtcdEngine, EtcdSettings, Identity, Metadata, SqliteEngine};
 use tessera_runtime::{Buffer, ErrorKind};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
@@ -180,7 +180,7 @@ async fn keep_tending(
 ) {
     let mut tending = JoinSet::new();
     loop {
-        let (metadata, identity) = wait_for_store(settings, etcd.as_ref()).await;
+        let (metadata, identity) = wait_for_store(settings, etcd.as_ref(), bays).await;
         tending.shutdown().await;
         for bay in bays {
             let (metadata, connector) = (metadata.clone(), connector.clone());
@@ -198,10 +198,11 @@ async fn keep_tending(
 async fn wait_for_store(
     settings: &DiskServer,
     etcd: Option<&EtcdSettings>,
+    bays: &[Arc<Bay>],
 ) -> (Metadata, Identity) {
     let mut last_cause = String::new();
     loop {
-        let cause = match open_store(settings, etcd).await {
+        let cause = match open_store(settings, etcd, bays).await {
             Ok(Some(store)) => return store,
             Ok(None) => "there is no store yet; `tessera init` makes one".to_owned(),
             Err(error) => error.to_string(),
@@ -213,10 +214,12 @@ async fn wait_for_store(
     }
 }
 
-/// It never makes one.
+/// It never makes one. Unlike a node, it joins a store that is still taking the cells over, since that may
+/// have to copy a pack.
 async fn open_store(
     settings: &DiskServer,
     etcd: Option<&EtcdSettings>,
+    bays: &[Arc<Bay>],
 ) -> Result<Option<(Metadata, Identity)>, tessera_metadata::Error> {
     let file = settings.data.join(METADATA);
     let (engine, usual): (Arc<dyn Engine>, _) = match etcd {
@@ -225,8 +228,19 @@ async fn open_store(
         None => return Ok(None),
     };
     let partitions = settings.partitions.unwrap_or(usual);
-    match Metadata::new(engine.clone(), partitions).has_store().await? {
-        true => Metadata::open(engine, partitions).await.map(Some),
-        false => Ok(None),
+    let stored = Metadata::new(engine.clone(), partitions).stored_identity().await?;
+    let Some(identity) = stored else { return Ok(None) };
+    let refusal = match Metadata::open(engine.clone(), partitions).await {
+        Ok(store) => return Ok(Some(store)),
+        Err(error) => error,
+    };
+    match Candidate::existing(engine).await {
+        Ok(store) if store.was_interrupted() => {
+            Ok(Some((store.metadata.clone(), store.identity())))
+        }
+        _ => {
+            join_all(bays.iter().map(|bay| bay.label_if_empty(identity))).await;
+            Err(refusal)
+        }
     }
 }

@@ -152,6 +152,12 @@ impl Engines {
         self.cells.iter().any(|it| it.disks && !it.retired)
     }
 
+    /// Its number.
+    pub(crate) fn disks_cell(&self) -> Option<Cell> {
+        let mut numbered = (u16::from(self.has_directory)..).map(Cell).zip(&self.cells);
+        numbered.find(|(_, it)| it.disks && !it.retired).map(|(cell, _)| cell)
+    }
+
     /// Whether they name one in S3.
     pub(crate) fn has_s3(&self) -> bool {
         self.cells.iter().any(S3Settings::is_bucket)

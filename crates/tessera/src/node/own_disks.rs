@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tessera_admin::{Error as AdminError, Result};
-use tessera_disk::Connector;
+use tessera_disk::{Connector, WireConnector};
 use tessera_metadata::{FormatLevel, Metadata};
 use tessera_objects::{Bucket, NoDeleting, Objects};
-use tessera_ownership::DiskPlaces;
+use tessera_ownership::{DiskPlaces, FoundDisks};
 use tessera_runtime::ErrorKind;
 use tessera_volumes::Volumes;
 
@@ -16,9 +16,13 @@ use crate::settings::Settings;
 
 pub(crate) struct OwnDisks {
     /// Or why there is none, which matters only to a store that has disks.
-    connector: Result<Arc<dyn Connector>, String>,
+    connector: Result<Arc<WireConnector>, String>,
     machine: String,
     cell: Mutex<Option<DiskCell>>,
+    /// Where to look for the disks while there is no store to ask.
+    pub(crate) servers: Vec<String>,
+    /// What was found there, which then stands for the cell.
+    found: Mutex<Option<Arc<FoundDisks>>>,
 }
 
 /// The parts of an open cell.
@@ -33,15 +37,31 @@ impl OwnDisks {
         let connector = settings.disks.connector().map_err(|error| format!("{error:#}"));
         let machine = settings.machine.clone().unwrap_or_else(process::host_name);
         Self {
-            connector: connector.map(|it| Arc::new(it) as _),
+            connector: connector.map(Arc::new),
             machine: machine.trim().into(),
             cell: Mutex::default(),
+            servers: settings.disks.disk_server.clone(),
+            found: Mutex::default(),
         }
     }
 
     /// Fails if the settings do not say how to call a disk.
     pub(crate) fn connector(&self) -> Result<Arc<dyn Connector>> {
+        Ok(self.wire()?)
+    }
+
+    /// The same, which can also ask a server for its disks.
+    pub(crate) fn wire(&self) -> Result<Arc<WireConnector>> {
         self.connector.clone().map_err(|cause| AdminError::new(ErrorKind::Invalid, cause))
+    }
+
+    /// From now on the cell is what these disks have, whatever any store says.
+    pub(crate) fn read_through(&self, found: Arc<FoundDisks>) {
+        *self.found.lock() = Some(found);
+    }
+
+    pub(crate) fn found(&self) -> Option<Arc<FoundDisks>> {
+        self.found.lock().clone()
     }
 
     /// From now on the cell is that of this store. It sends no request.
@@ -61,6 +81,9 @@ impl OwnDisks {
 
     pub(super) fn bucket(&self) -> Result<Arc<dyn Bucket>> {
         self.connector()?;
+        if let Some(found) = self.found() {
+            return Ok(found.bucket());
+        }
         let problem = "the store's own disks are found through its metadata, which is not open";
         Ok(Arc::new(
             self.cell().ok_or_else(|| AdminError::new(ErrorKind::Invalid, problem))?.volumes,

@@ -3,3 +3,4 @@
 mod cells;
 mod guide;
 mod repair;
+mod restore;
