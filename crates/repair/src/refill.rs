@@ -84,6 +84,10 @@ impl Repair {
             };
             self.announce(fleet, &stored).await?;
         }
+        // Otherwise the same plan would be tried again at once.
+        let unheard =
+            plan.keepers.iter().find(|it| fleet.answers(**it) && !listings.contains_key(it));
+        let doubt = doubt.or(unheard.map(|disk| format!("disk {disk} has not listed it")));
         Ok(doubt.map_or(Outcome::Done, Outcome::Unfinished))
     }
 

@@ -81,7 +81,8 @@ impl Holder {
         let keys = Vec::from_iter(held.iter().map(|it| VolumeRecord::key(&metadata, it.id)));
         let stored = metadata.get_many(&keys).await?;
         let due = held.into_iter().zip(stored).filter(|(held, stored)| {
-            stored.as_ref().is_none_or(|it| it.value != *held) || held.erasure(self.id).is_some()
+            // A disk with a new id is in no record, and may have a copy to offer.
+            stored.as_ref().is_none_or(|it| it.value != *held) || held.held_since(self.id).is_none()
         });
         let due = Vec::from_iter(due.map(|(held, _)| self.follow(held.id)));
         let outcomes: Vec<_> = stream::iter(due).buffer_unordered(AT_ONCE).collect().await;
