@@ -822,6 +822,7 @@ components:
         cell_bytes: { type: array, items: { type: integer } }
         repositories: { $ref: "#/components/schemas/Repositories" }
         one_copy_log_entries: { type: integer }
+        disks: { oneOf: [{ type: "null" }, { $ref: "#/components/schemas/Disks" }] }
         format_level: { type: integer }
         backups: { $ref: "#/components/schemas/Backups" }
         nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }

@@ -22,6 +22,12 @@ tests:
       - { series: tessera_copies_wait_seconds, values: 2x10 120x3000 }
       - { series: tessera_copies_lost_cells, values: 0x10 1x3000 }
       - { series: 'tessera_estate_packs{state="damaged"}', values: 0x10 1x3000 }
+      - { series: tessera_disks_silent, values: 0x10 2x3000 }
+      - { series: tessera_disks_short_volumes, values: 0x10 9x3000 }
+      - { series: tessera_disks_missing_places, values: 0x3010 }
+      - { series: tessera_disks_endangered_volumes, values: 0x10 3x3000 }
+      - { series: tessera_disks_free_bytes, values: 5e12x10 1e12x3000 }
+      - { series: tessera_disks_size_bytes, values: 1e13x3010 }
       - { series: tessera_gc_runs_total, values: 0x10 1x3000 }
       - { series: tessera_gc_failures_total, values: 0x10 1x3000 }
       - { series: tessera_gc_held_back_bytes, values: 0x10 5x3000 }
@@ -33,7 +39,7 @@ tests:
       - { eval_time: 10m, expr: 'ALERTS{alertstate="firing"}', exp_samples: [] }
       - eval_time: 50h
         expr: count(ALERTS{alertstate="firing"})
-        exp_samples: [{ labels: "{}", value: 19 }]
+        exp_samples: [{ labels: "{}", value: 22 }]
   # Hourly backups are made for five hours, fail for five, and are then turned off.
   - interval: 1m
     input_series:

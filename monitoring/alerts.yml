@@ -101,6 +101,32 @@ groups:
           summary: "A cell is taken for lost, and its packs have one copy until they are copied anew."
           runbook_url: docs/runbooks.md#tesseracelllost
 
+      - alert: TesseraDisksShort
+        expr: >
+          max(tessera_disks_silent + tessera_disks_short_volumes + tessera_disks_missing_places) > 0
+          or max(tessera_disks_survey_age_seconds) > 300
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "An own disk is silent, volumes or logs lack copies, or no worker is watching them."
+          runbook_url: docs/runbooks.md#tesseradisksshort
+
+      - alert: TesseraDisksEndangered
+        expr: max(tessera_disks_endangered_volumes) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} volumes have one copy that answers, or none."
+          runbook_url: docs/runbooks.md#tesseradisksendangered
+
+      - alert: TesseraDisksFilling
+        expr: max(tessera_disks_free_bytes) / max(tessera_disks_size_bytes) < 0.15
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of the own disks is free."
+          runbook_url: docs/runbooks.md#tesseradisksfilling
+
       - alert: TesseraStoreFull
         expr: >
           sum(rate(tessera_http_requests_total{status="507"}[5m])) > 0

@@ -1,6 +1,7 @@
 // Signs in, and keeps every card up to date. Each card has its own loop, so a slow one delays no other.
 
 import { session } from "./api.js";
+import { refreshDisks } from "./disks.js";
 import { dot, element, find } from "./dom.js";
 import { refreshEstate } from "./estate.js";
 import { refreshFleet } from "./fleet.js";
@@ -9,7 +10,7 @@ import { refreshAudit, refreshCollection, refreshScrub } from "./operations.js";
 import { refreshTraffic } from "./traffic.js";
 
 const REST_MILLISECONDS = 2_000;
-const REFRESHES = [refreshFleet, refreshMigration, refreshEstate, refreshTraffic, refreshCollection, refreshScrub, refreshAudit];
+const REFRESHES = [refreshFleet, refreshDisks, refreshMigration, refreshEstate, refreshTraffic, refreshCollection, refreshScrub, refreshAudit];
 
 const problems = new Map();
 

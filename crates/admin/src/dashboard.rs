@@ -30,6 +30,7 @@ const FILES: &[(&str, &str)] = &files![
     "traffic.js",
     "estate.js",
     "fleet.js",
+    "disks.js",
     "migration.js",
     "operations.js"
 ];

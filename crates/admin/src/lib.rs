@@ -9,6 +9,7 @@
 mod block_log;
 mod census;
 mod dashboard;
+mod disk_gauges;
 mod error;
 mod estate_gauges;
 mod health;

@@ -169,6 +169,21 @@ impl Repair {
 
 #[tessera_runtime::boxed]
 impl Status {
+    /// The disks that are like this.
+    pub fn in_state(&self, state: Condition) -> impl Iterator<Item = &DiskStatus> {
+        self.disks.iter().filter(move |it| it.state == state)
+    }
+
+    /// The size of the disks that are up.
+    pub fn total_bytes(&self) -> u64 {
+        self.in_state(Condition::Up).map(|it| it.total_bytes).sum()
+    }
+
+    /// What is free on them.
+    pub fn free_bytes(&self) -> u64 {
+        self.in_state(Condition::Up).map(|it| it.free_bytes).sum()
+    }
+
     /// Reads the table of disks and three records. A store without own disks has none of them.
     pub async fn read(metadata: &Metadata) -> Result<Self> {
         let keys = (Key::<Report>::new(Partition(0)), Key::<ScrubbedUntil>::new(Partition(0)));

@@ -34,6 +34,9 @@ pub struct Status {
     /// How scheduled backups are going.
     #[serde(default)]
     pub backups: BackupStatus,
+    /// How its own disks are, if it has any.
+    #[serde(default)]
+    pub disks: Option<tessera_repair::Status>,
     /// The store's format level, which rises once every node knows a higher one.
     #[serde(default)]
     pub format_level: FormatLevel,
@@ -88,6 +91,7 @@ async fn status(
         census,
         one_copy_log_entries: logs.entries,
         backups,
+        disks: admin.own_disks().await?,
         format_level,
         nodes,
         problems,

@@ -142,13 +142,11 @@ fn problem(status: &Status) -> Option<String> {
     }
 }
 
-fn describe(status: &Status) -> String {
+/// A few lines on all the disks, each with its title.
+pub(super) fn summary(status: &Status) -> Vec<(&'static str, String)> {
     let Status { disks, survey, totals, places, wanted_places, .. } = status;
-    if disks.is_empty() {
-        return "This store has no disks of its own. `tessera disk serve` adds some.".into();
-    }
-    let up = || disks.iter().filter(|it| it.state == Condition::Up);
-    let (free, total) = (up().map(|it| it.free_bytes).sum(), up().map(|it| it.total_bytes).sum());
+    let (up, all) = (status.in_state(Condition::Up).count(), disks.len());
+    let (free, total) = (bytes(status.free_bytes()), bytes(status.total_bytes()));
     let short = match survey.short_of_copies {
         0 => "none is short of copies".to_owned(),
         count => format!(
@@ -156,24 +154,29 @@ fn describe(status: &Status) -> String {
             survey.one_copy, survey.no_copy
         ),
     };
+    let copying = format!(
+        "{} volume(s) now; {} so far, and {} damaged copies replaced",
+        survey.moving,
+        bytes(totals.copied_bytes),
+        totals.damaged_copies
+    );
     let mut lines = vec![
-        format!(
-            "Disks      {} of {} up, with {} of {} free",
-            up().count(),
-            disks.len(),
-            bytes(free),
-            bytes(total)
-        ),
-        format!("Volumes    {}; {short}", survey.volumes),
-        format!("Logs       on {places} of {wanted_places} disks"),
-        format!(
-            "Copying    {} volume(s) now; {} so far, and {} damaged copies replaced",
-            survey.moving,
-            bytes(totals.copied_bytes),
-            totals.damaged_copies
-        ),
+        ("Disks", format!("{up} of {all} up, with {free} of {total} free")),
+        ("Volumes", format!("{}; {short}", survey.volumes)),
+        ("Logs", format!("on {places} of {wanted_places} disks")),
+        ("Copying", copying),
     ];
-    lines.extend(problem(status).map(|it| format!("HELD UP    {it}")));
+    lines.extend(problem(status).map(|it| ("HELD UP", it.to_string())));
+    lines
+}
+
+fn describe(status: &Status) -> String {
+    let disks = &status.disks;
+    if disks.is_empty() {
+        return "This store has no disks of its own. `tessera disk serve` adds some.".into();
+    }
+    let line = |(title, text)| format!("{title:<11}{text}");
+    let mut lines = Vec::from_iter(summary(status).into_iter().map(line));
     let row = |disk: &DiskStatus| {
         let mut state = format!("{:?}", disk.state).to_lowercase();
         if let Some(since) = disk.silent_since {

@@ -44,7 +44,8 @@ pub(crate) async fn run(Args { recount, operator }: Args, output: Output) -> Res
 }
 
 fn describe(status: &Status) -> String {
-    let Status { census, one_copy_log_entries, backups, format_level, nodes, problems } = status;
+    let Status { census, one_copy_log_entries, backups, disks, format_level, nodes, problems } =
+        status;
     let Repositories { legacy, converting, switched } = census.repositories;
     let saving = match census.logical_bytes.checked_sub(census.stored_bytes) {
         Some(saved @ 1..) => {
@@ -71,6 +72,8 @@ fn describe(status: &Status) -> String {
         format!("Backup        {}", super::scheduled_backups::describe(backups)),
         format!("Nodes         {live} of {} live", nodes.len()),
     ];
+    let of_disks = disks.iter().flat_map(super::disks::summary);
+    lines.extend(of_disks.map(|(title, text)| format!("{title:<14}{text}")));
     if census.counted_at.age() > Duration::from_secs(10) {
         lines.push(format!("Counted       {} ago", units::duration(census.counted_at.age())));
     }

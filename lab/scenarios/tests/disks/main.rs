@@ -2,5 +2,6 @@
 
 mod cells;
 mod guide;
+mod monitoring;
 mod repair;
 mod restore;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use lab_cluster::{ADMIN_TOKEN, LegacyHub, Node};
+use lab_cluster::{ADMIN_TOKEN, DiskServers, LegacyHub, Node};
 use lab_data::Recipe;
 use lab_driver::{Client, Protocol, Repository};
 use lab_scenarios::{eventually, files};
@@ -55,6 +55,21 @@ async fn it_needs_the_token_and_shows_what_versions_share() -> Result<()> {
 
     node.process.kill();
     browser.sees("#problems", "out of date").await
+}
+
+#[tokio::test]
+async fn it_shows_own_disks_and_the_volumes_that_are_short_of_copies() -> Result<()> {
+    let (mut disks, browser) = tokio::try_join!(DiskServers::start(3), Browser::start())?;
+    let node = disks.node().args(&["--repair-after", "3s"]).start().await?;
+    let model = new_model(&Client::new(&node.url).token(ADMIN_TOKEN), "ada/small").await?;
+    model.push(Protocol::WholeFile, "main", "a.bin", files::noise(1, 1_000_000)).await?;
+    browser.open(&format!("{}/#token={ADMIN_TOKEN}", node.operator.admin_url)).await?;
+    browser.sees("#disks", "3 of 3").await?;
+    browser.sees("#health", "Healthy").await?;
+    disks.servers[1].kill();
+    browser.sees("#disks", "silent for").await?;
+    browser.sees("#problems", "short of copies").await?;
+    browser.ensure_no_complaints().await
 }
 
 /// Makes the page see a thousand copies of the real node, of which one is silent and ten cannot reach its cell.
