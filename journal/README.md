@@ -124,6 +124,8 @@ The testers and reviewers that these pages name are models.
 | | [Two copies, and second requests](two-copies.md) | That a reader knows which objects hold its pack. |
 | | [The models of own disks](own-disks-models.md) | That one sealed survivor is enough, and that a counter can tell a disk from its clone. |
 | | [All disks as one cell](own-disks-cell.md) | That weighting by free space would fill the disks evenly. |
+| | [The places: logs on five disks](places.md) | That 3,000 random schedules leave nothing for a model to find. |
+| | [Restoring on own disks](restoring-on-disks.md) | That the disks which survive are enough to write a claim. |
 | | [Two releases on one store](upgrades.md) | That a rule in a comment keeps formats compatible. |
 | | [One format level](format-level.md) | That an embedded store's processes are upgraded together. |
 | | [A benchmark for a thousand machines](visits.md) | That a late cluster has busy processors. |
