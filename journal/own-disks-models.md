@@ -2,6 +2,7 @@
 
 Packs are to lie on the cluster's own disks, in three copies, with no S3 anywhere. From then on a lost pack is our fault alone, so the models came before any code.
 This page says which rules the code must keep, and why each is there.
+[The server](own-disks-server.md) and [repair](own-disks-repair.md) say where their code goes beyond the models.
 
 | Model | What it covers | States | Planted bugs, all caught |
 |---|---|---|---|

@@ -20,12 +20,13 @@ const FORMAT: u8 = 1;
 pub struct Medium {
     pub(crate) bucket: Arc<dyn Bucket>,
     space: Arc<dyn Fn() -> Space + Send + Sync>,
+    reserve: Option<Arc<Reserve>>,
 }
 
 impl Medium {
     /// Any bucket, with a way to learn how full it is.
     pub fn new(bucket: Arc<dyn Bucket>, space: impl Fn() -> Space + Send + Sync + 'static) -> Self {
-        Self { bucket, space: Arc::new(space) }
+        Self { bucket, space: Arc::new(space), reserve: None }
     }
 
     /// A folder, which must exist, and which stays locked for as long as the medium is in use.
@@ -37,13 +38,15 @@ impl Medium {
             TryLockError::WouldBlock => wrong("it is being served already".into()),
             TryLockError::Error(error) => wrong(error.to_string()),
         })?;
-        let bucket = DirectoryBucket::open_uncached(path)?;
-        let reserve = Reserve::of(path).map_err(unopened)?;
-        Ok(Self::new(Arc::new(bucket), move || {
+        // On a disk that another program has filled, this makes the room to open it.
+        let reserve = Arc::new(Reserve::keep_in(path).map_err(|error| wrong(error.to_string()))?);
+        let (bucket, measured) = (Arc::new(DirectoryBucket::open_uncached(path)?), reserve.clone());
+        let space = move || {
             let _held_by_this_closure = &lock;
-            let (total_bytes, free_bytes) = reserve.total_and_free_bytes().unwrap_or_default();
+            let (total_bytes, free_bytes) = measured.total_and_free_bytes().unwrap_or_default();
             Space { total_bytes, free_bytes }
-        }))
+        };
+        Ok(Self { reserve: Some(reserve), ..Self::new(bucket, space) })
     }
 
     /// A bucket that always says that it has a terabyte free.
@@ -71,6 +74,11 @@ impl Medium {
     pub(crate) async fn save(&self, name: &str, value: &impl Serialize) -> Result<()> {
         let bytes = postcard::to_extend(value, vec![FORMAT]).expect("records serialize");
         let file = frames::encode(name, &Object::new(bytes.into()));
-        Ok(Reserve::open_to(self.bucket.put(name, file)).await?)
+        let put = async {
+            // It gives up room that the reserve has held back, or takes that again.
+            self.reserve.iter().for_each(|it| drop(it.admit(file.content_length() as u64)));
+            self.bucket.put(name, file).await
+        };
+        Ok(Reserve::open_to(put).await?)
     }
 }

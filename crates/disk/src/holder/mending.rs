@@ -76,7 +76,11 @@ impl Holder {
         file: &str,
     ) -> Result<Object> {
         let stamp = |disk: Arc<dyn Disk>| async move { disk.stamp(id, name).await };
-        let summary = sources.ask(name, stamp).await?;
+        let own = |range| frames::read(&*self.medium.bucket, file, range);
+        let summary = match sources.ask(name, stamp).await {
+            Ok(summary) => summary,
+            Err(error) => own(0..0).await.map_err(|_| error)?.1,
+        };
         let mut parts = Vec::new();
         for start in (0..summary.bytes).step_by(PIECE_BYTES as usize) {
             let get = |disk: Arc<dyn Disk>| async move {
@@ -85,8 +89,7 @@ impl Holder {
             parts.push(match sources.ask(name, get).await {
                 Ok(piece) => piece,
                 Err(error) => {
-                    let own = frames::read(&*self.medium.bucket, file, start..start + PIECE_BYTES);
-                    Bytes::from(own.await.map_err(|_| error)?.0)
+                    Bytes::from(own(start..start + PIECE_BYTES).await.map_err(|_| error)?.0)
                 }
             });
         }

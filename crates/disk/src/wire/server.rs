@@ -27,7 +27,7 @@ const IDLE_TIME: Duration = Duration::from_secs(120);
 const QUEUE_TIME: Duration = Duration::from_secs(60);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 const MOST_REQUEST_BYTES: usize = 4096;
-/// A read with no end is usually of a manifest. It is counted as this much until its length is known.
+/// A read with no end is usually of a manifest. Only if it is longer than this is room made for any object.
 const OPEN_READ_BYTES: u64 = 4 << 20;
 /// Calls at once on one disk: reads, writes, checks of whole objects, repairs, all others, and the logs.
 const TURNS: [usize; 6] = [32, 16, 8, 2, 16, 32];
@@ -152,40 +152,72 @@ impl Server {
                     .await?;
                 continue;
             };
-            let expected_bytes = match &request {
-                Request::Get { range, .. } if range.end > MAX_OBJECT_BYTES as u64 => {
-                    OPEN_READ_BYTES
-                }
-                Request::Get { range, .. } => range.end.saturating_sub(range.start),
-                _ => 0,
-            };
-            let (name, _room_for_reply) =
-                (request.name(), room_in(&self.outgoing, expected_bytes).await);
-            let (reply, body) = match self.answer(disk, request, body, rights).await {
-                Ok((reply, body)) => (Ok(reply), body),
-                Err(error) => (Err(error), Payload::new()),
-            };
+            let name = request.name();
+            let (reply, body, _room_for_reply) =
+                match self.answer(disk, request, body, rights).await {
+                    Ok(((reply, body), room)) => (Ok(reply), body, room),
+                    Err(error) => (Err(error), Payload::new(), None),
+                };
             self.metrics.called(name, &reply, began, (pending.bytes, body.content_length()));
             message::send(&mut connection, &Answer::Disk(reply), &body, true).await?;
         }
     }
 
+    /// The reply holds its room until it has been sent.
     async fn answer(
         &self,
         disk: DiskId,
         request: Request,
         body: Payload,
         rights: Rights,
-    ) -> Result<(Reply, Payload)> {
-        if matches!(request, Request::Delete { .. }) && rights != Rights::Delete {
-            return Err(Error::Denied {
-                cause: "deleting needs its TESSERA_DISK_DELETE_KEY".into(),
-            });
+    ) -> Result<((Reply, Payload), Option<Turn>)> {
+        let mut room = None;
+        match &request {
+            Request::Get { volume, name, range } => {
+                if range.end > MAX_OBJECT_BYTES as u64 {
+                    let room = room_in(&self.outgoing, OPEN_READ_BYTES).await;
+                    let range = range.start..range.start.saturating_add(OPEN_READ_BYTES);
+                    let first = Request::Get { volume: *volume, name: name.clone(), range };
+                    let answer = self.call(disk, first, Payload::new()).await?;
+                    if (answer.1.content_length() as u64) < OPEN_READ_BYTES {
+                        return Ok((answer, room));
+                    }
+                }
+                let bytes = range.end.min(MAX_OBJECT_BYTES as u64).saturating_sub(range.start);
+                room = room_in(&self.outgoing, bytes).await;
+            }
+            Request::Delete { .. } if rights != Rights::Delete => return Err(needs_delete_key()),
+            // To give an object other bytes would be to delete it.
+            Request::Put { volume, name, summary } if rights != Rights::Delete => {
+                let stamp = Request::Stamp { volume: *volume, name: name.clone() };
+                match self.call(disk, stamp, Payload::new()).await {
+                    Ok((Reply::Summary(present), _)) if present == *summary => {}
+                    Ok(_) => return Err(needs_delete_key()),
+                    Err(Error::NotFound { .. } | Error::Damaged { .. }) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            _ => {}
         }
+        Ok((self.call(disk, request, body).await?, room))
+    }
+
+    async fn call(
+        &self,
+        disk: DiskId,
+        request: Request,
+        body: Payload,
+    ) -> Result<(Reply, Payload)> {
         let found = self.bays.iter().find(|(bay, _)| bay.id() == Some(disk));
         let (bay, turns) = found.ok_or(Error::NoSuchDisk { disk })?;
         let turn = timeout(QUEUE_TIME, turns[kind_of(&request)].acquire()).await;
         let _turn = turn.map_err(|_| Error::unavailable("it is overloaded, or hangs"))?;
         bay.answer(disk, request, body).await
+    }
+}
+
+fn needs_delete_key() -> Error {
+    Error::Denied {
+        cause: "deleting or replacing an object needs its TESSERA_DISK_DELETE_KEY".into(),
     }
 }

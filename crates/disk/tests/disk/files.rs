@@ -1,9 +1,14 @@
 //! What can happen to the files under a running server.
 
 use std::fs;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
+use bytes::Bytes;
+use futures::stream::BoxStream;
 use tessera_disk::*;
+use tessera_objects::{Bucket, MemoryBucket, Payload};
 
 use crate::rig::*;
 
@@ -19,7 +24,7 @@ async fn three_copies_that_have_rotted_in_different_places_make_a_sound_one() {
     let rig = Rig::on_files().await;
     let volume = rig.volume().await;
     rig.write(volume, "a", 5 << 20).await;
-    for (number, at) in [(0, 9), (1, 3 << 20), (2, 3 << 20), (2, 9)] {
+    for (number, at) in [(0, 3 << 20), (1, 9), (2, 3 << 20), (2, 9)] {
         flip(&rig, number, volume, at);
     }
     for disk in [0, 1, 2].map(|number| rig.disk(number)) {
@@ -57,4 +62,55 @@ async fn a_folder_that_is_missing_or_served_already_is_refused() {
         let error = Medium::directory(&rig.folders[0].path().join(path)).err().unwrap();
         assert!(error.to_string().contains(hint), "{error}");
     }
+}
+
+/// Stores other bytes than it is given, in volumes.
+struct Lying(MemoryBucket);
+
+#[tessera_runtime::boxed]
+impl Bucket for Lying {
+    async fn put(&self, name: &str, payload: Payload) -> tessera_objects::Result<()> {
+        let mut bytes = Bytes::from(payload).to_vec();
+        bytes[0] ^= u8::from(name.starts_with("volumes/"));
+        self.0.put(name, bytes.into()).await
+    }
+
+    async fn get(&self, name: &str, range: Range<u64>) -> tessera_objects::Result<Bytes> {
+        self.0.get(name, range).await
+    }
+
+    async fn stamp(&self, name: &str) -> tessera_objects::Result<String> {
+        self.0.stamp(name).await
+    }
+
+    async fn delete(&self, name: &str) -> tessera_objects::Result<()> {
+        self.0.delete(name).await
+    }
+
+    fn list(&self, prefix: &str) -> BoxStream<'static, tessera_objects::Result<(String, u64)>> {
+        self.0.list(prefix)
+    }
+}
+
+#[tokio::test]
+async fn a_write_or_a_copy_that_does_not_read_back_is_not_acknowledged() {
+    let mut rig = Rig::in_memory().await;
+    let lying = Medium::roomy(Arc::new(Lying(MemoryBucket::default())));
+    rig.bays[0] = rig.memory.start(site(0), lying).await.unwrap();
+    rig.prove(0).await.unwrap();
+    let volume = rig.volume().await;
+    rig.disk(1).put(volume, "a", object(5)).await.unwrap();
+    let written = rig.disk(0).put(volume, "a", object(5)).await.map(drop);
+    for outcome in [written, rig.disk(0).mend(volume, "a").await.map(drop)] {
+        assert!(outcome.unwrap_err().to_string().contains("did not read back"));
+    }
+}
+
+#[tokio::test]
+async fn bytes_that_differ_from_their_writers_checksum_are_not_stored() {
+    let rig = Rig::in_memory().await;
+    let volume = rig.volume().await;
+    let put = Request::Put { volume, name: "a".into(), summary: object(5).summary() };
+    assert!(rig.bays[0].answer(rig.id(0), put, vec![9; 5].into()).await.is_err());
+    assert_eq!(rig.disk(0).list(volume, "").await.unwrap(), []);
 }

@@ -9,7 +9,7 @@ use tokio::net::{TcpListener, TcpStream};
 use crate::rig::*;
 
 #[tokio::test]
-async fn reading_takes_the_first_key_and_deleting_both() {
+async fn reading_takes_the_first_key_and_deleting_or_replacing_both() {
     let rig = Rig::over_the_wire(server_settings(), client_settings()).await;
     let (volume, wrong) = (rig.volume().await, Key::new("some other key altogether").unwrap());
     rig.write(volume, "a", 5).await;
@@ -26,6 +26,9 @@ async fn reading_takes_the_first_key_and_deleting_both() {
         let reader = with(ClientSettings { delete_key, ..client_settings() });
         let disk = reader.connect(&rig.record(0));
         assert!(matches!(disk.delete(volume, "a").await, Err(Error::Denied { .. })));
+        assert!(matches!(disk.put(volume, "a", object(4)).await, Err(Error::Denied { .. })));
+        disk.put(volume, "a", object(5)).await.unwrap();
+        disk.put(volume, "b", object(4)).await.unwrap();
         assert_eq!(disk.get(volume, "a", 0..9).await, Ok(content(5)));
         assert_eq!(reader.disks_at(&rig.record(0).site.address).await.unwrap().len(), 4);
     }

@@ -23,7 +23,7 @@ use tessera_metadata::{Candidate, EtcdEngine, EtcdSettings, Identity, Metadata, 
 use tessera_runtime::{Buffer, ErrorKind};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::engines::{CLUSTER_PARTITIONS, EMBEDDED_PARTITIONS, METADATA, log_wait};
 use super::process::{self, StopSignals};
@@ -32,6 +32,8 @@ use crate::exit::failure;
 use crate::output::Output;
 use crate::settings::{DiskServer, file};
 
+/// A disk that takes longer to open is served later, and holds up no other.
+const LOAD_TIME: Duration = Duration::from_secs(10);
 const STORE_POLL: Duration = Duration::from_millis(250);
 /// When every disk has been failing for this long, the store may have been replaced.
 const REOPEN_PAUSE: Duration = Duration::from_secs(2);
@@ -136,8 +138,8 @@ async fn load_bays(settings: &DiskServer, address: &str) -> Result<Vec<Arc<Bay>>
         }
         bays.push(Bay::new(site, move || Medium::directory(&path)));
     }
-    let loaded = join_all(bays.iter().map(|bay| bay.load())).await;
-    let failures = Vec::from_iter(loaded.into_iter().filter_map(Result::err));
+    let loaded = join_all(bays.iter().map(|bay| timeout(LOAD_TIME, bay.load()))).await;
+    let failures = Vec::from_iter(loaded.into_iter().flatten().filter_map(Result::err));
     if failures.len() == bays.len() {
         return Err(failure(ErrorKind::Invalid, failures[0].to_string()));
     }

@@ -1,0 +1,47 @@
+# Repair on own disks
+
+[The model](own-disks-models.md) fixes the order of one repair. It leaves open who repairs, which disk gets the copy, and when. None of that bears on safety, which is all in `crates/repair/src/refill.rs`.
+The times on this page are arithmetic, and no repair of that size has been run.
+
+## One worker leads, and the disks copy
+
+| Option | Why not |
+|---|---|
+| A worker reads and writes the bytes | A lost 14 TB through one link of 10 Gb/s takes three hours, and crosses the network twice. |
+| Each disk repairs its own volumes | Each would need the whole table, and "fewest copies first" needs one view. |
+| A job in the queue for each volume | Jobs would go stale as disks return, and a disk could get any number at once. |
+| **One worker plans from the tables, and tells a spare to fetch each object** | Chosen. 14 TB in packs of 8 MB over an hour is 490 small calls a second. |
+
+The plan is a function of the two tables, so there is no state to hand over. Repair, draining, evening out and dropping a surplus are the same job: *bring this volume onto these three disks*.
+The call that fills a spare is also the one that mends rot: "have a sound copy of this".
+
+## Which spare
+
+Few triples of disks should share a volume, since only those lose data when they fail together. A spare at random makes a new triple for every volume.
+
+| Spares for the volumes of one triple | Disks that share the repair of one with 9 triples | 14 TB at 100 MB/s each | New triples |
+|---|---|---|---|
+| 1 | 9 | 4.3 hours | 9, in place of 9 |
+| **4** | 36 | 65 minutes | 36 |
+| Any | 220 | 11 minutes | 220 |
+
+A spare takes two volumes at once in a repair, which would halve those times if the sources kept up. Triples only multiply as disks are replaced, and nothing gathers them again.
+
+## Evening out
+
+Free space was the first idea, and is the wrong one alone. It is a minute old, so moves overshoot, and disks that share a file system all report the same. The count of volumes for a disk's size is known at once.
+Space only vetoes a move, or forces one at a gap of a fifth. Open volumes count only for a disk that has less than half of another's: writers replace an open volume that is moved, so the moves would never end.
+
+## Beyond the model
+
+- **A disk that was not listed is never ordered to erase.** It is only taken off the record. When it returns it offers its copy, which is compared before it goes. That costs one more pass, and means that nothing is erased unseen.
+- **What two complete holders lack, and nothing names, is not copied.** The model copies whatever anyone listed, and so an old disk would spread what was purged.
+- **One listing is enough once every other complete holder has been given up.** That is the operator's word, and not a proof. Giving up erases nothing.
+- **An object that is needed, and that no disk can send, holds the repair up.** All else is copied. Going on would turn "damaged" into "absent", and would erase a copy that may still have most of its chunks.
+- **A worker that hears no disk at all records nothing** while their marks are fresh, and one that hears under three machines lets another lead. Silence stops writes to a disk, so a worker with a wrong key could have stopped them all.
+
+## What the tests found
+
+`crates/repair/tests` runs the real holders in virtual time. Its random schedules have two writers with stale records, two workers, lost calls, drains, cuts, restarts, and two disks that are lost, emptied or put back.
+Seed 170 found [a repair that never ended](bugs/a_spare_with_the_last_copy_is_no_source.md). After the fix, seeds 0 to 999 pass.
+A scenario on real servers found that a drain was refused just after a machine had been added, because its disk was not yet in the log of disks.
