@@ -1,5 +1,6 @@
 //! What `docs/disks.md` says of adding, draining, replacing and repairing disks, on real servers.
 
+use std::ffi::OsString;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -141,4 +142,33 @@ async fn the_scrub_mends_rot_and_restores_what_a_disk_has_lost_but_not_what_was_
     eventually("two more rounds have ended", async || Ok(scrubbed().await? > since + 3000)).await?;
     ensure!(read_all(1)?.is_empty() && read_all(2)?.is_empty());
     Ok(())
+}
+
+#[tokio::test]
+async fn a_server_starts_and_proves_its_disk_although_another_program_has_filled_that() -> Result<()>
+{
+    // The small disk is seen only by this script and its servers. The first of those labels it.
+    const SCRIPT: &str = r#"
+        mount -t tmpfs -o size=32m tmpfs "$DISK"
+        "$0" "$@" &
+        until [ -e "$DISK/label" ]; do sleep 0.05; done
+        kill -9 $!; wait
+        rm -rf "$DISK/.staging"
+        cat /dev/zero > "$DISK/ballast"
+        exec "$0" "$@""#;
+    let mut disks = DiskServers::start(4).await?;
+    let node = disks.node().start().await?;
+    let (disk, server) = (disks.disk(0), &mut disks.servers[0]);
+    server.kill();
+    let program = std::mem::replace(&mut server.launch.program, "unshare".into());
+    let script = format!("DISK={disk:?}{SCRIPT}");
+    let wrapper = ["--map-root-user", "--mount", "sh", "-c", &script].map(OsString::from);
+    server.launch.arguments.splice(..0, wrapper.into_iter().chain([program.into()]));
+    server.restart().await?;
+    eventually("it is up, and has no room", async || {
+        let status = list(&node).await?;
+        let all = status["disks"].as_array().context("no disks")?;
+        Ok(all.iter().any(|it| it["state"] == "up" && it["free_bytes"] == 0))
+    })
+    .await
 }
