@@ -35,7 +35,7 @@ Space only vetoes a move, or forces one at a gap of a fifth. Open volumes count 
 ## Beyond the model
 
 - **A disk that was not listed is never ordered to erase.** It is only taken off the record. When it returns it offers its copy, which is compared before it goes. That costs one more pass, and means that nothing is erased unseen.
-- **What two complete holders lack, and nothing names, is not copied.** The model copies whatever anyone listed, and so an old disk would spread what was purged.
+- **What two complete holders lack, and only the trash names, if anything does, is not copied.** The model copies whatever anyone listed, and so an old disk would spread what was purged.
 - **One listing is enough once every other complete holder has been given up.** That is the operator's word, and not a proof. Giving up erases nothing.
 - **An object that is needed, and that no disk can send, holds the repair up.** All else is copied. Going on would turn "damaged" into "absent", and would erase a copy that may still have most of its chunks.
 - **A worker that hears no disk at all records nothing** while their marks are fresh, and one that hears under three machines lets another lead. Silence stops writes to a disk, so a worker with a wrong key could have stopped them all.

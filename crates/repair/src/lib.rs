@@ -30,7 +30,7 @@ use parking_lot::Mutex;
 use tessera_disk::{Connector, Result};
 use tessera_metadata::Metadata;
 
-pub use needs::Needs;
+pub use needs::{Need, Needs};
 pub use orders::{Order, obey};
 pub use status::{Condition, DiskStatus, Status, Survey, Totals};
 pub use tessera_disk::Error;

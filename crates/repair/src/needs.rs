@@ -4,23 +4,34 @@ use tessera_disk::Result;
 use tessera_objects::ObjectKey;
 use tessera_store::{Intent, PackRecord, Store, Trashed};
 
+/// What the store has of an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Need {
+    /// Nothing names it.
+    None,
+    /// It is in the trash, so a holder that lacks it may just have deleted it.
+    Trashed,
+    /// A pack's record or an intent names it, or there is doubt.
+    Live,
+}
+
 /// Knows which objects matter.
 #[tessera_runtime::boxed]
 pub trait Needs: Send + Sync + 'static {
-    /// Whether anything names an object that a disk has listed. In doubt it does.
-    async fn is_needed(&self, name: &str) -> Result<bool>;
+    /// What names an object that a disk has listed.
+    async fn need_of(&self, name: &str) -> Result<Need>;
 }
 
 /// An object passes from its intent to a record and on to the trash, so all three are read at one instant.
 #[tessera_runtime::boxed]
 impl Needs for Store {
-    async fn is_needed(&self, name: &str) -> Result<bool> {
+    async fn need_of(&self, name: &str) -> Result<Need> {
         let (metadata, objects) = (self.metadata(), self.objects());
         let Some(cell) = objects.cells_ever().find(|cell| objects.has_volumes(*cell)) else {
-            return Ok(true);
+            return Ok(Need::Live);
         };
         let object = ObjectKey { cell, name: name.into() };
-        let Some(pack) = Intent::pack_of(&object) else { return Ok(true) };
+        let Some(pack) = Intent::pack_of(&object) else { return Ok(Need::Live) };
         let keys = (
             Intent::key(metadata, &pack, &object),
             PackRecord::key(metadata, &pack),
@@ -28,9 +39,9 @@ impl Needs for Store {
         );
         let (intent, record, trashed) = metadata.get_together((&keys.0, &keys.1, &keys.2)).await?;
         // A restored store may yet find what its backup did not know of.
-        Ok(intent.is_some()
+        let is_live = intent.is_some()
             || record.is_some_and(|it| it.value.seems_to_name(&object))
-            || trashed.is_some()
-            || metadata.hold().await?.is_some())
+            || metadata.hold().await?.is_some();
+        Ok(if is_live { Need::Live } else { trashed.map_or(Need::None, |_| Need::Trashed) })
     }
 }

@@ -18,7 +18,7 @@ use tessera_runtime::{Throttle, fault, patiently};
 
 use crate::fleet::Fleet;
 use crate::plan::Plan;
-use crate::{Repair, within};
+use crate::{Need, Repair, within};
 
 /// How many listings it takes to be sure of what a volume has.
 const WITNESSES: usize = 2;
@@ -156,7 +156,8 @@ impl Repair {
                 record.is_complete_on(**disk) && !listing.objects.contains_key(&name)
             });
             // What was deleted while a holder was away must not spread from there.
-            if (is_complete || denials.count() >= WITNESSES) && !self.needs.is_needed(&name).await?
+            if (is_complete || denials.count() >= WITNESSES)
+                && self.needs.need_of(&name).await? != Need::Live
             {
                 return Ok(None);
             }
@@ -164,7 +165,7 @@ impl Repair {
             match self.mend(&*own.disk, record.id, &name, bytes).await {
                 Ok(()) => Ok(None),
                 Err(error) if !is_beyond_mending(listings, record.id, &name).await => Err(error),
-                Err(_) => Ok(self.needs.is_needed(&name).await?.then_some(name)),
+                Err(_) => Ok((self.needs.need_of(&name).await? != Need::None).then_some(name)),
             }
         });
         copies

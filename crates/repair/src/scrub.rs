@@ -17,7 +17,7 @@ use tokio::time::sleep;
 
 use crate::fleet::Fleet;
 use crate::refill::{CALL_TIME, Listing, is_beyond_mending, union};
-use crate::{Repair, within};
+use crate::{Need, Repair, within};
 
 /// Progress is recorded after at most so many volumes for each one that is read at once.
 const BATCH: usize = 4;
@@ -138,7 +138,7 @@ impl Repair {
                 let is_due = match own.objects.contains_key(&name) {
                     true => depth == Depth::Bytes,
                     // What was deleted while a holder was away must not spread from there.
-                    false => self.needs.is_needed(&name).await?,
+                    false => self.needs.need_of(&name).await? == Need::Live,
                 };
                 if !is_due {
                     continue;
@@ -151,7 +151,7 @@ impl Repair {
                         Err(error) if !is_beyond_mending(listings, volume.id, &name).await => {
                             outcome = Err(error)
                         }
-                        Err(_) if self.needs.is_needed(&name).await? => {
+                        Err(_) if self.needs.need_of(&name).await? == Need::Live => {
                             tracing::error!(
                                 name,
                                 "no disk has a sound copy of an object; run `tessera check`"

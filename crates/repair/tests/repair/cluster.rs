@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tessera_disk::*;
 use tessera_metadata::{Identity, Metadata};
 use tessera_objects::{Bucket, MemoryBucket, Payload};
-use tessera_repair::{Needs, Order, Repair, Settings, Status};
+use tessera_repair::{Need, Needs, Order, Repair, Settings, Status};
 use tessera_runtime::{random, simulation};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
@@ -87,8 +87,8 @@ impl Connector for Cluster {
 
 #[tessera_runtime::boxed]
 impl Needs for Cluster {
-    async fn is_needed(&self, name: &str) -> Result<bool> {
-        Ok(self.needed.lock().contains(name))
+    async fn need_of(&self, name: &str) -> Result<Need> {
+        Ok(if self.needed.lock().contains(name) { Need::Live } else { Need::None })
     }
 }
 

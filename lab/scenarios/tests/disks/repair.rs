@@ -124,6 +124,8 @@ async fn the_scrub_mends_rot_and_restores_what_a_disk_has_lost_but_not_what_was_
         paths.sort();
         paths.into_iter().map(|path| Ok((path.clone(), fs::read(path)?))).collect()
     };
+    // A write that was given up may have left a stray, which no scrub would restore.
+    node.operator.run(COLLECT).await?;
     let sound = read_all(0)?;
     for (number, (path, bytes)) in sound.iter().enumerate() {
         let mut rotten = bytes.clone();
