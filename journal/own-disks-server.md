@@ -52,4 +52,4 @@ Liveness is not a heartbeat. With 1,000 disks, one write each every five seconds
 
 ## The roofline
 
-ROOFLINE
+`tessera-lab measure disk-server` sets the server against a thread that makes only the system calls.
