@@ -38,7 +38,7 @@ The pack's own hashes find rot, but only at the node, where the cell no longer k
 | In a table at the front | Two reads, or a cache of tables | A second seek on a hard disk. |
 | **After each 32 KiB** | One read, of up to 64 KiB more | Chosen. It takes 0.05% of the space. |
 
-Each frame also has the object's length and its writer's CRC-64. So any one read shows a file that was cut short, and a stamp is the same at every holder and after every repair.
+Each frame also has the object's length and its writer's checksum. So any one read shows a file that was cut short, and a stamp is the same at every holder and after every repair.
 The checksums are never copied out of the way: a reply is sent from between them with `writev`.
 
 ## The wire

@@ -3,17 +3,17 @@
 //! Invariant (saved): once `put` has returned, the object is synced, has been read back, and is in
 //! every later listing. Once `follow` has returned a sealed record, no `put` adds to the volume.
 //!
-//! Invariant (exact): no call returns bytes other than those that were put.
+//! Invariant (exact): no holder sends bytes other than those that were put. What happens to them on
+//! the way is for their reader to find, as with any bucket.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crc_fast::{CrcAlgorithm, Digest};
 use serde::{Deserialize, Serialize};
 use tessera_objects::Payload;
 
-use crate::{DiskId, DiskRecord, Result, Site, Space, VolumeId, VolumeRecord};
+use crate::{DiskId, DiskRecord, Result, Site, Space, VolumeId, VolumeRecord, frames};
 
 /// The largest object. A full pack that does not compress is a little over 64 MiB.
 pub const MAX_OBJECT_BYTES: usize = 80 << 20;
@@ -83,10 +83,7 @@ pub struct Object {
 impl Object {
     /// Computes the checksum, at some ten gigabytes a second. Clones share it.
     pub fn new(payload: Payload) -> Self {
-        let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
-        payload.iter().for_each(|part| digest.update(part));
-        let bytes = payload.content_length() as u64;
-        Self { payload, summary: Summary { bytes, checksum: digest.finalize() } }
+        Self { summary: frames::summarize(&payload), payload }
     }
 
     /// Its length and checksum.
@@ -100,7 +97,7 @@ impl Object {
 pub struct Summary {
     /// The length.
     pub bytes: u64,
-    /// CRC-64/NVME of all the bytes.
+    /// It covers all the bytes.
     pub checksum: u64,
 }
 

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
 use tessera_objects::{Bucket, Payload};
 
-use crate::{Error, Object, Result, Summary};
+use crate::{Error, Result, Summary};
 
 /// A multiple of any sector, so that a direct read wastes nothing.
 const FRAME_BYTES: u64 = 32 << 10;
@@ -27,48 +27,87 @@ fn frame_count(object_bytes: u64) -> u64 {
     object_bytes.div_ceil(CONTENT_BYTES).max(1)
 }
 
-fn begin_checksum(name: &str, frame: u64) -> Digest {
+/// The only pass over a frame's content. Both its own checksum and the object's are made from this.
+fn checksum_of<'a>(content: impl IntoIterator<Item = &'a [u8]>) -> [u8; 4] {
     let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
-    digest.update(name.as_bytes());
-    digest.update(&frame.to_le_bytes());
-    digest
+    content.into_iter().for_each(|piece| digest.update(piece));
+    (digest.finalize() as u32).to_le_bytes()
 }
 
-/// The file for an object. It shares the object's bytes.
-pub(crate) fn encode(name: &str, object: &Object) -> Payload {
-    let Summary { bytes, checksum } = object.summary;
-    let mut source = object.payload.iter().cloned();
-    let (mut parts, mut part) = (Vec::new(), Bytes::new());
-    for frame in 0..frame_count(bytes) {
-        let mut digest = begin_checksum(name, frame);
-        let mut wanted = CONTENT_BYTES.min(bytes - frame * CONTENT_BYTES) as usize;
+fn summary_of(bytes: u64, contents: &[[u8; 4]]) -> Summary {
+    Summary {
+        bytes,
+        checksum: crc_fast::checksum(CrcAlgorithm::Crc64Nvme, contents.as_flattened()),
+    }
+}
+
+fn footer(
+    name: &str,
+    frame: u64,
+    content: [u8; 4],
+    summary: Summary,
+) -> [u8; FOOTER_BYTES as usize] {
+    let mut footer = [0; FOOTER_BYTES as usize];
+    footer[..4].copy_from_slice(&(summary.bytes as u32).to_le_bytes());
+    footer[4..12].copy_from_slice(&summary.checksum.to_le_bytes());
+    let own = checksum_of([name.as_bytes(), &frame.to_le_bytes(), &content, &footer[..12]]);
+    footer[12..].copy_from_slice(&own);
+    footer
+}
+
+/// The pieces of each frame's content, with its checksum. They share the payload's bytes.
+fn divide(payload: &Payload) -> (Vec<Vec<Bytes>>, Vec<[u8; 4]>) {
+    let bytes = payload.content_length() as u64;
+    let (mut source, mut part) = (payload.iter().cloned(), Bytes::new());
+    let frames = (0..frame_count(bytes)).map(|frame| {
+        let (mut pieces, mut wanted) =
+            (Vec::new(), CONTENT_BYTES.min(bytes - frame * CONTENT_BYTES) as usize);
         while wanted > 0 {
             if part.is_empty() {
-                part = source.next().expect("the summary has the payload's length");
+                part = source.next().expect("the payload is as long as it says");
             }
             let piece = part.split_to(wanted.min(part.len()));
-            digest.update(&piece);
             wanted -= piece.len();
-            parts.push(piece);
+            pieces.push(piece);
         }
-        let mut footer = [&(bytes as u32).to_le_bytes()[..], &checksum.to_le_bytes()].concat();
-        digest.update(&footer);
-        footer.extend((digest.finalize() as u32).to_le_bytes());
-        parts.push(footer.into());
-    }
-    parts.into_iter().collect()
+        let checksum = checksum_of(pieces.iter().map(|piece| &piece[..]));
+        (pieces, checksum)
+    });
+    frames.unzip()
 }
 
-/// The content of one frame and what it says of its object, if it is sound.
-fn decode(name: &str, number: u64, frame: Bytes) -> Option<(Bytes, Summary)> {
-    let (covered, stored) = frame.split_last_chunk()?;
-    let mut digest = begin_checksum(name, number);
-    digest.update(covered);
-    let (rest, checksum) = covered.split_last_chunk()?;
-    let (content, bytes) = rest.split_last_chunk()?;
-    let (bytes, checksum) = (u32::from_le_bytes(*bytes).into(), u64::from_le_bytes(*checksum));
-    (digest.finalize() as u32 == u32::from_le_bytes(*stored))
-        .then(|| (frame.slice(..content.len()), Summary { bytes, checksum }))
+pub(crate) fn summarize(payload: &Payload) -> Summary {
+    summary_of(payload.content_length() as u64, &divide(payload).1)
+}
+
+/// The file for these bytes, which it shares, and their summary.
+pub(crate) fn encode(name: &str, payload: &Payload) -> (Payload, Summary) {
+    let (frames, contents) = divide(payload);
+    let summary = summary_of(payload.content_length() as u64, &contents);
+    let parts = (0..).zip(frames).zip(contents).flat_map(|((number, pieces), content)| {
+        pieces.into_iter().chain([Bytes::copy_from_slice(&footer(name, number, content, summary))])
+    });
+    (parts.collect(), summary)
+}
+
+/// One sound frame.
+struct Frame {
+    content: Bytes,
+    checksum: [u8; 4],
+    summary: Summary,
+}
+
+fn decode(name: &str, number: u64, frame: Bytes) -> Option<Frame> {
+    let (content, stored) = frame.split_last_chunk()?;
+    let (bytes, rest) = <[u8]>::split_first_chunk(stored as &[u8; FOOTER_BYTES as usize])?;
+    let (bytes, whole) =
+        (u32::from_le_bytes(*bytes).into(), u64::from_le_bytes(*rest.first_chunk()?));
+    let (summary, checksum) = (Summary { bytes, checksum: whole }, checksum_of([content]));
+    (footer(name, number, checksum, summary) == *stored).then(|| Frame {
+        content: frame.slice(..content.len()),
+        checksum,
+        summary,
+    })
 }
 
 /// As much of a range as lies within the object `name`, checked.
@@ -76,6 +115,16 @@ pub(crate) async fn read(
     bucket: &dyn Bucket,
     name: &str,
     range: Range<u64>,
+) -> Result<(Payload, Summary)> {
+    read_noting(bucket, name, range, |_| {}).await
+}
+
+/// The same, and `note`s the checksum of each frame's content.
+async fn read_noting(
+    bucket: &dyn Bucket,
+    name: &str,
+    range: Range<u64>,
+    mut note: impl FnMut([u8; 4]),
 ) -> Result<(Payload, Summary)> {
     let damaged = || Error::Damaged { name: name.into() };
     let mut first = range.start.min(u32::MAX.into()) / CONTENT_BYTES;
@@ -87,7 +136,9 @@ pub(crate) async fn read(
     }
     let (mut parts, mut found) = (Vec::new(), None);
     for (number, frame) in (first..).zip(file.chunks(FRAME_BYTES as usize)) {
-        let (content, summary) = decode(name, number, file.slice_ref(frame)).ok_or_else(damaged)?;
+        let Frame { content, checksum, summary } =
+            decode(name, number, file.slice_ref(frame)).ok_or_else(damaged)?;
+        note(checksum);
         if *found.get_or_insert(summary) != summary {
             return Err(damaged());
         }
@@ -106,13 +157,13 @@ pub(crate) async fn read(
 /// Reads all of an object, a few megabytes at a time, and compares it with its writer's checksum.
 pub(crate) async fn verify(bucket: &dyn Bucket, name: &str) -> Result<Summary> {
     const STEP_BYTES: u64 = 128 * CONTENT_BYTES;
-    let (mut digest, mut start) = (Digest::new(CrcAlgorithm::Crc64Nvme), 0);
+    let (mut contents, mut start) = (Vec::new(), 0);
     loop {
-        let (payload, summary) = read(bucket, name, start..start + STEP_BYTES).await?;
-        payload.iter().for_each(|part| digest.update(part));
+        let (_, summary) =
+            read_noting(bucket, name, start..start + STEP_BYTES, |it| contents.push(it)).await?;
         start += STEP_BYTES;
         if start >= summary.bytes {
-            let is_sound = digest.finalize() == summary.checksum;
+            let is_sound = summary_of(summary.bytes, &contents) == summary;
             return is_sound.then_some(summary).ok_or_else(|| Error::Damaged { name: name.into() });
         }
     }
@@ -127,7 +178,7 @@ mod tests {
     async fn stored(length: u64) -> (MemoryBucket, Bytes, Bytes) {
         let content: Bytes = (0..length).map(|at| (at % 251) as u8).collect();
         let parts = content.chunks(7001).map(|part| content.slice_ref(part));
-        let file = Bytes::from(encode("a", &Object::new(parts.collect())));
+        let file = Bytes::from(encode("a", &parts.collect()).0);
         let bucket = MemoryBucket::default();
         bucket.put("a", file.clone().into()).await.unwrap();
         (bucket, content, file)

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use tessera_objects::{Bucket, DirectoryBucket};
 use tessera_runtime::Reserve;
 
-use crate::{Error, Object, Result, Space, frames};
+use crate::{Error, Result, Space, frames};
 
 /// The version of a disk's layout, which leads its label and each record that it keeps.
 const FORMAT: u8 = 1;
@@ -73,7 +73,7 @@ impl Medium {
     /// Stores such a file, even on a full disk.
     pub(crate) async fn save(&self, name: &str, value: &impl Serialize) -> Result<()> {
         let bytes = postcard::to_extend(value, vec![FORMAT]).expect("records serialize");
-        let file = frames::encode(name, &Object::new(bytes.into()));
+        let (file, _) = frames::encode(name, &bytes.into());
         let put = async {
             // It gives up room that the reserve has held back, or takes that again.
             self.reserve.iter().for_each(|it| drop(it.admit(file.content_length() as u64)));

@@ -70,14 +70,12 @@ impl Holder {
         if length > MAX_OBJECT_BYTES {
             return Err(Error::invalid("the object is too large for a disk"));
         }
-        let encode = move || {
-            let object = Object::new(object.payload);
-            (object.summary == summary).then(|| frames::encode(&name, &object))
-        };
-        let encoded =
+        let encode = move || frames::encode(&name, &object.payload);
+        let (encoded, arrived) =
             if length < LEAST_BYTES_TO_HAND_OFF { encode() } else { compute(encode).await };
-        let encoded =
-            encoded.ok_or_else(|| Error::unavailable("the object was damaged on its way"))?;
+        if arrived != summary {
+            return Err(Error::unavailable("the object was damaged on its way"));
+        }
         self.medium.bucket.put(file, encoded).await?;
         if !fault::planted("BUG_UNCHECKED_WRITE")
             && frames::verify(&*self.medium.bucket, file).await != Ok(summary)

@@ -186,10 +186,9 @@ async fn converse(
     call: &Call,
     body: &Payload,
 ) -> io::Result<(Answer, Payload)> {
-    let is_put = matches!(call, Call::Disk(_, Request::Put { .. }));
-    message::send(connection, call, body, !is_put).await?;
+    message::send(connection, call, body, call.is_checked()).await?;
     let (answer, pending) = message::receive_head(connection, MAX_OBJECT_BYTES).await?;
-    Ok((answer, message::receive_body(connection, pending, true).await?))
+    Ok((answer, message::receive_body(connection, pending, call.is_checked()).await?))
 }
 
 impl Connector for WireConnector {

@@ -34,6 +34,14 @@ enum Call {
     Census,
 }
 
+impl Call {
+    /// Whether the wire must check its bodies. An object is put with its writer's checksum, and whoever reads
+    /// one checks each chunk.
+    fn is_checked(&self) -> bool {
+        !matches!(self, Self::Disk(_, Request::Put { .. } | Request::Get { .. }))
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 enum Answer {
     Disk(Result<Reply>),

@@ -142,10 +142,9 @@ impl Server {
         loop {
             let head = message::receive_head(&mut connection, MOST_REQUEST_BYTES);
             let (call, pending) = timeout(IDLE_TIME, head).await??;
-            let (began, is_put) =
-                (Instant::now(), matches!(call, Call::Disk(_, Request::Put { .. })));
+            let (began, is_checked) = (Instant::now(), Call::is_checked(&call));
             let _room_for_request = room_in(&self.incoming, pending.bytes as u64).await;
-            let body = message::receive_body(&mut connection, pending, !is_put).await?;
+            let body = message::receive_body(&mut connection, pending, is_checked).await?;
             let Call::Disk(disk, request) = call else {
                 let census = self.bays.iter().filter_map(|(bay, _)| bay.describe()).collect();
                 message::send(&mut connection, &Answer::Census(census), &Payload::new(), true)
@@ -159,7 +158,7 @@ impl Server {
                     Err(error) => (Err(error), Payload::new(), None),
                 };
             self.metrics.called(name, &reply, began, (pending.bytes, body.content_length()));
-            message::send(&mut connection, &Answer::Disk(reply), &body, true).await?;
+            message::send(&mut connection, &Answer::Disk(reply), &body, is_checked).await?;
         }
     }
 
