@@ -65,6 +65,19 @@ impl Catalog {
         Ok(())
     }
 
+    /// The id that a name had when this node last read it.
+    pub fn likely_id(&self, name: &RepositoryName) -> Option<RepositoryId> {
+        self.memory.likely_ids.get(name)
+    }
+
+    /// Reads a name and its guide, unless this node has met it. That spares the next read of it a round trip.
+    pub async fn meet(&self, name: &RepositoryName) {
+        if self.likely_id(name).is_none() {
+            // That read will meet any error again.
+            self.lookup_with_guide(name).await.ok();
+        }
+    }
+
     pub(crate) fn guide_key(&self, name: &RepositoryName) -> Key<Guide> {
         Key::new(self.name_key(name).partition()).with(name.to_string())
     }

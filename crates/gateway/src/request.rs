@@ -205,7 +205,12 @@ impl FromRequestParts<Shared> for Pusher {
         refuse_forgery(parts)?;
         let Target { name, .. } = Target::from_request_parts(parts, gateway).await?;
         let unknown = Reader::New { token: shown_token(&parts.headers) };
-        let caller = unknown.identify(&gateway.hub, (&name, Access::Write)).await?;
+        let identify = pin!(unknown.identify(&gateway.hub, (&name, Access::Write)));
+        // The name is read only while the token has to be.
+        let caller = match select(identify, pin!(gateway.hub.catalog().meet(&name))).await {
+            Either::Left((caller, _)) => caller?,
+            Either::Right(((), identify)) => identify.await?,
+        };
         parts.extensions.insert(HasAccount(!caller.is_anonymous()));
         Ok(Self(caller))
     }

@@ -92,6 +92,14 @@ pub struct Placement {
     pub is_unborn: bool,
 }
 
+/// The answer to a batch of uploads.
+pub struct Offers {
+    /// For each object, a signed [`UploadTicket`], `None` if it is here already, or a refusal.
+    pub tickets: Vec<Result<Option<String>>>,
+    /// Whether [`Hub::verify`] may have work to do after a whole file's upload: to give it to the legacy hub.
+    pub need_verifying: bool,
+}
+
 /// A signed right to upload one file, for as long as its token may.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UploadTicket {
@@ -157,7 +165,8 @@ impl Hub {
                 false,
             )),
         };
-        let mut found = read_anew(|| read_at(branch)).await;
+        let likely = OptionFuture::from(self.catalog.likely_id(name).map(read_ahead));
+        let (mut found, _) = join(read_anew(|| read_at(branch)), likely).await;
         if matches!(found, Err(Error::Catalog(CatalogError::RevisionNotFound(_)))) {
             found = read_anew(|| read_at(revision)).await;
         }
@@ -245,7 +254,7 @@ impl Hub {
         name: &RepositoryName,
         objects: &[Object],
     ) -> Result<Vec<Result<Option<String>>>> {
-        self.offer_uploads_in_parts(caller, name, (objects, None)).await
+        Ok(self.offer_uploads_in_parts(caller, name, (objects, None)).await?.tickets)
     }
 
     /// The same, with tickets that also take parts of this length.
@@ -254,7 +263,7 @@ impl Hub {
         caller: &Caller,
         name: &RepositoryName,
         wanted: (&[Object], Option<u64>),
-    ) -> Result<Vec<Result<Option<String>>>> {
+    ) -> Result<Offers> {
         read_anew(|| self.offer_uploads_once(caller, name, wanted)).await
     }
 
@@ -263,7 +272,7 @@ impl Hub {
         caller: &Caller,
         name: &RepositoryName,
         (objects, part_bytes): (&[Object], Option<u64>),
-    ) -> Result<Vec<Result<Option<String>>>> {
+    ) -> Result<Offers> {
         let hashes: Vec<_> = objects.iter().map(|object| object.sha256).collect();
         let (first, rest) = hashes.split_at(hashes.len().min(ROOTS_WITH_THE_NAME));
         let keys = |id| first.iter().map(|sha256| Root::key(id, sha256)).collect::<Vec<_>>();
@@ -328,7 +337,7 @@ impl Hub {
         let skipped = skipped.filter_map(|((it, version), _)| Some((it.sha256, it.size, version?)));
         let skipped = Vec::from_iter(skipped);
         match self.store.note_skipped_uploads(repository, &skipped).await? {
-            true => Ok(offers),
+            true => Ok(Offers { tickets: offers, need_verifying: !opened.authority.is_switched() }),
             false => Err(CatalogError::Contended.into()),
         }
     }

@@ -95,7 +95,9 @@ impl Repository {
         }
         let Some(actions) = self.batch_upload(pointer).await? else { return Ok(0) };
         self.client.put(&actions, pointer, content).await?;
-        self.client.verify(&actions, pointer).await?;
+        if actions.asks_to_verify() {
+            self.client.verify(&actions, pointer).await?;
+        }
         Ok(content.size())
     }
 

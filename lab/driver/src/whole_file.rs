@@ -29,6 +29,11 @@ struct Action {
 }
 
 impl Actions {
+    /// Whether the client is told to verify its upload.
+    pub fn asks_to_verify(&self) -> bool {
+        self.verify.is_some()
+    }
+
     /// The URL that takes the bytes, or that completes an upload in parts.
     pub fn upload_url(&self) -> &str {
         &self.upload.href
@@ -101,8 +106,9 @@ impl Client {
 
     /// Calls verify, if the batch offered it.
     pub async fn verify(&self, actions: &Actions, pointer: &Pointer) -> Result<()> {
-        let Some(Action { href, .. }) = &actions.verify else { return Ok(()) };
-        perform(self.request(Method::POST, href).json(pointer)).await
+        let usual = || format!("{}/verify", actions.upload_url());
+        let href = actions.verify.as_ref().map_or_else(usual, |it| it.href.clone());
+        perform(self.request(Method::POST, &href).json(pointer)).await
     }
 
     fn put_range(&self, url: &str, content: &Content, range: Range<u64>) -> RequestBuilder {

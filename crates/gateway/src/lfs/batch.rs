@@ -11,7 +11,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tessera_chunking::Sha256;
 use tessera_http::try_charge;
-use tessera_hub::{Access, Error as HubError, Hub, Object, RepositoryName, hold};
+use tessera_hub::{Access, Error as HubError, Hub, Object, Offers, RepositoryName, hold};
 
 use crate::Shared;
 use crate::body::parse_json;
@@ -163,19 +163,24 @@ async fn answer(
         Direction::Upload => {
             let caller = reader.identify(hub, (name, Access::Write)).await?;
             let wanted = (&objects[..], parts.map(|parts| parts.bytes));
-            let offers = hold(|| hub.offer_uploads_in_parts(&caller, name, wanted)).await?;
+            let Offers { tickets, need_verifying } =
+                hold(|| hub.offer_uploads_in_parts(&caller, name, wanted)).await?;
             let mut answers = Vec::new();
-            for (object, offer) in objects.iter().zip(offers) {
+            for (object, offer) in objects.iter().zip(tickets) {
                 let mut actions = None;
                 if let Ok(Some(ticket)) = &offer {
                     let url = format!("{}/upload/{ticket}", base.0);
                     let mut upload = action(url.clone());
-                    if let Some(parts) = parts.filter(|it| it.even_one || object.size > it.bytes) {
+                    let parts = parts.filter(|it| it.even_one || object.size > it.bytes);
+                    if let Some(parts) = parts {
                         upload["header"] = parts.header(&url, object.size).await?;
                     }
-                    // git-lfs would not try a URL whose stated time ran out during the upload.
-                    let verify = json!({ "href": format!("{url}/verify") });
-                    actions = Some(json!({ "verify": verify, "upload": upload }));
+                    let actions = actions.insert(json!({ "upload": upload }));
+                    // Otherwise it could only repeat what the reply to the PUT has said.
+                    if need_verifying || parts.is_some() {
+                        // git-lfs would not try a URL whose stated time ran out during the upload.
+                        actions["verify"] = json!({ "href": format!("{url}/verify") });
+                    }
                 }
                 answers.push(spell(*object, offer.map(|_| actions)));
             }

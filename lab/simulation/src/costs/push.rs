@@ -37,16 +37,21 @@ pub(super) async fn push(
     let Node { hub, caller, .. } = node;
     let (sha256, size) = (Sha256::of(&bytes), bytes.len() as u64);
     log.begin_request("preupload");
+    // A gateway does this while it looks up the token.
+    hub.catalog().meet(name).await;
     let announced = Announced { path: path.into(), size, sample: vec![0] };
     hub.preupload(caller, name, "main", &[announced]).await?;
     if protocol == Protocol::WholeFile {
         log.begin_request("batch");
-        let offer = hub.offer_uploads(caller, name, &[Object { sha256, size }]).await?.remove(0)?;
-        let ticket = hub.upload_ticket(&offer.expect("the file is new"))?;
+        let wanted = (&[Object { sha256, size }][..], None);
+        let mut offers = hub.offer_uploads_in_parts(caller, name, wanted).await?;
+        let ticket = hub.upload_ticket(&offers.tickets.remove(0)?.expect("the file is new"))?;
         log.begin_request("put");
         hub.receive(&ticket, stream::iter([Ok::<_, Infallible>(bytes)])).await?;
-        log.begin_request("verify");
-        hub.verify(&ticket).await?;
+        if offers.need_verifying {
+            log.begin_request("verify");
+            hub.verify(&ticket).await?;
+        }
     } else {
         log.begin_request("token");
         let pass = hub.pass(&hub.issue_pass(caller, (name, "main"), Access::Write).await?.pass)?;
