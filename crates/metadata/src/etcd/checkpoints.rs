@@ -147,6 +147,10 @@ impl Checkpoints {
     /// Stores a new checkpoint in the group, unless some node has claimed one that includes `owed`.
     /// The outer `None` means that the group did not say which.
     async fn claim(&self, owed: u64) -> Option<Option<Checkpoint>> {
+        // A busy node has usually seen another's claim already, in the answer to some read.
+        if self.group.last_claim.lock().progress >= owed {
+            return Some(None);
+        }
         // The read raises the floor to what two members have reached.
         let read = self.group.read(Vec::new(), Freshness::Linearizable, Duration::ZERO);
         if read.await.ok()?.state.claim.progress >= owed {

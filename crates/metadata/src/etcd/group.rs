@@ -27,7 +27,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::answer::{Answer, LABEL_KEY, STOPPED_KEY};
 use super::backoff::{Hedging, RETRY_PAUSE, pause};
-use super::checkpoints::Written;
+use super::checkpoints::{Claim, Written};
 use super::confirm::{Confirmation, Opinion};
 use super::divergence::Disputes;
 use super::group_identity::Joined;
@@ -75,6 +75,8 @@ pub(super) struct Group {
     pub(super) neighbours: Neighbours,
     pub(super) quota: Quota,
     pub(super) written: watch::Sender<Written>,
+    /// What the latest linearizable read has shown.
+    pub(super) last_claim: Mutex<Claim>,
     /// Wakes the [inspection](super::inspection) when an answer has shown something amiss.
     pub(super) attention: Arc<Notify>,
     /// Wakes the search for the [leader](super::leader).
@@ -127,6 +129,7 @@ impl Group {
             neighbours: Neighbours::default(),
             quota: Quota::default(),
             written,
+            last_claim: Mutex::default(),
             attention,
             leader_is_unknown: Notify::new(),
             hedging: Hedging::default(),
@@ -207,7 +210,11 @@ impl Group {
         let count = reads.len();
         reads.extend(stamps);
         let answer = match freshness {
-            Freshness::Linearizable => self.read_fresh(&reads, grace).await?,
+            Freshness::Linearizable => {
+                let answer = self.read_fresh(&reads, grace).await?;
+                *self.last_claim.lock() = answer.state.claim;
+                answer
+            }
             Freshness::Stale => self.glance_or_read_fresh(&reads, grace).await?,
         };
         let mut answer = complete(answer, reads.len())?;
