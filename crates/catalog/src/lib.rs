@@ -41,6 +41,7 @@ mod purged_files;
 mod pushed;
 mod reach;
 mod rebase;
+mod recent_commits;
 mod refs;
 mod rename;
 mod repository;
@@ -89,6 +90,7 @@ pub use pointer::PointerLength;
 pub use purged_files::PurgedFiles;
 pub use reach::Reached;
 pub use rebase::Rebase;
+pub use recent_commits::RecentCommit;
 pub use refs::{Head, Ref};
 pub use repository::{Authority, ProbablyDeleted, Repository, RepositoryRecord};
 pub use retention::{Retention, StandingRule};
@@ -123,6 +125,7 @@ struct Memory {
     heads: Cache<(RepositoryId, Option<Version>, CommitId), Head>,
     /// The commits that squashes have dropped, in order.
     dropped: Cache<(RepositoryId, Version), Arc<[CommitId]>, squash::ByCommits>,
+    recent_commits: Cache<(RepositoryId, CommitId), Arc<RecentCommit>>,
     names: Cache<RepositoryId, RepositoryName>,
     conventions: Cache<(RepositoryId, Option<Version>), Conventions>,
     /// The id that a name had when last read. Only ever a guess, checked by the read that uses it.
@@ -152,6 +155,7 @@ impl Catalog {
             heads: Cache::new(CACHED_ITEMS),
             // With so few expected items it has one shard, and the longest history fits.
             dropped: Cache::with_weighter(32, DROPPED_CACHE_BYTES, squash::ByCommits),
+            recent_commits: Cache::new(CACHED_ITEMS),
             names: Cache::new(CACHED_ITEMS),
             conventions: Cache::new(CACHED_ITEMS),
             likely_ids: Cache::new(CACHED_ITEMS),

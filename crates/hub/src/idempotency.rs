@@ -239,6 +239,19 @@ impl Hub {
             return Ok(Vec::new());
         }
         let (revision, new_up_to, mut tries) = (head.to_string(), *new_up_to.lock(), Vec::new());
+        // Nothing before a commit that is too old is looked at.
+        let opened = draft.opened.1.map(|it| it.head).filter(|it| !it.tree.is_of_keys());
+        if opened.is_some_and(|it| it.commit == head && it.date.age() >= LONGEST_RETRY) {
+            return Ok(tries);
+        }
+        if repository.authority.is_switched() {
+            let place = (repository.id, head);
+            let read = || self.catalog.recent_commits(place, LONGEST_RETRY, new_up_to, SEARCHED_COMMITS);
+            if let Some(log) = hold(read).await? {
+                let earlier = log.iter().skip(1).filter(|it| is_titled(&it.title, &proposal.title));
+                return Ok(earlier.map(|it| (it.id, it.parent)).collect());
+            }
+        }
         for length in LOG_LENGTHS {
             let read = || self.history(caller, &repository.name, &revision, None, length);
             let log = hold(read).await?;

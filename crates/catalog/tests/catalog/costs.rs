@@ -1,5 +1,7 @@
 //! What operations cost, counted in calls and bytes.
 
+use std::time::Duration;
+
 use tessera_catalog::{Catalog, Change, RefName};
 
 use crate::watched::Cost;
@@ -79,4 +81,29 @@ async fn a_warm_node_resolves_a_path_with_one_read() {
         resolve(&node, revision).await;
         assert_eq!(world.engine.take_cost(), Cost { reads: 1, ..Cost::default() });
     }
+}
+
+#[tokio::test]
+async fn a_node_reads_each_recent_commit_once_and_a_short_history_in_two_calls() {
+    const HOUR: Duration = Duration::from_secs(3600);
+    let (world, mut made) = (World::new().await, Vec::new());
+    let (file, node) = (world.upload("text").await, world.other_node());
+    let recent = async |node: &Catalog, head, age, known, limit| {
+        world.engine.take_cost();
+        let log = node.recent_commits((world.repository.id, head), age, known, limit).await;
+        let ids = Vec::from_iter(log.unwrap().unwrap().iter().map(|it| it.id));
+        (ids, world.engine.take_cost().reads)
+    };
+    made.push(world.at("main").await.unwrap().head.commit);
+    for number in 0..50 {
+        let proposal = proposal([put(&number.to_string(), file)]);
+        made.insert(0, world.catalog.commit(&world.repository, &proposal).await.unwrap().commit);
+        if number >= 10 {
+            let reads = if number == 10 { 2 } else { 1 };
+            assert_eq!(recent(&node, made[0], HOUR, None, 200).await, (made.clone(), reads));
+        }
+    }
+    assert_eq!(recent(&node, made[0], HOUR, Some(made[3]), 200).await, (made[..3].to_vec(), 0));
+    assert_eq!(recent(&node, made[0], HOUR, None, 5).await, (made[..5].to_vec(), 0));
+    assert_eq!(recent(&world.other_node(), made[0], Duration::ZERO, None, 200).await, (vec![], 1));
 }
