@@ -55,3 +55,9 @@ the group has, sighted or not. But a process that never heard of its batch may w
 
 A start now reads the summary, and the keys of processes that have written since the last fold. After 100 restarts, the test finds at most 32 keys and a summary of under 200 bytes.
 The count, receipts and fence of each process stay, without the sightings. No start reads them, but they are never deleted.
+
+## The read before a checkpoint
+
+A node that has written reads its group half a second later, to see whether another node has claimed the checkpoint. A trace put those reads at 3 to 8% of all requests, and they grow with nodes times groups.
+But every answer carries the latest claim. So a node now looks at its last linearizable read first, and asks only if that showed too early a claim. A busy node has usually made such a read meanwhile, and an idle one gains nothing.
+It keeps the last claim and not the highest, so that one member's false figure does not last. The gain was not measured by itself.

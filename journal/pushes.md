@@ -105,3 +105,23 @@ At that cluster's 17 ms for a commit, 45 for a PUT, 20 for a GET, 6 for a read a
 | Storing the new pack while reused chunks are still being checked and read back | A read and a GET, for whole files | A failed read-back would then need a second way to pack the file. |
 | No deduplication for small files | A commit, a read and a GET | It costs space. |
 | Leaving `verify` out of the batch's answer | A request and a read | Before the switch it also repairs the legacy hub's copy. |
+
+## Trips that rested on no rule
+
+With eight nodes, four groups and 8 ms to etcd, a push to a switched repository made 20.7 trips in a row as a whole file, and 32.5 by Xet. That is one short run of an unoptimised build, with five pushes of each kind, in which a commit counts as one trip.
+The targets are 21 and 23. What each change spares is counted from `measure metadata-calls --list`, or for the last two from the code and a test of its reads.
+
+| Change | Trips spared |
+|---|---|
+| After the switch, a batch does not ask for `verify`, unless the file comes in parts. It could only repeat the reply to the PUT. | A read, and a request of the client |
+| `preupload` reads the quota and the recent files beside the ref, by a guess at the repository's id. | One |
+| A gateway that has not met the repository reads its name and [guide](deciding-once.md#the-guide) while it looks up the token. | One. Before the switch it is one call more, beside the token's. |
+| The search for an earlier try of a library's commit stops at the first commit that is older than 15 minutes, reads each commit once on each node, and reads a history of up to 32 by one scan. | All nine for a branch that was last written earlier than that. Otherwise seven or more. |
+
+**The last was the surprise.** A fix for repeated commits had made every commit without a parent from `huggingface_hub` 2.9 read its branch again, and then the newest eight commits one after another, however old they were. With more than eight recent ones it began again for 40, and then for 200.
+The simulation's push names no client, so its budget had not noticed. In one late push of that run the commit waited 324 ms for the metadata. Before the switch the log is still the legacy hub's, and is one request.
+
+| Not built | Would spare | Why |
+|---|---|---|
+| Pinning an earlier file on condition of its root's version, with no read of its packs' records | A read, and for a whole file the wait for a commit | The mark would have to read a partition's pins and roots at one revision, which no engine offers yet. And the final check, which a fix of a loss added, reads those records anyway. |
+| The final check of reused packs beside the PUT | A read | It would be as old as the PUT is long, and so undo part of [that fix](bugs/quick_upload_trusts_an_old_check.md). |

@@ -21,8 +21,8 @@ fn pushes_and_migrated_files_keep_to_their_calls() {
     {
         for (protocol, cost) in pushes {
             let (calls, commits, waited_ms) = match (protocol, is_switched) {
-                (Protocol::WholeFile, true) => (25, 9, 230),
-                (Protocol::Xet, true) => (35, 9, 240),
+                (Protocol::WholeFile, true) => (25, 9, 220),
+                (Protocol::Xet, true) => (35, 9, 230),
                 (Protocol::WholeFile, false) => (37, 11, 370),
                 (Protocol::Xet, false) => (43, 11, 370),
             };
