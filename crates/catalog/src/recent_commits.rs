@@ -40,12 +40,16 @@ impl Catalog {
         known: Option<CommitId>,
         limit: usize,
     ) -> Result<Option<Vec<Arc<RecentCommit>>>> {
-        let (mut found, mut next, mut may_scan) = (Vec::<Arc<RecentCommit>>::new(), Some(head), true);
+        let (mut found, mut next, mut may_scan) =
+            (Vec::<Arc<RecentCommit>>::new(), Some(head), true);
         while let Some(id) = next.filter(|id| Some(*id) != known && found.len() < limit) {
             let remembered = || self.memory.recent_commits.get(&(repository, id));
-            let is_short = found.last().is_some_and(|it| (2..SHORT_HISTORY as u64).contains(&it.height));
+            let is_short =
+                found.last().is_some_and(|it| (2..SHORT_HISTORY as u64).contains(&it.height));
             if remembered().is_none() && is_short && std::mem::take(&mut may_scan) {
-                for (key, it) in self.metadata.scan(&repository.key::<Commit>(), None, SHORT_HISTORY).await? {
+                for (key, it) in
+                    self.metadata.scan(&repository.key::<Commit>(), None, SHORT_HISTORY).await?
+                {
                     charge(it.value.title.len() + it.value.message.len()).await;
                     self.remember_commit(repository, Commit::id_in(&key), it.value);
                 }
@@ -72,7 +76,8 @@ impl Catalog {
         id: CommitId,
         Commit { parent, title, date, height, merge, .. }: Commit,
     ) -> Option<Arc<RecentCommit>> {
-        let commit = merge.is_none().then(|| Arc::new(RecentCommit { id, parent, title, date, height }))?;
+        let commit =
+            merge.is_none().then(|| Arc::new(RecentCommit { id, parent, title, date, height }))?;
         if commit.title.len() <= TITLE_BYTES {
             self.memory.recent_commits.insert((repository, id), commit.clone());
         }

@@ -246,7 +246,8 @@ impl Hub {
         }
         if repository.authority.is_switched() {
             let place = (repository.id, head);
-            let read = || self.catalog.recent_commits(place, LONGEST_RETRY, new_up_to, SEARCHED_COMMITS);
+            let read =
+                || self.catalog.recent_commits(place, LONGEST_RETRY, new_up_to, SEARCHED_COMMITS);
             if let Some(log) = hold(read).await? {
                 let earlier = log.iter().skip(1).filter(|it| is_titled(&it.title, &proposal.title));
                 return Ok(earlier.map(|it| (it.id, it.parent)).collect());
