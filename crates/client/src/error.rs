@@ -47,6 +47,9 @@ pub enum Error {
     /// The hub would not take the chunks that a push named.
     #[error("the hub refused the upload: {0}")]
     Refused(String),
+    /// An export cannot go on, for this reason.
+    #[error("it was not exported: {0}")]
+    NotExported(String),
     /// The answer to a commit was lost, and the history does not show whether it was made.
     #[error(
         "the commit may or may not have been made: look with `tessera log` before you push again"
@@ -147,6 +150,7 @@ impl Error {
                 _ => ErrorKind::Invalid,
             },
             Self::Changed(_)
+            | Self::NotExported(_)
             | Self::StillOpen { .. }
             | Self::Link(_)
             | Self::SameFile(..)

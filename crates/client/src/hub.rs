@@ -264,7 +264,7 @@ impl Client {
         transport.retry(doing, attempt).await
     }
 
-    async fn pages<T: DeserializeOwned>(
+    pub(crate) async fn pages<T: DeserializeOwned>(
         &self,
         doing: &str,
         first: Url,

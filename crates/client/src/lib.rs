@@ -20,6 +20,7 @@
 mod chunk_api;
 mod digest;
 mod error;
+mod export;
 mod hub;
 mod progress;
 mod pull;
@@ -30,6 +31,7 @@ mod stamp;
 mod transport;
 
 pub use error::{Error, Result};
+pub use export::{Export, Exported};
 pub use hub::{Author, Commit, Entry, HEAD, LargeFile};
 pub use progress::{Progress, Retry, Summary};
 pub use pull::Pull;

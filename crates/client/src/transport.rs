@@ -229,7 +229,7 @@ impl Transport {
         Ok(timeout(limit, wait).await.map_err(|_| Error::Stalled(limit))??)
     }
 
-    async fn check(&self, answer: Response) -> Result<Response> {
+    pub(crate) async fn check(&self, answer: Response) -> Result<Response> {
         let status = answer.status();
         if status.is_success() || status == StatusCode::TEMPORARY_REDIRECT {
             return Ok(answer);
@@ -238,7 +238,8 @@ impl Transport {
         let header = header.map(|text| String::from_utf8_lossy(text.as_bytes()).into_owned());
         let is_damaged = answer.headers().get("x-error-code").is_some_and(|code| code == "Damaged");
         let body: Value = self.json(answer).await.unwrap_or_default();
-        let message = body["error"].as_str().map(String::from).or(header);
+        let message =
+            body["error"].as_str().or(body["message"].as_str()).map(String::from).or(header);
         let message = message.unwrap_or_else(|| status.canonical_reason().unwrap_or("").to_owned());
         Err(match is_damaged {
             true => Error::Damaged(message),

@@ -42,6 +42,8 @@ impl Refs {
     pub fn new(refs: Vec<GitRef>, default_branch: RefName) -> Self {
         let mut named = Vec::from_iter(refs.into_iter().map(|it| (it.name.to_string(), it)));
         let default = default_branch.to_string();
+        // An earlier release or a hub without git may have let in a name that git refuses.
+        named.retain(|(name, _)| gix_validate::reference::name(name.as_str().into()).is_ok());
         named.retain(|(name, _)| !folders_of(&default).any(|it| it == name));
         named.sort_by(|one, other| one.0.cmp(&other.0));
         let names = BTreeSet::from_iter(named.iter().map(|it| it.0.clone()));

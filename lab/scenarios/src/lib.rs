@@ -4,6 +4,7 @@
 //! which first builds the binaries that they start.
 
 mod deployment;
+mod git_clone;
 mod real_client;
 mod relay;
 mod steps;
@@ -14,6 +15,7 @@ pub mod fixture;
 pub mod old_purges;
 
 pub use deployment::Deployment;
+pub use git_clone::GitClone;
 pub use real_client::{Kind, RealClient};
 pub use relay::{Direction, Fault, Relay};
 pub use steps::{ensure_file, eventually, overtake, push_scattered};

@@ -95,7 +95,7 @@ impl Verifier {
         self.take_in_from_old_names(&ours, &old_copies, verdict).await?;
         // The head came by another route, and before the refs. So it shows whether they were stale.
         if let Some(head) = theirs.commit
-            && self.catalog.commit_by_id(ours.id, head).await?.is_none()
+            && self.catalog.commits_of_git(ours.id, &[head.into()]).await?[0].is_none()
             && !self.missed_commits.was_refused(ours.id, head).await?
         {
             let detail =

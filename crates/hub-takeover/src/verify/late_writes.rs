@@ -21,7 +21,7 @@ use crate::{Obstacle, Reason, Result};
 
 #[tessera_runtime::boxed]
 impl Verifier {
-    /// Takes the refused commits off `refs`. Returns the refs for which the legacy hub shows no commit.
+    /// Takes the refused commits and our own off `refs`. Returns the refs for which the legacy hub shows no commit.
     pub(super) async fn take_in_late(
         &self,
         ours: &Repository,
@@ -54,6 +54,10 @@ impl Verifier {
         let at_switch = self.ref_records.imported_refs(ours.id).await?;
         for (name, listed) in std::mem::take(refs) {
             let before = at_switch.get(&name).map(|head| head.commit);
+            if !verdict.is_recovered && self.is_exported(ours.id, &name, listed, before).await? {
+                refs.extend(before.map(|before| (name, before)));
+                continue;
+            }
             let mut head = Some(listed);
             while let Some(commit) = head
                 && head != before
@@ -70,6 +74,28 @@ impl Verifier {
             refs.extend(head.map(|head| (name, head)));
         }
         Ok(())
+    }
+
+    /// Whether a ref has moved since the switch to a commit that ours of the same name has, as by `tessera export`.
+    async fn is_exported(
+        &self,
+        repository: RepositoryId,
+        name: &RefName,
+        listed: CommitId,
+        at_switch: Option<CommitId>,
+    ) -> Result<bool> {
+        if at_switch == Some(listed) || !name.is_servable() {
+            return Ok(false);
+        }
+        let commit =
+            self.catalog.commits_of_git(repository, &[listed.into()]).await?.pop().flatten();
+        let head = self.metadata.get(&name.key(repository)).await?.and_then(|it| it.value.0);
+        let Some(((commit, _), head)) = commit.zip(head) else { return Ok(false) };
+        let is_older = match at_switch {
+            Some(before) => self.catalog.reaches(repository, before, commit).await?,
+            None => false,
+        };
+        Ok(!is_older && self.catalog.reaches(repository, head.commit, commit).await?)
     }
 
     /// Imports the commits that were acknowledged under an old name too late for the switch to know.

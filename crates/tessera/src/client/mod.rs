@@ -1,7 +1,8 @@
-//! What `push`, `pull`, `ls` and `log` share: the way to a hub, and how a transfer is shown.
+//! What `push`, `pull`, `ls`, `log` and `export` share: the way to a hub, and how a transfer is shown.
 
 mod meter;
 
+use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,6 +38,21 @@ pub(crate) struct Remote {
     /// OWNER/NAME, or datasets/OWNER/NAME
     pub(crate) repository: Repository,
     #[command(flatten)]
+    connection: Connection,
+}
+
+impl Deref for Remote {
+    type Target = Connection;
+
+    fn deref(&self) -> &Connection {
+        &self.connection
+    }
+}
+
+/// How to reach a hub.
+#[derive(clap::Args)]
+pub(crate) struct Connection {
+    #[command(flatten)]
     hub: HubAddress,
     /// Send a request again if nothing has moved for this long
     #[arg(long, value_name = "TIME", default_value = "30s", value_parser = parse_duration, help_heading = "Hub")]
@@ -49,7 +65,7 @@ pub(crate) struct Remote {
     streams: usize,
 }
 
-impl Remote {
+impl Connection {
     /// A client whose retries `meter` announces.
     pub(crate) fn connect(&self, meter: &Meter) -> Result<Client> {
         let meter = meter.clone();

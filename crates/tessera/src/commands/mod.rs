@@ -13,6 +13,7 @@ mod disks;
 mod etcd;
 mod etcd_groups;
 mod found_disks;
+mod export;
 mod gc;
 mod init;
 mod key;
@@ -48,6 +49,7 @@ pub(crate) enum Command {
     Ls(ls::Args),
     Log(log::Args),
     DefaultBranch(default_branch::Args),
+    Export(export::Args),
     Prune(prune::Args),
     Usage(usage::Args),
     Init(init::Args),
@@ -82,6 +84,7 @@ impl Command {
             Self::Ls(args) => ls::run(args, output).await,
             Self::Log(args) => log::run(args, output).await,
             Self::DefaultBranch(args) => default_branch::run(args, output).await,
+            Self::Export(args) => export::run(args, output).await,
             Self::Prune(args) => prune::run(args, output).await,
             Self::Usage(args) => usage::run(args, output).await,
             Self::Init(args) => init::run(args, output).await,

@@ -1,15 +1,12 @@
 //! Real git and git-lfs through a gateway, in front of a legacy hub whose repositories are git.
 
-use std::path::PathBuf;
-use std::sync::Arc;
+use std::ops::Deref;
 
 use anyhow::{Result, ensure};
 use lab_cluster::{Liar, Lie, Node};
 use lab_driver::{Client, Protocol};
-use lab_legacy_hub::GitBackedHub;
-use lab_scenarios::eventually;
+use lab_scenarios::{GitClone, eventually};
 use serde_json::json;
-use tempfile::TempDir;
 use tessera_chunking::Sha256;
 
 use crate::world::{
@@ -19,31 +16,25 @@ use crate::world::{
 
 pub(crate) const ID: &str = "lab/code";
 
-/// A user's home, with a clone in `work`.
+/// A clone in which the note can be changed.
 #[derive(Clone)]
-pub(crate) struct Checkout(Arc<TempDir>);
+pub(crate) struct Checkout(GitClone);
+
+impl Deref for Checkout {
+    type Target = GitClone;
+
+    fn deref(&self) -> &GitClone {
+        &self.0
+    }
+}
 
 impl Checkout {
     pub(crate) async fn of(world: &World, id: &str, token: &str) -> Result<Self> {
         Self::with(&world.gateway, id, token, "").await
     }
 
-    /// A clone that is made with these options.
     pub(crate) async fn with(gateway: &Node, id: &str, token: &str, options: &str) -> Result<Self> {
-        let (checkout, address) = (Self(TempDir::new()?.into()), gateway.address);
-        let script = format!(
-            "git lfs install; git clone -q {options} http://ada:{token}@{address}/{id} work"
-        );
-        checkout.at_home(&script).await.map(|_| checkout)
-    }
-
-    pub(crate) fn path(&self, path: &str) -> PathBuf {
-        self.0.path().join("work").join(path)
-    }
-
-    /// Runs a script in the clone, and returns the last line of its output.
-    pub(crate) async fn run(&self, script: &str) -> Result<String> {
-        self.at_home(&format!("cd work; {script}")).await
+        GitClone::new(gateway, id, token, options).await.map(Self)
     }
 
     /// Commits a note and pushes it. Returns the commit's id.
@@ -52,14 +43,6 @@ impl Checkout {
             "printf {text} > {NOTE}; git add .; git commit -qm {text}; git push -q {options}; git rev-parse HEAD"
         ))
         .await
-    }
-
-    async fn at_home(&self, script: &str) -> Result<String> {
-        let mut command = GitBackedHub::git_client(self.0.path())?;
-        command.arg("-c").arg(format!("alias.script=!set -e; {script}")).arg("script");
-        let output = tokio::process::Command::from(command).kill_on_drop(true).output().await?;
-        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-        Ok(String::from_utf8(output.stdout)?.lines().last().unwrap_or_default().to_owned())
     }
 }
 
@@ -94,14 +77,14 @@ async fn a_clone_keeps_working_through_the_switch_and_with_the_hub_off() -> Resu
         let by_api = model.push(Protocol::Xet, "main", "api.bin", weights(10 + stage)).await?;
         ensure!(checkout.run("git pull -q; git rev-parse HEAD").await? == by_api.commit);
         // Over a megabyte that git itself carries, which it sends without a length.
-        let work = checkout.0.path().join("work");
+        let work = checkout.path("");
         std::fs::write(work.join("git.bin"), weights(stage))?;
         std::fs::write(work.join("inline.dat"), weights(20 + stage))?;
         checkout.run(&format!("git lfs track git.bin api.bin; git tag -am Note v{stage}")).await?;
         head = checkout.push_note(&format!("stage{stage}"), "--follow-tags").await?;
         ensure_head(&model, &head, &format!("stage{stage}")).await?;
         let fresh = Checkout::of(&world, ID, BOB).await?;
-        ensure!(std::fs::read(fresh.0.path().join("work/git.bin"))? == weights(stage));
+        ensure!(std::fs::read(fresh.path("git.bin"))? == weights(stage));
         match stage {
             1 => copy(&world).await?,
             2 => {

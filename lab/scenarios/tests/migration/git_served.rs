@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use lab_cluster::Node;
 use lab_driver::{Client, Edit, Protocol, Repository};
-use lab_scenarios::overtake;
+use lab_scenarios::{eventually, overtake};
 use serde_json::json;
 use tessera_chunking::Sha256;
 
@@ -227,6 +227,44 @@ async fn no_branch_gets_a_large_file_that_is_absent_or_is_purged_meanwhile() -> 
     ensure!(it.model.info("main").await?["sha"] == before);
     clone.run("git push -q").await?;
     ensure_file(&it.model, "main", "a.bin", &weights(1)).await
+}
+
+#[tokio::test]
+async fn a_pruned_history_is_cloned_and_pushed_to_but_not_tagged() -> Result<()> {
+    let it = Native::start().await?;
+    let clone = it.clone("").await?;
+    for seed in [1, 2] {
+        std::fs::write(clone.path("a.bin"), weights(seed))?;
+        clone.run("git lfs track a.bin; git add .; git commit -qm Step; git push -q").await?;
+    }
+    it.node.operator.run(&["prune", MODEL, "--keep-last", "1", "--yes"]).await?;
+    let other = it.clone("").await?;
+    other.run(IS_SOUND).await?;
+    other.push_note("more", "").await?;
+    ensure_refused(other.run("git push origin HEAD~2:refs/tags/old").await, &["has been pruned"])?;
+    ensure_refused(other.run("git push --force origin HEAD~2:main").await, &["purged or pruned"])?;
+    ensure_file(&it.model, "main", "a.bin", &weights(2)).await
+}
+
+#[tokio::test]
+async fn a_push_obeys_the_quota_and_a_token_that_ends_while_it_is_stored() -> Result<()> {
+    let it = Native::start().await?;
+    let (clone, operator) = (it.clone("").await?, &it.node.operator);
+    let revoke =
+        async { operator.run(&["token", "revoke", &crate::grants::id_of(&it.token)]).await };
+    let gate = it.node.gates.close("push-before-storing")?;
+    ensure!(overtake(gate, clone.push_note("late", ""), revoke).await?.0.is_err());
+    let token = operator.create_token("ada").await?;
+    let clone = Checkout::with(&it.node, MODEL, &token, "").await?;
+    ensure!(clone.run("git rev-list --count HEAD").await? == "1");
+
+    operator.run(&["quota", "set", "ada", "100KB"]).await?;
+    let push = "head -c 400000 /dev/urandom > noise; git add .; git commit -qm Noise; git push";
+    // A gateway learns of a quota within seconds.
+    eventually("the quota refuses a push", async || {
+        Ok(clone.run(push).await.is_err_and(|it| it.to_string().contains("quota")))
+    })
+    .await
 }
 
 #[tokio::test]

@@ -12,6 +12,7 @@ mod damage;
 mod default_branch;
 mod denials;
 mod exhaustion;
+mod export;
 mod first_release;
 mod first_uses;
 mod forgotten;

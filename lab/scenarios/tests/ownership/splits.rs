@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use lab_cluster::{ADMIN_TOKEN, Gates};
 use lab_driver::{Client, Protocol};
 use lab_s3::S3;
+use lab_scenarios::GitClone;
 use lab_scenarios::files::{MIB, noise};
 use reqwest::Method;
 use serde_json::json;
@@ -66,6 +67,40 @@ async fn a_split_that_is_killed_is_run_again_and_keeps_files_blocks_and_rights()
     let (before, model) = (stored(), Client::new(&node.url).token(&token).model("lab/new-0"));
     model.push(Protocol::WholeFile, "main", "alike.bin", [&second[..], b"more"].concat()).await?;
     ensure!(stored() < before + MIB, "the hints were lost");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_clone_goes_on_after_a_restore_and_after_a_split() -> Result<()> {
+    for flags in [&[][..], &["--split"]] {
+        let cell = S3::start().await?;
+        let old = Site::new(&[&cell])?;
+        let new = if flags.is_empty() { Site::new(&[&cell])? } else { larger_site(&cell)? };
+        let (node, weights) = (old.start().await?, noise(1, MIB));
+        push(&node, "weights.bin", &weights).await?;
+        let clone = GitClone::new(&node, "ada/engine", ADMIN_TOKEN, "").await?;
+        // A tree of this size is kept in pieces.
+        let fill =
+            "for n in $(seq 300); do ln -s weights.bin $n; done; git add .; git commit -qm Links";
+        clone.run(&format!("{fill}; git tag -am One v1; git push -q --follow-tags")).await?;
+        let backup = &old.back_up().await?;
+        drop(node);
+        new.run(&[&["restore", backup], flags].concat()).await?;
+        new.run(&["release"]).await?;
+
+        let node = new.start().await?;
+        push(&node, "later.bin", &noise(2, MIB)).await?;
+        let url = format!("http://ada:{ADMIN_TOKEN}@{}/ada/engine", node.address);
+        let work = "git pull -q --ff-only; git rm -q 1; git commit -qm Less; git push -q";
+        clone.run(&format!("git remote set-url origin {url}; {work}")).await?;
+        let (fresh, ids) = (
+            GitClone::new(&node, "ada/engine", ADMIN_TOKEN, "").await?,
+            "git rev-parse HEAD v1 | xargs",
+        );
+        ensure!(fresh.run(&format!("git fsck --strict; {ids}")).await? == clone.run(ids).await?);
+        ensure!(std::fs::read(fresh.path("2"))? == weights);
+        node.operator.run(&["check"]).await?;
+    }
     Ok(())
 }
 
