@@ -151,7 +151,7 @@ impl Catalog {
         store.learn_tenures(|metadata, ids| Box::pin(incarnation::tenures(metadata, ids)));
         let memory = Memory {
             nodes: Cache::with_weighter(CACHED_ITEMS / 4, NODE_CACHE_BYTES, tree::ByWeight),
-            git: git::recent::new_cache(),
+            git: Default::default(),
             heads: Cache::new(CACHED_ITEMS),
             // With so few expected items it has one shard, and the longest history fits.
             dropped: Cache::with_weighter(32, DROPPED_CACHE_BYTES, squash::ByCommits),

@@ -21,7 +21,7 @@ impl Catalog {
             let is_sound = match record.value {
                 Stored::File(file) => file.blob.0 == id.0,
                 Stored::Exact(kind, cut) => {
-                    match cut.join(&mut Held::new(&self.metadata, repository)).await {
+                    match cut.join(&mut Held::new(&self.metadata, repository), None).await {
                         Err(Error::BrokenHistory) => false,
                         Err(error) => return Err(error),
                         Ok(bytes) => {

@@ -221,7 +221,7 @@ impl GitDraft {
     /// Call it once the commit is stored.
     pub(crate) fn remember(self, catalog: &Catalog, repository: RepositoryId) {
         for (_, id, recent) in self.recent {
-            catalog.memory.git.insert((repository, id), recent);
+            catalog.memory.git.objects.insert((repository, id), recent);
         }
     }
 }
@@ -264,6 +264,7 @@ impl super::GitWriter<'_> {
         }
         for (id, piece) in pieces.into_iter().filter(|it| !stored.contains(&it.0)) {
             self.batch.put(&Piece::key(self.repository, &id), &piece);
+            self.catalog.memory.git.pieces.insert(id, piece.copy());
             self.make_room().await?;
         }
         self.batch.put(&Stored::key(self.repository, id), &Stored::Exact(kind, cut));

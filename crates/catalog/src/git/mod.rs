@@ -157,12 +157,7 @@ impl Catalog {
         repository: RepositoryId,
         ids: &[GitId],
     ) -> Result<Vec<Option<GitObject>>> {
-        let (mut reader, mut objects) =
-            (self.git_reader(repository), Vec::with_capacity(ids.len()));
-        for (id, is_there) in ids.iter().zip(reader.prepare(ids).await?) {
-            objects.push(if is_there { reader.get(*id).await? } else { None });
-        }
-        Ok(objects)
+        self.git_reader(repository).get_all(ids).await
     }
 
     /// Those of these ids that the table lacks.

@@ -8,6 +8,7 @@ use tessera_store::RepositoryId;
 
 use super::GitKind;
 use super::reader::{Held, Holdable};
+use super::recent::PieceCache;
 use crate::{Error, Result};
 
 pub(super) const MOST_BYTES: usize = 4096;
@@ -34,6 +35,11 @@ impl Holdable for Piece {
 }
 
 impl Piece {
+    /// One that keeps no larger buffer alive.
+    pub(super) fn copy(&self) -> Self {
+        Self(Bytes::copy_from_slice(&self.0))
+    }
+
     pub(super) fn key(repository: RepositoryId, id: &[u8]) -> Key<Self> {
         repository.key().with(id)
     }
@@ -74,11 +80,23 @@ impl Cut {
     }
 
     /// The object's bytes.
-    pub(super) async fn join(self, pieces: &mut Held<Piece>) -> Result<Bytes> {
+    pub(super) async fn join(
+        self,
+        pieces: &mut Held<Piece>,
+        cache: Option<&PieceCache>,
+    ) -> Result<Bytes> {
         let mut bytes = self.top;
         for _ in 0..self.depth {
-            let mut lower = BytesMut::new();
-            for piece in pieces.get(&Vec::from_iter(bytes.chunks(ID_BYTES))).await? {
+            let ids = bytes.as_chunks::<ID_BYTES>().0;
+            let cached = Vec::from_iter(ids.iter().map(|id| cache?.get(id)));
+            let cold =
+                ids.iter().zip(&cached).filter_map(|(id, it)| it.is_none().then_some(&id[..]));
+            let (mut read, mut lower) =
+                (pieces.get(&Vec::from_iter(cold)).await?.into_iter(), BytesMut::new());
+            for (id, cached) in ids.iter().zip(cached) {
+                let keep =
+                    |piece: &Piece| cache.into_iter().for_each(|it| it.insert(*id, piece.copy()));
+                let piece = cached.or_else(|| read.next().flatten().inspect(keep));
                 lower.extend_from_slice(&piece.ok_or(Error::BrokenHistory)?.0);
             }
             bytes = lower.freeze();

@@ -4,6 +4,7 @@
 //! proved long, each call therefore brings a page of the table too.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tessera_metadata::{Error as MetadataError, Key, Metadata, Record};
@@ -11,6 +12,7 @@ use tessera_runtime::{ErrorKind, charge, patiently};
 use tessera_store::RepositoryId;
 
 use super::pieces::Piece;
+use super::recent::PieceCache;
 use super::{GitObject, READ_AT_ONCE, Stored};
 use crate::{Catalog, GitId, Result};
 
@@ -103,6 +105,7 @@ impl<R: Holdable> Held<R> {
 pub struct GitReader {
     objects: Held<Stored>,
     pieces: Held<Piece>,
+    pub(super) cache: Option<Arc<PieceCache>>,
 }
 
 impl Catalog {
@@ -112,6 +115,7 @@ impl Catalog {
         GitReader {
             objects: Held::new(metadata, repository),
             pieces: Held::new(metadata, repository),
+            cache: None,
         }
     }
 }
@@ -128,12 +132,21 @@ impl GitReader {
         Ok(present)
     }
 
+    pub(super) async fn get_all(&mut self, ids: &[GitId]) -> Result<Vec<Option<GitObject>>> {
+        let mut objects = Vec::with_capacity(ids.len());
+        for (id, is_there) in ids.iter().zip(self.prepare(ids).await?) {
+            objects.push(if is_there { self.get(*id).await? } else { None });
+        }
+        Ok(objects)
+    }
+
     /// What the table has for an id.
     pub async fn get(&mut self, id: GitId) -> Result<Option<GitObject>> {
         Ok(match self.objects.get(&[&id.0]).await?.pop().flatten() {
-            Some(Stored::Exact(kind, cut)) => {
-                Some(GitObject::Exact(kind, cut.join(&mut self.pieces).await?))
-            }
+            Some(Stored::Exact(kind, cut)) => Some(GitObject::Exact(
+                kind,
+                cut.join(&mut self.pieces, self.cache.as_deref()).await?,
+            )),
             Some(Stored::File(file)) => Some(GitObject::File(file)),
             None => None,
         })

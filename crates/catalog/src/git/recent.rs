@@ -3,6 +3,8 @@
 //!
 //! Nothing is served from here, since it may hold a `.gitattributes` that has been purged.
 
+use std::sync::Arc;
+
 use bytes::{Bytes, BytesMut};
 use futures::TryStreamExt;
 use quick_cache::Weighter;
@@ -12,10 +14,13 @@ use tessera_metadata::{Key, Record};
 use tessera_runtime::ErrorKind;
 use tessera_store::{RepositoryId, Root, Unrooted};
 
+use super::pieces::{Piece, PieceId};
+use super::reader::Holdable;
 use super::{GitKind, GitObject, pieces};
 use crate::{Catalog, CommitId, Error, File, GitId, Result};
 
-const CACHE_BYTES: u64 = 64 << 20;
+/// For each of the two caches.
+const CACHE_BYTES: u64 = 32 << 20;
 const TIP_BYTES: usize = 8 << 10;
 /// A longer `.gitattributes` is not read.
 const ATTRIBUTES_BYTES: u64 = 1 << 20;
@@ -28,7 +33,15 @@ pub(crate) struct Recent {
     pub(super) has_pieces: bool,
 }
 
-pub(crate) type RecentCache = Cache<(RepositoryId, GitId), Recent, ByBytes>;
+/// What a node keeps.
+pub(crate) struct RecentCache {
+    pub(super) objects: Cache<(RepositoryId, GitId), Recent, ByBytes>,
+    /// So that it reads only what another node has changed in a large folder. An id is only ever learnt from a
+    /// repository's own records, so one cache can serve all repositories.
+    pub(super) pieces: Arc<PieceCache>,
+}
+
+pub(super) type PieceCache = Cache<PieceId, Piece, ByBytes>;
 
 #[derive(Clone)]
 pub(crate) struct ByBytes;
@@ -39,9 +52,20 @@ impl Weighter<(RepositoryId, GitId), Recent> for ByBytes {
     }
 }
 
-/// With so few expected items it has few shards, and the tree of a very large folder fits.
-pub(crate) fn new_cache() -> RecentCache {
-    Cache::with_weighter(256, CACHE_BYTES, ByBytes)
+impl Weighter<PieceId, Piece> for ByBytes {
+    fn weight(&self, _: &PieceId, piece: &Piece) -> u64 {
+        piece.bytes() as u64 + 128
+    }
+}
+
+impl Default for RecentCache {
+    fn default() -> Self {
+        Self {
+            // With so few expected items it has few shards, and the tree of a very large folder fits.
+            objects: Cache::with_weighter(128, CACHE_BYTES, ByBytes),
+            pieces: Cache::with_weighter(CACHE_BYTES as usize / 2048, CACHE_BYTES, ByBytes).into(),
+        }
+    }
 }
 
 /// What the next commit on a branch needs of the last. It counts only while the branch stands at `commit`.
@@ -81,22 +105,33 @@ impl Tip {
     pub(super) fn remember(&self, catalog: &Catalog, repository: RepositoryId) {
         for (kind, bytes) in &self.objects {
             let recent = Recent { bytes: bytes.clone(), has_pieces: false };
-            catalog.memory.git.insert((repository, GitId::of(*kind, bytes)), recent);
+            catalog.memory.git.objects.insert((repository, GitId::of(*kind, bytes)), recent);
         }
     }
 }
 
 #[tessera_runtime::boxed]
 impl Catalog {
+    async fn recent_objects(
+        &self,
+        repository: RepositoryId,
+        ids: &[GitId],
+    ) -> Result<Vec<Option<GitObject>>> {
+        let mut reader = self.git_reader(repository);
+        reader.cache = Some(self.memory.git.pieces.clone());
+        reader.get_all(ids).await
+    }
+
     /// Trees that the table must have.
     pub(super) async fn recent_trees(
         &self,
         repository: RepositoryId,
         ids: &[GitId],
     ) -> Result<Vec<Recent>> {
-        let cached = Vec::from_iter(ids.iter().map(|id| self.memory.git.get(&(repository, *id))));
+        let cached =
+            Vec::from_iter(ids.iter().map(|id| self.memory.git.objects.get(&(repository, *id))));
         let cold = ids.iter().zip(&cached).filter_map(|(id, it)| it.is_none().then_some(*id));
-        let mut read = self.git_objects(repository, &Vec::from_iter(cold)).await?.into_iter();
+        let mut read = self.recent_objects(repository, &Vec::from_iter(cold)).await?.into_iter();
         let tree = |(id, cached): (&GitId, Option<Recent>)| {
             if let Some(cached) = cached {
                 return Ok(cached);
@@ -105,7 +140,7 @@ impl Catalog {
                 return Err(Error::BrokenHistory);
             };
             let tree = Recent { bytes, has_pieces: true };
-            self.memory.git.insert((repository, *id), tree.clone());
+            self.memory.git.objects.insert((repository, *id), tree.clone());
             Ok(tree)
         };
         ids.iter().zip(cached).map(tree).collect()
@@ -117,10 +152,10 @@ impl Catalog {
         repository: RepositoryId,
         id: GitId,
     ) -> Result<Option<Recent>> {
-        if let Some(cached) = self.memory.git.get(&(repository, id)) {
+        if let Some(cached) = self.memory.git.objects.get(&(repository, id)) {
             return Ok(Some(cached));
         }
-        let recent = match self.git_objects(repository, &[id]).await?.pop().flatten() {
+        let recent = match self.recent_objects(repository, &[id]).await?.pop().flatten() {
             Some(GitObject::Exact(_, bytes)) => Some(Recent { bytes, has_pieces: true }),
             Some(GitObject::File(file)) => {
                 let text = self.attributes_in(repository, file, &Unrooted::default()).await?;
@@ -128,7 +163,7 @@ impl Catalog {
             }
             None => return Err(Error::BrokenHistory),
         };
-        Ok(recent.inspect(|it| self.memory.git.insert((repository, id), it.clone())))
+        Ok(recent.inspect(|it| self.memory.git.objects.insert((repository, id), it.clone())))
     }
 
     /// The same for one of the catalog's files, which may be among the `inline` files of a new commit.
@@ -141,7 +176,7 @@ impl Catalog {
         if file.lfs || file.size > ATTRIBUTES_BYTES {
             return Ok(None);
         }
-        if let Some(cached) = self.memory.git.get(&(repository, GitId(file.blob.0))) {
+        if let Some(cached) = self.memory.git.objects.get(&(repository, GitId(file.blob.0))) {
             return Ok(Some(cached.bytes));
         }
         let root = match inline.get(&file.sha256) {

@@ -27,17 +27,23 @@ async fn a_commit_costs_what_it_changes() {
     let mut costs = Vec::new();
     for files in [1_000, 100_000] {
         let world = world_with(files).await;
-        let change = put("data/train/part-0000500-of-9999999.parquet", world.upload("new").await);
-        costs.push(cold_commit(&world, change).await);
+        let path = "data/train/part-0000500-of-9999999.parquet";
+        let cold = cold_commit(&world, put(path, world.upload("new").await)).await;
+        // This node has seen the folder before, but not since the other changed it.
+        let next = proposal([put(path, world.upload("newer").await)]);
+        world.engine.take_cost();
+        world.catalog.commit(&world.repository, &next).await.unwrap();
+        costs.push([cold, world.engine.take_cost()]);
     }
-    let [small, large] = costs[..] else { unreachable!() };
-    assert_eq!((small.commits, large.commits), (1, 1));
-    assert!(
-        large.written_bytes < 15_000 && large.written_bytes < 2 * small.written_bytes,
-        "{costs:?}"
-    );
-    // A cold node reads git's tree of the folder whole, in calls that it makes together.
-    assert!(large.reads < 3 * small.reads, "{costs:?}");
+    println!("{costs:?}");
+    let [[cold_small, small], [cold_large, large]] = costs[..] else { unreachable!() };
+    for (small, large) in [(cold_small, cold_large), (small, large)] {
+        assert_eq!((small.commits, large.commits), (1, 1));
+        assert!(large.written_bytes < 15_000 && large.written_bytes < 2 * small.written_bytes);
+    }
+    assert!(large.reads < 2 * small.reads);
+    // A node's first commit to a folder reads git's tree of it whole, in calls that it makes together.
+    assert!(cold_large.reads < 3 * cold_small.reads);
 }
 
 #[tokio::test]
