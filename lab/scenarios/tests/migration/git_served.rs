@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use lab_cluster::Node;
 use lab_driver::{Client, Edit, Protocol, Repository};
 use lab_scenarios::{eventually, overtake};
+use reqwest::Method;
 use serde_json::json;
 use tessera_chunking::Sha256;
 
@@ -189,6 +190,25 @@ async fn tags_branches_and_forced_pushes_go_both_ways() -> Result<()> {
     ensure_head(model, &clone.push_note("other", "--force").await?, "other").await?;
     ensure_file(model, &first, NOTE, b"first").await?;
     ensure_refused(it.strangers_clone("").await?.push_note("bob", "").await, &["may not write"])
+}
+
+#[tokio::test]
+async fn curl_resumes_no_download_of_a_file_that_a_forced_push_has_replaced() -> Result<()> {
+    let it = Native::start().await?;
+    let clone = it.clone("").await?;
+    let resumes = async || {
+        let request =
+            it.model.client().request(Method::GET, &format!("/{MODEL}/resolve/main/{NOTE}"));
+        let reply =
+            request.header("user-agent", "curl/8.5.0").header("range", "bytes=2-").send().await?;
+        anyhow::Ok(reply.status().as_u16() < 400)
+    };
+    clone.push_note("first", "").await?;
+    ensure!(resumes().await?);
+    clone.run("git reset -q --hard HEAD~").await?;
+    clone.push_note("other", "--force").await?;
+    ensure!(!resumes().await?, "two versions would be joined");
+    Ok(())
 }
 
 #[tokio::test]

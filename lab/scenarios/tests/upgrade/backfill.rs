@@ -5,7 +5,7 @@ use futures::TryStreamExt;
 use lab_cluster::ADMIN_TOKEN;
 use lab_driver::{Client, Protocol};
 use lab_scenarios::fixture::{self, Fixture};
-use lab_scenarios::{ensure_file, eventually};
+use lab_scenarios::{GitClone, ensure_file, eventually};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tessera_metadata::{Key, Record};
@@ -94,4 +94,32 @@ async fn workers_fetch_the_git_objects_of_what_an_earlier_release_has_switched_o
         .await?;
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn git_clones_and_pushes_to_what_an_earlier_release_has_committed() -> Result<()> {
+    let fixture = Fixture::unpack("0.2.0", &[]).await?;
+    let node = fixture.node().start().await?;
+    let theirs = Client::new(&fixture.legacy.url).token("hf_ada").model("ada/switched");
+    let at_switch = theirs.info("main").await?["sha"].as_str().unwrap_or_default().to_owned();
+    for id in ["ada/switched", "cat/native"] {
+        // Each has a purged large file.
+        let clone = || GitClone::new(&node, id, ADMIN_TOKEN, "--no-checkout");
+        eventually("it can be cloned", async || Ok(clone().await.is_ok())).await?;
+        let (clone, model) = (clone().await?, Client::new(&node.url).token(ADMIN_TOKEN).model(id));
+        if id == "ada/switched" {
+            clone.run(&format!("git merge-base --is-ancestor {at_switch} HEAD~")).await?;
+        }
+        let commit = "git read-tree HEAD; echo new > new; git add new; git commit -qm New";
+        let pushed = clone
+            .run(&format!("git fsck --strict; {commit}; git push -q; git rev-parse HEAD"))
+            .await?;
+        let log = model.commits("main").await?;
+        ensure!(
+            log[0]["id"] == pushed
+                && log.len().to_string() == clone.run("git rev-list --count HEAD").await?
+        );
+    }
+    fixture.ensure_whole(&node.url).await?;
+    node.operator.run(&["check"]).await.map(drop)
 }
