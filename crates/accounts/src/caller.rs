@@ -337,6 +337,13 @@ impl Caller {
             && member.joined_role(owner, origin) < Some(access)
     }
 
+    /// Whether this access under `owner` rests on a legacy token whose limits only trials can show.
+    pub fn depends_on_trials(&self, access: Access, owner: &str, origin: Origin) -> bool {
+        self.member().is_some_and(|member| {
+            member.token.needs_trials() && member.joined_role(owner, origin) < Some(access)
+        })
+    }
+
     /// Whether their token lacks this access to what was rescued under `owner` without grants.
     pub fn is_untried_in_rescued(&self, access: Access, owner: &str, origin: Origin) -> bool {
         self.member().is_some_and(|member| {

@@ -81,7 +81,7 @@ pub struct Token {
 }
 
 impl Record for Token {
-    // A token's trial is recorded before the switch.
+    // A token's trial is recorded before its repository ceases to await it.
     const TABLE: &'static str = tessera_metadata::table!("token", ByKey, copied_last = 60);
 }
 
@@ -176,7 +176,9 @@ impl Accounts {
 
     /// [`Self::token`] for each of `ids`, in two reads of each partition.
     pub async fn tokens_of(&self, ids: &[TokenId]) -> Result<Vec<Option<Token>>> {
-        let mut tokens = self.stored_tokens(ids).await?;
+        let keys = Vec::from_iter(ids.iter().map(|id| self.token_key(*id)));
+        let found = self.metadata.get_many(&keys).await?;
+        let mut tokens = Vec::from_iter(found.into_iter().map(|it| it.map(|it| it.value)));
         // They are read last, since a ceiling is written before a record that relies on it.
         let keys = Vec::from_iter(ids.iter().map(|id| self.ceiling_key(*id)));
         for (token, ceiling) in tokens.iter_mut().zip(self.metadata.get_many(&keys).await?) {
@@ -185,18 +187,6 @@ impl Accounts {
             }
         }
         Ok(tokens)
-    }
-
-    /// [`Token::gains`] for each of `ids` that has a record, in one read of each partition.
-    pub async fn gains_of(&self, ids: &[TokenId]) -> Result<Vec<Option<u32>>> {
-        Ok(self.stored_tokens(ids).await?.iter().map(|it| it.as_ref().map(Token::gains)).collect())
-    }
-
-    /// Without their ceilings.
-    async fn stored_tokens(&self, ids: &[TokenId]) -> Result<Vec<Option<Token>>> {
-        let keys = Vec::from_iter(ids.iter().map(|id| self.token_key(*id)));
-        let found = self.metadata.get_many(&keys).await?;
-        Ok(found.into_iter().map(|it| it.map(|it| it.value)).collect())
     }
 
     /// Every token, valid or not, by user and age. This reads every partition, so it is for

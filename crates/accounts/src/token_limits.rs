@@ -59,11 +59,6 @@ impl Accounts {
         .await
     }
 
-    /// Whether the operator has set any limit on this token.
-    pub async fn has_ceiling(&self, id: TokenId) -> Result<bool> {
-        Ok(self.metadata.get(&self.ceiling_key(id)).await?.is_some())
-    }
-
     /// The organisations in which the operator has said that this token may only read.
     pub async fn reads_only_in(&self, id: TokenId) -> Result<BTreeSet<String>> {
         let ceiling = self.metadata.get(&self.ceiling_key(id)).await?;

@@ -68,16 +68,20 @@ impl Token {
         self.access_under(owner).filter(|_| counts)
     }
 
-    /// Where it has yet to be tried, if anywhere. A scope that the operator has stated needs no trial.
+    /// Whether it is the legacy hub's, and the operator has not stated its scope.
+    pub fn needs_trials(&self) -> bool {
+        self.adoption.as_ref().is_some_and(|it| it.extent != RightsAccuracy::Stated)
+    }
+
+    /// Where it has yet to be tried, if anywhere.
     pub fn untried(&self) -> Option<&UnverifiedScope> {
-        let untried =
-            &self.adoption.as_ref().filter(|it| it.extent != RightsAccuracy::Stated)?.untried;
+        let untried = &self.adoption.as_ref().filter(|_| self.needs_trials())?.untried;
         (!untried.owners.is_empty() || !untried.repositories.is_empty()).then_some(untried)
     }
 
     /// The most that it may do in a repository of this owner's that was rescued without grants.
     pub(crate) fn limit_after_rescue(&self, owner: &str) -> Option<Access> {
-        let adoption = self.adoption.as_ref().filter(|it| it.extent != RightsAccuracy::Stated);
+        let adoption = self.adoption.as_ref().filter(|_| self.needs_trials());
         let limit = adoption.and_then(|it| it.untried.in_rescued.get(owner));
         limit.copied().unwrap_or(Some(Access::Write))
     }

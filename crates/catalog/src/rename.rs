@@ -69,6 +69,7 @@ impl Catalog {
             // Under another owner it counts as made here, and only that owner's people have rights in it.
             if name.owner() == fenced.name.owner() {
                 record.keeps_hub_rights = fenced.is_from_the_hub();
+                record.awaits_trials = fenced.awaits_trials;
                 record.made_for_local = fenced.made_for_local;
                 record.is_rescued = fenced.is_rescued;
                 record.grants.clone_from(&fenced.grants);

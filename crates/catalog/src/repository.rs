@@ -97,6 +97,9 @@ pub struct RepositoryRecord {
     pub on_the_hub: Option<Box<(RepositoryName, String)>>,
     /// Whether it came from the legacy hub, and has been renamed here without changing its owner.
     pub keeps_hub_rights: bool,
+    /// Whether it has switched, and its owner's legacy tokens have yet to be tried on it. Until then each
+    /// needs the legacy hub's yes.
+    pub awaits_trials: bool,
 }
 
 impl Record for RepositoryRecord {
@@ -121,6 +124,7 @@ impl RepositoryRecord {
             fenced_for: None,
             on_the_hub: None,
             keeps_hub_rights: false,
+            awaits_trials: false,
         }
     }
 
@@ -357,6 +361,7 @@ impl Catalog {
                 fenced_for: None,
                 on_the_hub: None,
                 keeps_hub_rights: false,
+                awaits_trials: false,
             };
             let mut transaction = Transaction::new(id.partition());
             also(&mut transaction, &mut record);

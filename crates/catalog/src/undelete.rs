@@ -13,9 +13,9 @@ use tessera_store::{CanBeUndeleted, RepositoryId, Retired};
 use crate::rename::Inherited;
 use crate::{
     Acknowledged, AppliedAnew, Catalog, CorruptPartial, DroppedCommit, EarlyPurge, Error,
-    ExpectedReturn, ForwardedCommit, ImportedRef, LateCommit, MissingFile, Pending, PinnedCommit,
-    Ref, RefChange, RefsWritten, Repository, RepositoryName, RepositoryRecord, Result, RevivedRef,
-    TagMessage,
+    ExpectedReturn, ForwardedCommit, ImportedRef, LateCommit, MAX_ATTEMPTS, MissingFile, Pending,
+    PinnedCommit, Ref, RefChange, RefsWritten, Repository, RepositoryName, RepositoryRecord,
+    Result, RevivedRef, TagMessage,
 };
 
 /// Leads from a deleted incarnation to the one as which it came back. It is never cleared.
@@ -93,18 +93,41 @@ impl Catalog {
     }
 
     /// What an incarnation is now, after any renames and undeletes, unless that has been deleted.
-    pub async fn follow(&self, mut id: RepositoryId) -> Result<Option<Repository>> {
+    pub async fn follow(&self, id: RepositoryId) -> Result<Option<Repository>> {
+        Ok(self.follow_to_the_end(id).await?.filter(|it| !it.deleted))
+    }
+
+    /// The same, or else its **tombstone** if that can still be undeleted.
+    pub async fn follow_to_the_end(&self, mut id: RepositoryId) -> Result<Option<Repository>> {
         loop {
-            if let Some(found) = self.find(id).await? {
-                return Ok(Some(found));
+            let found = match self.name_of(id).await? {
+                Some(name) => self.lookup(&name).await?.filter(|it| it.id == id),
+                None => None,
+            };
+            if found.as_ref().is_some_and(|it| !it.deleted) {
+                return Ok(found);
             }
-            let keys = (id.key::<Retired>(), id.key::<UndeletedAs>());
-            let (retired, undeleted) = self.metadata.get_together(keys).await?;
+            let keys = (id.key::<Retired>(), id.key::<UndeletedAs>(), id.key::<CanBeUndeleted>());
+            let (retired, undeleted, mark) = self.metadata.get_together(keys).await?;
             match retired.and_then(|it| it.value.heir).or(undeleted.map(|it| it.value.0)) {
                 Some(next) => id = next,
-                None => return Ok(None),
+                None => return Ok(found.filter(|_| mark.is_some())),
             }
         }
+    }
+
+    /// Records that the legacy tokens have been tried on a repository, whatever it has become since it was `seen`.
+    pub async fn end_trials(&self, seen: &Repository) -> Result<()> {
+        for _ in 0..MAX_ATTEMPTS {
+            let now = self.follow_to_the_end(seen.id).await?;
+            let Some(now) = now.filter(|it| it.awaits_trials) else { return Ok(()) };
+            let record = RepositoryRecord { awaits_trials: false, ..now.record.clone() };
+            let transaction = self.replacing(&now.name, Some(&now), &record);
+            if self.metadata.commit(transaction).await?.is_committed() {
+                return Ok(());
+            }
+        }
+        Err(Error::Contended)
     }
 
     /// Gives the pending incarnation `to` all but the files. No lost write of a ref can land once it is named.

@@ -313,7 +313,7 @@ impl Migration {
             )),
             first_uses: Arc::default(),
             permits: Arc::default(),
-            limits_seen: Arc::new(Cache::new(CACHED_ITEMS)),
+            records_seen: Arc::new(Cache::new(CACHED_ITEMS)),
             exceptions: exceptions.clone(),
             kept_tokens: kept_tokens.clone(),
             rounds: Arc::default(),

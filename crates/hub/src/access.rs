@@ -338,14 +338,13 @@ impl Hub {
 
     /// Whether a listing may show a private repository to the caller. While their token's trials are
     /// under way that is not known, and a listing without it would be a wrong answer.
-    pub fn may_list(
+    pub async fn may_list(
         &self,
         caller: &Caller,
         name: &RepositoryName,
         origin: Origin,
-        switched: Option<&RepositoryRecord>,
+        switched: Option<&Repository>,
     ) -> Result<bool> {
-        let is_untried = switched.is_some_and(|it| is_untried(caller, name, it, Access::Read));
         let name = name.to_string();
         if let Some(grants) = switched.and_then(|it| it.grants.as_ref()) {
             return Ok(caller.may_with(grants, Access::Read, &name, origin));
@@ -354,8 +353,27 @@ impl Hub {
             switched.is_some() && caller.awaits_trial(Access::Read, &name, Origin::Here);
         match caller.may(Access::Read, &name, origin) {
             true if is_under_way && self.upstream().is_some() => Err(Error::TokenUntried),
-            may => Ok(may && !is_untried),
+            true if let Some(it) = switched => self.passes_trial(caller, it, Access::Read).await,
+            may => Ok(may),
         }
+    }
+
+    /// Whether no missing trial keeps the caller from this access, for an answer that may leave the repository
+    /// out. Where every token has yet to be tried, that would be a wrong answer, so the legacy hub is asked.
+    pub(crate) async fn passes_trial(
+        &self,
+        caller: &Caller,
+        repository: &Repository,
+        access: Access,
+    ) -> Result<bool> {
+        if !is_untried(caller, &repository.name, repository, access) {
+            return Ok(true);
+        }
+        let Some(upstream) = self.upstream().filter(|_| repository.awaits_trials) else {
+            return Ok(false);
+        };
+        let trial = hold(|| upstream.try_for_request(caller, repository, access));
+        timed(Phase::Token, Box::pin(trial)).await?.ok_or(Error::TokenUntried)
     }
 
     /// The record, corrected if the caller relies on its being public and the legacy hub has
@@ -655,7 +673,7 @@ pub(crate) fn awaits_trial(caller: &Caller, repository: &Repository, access: Acc
         && is_untried(caller, &repository.name, repository, access)
 }
 
-pub(crate) fn is_untried(
+fn is_untried(
     caller: &Caller,
     name: &RepositoryName,
     record: &RepositoryRecord,
@@ -668,6 +686,7 @@ pub(crate) fn is_untried(
     let theirs = record.on_the_hub.as_ref().filter(|_| record.keeps_hub_rights);
     let name = theirs.map_or(name, |it| &it.0);
     caller.awaits_trial(access, &name.to_string(), origin)
+        || record.awaits_trials && caller.depends_on_trials(access, name.owner(), origin)
         || record.is_rescued && caller.is_untried_in_rescued(access, name.owner(), origin)
 }
 

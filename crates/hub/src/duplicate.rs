@@ -26,7 +26,7 @@ use tessera_metadata::Key;
 use tessera_runtime::fault;
 use tessera_store::Purged;
 
-use crate::access::{admit_writer, is_untried, may};
+use crate::access::{admit_writer, may};
 use crate::concurrent_delete::says_retired;
 use crate::pending_copy::{PendingCopy, repeat};
 use crate::upstream::Creation;
@@ -133,10 +133,12 @@ impl Hub {
         }
         let caller = self.after_trials(self.as_of_now(caller).await?).await?;
         admit_writer(&caller, to)?;
-        let right = [Access::Write, Access::Read].into_iter().find(|&access| {
-            may(&caller, access, &source) && !is_untried(&caller, from, &source, access)
-        });
-        Ok((source, right))
+        for access in [Access::Write, Access::Read] {
+            if may(&caller, access, &source) && self.passes_trial(&caller, &source, access).await? {
+                return Ok((source, Some(access)));
+            }
+        }
+        Ok((source, None))
     }
 }
 

@@ -228,8 +228,8 @@ impl Hub {
                 if it.fenced_for.is_some() && self.catalog.find(it.id).await?.is_none() {
                     continue;
                 }
-                let switched = it.authority.is_switched().then_some(&it.record);
-                if !it.private || self.may_list(caller, &it.name, origin_of(&it), switched)? {
+                let switched = it.authority.is_switched().then_some(&it);
+                if !it.private || self.may_list(caller, &it.name, origin_of(&it), switched).await? {
                     shown.push(it);
                 }
             }

@@ -9,7 +9,7 @@ use tessera_accounts::{Access, Caller};
 use tessera_catalog::{Kind, Repository, RepositoryName};
 use tessera_runtime::charge;
 
-use crate::access::{is_untried, may};
+use crate::access::may;
 use crate::{Error, Hub, Result};
 
 const NAMES_AT_ONCE: usize = 500;
@@ -52,16 +52,18 @@ impl Hub {
         for kind in Kind::ALL {
             let mut after = None;
             loop {
-                let mut page =
+                let page =
                     self.catalog.list(kind, Some(account), after.as_ref(), NAMES_AT_ONCE).await?;
                 after = page.get(NAMES_AT_ONCE - 1).map(|last| last.name.clone());
-                page.retain(|it| {
-                    !it.deleted
-                        && may(caller, Access::Read, it)
-                        && !is_untried(caller, &it.name, it, Access::Read)
-                });
-                charge(page.len() * ENTRY_BYTES).await;
-                let counts = stream::iter(page).map(|it| self.count(it)).buffered(COUNTS_AT_ONCE);
+                let mut shown = Vec::new();
+                for it in page.into_iter().filter(|it| !it.deleted && may(caller, Access::Read, it))
+                {
+                    if self.passes_trial(caller, &it, Access::Read).await? {
+                        shown.push(it);
+                    }
+                }
+                charge(shown.len() * ENTRY_BYTES).await;
+                let counts = stream::iter(shown).map(|it| self.count(it)).buffered(COUNTS_AT_ONCE);
                 repositories.extend(counts.boxed().try_collect::<Vec<_>>().await?);
                 if after.is_none() {
                     break;

@@ -19,6 +19,7 @@
 //! | Job | Its code | Started by | It uses |
 //! |---|---|---|---|
 //! | A hub's takeover | `hub-takeover/src/work/` | `work_on` | [`queue`], [`Rates`] |
+//! | Trying tokens after a switch | `hub-takeover/src/rights/sweep.rs` | `work_on` | [`queue`], [`Rates`] |
 //! | Revalidating legacy tokens | `hub-takeover/src/rights/revalidation.rs` | `watch_tokens` | [`Lease`], [`Rates`] |
 //! | A bucket's takeover | `bucket-takeover/src/work/` | `work_on` | [`Lease`], [`Rates`], [`backoff`] |
 //! | Collection | `collector/src/run.rs` | `keep_collecting` | [`RecurringJob`], [`Lease`] |

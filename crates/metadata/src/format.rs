@@ -64,6 +64,7 @@ impl FormatLevel {
     /// - the guides under repositories' names, which an older node would not delete with them
     /// - git's objects, which an older node would drop in a rename
     /// - the cell on the store's own disks, with its tables and the names that carry a volume
+    /// - the mark of a switched repository that awaits the trials of tokens, and the jobs that make those
     pub const FIVE: Self = Self(5);
 
     /// The highest level that this release knows.

@@ -79,7 +79,8 @@ impl Seals {
     }
 
     /// Takes authority for good, if the seal still stands. `hide` also makes the repository private.
-    pub async fn take_authority(&self, seal: &Seal, hide: bool) -> Result<()> {
+    /// Returns its record, which awaits the trials of its owner's tokens.
+    pub async fn take_authority(&self, seal: &Seal, hide: bool) -> Result<Repository> {
         assert!(is_sealed(&seal.0), "a switch needs a seal");
         let mut sealed = seal.0.clone();
         if fault::planted("BUG_SWITCH_ON_STATE") {
@@ -87,9 +88,10 @@ impl Seals {
         }
         sealed.record.private |= hide;
         sealed.record.gated = false;
+        sealed.record.awaits_trials = true;
         let legacy_id = sealed.authority.legacy_id().map(str::to_owned);
         let switched = self.step(&sealed, Authority::Switched { legacy_id }).await?;
-        switched.map(drop).ok_or(Error::Overtaken)
+        switched.ok_or(Error::Overtaken)
     }
 
     /// Reads a name's record, and waits for the outcome of any seal that it finds.

@@ -98,9 +98,8 @@ impl Node {
             settings.pack_bytes = (one_of(&[1, 2, 4, 4]) * BLOCK_BYTES) as u64;
         }
         let store = Store::new(metadata, objects, settings);
-        let keeps_tokens = world.call_log.as_ref().is_some_and(|log| log.counts_trips());
         let accounts = Accounts::new(store.metadata().clone(), [TOKEN])
-            .with_legacy_operator(keeps_tokens.then_some("hf_operator"));
+            .with_legacy_operator(world.call_log.as_ref().map(|_| "hf_operator"));
         let caller = at_once(accounts.authenticate(TOKEN)).expect("it is the operator's");
         let signer = at_once(Signer::open(&world.truth));
         let hub = Hub::new(

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use lab_data::{Overlap, Recipe};
 use lab_simulation::costs::{
-    Call, MIGRATED_FILES, Protocol, Pull, Service, Trips, count_calls, count_trips, throughput,
-    time_to_full_speed, time_with_the_last_worker,
+    Call, Cost, MIGRATED_FILES, Protocol, Pull, Service, Trips, count_calls, count_trips,
+    count_with_tokens, throughput, time_to_full_speed, time_with_the_last_worker,
 };
 
 #[test]
@@ -87,6 +87,22 @@ fn each_request_of_a_cold_pull_keeps_to_its_round_trips() {
         }
     }
     assert!(wrong.is_empty(), "{wrong}");
+}
+
+/// `tessera-lab measure many-tokens` compares ten thousand with a million.
+#[test]
+fn a_switch_a_pull_and_a_new_token_cost_the_same_beside_many_tokens() {
+    let (few, many) = (count_with_tokens(10), count_with_tokens(6000));
+    let calls = |cost: &Cost| cost.0.len();
+    for (few, many) in
+        [(&few.switch, &many.switch), (&few.pull, &many.pull), (&few.new_token, &many.new_token)]
+    {
+        assert_eq!(calls(few), calls(many), "{few}\n{many}");
+    }
+    assert_eq!(many.switch.count(|call| call.what.contains("token")), 0, "{}", many.switch);
+    // Each of the owner's 601 tokens is tried once. They are read a page at a time, and their records not at all.
+    let trials = many.sweep.count(|call| call.service == Service::Legacy);
+    assert_eq!((trials, many.sweep.count(Call::is_of_metadata)), (601, 3), "{}", many.sweep);
 }
 
 #[test]

@@ -27,7 +27,7 @@ use futures::future::try_join_all;
 use quick_cache::sync::Cache;
 use tessera_accounts::Accounts;
 use tessera_catalog::{
-    Catalog, CommitId, Error as CatalogError, RefName, Repository, RepositoryName, RepositoryRecord,
+    Catalog, CommitId, Error as CatalogError, RefName, Repository, RepositoryName,
 };
 use tessera_legacy::{self as legacy, Change, Credential, LegacyHub, NewCommit, Write};
 use tessera_metadata::{Effect, Metadata, Transaction};
@@ -220,15 +220,14 @@ impl ForwardingRule {
     pub(crate) async fn records_after_listing(
         &self,
         names: &[&RepositoryName],
-    ) -> Result<Vec<Option<RepositoryRecord>>> {
+    ) -> Result<Vec<Option<Repository>>> {
         let keys: Vec<_> = names.iter().map(|name| self.catalog.name_key(name)).collect();
         let found = names.iter().zip(self.metadata.get_many(&keys).await?);
         let records = found.map(|(name, found)| async move {
-            let now = match found.map(|found| Repository::read(name, found)) {
-                Some(found) if is_sealed(&found) => self.seals.outcome_of(&found).await?,
-                found => found,
-            };
-            Ok(now.map(|now| now.record))
+            match found.map(|found| Repository::read(name, found)) {
+                Some(found) if is_sealed(&found) => Ok(self.seals.outcome_of(&found).await?),
+                found => Ok(found),
+            }
         });
         try_join_all(records).await
     }

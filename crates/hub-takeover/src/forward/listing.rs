@@ -172,7 +172,7 @@ impl Forwarding {
             let is_gated = summary.gated == Some(true) || same.is_some_and(|ours| ours.gated);
             summary.gated = is_gated.then_some(true);
             summary.private |= self.catalog.is_kept_private(&summary.incarnation);
-            let origin = same.map_or(Origin::Legacy, origin_of);
+            let origin = same.map_or(Origin::Legacy, |ours| origin_of(ours));
             let switched = record.filter(|ours| ours.authority.is_switched());
             if let Some(ours) = &switched {
                 if ours.deleted || ours.authority.legacy_id() != Some(&summary.incarnation) {
@@ -186,7 +186,9 @@ impl Forwarding {
                 summary.commit = head.map(|head| head.commit);
                 summary.modified_at = head.map_or(summary.modified_at, |head| head.date);
             }
-            if !summary.private || hub.may_list(caller, &summary.name, origin, switched.as_ref())? {
+            if !summary.private
+                || hub.may_list(caller, &summary.name, origin, switched.as_ref()).await?
+            {
                 items.push(summary);
                 if items.len() == limit {
                     return Ok(Some(last));

@@ -435,6 +435,7 @@ impl NameRecords {
             fenced_for: None,
             on_the_hub: None,
             keeps_hub_rights: false,
+            awaits_trials: false,
         }
     }
 

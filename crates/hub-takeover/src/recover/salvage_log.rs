@@ -6,7 +6,7 @@
 //!
 //! The token's record says that this second read is still due. If the examination dies, the token's trials
 //! make up for it, and until those have ended it has no rights in what is made here
-//! (`rights/late_access_probes.rs`).
+//! (`rights/late_trials.rs`).
 
 use futures::TryStreamExt;
 use futures::future::try_join_all;

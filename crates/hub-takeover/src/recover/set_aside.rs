@@ -93,6 +93,7 @@ impl From<StoredFormer> for Former {
             fenced_for: None,
             on_the_hub: None,
             keeps_hub_rights: false,
+            awaits_trials: false,
         };
         let StoredFormer { name, since, deleted, found_elsewhere, .. } = stored;
         Self { name, record, since, deleted, found_elsewhere }

@@ -92,5 +92,5 @@ impl Backlog {
 }
 
 fn is_work(job: &Job) -> bool {
-    matches!(job.task, Task::Repository(_) | Task::Strand { .. })
+    matches!(job.task, Task::Repository(_) | Task::Strand { .. } | Task::Sweep { .. })
 }

@@ -64,7 +64,7 @@ impl Facts {
         match job.task {
             Task::Verify { .. } | Task::ReadBack { .. } => return,
             Task::Strand { bytes_left, .. } => self.left_bytes += bytes_left,
-            Task::Discover { .. } | Task::Repository(_) => {}
+            Task::Discover { .. } | Task::Repository(_) | Task::Sweep { .. } => {}
         }
         self.running |= job.is_running();
         self.problems.extend(job.problems);

@@ -79,8 +79,17 @@ impl Confirmations {
         matches!(timeout(OPINION_TIMEOUT, facts).await, Ok(Ok(_)))
     }
 
+    /// Whether the hub has let a token do this within its lifetime, which spares a trial.
+    pub(crate) fn has_allowed(&self, token: TokenId, name: &RepositoryName, to: Access) -> bool {
+        self.holds(&Fact::Allowed(token, name.clone(), to))
+    }
+
+    fn holds(&self, fact: &Fact) -> bool {
+        self.confirmed.get(fact).is_some_and(|at| at.elapsed() < self.lifetime)
+    }
+
     async fn require(&self, fact: Fact, question: impl Future<Output = bool>) -> Result<(), ()> {
-        if self.confirmed.get(&fact).is_some_and(|at| at.elapsed() < self.lifetime) {
+        if self.holds(&fact) {
             return Ok(());
         }
         let asked_at = Stopwatch::start();

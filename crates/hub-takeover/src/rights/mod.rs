@@ -8,15 +8,14 @@
 //! |---|---|
 //! | Whose is a token? | `tokens`, `new_tokens`, `stored_tokens`, `name_conflicts`, `earlier_tokens` |
 //! | May this request go on now? | `permission_checks`, `first_uses`, `confirmations` |
-//! | What may it do after the switch? | `access_probes`, `late_access_probes`, `unsupported_scopes` |
+//! | What may it do after the switch? | `trials`, `sweep`, `late_trials`, `unsupported_scopes` |
 //! | Has it ended? | `revocations`, `revalidation`, `suspect_refusals` |
 //! | May the operator lower its user's role? | `roles` |
 
-pub(crate) mod access_probes;
 pub(crate) mod confirmations;
 mod earlier_tokens;
 pub(crate) mod first_uses;
-pub(crate) mod late_access_probes;
+mod late_trials;
 pub(crate) mod name_conflicts;
 pub(crate) mod new_tokens;
 pub(crate) mod permission_checks;
@@ -25,7 +24,9 @@ pub(crate) mod revocations;
 pub(crate) mod roles;
 pub(crate) mod stored_tokens;
 pub(crate) mod suspect_refusals;
+mod sweep;
 pub(crate) mod tokens;
+mod trials;
 pub(crate) mod unsupported_scopes;
 
 use std::sync::Arc;
@@ -33,6 +34,7 @@ use std::sync::Arc;
 use quick_cache::sync::Cache;
 use tessera_accounts::{Accounts, TokenId};
 use tessera_catalog::Catalog;
+use tessera_chunking::Sha256;
 use tessera_legacy::{LegacyHub, Probe, Window};
 use tessera_metadata::Metadata;
 use tessera_migration::{Orders, Waivers};
@@ -46,7 +48,7 @@ use crate::names::lookups::Lookups;
 use crate::recover::previous_incarnations::PreviousIncarnations;
 use crate::rights::confirmations::Confirmations;
 use crate::rights::first_uses::FirstUses;
-use crate::rights::late_access_probes::Rounds;
+use crate::rights::late_trials::Rounds;
 use crate::rights::new_tokens::NewTokens;
 use crate::rights::permission_checks::PermissionChecks;
 use crate::rights::revocations::Questions;
@@ -71,8 +73,8 @@ pub(crate) struct TokenRights {
     pub(crate) questions: Arc<Questions>,
     /// What this node found when it tried a token on an owner's repositories, and when that was.
     pub(crate) tokens_probed: Arc<Cache<(TokenId, String), (Probe, Instant)>>,
-    /// When this node first saw each token with these rights, which the operator has limited.
-    pub(crate) limits_seen: Arc<Cache<(TokenId, String), Instant>>,
+    /// When this node's sweeps first saw each token's record, by its digest.
+    pub(crate) records_seen: Arc<Cache<Sha256, Instant>>,
     pub(crate) new_tokens: Arc<NewTokens>,
     pub(crate) confirmations: Arc<Confirmations>,
     pub(crate) first_uses: Arc<FirstUses>,

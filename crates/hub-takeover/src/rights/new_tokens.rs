@@ -211,14 +211,18 @@ impl TokenRights {
         Ok(token.is_valid()
             && token.untried().is_none()
             && token.adoption.as_ref().is_some_and(|it| it.was_tried)
-            && self.kept_tokens.seems_readable(&token).await?)
+            && (self.kept_tokens.glance_at(&token).await?)
+                .is_some_and(|it| self.accounts.recall(&it).is_some()))
     }
 
     /// Whether a token has been examined, and its text is at hand for the next time.
     async fn is_kept(&self, secret: &str) -> Result<bool> {
         let caller = self.accounts.authenticate(secret).await?;
         let Some(token) = caller.as_ref().and_then(Caller::token) else { return Ok(false) };
-        self.try_soon(token, secret);
+        // The node that has just examined it is making its trials.
+        if self.since_due(token).is_some() {
+            self.try_soon(token, secret);
+        }
         let Some(adoption) = &token.adoption else { return Ok(true) };
         Ok(adoption.was_tried && self.kept_tokens.text_of(token).await?.is_some())
     }

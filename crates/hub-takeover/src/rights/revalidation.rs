@@ -1,12 +1,13 @@
 //! Asks the legacy hub about every kept token, in laps that one worker makes for the cluster.
 //!
-//! A lap reads two tables, and nothing for each token unless the hub has news of it. Its lease only
-//! spares work: if a worker dies, the next lap asks about everything.
+//! A lap streams the tokens, so its memory does not grow with their number. It reads the texts of a small
+//! estate at once, and those of a large one as it comes to them. Its lease only spares work: if a worker
+//! dies, the next lap asks about everything.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::Token;
 use tessera_jobs::{Lease, Timestamped};
@@ -24,6 +25,8 @@ use crate::rights::stored_tokens::Entry;
 const MOST_AT_ONCE: usize = 16;
 /// Before each question.
 const PAUSE: Duration = Duration::from_millis(50);
+/// The most entries that a lap reads ahead.
+const TEXTS_AT_HAND: usize = 50_000;
 
 /// When a lap last began, or was last seen to go on.
 #[derive(Serialize, Deserialize)]
@@ -79,27 +82,35 @@ async fn lap_if_due(rights: &TokenRights) -> Result<bool> {
 }
 
 async fn lap(rights: &TokenRights) -> Result<bool> {
-    let glance = rights.metadata.glance();
-    let entries = glance.table::<Entry>().await?.into_iter().map(|(_, it)| it.value.token);
-    let kept = BTreeMap::from_iter(entries.map(|kept| (kept.id, kept)));
+    let entries = rights.metadata.scan_table::<Entry>().take(TEXTS_AT_HAND);
+    let kept: Vec<_> = entries.map_ok(|(_, it)| it.value.token).try_collect().await?;
     if kept.is_empty() {
         return Ok(true);
     }
-    let tokens = glance.table::<Token>().await?.into_iter().map(|(_, it)| it.value);
-    let tokens = tokens.filter(|it| it.adoption.is_some() && !it.revoked);
-    let secrets = tokens.filter_map(|it| Some((rights.accounts.recall(kept.get(&it.id())?), it)));
-    let secrets = Vec::from_iter(secrets);
-    let has_every_secret = secrets.iter().all(|(secret, _)| secret.is_some());
-    let questions = stream::iter(secrets).map(|(secret, token)| async move {
-        let Some(secret) = secret else { return Ok(()) };
+    let has_all = kept.len() < TEXTS_AT_HAND;
+    let kept = &BTreeMap::from_iter(kept.into_iter().map(|it| (it.id, it)));
+    let ask = async |token: Token| {
+        let text = match kept.get(&token.id()) {
+            _ if token.adoption.is_none() || token.revoked => None,
+            None if !has_all => rights.kept_tokens.glance_at(&token).await?,
+            text => text.cloned(),
+        };
+        let Some(text) = text else { return Ok(true) };
+        let Some(secret) = rights.accounts.recall(&text) else { return Ok(false) };
         sleep(PAUSE).await;
-        match rights.recheck_listed(&token, &secret).await {
+        match rights.recheck(&token, &secret).await {
             Err(error) if rights.availability.is_silent(CONFIRMATION_TIMEOUT).await => Err(error),
             // One token that cannot be asked about must not shield those after it.
-            _ => Ok(()),
+            _ => Ok(true),
         }
-    });
+    };
+    let questions =
+        rights.metadata.scan_table::<Token>().err_into().map_ok(|(_, it)| ask(it.value));
     let at_once = MOST_AT_ONCE.min(rights.queue.worker_count() as usize);
-    questions.buffer_unordered(at_once).boxed().try_collect::<()>().await?;
+    let mut answers = questions.try_buffer_unordered(at_once).boxed();
+    let mut has_every_secret = true;
+    while let Some(had_secret) = answers.try_next().await? {
+        has_every_secret &= had_secret;
+    }
     Ok(has_every_secret)
 }

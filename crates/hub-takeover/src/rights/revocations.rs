@@ -1,7 +1,7 @@
 //! Finds out that the legacy hub has ended a token, or has taken rights from it.
 //!
 //! Whoever holds such a token chooses when to show it, and could wait until the hub is slow, down or
-//! off. So the hub is asked without waiting for that: in the background, before each switch that the
+//! off. So the hub is asked without waiting for that: in the background, after each switch that the
 //! token bears on, and in `verify`. Between those, its last word stands while it does not answer.
 //!
 //! Invariant: until the hub may be off, a legacy token deletes, purges or publishes nothing unless
@@ -9,8 +9,8 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tessera_accounts::{Access, Caller, Origin, ReportedRights, Token, TokenId};
@@ -21,7 +21,6 @@ use tessera_runtime::{ErrorKind, patiently, random};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::TokenRights;
-use crate::rights::stored_tokens::Entry;
 use crate::rights::tokens::as_stated;
 use crate::{Attachment, CACHED_ITEMS, Error, Result};
 
@@ -42,8 +41,6 @@ struct Question {
 pub(crate) struct Questions {
     /// The lock makes requests that arrive together find the same one.
     latest: Mutex<Cache<TokenId, Question>>,
-    /// When its worker last heard whose the token is.
-    rechecked: Cache<TokenId, Instant>,
     /// The share of its lifetime after which a token that is in use is examined in the background.
     /// It differs from node to node, so that the first spares the others.
     early_share: f64,
@@ -51,11 +48,7 @@ pub(crate) struct Questions {
 
 impl Default for Questions {
     fn default() -> Self {
-        Self {
-            latest: Cache::new(CACHED_ITEMS).into(),
-            rechecked: Cache::new(CACHED_ITEMS),
-            early_share: 0.6 + 0.3 * random::<f64>(),
-        }
+        Self { latest: Cache::new(CACHED_ITEMS).into(), early_share: 0.6 + 0.3 * random::<f64>() }
     }
 }
 
@@ -205,72 +198,32 @@ impl TokenRights {
     /// Keeps a token that is about to be imported, so that the hub is asked about it like any other.
     pub(crate) async fn keep_imported(&self, secret: &str, stated: &ReportedRights) -> Result<()> {
         for owner in stated.names() {
-            self.kept_tokens.note_new(owner, secret).await?;
+            self.kept_tokens.keep(owner, secret).await?;
         }
         Ok(())
     }
 
-    /// Asks about the tokens of an owner whose repository is about to be tried. A failure does not hold
-    /// that up, since they will all be asked about again. Returns whether their `records` may have changed.
-    pub(crate) async fn recheck_all_of(
-        &self,
-        entries: &[Entry],
-        records: &[Option<Token>],
-    ) -> bool {
-        let rechecks = stream::iter(0..entries.len()).map(|index| async move {
-            let record = records[index].as_ref().filter(|it| !it.revoked);
-            match record.zip(self.accounts.recall(&entries[index].token)) {
-                Some((record, secret)) => self.recheck_listed(record, &secret).await,
-                None => Ok(false),
-            }
-        });
-        let news = rechecks.buffer_unordered(TOKENS_AT_ONCE).boxed().try_collect::<Vec<_>>().await;
-        news.inspect_err(
-            |error| tracing::warn!(%error, "cannot ask the legacy hub whose its tokens are"),
-        )
-        .map_or(true, |news| news.contains(&true))
-    }
-
-    /// Asks about a token whose record was `listed` a while ago. Only news makes it read the record.
-    /// Returns whether there was any.
-    pub(super) async fn recheck_listed(&self, listed: &Token, secret: &str) -> Result<bool> {
-        let (id, began) = (listed.id(), Instant::now());
-        if self.is_lately_rechecked(id) {
-            return Ok(false);
-        }
-        if self.is_news(listed, self.whose(id, secret).await?.as_ref()) {
-            return self.recheck(id, secret).await.map(|()| true);
-        }
-        self.questions.rechecked.insert(id, began);
-        Ok(false)
-    }
-
-    fn is_lately_rechecked(&self, id: TokenId) -> bool {
-        let last = self.questions.rechecked.get(&id);
-        last.is_some_and(|at| at.elapsed() < self.settings.token_lifetime)
-    }
-
-    pub(super) async fn whose(&self, id: TokenId, secret: &str) -> Result<Option<Identity>> {
-        let asking = timeout(CONFIRMATION_TIMEOUT, self.legacy.whoami(secret));
-        Ok(asking.await.map_err(|_| Error::TokenUnconfirmed(id))??)
-    }
-
-    /// Asks whose a token is, unless that was done lately. Only news costs more than that one request.
-    async fn recheck(&self, id: TokenId, secret: &str) -> Result<()> {
-        if self.is_lately_rechecked(id) {
+    /// Asks whose a token is. Its record was `listed` a while ago, and only news
+    /// costs more than that one request.
+    pub(super) async fn recheck(&self, listed: &Token, secret: &str) -> Result<()> {
+        let id = listed.id();
+        if !self.is_news(listed, self.whose(id, secret).await?.as_ref()) {
             return Ok(());
         }
         let Some(token) = self.accounts.token(id).await?.filter(|it| !it.revoked) else {
             return Ok(());
         };
-        let began = Instant::now();
         let identity = self.whose(id, secret).await?;
         // A token that has ended is still asked about, because that refusal may have been false.
         if self.is_news(&token, identity.as_ref()) {
             self.examine(secret, Some(&token), identity, None).await?;
         }
-        self.questions.rechecked.insert(id, began);
         Ok(())
+    }
+
+    pub(super) async fn whose(&self, id: TokenId, secret: &str) -> Result<Option<Identity>> {
+        let asking = timeout(CONFIRMATION_TIMEOUT, self.legacy.whoami(secret));
+        Ok(asking.await.map_err(|_| Error::TokenUnconfirmed(id))??)
     }
 }
 

@@ -2,11 +2,12 @@
 //!
 //! A token may never be shown to a gateway again before the hub is off. It is listed under its user
 //! and each of their organisations, until a node has gone without the hub.
-//! `access_probes.rs` and `revocations.rs` have what the hub is asked.
+//! `sweep.rs` and `revocations.rs` have what the hub is asked.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::TryStreamExt;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Accounts, StoredToken, Token, TokenId};
 use tessera_metadata::{Key, Metadata, Record};
@@ -17,8 +18,8 @@ use crate::{Error, MAX_ATTEMPTS, Result};
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Entry {
     pub(crate) token: StoredToken,
-    /// Whether its record says what it may do in that owner's repositories.
-    pub(crate) is_tried: bool,
+    /// Whether a sweep is to try it for writing before it reads its record. This only spares work.
+    pub(crate) seems_to_write: bool,
 }
 
 impl Record for Entry {
@@ -40,40 +41,40 @@ impl StoredTokens {
         Self { metadata, accounts }
     }
 
-    /// Lists a token under an owner, and leaves it untried if it is listed so.
+    /// Lists a token under an owner, just before its record is written.
     pub(crate) async fn keep(&self, owner: &str, secret: &str) -> Result<()> {
-        self.change(owner, secret, |is_tried| is_tried.unwrap_or(true)).await.map(drop)
+        self.change(owner, secret, |writes| writes.unwrap_or(true)).await.map(drop)
     }
 
-    /// Lists a token as one that no repository of this owner was there to try.
-    pub(crate) async fn note_untried(&self, owner: &str, secret: &str) -> Result<()> {
-        self.change(owner, secret, |_| false).await.map(drop)
-    }
-
-    /// Lists a token as untried, unless it is listed already. Returns whether it was not.
+    /// Lists a token that has no record, so that a sweep examines it if no gateway has. Returns false if it was
+    /// listed already.
     pub(crate) async fn note_new(&self, owner: &str, secret: &str) -> Result<bool> {
         // A request is waiting, and the entry is seldom there, so it is not read first.
         if let Some(token) = self.accounts.keep(secret) {
-            let (key, entry) = (self.list(owner).with(token.id), Entry { token, is_tried: false });
+            let (key, entry) = (self.list(owner).with(token.id), Entry { token, seems_to_write: false });
             if self.metadata.put_if(&key, None, &entry).await?.is_committed() {
                 return Ok(true);
             }
         }
-        self.change(owner, secret, |is_tried| is_tried.unwrap_or(false)).await
+        self.change(owner, secret, |writes| writes.unwrap_or(false)).await
     }
 
-    /// To be called once the token's record says what trying it has shown.
-    pub(crate) async fn note_tried(&self, owner: &str, token: TokenId) -> Result<()> {
-        let key = self.list(owner).with(token);
-        if let Some(listed) = self.metadata.get(&key).await?.filter(|it| !it.value.is_tried) {
-            self.metadata.put(&key, &Entry { is_tried: true, ..listed.value }).await?;
-        }
-        Ok(())
+    /// Sets [`Entry::seems_to_write`].
+    pub(crate) async fn hint(&self, owner: &str, secret: &str, writes: bool) -> Result<()> {
+        self.change(owner, secret, |_| writes).await.map(drop)
+    }
+
+    pub(crate) fn under(&self, owner: &str) -> BoxStream<'static, Result<Entry>> {
+        self.metadata.scan_all(self.list(owner)).map_ok(|(_, it)| it.value).err_into().boxed()
     }
 
     pub(crate) async fn of(&self, owner: &str) -> Result<Vec<Entry>> {
-        let entries = self.metadata.scan_all(self.list(owner));
-        Ok(entries.map_ok(|(_, entry)| entry.value).try_collect().await?)
+        self.under(owner).try_collect().await
+    }
+
+    pub(crate) async fn first(&self, owner: &str, count: usize) -> Result<Vec<Entry>> {
+        let entries = self.metadata.scan(&self.list(owner), None, count).await?;
+        Ok(entries.into_iter().map(|(_, entry)| entry.value).collect())
     }
 
     /// The text of one token, if it is kept and this node can decrypt it.
@@ -82,10 +83,10 @@ impl StoredTokens {
         Ok(entry.and_then(|entry| self.accounts.recall(&entry.value.token)))
     }
 
-    /// Whether [`Self::text_of`] would give it, or lately would have.
-    pub(crate) async fn seems_readable(&self, token: &Token) -> Result<bool> {
+    /// The same text as it lately was, still encrypted.
+    pub(crate) async fn glance_at(&self, token: &Token) -> Result<Option<StoredToken>> {
         let entry = self.metadata.glance().get(&self.list(&token.user).with(token.id())).await?;
-        Ok(entry.is_some_and(|entry| self.accounts.recall(&entry.value.token).is_some()))
+        Ok(entry.map(|entry| entry.value.token))
     }
 
     /// Every token, with its text if this node can decrypt that. This reads every partition.
@@ -113,15 +114,15 @@ impl StoredTokens {
         &self,
         owner: &str,
         secret: &str,
-        is_tried: impl Fn(Option<bool>) -> bool,
+        writes: impl Fn(Option<bool>) -> bool,
     ) -> Result<bool> {
         let Some(token) = self.accounts.keep(secret) else { return Ok(true) };
         let key = self.list(owner).with(token.id);
         for _ in 0..MAX_ATTEMPTS {
             let (old, version) =
                 self.metadata.get(&key).await?.map(|it| (it.value, it.version)).unzip();
-            let is_tried = is_tried(old.as_ref().map(|old| old.is_tried));
-            let new = Entry { token: token.clone(), is_tried };
+            let seems_to_write = writes(old.as_ref().map(|it| it.seems_to_write));
+            let new = Entry { token: token.clone(), seems_to_write };
             let is_change = old.as_ref() != Some(&new);
             if !is_change || self.metadata.put_if(&key, version, &new).await?.is_committed() {
                 return Ok(is_change);

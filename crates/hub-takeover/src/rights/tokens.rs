@@ -54,12 +54,10 @@ impl TokenRights {
             }
             (None, _) => (self.accounts.authenticate(secret).await?, false),
         };
-        let caller = match known {
-            Some(caller) => self.revalidate(caller, secret, intent, is_doubted).await?,
-            None => self.authenticate_new_token(secret, intent).await?,
-        };
-        caller.iter().filter_map(Caller::token).for_each(|token| self.try_soon(token, secret));
-        Ok(caller)
+        match known {
+            Some(caller) => self.revalidate(caller, secret, intent, is_doubted).await,
+            None => self.authenticate_new_token(secret, intent).await,
+        }
     }
 
     /// Makes the first read of [`Self::authenticate`] ahead of it.
@@ -116,7 +114,6 @@ impl TokenRights {
         if caller.is_none() && !is_made_here(secret) {
             self.examine_later(secret);
         }
-        caller.iter().filter_map(Caller::token).for_each(|token| self.try_soon(token, secret));
         Ok(caller)
     }
 
@@ -204,19 +201,18 @@ impl TokenRights {
             if record.is_some_and(|record| record.access_under(owner) < Some(Access::Write)) {
                 self.forget_leave_to_write(id, owner);
             }
-            let (probe, is_fresh) = self.probe(secret, owner, also).await?;
-            Result::<_>::Ok((owner.as_str(), probe, is_fresh))
+            Result::<_>::Ok((owner.as_str(), self.probe(secret, owner, also).await?))
         });
         let mut probes = try_join_all(probes).await?;
         if self.refusals.contradicts_itself(id, &probes[0].1).await? {
             tracing::warn!(token = %id, "the legacy hub refuses a token in its user's own repositories");
-            probes.iter_mut().for_each(|(_, probe, _)| *probe = Probe::default());
+            probes.iter_mut().for_each(|(_, probe)| *probe = Probe::default());
         }
-        let roles = probes.iter().map(|(owner, probe, _)| (*owner, probe.role)).collect();
+        let roles = probes.iter().map(|(owner, probe)| (*owner, probe.role)).collect();
         let mut vouched = judge(&identity, &roles);
         heed(Some(&vouched));
         vouched.was_tried = true;
-        let mut new_names = Vec::from_iter(probes.iter().map(|(owner, ..)| *owner));
+        let mut new_names = Vec::from_iter(probes.iter().map(|(owner, _)| *owner));
         new_names.retain(|name| !record.is_some_and(|it| has_had(it, name)));
         vouched.identity = Some(digest_of(&identity));
         let keeping = Vec::from_iter(new_names.iter().map(|it| self.keep_if_ours_first(it)));
@@ -224,7 +220,7 @@ impl TokenRights {
             try_join(try_join_all(keeping), self.ended_salvages(&new_names)).await?;
         vouched.namesakes = self.find_name_conflicts(&identity, record).await?;
         if vouched.is_limited {
-            let tried = || probes.iter().flat_map(|(_, probe, _)| &probe.tried);
+            let tried = || probes.iter().flat_map(|(_, probe)| &probe.tried);
             let most = tried().filter_map(|(_, access)| *access).max().unwrap_or(Access::Read);
             let refused = tried().filter(|(_, access)| *access < Some(most));
             vouched.refused_in = refused.map(|(name, _)| name.to_string()).collect();
@@ -255,13 +251,10 @@ impl TokenRights {
         self.accounts.adopt_as_of(before, hash, &vouched).await?;
         self.log_change(record).await?;
         fault::gate("token-after-adoption").await;
-        let tried = probes.iter().filter(|(_, probe, is_fresh)| probe.role.is_some() && *is_fresh);
-        let notes = Vec::from_iter(tried.map(|(owner, ..)| self.kept_tokens.note_tried(owner, id)));
-        let (token, _) =
-            try_join(Box::pin(self.after_second_looks(id)), try_join_all(notes)).await?;
+        let token = Box::pin(self.after_second_looks(id)).await?;
         token.inspect(|token| self.try_soon(token, secret));
-        let untried = probes.iter().filter(|(_, probe, _)| probe.role.is_none());
-        Ok(untried.map(|(owner, ..)| (*owner).to_owned()).collect())
+        let untried = probes.iter().filter(|(_, probe)| probe.role.is_none());
+        Ok(untried.map(|(owner, _)| (*owner).to_owned()).collect())
     }
 
     /// Logs a token's rights in the cells, if they differ from those in its `earlier` record.
@@ -306,14 +299,13 @@ impl TokenRights {
     }
 
     /// What trying a token on one owner's repositories shows. Each node tries it now and then, and
-    /// takes the chance to see whether the operator's token sees as much. The flag says whether it
-    /// was tried just now.
+    /// takes the chance to see whether the operator's token sees as much.
     async fn probe(
         &self,
         secret: &str,
         owner: &str,
         also: Option<&RepositoryName>,
-    ) -> Result<(Probe, bool)> {
+    ) -> Result<Probe> {
         let key = (TokenId::of(Sha256::of(secret.as_bytes())), owner.to_owned());
         if let Some((probe, at)) = self.tokens_probed.get(&key).filter(|_| also.is_none()) {
             let lifetimes =
@@ -321,25 +313,21 @@ impl TokenRights {
             if at.elapsed() < self.settings.token_lifetime * lifetimes
                 && self.still_refuses(secret, &probe).await?
             {
-                return Ok((probe, false));
+                return Ok(probe);
             }
         }
         let mut probe = self.lookups.probe_hub(secret, owner, also).await?;
-        // The token is listed before the catalog is read, and a worker reads the list after its
-        // repository is in the catalog. So one of the two tries the token on that repository.
-        if probe.role.is_none() {
-            self.kept_tokens.note_untried(owner, secret).await?;
-            if also.is_none()
-                && let Some(known) = self.any_from_the_hub(owner).await?
-            {
-                probe = self.lookups.probe_hub(secret, owner, Some(&known)).await?;
-            }
+        if probe.role.is_none()
+            && also.is_none()
+            && let Some(known) = self.any_from_the_hub(owner).await?
+        {
+            probe = self.lookups.probe_hub(secret, owner, Some(&known)).await?;
         }
         if let Some(hidden) = probe.hidden_from_operator.clone() {
             self.operator_token.note_hidden(hidden).await?;
         }
         self.tokens_probed.insert(key, (probe.clone(), Instant::now()));
-        Ok((probe, true))
+        Ok(probe)
     }
 
     /// A refusal may have been false, so an earlier probe is reused only while the hub repeats the
@@ -374,7 +362,7 @@ impl TokenRights {
     /// Whether a kept token shows that this name is a user's, and not an organisation's.
     pub(crate) async fn has_token_of(&self, name: &str) -> Result<bool> {
         // Every token under a user's name is theirs, and none under an organisation's is.
-        let Some(entry) = self.kept_tokens.of(name).await?.pop() else { return Ok(false) };
+        let Some(entry) = self.kept_tokens.first(name, 1).await?.pop() else { return Ok(false) };
         Ok(self.accounts.token(entry.token.id).await?.is_some_and(|token| token.user == name))
     }
 

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use futures::future::maybe_done;
 use tessera_catalog::{Catalog, Repository, RepositoryName};
 use tessera_legacy::{LegacyHub, pacing};
-use tessera_metadata::Metadata;
+use tessera_metadata::{FormatLevel, Metadata};
 use tessera_migration::{Orders, Seal, Seals, Waivers, is_legacy, is_sealed};
 use tessera_runtime::fault;
 
@@ -36,7 +36,6 @@ use crate::refs::listing_check::Listing;
 use crate::refs::marker::Marking;
 use crate::report::metrics::Metrics;
 use crate::rights::TokenRights;
-use crate::rights::access_probes::{Look, Tried};
 use crate::rights::unsupported_scopes::Exceptions;
 use crate::switch::many_refs::{EarlyRefs, MANY_REFS, divide};
 use crate::switch::missing_files::MissingFiles;
@@ -120,6 +119,11 @@ impl Switcher {
         };
         if let Some(switched) = seen.as_ref().filter(|it| it.authority.is_switched()) {
             MissingFiles::of(&self.importer, switched.id).bury().await?;
+            // It may have been renamed or deleted here since.
+            let id = self.progress.of(name).await?.map_or(switched.id, |it| it.repository);
+            if let Some(ours) = self.catalog.follow_to_the_end(id).await? {
+                Box::pin(self.rights.sweep_soon(&ours)).await?;
+            }
             self.importer.import_git_after_switch(switched).await?;
             return Ok(SwitchOutcome::Finished);
         }
@@ -168,6 +172,8 @@ impl Switcher {
         }
         let started = control.started.ok_or(Error::NotStarted)?;
         let switching = async {
+            // An older node would not heed the mark that a switch leaves.
+            self.metadata.require_format(FormatLevel::FIVE).await?;
             require_waived(
                 &self.waivers,
                 name,
@@ -296,9 +302,7 @@ impl Switcher {
         git: &GitImport,
         marking: &mut Marking,
     ) -> Result<SwitchOutcome> {
-        let mut tried = Tried::new();
-        self.require_tried(&seen.name, &mut tried, Look::Thorough).await?;
-        for attempt in 0..MAX_PASSES {
+        for _ in 0..MAX_PASSES {
             let early = match fault::planted("BUG_LIST_BEFORE_SEAL") {
                 true => Some(self.ref_checks.list_refs(&seen).await?),
                 false => None,
@@ -313,22 +317,22 @@ impl Switcher {
             if turn.is_some() {
                 self.require_order_to_switch(&seen.name).await?;
             }
-            // If those that have arrived meanwhile waited for a turn too, more could keep coming.
-            let look = if attempt == 0 { Look::Quick } else { Look::Thorough };
-            pacing::unpaced(self.require_tried(&seen.name, &mut tried, look)).await?;
             let seal = self.seals.seal(&seen).await?;
             let left =
-                pacing::unpaced(self.switch_under(&seal, early, early_refs, &tried, git, marking))
-                    .await;
+                pacing::unpaced(self.switch_under(&seal, early, early_refs, git, marking)).await;
             drop(turn);
-            if matches!(left, Ok(SwitchOutcome::Finished)) {
-                tracing::info!(repository = %seen.name, "switched");
-                self.metrics.switches.inc();
-                self.importer.copier.forget_failed_hashes(seen.id).await;
-                fault::gate("worker-after-switch").await;
-                MissingFiles::of(&self.importer, seen.id).bury().await?;
-                return left;
-            }
+            let left = match left {
+                Ok(Some(switched)) => {
+                    tracing::info!(repository = %seen.name, "switched");
+                    self.metrics.switches.inc();
+                    self.importer.copier.forget_failed_hashes(seen.id).await;
+                    fault::gate("worker-after-switch").await;
+                    MissingFiles::of(&self.importer, seen.id).bury().await?;
+                    Box::pin(self.rights.sweep_soon(&switched)).await?;
+                    return Ok(SwitchOutcome::Finished);
+                }
+                left => left.map(|_| SwitchOutcome::Copying),
+            };
             self.seals.release(seal).await?;
             if !matches!(left, Err(Error::Overtaken)) || self.orders.current().await?.paused {
                 return left;
@@ -347,17 +351,6 @@ impl Switcher {
         Err(Error::Overtaken)
     }
 
-    /// Tries the owner's tokens that `tried` does not cover, and fails if one's rights stay in doubt.
-    async fn require_tried(
-        &self,
-        name: &RepositoryName,
-        tried: &mut Tried,
-        look: Look,
-    ) -> Result<()> {
-        let obstacle = Box::pin(self.rights.try_other_tokens(name, tried, look)).await?;
-        require_waived(&self.waivers, name, Vec::from_iter(obstacle)).await
-    }
-
     /// A turn may take minutes to come, and the operator may have called the switch off meanwhile.
     async fn require_order_to_switch(&self, name: &RepositoryName) -> Result<()> {
         let control = self.orders.current().await?;
@@ -367,15 +360,15 @@ impl Switcher {
         (control.goals.of(name) == Some(Goal::Switch)).then_some(()).ok_or(Error::Overtaken)
     }
 
+    /// Returns the switched record, or `None` if strands must be copied first.
     async fn switch_under(
         &self,
         seal: &Seal,
         early: Option<Listing>,
         early_refs: Option<EarlyRefs>,
-        tried: &Tried,
         git_so_far: &GitImport,
         marking: &mut Marking,
-    ) -> Result<SwitchOutcome> {
+    ) -> Result<Option<Repository>> {
         let sealed = seal.repository();
         fault::gate("worker-after-seal").await;
         let noted_writes = async {
@@ -403,17 +396,10 @@ impl Switcher {
         let (mut heads, to_import) = divide(refs, &listing.imported);
         // An id is never reused. If the name still has it after the listing, it had it throughout.
         let import = Import::new(&self.importer, sealed, Occasion::Sealed);
-        // A trial may add an exception.
-        let rights = async {
-            if !self.rights.are_all_tried(&sealed.name, tried).await? {
-                return Err(Error::Overtaken);
-            }
-            self.exceptions.of(&sealed.name).await
-        };
         let (there, (), exceptions, git, markers, imported) = tokio::join!(biased;
             self.lookups.incarnation_there(&sealed.name),
             &mut other_refs,
-            rights,
+            self.exceptions.of(&sealed.name),
             self.uses.is_used_by_git(sealed),
             self.ref_checks.planned_markers(sealed),
             import.history(&to_import),
@@ -447,7 +433,7 @@ impl Switcher {
         self.ref_checks.check_described_head(sealed, described, &heads).await?;
         // A commit is stored only once each of its files has a root, a tombstone or a strand.
         if self.importer.has_strands(sealed.id).await? {
-            return Ok(SwitchOutcome::Copying);
+            return Ok(None);
         }
         if let Some(head) = there.commit {
             let markers = (&*markers?, &*listing.markers);
@@ -459,7 +445,6 @@ impl Switcher {
             self.progress.note_switch_as_private(sealed).await?;
         }
         fault::gate("worker-before-switch").await;
-        self.seals.take_authority(seal, there.private || there.gated).await?;
-        Ok(SwitchOutcome::Finished)
+        Ok(Some(self.seals.take_authority(seal, there.private || there.gated).await?))
     }
 }

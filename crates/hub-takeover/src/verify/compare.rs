@@ -67,10 +67,10 @@ impl Verifier {
         let occasion = (!verdict.is_unswitched).then_some(Occasion::Late);
         obstacles.extend(Box::pin(self.ref_checks.keep_unlisted(&ours, occasion)).await?);
         obstacles.extend(self.hidden_since_switch(&ours, &theirs).await?);
+        obstacles.extend(Box::pin(self.rights.try_tokens(name, &ours)).await?);
         if verdict.is_unswitched {
-            obstacles.extend(Box::pin(self.rehearse_trials(&ours, theirs.private)).await?);
+            obstacles.extend(self.exceptions.of(name).await?.obstacle(theirs.private));
         } else {
-            obstacles.extend(Box::pin(self.rights.try_tokens(name)).await?);
             obstacles.extend(MissingFiles::of(&self.importer, ours.id).doubts(name).await?);
         }
         let mut judged = self.waivers.apply(&name.to_string(), obstacles).await?;

@@ -5,7 +5,7 @@
 //!
 //! Invariant (kept): a round says that the legacy hub can be turned off only if it covered every
 //! repository, found no problem, had a steady listing by a token that is an operator's or has been
-//! waived, and at its end the catalog holds no repository that has not switched.
+//! waived, and at its end the catalog holds no repository that has not switched or awaits trials.
 
 mod compare;
 mod file_reader;
@@ -374,9 +374,8 @@ impl Verifier {
         let partitions = stream::iter(self.metadata.partitions());
         let partitions = partitions.map(|each| self.unswitched_in(each, judged));
         let mut partitions = partitions.buffered(self.queue.partitions_at_once()).boxed();
-        while let Some(names) = partitions.try_next().await? {
-            let names = names.iter().take(FINDINGS_SHOWN.saturating_sub(findings.len()));
-            findings.extend(names.map(|name| Finding::new(name, "is not switched")));
+        while let Some(found) = partitions.try_next().await? {
+            findings.extend(found.into_iter().take(FINDINGS_SHOWN.saturating_sub(findings.len())));
         }
         findings.truncate(FINDINGS_SHOWN);
         Ok(findings)

@@ -136,9 +136,16 @@ impl Verifier {
         &self,
         partition: Partition,
         judged: &[SetAside],
-    ) -> Result<Vec<RepositoryName>> {
+    ) -> Result<Vec<Finding>> {
         let mut unswitched = Vec::new();
         for ours in self.records_in(partition).await? {
+            // Without the hub, no legacy token would get in there.
+            if ours.awaits_trials && (!ours.deleted || self.catalog.may_come_back(ours.id).await?) {
+                self.rights.queue_sweep(&ours).await?;
+                let why =
+                    "its owner's tokens have yet to be tried on it: see `tessera migrate status`";
+                unswitched.push(Finding::new(&ours.name, why));
+            }
             let legacy_id = ours.authority.legacy_id().filter(|_| !ours.authority.is_switched());
             let Some(legacy_id) = legacy_id else { continue };
             if ours.deleted {
@@ -156,7 +163,7 @@ impl Verifier {
                     continue;
                 }
             }
-            unswitched.push(ours.name);
+            unswitched.push(Finding::new(&ours.name, "is not switched"));
         }
         Ok(unswitched)
     }

@@ -8,21 +8,10 @@ use tessera_catalog::Repository;
 use super::Verifier;
 use crate::import::{Import, Occasion, keep_missing_conventions};
 use crate::switch::waiver::require_waived;
-use crate::{Error, Obstacle, Result};
+use crate::{Error, Result};
 
 #[tessera_runtime::boxed]
 impl Verifier {
-    /// Tries the owner's tokens on the copy. Returns the obstacles of those that would lose rights.
-    pub(super) async fn rehearse_trials(
-        &self,
-        ours: &Repository,
-        is_private: bool,
-    ) -> Result<Vec<Obstacle>> {
-        let mut obstacles = Vec::from_iter(self.rights.try_tokens(&ours.name).await?);
-        obstacles.extend(self.exceptions.of(&ours.name).await?.obstacle(is_private));
-        Ok(obstacles)
-    }
-
     /// Fails with all that the copy's refs and purges would put in the switch's way. A write that is
     /// under way can look like such an obstacle, and a failure has the repository compared again.
     pub(super) async fn rehearse_history(&self, ours: &Repository) -> Result<()> {

@@ -87,7 +87,7 @@ impl DemandNotes {
             let can_hurry = match job.task {
                 Task::Strand { .. } => job.is_due() || job.is_running(),
                 Task::Repository(_) => job.is_due(),
-                Task::Discover { .. } | Task::Verify { .. } | Task::ReadBack { .. } => false,
+                _ => false,
             };
             let is_due = job.demand.is_none_or(|demand| {
                 demand.at.age() >= RENEWAL || is_pressing && !demand.is_pressing

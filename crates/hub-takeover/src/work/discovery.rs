@@ -145,6 +145,7 @@ impl Migration {
         let name = &theirs.name;
         for _ in 0..MAX_ATTEMPTS {
             let ours = match self.catalog.lookup(name).await? {
+                Some(ours) if ours.awaits_trials => return self.queue.retry_strands(name).await,
                 Some(ours) if ours.authority.is_switched() => return Ok(()),
                 Some(ours) if !ours.deleted => ours,
                 vacant => match self.names.adopt(vacant.as_ref(), &theirs, true).await {

@@ -161,6 +161,9 @@ impl Migration {
             Task::ReadBack { repository, files, .. } => {
                 self.verifier.read_batch_back(*repository, files).await.map(|()| Ending::Done)
             }
+            Task::Sweep { repository, .. } => {
+                self.rights.sweep(*repository).await.map(|()| Ending::Done)
+            }
             Task::Repository(name) => {
                 if lease.job.turns == 1 {
                     self.queue.retry_strands(name).await?;

@@ -40,6 +40,8 @@ pub(crate) enum Task {
     Verify { name: RepositoryName, round: u64 },
     /// Read some of a repository's files back, for the job that is comparing it. There is at least one.
     ReadBack { name: RepositoryName, repository: RepositoryId, files: Vec<File> },
+    /// Try its owner's tokens on a repository that has switched, if they are many.
+    Sweep { name: RepositoryName, repository: RepositoryId },
 }
 
 impl Task {
@@ -53,7 +55,8 @@ impl Task {
             Self::Repository(name)
             | Self::Strand { name, .. }
             | Self::Verify { name, .. }
-            | Self::ReadBack { name, .. } => Some(name),
+            | Self::ReadBack { name, .. }
+            | Self::Sweep { name, .. } => Some(name),
         }
     }
 
@@ -64,6 +67,10 @@ impl Task {
 
     pub(super) fn moves_bytes(&self) -> bool {
         matches!(self, Self::Strand { .. } | Self::ReadBack { .. })
+    }
+
+    pub(super) fn is_sweep(&self) -> bool {
+        matches!(self, Self::Sweep { .. })
     }
 
     /// The repository that it takes to its goal, if that is what it does.
@@ -167,6 +174,9 @@ impl Queue {
             }
             Task::ReadBack { name, files, .. } => self.read_backs_of(name).with(files[0].sha256.0),
             Task::Repository(name) => self.jobs_of(name),
+            Task::Sweep { name, repository } => {
+                self.jobs_of(name).with("sweep").with(repository.as_bytes())
+            }
             Task::Strand { name, strand, .. } => self.jobs_of(name).with(strand),
         }
     }

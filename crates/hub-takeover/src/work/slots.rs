@@ -3,6 +3,7 @@
 //! A strand moves bytes, and so does a read-back, which counts as a strand here.
 //! Any other job mostly waits for round trips. Each kind has slots of its
 //! own, so that nothing is left uncopied while history is read, and no switch waits for a long copy.
+//! Nor does one wait for the trials of tokens, since sweeps have a few slots of their own too.
 
 use tessera_catalog::RepositoryName;
 use tessera_jobs::queue::Capacity;
@@ -20,6 +21,7 @@ const READ_BACKS_PER_REPOSITORY: usize = 4;
 pub(super) struct Slots {
     slots: usize,
     strands: usize,
+    sweeps: usize,
     others: usize,
     /// The repository of each read-back that is running.
     reading_back: Vec<RepositoryId>,
@@ -41,11 +43,13 @@ impl Slots {
     ) -> Self {
         let reading_back = running.clone().filter_map(Task::reads_back).collect();
         let advancing = running.clone().filter_map(Task::advances).cloned().collect();
+        let sweeps = running.clone().filter(|task| task.is_sweep()).count();
         let (all, strands) = (running.len(), running.filter(|task| task.moves_bytes()).count());
         Self {
             slots,
             strands,
-            others: all - strands,
+            sweeps,
+            others: all - strands - sweeps,
             reading_back,
             advancing,
             is_too_soon: Instant::now() < next_strand_at,
@@ -65,11 +69,12 @@ impl Capacity<Task> for Slots {
         }
         if self.is_cut_off && job.task.reads_back().is_none() {
             // Some jobs end without the hub, which may be gone for good. So one at a time is tried.
-            let is_idle = self.strands + self.others == self.reading_back.len();
+            let is_idle = self.strands + self.sweeps + self.others == self.reading_back.len();
             return is_idle && !job.task.decides_a_round();
         }
         let spare = job.urgency() as usize * self.slots.div_ceil(SLOTS_PER_SPARE);
         match job.task.moves_bytes() {
+            false if job.task.is_sweep() => self.sweeps < self.slots.div_ceil(SLOTS_PER_SPARE),
             true => self.strands < self.slots + spare && !self.is_too_soon,
             false => self.others < self.slots + spare,
         }
@@ -81,6 +86,7 @@ impl Capacity<Task> for Slots {
         let is_only_for_strands = self.others >= self.slots && self.strands < self.slots;
         match self.is_cut_off {
             true => job.task.reads_back().is_some() || self.fits(job),
+            false if job.task.is_sweep() => self.fits(job),
             false => !is_only_for_strands || job.task.moves_bytes() || self.fits(job),
         }
     }

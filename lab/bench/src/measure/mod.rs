@@ -34,6 +34,7 @@ mod long_backup;
 mod long_manifest;
 mod lost_cell;
 mod many_repositories;
+mod many_tokens;
 mod many_workers;
 mod metadata_calls;
 mod migration_cost;
@@ -143,6 +144,8 @@ enum Benchmark {
     LostCell(lost_cell::Args),
     /// The cost and memory of migrating 400,000 small repositories.
     ManyRepositories(many_repositories::Args),
+    /// The calls of a switch, a pull and a new token, beside up to a million legacy tokens.
+    ManyTokens(many_tokens::Args),
     /// How soon up to a thousand workers reach full speed, and how much they then migrate.
     ManyWorkers(many_workers::Args),
     /// The metadata calls of a push and of a migrated file, and which of them follow each other.
@@ -222,6 +225,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::LongManifest(args) => long_manifest::run(args).await?,
         Benchmark::LostCell(args) => lost_cell::run(args).await?,
         Benchmark::ManyRepositories(args) => many_repositories::run(args).await?,
+        Benchmark::ManyTokens(args) => many_tokens::run(args),
         Benchmark::ManyWorkers(args) => many_workers::run(args),
         Benchmark::MetadataCalls(args) => metadata_calls::run(args)?,
         Benchmark::MigrationCost(args) => migration_cost::run(args).await?,

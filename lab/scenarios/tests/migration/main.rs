@@ -73,6 +73,7 @@ mod sightings;
 mod standstill;
 mod survival;
 mod swapped;
+mod sweeps;
 mod switch;
 mod tag_messages;
 mod tokens;

@@ -34,7 +34,7 @@ pub(crate) fn limit_cat(liar: &Liar) -> Lying {
     liar.tell(Lie::demoted(CAT, "hf_reader").only(|_, path| path.contains("/lab/c")))
 }
 
-async fn ensure_cat_does_not_write(world: &World) -> Result<()> {
+pub(crate) async fn ensure_cat_does_not_write(world: &World) -> Result<()> {
     ensure!(is_refused(write_note(&through(world, CAT, "lab/c"), "mine").await), "Cat may write");
     Ok(write_note(&world.model("lab/c"), "Ada may").await.map(drop)?)
 }

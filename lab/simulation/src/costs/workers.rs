@@ -88,7 +88,7 @@ pub fn time_with_the_last_worker() -> Duration {
 }
 
 /// Only a switch reads this table.
-fn is_switch(call: &Call) -> bool {
+pub(super) fn is_switch(call: &Call) -> bool {
     call.what.starts_with("scan migration-failed-hash/")
 }
 

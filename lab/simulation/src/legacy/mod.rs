@@ -24,7 +24,7 @@ use self::estate::{Incarnation, refuse};
 use crate::link::{Failure, Kind, Link};
 use crate::wrong_answers::Falsehood;
 
-/// That of the hub's one user, `ada`. It may do anything.
+/// That of the hub's one user, `ada`. It may do anything, and so may any token that begins with it.
 pub(crate) const USER_TOKEN: &str = "hf_ada";
 const PAGE_ITEMS: usize = 3;
 /// Where calls are counted, repositories are listed as a real hub lists them.
@@ -93,7 +93,7 @@ fn identity_of(user: &str) -> Identity {
 impl LegacyHub for Link {
     async fn whoami(&self, token: &str) -> Result<Option<Identity>> {
         self.ask(Kind::Read("whoami", b"legacy"), |_| Ok(())).await?;
-        Ok((token == USER_TOKEN).then(|| identity_of("ada")))
+        Ok(token.starts_with(USER_TOKEN).then(|| identity_of("ada")))
     }
 
     async fn default_branch(&self, _: &RepositoryName) -> Result<Option<String>> {
@@ -124,7 +124,7 @@ impl LegacyHub for Link {
     }
 
     async fn probe(&self, token: &str, _: &str, _: Option<&RepositoryName>) -> Result<Probe> {
-        let role = (token == USER_TOKEN).then_some(Role::Everywhere(Access::Write));
+        let role = token.starts_with(USER_TOKEN).then_some(Role::Everywhere(Access::Write));
         Ok(Probe { role, ..Probe::default() })
     }
 

@@ -24,9 +24,9 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::TokenRights;
-use crate::rights::access_probes::Trial;
 use crate::rights::revocations::CONFIRMATION_TIMEOUT;
-use crate::{CACHED_ITEMS, Error, Obstacle, Reason, Result};
+use crate::rights::trials::Trial;
+use crate::{CACHED_ITEMS, Error, Result};
 
 const TRIALS_AT_ONCE: usize = 16;
 const OWNERS_AT_ONCE: usize = 4;
@@ -272,7 +272,7 @@ impl TokenRights {
             let is_due = token.untried().is_some_and(|it| it.owners.contains_key(name.owner()));
             return Ok((!is_due).then_some(false));
         }
-        if self.is_granted(question) {
+        if self.is_granted(question) || self.confirmations.has_allowed(token.id(), name, access) {
             return Ok(Some(true));
         }
         let (began, trial) = (Instant::now(), self.try_in_time(secret, repository, access).await);
@@ -301,16 +301,8 @@ impl TokenRights {
         repository: &Repository,
         most: Access,
     ) -> Option<Trial> {
-        let name = &repository.name;
-        let trial =
-            timeout(CONFIRMATION_TIMEOUT, self.try_on(secret, name, most)).await.ok()?.ok()?;
-        if trial != Trial::Shown(None) || !repository.authority.is_switched() {
-            return Some(trial);
-        }
-        let denied = vec![Obstacle::new(Reason::Denied, "")];
-        let is_accepted =
-            self.waivers.apply(&name.to_string(), denied).await.ok()?.standing.is_empty();
-        Some(if is_accepted { Trial::Impossible } else { trial })
+        let trial = self.try_on(secret, &repository.name, most);
+        timeout(CONFIRMATION_TIMEOUT, trial).await.ok()?.ok()
     }
 }
 
@@ -318,7 +310,7 @@ fn is_named(repository: &Repository, untried: &UnverifiedScope) -> bool {
     untried.repositories.contains_key(&repository.name.to_string())
 }
 
-/// Whether it is too late for a worker to try the token there before the switch.
+/// Whether a sweep may already have read the tokens for it.
 fn is_missed(repository: &Repository) -> bool {
     !matches!(repository.authority, Authority::Legacy { .. })
 }

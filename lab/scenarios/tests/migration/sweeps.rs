@@ -1,0 +1,140 @@
+//! A repository switches before its owner's tokens are tried on it, and none of them gains by that.
+
+use anyhow::{Result, ensure};
+use lab_cluster::Lie;
+use lab_scenarios::eventually;
+
+use crate::attachment::restart_with;
+use crate::git::rename;
+use crate::grants::show;
+use crate::rights::{ensure_readable, import, is_refused, secret, through};
+use crate::trials::{ensure_cat_does_not_write, limit_cat, with_three};
+use crate::withdrawn::CAT;
+use crate::world::{ADA, Setup, WEIGHTS, World, status, write_note};
+
+async fn is_listed(world: &World, token: &str, id: &str) -> Result<bool> {
+    let listed = through(world, token, id).client().list("/api/models?author=lab").await?;
+    Ok(listed.iter().any(|it| it["id"] == id))
+}
+
+#[tokio::test]
+async fn until_its_sweep_a_switched_repository_gives_each_token_what_the_hub_does() -> Result<()> {
+    let (world, liar) = with_three().await?;
+    show(&world, CAT).await?;
+    show(&world, ADA).await?;
+    let sweep = world.worker.gates.close("sweep-before-trials")?;
+    world.migrate(&["start", "--repository", "lab/c"]).await?;
+    sweep.reached().await?;
+    assert_eq!(world.migrate(&["status"]).await?["repositories"]["switched"], 1);
+    ensure!(is_listed(&world, CAT, "lab/c").await?, "a listing has left it out");
+    ensure_readable(&through(&world, CAT, "lab/c")).await?;
+    let _limit = limit_cat(&liar);
+    ensure_cat_does_not_write(&world).await?;
+    sweep.open();
+    world.blocked_by("unknown-rights").await?;
+    ensure!(world.migrate(&["verify", "--repository", "lab/c"]).await.is_err(), "verify passes");
+    world.migrate(&["waive", "lab/c", "unknown-rights"]).await?;
+    world.wait().await?;
+    let _outage = liar.tell(Lie::refuse(|_, _| true, 503, ""));
+    ensure_cat_does_not_write(&world).await
+}
+
+#[tokio::test]
+async fn a_token_needs_the_hub_until_the_sweep_and_not_afterwards() -> Result<()> {
+    let nodes = &["--patience=1s"];
+    let setup = Setup { legacy: &["--user=cat:hf_cat:lab"], nodes, ..Setup::default() };
+    let (world, liar) = World::with_liar(setup).await?;
+    secret(&world, "lab/c").await?;
+    show(&world, CAT).await?;
+    let sweep = world.worker.gates.close("sweep-after-trials")?;
+    world.migrate(&["start"]).await?;
+    sweep.reached().await?;
+    let _outage = liar.tell(Lie::refuse(|_, _| true, 503, ""));
+    let model = through(&world, CAT, "lab/c");
+    assert_eq!(status(write_note(&model, "mine").await), 503);
+    sweep.open();
+    world.wait().await?;
+    Ok(write_note(&model, "mine").await.map(drop)?)
+}
+
+#[tokio::test]
+async fn a_sweep_examines_a_token_that_its_gateway_has_only_stored() -> Result<()> {
+    let setup = Setup { legacy: &["--user=ada:hf_second"], ..Setup::default() };
+    let (mut world, liar) = World::with_liar(setup).await?;
+    secret(&world, "ada/one").await?;
+    show(&world, ADA).await?;
+    let (turn, model) = (
+        world.gateway.gates.close("token-before-its-turn")?,
+        through(&world, "hf_second", "ada/one"),
+    );
+    model.resolve("main", WEIGHTS).await?;
+    turn.reached().await?;
+    world.gateway.process.restart().await?;
+    world.switch_all().await?;
+    let _outage = liar.tell(Lie::refuse(|_, _| true, 503, ""));
+    ensure_readable(&model).await
+}
+
+#[tokio::test]
+async fn a_sweep_follows_a_repository_that_is_renamed_or_deleted_before_it() -> Result<()> {
+    for (id, is_deleted) in [("lab/d", false), ("lab/c", true), ("lab/d", true)] {
+        let (mut world, liar) = with_three().await?;
+        show(&world, CAT).await?;
+        let sweep = world.worker.gates.close("sweep-before-trials")?;
+        world.migrate(&["start", "--repository", "lab/c"]).await?;
+        sweep.reached().await?;
+        world.worker.process.kill();
+        let _limit = limit_cat(&liar);
+        ensure!(id == "lab/c" || rename(world.model(id).client(), "lab/c", id).await == 200);
+        if is_deleted {
+            world.model(id).delete().await?;
+        }
+        sweep.open();
+        world.worker.process.restart().await?;
+        world.migrate(&["waive", "*", "unknown-rights"]).await?;
+        world.switch_all().await?;
+        world.turn_off().await?;
+        if is_deleted {
+            world.gateway.operator.run(&["undelete", id]).await?;
+        }
+        restart_with(&mut world.gateway, None).await?;
+        eventually("it serves", async || Ok(ensure_readable(&world.model(id)).await.is_ok()))
+            .await?;
+        write_note(&world.model(id), "Ada may").await?;
+        ensure!(is_refused(write_note(&through(&world, CAT, id), "mine").await), "Cat may write");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_sweep_of_many_tokens_holds_up_no_other_switch() -> Result<()> {
+    let users = Vec::from_iter((0..40).map(|it| format!("--user=user{it}:hf_user{it}:lab")));
+    let mut legacy = Vec::from_iter(users.into_iter().map(|it| &*it.leak()));
+    legacy.extend([
+        "--user=cat:hf_cat:lab",
+        "--user=dan:hf_reader:lab",
+        "--reading-members=dan:lab",
+    ]);
+    let setup = Setup { legacy: legacy.leak(), nodes: &["--migration-jobs=1"], ..Setup::default() };
+    let (world, liar) = World::with_liar(setup).await?;
+    for id in ["lab/a", "lab/b", "lab/c"] {
+        secret(&world, id).await?;
+    }
+    let lines = Vec::from_iter((0..40).map(|it| format!("hf_user{it} user{it} lab")));
+    import(&world, &lines.join("\n"), &[]).await?;
+    show(&world, CAT).await?;
+    let _limit = limit_cat(&liar);
+    let sweep = world.worker.gates.close("sweep-before-trials")?;
+    world.migrate(&["start"]).await?;
+    eventually("all have switched", async || {
+        Ok(world.migrate(&["status"]).await?["repositories"]["switched"] == 3)
+    })
+    .await?;
+    sweep.open();
+    world.blocked_by("unknown-rights").await?;
+    ensure_cat_does_not_write(&world).await?;
+    world.migrate(&["waive", "*", "unknown-rights"]).await?;
+    world.switch_all().await?;
+    let _outage = liar.tell(Lie::refuse(|_, _| true, 503, ""));
+    Ok(write_note(&through(&world, "hf_user7", "lab/c"), "mine").await.map(drop)?)
+}

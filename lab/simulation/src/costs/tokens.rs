@@ -1,0 +1,90 @@
+//! Counts the calls of a switch, a pull and a new token, in a store that has many legacy tokens.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tessera_accounts::{Access, Accounts, ReportedRights};
+use tessera_catalog::{Kind, RepositoryName};
+use tessera_chunking::Sha256;
+use tessera_hub::Result;
+use tessera_hub_takeover::{Goal, Selection, Settings};
+use tokio::time::{sleep, timeout};
+
+use super::workers::is_switch;
+use super::{CallLog, Cost, seed};
+use crate::legacy::USER_TOKEN;
+use crate::node::Node;
+use crate::schedule::enter;
+use crate::world::World;
+
+/// The repository's owner has one in so many of the tokens.
+const OWNERS_SHARE: usize = 10;
+/// Longer than anything that a request leaves to the background.
+const REST: Duration = Duration::from_secs(100);
+const PATH: &str = "model.bin";
+
+/// What one private repository cost.
+pub struct TokenCosts {
+    /// Its migration, up to its switch.
+    pub switch: Cost,
+    /// The trials of its owner's tokens, which follow.
+    pub sweep: Cost,
+    /// A resolve at a gateway that has just started, with a known token.
+    pub pull: Cost,
+    /// The same with a token that no gateway has seen, and its examination.
+    pub new_token: Cost,
+}
+
+/// Counts them beside so many `tokens`.
+pub fn count_with_tokens(tokens: usize) -> TokenCosts {
+    let (runtime, _simulation) = enter(1, None);
+    runtime.block_on(migrate_and_pull(tokens)).expect("there are no faults")
+}
+
+async fn migrate_and_pull(tokens: usize) -> Result<TokenCosts> {
+    let log = Arc::new(CallLog::default());
+    let (world, name) =
+        (World::counting_calls(log.clone()), RepositoryName::new(Kind::Model, "ada", "model")?);
+    world.put_in_front_of_legacy_hub(Settings::default());
+    seed(&world, &name, [(PATH.to_owned(), Bytes::from_static(b"weights"))].into_iter())?;
+    world.legacy.lock().open(&name)?.private = true;
+
+    let (importer, accounts) =
+        (Node::start(&world, "gateway"), Accounts::new(world.truth.clone(), []));
+    for number in 0..tokens {
+        let user = if number % OWNERS_SHARE == 0 { "ada".into() } else { format!("user{number}") };
+        let secret = format!("hf_{user}_{number}");
+        let stated = ReportedRights { user, ..ReportedRights::default() };
+        importer.migration().keep_imported(&secret, &stated).await?;
+        accounts.import(Sha256::of(secret.as_bytes()), &stated).await?;
+        log.take();
+    }
+    importer.hub.authenticate(Some(USER_TOKEN)).await?;
+
+    let worker = Node::start(&world, "worker");
+    worker.migration().start(&Selection::default(), Goal::Switch).await?;
+    log.take();
+    while world.record_of(&name).is_none_or(|it| !it.authority.is_switched() || it.awaits_trials) {
+        timeout(REST * (1 + tokens as u32 / 20_000), worker.migration().work()).await.ok();
+    }
+    let Cost(mut calls) = log.take();
+    let mut sweep = calls.split_off(calls.iter().position(is_switch).expect("it has switched"));
+    // The worker has idled for most of the time.
+    sweep.retain(|call| call.what.contains("token") || call.what.starts_with("legacy allows"));
+
+    let pull = async |secret: &str| {
+        let gateway = Node::start(&world, "gateway");
+        let caller =
+            gateway.hub.authenticate_for(Some(secret), Some((&name, Access::Read))).await?;
+        gateway.hub.resolve(&caller, &name, "main", PATH).await?;
+        sleep(REST).await;
+        Result::<_>::Ok(log.take())
+    };
+    Ok(TokenCosts {
+        switch: Cost(calls),
+        sweep: Cost(sweep),
+        pull: pull(USER_TOKEN).await?,
+        new_token: pull(&format!("{USER_TOKEN}_new")).await?,
+    })
+}

@@ -1,0 +1,119 @@
+/* Legacy tokens are tried after a repository's switch, and not before it (rights/sweep.rs, late_trials.rs).
+ *
+ * A switch reads no token. It marks its repository, where a token then needs the hub's yes. Sweeps try the
+ * tokens there and remove the mark. They may overlap, and stall for ever. A token that gains rights is untried
+ * under its owner until a round has tried it on all that has switched. The operator may narrow a token, which
+ * is then tried for less, while a gateway still goes by its earlier record.
+ *
+ * One repository, and one token that is new at first. The hub may limit it there without saying so.
+ *
+ * Checked: no request gets more than the hub allows it. Once `verify` has let the hub go, none is refused
+ * for the mark. */
+#define READ 1
+#define WRITE 2
+
+byte allowed;                    /* by the hub, in this repository */
+bool is_switched, is_marked, hub_is_off;
+bool is_listed;                  /* under its owner */
+/* The token's record. `known` is the most that it has where it is untried under the owner, and `named` in this
+ * repository. An examination that finds a limit has the same effect here as `named`. */
+byte rights, known = WRITE, named = WRITE, gains;
+byte cached;                     /* what a gateway's copy of that record allows */
+
+#define MIN(a, b) ((a) < (b) -> (a) : (b))
+#define GIVEN MIN(rights, MIN(known, named))
+
+proctype worker() {
+#ifdef BUG_MARKED_AFTER_THE_SWITCH
+  is_switched = true; is_marked = true
+#else
+  atomic { is_switched = true; is_marked = true }
+#endif
+}
+
+proctype sweep() {
+  byte wanted, shown; bool has_entry;
+#ifdef BUG_TOKENS_READ_BEFORE_THE_SWITCH
+  has_entry = is_listed;
+  end: is_marked;
+#else
+  end: is_marked;
+  has_entry = is_listed;
+#endif
+  if
+  :: !has_entry
+  :: atomic { has_entry && allowed == WRITE }          /* no record allows more, so none is read */
+#ifdef BUG_HINT_IS_BELIEVED
+  :: has_entry
+#endif
+  :: has_entry ->
+     wanted = rights;
+     if :: shown = MIN(wanted, allowed)
+        :: shown = 0                                   /* it cannot be decrypted, or the hub has lost the repository */
+     fi;
+#ifndef BUG_NOTHING_IS_WITHHELD
+     if :: shown < wanted -> named = shown :: else fi;
+#endif
+#ifndef BUG_NO_WAIT_FOR_GATEWAYS
+     cached = GIVEN                                    /* it waits out REVOCATION_DELAY */
+#endif
+  fi;
+  is_marked = false
+}
+
+/* An examination lists the token, records its gain, and begins a round. */
+proctype gain(byte to) {
+  byte seen, wanted; bool is_missed;
+#ifndef BUG_LISTED_AFTER_ITS_ROUND
+  is_listed = true;
+#endif
+#ifdef BUG_CATALOG_READ_FIRST
+  is_missed = is_switched;
+#endif
+  end: atomic { rights < to && !hub_is_off -> known = MIN(known, rights); rights = to; gains++; seen = gains; wanted = to };
+#ifndef BUG_CATALOG_READ_FIRST
+  is_missed = is_switched;
+#endif
+  atomic {
+#ifdef BUG_ROUND_OUTLIVES_A_GAIN
+    seen = gains;
+#endif
+    if :: seen == gains ->
+          if :: is_missed && allowed < wanted -> named = MIN(named, allowed) :: else fi;
+          known = WRITE
+       :: else
+    fi };
+  is_listed = true
+}
+
+proctype operator() {
+  end: atomic { rights == WRITE -> rights = READ }
+}
+
+proctype verify() {
+  end: atomic {
+#ifdef BUG_VERIFY_IGNORES_THE_MARK
+    is_switched
+#else
+    is_switched && !is_marked
+#endif
+    -> hub_is_off = true }
+}
+
+proctype gateway() {
+  byte access;
+  end: do
+  :: cached = GIVEN
+  :: atomic { is_switched && cached > 0 ->
+       if :: access = READ :: access = cached fi;
+       assert(!(hub_is_off && is_marked));
+       assert(is_marked || access <= allowed);          /* where it is marked, the hub itself decides */
+       access = 0 }
+  od
+}
+
+init {
+  atomic {
+    select(allowed : 0 .. 2);
+    run worker(); run sweep(); run sweep(); run gain(READ); run gain(WRITE); run operator(); run verify(); run gateway() }
+}
