@@ -13,7 +13,9 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> Table {
-    let runs: Vec<_> = args.tokens.par_iter().map(|it| (it, count_with_tokens(*it))).collect();
+    // Even a single run must leave this thread, which drives a runtime.
+    let run = |tokens| (tokens, count_with_tokens(tokens));
+    let runs: Vec<_> = rayon::scope(|_| args.tokens.par_iter().copied().map(run).collect());
     let steady = |it: &TokenCosts| {
         let calls = |cost: &Cost| cost.0.len() as f64;
         [

@@ -14,7 +14,8 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args) -> Table {
     let run = |&workers: &usize| (workers, time_to_full_speed(workers), throughput(workers));
-    let runs: Vec<_> = args.workers.par_iter().map(run).collect();
+    // Even a single run must leave this thread, which drives a runtime.
+    let runs: Vec<_> = rayon::scope(|_| args.workers.par_iter().map(run).collect());
     let mut table = Table::default();
     for (workers, full_speed, work) in &runs {
         let case = format!("{workers} workers");

@@ -132,11 +132,6 @@ impl CallLog {
         Self { latency: Some(latency), ..Self::default() }
     }
 
-    /// Whether nodes keep the text of legacy tokens, which is part of what a pull waits for.
-    pub(crate) fn counts_trips(&self) -> bool {
-        self.latency.is_some()
-    }
-
     /// Notes a call that begins now, and returns how long it is to take.
     pub(crate) fn note(&self, kind: Kind<'_>, what: String) -> Duration {
         let (request, service) = (*self.request.lock(), Service::of(kind));

@@ -63,7 +63,8 @@ async fn migrate_and_pull(tokens: usize) -> Result<TokenCosts> {
     importer.hub.authenticate(Some(USER_TOKEN)).await?;
 
     let worker = Node::start(&world, "worker");
-    worker.migration().start(&Selection::default(), Goal::Switch).await?;
+    let selection = Selection { repositories: vec![name.clone()], ..Selection::default() };
+    worker.migration().start(&selection, Goal::Switch).await?;
     log.take();
     while world.record_of(&name).is_none_or(|it| !it.authority.is_switched() || it.awaits_trials) {
         timeout(REST * (1 + tokens as u32 / 20_000), worker.migration().work()).await.ok();
