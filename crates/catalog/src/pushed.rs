@@ -56,25 +56,34 @@ impl Catalog {
         dates: &[(Sha256, Timestamp)],
     ) -> Result<()> {
         for batch in dates.chunks(MAX_OPERATIONS / 3) {
-            let keys = batch.iter().map(|(it, _)| {
-                (
-                    Pushed::key(repository, it),
-                    Root::key(repository, it),
-                    Purged::key(repository, it),
-                )
-            });
-            let found = self.metadata.get_together(keys.collect::<Vec<_>>()).await?;
-            let mut writes = Transaction::new(repository.partition());
-            for (&(sha256, at), (kept, root, purged)) in batch.iter().zip(found) {
-                if kept.is_none() && (root.is_some() || purged.is_some()) {
-                    let root_created = root.map(|root| root.value.created);
-                    writes.put(&Pushed::key(repository, &sha256), &Pushed { at, root_created });
-                }
-            }
+            let writes = self.keeping_push_dates(repository, batch).await?;
             if !writes.is_empty() {
                 self.commit_while_alive(repository, writes).await?;
             }
         }
         Ok(())
+    }
+
+    /// The writes for one batch of those, which must be committed while the repository is alive.
+    pub async fn keeping_push_dates(
+        &self,
+        repository: RepositoryId,
+        dates: &[(Sha256, Timestamp)],
+    ) -> Result<Transaction> {
+        let mut writes = Transaction::new(repository.partition());
+        if dates.is_empty() {
+            return Ok(writes);
+        }
+        let keys = dates.iter().map(|(it, _)| {
+            (Pushed::key(repository, it), Root::key(repository, it), Purged::key(repository, it))
+        });
+        let found = self.metadata.get_together(keys.collect::<Vec<_>>()).await?;
+        for (&(sha256, at), (kept, root, purged)) in dates.iter().zip(found) {
+            if kept.is_none() && (root.is_some() || purged.is_some()) {
+                let root_created = root.map(|root| root.value.created);
+                writes.put(&Pushed::key(repository, &sha256), &Pushed { at, root_created });
+            }
+        }
+        Ok(writes)
     }
 }

@@ -116,14 +116,18 @@ impl Catalog {
         }
     }
 
+    /// A transaction that does what [`Self::end_trials`] does, if the record is still as `seen`.
+    pub fn ending_trials(&self, seen: &Repository) -> Transaction {
+        let record = RepositoryRecord { awaits_trials: false, ..seen.record.clone() };
+        self.replacing(&seen.name, Some(seen), &record)
+    }
+
     /// Records that the legacy tokens have been tried on a repository, whatever it has become since it was `seen`.
     pub async fn end_trials(&self, seen: &Repository) -> Result<()> {
         for _ in 0..MAX_ATTEMPTS {
             let now = self.follow_to_the_end(seen.id).await?;
             let Some(now) = now.filter(|it| it.awaits_trials) else { return Ok(()) };
-            let record = RepositoryRecord { awaits_trials: false, ..now.record.clone() };
-            let transaction = self.replacing(&now.name, Some(&now), &record);
-            if self.metadata.commit(transaction).await?.is_committed() {
+            if self.metadata.commit(self.ending_trials(&now)).await?.is_committed() {
                 return Ok(());
             }
         }

@@ -98,7 +98,7 @@ impl Migration {
 
     /// Takes a repository towards its goal. It needs no lease: any number of workers may be at it.
     pub async fn advance(&self, name: &RepositoryName) -> Result<SwitchOutcome> {
-        self.switcher.advance(name).await
+        self.switcher.advance(name, None).await
     }
 
     /// Makes workers compare the selected repositories with the legacy hub's. Returns the round.

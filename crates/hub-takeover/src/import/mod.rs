@@ -44,6 +44,7 @@ use tessera_catalog::{Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_legacy::{StoredObject, all_pages};
 use tessera_metadata::Transaction;
+use tessera_runtime::Timestamp;
 use tessera_store::{Purged, RepositoryId, Root};
 
 pub(crate) use claims::{CLAIMING, Claims, Owner};
@@ -64,6 +65,7 @@ use crate::{Error, Result};
 const REQUESTS_AT_ONCE: usize = 8;
 /// Up to this much is copied on the spot, since a job would cost more than it could save.
 const ON_THE_SPOT_BYTES: u64 = 16 << 20;
+const DATES_WITH_REFS: usize = 64;
 
 /// Why something is being imported, which decides what may be done about its files.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -112,6 +114,11 @@ impl<'a> Import<'a> {
             self.objects = self.importer.legacy_objects(&self.repository.name).await?;
         }
         Ok(self.objects.iter().map(|stored| stored.object.size).sum())
+    }
+
+    /// When the first few of those were pushed: so many as can be written with the refs.
+    pub(crate) fn first_push_dates(&self) -> Vec<(Sha256, Timestamp)> {
+        self.objects.iter().take(DATES_WITH_REFS).map(|it| (it.object.sha256, it.pushed)).collect()
     }
 
     /// Extends the pass to these files.

@@ -31,12 +31,14 @@ pub(crate) struct RefRecords {
 #[tessera_runtime::boxed]
 impl RefRecords {
     /// Makes these the repository's only refs. `seen` must have been read before they were listed,
-    /// and the listing must have been checked (`RefChecks::check_listing`).
+    /// and the listing must have been checked (`RefChecks::check_listing`). A few writes may `also` be made on the
+    /// same condition. They go with the last refs, or after them.
     pub(crate) async fn write_refs(
         &self,
         seen: &Repository,
         listing: &Listing,
         heads: Vec<(RefName, Head)>,
+        also: Transaction,
     ) -> Result<()> {
         assert!(!seen.authority.is_switched(), "a switched repository's refs are its users'");
         let (mut old, deletions_ended) = (listing.imported.clone(), listing.deletions_ended());
@@ -59,7 +61,7 @@ impl RefRecords {
         }
         let longest = changes.iter().map(|(name, ..)| name.short().len()).max().unwrap_or(1);
         let that_fit = MAX_BYTES / 2 / (NAMES_PER_CHANGE * longest).max(1);
-        let mut to_come = changes.len() as u64;
+        let (mut to_come, mut also) = (changes.len() as u64, Some(also).filter(|it| !it.is_empty()));
         for batch in changes.chunks(that_fit.clamp(1, (MAX_OPERATIONS - 2) / 2)) {
             let mut transaction = Transaction::new(seen.id.partition());
             transaction.require(&self.catalog.name_key(&seen.name), Some(version));
@@ -80,10 +82,18 @@ impl RefRecords {
                     None => transaction.delete(&key),
                 }
             }
+            let room = MAX_OPERATIONS - transaction.operations();
+            also.take_if(|it| to_come == 0 && it.operations() <= room).inspect(|it| transaction.include(it));
             if !self.metadata.commit(transaction).await?.is_committed() {
                 return Err(Error::Overtaken);
             }
             fault::gate("worker-between-refs").await;
+        }
+        if let Some(mut also) = also {
+            also.require(&self.catalog.name_key(&seen.name), Some(version));
+            if !self.metadata.commit(also).await?.is_committed() {
+                return Err(Error::Overtaken);
+            }
         }
         self.detach_old_tag_objects(seen, version, listing).await
     }

@@ -27,7 +27,7 @@ use crate::rights::revocations::TOKENS_AT_ONCE;
 use crate::rights::stored_tokens::Entry;
 use crate::rights::trials::Trial;
 use crate::switch::waiver::require_waived;
-use crate::work::Task;
+use crate::work::{HeldJob, Task};
 use crate::{Error, Obstacle, Reason, Result};
 
 /// With more tokens than this, a sweep is a job of its own, which takes no slot from the switches.
@@ -42,13 +42,13 @@ struct Restricted {
 
 #[tessera_runtime::boxed]
 impl TokenRights {
-    /// Sweeps a repository if it awaits that, or queues a job that will.
-    pub(crate) async fn sweep_soon(&self, ours: &Repository) -> Result<()> {
+    /// Sweeps a repository if it awaits that, or queues a job that will. Any `job` has nothing else left to do.
+    pub(crate) async fn sweep_soon(&self, ours: &Repository, job: Option<&HeldJob>) -> Result<()> {
         if !ours.awaits_trials {
             return Ok(());
         }
         match self.kept_tokens.first(ours.name.owner(), FEW_TOKENS + 1).await?.len() <= FEW_TOKENS {
-            true => self.require_swept(ours).await,
+            true => self.require_swept(ours, job).await,
             false => self.queue_sweep(ours).await,
         }
     }
@@ -60,24 +60,25 @@ impl TokenRights {
     }
 
     /// The work of that job.
-    pub(crate) async fn sweep(&self, repository: RepositoryId) -> Result<()> {
+    pub(crate) async fn sweep(&self, repository: RepositoryId, job: &HeldJob) -> Result<()> {
         match self.catalog.follow_to_the_end(repository).await?.filter(|it| it.awaits_trials) {
-            Some(ours) => self.require_swept(&ours).await,
+            Some(ours) => self.require_swept(&ours, Some(job)).await,
             None => Ok(()),
         }
     }
 
-    async fn require_swept(&self, ours: &Repository) -> Result<()> {
+    async fn require_swept(&self, ours: &Repository, job: Option<&HeldJob>) -> Result<()> {
         let name = &ours.for_trials().name;
-        require_waived(&self.waivers, name, self.try_tokens(name, ours).await?).await
+        require_waived(&self.waivers, name, self.try_tokens(name, ours, job).await?).await
     }
 
     /// Tries every kept token of its owner's on the hub's repository `name`, and records any limit that this
-    /// shows. Returns what stands in the way of our copy, and removes its mark if nothing does.
+    /// shows. Returns what stands in the way of our copy, and removes its mark if nothing does. That ends any `job`.
     pub(crate) async fn try_tokens(
         &self,
         name: &RepositoryName,
         ours: &Repository,
+        job: Option<&HeldJob>,
     ) -> Result<Vec<Obstacle>> {
         fault::gate("sweep-before-trials").await;
         let trials = self.kept_tokens.under(name.owner());
@@ -101,7 +102,10 @@ impl TokenRights {
             sleep_until(settled_at).await;
         }
         fault::gate("sweep-after-trials").await;
-        self.catalog.end_trials(ours).await?;
+        match job {
+            Some(job) if self.queue.finish_with(job, &self.catalog.ending_trials(ours)).await? => {}
+            _ => self.catalog.end_trials(ours).await?,
+        }
         Ok(obstacles)
     }
 

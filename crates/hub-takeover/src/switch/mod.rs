@@ -18,7 +18,7 @@ use std::sync::Arc;
 use futures::future::maybe_done;
 use tessera_catalog::{Catalog, Repository, RepositoryName};
 use tessera_legacy::{LegacyHub, pacing};
-use tessera_metadata::{FormatLevel, Metadata};
+use tessera_metadata::{FormatLevel, Metadata, Transaction};
 use tessera_migration::{Orders, Seal, Seals, Waivers, is_legacy, is_sealed};
 use tessera_runtime::fault;
 
@@ -42,6 +42,7 @@ use crate::switch::missing_files::MissingFiles;
 use crate::switch::progress::{Progress, ProgressRecords};
 use crate::switch::unsupported::{broken_refs, unsupported};
 use crate::switch::waiver::require_waived;
+use crate::work::HeldJob;
 use crate::work::queue::Queue;
 use crate::{Cause, Error, Goal, Result};
 
@@ -100,7 +101,8 @@ pub(crate) struct Switcher {
 #[tessera_runtime::boxed]
 impl Switcher {
     /// Takes a repository towards its goal. It needs no lease: any number of workers may be at it.
-    pub(crate) async fn advance(&self, name: &RepositoryName) -> Result<SwitchOutcome> {
+    /// Its last commit may also end the `job` in which this is done.
+    pub(crate) async fn advance(&self, name: &RepositoryName, job: Option<&HeldJob>) -> Result<SwitchOutcome> {
         // A repository never loses its goal, so only the lack of one needs to be current.
         if self.orders.recent().await?.goals.of(name).is_none()
             && self.orders.current().await?.goals.of(name).is_none()
@@ -122,7 +124,7 @@ impl Switcher {
             // It may have been renamed or deleted here since.
             let id = self.progress.of(name).await?.map_or(switched.id, |it| it.repository);
             if let Some(ours) = self.catalog.follow_to_the_end(id).await? {
-                Box::pin(self.rights.sweep_soon(&ours)).await?;
+                Box::pin(self.rights.sweep_soon(&ours, None)).await?;
             }
             self.importer.import_git_after_switch(switched).await?;
             return Ok(SwitchOutcome::Finished);
@@ -190,7 +192,9 @@ impl Switcher {
             let left =
                 self.switch(seen.clone(), last_pass.refs >= MANY_REFS, &git, &mut marking).await;
             self.pending_writes.drop_note(marking.hold).await;
-            left
+            let Some(switched) = left? else { return Ok(SwitchOutcome::Copying) };
+            Box::pin(self.rights.sweep_soon(&switched, job)).await?;
+            Ok(SwitchOutcome::Finished)
         };
         let left = switching.await;
         if matches!(left, Err(Error::Blocked(_)))
@@ -224,7 +228,6 @@ impl Switcher {
             None => {
                 let mut import = Import::new(&self.importer, seen, Occasion::Backlog);
                 let bytes = import.want_all_objects().await?;
-                last = self.pass(import, seen, last).await?;
                 let legacy_id = seen.authority.legacy_id().unwrap_or_default().to_owned();
                 let progress = Progress {
                     repository: seen.id,
@@ -234,7 +237,7 @@ impl Switcher {
                     was_private: seen.private,
                     was_public: !seen.private,
                 };
-                self.progress.note_progress(seen, &progress).await?;
+                last = self.pass(import, seen, last, Some(&progress)).await?;
                 progress
             }
         };
@@ -250,7 +253,7 @@ impl Switcher {
             }
             let before = last.commits;
             last =
-                self.pass(Import::new(&self.importer, seen, Occasion::CatchUp), seen, last).await?;
+                self.pass(Import::new(&self.importer, seen, Occasion::CatchUp), seen, last, None).await?;
             if last.commits >= before {
                 break;
             }
@@ -258,14 +261,15 @@ impl Switcher {
         Ok((progress, last))
     }
 
-    /// Imports all that the legacy refs reach now.
+    /// Imports all that the legacy refs reach now. The first pass writes its `progress` with the refs.
     async fn pass(
         &self,
         import: Import<'_>,
         seen: &Repository,
         last: ScanResult,
+        progress: Option<&Progress>,
     ) -> Result<ScanResult> {
-        let occasion = import.occasion;
+        let (occasion, dates) = (import.occasion, import.first_push_dates());
         fault::gate("worker-before-listing").await;
         let listing = self.ref_checks.list_refs(seen).await?;
         let imported = import.history(&listing.refs).await?;
@@ -279,7 +283,9 @@ impl Switcher {
             }
         }
         fault::gate("worker-before-refs").await;
-        self.ref_records.write_refs(seen, &listing, imported.heads.clone()).await?;
+        let mut also = self.catalog.keeping_push_dates(seen.id, &dates).await?;
+        progress.inspect(|it| also.put(&self.progress.key(&seen.name), *it));
+        self.ref_records.write_refs(seen, &listing, imported.heads.clone(), also).await?;
         fault::gate("worker-after-refs").await;
         self.ref_checks.forget_acknowledged(&listing).await?;
         let commits = imported.new_commits + imported.listed_files / FILES_LIKE_A_COMMIT;
@@ -294,14 +300,15 @@ impl Switcher {
     }
 
     /// After a break, seals again at once: writers who outrun the import can only be caught up with
-    /// while they are held, and each break buys more time.
+    /// while they are held, and each break buys more time. Returns the switched record, or `None` if strands
+    /// must be copied first.
     async fn switch(
         &self,
         mut seen: Repository,
         has_many_refs: bool,
         git: &GitImport,
         marking: &mut Marking,
-    ) -> Result<SwitchOutcome> {
+    ) -> Result<Option<Repository>> {
         for _ in 0..MAX_PASSES {
             let early = match fault::planted("BUG_LIST_BEFORE_SEAL") {
                 true => Some(self.ref_checks.list_refs(&seen).await?),
@@ -328,10 +335,9 @@ impl Switcher {
                     self.importer.copier.forget_failed_hashes(seen.id).await;
                     fault::gate("worker-after-switch").await;
                     MissingFiles::of(&self.importer, seen.id).bury().await?;
-                    Box::pin(self.rights.sweep_soon(&switched)).await?;
-                    return Ok(SwitchOutcome::Finished);
+                    return Ok(Some(switched));
                 }
-                left => left.map(|_| SwitchOutcome::Copying),
+                left => left,
             };
             self.seals.release(seal).await?;
             if !matches!(left, Err(Error::Overtaken)) || self.orders.current().await?.paused {
@@ -360,7 +366,6 @@ impl Switcher {
         (control.goals.of(name) == Some(Goal::Switch)).then_some(()).ok_or(Error::Overtaken)
     }
 
-    /// Returns the switched record, or `None` if strands must be copied first.
     async fn switch_under(
         &self,
         seal: &Seal,
@@ -440,7 +445,8 @@ impl Switcher {
             Box::pin(self.ref_checks.require_markers(sealed, head, markers, marking)).await?;
         }
         keep_conventions(&self.importer, sealed, &there, &heads).await?;
-        self.ref_records.write_refs(sealed, &listing, heads).await?;
+        let nothing_else = Transaction::new(sealed.id.partition());
+        self.ref_records.write_refs(sealed, &listing, heads, nothing_else).await?;
         if there.gated {
             self.progress.note_switch_as_private(sealed).await?;
         }

@@ -67,7 +67,7 @@ impl Verifier {
         let occasion = (!verdict.is_unswitched).then_some(Occasion::Late);
         obstacles.extend(Box::pin(self.ref_checks.keep_unlisted(&ours, occasion)).await?);
         obstacles.extend(self.hidden_since_switch(&ours, &theirs).await?);
-        obstacles.extend(Box::pin(self.rights.try_tokens(name, &ours)).await?);
+        obstacles.extend(Box::pin(self.rights.try_tokens(name, &ours, None)).await?);
         if verdict.is_unswitched {
             obstacles.extend(self.exceptions.of(name).await?.obstacle(theirs.private));
         } else {

@@ -162,13 +162,13 @@ impl Migration {
                 self.verifier.read_batch_back(*repository, files).await.map(|()| Ending::Done)
             }
             Task::Sweep { repository, .. } => {
-                self.rights.sweep(*repository).await.map(|()| Ending::Done)
+                self.rights.sweep(*repository, lease).await.map(|()| Ending::Done)
             }
             Task::Repository(name) => {
                 if lease.job.turns == 1 {
                     self.queue.retry_strands(name).await?;
                 }
-                Ok(match self.switcher.advance(name).await? {
+                Ok(match self.switcher.advance(name, Some(lease)).await? {
                     SwitchOutcome::Finished => Ending::Done,
                     SwitchOutcome::Copying => Ending::After(STRAND_POLL),
                 })

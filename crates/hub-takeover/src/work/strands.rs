@@ -13,7 +13,7 @@ use super::{Ending, HeldJob, Task, Urgency};
 use crate::import::{Course, IfRooted, Strand, StrandId, Wanted};
 use crate::{Error, Migration, Result};
 
-/// After this long a strand goes back into the queue, between two files, so that others get a turn.
+/// After this long a strand goes back into the queue, between two files, if others are waiting for a turn.
 const QUANTUM: Duration = Duration::from_secs(10);
 /// A worker that is short of work divides a strand that would otherwise last this much longer.
 const WORTH_DIVIDING: Duration = Duration::from_secs(4);
@@ -47,10 +47,20 @@ impl Migration {
         if !is_alive && self.metadata.get(&repository.key::<Retired>()).await?.is_none() {
             return Ok(Ending::Done);
         }
+        let strands = self.metadata.scan(&repository.key::<Strand>(), None, 2).await?;
+        let is_last = is_alive && strands.iter().all(|(other, _)| *other == key);
         let mut transaction = Transaction::new(key.partition());
         transaction.delete(&key);
-        let _unconditional = self.metadata.commit(transaction).await?;
-        if is_alive && !self.importer.has_strands(repository).await? {
+        if is_last {
+            self.queue.enqueue(&mut transaction, Task::Repository(name.clone()));
+        }
+        // Two that end together each see the other. So their jobs stay until they have looked again.
+        if !(is_last && self.queue.finish_with(lease, &transaction).await?) {
+            let _unconditional = self.metadata.commit(transaction).await?;
+        }
+        if is_last {
+            self.queue.announce([key.partition()].into()).await?;
+        } else if is_alive && !self.importer.has_strands(repository).await? {
             self.queue.look_again(name).await?;
         }
         Ok(Ending::Done)
@@ -92,7 +102,7 @@ impl Migration {
             let preferred = lease.demand().or(course.middle().filter(|_| should_divide));
             let Some(file) = course.next(preferred) else { break };
             // A turn that has met a bad file goes on, or it would meet only that one every time.
-            if began.elapsed() > QUANTUM && bad.is_empty() {
+            if began.elapsed() > QUANTUM && bad.is_empty() && !self.wants_work.load(Ordering::Relaxed) {
                 return Ok(Ending::After(Duration::ZERO));
             }
             // A pull may last far longer than its mark, so haste lasts to the end of the file.

@@ -1,5 +1,6 @@
 //! One turn at a job: a worker takes its lease, renews it, and ends the job or puts it back.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -25,6 +26,8 @@ pub struct HeldJob<T: Task> {
     demand: Mutex<Option<Demand<T::Part>>>,
     /// The job as this worker last wrote it, which spares a read before the next write.
     written: Mutex<Option<Versioned<Job<T>>>>,
+    /// Whether its holder has begun to [finish](Queue::finish_with) it.
+    is_finishing: AtomicBool,
 }
 
 impl<T: Task> HeldJob<T> {
@@ -95,7 +98,8 @@ impl<T: Task> Queue<T> {
         transaction.put(&key, &job);
         Ok(self.metadata.commit(transaction).await?.version().map(|version| {
             let written = Mutex::new(Some(Versioned { value: job.clone(), version }));
-            HeldJob { key, demand: Mutex::new(job.demand), written, job }
+            let (demand, is_finishing) = (Mutex::new(job.demand), AtomicBool::new(false));
+            HeldJob { key, demand, written, is_finishing, job }
         }))
     }
 
@@ -130,12 +134,33 @@ impl<T: Task> Queue<T> {
         Err(AmendError::Contended)
     }
 
+    /// Deletes a held job in one commit with its `last` writes. Returns false, and has done neither, if a
+    /// condition of those has failed or the job has changed. The caller then commits them by themselves.
+    pub async fn finish_with(&self, held: &HeldJob<T>, last: &Transaction) -> Result<bool> {
+        let version = held.written.lock().as_ref().map(|it| it.version);
+        // Gateways keep changing a job that is in demand.
+        if version.is_none() || held.demand().is_some() || last.partition() != held.key.partition() {
+            return Ok(false);
+        }
+        let mut transaction = Transaction::new(last.partition());
+        transaction.include(last);
+        transaction.require(&held.key, version);
+        transaction.delete(&held.key);
+        // A renewal that finds the job gone must not end what is left of the turn.
+        held.is_finishing.store(true, Ordering::Relaxed);
+        let is_finished = self.metadata.commit(transaction).await.map(|it| it.is_committed());
+        held.is_finishing.store(matches!(is_finished, Ok(true)), Ordering::Relaxed);
+        is_finished
+    }
+
     /// Renews a job's lease until it is dropped. Returns once the job is someone else's.
     pub async fn keep_renewing(&self, held: &HeldJob<T>) {
         loop {
             tokio::time::sleep(self.lease / 3).await;
             let extend = |job| Some(Job { due: Timestamp::now() + self.lease, ..job });
-            if let Err(AmendError::LeaseLost) = self.amend(held, extend).await {
+            if let Err(AmendError::LeaseLost) = self.amend(held, extend).await
+                && !held.is_finishing.load(Ordering::Relaxed)
+            {
                 return;
             }
         }
@@ -143,6 +168,9 @@ impl<T: Task> Queue<T> {
 
     /// Deletes a job or puts it back. If that fails, its lease runs out.
     pub async fn release(&self, held: &HeldJob<T>, ending: Ending) {
+        if held.is_finishing.load(Ordering::Relaxed) {
+            return;
+        }
         let (failures, delay, problems) = match ending {
             Ending::Done => (0, None, Vec::new()),
             Ending::After(delay) => (0, Some(delay), Vec::new()),
