@@ -202,7 +202,7 @@ async fn pulls_and_workers_go_on_without_an_owner_that_has_frozen() -> Result<()
     for has_pull in [true, false] {
         let mut site = Site::with(STORING).await?;
         let _first = site.stalled_pull(&site.other).await?;
-        site.other.process.pause()?;
+        crate::world::freeze(&mut site.other)?;
         if has_pull {
             timeout(Duration::from_secs(30), site.pull(&site.world.gateway, Protocol::Xet))
                 .await??;
@@ -332,7 +332,7 @@ async fn a_file_that_is_purged_while_a_pull_stores_it_does_not_come_back() -> Re
     let storing = site.world.gateway.gates.close("pull-mid-copy")?;
     site.pull(&site.world.gateway, Protocol::WholeFile).await?;
     storing.reached().await?;
-    site.world.gateway.process.pause()?;
+    crate::world::freeze(&mut site.world.gateway)?;
     site.world.worker.process.restart().await?;
     site.other.operator.run(&["migrate", "wait", "--timeout=2m"]).await?;
     site.at(&site.other).purge(&site.sha256).await?;

@@ -131,7 +131,7 @@ async fn no_file_is_called_bad_while_the_hubs_downloads_are_unavailable() -> Res
 async fn wait_keeps_to_its_timeout_although_the_node_is_frozen() -> Result<()> {
     let mut world = World::start().await?;
     world.migrate(&["start"]).await?;
-    world.gateway.process.pause()?;
+    crate::world::freeze(&mut world.gateway)?;
     let waited = timeout(Duration::from_secs(60), world.migrate(&["wait", "--timeout=1s"])).await?;
     ensure_refused(waited, &["the time is up"])
 }

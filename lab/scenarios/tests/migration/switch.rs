@@ -412,7 +412,7 @@ async fn a_worker_that_stalls_past_its_lease_and_wakes_after_the_switch_changes_
     let stalled = world.worker.gates.close("worker-before-refs")?;
     world.migrate(&["start"]).await?;
     stalled.reached().await?;
-    world.worker.process.pause()?;
+    crate::world::freeze(&mut world.worker)?;
     let _other = world.another_worker().await?;
     world.wait().await?;
     let commit = write_note(&model, "second").await?;

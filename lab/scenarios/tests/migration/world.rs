@@ -233,3 +233,11 @@ macro_rules! catching {
     };
 }
 pub(crate) use catching;
+
+/// Freezes a node while it does not hold the write lock of the SQLite file, which the other nodes need too.
+pub(crate) fn freeze(node: &mut lab_cluster::Node) -> Result<()> {
+    let database = rusqlite::Connection::open(node.data().join("metadata.sqlite"))?;
+    database.busy_timeout(std::time::Duration::from_secs(60))?;
+    database.execute_batch("BEGIN IMMEDIATE")?;
+    node.process.pause()
+}
