@@ -61,7 +61,8 @@ impl RefRecords {
         }
         let longest = changes.iter().map(|(name, ..)| name.short().len()).max().unwrap_or(1);
         let that_fit = MAX_BYTES / 2 / (NAMES_PER_CHANGE * longest).max(1);
-        let (mut to_come, mut also) = (changes.len() as u64, Some(also).filter(|it| !it.is_empty()));
+        let (mut to_come, mut also) =
+            (changes.len() as u64, Some(also).filter(|it| !it.is_empty()));
         for batch in changes.chunks(that_fit.clamp(1, (MAX_OPERATIONS - 2) / 2)) {
             let mut transaction = Transaction::new(seen.id.partition());
             transaction.require(&self.catalog.name_key(&seen.name), Some(version));
@@ -83,7 +84,8 @@ impl RefRecords {
                 }
             }
             let room = MAX_OPERATIONS - transaction.operations();
-            also.take_if(|it| to_come == 0 && it.operations() <= room).inspect(|it| transaction.include(it));
+            also.take_if(|it| to_come == 0 && it.operations() <= room)
+                .inspect(|it| transaction.include(it));
             if !self.metadata.commit(transaction).await?.is_committed() {
                 return Err(Error::Overtaken);
             }

@@ -102,7 +102,11 @@ pub(crate) struct Switcher {
 impl Switcher {
     /// Takes a repository towards its goal. It needs no lease: any number of workers may be at it.
     /// Its last commit may also end the `job` in which this is done.
-    pub(crate) async fn advance(&self, name: &RepositoryName, job: Option<&HeldJob>) -> Result<SwitchOutcome> {
+    pub(crate) async fn advance(
+        &self,
+        name: &RepositoryName,
+        job: Option<&HeldJob>,
+    ) -> Result<SwitchOutcome> {
         // A repository never loses its goal, so only the lack of one needs to be current.
         if self.orders.recent().await?.goals.of(name).is_none()
             && self.orders.current().await?.goals.of(name).is_none()
@@ -252,8 +256,9 @@ impl Switcher {
                 break;
             }
             let before = last.commits;
-            last =
-                self.pass(Import::new(&self.importer, seen, Occasion::CatchUp), seen, last, None).await?;
+            last = self
+                .pass(Import::new(&self.importer, seen, Occasion::CatchUp), seen, last, None)
+                .await?;
             if last.commits >= before {
                 break;
             }

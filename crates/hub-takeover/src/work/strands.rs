@@ -102,7 +102,10 @@ impl Migration {
             let preferred = lease.demand().or(course.middle().filter(|_| should_divide));
             let Some(file) = course.next(preferred) else { break };
             // A turn that has met a bad file goes on, or it would meet only that one every time.
-            if began.elapsed() > QUANTUM && bad.is_empty() && !self.wants_work.load(Ordering::Relaxed) {
+            if began.elapsed() > QUANTUM
+                && bad.is_empty()
+                && !self.wants_work.load(Ordering::Relaxed)
+            {
                 return Ok(Ending::After(Duration::ZERO));
             }
             // A pull may last far longer than its mark, so haste lasts to the end of the file.

@@ -139,7 +139,8 @@ impl<T: Task> Queue<T> {
     pub async fn finish_with(&self, held: &HeldJob<T>, last: &Transaction) -> Result<bool> {
         let version = held.written.lock().as_ref().map(|it| it.version);
         // Gateways keep changing a job that is in demand.
-        if version.is_none() || held.demand().is_some() || last.partition() != held.key.partition() {
+        if version.is_none() || held.demand().is_some() || last.partition() != held.key.partition()
+        {
             return Ok(false);
         }
         let mut transaction = Transaction::new(last.partition());
