@@ -355,8 +355,9 @@ async fn a_stalled_worker_cannot_give_a_tag_the_object_of_an_earlier_one() -> Re
     let checkout = crate::git::Checkout::of(&world, ID, crate::world::ADA).await?;
     checkout.run("git tag -am Old v1; git push -q --tags").await?;
     world.migrate(&["waive", "*", "git"]).await?;
+    list_the_hub(&world).await?;
     let stalled = world.worker.gates.close("worker-before-tag-objects")?;
-    world.migrate(&["start"]).await?;
+    world.migrate(&["start", "--repository", ID]).await?;
     stalled.reached().await?;
     let commit = checkout.run("git tag -f v1; git push -qf --tags; git rev-parse HEAD").await?;
 
@@ -382,9 +383,10 @@ async fn a_commit_that_a_stalled_worker_stored_has_not_been_switched(world: Worl
     let on_its_way = world.gateway.gates.close("write-before-forward")?;
     let write = write_note_meanwhile(&model, "second");
     on_its_way.reached().await?;
+    list_the_hub(&world).await?;
     let stalled = world.worker.gates.close("worker-before-listing")?;
     let stored = world.worker.gates.close("worker-before-refs")?;
-    world.migrate(&["start"]).await?;
+    world.migrate(&["start", "--repository", ID]).await?;
     stalled.reached().await?;
 
     let other = world.another_worker().await?;
@@ -472,6 +474,14 @@ async fn a_stalled_round_of_verify_hides_no_repository_from_the_next(world: Worl
     world.migrate(&["resume"]).await?;
     ensure!(!verifying.wait().await?.success(), "a repository that has not switched has passed");
     Ok(())
+}
+
+/// Starts the migration for another repository. One that a gateway has seen has a job already. If a worker
+/// stalled in that before it had listed the hub, the listing would hand the job over at a time of its own.
+async fn list_the_hub(world: &World) -> Result<()> {
+    world.direct("ada/first").create(false).await?;
+    world.migrate(&["start", "--repository=ada/first"]).await?;
+    world.wait().await
 }
 
 /// Starting a repository again takes its job from whoever holds it.
