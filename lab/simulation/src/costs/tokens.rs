@@ -47,8 +47,6 @@ async fn migrate_and_pull(tokens: usize) -> Result<TokenCosts> {
     let (world, name) =
         (World::counting_calls(log.clone()), RepositoryName::new(Kind::Model, "ada", "model")?);
     world.put_in_front_of_legacy_hub(Settings::default());
-    seed(&world, &name, [(PATH.to_owned(), Bytes::from_static(b"weights"))].into_iter())?;
-    world.legacy.lock().open(&name)?.private = true;
 
     let (importer, accounts) =
         (Node::start(&world, "gateway"), Accounts::new(world.truth.clone(), []));
@@ -63,6 +61,11 @@ async fn migrate_and_pull(tokens: usize) -> Result<TokenCosts> {
     importer.hub.authenticate(Some(USER_TOKEN)).await?;
 
     let worker = Node::start(&world, "worker");
+    // The first start lists the whole hub.
+    worker.migration().start(&Selection::default(), Goal::Switch).await?;
+    timeout(REST, worker.migration().work()).await.ok();
+    seed(&world, &name, [(PATH.to_owned(), Bytes::from_static(b"weights"))].into_iter())?;
+    world.legacy.lock().open(&name)?.private = true;
     let selection = Selection { repositories: vec![name.clone()], ..Selection::default() };
     worker.migration().start(&selection, Goal::Switch).await?;
     log.take();
