@@ -70,6 +70,7 @@ The testers and reviewers that these pages name are models.
 | | [What `verify` need not read again](rereading.md) | That a file whose root is unchanged is unchanged. |
 | | [Copies to the legacy hub that nobody sent](copy-allowance.md) | That sharing a cost fairly bounds it. |
 | | [Rights that come from the legacy hub](legacy-rights.md) | That `whoami` says what a token may do. |
+| | [Tokens are tried after a switch](trials-after-the-switch.md) | That each token's record should say how far it has been tried. |
 | | [Which legacy hub a node has](attachment.md) | That one flag could say both "stop asking the hub" and "turn it off". |
 | | [When the legacy hub denies a repository, or goes backwards](absence.md) | That a hub which answers is telling the truth. |
 | | [A second look at the legacy hub's false answers](legacy-review.md) | That doubting the hub costs a healthy one nothing. |

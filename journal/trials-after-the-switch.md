@@ -30,7 +30,10 @@ With up to 32 tokens the switch's own job makes it. With more it is a job with s
 
 `tessera-lab measure many-tokens`, in the simulation. The repository's owner has a tenth of the tokens. A call is one read, scan or commit of the metadata, or one request to a cell or the hub.
 
-TABLE
+| Tokens | Calls up to the switch | Of a private resolve at a new gateway | Of a new token's, with its examination | The sweep's trials | Its reads of tokens |
+|---|---|---|---|---|---|
+| 1,000 | 78 | 9 | 49 | 101 | 3 |
+| 10,000 | 78 | 9 | 49 | 1,001 | 5 |
 
 The trials themselves remain: one request to the hub for each token and repository. That is the promise.
 

@@ -102,7 +102,8 @@ fn a_switch_a_pull_and_a_new_token_cost_the_same_beside_many_tokens() {
     assert_eq!(many.switch.count(|call| call.what.contains("token")), 0, "{}", many.switch);
     // Each of the owner's 601 tokens is tried once. They are read a page at a time, and their records not at all.
     let trials = many.sweep.count(|call| call.service == Service::Legacy);
-    assert_eq!((trials, many.sweep.count(Call::is_of_metadata)), (601, 3), "{}", many.sweep);
+    let pages = many.sweep.count(|call| call.what.starts_with("scan migration-untried-token/"));
+    assert_eq!((trials, pages, calls(&many.sweep)), (601, 4, 605), "{}", many.sweep);
 }
 
 #[test]
