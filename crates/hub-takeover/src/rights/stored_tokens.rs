@@ -51,7 +51,8 @@ impl StoredTokens {
     pub(crate) async fn note_new(&self, owner: &str, secret: &str) -> Result<bool> {
         // A request is waiting, and the entry is seldom there, so it is not read first.
         if let Some(token) = self.accounts.keep(secret) {
-            let (key, entry) = (self.list(owner).with(token.id), Entry { token, seems_to_write: false });
+            let (key, entry) =
+                (self.list(owner).with(token.id), Entry { token, seems_to_write: false });
             if self.metadata.put_if(&key, None, &entry).await?.is_committed() {
                 return Ok(true);
             }
