@@ -1,4 +1,5 @@
-//! Moves volumes from disks that have more than their share to those that have less.
+//! Moves volumes from disks that have more than their share to those that have less, and back into a zone
+//! that was away when they were written or repaired.
 //!
 //! A share is counted in volumes, which is known at once and also spreads the reads. Free space is a minute
 //! old, so it decides only where it differs widely.
@@ -17,6 +18,8 @@ const WIDE_GAP: f64 = 0.2;
 const NARROW_GAP: f64 = 0.05;
 /// How many of the disks that have most are tried for each taker.
 const GIVERS: usize = 16;
+/// More could not begin before the next round.
+const MOST_MOVES: usize = 1024;
 
 struct Load<'a> {
     disk: &'a DiskRecord,
@@ -47,6 +50,32 @@ impl Load<'_> {
 }
 
 impl Planner<'_> {
+    /// For each volume with two copies in one zone, a move to a zone that has none, if there is room.
+    pub(crate) fn spread_over_zones(
+        &self,
+        volumes: &[VolumeRecord],
+        at_rest: impl Fn(&DiskRecord) -> bool,
+    ) -> Vec<(VolumeId, Plan)> {
+        let takers =
+            self.fleet.members().filter(|it| self.may_fill(it) && has_room(it) && at_rest(it));
+        let zones = BTreeSet::from_iter(takers.map(|it| &it.site.zone));
+        let spread = |volume: &VolumeRecord| {
+            let mut keepers = Vec::from_iter(volume.disks().filter_map(|it| self.fleet.get(it)));
+            let count = |zone: &String| keepers.iter().filter(|it| it.site.zone == *zone).count();
+            let crowded = keepers.iter().filter(|it| count(&it.site.zone) > 1);
+            let giver = crowded.min_by_key(|it| it.space.free_bytes)?.id;
+            zones.iter().find(|zone| count(zone) == 0)?;
+            keepers.retain(|it| it.id != giver);
+            let is_new =
+                |disk: &&DiskRecord| keepers.iter().all(|it| it.site.zone != disk.site.zone);
+            let taker = self.spare(volume, &keepers).filter(|it| at_rest(it)).filter(is_new)?;
+            let keepers = keepers.iter().chain([&taker]).map(|it| it.id).collect();
+            (volume.disks().count() == COPIES && self.fleet.copies(volume) == COPIES)
+                .then_some((volume.id, Plan { keepers, copies: COPIES }))
+        };
+        volumes.iter().filter_map(spread).take(MOST_MOVES).collect()
+    }
+
     /// Moves that share no disk, among the disks that are `at_rest`.
     pub(crate) fn even_out(
         &self,
@@ -147,6 +176,27 @@ mod tests {
         assert!((68..=92).contains(&counts[11]), "{counts:?}");
         let zone = |id| &disks.iter().find(|it| it.id == id).unwrap().site.zone;
         assert!(volumes.iter().all(|it| BTreeSet::from_iter(it.disks().map(zone)).len() == 3));
+    }
+
+    #[test]
+    fn a_volume_that_lacks_a_zone_is_moved_there_if_that_is_up() {
+        let mut disks = disks(12);
+        let volumes =
+            [[0, 2, 4], [0, 2, 6]].map(|it| VolumeRecord::new(0, it.map(|it| disks[it].id)));
+        let moves = |disks: &[DiskRecord]| {
+            let (fleet, shunned) = (Fleet::of(disks.to_vec()), BTreeSet::new());
+            let planner =
+                Planner { fleet: &fleet, repair_after: Duration::ZERO, shunned: &shunned };
+            planner.spread_over_zones(&volumes, |_| true)
+        };
+        let [(volume, plan)] = &moves(&disks)[..] else { panic!("not one move") };
+        let keepers = disks.iter().filter(|it| plan.keepers.contains(&it.id));
+        assert_eq!(
+            (*volume, BTreeSet::from_iter(keepers.map(|it| &it.site.zone)).len()),
+            (volumes[1].id, 3)
+        );
+        disks.iter_mut().filter(|it| it.site.zone == "2").for_each(|it| it.logged_address = None);
+        assert!(moves(&disks).is_empty());
     }
 
     #[test]

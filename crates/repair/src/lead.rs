@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tessera_disk::{COPIES, DiskId, DiskRecord, DiskState, Error, Result, VolumeId, VolumeRecord};
 use tessera_jobs::{Lease, has_passed};
 use tessera_metadata::{Key, Partition, Record};
-use tessera_runtime::{Reserve, Timestamp};
+use tessera_runtime::{Reserve, Timestamp, in_place};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -131,7 +131,7 @@ impl Repair {
                     });
                 }
                 publish.send_replace(leading.tables.clone());
-                leading.start_what_is_due();
+                in_place(|| leading.start_what_is_due());
                 leading.report().await?;
                 leading.work_until(next_round).await?;
                 Ok::<_, Error>(asked.is_doubtful && leading.running.is_empty())
@@ -258,12 +258,11 @@ impl Leading {
         }
         if due.is_empty() && self.running.is_empty() {
             let is_at_rest = |disk: &DiskRecord| self.at_rest_from[&disk.id] <= now;
-            due.extend(
-                planner
-                    .even_out(&volumes, is_at_rest)
-                    .into_iter()
-                    .map(|(id, plan)| (id, Some(plan))),
-            );
+            let mut moves = planner.spread_over_zones(&volumes, is_at_rest);
+            if moves.is_empty() {
+                moves = planner.even_out(&volumes, is_at_rest);
+            }
+            due.extend(moves.into_iter().map(|(id, plan)| (id, Some(plan))));
         }
         for (id, plan) in due {
             self.start(id, plan);

@@ -82,7 +82,11 @@ impl Planner<'_> {
         disk.takes_volumes() && !self.shunned.contains(&disk.id)
     }
 
-    fn spare(&self, volume: &VolumeRecord, keepers: &[&DiskRecord]) -> Option<&DiskRecord> {
+    pub(crate) fn spare(
+        &self,
+        volume: &VolumeRecord,
+        keepers: &[&DiskRecord],
+    ) -> Option<&DiskRecord> {
         let is_fit = |disk: &&DiskRecord| {
             self.may_fill(disk) && is_apart(disk, keepers) && volume.erasure(disk.id).is_none()
         };

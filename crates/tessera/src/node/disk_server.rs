@@ -37,6 +37,8 @@ const LOAD_TIME: Duration = Duration::from_secs(10);
 const STORE_POLL: Duration = Duration::from_millis(250);
 /// When every disk has been failing for this long, the store may have been replaced.
 const REOPEN_PAUSE: Duration = Duration::from_secs(2);
+/// The pause grows while opening does not help, since that reads every partition.
+const LONGEST_REOPEN_PAUSE: Duration = Duration::from_secs(30);
 /// The kernel lowers it to its own limit.
 const BACKLOG: i32 = 4096;
 
@@ -180,7 +182,7 @@ async fn keep_tending(
     bays: &[Arc<Bay>],
     connector: Arc<dyn Connector>,
 ) {
-    let mut tending = JoinSet::new();
+    let (mut tending, mut pause) = (JoinSet::new(), REOPEN_PAUSE);
     loop {
         let (metadata, identity) = wait_for_store(settings, etcd.as_ref(), bays).await;
         tending.shutdown().await;
@@ -190,8 +192,10 @@ async fn keep_tending(
             let membership = Membership { metadata, identity, connector };
             tending.spawn(async move { bay.tend(membership, interval).await });
         }
-        sleep(REOPEN_PAUSE).await;
+        sleep(pause).await;
+        pause = LONGEST_REOPEN_PAUSE.min(2 * pause);
         while !bays.iter().all(|bay| matches!(bay.outcome(), Some(Err(_)))) {
+            pause = REOPEN_PAUSE;
             sleep(REOPEN_PAUSE).await;
         }
     }
