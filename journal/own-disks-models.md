@@ -10,6 +10,7 @@ This page says which rules the code must keep, and why each is there.
 | `disk_age.pml` | Empty, old, cloned and swapped disks, and what counts as an absence | 1.3 million | 4 |
 | `disk_logs.pml` | Logs on five places, deleting an entry, and replacing a place | 1.3 million | 5 |
 | `disk_restore.pml` | A restore after volumes have moved | 7,220 | 6 |
+| `disk_return.pml` | Disks that a restore did not find, and that return | 2,760 | 5 |
 
 ## The rules
 

@@ -22,6 +22,8 @@ Two cases came up that the models do not have.
 
 - **An erased holder and a restored record.** A backup can name a disk that has since erased the volume. It would have taken itself for a complete holder of nothing, and two such would have made an absence.
   So the record with the order stays on the disk for good, and such a disk corrects the record.
+  **That first rule was wrong,** as `models/disk_return.pml` showed when it was written afterwards: a disk that had become a spare again no longer had the order, and passed for the complete holder that it once was.
+  The rule now is that a disk believes no stay which began before its own copy of the record, unless that copy has it.
 - **What an old disk is.** The design called it "a source for repair and nothing more", which would have been a third kind of disk for every caller. Instead it takes a new id, and adds itself to its volumes' records as an incomplete holder.
   The repair already knows those, and completing one copies only what it lacks. The same rule serves a clone, a disk that was given up, and one that a restore did not find.
 

@@ -1,4 +1,4 @@
-//! How a holder obeys a volume's record (`models/volume.pml` and `models/disk_restore.pml`).
+//! How a holder obeys a volume's record (`models/volume.pml`, `disk_restore.pml` and `disk_return.pml`).
 //!
 //! Invariant (saved): a holder takes a write only if it has read the record since it started, and the
 //! record's seal waits for the writes under way. It erases only on an order that names its own stay. Where
@@ -158,7 +158,7 @@ impl Holder {
         }
     }
 
-    /// Whether the record counts on a copy that has been erased, or overlooks one that is here.
+    /// Whether the record counts on a stay that has ended, or overlooks one that is here.
     async fn is_misjudged(
         &self,
         stored: &VolumeRecord,
@@ -167,7 +167,9 @@ impl Holder {
         let erased = held.and_then(|it| it.erasure(self.id));
         let stay = held.and_then(|it| it.held_since(self.id));
         Ok(match (stored.held_since(self.id), stored.erasure(self.id)) {
-            (Some(since), _) => erased >= Some(since),
+            (Some(since), _) => {
+                held.is_some_and(|it| it.generation >= since) && stay != Some(since)
+            }
             (None, Some(order)) => {
                 Some(order) < stay && !fault::planted("BUG_ORDER_NAMES_NO_GENERATION")
             }

@@ -24,6 +24,23 @@ async fn an_order_erases_the_copy_and_the_disk_then_denies_nothing() {
 }
 
 #[tokio::test]
+async fn a_spare_does_not_pass_for_the_holder_that_it_once_was() {
+    let mut rig = Rig::in_memory().await;
+    let volume = rig.volume().await;
+    rig.write(volume, "a", 5).await;
+    let before = rig.read(volume).await;
+    rig.order_erasure(volume, 0).await;
+    rig.prove(0).await.unwrap();
+    rig.add_spare(volume, 0).await;
+    rig.disk(0).follow(volume).await.unwrap();
+
+    rig.membership.identity.epoch = 1;
+    rig.store(&before.restored(1)).await;
+    rig.prove(0).await.unwrap();
+    assert_eq!(rig.disk(0).get(volume, "a", 0..9).await, Err(Error::NotHeld { volume }));
+}
+
+#[tokio::test]
 async fn a_disk_that_is_unnamed_or_has_a_stale_order_keeps_its_copy_and_offers_it() {
     let rig = Rig::in_memory().await;
     let (volume, disk) = (rig.volume().await, rig.id(3));
