@@ -28,5 +28,5 @@ Our reconstructions are fixed segments of 16 MiB, neither compressed nor dedupli
 ## Not built
 
 - **Serving a short GET of `resolve` in place.** It is safe for `curl` and the library, which resume at that URL anyway, but not for hf_transfer's probe, wget or browsers. It would spare a request only to pulls that have two, and that are seldom late.
-  And a script that reads the redirect's target would get a file.
+  And a script that reads the redirect's target would get a file. Downloads also have routes of their own, outside the limits on a request's memory, by which their failures are counted.
 - **Steering at the HEAD,** by naming a gateway in the URL. Clients would retry there after it had died ([steering](steering.md)).

@@ -18,11 +18,12 @@ Each row was counted with the rows above it in place. The figures are for a gate
 | | Revision | 3 | **2** |
 | | Resolve, public, by a new token | 6 | 5 |
 | | A new token's private snapshot by Xet: all five requests | 13 | 12 |
-| The memo of damage is read with the root | A fetch by Xet whose bytes are cached | 1 | 0, by the code. The test's bytes are cold. |
+| The memo of damage is read with the root | A fetch by Xet | 1 read, beside the bytes | None |
 | A new token is looked for once, and listed beside the reads that admit it | Resolve, public | 5 | **4** |
 | | Its first private request | 7 | **4** |
 | Its admission answers its next requests | Token and reconstruction | 3 | **0** |
 | A commit's note is read once | Resolve by commit before the switch, if nobody has noted it | 4 | 3 |
+| A reconstruction notes the record that it has read | The fetches that follow it, at a gateway that had not seen the resolve | 1 read, beside the bytes | None |
 | A verdict is handed over with the root | A private download at the gateway to which it is steered | 2 reads in a row, and three requests to the legacy hub for a due token | None (`crates/hub/tests/handover.rs`) |
 
 So a new token's private snapshot by Xet went from 13 trips to 6, and before the switch from 20 to 12. A gateway that has met the repository needs 1 for a public resolve, and 2 if it must read the token.

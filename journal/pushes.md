@@ -108,7 +108,7 @@ At that cluster's 17 ms for a commit, 45 for a PUT, 20 for a GET, 6 for a read a
 
 ## Trips that rested on no rule
 
-With eight nodes, four groups and 8 ms to etcd, a push to a switched repository made 20.7 trips in a row as a whole file, and 32.5 by Xet. That is one short run of an unoptimised build, with five pushes of each kind, in which a commit counts as one trip.
+With eight nodes, four groups and 8 ms to etcd, a push to a switched repository made 20.7 trips in a row as a whole file, and 32.5 by Xet. That is one short run of an unoptimised build, with five such pushes in all, in which a commit counts as one trip.
 The targets are 21 and 23. What each change spares is counted from `measure metadata-calls --list`, or for the last two from the code and a test of its reads.
 
 | Change | Trips spared |

@@ -475,7 +475,10 @@ impl Hub {
             Some(found) => found,
             None if let Some(name) = hold(|| self.catalog.name_of(id)).await? => {
                 let caller = Box::pin(self.recognise(holder, Some((&name, Access::Read))));
+                let sighting = self.served.now();
                 let (found, caller) = futures::try_join!(self.find_signed_for(id), caller)?;
+                // The fetches that follow are judged by it too.
+                self.served.saw_record(&found, sighting);
                 match self.readmit_as(caller, found, Access::Read).await {
                     // An examination of the token may have changed the record since it was read.
                     Err(Error::RightsEnded) => self.find_signed_for(id).await?,

@@ -233,6 +233,13 @@ impl DownloadCache {
         self.recent(&self.sound, file)
     }
 
+    pub(crate) fn saw_record(&self, repository: &Repository, sighting: ReadStart) {
+        self.records.insert(repository.id, (repository.clone(), sighting));
+        if !(repository.private || repository.gated) {
+            self.saw_public(repository.id, sighting);
+        }
+    }
+
     pub(crate) fn saw_public(&self, repository: RepositoryId, sighting: ReadStart) {
         self.public.insert(repository, sighting);
     }

@@ -193,7 +193,7 @@ impl Hub {
         let Some(found) = hold(|| self.catalog.find(id)).await? else {
             return Ok((hold(|| self.catalog.renamed_to(id)).await?, None));
         };
-        self.served.records.insert(id, (found.clone(), sighting));
+        self.served.saw_record(&found, sighting);
         Ok((Some(found), Some(sighting)))
     }
 

@@ -84,6 +84,16 @@ fn each_request_of_a_cold_pull_keeps_to_its_round_trips() {
             if by_request != expected {
                 wrong += &format!("{pull:?} takes {by_request:?}, not {expected:?}:\n{cost}");
             }
+            // A new token's examination reads repositories meanwhile.
+            let has_decided =
+                !pull.has_new_token && (pull.protocol == Protocol::Xet || !pull.ends_elsewhere);
+            let decides_again = |call: &Call| {
+                let tables = ["get root/", "get memos/", "get repository/"];
+                call.request == "bytes" && tables.iter().any(|it| call.what.starts_with(it))
+            };
+            if has_decided && cost.count(decides_again) > 0 {
+                wrong += &format!("{pull:?} reads again before its bytes:\n{cost}");
+            }
         }
     }
     assert!(wrong.is_empty(), "{wrong}");

@@ -34,6 +34,8 @@ pub(super) struct Causes {
     trips: BTreeMap<String, (f64, u32)>,
     /// Calls that are made together travel as one batch. A read's goes to several members.
     batches: f64,
+    /// Those that two members answered, where others ask three.
+    reads_of_two: f64,
 }
 
 impl Causes {
@@ -45,6 +47,7 @@ impl Causes {
             calls: calls(&seen.counted),
             trips: trips(&record.samples, &seen.trips),
             batches: batches.iter().sum(),
+            reads_of_two: seen.counted.get("metadata_reads_of_two"),
         }
     }
 }
@@ -92,7 +95,8 @@ impl fmt::Display for Causes {
             self.calls.iter().map(|(it, (reads, commits))| format!("{it} {reads}+{commits}"));
         writeln!(out, "  metadata    reads+commits: {}", Vec::from_iter(each).join("; "))?;
         if self.batches > 0.0 {
-            writeln!(out, "  batches     {} to etcd", self.batches)?;
+            let Self { batches, reads_of_two, .. } = self;
+            writeln!(out, "  batches     {batches} to etcd; {reads_of_two} were reads of two")?;
         }
         let each = self.trips.iter().map(|(it, (mean, most))| format!("{it} {mean:.1}, {most}"));
         if !self.trips.is_empty() {
