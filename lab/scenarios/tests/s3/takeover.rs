@@ -61,12 +61,17 @@ async fn five_clients_read_what_the_others_wrote_before_during_and_after() -> Re
 #[tokio::test]
 async fn a_bucket_is_taken_over_onto_own_disks() -> Result<()> {
     let (mut minio, disks) = (Minio::start(&["weights"]).await?, DiskServers::start(3).await?);
-    let site = Site::in_front_of(&minio, "weights:1", disks.node()).await?;
-    site.call("taking_over", "write_to_both_sides").await?;
+    let mut site = Site::in_front_of(&minio, "weights:0", disks.node()).await?;
+    let (old, new) = (("old", "rclone"), ("new", "s5cmd"));
+    let ours = std::mem::replace(&mut site.endpoint, minio.url.clone());
+    write(&site, old).await?;
+    site.endpoint = ours;
+    write(&site, new).await?;
     site.node.operator.migrate().await?;
     minio.process.kill();
-    site.call("taking_over", "find_both_sides_served").await?;
-    ensure!(disks.pack_files()? > 0);
+    read(&site, "s5cmd", old).await?;
+    read(&site, "rclone", new).await?;
+    ensure!(disks.pack_files()? >= 6);
     site.node.operator.run(&["check", "--read-data"]).await.map(drop)
 }
 
