@@ -37,8 +37,10 @@ With up to 32 tokens the switch's own job makes it. With more it is a job with s
 
 The trials themselves remain: one request to the hub for each token and repository. That is the promise.
 
-Two smaller changes:
+Three smaller changes:
 
+- **A switch still reads the tokens that are known to be limited,** since they block it. It now stops at the fifth that would lose a right, and forgets one whose scope has been stated.
+  One that loses nothing, such as a reader's in a public repository, is still read each time.
 - **Only the node that has examined a token makes its late trials at once.** Each gateway that saw the token used to begin a round of its own, over all of its owners' repositories. Others now do so only for a request
   that needs it, or once the token is due. This was not measured.
 - **The lap that looks for revocations streams the tokens.** It loaded two whole tables. It now holds at most 50,000 texts, and reads any other as it comes to it. Its two scans now ask all members,

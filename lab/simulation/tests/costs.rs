@@ -126,7 +126,7 @@ fn a_hundred_workers_reach_full_speed_in_ten_seconds() {
 fn five_times_the_workers_switch_nearly_five_times_as_much() {
     let (few, many) = (throughput(10), throughput(50));
     assert!(many.switched_each_second >= 0.85 * 5.0 * few.switched_each_second, "{few:?} {many:?}");
-    assert!(many.commits <= 17.0, "{many:?}");
+    assert!(many.commits <= 15.0, "{many:?}");
 }
 
 #[test]

@@ -94,7 +94,7 @@ impl TokenRights {
             return Ok(obstacles);
         }
         if let Some(settled_at) = settled_at {
-            obstacles.extend(self.exceptions.of(name).await?.obstacle(ours.private));
+            obstacles.extend(self.exceptions.obstacle(name, ours.private).await?);
             if !self.waivers.apply(&name.to_string(), obstacles.clone()).await?.standing.is_empty()
             {
                 return Ok(obstacles);

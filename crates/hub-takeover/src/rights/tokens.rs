@@ -239,9 +239,10 @@ impl TokenRights {
             }
         }
         // A token may stay limited, so it is noted also for an organisation that its user joins later.
+        let is_limited = vouched.is_limited && record.is_none_or(Token::needs_trials);
         for owner in vouched.names() {
             let is_in_conflict = vouched.namesakes.get(owner).is_some_and(Option::is_some);
-            if vouched.is_limited || limited.is_some() || is_in_conflict {
+            if is_limited || limited.is_some() || is_in_conflict {
                 self.exceptions.note_limited(owner, id).await?;
             }
         }

@@ -4,9 +4,9 @@
 //! into a private repository although its user is not among the owners. Each is listed under the owner
 //! concerned, so a switch finds them with one read. A missing entry can only cost a token its rights.
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tessera_accounts::{Access, Accounts, Origin, Token, TokenId};
+use tessera_accounts::{Access, Accounts, Origin, TokenId};
 use tessera_catalog::RepositoryName;
 use tessera_metadata::{Key, Metadata, Record};
 
@@ -32,9 +32,6 @@ pub(crate) struct Exceptions {
     accounts: Accounts,
 }
 
-/// The tokens that would lose rights in one repository, with the most that each might lose.
-pub(crate) struct Affected(Vec<(Token, Access)>);
-
 #[tessera_runtime::boxed]
 impl Exceptions {
     pub(crate) fn new(metadata: Metadata, accounts: Accounts) -> Self {
@@ -51,25 +48,42 @@ impl Exceptions {
         self.note(self.list(name.owner(), &name.to_string()), token).await
     }
 
-    /// An entry stops counting once its token has ended, or Tessera can express the token's rights.
-    pub(crate) async fn of(&self, name: &RepositoryName) -> Result<Affected> {
-        let full_name = name.to_string();
-        let noted = |within| {
+    /// Names the first few tokens that would lose rights in a repository. Nobody loses the right to read a
+    /// public one. An entry stops counting once its token has ended, or Tessera can express the token's rights.
+    pub(crate) async fn obstacle(
+        &self,
+        name: &RepositoryName,
+        is_private: bool,
+    ) -> Result<Option<Obstacle>> {
+        let (full_name, mut named) = (name.to_string(), Vec::new());
+        let noted = |within: &str| {
+            let is_guest = !within.is_empty();
             let entries = self.metadata.scan_all(self.list(name.owner(), within));
-            entries.map_ok(|(_, entry)| entry.value.token).try_collect::<Vec<_>>()
+            entries.map_ok(move |(key, entry)| (key, entry.value.token, is_guest))
         };
-        let (limited, guests) = tokio::try_join!(biased; noted(""), noted(&full_name))?;
-        let mut affected = Vec::new();
-        for id in limited.iter().chain(&guests) {
-            let Some(caller) = self.accounts.caller(*id).await? else { continue };
-            let lost = [Access::Write, Access::Read].into_iter().find(|access| {
-                let had = caller.may_at_most(*access, &full_name, Origin::Legacy)
-                    || *access == Access::Read && guests.contains(id);
-                had && !caller.may(*access, &full_name, Origin::Legacy)
-            });
-            affected.extend(caller.token().cloned().zip(lost));
+        let mut entries = stream::select(noted(""), noted(&full_name)).boxed();
+        while named.len() < TOKENS_NAMED
+            && let Some((key, id, is_guest)) = entries.try_next().await?
+        {
+            let Some(caller) = self.accounts.caller(id).await? else { continue };
+            let Some(token) = caller.token() else { continue };
+            // A stated scope lasts, so no later switch need read this token.
+            if !is_guest && !token.needs_trials() && !token.is_namesake_of(name.owner()) {
+                self.metadata.delete(&key).await?;
+            }
+            let loses = |access| {
+                let had = caller.may_at_most(access, &full_name, Origin::Legacy)
+                    || access == Access::Read && is_guest;
+                had && !caller.may(access, &full_name, Origin::Legacy)
+            };
+            if loses(Access::Write) || is_private && loses(Access::Read) {
+                named.push(format!("{id} of {}", token.user));
+            }
         }
-        Ok(Affected(affected))
+        Ok((!named.is_empty()).then(|| {
+            let why = "only the legacy hub knows what these tokens may do";
+            Obstacle::new(Reason::UnknownRights, format!("{why}: {}", named.join(", ")))
+        }))
     }
 
     async fn note(&self, list: Key<Exception>, token: TokenId) -> Result<()> {
@@ -83,18 +97,5 @@ impl Exceptions {
     fn list(&self, owner: &str, repository: &str) -> Key<Exception> {
         let partition = self.metadata.partition_of(owner.as_bytes());
         Key::new(partition).with(owner).with([0]).with(repository).with([0])
-    }
-}
-
-impl Affected {
-    /// Nobody loses the right to read a public repository.
-    pub(crate) fn obstacle(self, private: bool) -> Option<Obstacle> {
-        let losers = self.0.iter().filter(|(_, lost)| private || *lost == Access::Write);
-        let named = losers.take(TOKENS_NAMED).map(|(it, _)| format!("{} of {}", it.id(), it.user));
-        let named = Vec::from_iter(named).join(", ");
-        (!named.is_empty()).then(|| {
-            let detail = format!("only the legacy hub knows what these tokens may do: {named}");
-            Obstacle::new(Reason::UnknownRights, detail)
-        })
     }
 }

@@ -409,7 +409,7 @@ impl Switcher {
         let (there, (), exceptions, git, markers, imported) = tokio::join!(biased;
             self.lookups.incarnation_there(&sealed.name),
             &mut other_refs,
-            self.exceptions.of(&sealed.name),
+            self.exceptions.obstacle(&sealed.name, sealed.private),
             self.uses.is_used_by_git(sealed),
             self.ref_checks.planned_markers(sealed),
             import.history(&to_import),
@@ -419,9 +419,8 @@ impl Switcher {
         // Reads that show the record's settings do not wait for the seal, so it may end with no others.
         let there = there.filter(|there| self.names.has_settings_of(sealed, there));
         let there = there.ok_or(Error::Overtaken)?;
-        let exceptions = exceptions?;
         let mut obstacles = unsupported(&there, refs, &other_refs?);
-        obstacles.extend(exceptions.obstacle(there.private));
+        obstacles.extend(exceptions?);
         if git? {
             let unlisted = self.ref_checks.keep_unlisted(sealed, Some(Occasion::Sealed));
             obstacles.extend(Box::pin(unlisted).await?);

@@ -69,7 +69,7 @@ impl Verifier {
         obstacles.extend(self.hidden_since_switch(&ours, &theirs).await?);
         obstacles.extend(Box::pin(self.rights.try_tokens(name, &ours, None)).await?);
         if verdict.is_unswitched {
-            obstacles.extend(self.exceptions.of(name).await?.obstacle(theirs.private));
+            obstacles.extend(self.exceptions.obstacle(name, theirs.private).await?);
         } else {
             obstacles.extend(MissingFiles::of(&self.importer, ours.id).doubts(name).await?);
         }
