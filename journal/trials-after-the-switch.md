@@ -34,6 +34,7 @@ With up to 32 tokens the switch's own job makes it. With more it is a job with s
 |---|---|---|---|---|---|
 | 1,000 | 78 | 9 | 49 | 101 | 3 |
 | 10,000 | 78 | 9 | 49 | 1,001 | 5 |
+| 1,000,000 | 78 | 9 | 49 | 100,001 | 203 |
 
 The trials themselves remain: one request to the hub for each token and repository. That is the promise.
 

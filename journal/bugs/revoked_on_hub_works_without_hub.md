@@ -12,7 +12,7 @@ was down and after it was off.
 `verify` examines them all. One that has ended is still asked about, since the refusal may have been false. A deletion, a purge, a change to
 public and a public duplicate of a private repository need a fresh yes.
 
-**Test.** `a_token_that_the_hub_revokes_ends_without_being_shown_again`, `a_token_is_tried_again_before_a_switch_and_in_verify`,
+**Test.** `a_token_that_the_hub_revokes_ends_without_being_shown_again`, `a_token_is_tried_again_at_a_switch_and_in_verify`,
 `what_cannot_be_undone_needs_a_fresh_yes_and_reading_does_not` and `a_member_whom_the_hub_has_made_a_reader_deletes_nothing`.
 
 **Cost.** Those four acts get a 503 while a hub that is still needed does not answer, even in switched repositories. Each worker sends the

@@ -13,7 +13,7 @@ use tessera_accounts::Token;
 use tessera_jobs::{Lease, Timestamped};
 use tessera_metadata::{Key, Record};
 use tessera_migration::HOME;
-use tessera_runtime::{ErrorKind, Timestamp};
+use tessera_runtime::{ErrorKind, Timestamp, fault};
 use tokio::time::sleep;
 
 use super::TokenRights;
@@ -82,12 +82,13 @@ async fn lap_if_due(rights: &TokenRights) -> Result<bool> {
 }
 
 async fn lap(rights: &TokenRights) -> Result<bool> {
-    let entries = rights.metadata.scan_table::<Entry>().take(TEXTS_AT_HAND);
+    let at_hand = if fault::is_closed("lap-reads-one-text-ahead") { 1 } else { TEXTS_AT_HAND };
+    let entries = rights.metadata.scan_table::<Entry>().take(at_hand);
     let kept: Vec<_> = entries.map_ok(|(_, it)| it.value.token).try_collect().await?;
     if kept.is_empty() {
         return Ok(true);
     }
-    let has_all = kept.len() < TEXTS_AT_HAND;
+    let has_all = kept.len() < at_hand;
     let kept = &BTreeMap::from_iter(kept.into_iter().map(|it| (it.id, it)));
     let ask = async |token: Token| {
         let text = match kept.get(&token.id()) {

@@ -193,7 +193,21 @@ async fn a_token_that_the_hub_revokes_ends_without_being_shown_again() -> Result
 }
 
 #[tokio::test]
-async fn a_token_is_tried_again_before_a_switch_and_in_verify() -> Result<()> {
+async fn a_lap_asks_about_more_tokens_than_it_reads_ahead() -> Result<()> {
+    let legacy = &["--user=cat:hf_cat:lab", "--user=dan:hf_dan:lab"];
+    let (world, liar) = World::with_liar(Setup { legacy, nodes: SHORT_MEMORY, bug: None }).await?;
+    let _few = world.worker.gates.close("lap-reads-one-text-ahead")?;
+    show(&world, CAT).await?;
+    show(&world, "hf_dan").await?;
+    for (user, token) in [("cat", CAT), ("dan", "hf_dan")] {
+        let _revoked = liar.tell(Lie::demoted(token, "hf_unknown"));
+        eventually("it has ended", async || Ok(!is_listed_as_valid(&world, user).await?)).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_token_is_tried_again_at_a_switch_and_in_verify() -> Result<()> {
     let legacy = &["--user=cat:hf_cat:lab", "--user=dan:hf_dan:lab"];
     let setup = Setup { legacy, nodes: LONG_MEMORY, bug: None };
     let (mut world, liar) = World::with_liar(setup).await?;
