@@ -65,8 +65,17 @@ One bound is not carried over: the front's yes from the legacy hub may have had 
 A read with a token, of a public repository before its switch, asks the legacy hub whether the name still has our record's `_id` (`names/visibility.rs`). That is one request and one trip after the resolve,
 once for each gateway and each commit. It is spared if a listing of the hub has just shown that commit, as in this test. It must follow the resolve, since it vouches for what that gave. So it stays.
 
+## In the benchmark
+
+`bench --cluster --gbps 0.5 --estate 1GB --seconds 30 --nodes 8 --etcd-groups 4 --etcd-delay 8ms` ran twice with one seed, on unoptimised builds and an overloaded machine. So only its counts mean anything.
+Both builds had the guide, the verdict, the memo and the new tokens. Short pulls made 3.7 trips in the mean, and 4.0 in the second run, with 9 at most in both. The first build also [kept Xet from small files](client-requests.md).
+Before all of this, another shape of the benchmark had counted 4.0, with 14 to 33 at most. **So the longest chains are gone, and the targets of 3 and 8 are missed.**
+These runs are colder than the main job, with 72 pulls over eight nodes. Of their ranges, 14 in 32 were of repositories that had not switched, and 9 of the second run's 14 late pulls were those.
+
 ## What is left
 
+- **Notes for old clients** are a read and a commit after the resolve: for `curl` on a branch, and for a HEAD by 0.30 to 0.36. The read could go beside the resolve, which would spare one trip in an eighth to a quarter of the pulls. Not built.
+- **Xet's token, before the switch,** reads the name again. That is the fix for a pass to a repository that has gone from the legacy hub, so it stays.
 - **Before the switch** a resolve is still the name, the legacy hub and the authority: 3, or 2 at a gateway that has met it. A private one adds the token. Asking the hub beside the name would send it the reads of switched repositories.
 - **The note of a commit** must be written before the authority is read, or `verify` could pass in between. It cannot share that trip.
 - **A new token** needs the name before the hub is asked, or the hub would learn the names of private repositories that it never had.

@@ -121,6 +121,9 @@ The targets are 21 and 23. What each change spares is counted from `measure meta
 **The last was the surprise.** A fix for repeated commits had made every commit without a parent from `huggingface_hub` 2.9 read its branch again, and then the newest eight commits one after another, however old they were. With more than eight recent ones it began again for 40, and then for 200.
 The simulation's push names no client, so its budget had not noticed. In one late push of that run the commit waited 324 ms for the metadata. Before the switch the log is still the legacy hub's, and is one request.
 
+With the same seed afterwards, and other work in between, they made **19.0 and 21.0** trips, and 21 at most. Pushes before the switch went from 28.4 to 23.8.
+The targets for calls are still missed: `measure metadata-calls --sizes 5MB` counts 23 and 33, against 21 and 28. A commit now also reads git's objects.
+
 | Not built | Would spare | Why |
 |---|---|---|
 | Pinning an earlier file on condition of its root's version, with no read of its packs' records | A read, and for a whole file the wait for a commit | The mark would have to read a partition's pins and roots at one revision, which no engine offers yet. And the final check, which a fix of a loss added, reads those records anyway. |
