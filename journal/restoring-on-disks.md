@@ -26,3 +26,4 @@ Each disk is also told the current list of places, so `backup fetch` can begin a
   A disk server now labels an empty disk as soon as a backup has been loaded.
 - **Three lost places stopped the store for good,** although every pack might be safe: no node starts without reading its claim. `--lost-cell` now makes a new list from what the others have.
 - **A running disk server never noticed a takeover in the same etcd.** Each mark now reads the store's epoch too.
+- **A disk server that outlives its etcd is slow to join the new one.** In the scenario the first push took 86 s, since each call on the old handle takes 20 s to fail. The runbook has the servers restarted.

@@ -187,7 +187,24 @@ impl DiskPlaces {
 
     async fn is_proved(&self, disk: &DiskRecord) -> bool {
         let connector = &*self.directory.addresses.connector;
-        describe(connector, disk, PROBE_PATIENCE).await.is_some_and(|it| it.is_proved)
+        describe(connector, disk, PROBE_PATIENCE).await.is_ok_and(|it| it.is_proved)
+    }
+
+    /// Says why there are no more than these `members`, by the example of one other disk.
+    async fn too_few(&self, disks: &[DiskRecord], members: &[Member]) -> Error {
+        let mut cause =
+            format!("the logs need disks on three machines, and have {}", members.len());
+        let is_unused = |disk: &&DiskRecord| {
+            disk.state == DiskState::Active
+                && members.iter().all(|it| it.machine != disk.site.machine)
+        };
+        if let Some(disk) = disks.iter().find(is_unused)
+            && let Err(error) =
+                describe(&*self.directory.addresses.connector, disk, PROBE_PATIENCE).await
+        {
+            cause += &format!("; at {}, {error}", disk.site.address);
+        }
+        unavailable(cause).into()
     }
 
     /// Changes the list if it should be another, or is not open. A place may be away for `patience`.
@@ -242,6 +259,7 @@ impl DiskPlaces {
                 }
                 return Ok(());
             }
+            _ if members.len() < COPIES => return Err(self.too_few(disks, &members).await),
             _ => {}
         }
         let list = self.places.change(members).await?;

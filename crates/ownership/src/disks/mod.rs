@@ -42,6 +42,7 @@ async fn describe(
     connector: &dyn Connector,
     disk: &DiskRecord,
     patience: Duration,
-) -> Option<Description> {
-    timeout(patience, connector.connect(disk).describe()).await.ok()?.ok()
+) -> tessera_disk::Result<Description> {
+    let answer = timeout(patience, connector.connect(disk).describe()).await;
+    answer.map_err(|_| tessera_disk::Error::unavailable("it does not answer"))?
 }

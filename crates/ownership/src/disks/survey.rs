@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_disk::{
-    Connector, Description, DiskId, DiskRecord, DiskState, Holding, VolumeId, VolumeRecord,
+    Connector, Description, DiskId, DiskRecord, DiskState, Error as DiskError, Holding, VolumeId,
+    VolumeRecord,
 };
 use tessera_metadata::Metadata;
 use tessera_objects::Bucket;
@@ -190,7 +191,11 @@ impl FoundDisks {
         let calls = Vec::from_iter(disks.iter().map(|it| describe(&*connector, it, PATIENCE)));
         let answers: Vec<_> =
             stream::iter(calls).buffer_unordered(DISKS_AT_ONCE).boxed().collect().await;
-        answers.into_iter().flatten().try_for_each(|it| self.note(it))
+        let is_denial = |it: &&DiskError| matches!(it, DiskError::Denied { .. });
+        let denial = answers.iter().filter_map(|it| it.as_ref().err()).find(is_denial).cloned();
+        answers.into_iter().flatten().try_for_each(|it| self.note(it))?;
+        // A wrong key must not pass for the loss of every disk.
+        denial.filter(|_| self.answering.is_empty()).map_or(Ok(()), |it| Err(it.into()))
     }
 
     /// The disks that answer, and could be places.

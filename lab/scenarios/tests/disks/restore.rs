@@ -2,15 +2,19 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::path::{Path, PathBuf};
+use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
-use lab_cluster::{ADMIN_TOKEN, Cluster, Objects, Options, Process, Ready, Shape, free_address};
+use lab_cluster::{
+    ADMIN_TOKEN, Cluster, DiskServers, Objects, Options, Process, Ready, Shape, free_address,
+};
 use lab_driver::{Client, Protocol, Repository};
 use lab_scenarios::files::{MIB, noise};
 use lab_scenarios::{ensure_file, eventually};
 use serde_json::Value;
 use tempfile::TempDir;
 use tessera_runtime::Timestamp;
+use tokio::io::{AsyncBufReadExt, BufReader};
 
 const GUIDE: &str = include_str!("../../../../docs/backup.md");
 
@@ -93,7 +97,11 @@ impl Site {
     }
 
     async fn start_node(&self) -> Result<()> {
-        self.cluster.start("node-0").await
+        // With two disk servers down, that returns without waiting for the node.
+        self.cluster.start("node-0").await?;
+        let probe = format!("{}/health/ready", self.cluster.operator().admin_url);
+        let is_ready = async || Ok(reqwest::get(&probe).await.is_ok_and(|it| it.status() == 200));
+        eventually("the node is ready", is_ready).await
     }
 }
 
@@ -129,6 +137,10 @@ async fn etcd_and_two_of_four_machines_are_lost_and_restored_on_the_cluster() ->
     }
     site.lose_etcd().await?;
 
+    for name in ["disk-1", "disk-3"] {
+        site.cluster.kill(name).await?;
+        site.cluster.start(name).await?;
+    }
     site.add_machine().await?;
     let mut commands = commands_under("Restoring on own disks")?;
     let mut next = |address: &str| Some(commands.pop_front()?.replace("ADDRESS", address));
@@ -239,6 +251,34 @@ async fn a_takeover_stops_the_running_nodes_and_the_disks_follow_it_on_the_clust
     site.run("backup release --config FILE").await?;
     site.run("gc run --grace 0s").await?;
     site.run("check --read-data").await.map(drop)
+}
+
+#[tokio::test]
+async fn a_wrong_key_is_named_and_does_not_pass_for_lost_disks() -> Result<()> {
+    let disks = DiskServers::start(3).await?;
+    let node = disks.node().start().await?;
+    let run = |verb: &str| {
+        let mut command = node.operator.command(&Vec::from_iter(verb.split(' ')))?;
+        command.args(["--objects", "disks", "--data"]).arg(disks.data.path());
+        anyhow::Ok(
+            command
+                .envs(DiskServers::KEYS)
+                .env("TESSERA_DISK_KEY", "another-key-0123456789")
+                .stderr(Stdio::piped())
+                .spawn()?,
+        )
+    };
+    for verb in ["backup take-over", "serve --listen 127.0.0.1:0 --admin-listen 127.0.0.1:0"] {
+        let mut process = run(verb)?;
+        let mut lines = BufReader::new(process.stderr.take().context("no pipe")?).lines();
+        let (mut line, is_cause) =
+            (String::new(), |it: &str| it.contains("error") || it.contains("waiting"));
+        while !is_cause(&line) {
+            line = lines.next_line().await?.context("it has ended")?;
+        }
+        ensure!(line.contains("another TESSERA_DISK_KEY"), "{line}");
+    }
+    Ok(())
 }
 
 #[tokio::test]
