@@ -22,7 +22,8 @@ use super::wire::{RequestOp, ResponseOp};
 use super::{assignments, batches, stamps};
 use crate::Partition;
 
-const KEYS: usize = 50_000;
+/// For each group. Only keys that are read often gain, and a node may have dozens of groups.
+const KEYS: usize = 8_000;
 
 /// A stamp's value, or nothing in a partition that has none.
 type Stamp = Option<[u8; 8]>;
