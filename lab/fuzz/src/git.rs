@@ -13,6 +13,7 @@ use crate::Target;
 pub(crate) const PACK: Target = Target { name: "git-pack", seeds: replies, run: read_reply };
 pub(crate) const OBJECT: Target = Target { name: "git-object", seeds: objects, run: read_object };
 pub(crate) const PUSH: Target = Target { name: "git-push", seeds: pushes, run: push };
+pub(crate) const COMMIT: Target = Target { name: "git-commit", seeds: commits, run: push_commit };
 pub(crate) const FETCH: Target = Target { name: "git-fetch", seeds: fetches, run: fetch };
 
 const KINDS: [GitKind; 4] = [GitKind::Commit, GitKind::Tree, GitKind::Blob, GitKind::Tag];
@@ -92,26 +93,46 @@ fn read_reply(input: &[u8]) -> bool {
     true
 }
 
-/// A push of a branch and a tag, and the id of its commit.
+const WHO: &str = "Ada <a@b.c> 1500000000 +0000";
+/// It parts a tree from the end of its commit.
+const MARK: u8 = 0xfe;
+
 fn sample_push() -> (Vec<u8>, GitId) {
+    push_of(&commits()[0]).expect("the seed has its mark")
+}
+
+fn commits() -> Vec<Vec<u8>> {
     let [_, tree, blob, _] = samples();
-    let root = [&b"40000 bin\0"[..], &GitId::of(GitKind::Tree, &tree).0].concat();
-    let who = "Ada <a@b.c> 1500000000 +0000";
-    let commit = format!(
-        "tree {}\nauthor {who}\ncommitter {who}\n\nTitle\n",
-        GitId::of(GitKind::Tree, &root)
-    );
-    let id = GitId::of(GitKind::Commit, commit.as_bytes());
-    let tag = format!("object {id}\ntype commit\ntag v1\ntagger {who}\n\nOne\n");
+    let (tree, blob) = (GitId::of(GitKind::Tree, &tree).0, GitId::of(GitKind::Blob, &blob).0);
+    let root = [&b"120000 a\0"[..], &blob, b"40000 bin\0", &tree, b"160000 c\0", &[7; 20]].concat();
+    vec![
+        [&root[..], &[MARK], format!("author {WHO}\ncommitter {WHO}\n\nTitle\n").as_bytes()]
+            .concat(),
+    ]
+}
+
+/// Nearly any change to a pack breaks a checksum or an id. So here the pack is made around what has changed.
+fn push_commit(input: &[u8]) -> bool {
+    input.len() < 1500 && push_of(input).is_some_and(|(body, _)| push(&body))
+}
+
+/// A push of a branch and a tag, and the id of its commit.
+fn push_of(input: &[u8]) -> Option<(Vec<u8>, GitId)> {
+    let [_, tree, blob, _] = samples();
+    let mark = input.iter().rposition(|it| *it == MARK)?;
+    let (root, rest) = (&input[..mark], &input[mark + 1..]);
+    let commit = [format!("tree {}\n", GitId::of(GitKind::Tree, root)).as_bytes(), rest].concat();
+    let id = GitId::of(GitKind::Commit, &commit[..]);
+    let tag = format!("object {id}\ntype commit\ntag v1\ntagger {WHO}\n\nOne\n");
     let mut body = Vec::new();
     put_line(&mut body, &format!("{NO_ID} {id} refs/heads/side\0 report-status side-band-64k"));
     put_line(
         &mut body,
         &format!("{NO_ID} {} refs/tags/v1", GitId::of(GitKind::Tag, tag.as_bytes())),
     );
-    let objects = [(1, commit.as_bytes()), (2, &root), (2, &tree), (3, &blob), (4, tag.as_bytes())];
+    let objects = [(1, &commit[..]), (2, root), (2, &tree), (3, &blob), (4, tag.as_bytes())];
     let entries = objects.map(|(kind, bytes)| entry(kind, &[], bytes)).concat();
-    ([&body, FLUSH, b"PACK\0\0\0\x02\0\0\0\x05", &entries, &[0; 20]].concat(), id)
+    Some(([&body, FLUSH, b"PACK\0\0\0\x02\0\0\0\x05", &entries, &[0; 20]].concat(), id))
 }
 
 fn pushes() -> Vec<Vec<u8>> {

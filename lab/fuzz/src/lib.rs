@@ -38,6 +38,7 @@ pub const TARGETS: &[Target] = &[
     git::PACK,
     git::OBJECT,
     git::PUSH,
+    git::COMMIT,
     git::FETCH,
 ];
 
